@@ -1,8 +1,10 @@
 //! Writing and reading the frames of an endless stream.
 
+use std::io;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
+use futures::stream::BoxStream;
 use rootbook_protocol::{BatchNumber, FrameKind};
 use rootbook_rpc::{CallError, Reply};
 use tokio::time::Instant;
@@ -101,3 +103,6 @@ impl Extra {
 pub(crate) fn malformed(problem: impl ToString) -> CallError {
     CallError::Malformed(problem.to_string())
 }
+
+/// Bytes in chunks of any size. An error means that the rest will not come.
+pub type Chunks = BoxStream<'static, io::Result<Bytes>>;

@@ -2,24 +2,24 @@
 //!
 //! A *feed server*, which is a ledger node or a [`relay`], holds an [`Archive`] of batches and a
 //! [`CosignatureStore`] of cosignatures, and mounts a [`FeedServer`] over them. Followers read
-//! several feed servers through one [`FeedClient`], which believes none of them. `docs/feed.md` has
-//! the limits and the file formats, and `docs/spec.md` the bytes on the wire.
+//! several feed servers through one [`FeedClient`], which trusts none of them, and post to each
+//! through [`calls`]. `docs/spec.md` has the bytes on the wire, and [`Settings`] the limits.
 
 mod ages;
 mod archive;
 mod batch;
+pub mod calls;
 mod check;
 mod client;
 mod cosignature_store;
-pub mod feed_server;
 mod frames;
 pub mod recent;
 pub mod relay;
 mod retention_clock;
+pub mod seen;
 mod server;
 mod settings;
 mod short;
-pub mod witness;
 
 use std::sync::Arc;
 
@@ -29,13 +29,17 @@ use tokio::sync::watch;
 pub use ages::Ages;
 pub use archive::{Archive, ReadError, WriteError};
 pub use batch::Batch;
+pub use calls as feed_server;
 pub use check::check;
 pub use client::{FeedClient, FeedError, Follower, Piece, Sources};
 pub use cosignature_store::{CosignatureStore, Unaccepted};
+pub use frames::Chunks;
 pub use retention_clock::RetentionClock;
 pub use rootbook_io::Damage;
 pub use rootbook_rpc::newest;
-pub use server::{Chunks, FeedServer, Pieces, SEEN, seen_header};
+pub use seen as witness;
+pub use seen::{SEEN, seen_header};
+pub use server::{FeedServer, Pieces};
 pub use settings::{
     ArchiveSettings, ClientSettings, CosignatureStoreSettings, ServerSettings, Settings,
 };

@@ -11,13 +11,13 @@ use futures::future::{BoxFuture, join_all, ready};
 use parking_lot::Mutex;
 use rootbook_io::{Host, reached};
 use rootbook_protocol::{BatchNumber, Evidence, Form, SignedHeader};
-use rootbook_rpc::{Caller, Method, NodeStatus, Refusal, Request, Response, Role, State};
+use rootbook_rpc::{Caller, Method, NodeStatus, Refusal, Request, Response, Role, Route, State};
 use rootbook_rpc::{Peer, Transport, reply};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 pub use crate::Settings;
-use crate::witness::answer_rollback_check;
+use crate::seen::answer_rollback_check;
 use crate::{
     Archive, Chunks, CosignatureStore, FeedClient, FeedError, FeedServer, LiveTrust, Pieces,
 };
@@ -61,11 +61,11 @@ pub async fn run(
         settings.server,
     );
     let has_halted = server.has_evidence_from(transport.name()).await.map_err(io::Error::other)?;
-    let standing = Mutex::new(if has_halted { Standing::Halted } else { Standing::OutOfTouch });
+    let upstream = Mutex::new(if has_halted { Upstream::Halted } else { Upstream::OutOfTouch });
     let name = transport.name().into();
     let stale_source = Mutex::default();
     let relay =
-        Arc::new(Relay { name, archive, ledgers, server, settings, standing, stale_source });
+        Arc::new(Relay { name, archive, ledgers, server, settings, upstream, stale_source });
     let port = transport.listen().await?;
     reached!("start: the relay listens");
 
@@ -94,13 +94,14 @@ struct Relay {
     ledgers: FeedClient,
     server: FeedServer,
     settings: Settings,
-    standing: Mutex<Standing>,
+    upstream: Mutex<Upstream>,
     /// The relay that feeds this one, if it calls itself stale.
     stale_source: Mutex<Option<String>>,
 }
 
+/// How the relay stands with the node that feeds it.
 #[derive(Clone)]
-enum Standing {
+enum Upstream {
     OutOfTouch,
     Following(String),
     Halted,
@@ -117,7 +118,7 @@ enum Interruption {
 impl Relay {
     /// Keeps the archive level with the ledger. After a contradiction it only serves what it has.
     async fn follow(&self) {
-        if matches!(*self.standing.lock(), Standing::Halted) {
+        if matches!(*self.upstream.lock(), Upstream::Halted) {
             return tracing::error!("halted for as long as its own evidence is in data/evidence");
         }
         let mut last = self.archive.head().map(|head| head.signed);
@@ -136,10 +137,10 @@ impl Relay {
                 Interruption::Archive(WriteError::Stopped(_)) => return,
                 Interruption::Feed(error) => tracing::debug!(%error, "joining at the newest batch"),
             }
-            *self.standing.lock() = Standing::OutOfTouch;
+            *self.upstream.lock() = Upstream::OutOfTouch;
             sleep(Duration::from_millis(self.settings.client.retry_ms)).await;
         };
-        *self.standing.lock() = Standing::Halted;
+        *self.upstream.lock() = Upstream::Halted;
         tracing::error!("halted: the ledger has signed a contradiction");
         if let Err(error) = self.server.keep_evidence(&self.name, &evidence).await {
             tracing::error!(%error, "cannot keep the evidence");
@@ -159,8 +160,8 @@ impl Relay {
         let look_up = Duration::from_millis(self.settings.client.retry_ms.max(1));
         loop {
             let next = timeout(look_up, follower.next_so_far()).await;
-            *self.standing.lock() =
-                follower.source().map_or(Standing::OutOfTouch, Standing::Following);
+            *self.upstream.lock() =
+                follower.source().map_or(Upstream::OutOfTouch, Upstream::Following);
             match next {
                 // A preview that forks is refused again, and reported, when it is appended.
                 Ok(Ok(partial)) if !partial.has_arrived() => _ = self.archive.preview(&partial),
@@ -180,7 +181,7 @@ impl Relay {
     async fn spare_the_leader(&self, transport: &Transport) {
         let period = Duration::from_millis(self.settings.client.probe_ms.max(1)) * 2;
         let if_leading =
-            async |node: Peer| match node.get("/v1/status").timeout(period).json().await {
+            async |node: Peer| match node.get(Route::Status.path()).timeout(period).json().await {
                 Ok(NodeStatus { leader: true, .. }) => Ok(node.name().to_owned()),
                 _ => Err(()),
             };
@@ -201,11 +202,11 @@ impl Relay {
     async fn watch_source(&self, transport: &Transport) {
         let period = Duration::from_millis(self.settings.client.probe_ms.max(1)) * 2;
         loop {
-            let (standing, mut stale) = (self.standing.lock().clone(), None);
-            if let Standing::Following(source) = standing
+            let (upstream, mut stale) = (self.upstream.lock().clone(), None);
+            if let Upstream::Following(source) = upstream
                 && transport.roster().named(&source).is_some_and(|it| it.role == Role::Relay)
                 && let Ok(NodeStatus { state: State::Stale, .. }) =
-                    transport.peer(&source).get("/v1/status").timeout(period).json().await
+                    transport.peer(&source).get(Route::Status.path()).timeout(period).json().await
             {
                 stale = Some(source);
             }
@@ -219,7 +220,7 @@ impl Relay {
         caller: Caller,
         request: Request,
     ) -> Result<Response, Refusal> {
-        if request.method() == Method::GET && request.uri().path() == "/v1/status" {
+        if request.method() == Method::GET && request.uri().path() == Route::Status.path() {
             return Ok(reply::json(&self.status()));
         }
         // A command may only be showing what it has just read from a ledger node's old disk.
@@ -236,7 +237,7 @@ impl Relay {
         self.server.handle(caller, request).await
     }
 
-    /// Auditors never call ledger nodes, so a relay bears witness for them.
+    /// Auditors never call ledger nodes, so a relay shows the ledger what they have seen.
     fn pass_on(&self, seen: SignedHeader) {
         let newest = self.ledgers.newest_seen().map(|newest| newest.header.batch);
         if newest < Some(seen.header.batch) && self.ledgers.keyring().check(&seen).is_ok() {
@@ -247,21 +248,21 @@ impl Relay {
     fn status(&self) -> NodeStatus {
         let head = self.archive.head().map(|head| head.signed.header);
         let heard = self.ledgers.newest_seen().map_or(0, |signed| signed.header.batch);
-        let (state, detail) = match (self.standing.lock().clone(), head) {
-            (Standing::Halted, _) => {
+        let (state, detail) = match (self.upstream.lock().clone(), head) {
+            (Upstream::Halted, _) => {
                 (State::Halted, "the ledger signed a contradiction: see data/evidence".into())
             }
             (_, None) => (State::Joining, "waiting for a ledger node".into()),
-            (Standing::OutOfTouch, _) => (State::Stale, "no ledger node answers".into()),
-            (Standing::Following(_), Some(head)) if heard > head.batch + FRESH_BATCHES => {
+            (Upstream::OutOfTouch, _) => (State::Stale, "no ledger node answers".into()),
+            (Upstream::Following(_), Some(head)) if heard > head.batch + FRESH_BATCHES => {
                 (State::Stale, format!("catching up to batch {heard}"))
             }
-            (Standing::Following(source), _)
+            (Upstream::Following(source), _)
                 if self.stale_source.lock().as_ref() == Some(&source) =>
             {
                 (State::Stale, format!("following {source}, which is stale"))
             }
-            (Standing::Following(source), _) => match self.server.backfill_progress() {
+            (Upstream::Following(source), _) => match self.server.backfill_progress() {
                 Some(work) => (State::Ready, format!("following {source}, and {work}")),
                 None => (State::Ready, format!("following {source}")),
             },

@@ -2,7 +2,7 @@
 //!
 //! The time in headers leaps ahead when a backlog is drained, after a back-dated genesis, and when
 //! every clock jumps. Retention that followed it would delete what nobody has had time to fetch. So
-//! this clock runs no faster than the node's stopwatch, and takes up a leap only once the node has
+//! this clock runs no faster than the node's monotonic clock, and takes up a leap only once the node has
 //! run for a whole retention period since.
 
 use std::io;
@@ -29,14 +29,14 @@ pub struct RetentionClock {
 
 #[derive(Clone, Copy)]
 struct Running {
-    hands: Hands,
+    times: Times,
     moved: Instant,
     saved: Option<Instant>,
 }
 
-/// Each time is the lowest reading of some span, carried forward by the stopwatch.
+/// Each time is the lowest reading of some span, carried forward by the monotonic clock.
 #[derive(Clone, Copy)]
-struct Hands {
+struct Times {
     /// Of this period and the one before.
     now_ms: u64,
     /// Of this period alone.
@@ -44,7 +44,7 @@ struct Hands {
     into_period_ms: u64,
 }
 
-impl Hands {
+impl Times {
     fn at(unix_ms: u64) -> Self {
         Self { now_ms: unix_ms, next_ms: unix_ms, into_period_ms: 0 }
     }
@@ -81,24 +81,24 @@ impl RetentionClock {
     /// Never later than `reading_ms`. After an error the time is not known, and nothing may expire.
     pub async fn now_ms(&self, reading_ms: u64) -> io::Result<u64> {
         if self.running.lock().is_none() {
-            let hands = self.load(reading_ms).await?;
+            let times = self.load(reading_ms).await?;
             self.running.lock().get_or_insert(Running {
-                hands,
+                times,
                 moved: Instant::now(),
                 saved: None,
             });
         }
         let (now_ms, is_due) = {
             let mut running = self.running.lock();
-            let Running { hands, moved, saved } = running.as_mut().expect("it is loaded");
+            let Running { times, moved, saved } = running.as_mut().expect("it is loaded");
             let elapsed_ms = moved.elapsed().as_millis() as u64;
-            *hands = hands.after(elapsed_ms, reading_ms, self.period_ms);
+            *times = times.after(elapsed_ms, reading_ms, self.period_ms);
             *moved += Duration::from_millis(elapsed_ms);
             let is_due = saved.is_none_or(|saved| saved.elapsed() >= SAVE_EVERY);
             if is_due {
                 *saved = Some(Instant::now());
             }
-            (hands.now_ms, is_due)
+            (times.now_ms, is_due)
         };
         if is_due {
             self.save().await;
@@ -114,8 +114,8 @@ impl RetentionClock {
     /// For a new clock that takes its time from another node's. It is set at once, and the future
     /// waits for the disk.
     pub fn set(&self, now_ms: u64) -> impl Future<Output = ()> + Send + use<> {
-        let (hands, now) = (Hands::at(now_ms), Instant::now());
-        *self.running.lock() = Some(Running { hands, moved: now, saved: Some(now) });
+        let (times, now) = (Times::at(now_ms), Instant::now());
+        *self.running.lock() = Some(Running { times, moved: now, saved: Some(now) });
         self.save()
     }
 
@@ -124,14 +124,14 @@ impl RetentionClock {
         self.workers.run(Lane::Disk, move || disk.read(file)).await
     }
 
-    async fn load(&self, reading_ms: u64) -> io::Result<Hands> {
+    async fn load(&self, reading_ms: u64) -> io::Result<Times> {
         let file = self.file;
-        let Some(saved) = self.saved().await? else { return Ok(Hands::at(reading_ms)) };
+        let Some(saved) = self.saved().await? else { return Ok(Times::at(reading_ms)) };
         // From 1970, it holds everything for a period or two, and is then right again.
-        Ok(Hands::decode(&saved).unwrap_or_else(|| {
+        Ok(Times::decode(&saved).unwrap_or_else(|| {
             reached!("retention: its clock's file is damaged");
             tracing::warn!(file, "it is damaged, so nothing expires by age for a retention period");
-            Hands::at(0)
+            Times::at(0)
         }))
     }
 
@@ -142,8 +142,8 @@ impl RetentionClock {
         self.workers.run(Lane::Disk, move || {
             // Jobs run in any order, so each writes what the clock says when its turn comes.
             let _turn = saving.lock();
-            let hands = running.lock().expect("only a running clock is saved").hands;
-            if let Err(error) = disk.replace(file, hands.encode().as_bytes()) {
+            let times = running.lock().expect("only a running clock is saved").times;
+            if let Err(error) = disk.replace(file, times.encode().as_bytes()) {
                 tracing::debug!(file, %error, "cannot save the retention's clock yet");
             }
         })

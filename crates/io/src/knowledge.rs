@@ -6,7 +6,7 @@ use std::{fs, io};
 /// A peer that is silent and a file that cannot be read do not say that there is nothing.
 ///
 /// This has no default and no way to an `Option`, so that whoever uses one decides what not knowing
-/// means there. `docs/architecture.md` has the rules that go with it.
+/// means there. Losing an answer must never turn "wait" into "go".
 #[must_use]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Knowledge<T> {

@@ -48,6 +48,7 @@ pub use no_disk::NoDisk;
 pub use os_disk::OsDisk;
 pub use ownership::inherit_owner;
 pub use pipes::Pipes;
+pub use pool::Job;
 pub use public::PublicTcp;
 pub use read_only_disk::ReadOnlyDisk;
 pub use retry::Retry;
@@ -55,7 +56,7 @@ pub use scheduling::take_short_turns;
 #[doc(hidden)]
 pub use tracing;
 pub use turns::Turns;
-pub use workers::{Inline, Job, Lane, Threads, Workers};
+pub use workers::{Inline, Lane, Threads, Workers};
 
 /// Everything outside the process, as one node sees it.
 #[derive(Clone)]

@@ -1,4 +1,4 @@
-//! What a node counts and times, for Prometheus. `docs/monitoring.md` lists every metric.
+//! What a node counts and times, for Prometheus. `docs/reference.md` lists every metric.
 //!
 //! Each node has a registry of its own, so many can share a process. A part of the node registers
 //! its instruments when it starts and keeps the handles: using one takes no look-up.

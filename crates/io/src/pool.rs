@@ -13,9 +13,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use crate::Job;
 use crate::sync::thread::{self, Thread};
 use crate::sync::{AtomicUsize, Instant, Mutex, MutexGuard};
+
+pub type Job = Box<dyn FnOnce() + Send>;
 
 /// How long a loop's caller keeps its core while others finish. Waking it again takes about as long.
 const SPIN: Duration = Duration::from_micros(100);

@@ -55,11 +55,16 @@ impl Retry {
         self.next = self.first;
     }
 
-    /// Waits out the next pause, whatever the deadline.
-    pub async fn pause(&mut self) {
+    /// Takes the next pause, for a caller that waits for other things meanwhile.
+    pub fn next_pause(&mut self) -> Duration {
         let pause = self.next;
         self.next = pause.saturating_mul(2).min(self.longest);
-        sleep(pause).await;
+        pause
+    }
+
+    /// Waits out the next pause, whatever the deadline.
+    pub async fn pause(&mut self) {
+        sleep(self.next_pause()).await;
     }
 
     /// Pauses and says yes, or says no at once if the deadline has passed.

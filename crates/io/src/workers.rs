@@ -8,10 +8,8 @@ use std::num::NonZero;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::pool::Pool;
+use crate::pool::{Job, Pool};
 use crate::scheduling;
-
-pub type Job = Box<dyn FnOnce() + Send>;
 
 /// Each lane has threads of its own, so work in one never queues behind another's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -8,19 +8,21 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use http::header::HOST;
+use http::header::{CONNECTION, CONTENT_TYPE, HOST, UPGRADE};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, request};
 use hyper::body::{Body as _, Incoming};
 use hyper_util::rt::TokioIo;
 use rootbook_io::Stream;
 use rootbook_protocol::Strict;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::body::{ReadError, next_chunk, read_whole};
-use crate::peer::{Connection, Pool};
+use crate::connection::UPGRADE_PROTOCOL;
+use crate::pool::{Connection, Pool};
 use crate::revocable::Revocable;
-use crate::{Body, Peer, Refusal};
+use crate::{Body, Peer, Refusal, reply};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 const JSON_LIMIT_BYTES: usize = 16 << 20;
@@ -58,6 +60,41 @@ impl CallError {
     }
 }
 
+impl Peer {
+    pub fn request(&self, method: Method, path: &str, body: impl Into<Body>) -> Call {
+        Call::new(self.clone(), method, path, body.into())
+    }
+
+    pub fn get(&self, path: &str) -> Call {
+        self.request(Method::GET, path, Body::default()).repeatable()
+    }
+
+    pub fn post(&self, path: &str, body: impl Into<Body>) -> Call {
+        self.post_typed(path, reply::BINARY, body.into())
+    }
+
+    pub fn post_json(&self, path: &str, value: &impl Serialize) -> Call {
+        self.post_typed(path, reply::JSON, Body::json(value))
+    }
+
+    fn post_typed(&self, path: &str, content_type: &'static str, body: Body) -> Call {
+        self.request(Method::POST, path, body)
+            .header(CONTENT_TYPE, HeaderValue::from_static(content_type))
+    }
+
+    /// Opens a raw stream to a handler that calls [`upgrade`](crate::upgrade). Writes to it must be
+    /// flushed.
+    pub async fn upgrade(
+        &self,
+        path: &str,
+        timeout: Duration,
+    ) -> Result<Box<dyn Stream>, CallError> {
+        let call = self.dedicated().get(path).timeout(timeout);
+        let call = call.header(CONNECTION, "upgrade").header(UPGRADE, UPGRADE_PROTOCOL);
+        call.send().await?.into_upgraded().await
+    }
+}
+
 #[must_use = "a call does nothing until it is sent"]
 pub struct Call {
     peer: Peer,
@@ -68,7 +105,7 @@ pub struct Call {
 }
 
 impl Call {
-    pub(crate) fn new(peer: Peer, method: Method, path: &str, body: Body) -> Self {
+    fn new(peer: Peer, method: Method, path: &str, body: Body) -> Self {
         let (host, base_path) = peer.location();
         let head = request::Builder::new().method(method).uri([base_path, path].concat());
         let head = head.header(HOST, host);
@@ -226,7 +263,7 @@ impl Reply {
         stream::try_unfold(self, next).boxed()
     }
 
-    pub(crate) async fn into_upgraded(mut self) -> Result<Box<dyn Stream>, CallError> {
+    async fn into_upgraded(mut self) -> Result<Box<dyn Stream>, CallError> {
         let driving = self.connection.take().expect("nothing has been read");
         let upgraded = timeout_at(self.deadline, hyper::upgrade::on(&mut self.response)).await;
         let stream = upgraded.map_err(|_| CallError::TimedOut)?.map_err(CallError::broken)?;

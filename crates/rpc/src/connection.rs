@@ -1,6 +1,7 @@
 //! What the members' port and the public port share: accepting, limits and HTTP.
 
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
-use rootbook_io::{Listener, Stream};
+use rootbook_io::{Listener, Network, Stream};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::{JoinSet, yield_now};
@@ -21,7 +22,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::guarded::Guarded;
-use crate::seats::{Newcomer, Place, Seats};
+use crate::slots::{Newcomer, Place, Slots};
 use crate::{Refusal, Request, Response, reply};
 
 pub(crate) const UPGRADE_PROTOCOL: HeaderValue = HeaderValue::from_static("rootbook");
@@ -69,7 +70,7 @@ impl Limits {
 /// connection ends with `shutdown`, or when this future is dropped.
 pub(crate) async fn accept_all<F: Future<Output = ()> + Send + 'static>(
     listener: Box<dyn Listener>,
-    mut seats: Seats,
+    mut slots: Slots,
     limits: Limits,
     shutdown: CancellationToken,
     connection: impl Fn(Guarded, Result<Newcomer, Refusal>) -> F,
@@ -89,9 +90,9 @@ pub(crate) async fn accept_all<F: Future<Output = ()> + Send + 'static>(
             }
         };
         while connections.try_join_next().is_some() {}
-        let Some((Place { evicted, permit }, room)) = seats.take().await else { continue };
-        let attended = Abortable::new(connection(limits.guard(stream), room), evicted);
-        connections.spawn_on(attended.map(|_| drop(permit)), &runtime);
+        let Some((Place { evicted, permit }, room)) = slots.take().await else { continue };
+        let served = Abortable::new(connection(limits.guard(stream), room), evicted);
+        connections.spawn_on(served.map(|_| drop(permit)), &runtime);
     }
     connections.shutdown().await;
 }
@@ -101,7 +102,7 @@ pub(crate) async fn turn_away(mut stream: impl Stream, refusal: Refusal) {
     let _best_effort = timeout(TURN_AWAY_TIMEOUT, async {
         // Clients discard a response that comes before their request.
         stream.read_u8().await?;
-        stream.write_all(refusal.into_last_words().as_bytes()).await?;
+        stream.write_all(refusal.into_raw_response().as_bytes()).await?;
         stream.shutdown().await
     })
     .await;
@@ -123,10 +124,10 @@ pub(crate) async fn speak_http<F: Future<Output = Result<Response, Refusal>>>(
     Http { buffer_bytes, half_close }: Http,
     handler: impl Fn(Request) -> F,
 ) {
-    let sequel = Sequel::default();
+    let after_upgrade = AfterUpgrade::default();
     let service = service_fn(|mut request: Request| {
         if request.headers().contains_key(UPGRADE) {
-            request.extensions_mut().insert(sequel.clone());
+            request.extensions_mut().insert(after_upgrade.clone());
         }
         // hyper remembers that it was HEAD, and leaves the body out.
         if request.method() == Method::HEAD {
@@ -145,7 +146,7 @@ pub(crate) async fn speak_http<F: Future<Output = Result<Response, Refusal>>>(
     if let Err(error) = connection.with_upgrades().await {
         return tracing::trace!(%error, "a connection ended");
     }
-    let upgraded = sequel.0.lock().take();
+    let upgraded = after_upgrade.0.lock().take();
     if let Some(upgraded) = upgraded {
         upgraded.await;
     }
@@ -167,7 +168,7 @@ async fn respond(
 /// What a connection's task does after HTTP. Running it there keeps an upgraded stream under the
 /// same limits, revocation and shutdown as any other.
 #[derive(Clone, Default)]
-struct Sequel(Arc<Mutex<Option<BoxFuture<'static, ()>>>>);
+struct AfterUpgrade(Arc<Mutex<Option<BoxFuture<'static, ()>>>>);
 
 /// Accepts [`Peer::upgrade`](crate::Peer::upgrade). Once the handler has returned the response,
 /// `talk` gets the raw stream, whose writes must be flushed.
@@ -175,10 +176,11 @@ pub fn upgrade<F: Future<Output = ()> + Send + 'static>(
     mut request: Request,
     talk: impl FnOnce(Box<dyn Stream>) -> F + Send + 'static,
 ) -> Result<Response, Refusal> {
-    let sequel = request.extensions_mut().remove::<Sequel>();
-    let sequel = sequel.ok_or_else(|| Refusal::bad_request("this path needs an Upgrade header"))?;
+    let after_upgrade = request.extensions_mut().remove::<AfterUpgrade>();
+    let after_upgrade =
+        after_upgrade.ok_or_else(|| Refusal::bad_request("this path needs an Upgrade header"))?;
     let upgraded = hyper::upgrade::on(request);
-    *sequel.0.lock() = Some(Box::pin(async move {
+    *after_upgrade.0.lock() = Some(Box::pin(async move {
         if let Ok(stream) = upgraded.await {
             talk(Box::new(TokioIo::new(stream))).await;
         }
@@ -187,4 +189,11 @@ pub fn upgrade<F: Future<Output = ()> + Send + 'static>(
     response.headers_mut().insert(CONNECTION, HeaderValue::from_static("upgrade"));
     response.headers_mut().insert(UPGRADE, UPGRADE_PROTOCOL);
     Ok(response)
+}
+
+pub(crate) async fn listen(network: &dyn Network, address: &str) -> io::Result<Box<dyn Listener>> {
+    let explain = |error: io::Error| {
+        io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
+    };
+    network.listen(address).await.map_err(explain)
 }

@@ -2,7 +2,13 @@
 //!
 //! A [`Transport`] is one member's way into the cluster. It [listens](Transport::listen) for the
 //! other members of the [`Roster`], and calls them through a [`Peer`]. Users, who are not members,
-//! reach a [`PublicServer`] through [`Peer::public`]. `docs/security.md` has the rules and limits.
+//! reach a [`PublicServer`] through [`Peer::public`]. [`Route`] lists who may call what.
+//!
+//! - A caller is known by the Ed25519 key that its handshake proves. The roster gives that key's
+//!   name and role, and the certificate's own name and signer are ignored.
+//! - A server needs a certificate from the cluster's authority, its name in that certificate, and
+//!   the key that the roster lists for it.
+//! - A new roster closes every connection from or to a member whose key or role it changes.
 //!
 //! ```no_run
 //! # use rootbook_rpc::*;
@@ -26,16 +32,17 @@ mod guarded;
 mod metered;
 pub mod newest;
 mod peer;
+mod pool;
 mod public;
 mod refusal;
 pub mod reply;
 mod request;
 mod revocable;
 mod roster;
-mod roster_desk;
+mod roster_sync;
 mod routes;
-mod seats;
 mod server;
+mod slots;
 mod status;
 mod tls;
 mod transport;
@@ -51,7 +58,7 @@ pub use public::{Exposure, PublicCertificate, PublicServer};
 pub use refusal::Refusal;
 pub use request::{BodyReader, declared_bytes, parse, query, read_body, read_json, segments};
 pub use roster::{Member, Part, Role, Roster, RosterError};
-pub use roster_desk::{MAX_ROSTER_BYTES, ROSTER_PATH, RosterDesk, RosterOffer};
+pub use roster_sync::{MAX_ROSTER_BYTES, ROSTER_PATH, RosterOffer, RosterSync};
 pub use routes::{BACKUP, MONITOR, Params, PortKind, Route};
 pub use server::{Caller, Server};
 pub use status::{NodeStatus, State};

@@ -1,30 +1,21 @@
-//! A server to call, and the idle connections to it.
+//! A server to call, which is a member or a public port, and how it is dialled.
 
-use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, pending};
-use http::header::{CONNECTION, CONTENT_TYPE, UPGRADE};
-use http::{HeaderValue, Method, Uri};
-use hyper::client::conn::http1::{self, SendRequest};
+use http::Uri;
+use hyper::client::conn::http1::{self};
 use hyper_util::rt::TokioIo;
-use parking_lot::Mutex;
 use rootbook_io::{Network, Stream};
 use rustls::pki_types::ServerName;
-use serde::Serialize;
-use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::connection::UPGRADE_PROTOCOL;
-use crate::revocable::Revoked;
-use crate::{Body, Call, CallError, Transport, reply, tls};
-
-/// Well under a server's idle time-out, so that we never send into a connection as it closes.
-const IDLE_LIFETIME: Duration = Duration::from_secs(15);
+use crate::Role;
+use crate::pool::{Connection, Pool};
+use crate::{Transport, tls};
 
 /// Cheap to clone. Each call under way has a connection to itself, so none waits behind another.
 #[derive(Clone)]
@@ -35,12 +26,12 @@ pub struct Peer {
 }
 
 #[derive(Clone)]
-pub(crate) enum Target {
+enum Target {
     Member(Transport),
     Public(Arc<Site>),
 }
 
-pub(crate) struct Site {
+struct Site {
     network: Arc<dyn Network>,
     address: String,
     authority: String,
@@ -49,8 +40,22 @@ pub(crate) struct Site {
     tls: Option<(TlsConnector, ServerName<'static>)>,
 }
 
+impl Transport {
+    /// The member `name`, looked up in the roster at each dial.
+    pub fn peer(&self, name: &str) -> Peer {
+        Peer::new(name, Target::Member(self.clone()), self.pool(name))
+    }
+
+    /// Every other member that has `role` now.
+    pub fn peers(&self, role: Role) -> Vec<Peer> {
+        let roster = self.roster();
+        let others = roster.with_role(role).filter(|member| member.name != self.name());
+        others.map(|member| self.peer(&member.name)).collect()
+    }
+}
+
 impl Peer {
-    pub(crate) fn new(name: &str, target: Target, pool: Arc<Pool>) -> Self {
+    fn new(name: &str, target: Target, pool: Arc<Pool>) -> Self {
         Self { name: name.into(), target, pool }
     }
 
@@ -108,39 +113,6 @@ impl Peer {
         }
     }
 
-    pub fn request(&self, method: Method, path: &str, body: impl Into<Body>) -> Call {
-        Call::new(self.clone(), method, path, body.into())
-    }
-
-    pub fn get(&self, path: &str) -> Call {
-        self.request(Method::GET, path, Body::default()).repeatable()
-    }
-
-    pub fn post(&self, path: &str, body: impl Into<Body>) -> Call {
-        self.post_typed(path, reply::BINARY, body.into())
-    }
-
-    pub fn post_json(&self, path: &str, value: &impl Serialize) -> Call {
-        self.post_typed(path, reply::JSON, Body::json(value))
-    }
-
-    fn post_typed(&self, path: &str, content_type: &'static str, body: Body) -> Call {
-        self.request(Method::POST, path, body)
-            .header(CONTENT_TYPE, HeaderValue::from_static(content_type))
-    }
-
-    /// Opens a raw stream to a handler that calls [`upgrade`](crate::upgrade). Writes to it must be
-    /// flushed.
-    pub async fn upgrade(
-        &self,
-        path: &str,
-        timeout: Duration,
-    ) -> Result<Box<dyn Stream>, CallError> {
-        let call = self.dedicated().get(path).timeout(timeout);
-        let call = call.header(CONNECTION, "upgrade").header(UPGRADE, UPGRADE_PROTOCOL);
-        call.send().await?.into_upgraded().await
-    }
-
     /// The `Host` header, and what goes before every path.
     pub fn location(&self) -> (&str, &str) {
         match &self.target {
@@ -180,34 +152,5 @@ impl Site {
             Some((connector, name)) => Ok(Box::new(connector.connect(name.clone(), stream).await?)),
             None => Ok(stream),
         }
-    }
-}
-
-/// Closes when dropped.
-pub(crate) struct Connection {
-    pub(crate) sender: SendRequest<Body>,
-    pub(crate) revoked: Revoked,
-    _driver: AbortOnDropHandle<()>,
-}
-
-/// Idle connections, the longest idle first.
-#[derive(Default)]
-pub(crate) struct Pool(Mutex<VecDeque<(Instant, Connection)>>);
-
-impl Pool {
-    /// The warmest connection, so that those left over from a burst age out.
-    pub(crate) fn take(&self) -> Option<Connection> {
-        let now = Instant::now();
-        let mut idle = self.0.lock();
-        while idle.pop_front_if(|(since, _)| now - *since > IDLE_LIFETIME).is_some() {}
-        idle.pop_back().map(|(_, connection)| connection)
-    }
-
-    pub(crate) fn put(&self, connection: Connection) {
-        self.0.lock().push_back((Instant::now(), connection));
-    }
-
-    pub(crate) fn clear(&self) {
-        self.0.lock().clear();
     }
 }

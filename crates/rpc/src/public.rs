@@ -13,7 +13,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use crate::connection::{Http, accept_all, speak_http, turn_away};
-use crate::seats::{Newcomer, Seats};
+use crate::slots::{Newcomer, Slots};
 use crate::{CredentialError, Limits, Refusal, Request, Response, Vitals, tls};
 
 /// Health checks and some proxies half-close as soon as they have sent a request.
@@ -74,7 +74,7 @@ impl PublicServer {
             Exposure::Loopback | Exposure::BehindProxy => None,
             Exposure::Tls(certificate) => Some(certificate.clone()),
         };
-        let listener = crate::transport::listen(network, address).await?;
+        let listener = crate::connection::listen(network, address).await?;
         Ok(Self { listener, tls, limits, vitals: Vitals::default() })
     }
 
@@ -99,7 +99,7 @@ impl PublicServer {
     {
         let Self { listener, tls, limits, vitals } = self;
         let handler = Arc::new(handler);
-        let attend = |stream, room: Result<Newcomer, Refusal>| {
+        let serve_connection = |stream, room: Result<Newcomer, Refusal>| {
             let (tls, handler) = (tls.as_ref().map(PublicCertificate::acceptor), handler.clone());
             let vitals = vitals.clone();
             async move {
@@ -134,8 +134,8 @@ impl PublicServer {
                 }
             }
         };
-        let seats = Seats::new(limits.connections, listener.room());
-        accept_all(listener, seats, limits, shutdown, attend).await;
+        let slots = Slots::new(limits.connections, listener.room());
+        accept_all(listener, slots, limits, shutdown, serve_connection).await;
     }
 }
 

@@ -61,7 +61,7 @@ impl Refusal {
     }
 
     /// The whole HTTP response, for a connection that is turned away unparsed.
-    pub(crate) fn into_last_words(self) -> String {
+    pub(crate) fn into_raw_response(self) -> String {
         let body = serde_json::json!(ErrorBody { error: self.message }).to_string();
         let headers = "connection: close\r\ncontent-type: application/json\r\ncontent-length";
         format!("HTTP/1.1 {}\r\n{headers}: {}\r\n\r\n{body}", self.status, body.len())

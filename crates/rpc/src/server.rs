@@ -10,9 +10,9 @@ use rootbook_io::Listener;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use crate::connection::{Http, accept_all, speak_http, turn_away};
+use crate::connection::{Http, accept_all, listen, speak_http, turn_away};
 use crate::guarded::Guarded;
-use crate::seats::{Newcomer, Seats};
+use crate::slots::{Newcomer, Slots};
 use crate::{Limits, Member, PortKind, Probe, Refusal, Request, Response, Route, Transport};
 
 /// The member that sent a request, as the roster lists it.
@@ -31,11 +31,16 @@ pub struct Server {
     kind: PortKind,
 }
 
-impl Server {
-    pub(crate) fn new(listener: Box<dyn Listener>, transport: Transport) -> Self {
-        Self { listener, transport, limits: Limits::default(), kind: PortKind::Usual }
+impl Transport {
+    /// Binds this member's address.
+    pub async fn listen(&self) -> io::Result<Server> {
+        let listener = listen(&**self.network(), &self.own_address()?).await?;
+        let (limits, kind) = (Limits::default(), PortKind::Usual);
+        Ok(Server { listener, transport: self.clone(), limits, kind })
     }
+}
 
+impl Server {
     pub fn with_limits(self, limits: Limits) -> Self {
         Self { limits, ..self }
     }
@@ -59,11 +64,11 @@ impl Server {
         F: Future<Output = Result<Response, Refusal>> + Send + 'static,
     {
         let Self { listener, transport, limits, kind } = self;
-        let seats = Seats::new(limits.connections, listener.room());
-        let limits = Limits { connections: seats.count(), ..limits };
-        let port = Arc::new(Port { transport, limits, kind, handler, seats: Mutex::default() });
-        accept_all(listener, seats, limits, shutdown, |stream, room| {
-            port.clone().attend(stream, room)
+        let slots = Slots::new(limits.connections, listener.room());
+        let limits = Limits { connections: slots.count(), ..limits };
+        let port = Arc::new(Port { transport, limits, kind, handler, slots: Mutex::default() });
+        accept_all(listener, slots, limits, shutdown, |stream, room| {
+            port.clone().serve_connection(stream, room)
         })
         .await;
     }
@@ -75,7 +80,7 @@ struct Port<H> {
     kind: PortKind,
     handler: H,
     /// Each of a member's connections holds a clone of its entry.
-    seats: Mutex<BTreeMap<String, Arc<()>>>,
+    slots: Mutex<BTreeMap<String, Arc<()>>>,
 }
 
 impl<H, F> Port<H>
@@ -83,14 +88,14 @@ where
     H: Fn(Caller, Request) -> F,
     F: Future<Output = Result<Response, Refusal>>,
 {
-    async fn attend(self: Arc<Self>, stream: Guarded, room: Result<Newcomer, Refusal>) {
+    async fn serve_connection(self: Arc<Self>, stream: Guarded, room: Result<Newcomer, Refusal>) {
         let handshake = timeout(self.limits.handshake_timeout(), self.transport.identify(stream));
         let (stream, member) = match handshake.await {
             Ok(Ok(identified)) => identified,
             Ok(Err(error)) => return tracing::debug!(%error, "a handshake failed"),
             Err(_) => return tracing::debug!("a handshake timed out"),
         };
-        let (caller, _seat) = match room.and_then(|_newcomer| self.admit(member)) {
+        let (caller, _slot) = match room.and_then(|_newcomer| self.admit(member)) {
             Ok(admitted) => admitted,
             Err(refusal) => return turn_away(stream, self.counted(refusal)).await,
         };
@@ -128,14 +133,14 @@ where
     fn admit(&self, member: Option<Member>) -> Result<(Caller, Arc<()>), Refusal> {
         let member = member.ok_or_else(|| Refusal::forbidden("this key is not in the roster"))?;
         let limit = self.limits.connections_per_member;
-        let mut seats = self.seats.lock();
-        let held = |seat: &Arc<()>| Arc::strong_count(seat) - 1;
-        let is_crowded = seats.values().map(held).sum::<usize>() >= self.limits.connections / 4 * 3;
+        let mut slots = self.slots.lock();
+        let held = |slot: &Arc<()>| Arc::strong_count(slot) - 1;
+        let is_crowded = slots.values().map(held).sum::<usize>() >= self.limits.connections / 4 * 3;
         let limit = if is_crowded { limit.min(FEW_CONNECTIONS) } else { limit };
-        let seat = seats.entry(member.name.clone()).or_default();
-        if held(seat) >= limit {
+        let slot = slots.entry(member.name.clone()).or_default();
+        if held(slot) >= limit {
             return Err(Refusal::unavailable(format!("a member may hold {limit} connections")));
         }
-        Ok((Arc::new(member), seat.clone()))
+        Ok((Arc::new(member), slot.clone()))
     }
 }

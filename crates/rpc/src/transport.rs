@@ -5,18 +5,15 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rootbook_io::{Listener, Network, Stream};
+use rootbook_io::{Network, Stream};
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::guarded::Guarded;
-use crate::peer::{Pool, Target};
-use crate::{
-    CredentialError, Credentials, Member, NodeKey, Peer, Role, Roster, RosterDesk, Server, Vitals,
-    tls,
-};
+use crate::pool::Pool;
+use crate::{CredentialError, Credentials, Member, NodeKey, Roster, RosterSync, Vitals, tls};
 
 /// rustls asks its socket for 4 KiB at a time, which would be 600 system calls a batch.
 const READ_AHEAD_BYTES: usize = 128 * 1024;
@@ -36,7 +33,7 @@ struct Shared {
     roster: watch::Sender<Arc<Roster>>,
     pools: Mutex<BTreeMap<String, Arc<Pool>>>,
     vitals: Vitals,
-    roster_desk: RosterDesk,
+    roster_sync: RosterSync,
 }
 
 #[derive(Clone)]
@@ -98,7 +95,7 @@ impl Transport {
             roster,
             pools: Mutex::default(),
             vitals: Vitals::default(),
-            roster_desk: RosterDesk::default(),
+            roster_sync: RosterSync::default(),
         };
         Self { shared: Arc::new(shared), listen_address: None }
     }
@@ -121,8 +118,8 @@ impl Transport {
         &self.shared.vitals
     }
 
-    pub fn roster_desk(&self) -> &RosterDesk {
-        &self.shared.roster_desk
+    pub fn roster_desk(&self) -> &RosterSync {
+        &self.shared.roster_sync
     }
 
     pub fn roster(&self) -> Arc<Roster> {
@@ -162,26 +159,16 @@ impl Transport {
         self.shared.security.lock().clone()
     }
 
-    /// Binds this member's address.
-    pub async fn listen(&self) -> io::Result<Server> {
-        let address = match &self.listen_address {
-            Some(address) => address.to_string(),
-            None => self.find(self.name())?.1,
-        };
-        Ok(Server::new(listen(&*self.shared.network, &address).await?, self.clone()))
+    /// The address to bind.
+    pub(crate) fn own_address(&self) -> io::Result<String> {
+        match &self.listen_address {
+            Some(address) => Ok(address.to_string()),
+            None => Ok(self.find(self.name())?.1),
+        }
     }
 
-    /// The member `name`, looked up in the roster at each dial.
-    pub fn peer(&self, name: &str) -> Peer {
-        let pool = self.shared.pools.lock().entry(name.into()).or_default().clone();
-        Peer::new(name, Target::Member(self.clone()), pool)
-    }
-
-    /// Every other member that has `role` now.
-    pub fn peers(&self, role: Role) -> Vec<Peer> {
-        let roster = self.roster();
-        let others = roster.with_role(role).filter(|member| member.name != self.name());
-        others.map(|member| self.peer(&member.name)).collect()
+    pub(crate) fn pool(&self, name: &str) -> Arc<Pool> {
+        self.shared.pools.lock().entry(name.into()).or_default().clone()
     }
 
     fn find(&self, name: &str) -> io::Result<(Member, String)> {
@@ -269,11 +256,4 @@ async fn swap_keys(stream: &mut impl Stream, own: [u8; 32]) -> io::Result<[u8; 3
     stream.write_all(&own).await?;
     stream.read_exact(&mut theirs).await?;
     Ok(theirs)
-}
-
-pub(crate) async fn listen(network: &dyn Network, address: &str) -> io::Result<Box<dyn Listener>> {
-    let explain = |error: io::Error| {
-        io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
-    };
-    network.listen(address).await.map_err(explain)
 }

@@ -50,7 +50,7 @@ fn read_one(disk: &dyn Disk, name: &str) -> io::Result<AssetList> {
     }
 }
 
-/// Durably.
+/// Writes and syncs both files.
 pub(super) fn write(disk: &dyn Disk, list: &AssetList) -> io::Result<()> {
     let mut contents = list.encode();
     contents.extend(crc32fast::hash(&contents).to_be_bytes());

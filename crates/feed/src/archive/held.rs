@@ -1,4 +1,4 @@
-//! A batch in memory, whose slices may still be arriving.
+//! A batch held in memory, whose slices may still be arriving, with the forms derived from them.
 
 use std::sync::{Arc, OnceLock};
 

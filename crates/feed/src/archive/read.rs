@@ -75,7 +75,20 @@ impl Archive {
         Held::new(batch, self.0.workers.clone())
     }
 
-    /// Tells the mender of any damage.
+    /// Queues the header for repair. It counts as damage if any of `slots`, which were read with it,
+    /// is damaged, and otherwise as a gap.
+    pub(super) fn found_absent_header(&self, batch: BatchNumber, slots: &[Slot]) {
+        if self.0.state.lock().absent_headers.insert(batch)
+            && let Some(Slot::Damaged(damage)) =
+                slots.iter().find(|slot| matches!(slot, Slot::Damaged(_)))
+        {
+            tracing::warn!(%damage, "found damage in the archive");
+            self.0.meters.damaged.inc();
+        }
+        self.0.to_repair.notify_one();
+    }
+
+    /// Queues any damage for repair.
     pub(super) async fn read_file(
         &self,
         lane: Lane,
@@ -93,8 +106,8 @@ impl Archive {
             Err(damage) => {
                 if self.0.state.lock().suspects.insert(batch) {
                     tracing::warn!(%damage, "found damage in the archive");
-                    self.0.mending.damaged.inc();
-                    self.0.to_mend.notify_one();
+                    self.0.meters.damaged.inc();
+                    self.0.to_repair.notify_one();
                 }
                 Err(damage.into())
             }

@@ -44,7 +44,7 @@ pub(super) struct State {
     /// Batches whose files failed a read, or are missing above the floor.
     pub(super) suspects: BTreeSet<BatchNumber>,
     /// Damaged batches that no ledger node keeps. Only a backfill may yet find them.
-    pub(super) unmended: BTreeSet<BatchNumber>,
+    pub(super) unrepaired: BTreeSet<BatchNumber>,
     /// For each of these batches, the run of absent headers that ends with it is to be fetched.
     pub(super) absent_headers: BTreeSet<BatchNumber>,
 
@@ -102,10 +102,10 @@ impl State {
     }
 
     pub(super) fn is_damaged(&self, batch: BatchNumber) -> bool {
-        self.suspects.contains(&batch) || self.unmended.contains(&batch)
+        self.suspects.contains(&batch) || self.unrepaired.contains(&batch)
     }
 
-    pub(super) fn needs_mending(&self) -> bool {
+    pub(super) fn needs_repair(&self) -> bool {
         !self.suspects.is_empty() || !self.absent_headers.is_empty()
     }
 
@@ -129,7 +129,7 @@ impl State {
     /// Queues a batch unless it is kept already, and says whether it is the new head.
     pub(super) fn enqueue(&mut self, batch: &Batch) -> bool {
         let number = batch.number();
-        let is_suspect = self.suspects.remove(&number) | self.unmended.remove(&number);
+        let is_suspect = self.suspects.remove(&number) | self.unrepaired.remove(&number);
         if self.is_unwritten(number) {
             return false;
         }
@@ -185,7 +185,7 @@ impl State {
     pub(super) fn forget(&mut self, batch: BatchNumber) {
         self.stored_bytes -= self.stored.remove(&batch).unwrap_or(0);
         self.suspects.remove(&batch);
-        self.unmended.remove(&batch);
+        self.unrepaired.remove(&batch);
         // A repair that is queued is read from memory until it is written, and is pruned then.
         if !self.is_unwritten(batch) && self.held.remove(&batch).is_some() {
             let is_it = |&(cached, _): &(BatchNumber, u64)| cached == batch;

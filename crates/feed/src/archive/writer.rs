@@ -1,16 +1,17 @@
-//! The one task that changes the archive's files: it writes behind, and prunes.
+//! Appending, and the one task that changes the archive's files: it writes behind, and prunes.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rootbook_io::{Disk, Lane, reached};
-use rootbook_protocol::{AssetList, BatchNumber, SignedHeader};
+use rootbook_protocol::{AssetList, BatchNumber, Published, SignedHeader};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::retention::{Space, excess};
 use super::state::State;
-use super::{Archive, WriteError, asset_file, batch_file, header_file, same_header};
+use super::{Archive, FOLDER, WriteError, asset_file, batch_file, header_file, same_header};
 use crate::Batch;
 
 /// Small enough that a long backlog shows progress, and has few files open.
@@ -99,6 +100,57 @@ impl Group {
 }
 
 impl Archive {
+    /// Durably starts the archive in a new node's data folder. Blocks.
+    pub fn found(data: &dyn Disk, genesis: Published, assets: AssetList) -> io::Result<()> {
+        let genesis = Batch::whole(Arc::new(genesis), Arc::new(assets), Vec::new());
+        assert!(genesis.is_whole(), "only batch 0 has no delta");
+        let headers = vec![genesis.published.signed];
+        let group = Group::new(vec![genesis], headers, &State::default());
+        group.write(&*data.folder(FOLDER)?).map(drop).map_err(io::Error::other)
+    }
+
+    /// Adds a [whole](Batch::whole) batch, which the caller has computed or checked.
+    ///
+    /// A new batch waits for nothing unless the backlog is full. One that is already here changes
+    /// nothing.
+    pub async fn append(&self, batch: Batch) -> Result<(), WriteError> {
+        assert!(batch.is_whole(), "an archive takes every slice, in the open form");
+        let (number, signed) = (batch.number(), batch.published.signed);
+        if let Ok(kept) = self.header(number).await {
+            same_header(&kept, &signed)?;
+        }
+        self.until(|state| {
+            if let Some(cause) = &state.stopped {
+                return Some(Err(WriteError::Stopped(cause.clone())));
+            }
+            let backlog = state.backlog_bytes;
+            (backlog == 0 || backlog < self.0.settings.backlog_bytes).then(|| {
+                state.hold(&batch, &self.0.workers)?;
+                if state.newest().is_some_and(|newest| newest + 1 < number) {
+                    self.0.to_backfill.notify_one();
+                }
+                if state.enqueue(&batch) {
+                    self.0.head.send_replace(Some(batch.published.clone()));
+                }
+                Ok(())
+            })
+        })
+        .await?;
+        self.0.changed.notify_waiters();
+        self.0.to_write.notify_one();
+        if self.0.state.lock().needs_repair() {
+            self.0.to_repair.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Shows streams the slices that have arrived of a batch that is appended later.
+    pub(crate) fn preview(&self, partial: &Batch) -> Result<(), WriteError> {
+        self.0.state.lock().hold(partial, &self.0.workers)?;
+        self.0.changed.notify_waiters();
+        Ok(())
+    }
+
     /// Writes and prunes until `shutdown`, and then writes what is left, if the disk takes it.
     pub async fn run(&self, shutdown: CancellationToken) -> Result<(), WriteError> {
         let ended = self.write_behind(&shutdown).await;

@@ -6,10 +6,10 @@ use rootbook_protocol::{Form, SignedHeader, SliceRange};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::outlet::{Outlet, Part, Slice};
-use super::probe::Gauge;
+use super::merger::{Merger, Part, Slice};
+use super::probe::StreamState;
 use super::reading::Subscription;
-use super::{FeedClient, FeedError, Sources, lanes};
+use super::{FeedClient, FeedError, Sources, catch_up};
 use crate::Batch;
 use crate::frames::Extra;
 
@@ -22,7 +22,7 @@ pub struct Follower {
     parts: mpsc::Receiver<Result<Part, FeedError>>,
     arriving: Option<Batch>,
     ended: Option<FeedError>,
-    gauge: Arc<Gauge>,
+    state: Arc<StreamState>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -47,19 +47,19 @@ impl FeedClient {
     ) -> Follower {
         assert!(range.fits(after.header.slicing), "the ledger has no such slices");
         let (sender, parts) = mpsc::channel(READ_AHEAD_PARTS);
-        let outlet = Outlet::new(after, range, sender);
-        let subscription = Subscription { client: self.clone(), form, extra, outlet };
-        let gauge = Arc::new(Gauge::at(after.header.batch));
-        let main = gauge.clone();
+        let merger = Merger::new(after, range, sender);
+        let subscription = Subscription { client: self.clone(), form, extra, merger };
+        let state = Arc::new(StreamState::at(after.header.batch));
+        let main = state.clone();
         let task = tokio::spawn(async move {
             let error = match subscription.client.remember(&after) {
-                Ok(()) => lanes::run(&subscription, &main).await,
+                Ok(()) => catch_up::run(&subscription, &main).await,
                 Err(evidence) => FeedError::Contradiction(evidence),
             };
             main.progress.lock().source = None;
-            subscription.outlet.end(error).await;
+            subscription.merger.end(error).await;
         });
-        Follower { parts, arriving: None, ended: None, gauge, _task: AbortOnDropHandle::new(task) }
+        Follower { parts, arriving: None, ended: None, state, _task: AbortOnDropHandle::new(task) }
     }
 }
 
@@ -117,6 +117,6 @@ impl Follower {
 
     /// The source that is being read, if any answers.
     pub fn source(&self) -> Option<String> {
-        self.gauge.supplier()
+        self.state.supplier()
     }
 }

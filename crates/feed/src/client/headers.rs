@@ -1,29 +1,28 @@
 //! Deciding whether the ledger signed a header, across changes of key, and noticing forks.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rootbook_io::Lane;
-use rootbook_protocol::{BatchNumber, Encoded, Evidence, KeyId, Keyring, PublicKey, Published};
+use rootbook_protocol::{BatchNumber, Encoded, Evidence, Keyring, Published};
 use rootbook_protocol::{SignedHeader, TrustError};
-use rootbook_rpc::{CallError, Peer};
+use rootbook_rpc::{Call, CallError, Peer, Route};
 
 use super::{FeedClient, FeedError, Miss, expect};
-use crate::MAX_HEADERS;
 use crate::frames::malformed;
+use crate::{MAX_HEADERS, SEEN};
 
 /// How many of the newest headers every later sighting is compared with.
 const REMEMBERED: usize = 128;
 
-#[derive(Default)]
-pub(super) struct Seen {
-    headers: BTreeMap<BatchNumber, SignedHeader>,
-    /// The keys that signed headers have named, each after its header's signer, whom the trust file
-    /// may yet retire.
-    keys: BTreeSet<(KeyId, PublicKey)>,
-}
-
 impl FeedClient {
+    /// Shows the newest header that we have seen, so that a ledger that has lost it halts.
+    pub(super) fn with_newest_seen(&self, call: Call) -> Call {
+        match self.newest_seen() {
+            Some(signed) => call.header(SEEN, signed.to_string()),
+            None => call,
+        }
+    }
+
     /// The newest validly signed header from any source.
     pub fn newest_seen(&self) -> Option<SignedHeader> {
         self.0.seen.lock().headers.last_key_value().map(|(_, signed)| *signed)
@@ -105,7 +104,7 @@ impl FeedClient {
     }
 
     async fn learn_handovers(&self, source: &Peer) -> Result<Vec<SignedHeader>, Miss> {
-        let call = self.get(source, "/v1/handovers");
+        let call = self.get(source, Route::Handovers.path());
         let bytes = call.bytes(MAX_HEADERS * SignedHeader::BYTES).await?;
         let handovers = SignedHeader::decode_joined(&bytes).map_err(malformed)?;
         let keyring = self.keyring();
@@ -135,7 +134,8 @@ impl FeedClient {
         count: usize,
     ) -> Result<Vec<SignedHeader>, CallError> {
         let count = count.clamp(1, MAX_HEADERS);
-        let call = self.get(source, &format!("/v1/headers?from={from}&count={count}"));
+        let call =
+            self.get(source, &format!("{}?from={from}&count={count}", Route::Headers.path()));
         let bytes = call.bytes(count * SignedHeader::BYTES).await?;
         let run = SignedHeader::decode_joined(&bytes).map_err(malformed)?;
         let is_in_place = |(signed, index): (&SignedHeader, u64)| {

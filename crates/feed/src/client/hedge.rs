@@ -12,12 +12,12 @@ use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture, pending};
 use rootbook_io::reached;
 use rootbook_protocol::{BatchNumber, Evidence, FrameKind};
-use rootbook_rpc::{CallError, Peer};
+use rootbook_rpc::{CallError, Peer, Route};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Miss;
-use super::probe::Gauge;
+use super::probe::StreamState;
 use super::reading::{Reading, Subscription};
 use crate::frames::{Frames, head_in};
 
@@ -32,7 +32,7 @@ const MOST_LATENESS: Duration = Duration::from_millis(500);
 type News = Option<(Peer, BatchNumber)>;
 
 /// Backs up the stream that `main` measures. Ends only on a contradiction.
-pub(super) async fn run(subscription: &Subscription, main: &Gauge) -> Evidence {
+pub(super) async fn run(subscription: &Subscription, main: &StreamState) -> Evidence {
     let least = Duration::from_millis(subscription.client.0.settings.hedge_ms);
     let (sender, mut news) = watch::channel(None);
     let mut listening = std::pin::pin!(listen(subscription, main, sender));
@@ -42,7 +42,7 @@ pub(super) async fn run(subscription: &Subscription, main: &Gauge) -> Evidence {
         let (start, mut starting) = watch::channel(None);
         let patience = if second.is_terminated() { least.max(2 * usual) } else { least };
         let may_help = usual <= MOST_LATENESS;
-        let mut judging = std::pin::pin!(async {
+        let mut timing = std::pin::pin!(async {
             news.changed().await.expect("the listener never ends");
             let (source, batch) = news.borrow_and_update().clone()?;
             let hedge = || {
@@ -50,7 +50,7 @@ pub(super) async fn run(subscription: &Subscription, main: &Gauge) -> Evidence {
                     start.send_replace(Some(source));
                 }
             };
-            judge(subscription, main, batch, patience, hedge).await
+            time_arrival(subscription, main, batch, patience, hedge).await
         });
         let arrival = loop {
             tokio::select! {
@@ -62,7 +62,7 @@ pub(super) async fn run(subscription: &Subscription, main: &Gauge) -> Evidence {
                     let source = starting.borrow_and_update().clone().expect("it has been sent");
                     second.set(read_once(subscription, main, source).fuse());
                 }
-                arrival = &mut judging => break arrival,
+                arrival = &mut timing => break arrival,
             }
         };
         if let Some((took, is_from_main)) = arrival {
@@ -77,14 +77,14 @@ pub(super) async fn run(subscription: &Subscription, main: &Gauge) -> Evidence {
 
 /// Calls `hedge` if `batch` is late. Gives how long it took, and whether the main stream brought
 /// it.
-async fn judge(
-    Subscription { outlet, client, .. }: &Subscription,
-    main: &Gauge,
+async fn time_arrival(
+    Subscription { merger, client, .. }: &Subscription,
+    main: &StreamState,
     batch: BatchNumber,
     patience: Duration,
     hedge: impl FnOnce(),
 ) -> Option<(Duration, bool)> {
-    if batch > outlet.last().header.batch + MOST_BATCHES_BEHIND {
+    if batch > merger.last().header.batch + MOST_BATCHES_BEHIND {
         return None;
     }
     let heard_at = Instant::now();
@@ -96,22 +96,26 @@ async fn judge(
         let progress = main.progress.lock();
         // A very large batch is late from any source, though its bytes come as fast as ever.
         let is_flowing = progress.total_bytes - before > progress.last_batch_bytes;
-        if !is_flowing && !outlet.is_full() {
+        if !is_flowing && !merger.is_full() {
             break;
         }
     }
-    if outlet.last().header.batch >= batch {
+    if merger.last().header.batch >= batch {
         return None;
     }
     hedge();
-    timeout(client.stall(), outlet.passed(batch)).await.ok()?;
+    timeout(client.stall(), merger.passed(batch)).await.ok()?;
     Some((heard_at.elapsed(), main.has_finished(batch)))
 }
 
-async fn read_once(subscription: &Subscription, main: &Gauge, source: Peer) -> Option<Evidence> {
-    let gauge = Arc::new(Gauge::at(subscription.outlet.last().header.batch));
-    *main.second.lock() = Arc::downgrade(&gauge);
-    match Reading::new(subscription, subscription.outlet.range, &gauge).read(&source).await {
+async fn read_once(
+    subscription: &Subscription,
+    main: &StreamState,
+    source: Peer,
+) -> Option<Evidence> {
+    let state = Arc::new(StreamState::at(subscription.merger.last().header.batch));
+    *main.second.lock() = Arc::downgrade(&state);
+    match Reading::new(subscription, subscription.merger.range, &state).read(&source).await {
         Err(Miss::Ledger(evidence)) => Some(evidence),
         Ok(_) | Err(Miss::Source(_)) => None,
     }
@@ -120,7 +124,7 @@ async fn read_once(subscription: &Subscription, main: &Gauge, source: Peer) -> O
 /// Tells of each batch that the next best source gets.
 async fn listen(
     subscription: &Subscription,
-    main: &Gauge,
+    main: &StreamState,
     news: watch::Sender<News>,
 ) -> Infallible {
     let client = &subscription.client;
@@ -133,7 +137,7 @@ async fn listen(
         order.into_iter().find(|source| source.name() != current)
     };
     let hear = async |source: &Peer| -> Result<Infallible, CallError> {
-        let reply = source.get("/v1/heads").timeout(client.stall()).send().await?;
+        let reply = source.get(Route::Heads.path()).timeout(client.stall()).send().await?;
         let mut frames = Frames::new(reply, client.stall());
         loop {
             if let (FrameKind::Head, payload) = frames.next().await? {

@@ -27,7 +27,7 @@ const SLOWED_PROBES: u32 = 2;
 /// A source that lags again is shunned twice as long as the last time, up to this many times.
 const MOST_DOUBLINGS: u32 = 4;
 /// Probes in a row at which a source must have kept up before its past is forgotten.
-const REDEEMING_PROBES: u32 = 20;
+const FORGETTING_PROBES: u32 = 20;
 
 pub(super) struct Advice {
     pub(super) better: Peer,
@@ -44,17 +44,17 @@ pub(super) enum Activity {
 }
 
 /// What others can see of one stream, across its connections.
-pub(super) struct Gauge {
+pub(super) struct StreamState {
     pub(super) progress: Mutex<Progress>,
     pub(super) advised: Notify,
     pub(super) connected: Notify,
     /// The [hedge](super::hedge), while there is one.
-    pub(super) second: Mutex<Weak<Gauge>>,
+    pub(super) second: Mutex<Weak<StreamState>>,
     /// The newest batch that this very stream has read to its end.
     finished: watch::Sender<BatchNumber>,
 }
 
-impl Gauge {
+impl StreamState {
     pub(super) fn at(batch: BatchNumber) -> Self {
         let (progress, finished) = (Mutex::new(Progress::at(batch)), watch::Sender::new(batch));
         let (advised, connected, second) = Default::default();
@@ -84,7 +84,7 @@ impl Gauge {
 
     pub(super) async fn finished(&self, batch: BatchNumber) {
         let mut finished = self.finished.subscribe();
-        finished.wait_for(|&now| now >= batch).await.expect("the gauge holds the sender");
+        finished.wait_for(|&now| now >= batch).await.expect("the state holds the sender");
     }
 }
 
@@ -159,7 +159,7 @@ pub(super) enum Lag {
 
 /// What the probes of one connection have found.
 #[derive(Default)]
-struct Record {
+struct ProbeHistory {
     connection: u64,
     /// The newest head elsewhere at the last probe, and how far behind it we were.
     elsewhere: Option<BatchNumber>,
@@ -171,17 +171,18 @@ struct Record {
     slowed_probes: u32,
 }
 
-impl Record {
+impl ProbeHistory {
     /// Whether the source has kept us from a batch that others had a whole probe ago.
     fn find_lag(
         &mut self,
         progress: &mut Progress,
         elsewhere: BatchNumber,
-        has_past: bool,
+        has_lagged: bool,
     ) -> Option<Lag> {
         if self.connection != progress.connections {
             // Back at a source that has lagged, we expect what the one that we left was giving.
-            let usual_bytes = if has_past && self.level_probes > 0 { self.usual_bytes } else { 0 };
+            let usual_bytes =
+                if has_lagged && self.level_probes > 0 { self.usual_bytes } else { 0 };
             *self = Self { connection: progress.connections, usual_bytes, ..Self::default() };
         }
         let in_a_row = |count: u32, holds: bool| if holds { count.saturating_add(1) } else { 0 };
@@ -209,11 +210,14 @@ impl Record {
 }
 
 /// Advises the reader when to move. Ends only on a fork.
-pub(super) async fn run(client: &FeedClient, Gauge { progress, advised, .. }: &Gauge) -> Evidence {
+pub(super) async fn run(
+    client: &FeedClient,
+    StreamState { progress, advised, .. }: &StreamState,
+) -> Evidence {
     let period = Duration::from_millis(client.0.settings.probe_ms.max(1));
     let mut ticks = interval(period);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut record = Record::default();
+    let mut history = ProbeHistory::default();
     // How many connections to each source have lagged, and the last of them.
     let mut lags = BTreeMap::<String, (u32, u64)>::new();
     loop {
@@ -243,18 +247,18 @@ pub(super) async fn run(client: &FeedClient, Gauge { progress, advised, .. }: &G
         if progress.source.as_ref().map(Peer::name) != Some(current.name()) {
             continue;
         }
-        let lag = record.find_lag(&mut progress, elsewhere, lags.contains_key(current.name()));
-        if record.level_probes == REDEEMING_PROBES {
+        let lag = history.find_lag(&mut progress, elsewhere, lags.contains_key(current.name()));
+        if history.level_probes == FORGETTING_PROBES {
             lags.remove(current.name());
         }
         let better = if lag.is_some() {
             let (times, connection) = lags.entry(current.name().into()).or_default();
-            *times += u32::from(mem::replace(connection, record.connection) != record.connection);
+            *times += u32::from(mem::replace(connection, history.connection) != history.connection);
             client.shun_for(&current, 1 << times.saturating_sub(1).min(MOST_DOUBLINGS));
             tracing::info!(source = current.name(), "a source of the feed lags");
             heads.iter().find(|(_, head)| *head == elsewhere)
         } else {
-            // Going home keeps the followers spread, and off the ledger nodes.
+            // Going back to its own source keeps the followers spread, and off the ledger nodes.
             let home = order.first().map(Peer::name);
             let is_ready = |head: BatchNumber| head >= reached && head + 1 >= elsewhere;
             heads.iter().find(|(source, head)| Some(source.name()) == home && is_ready(*head))
@@ -301,18 +305,19 @@ mod tests {
         for activity in [Activity::Receiving, Activity::Checking, Activity::WaitingForConsumer] {
             let mut progress = Progress { announced: 6, ..Progress::at(5) };
             progress.begin(activity);
-            let mut record = Record::default();
-            let blamed = (10..30).any(|head| record.find_lag(&mut progress, head, false).is_some());
+            let mut history = ProbeHistory::default();
+            let blamed =
+                (10..30).any(|head| history.find_lag(&mut progress, head, false).is_some());
             assert_eq!(blamed, activity == Activity::Receiving);
         }
     }
 
     /// The probe at which a source is blamed that sends this much and finishes no batch.
     fn blamed_at(level_probes: u64, bytes: u64) -> (u64, Lag) {
-        let mut record = Record::default();
+        let mut history = ProbeHistory::default();
         let mut probe = |finished, elsewhere, received_bytes| {
             let mut progress = Progress { announced: 99, received_bytes, ..Progress::at(finished) };
-            record.find_lag(&mut progress, elsewhere, false)
+            history.find_lag(&mut progress, elsewhere, false)
         };
         assert!((1..=level_probes).all(|batch| probe(batch, batch, 1000).is_none()));
         (1..).find_map(|at| Some((at, probe(level_probes, level_probes + at, bytes)?))).unwrap()

@@ -12,12 +12,13 @@ use parking_lot::Mutex;
 use rootbook_io::reached;
 use rootbook_protocol::{AssetList, Encoded, Evidence, Form, FrameKind, LinkError, Published};
 use rootbook_protocol::{SignedHeader, SliceRange};
-use rootbook_rpc::{CallError, Peer};
+use rootbook_rpc::{CallError, Peer, Route};
 use tokio::time::{sleep, timeout};
 
-use super::outlet::{Outlet, Slice};
-use super::probe::{self, Activity, Gauge, Lag, Progress};
-use super::{FeedClient, FeedError, Miss, Round, expect};
+use super::handle::Round;
+use super::merger::{Merger, Slice};
+use super::probe::{self, Activity, Lag, Progress, StreamState};
+use super::{FeedClient, FeedError, Miss, expect};
 use crate::frames::{Extra, Frames, head_in, malformed};
 use crate::short::MAX_SHORT_BYTES;
 use crate::{Batch, Inserts};
@@ -30,19 +31,19 @@ pub(super) struct Subscription {
     pub(super) client: FeedClient,
     pub(super) form: Form,
     pub(super) extra: Extra,
-    pub(super) outlet: Outlet,
+    pub(super) merger: Merger,
 }
 
 pub(super) struct Reading<'a> {
     client: &'a FeedClient,
     form: Form,
     extra: Extra,
-    outlet: &'a Outlet,
-    /// The slices that this stream reads, which may be only some of the outlet's.
+    merger: &'a Merger,
+    /// The slices that this stream reads, which may be only some of the merger's.
     range: SliceRange,
     /// The batch that the connection is reading on from.
     last: SignedHeader,
-    gauge: &'a Gauge,
+    state: &'a StreamState,
     progress: &'a Mutex<Progress>,
 }
 
@@ -62,14 +63,18 @@ pub(super) struct Move {
 }
 
 impl<'a> Reading<'a> {
-    pub(super) fn new(subscription: &'a Subscription, range: SliceRange, gauge: &'a Gauge) -> Self {
-        let Subscription { ref client, form, extra, ref outlet } = *subscription;
-        let (last, progress) = (outlet.last(), &gauge.progress);
-        Self { client, form, extra, outlet, range, last, gauge, progress }
+    pub(super) fn new(
+        subscription: &'a Subscription,
+        range: SliceRange,
+        state: &'a StreamState,
+    ) -> Self {
+        let Subscription { ref client, form, extra, ref merger } = *subscription;
+        let (last, progress) = (merger.last(), &state.progress);
+        Self { client, form, extra, merger, range, last, state, progress }
     }
 
     pub(super) async fn run(mut self) -> FeedError {
-        let probe = probe::run(self.client, self.gauge);
+        let probe = probe::run(self.client, self.state);
         tokio::select! {
             biased;
             error = self.read_any() => error,
@@ -80,7 +85,7 @@ impl<'a> Reading<'a> {
     async fn read_any(&mut self) -> FeedError {
         let mut better: Option<Move> = None;
         'rounds: loop {
-            let (mut round, began_at) = (Round::default(), self.outlet.last().header.batch);
+            let (mut round, began_at) = (Round::default(), self.merger.last().header.batch);
             let mut untried = VecDeque::from(self.client.order());
             while let Some(Move { to: source, from }) =
                 better.take().or_else(|| Some(Move { to: untried.pop_front()?, from: None }))
@@ -95,7 +100,7 @@ impl<'a> Reading<'a> {
                 self.progress.lock().source = None;
                 match ended {
                     // A source that is far ahead looks best, and may be the one that pruned the
-                    // batch. Going back to it would keep the round from ever reaching a verdict.
+                    // batch. Going back to it would keep the round from ever reaching a conclusion.
                     Ok(advice) => {
                         better = Some(advice).filter(|it| !round.gone.contains(it.to.name()))
                     }
@@ -103,11 +108,11 @@ impl<'a> Reading<'a> {
                     Err(Miss::Source(error)) => round.note(self.client, &source, error),
                 }
                 // What the other sources said was about an earlier batch.
-                if self.outlet.last().header.batch > began_at {
+                if self.merger.last().header.batch > began_at {
                     continue 'rounds;
                 }
             }
-            if let FeedError::Gone = round.verdict(self.client) {
+            if let FeedError::Gone = round.conclude(self.client) {
                 return FeedError::Gone;
             }
             sleep(Duration::from_millis(self.client.0.settings.retry_ms)).await;
@@ -118,13 +123,13 @@ impl<'a> Reading<'a> {
     /// takes several round trips over its first, and a new relay moves most followers at once.
     /// Ends only on a contradiction.
     fn overlap(&self, left: Option<Connection>) -> impl Future<Output = Evidence> + use<'a> {
-        let Self { client, form, extra, outlet, range, last, gauge: main, .. } = *self;
+        let Self { client, form, extra, merger, range, last, state: main, .. } = *self;
         async move {
             let Some(left) = left else { return pending().await };
             reached!("feed: a follower goes back to its own source");
-            let gauge = &Gauge::at(last.header.batch);
-            let progress = &gauge.progress;
-            let mut old = Reading { client, form, extra, outlet, range, last, gauge, progress };
+            let state = &StreamState::at(last.header.batch);
+            let progress = &state.progress;
+            let mut old = Reading { client, form, extra, merger, range, last, state, progress };
             tokio::select! {
                 biased;
                 _ = timeout(client.stall(), main.finished(last.header.batch + 1)) => {}
@@ -136,14 +141,15 @@ impl<'a> Reading<'a> {
 
     /// Reads one source until it fails, or the probe names a better one.
     pub(super) async fn read(&mut self, source: &Peer) -> Result<Move, Miss> {
-        self.last = self.outlet.last();
+        self.last = self.merger.last();
         let (form, from, range) = (self.form, self.last.header.batch + 1, self.range);
         let extra = self.extra.query();
-        let call = source.get(&format!("/v1/stream/{form}?from={from}&slices={range}{extra}"));
-        let reply = self.client.as_witness(call).timeout(self.client.stall()).send().await?;
+        let path = Route::Stream.with(&[&form]);
+        let call = source.get(&format!("{path}?from={from}&slices={range}{extra}"));
+        let reply = self.client.with_newest_seen(call).timeout(self.client.stall()).send().await?;
         let frames = Frames::new(reply, self.client.stall());
         self.progress.lock().connect(source, from - 1);
-        self.gauge.connected.notify_one();
+        self.state.connected.notify_one();
         tracing::debug!(source = source.name(), from, "following");
         self.read_on(Connection { source: source.clone(), frames, assets: None, inserts: vec![] })
             .await
@@ -193,7 +199,7 @@ impl<'a> Reading<'a> {
             if let Some(better) = self.take_advice(is_heeded) {
                 return better;
             }
-            self.gauge.advised.notified().await;
+            self.state.advised.notified().await;
         }
     }
 
@@ -237,8 +243,8 @@ impl<'a> Reading<'a> {
 
         // Even a faulty start is passed on, so that a relay shows it to its auditors.
         let (published, assets) = (published.clone(), assets.clone().unwrap_or_default());
-        let batch = Batch::new(published, assets, self.form, self.outlet.range, Vec::new());
-        self.pass_on(self.outlet.start(self.last, Batch { inserts, ..batch })).await?;
+        let batch = Batch::new(published, assets, self.form, self.merger.range, Vec::new());
+        self.pass_on(self.merger.start(self.last, Batch { inserts, ..batch })).await?;
         fault.map_or(Ok(()), |evidence| Err(Miss::Ledger(evidence)))
     }
 
@@ -287,12 +293,12 @@ impl<'a> Reading<'a> {
             if group_bytes >= self.client.0.settings.check_bytes || slice == self.range.last() {
                 batch_bytes += mem::take(&mut group_bytes) as u64;
                 let (first, group) = (slice + 1 - group.len(), mem::take(&mut group));
-                self.pass_on(self.outlet.slices(published.signed, first, group)).await?;
+                self.pass_on(self.merger.slices(published.signed, first, group)).await?;
             }
         }
         self.last = published.signed;
         tracing::debug!(batch = published.batch(), bytes = batch_bytes, "arrived");
-        self.gauge.finish(published.batch(), batch_bytes);
+        self.state.finish(published.batch(), batch_bytes);
         Ok(None)
     }
 

@@ -1,4 +1,4 @@
-//! Which batches the annals hold each auditor's cosignature of, as runs of batches in a row.
+//! Which batches the group files hold each auditor's cosignature of, as runs of batches in a row.
 //!
 //! Only those of the feed server's own headers count.
 //! It may leave out what is there, which only costs a second post, and never lists what is not.
@@ -11,7 +11,7 @@ use rootbook_protocol::{BatchNumber, Cosignature, Form, PublicKey, SliceRange};
 /// An auditor has one for each key range and each time that it joined.
 const RUNS_PER_AUDITOR: usize = 4096;
 
-/// Who vouches, and for what part of a batch.
+/// Who cosigns, and what part of a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cosigner {
     pub auditor: PublicKey,

@@ -6,12 +6,9 @@ use std::io;
 use rootbook_io::{Disk, reached};
 use rootbook_protocol::{Cosignature, Encoded};
 
-use super::annals;
-use crate::Damage;
-
 pub(super) const FOLDER: &str = "board";
 pub(super) const WINDOW: &str = "cosignatures";
-const RECORD_BYTES: usize = Cosignature::BYTES + 4;
+pub(super) const RECORD_BYTES: usize = Cosignature::BYTES + 4;
 /// The least that the kernel fails to read at once.
 const PAGE_BYTES: usize = 4096;
 
@@ -40,7 +37,7 @@ fn read_around_bad_pages(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; file.size()? as usize];
     for (page, offset) in bytes.chunks_mut(PAGE_BYTES).zip((0..).step_by(PAGE_BYTES)) {
         if let Err(error) = file.read_at(offset, page) {
-            reached!("board: a page cannot be read");
+            reached!("cosignatures: a page cannot be read");
             tracing::warn!(%error, name, offset, "cannot read some cosignatures");
             page.fill(0);
         }
@@ -48,7 +45,7 @@ fn read_around_bad_pages(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-fn decode(bytes: &[u8]) -> Vec<Option<Cosignature>> {
+pub(super) fn decode(bytes: &[u8]) -> Vec<Option<Cosignature>> {
     let decode = |record: &[u8]| {
         let (encoded, checksum) = record.split_at(Cosignature::BYTES);
         Cosignature::decode(encoded)
@@ -71,19 +68,4 @@ pub(super) fn append(
     let file = disk.open(name)?;
     file.write_at((records * RECORD_BYTES) as u64, &encode(new))?;
     file.sync()
-}
-
-/// Bad records after the last good one are what a crash leaves, and not damage.
-pub(crate) fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
-    let (disk, mut found) = (data.folder(FOLDER)?, Vec::new());
-    for name in annals::names(&*disk)?.into_iter().chain([WINDOW.into()]) {
-        let records = decode(&disk.read(&name)?.unwrap_or_default());
-        let end = records.iter().rposition(Option::is_some).unwrap_or(0);
-        let bad = (0..end).filter(|&index| records[index].is_none());
-        let offsets = bad.map(|index| (index * RECORD_BYTES) as u64);
-        found.extend(
-            offsets.map(|at| Damage::new(FOLDER, &name, at, "a cosignature is torn or damaged")),
-        );
-    }
-    Ok(found)
 }

@@ -1,4 +1,4 @@
-//! Cosignatures as feed servers compare and exchange them: in the groups that the annals' files
+//! Cosignatures as feed servers compare and exchange them: in the groups that the group files
 //! hold.
 
 use std::collections::BTreeMap;
@@ -7,10 +7,9 @@ use std::io;
 use rootbook_io::{Disk, Lane, reached};
 use rootbook_protocol::{BatchNumber, Cosignature};
 
-use super::annals::BATCHES_PER_FILE;
-use super::{CosignatureStore, annals, file};
-
-pub(crate) const GROUP_BATCHES: u64 = BATCHES_PER_FILE;
+use super::GROUP_BATCHES;
+use super::handle::Sums;
+use super::{CosignatureStore, file, group_files};
 
 /// By their signatures, so that none counts twice.
 pub(crate) type Group = BTreeMap<[u8; 64], Cosignature>;
@@ -18,13 +17,6 @@ pub(crate) type Group = BTreeMap<[u8; 64], Cosignature>;
 /// A week's files are gigabytes, and nearly all of them never change. So each call reads only this
 /// many again, in turn, to find damage.
 const SCRUBBED_AT_ONCE: usize = 16;
-
-#[derive(Default)]
-pub(super) struct Sums {
-    /// For each file of the annals, the size that it had when it was last read, and its sum.
-    files: BTreeMap<BatchNumber, (u64, u64)>,
-    scrub_from: BatchNumber,
-}
 
 impl CosignatureStore {
     /// All that it has for the group of batches that starts at `first`.
@@ -38,14 +30,14 @@ impl CosignatureStore {
     pub(crate) async fn group_sums(&self) -> io::Result<BTreeMap<BatchNumber, u64>> {
         let mut known = self.0.sums.clone().lock_owned().await;
         let (disk, in_memory) = (self.0.disk.clone(), self.in_memory());
-        let cosignature_store = self.clone();
+        let store = self.clone();
         let add_up = move || {
             let (mut sums, mut filed) = (BTreeMap::new(), BTreeMap::new());
             let in_turn =
                 known.files.range(known.scrub_from..).chain(known.files.range(..known.scrub_from));
             let scrubbed = Vec::from_iter(in_turn.take(SCRUBBED_AT_ONCE).map(|(first, _)| *first));
-            for name in annals::names(&*disk)? {
-                let Some(first) = annals::first_batch_of(&name) else { continue };
+            for name in group_files::names(&*disk)? {
+                let Some(first) = group_files::first_batch_of(&name) else { continue };
                 let size = match disk.open(&name) {
                     Err(pruned) if pruned.kind() == io::ErrorKind::NotFound => continue,
                     opened => opened?.size()?,
@@ -63,8 +55,8 @@ impl CosignatureStore {
             // comes.
             for (first, before) in &known.files {
                 if filed.get(first).is_none_or(|now| now.0 <= before.0 && now != before) {
-                    reached!("board: a file of old cosignatures has lost some");
-                    cosignature_store.0.window.lock().filed.forget(*first..first + GROUP_BATCHES);
+                    reached!("cosignatures: a file of old cosignatures has lost some");
+                    store.0.window.lock().filed.forget(*first..first + GROUP_BATCHES);
                 }
             }
             *known = Sums { files: filed, scrub_from: scrubbed.last().map_or(0, |last| last + 1) };
@@ -89,7 +81,7 @@ impl CosignatureStore {
 }
 
 fn with_filed(disk: &dyn Disk, first: BatchNumber, mut group: Group) -> io::Result<Group> {
-    let sound = file::read(disk, &annals::name(first))?.into_iter().flatten();
+    let sound = file::read(disk, &group_files::name(first))?.into_iter().flatten();
     group.extend(sound.map(|one| (one.signature.0, one)));
     Ok(group)
 }

@@ -1,7 +1,7 @@
 //! The cosignatures in memory, bounded for each auditor so that none can push out another's.
 //!
 //! Those for batches far ahead of the node's own are bounded apart. They may be of a chain that a
-//! thief signed, and must not push out the same auditor's word on the true one.
+//! thief signed, and must not push out the same auditor's cosignatures of the true one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, RangeInclusive};
@@ -16,7 +16,7 @@ pub(super) const PER_AUDITOR_AND_BATCH: usize = 64;
 #[derive(Default)]
 pub(super) struct Window {
     keep_batches: usize,
-    has_annals: bool,
+    has_group_files: bool,
     /// The `keep_batches` from this one on are never pushed out.
     pub(super) wanted_from: BatchNumber,
     /// By order of arrival, so that a reader needs only a cursor, and no queue of its own.
@@ -24,16 +24,16 @@ pub(super) struct Window {
     arrivals: u64,
     /// The arrivals of each auditor's newest batches.
     by_auditor: BTreeMap<PublicKey, BTreeMap<BatchNumber, Vec<u64>>>,
-    /// The other arrivals, which stay until the annals have them.
+    /// The other arrivals, which stay until the group files have them.
     unfiled: BTreeSet<u64>,
     pub(super) filed: Coverage,
-    /// From which batch on `filed` tells of what earlier runs left in the annals.
+    /// From which batch on `filed` tells of what earlier runs left in the group files.
     pub(super) surveyed_from: Option<BatchNumber>,
 }
 
 impl Window {
-    pub(super) fn new(keep_batches: usize, has_annals: bool) -> Self {
-        Self { keep_batches, has_annals, ..Self::default() }
+    pub(super) fn new(keep_batches: usize, has_group_files: bool) -> Self {
+        Self { keep_batches, has_group_files, ..Self::default() }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -51,7 +51,7 @@ impl Window {
         let Some(kept) = batches.get(&new.batch) else {
             let (side, most) = self.side_of(new.batch);
             let newer = batches.range(side).filter(|it| *it.0 > new.batch);
-            return newer.count() < most || (self.has_annals && !self.filed.has(new));
+            return newer.count() < most || (self.has_group_files && !self.filed.has(new));
         };
         let claim = |one: &Cosignature| (one.header, one.form, one.slices);
         kept.len() < PER_AUDITOR_AND_BATCH
@@ -77,7 +77,7 @@ impl Window {
         self.arrivals += 1;
         let oldest = batches.range(side).rev().skip(most).map(|(batch, _)| *batch);
         for arrival in Vec::from_iter(oldest).iter().filter_map(|it| batches.remove(it)).flatten() {
-            if self.has_annals {
+            if self.has_group_files {
                 self.unfiled.insert(arrival);
             } else {
                 self.arrived.remove(&arrival);
@@ -95,7 +95,7 @@ impl Window {
         self.arrived.remove(&arrival);
     }
 
-    /// Those of `batches` of which `cosigner`'s is known to be neither here nor in the annals.
+    /// Those of `batches` of which `cosigner`'s is known to be neither here nor in the group files.
     pub(super) fn gaps(
         &self,
         cosigner: Cosigner,

@@ -1,69 +1,32 @@
 //! The one task that changes the cosignature store's files.
 //!
 //! The window's file is a write-ahead log of all that is in memory. What has left the window stays
-//! in both until the annals have it, so a cosignature that was once on disk is there after any
+//! in both until the group files have it, so a cosignature that was once on disk is there after any
 //! crash.
 
 use std::io;
 use std::time::Duration;
 
-use rootbook_io::{Lane, reached};
+use rootbook_io::{Lane, Retry, reached};
 use rootbook_protocol::Cosignature;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::{CosignatureStore, GROUP_BATCHES, annals, file};
+use super::handle::{FILED_AT_ONCE, Written};
+use super::{CosignatureStore, GROUP_BATCHES, file, group_files};
 use crate::Archive;
 
 /// A feed server's auditors wait for its syncs. This lets one batch's cosignatures share a few.
 const FEED_SERVER_PAUSE: Duration = Duration::from_millis(25);
-/// Past this, those that have left are filed at once, and adding waits for that.
-const FILED_AT_ONCE: usize = 4096;
 /// 10 MB. Past it, while the disk fails, a feed server forgets them, and their auditors send them
 /// again.
 const MOST_UNFILED: usize = 1 << 16;
 /// An auditor can sign any batch number, but a feed server can also be hours behind its auditors.
 const MOST_BATCHES_AHEAD: u64 = 1 << 16;
-/// Between two files, as the annals are read after a start.
+/// Between two files, as the group files are read after a start.
 const SURVEY_PAUSE: Duration = Duration::from_millis(5);
 
-#[derive(Clone, Default)]
-pub(super) struct Written {
-    /// The window's end when it was last written.
-    cursor: u64,
-    /// How many records the file has, if it is known to be sound.
-    records: Option<usize>,
-    /// Why the last attempt failed.
-    failure: Option<String>,
-}
-
 impl CosignatureStore {
-    /// On a feed server, waits until all that was added before this call would outlast a power cut.
-    pub async fn stored(&self) -> io::Result<()> {
-        if self.0.archive.is_none() {
-            return Ok(());
-        }
-        let end = self.0.window.lock().end();
-        let written = self.until_written(|written| written.cursor >= end).await;
-        written.failure.map_or(Ok(()), |failure| Err(io::Error::other(failure)))
-    }
-
-    /// Keeps a backlog from arriving faster than it is filed.
-    pub(super) async fn wait_for_room(&self) {
-        self.until_written(|_| self.0.window.lock().unfiled().len() <= FILED_AT_ONCE).await;
-    }
-
-    async fn until_written(&self, is_done: impl Fn(&Written) -> bool) -> Written {
-        let mut changes = self.0.written.subscribe();
-        loop {
-            let written = changes.borrow_and_update().clone();
-            if written.failure.is_some() || is_done(&written) {
-                return written;
-            }
-            changes.changed().await.expect("the board holds the sender");
-        }
-    }
-
     /// Writes until `shutdown`. Cosignatures can be had again from their auditors, so a failing
     /// disk is logged and tried again, and does not stop the node.
     pub async fn run(&self, shutdown: CancellationToken) {
@@ -136,7 +99,7 @@ impl CosignatureStore {
             // Before their files go, so that it never lists what is not there.
             self.0.window.lock().filed.forget_before(oldest);
             let disk = self.0.disk.clone();
-            let add = move || annals::add(&*disk, &mut unfiled, oldest).map(|()| unfiled);
+            let add = move || group_files::add(&*disk, &mut unfiled, oldest).map(|()| unfiled);
             let filed = of_own_headers(archive, self.0.workers.run(Lane::Disk, add).await?).await;
             let mut window = self.0.window.lock();
             filed.iter().for_each(|one| window.filed.insert(one));
@@ -146,18 +109,17 @@ impl CosignatureStore {
         Ok(())
     }
 
-    /// Learns what the annals hold, newest first.
+    /// Learns what the group files hold, newest first.
     async fn survey(&self) {
         let Some(archive) = &self.0.archive else { return };
-        let names = loop {
+        let list = || {
             let disk = self.0.disk.clone();
-            match self.0.workers.run(Lane::Background, move || annals::names(&*disk)).await {
-                Ok(names) => break names,
-                Err(_) => sleep(Duration::from_millis(self.0.settings.sync_ms.max(1))).await,
-            }
+            self.0.workers.run(Lane::Background, move || group_files::names(&*disk))
         };
+        let retry = Retry::every(Duration::from_millis(self.0.settings.sync_ms.max(1)));
+        let names = retry.run(list).await.expect("with no deadline, only success ends it");
         for name in names.into_iter().rev() {
-            let (disk, first) = (self.0.disk.clone(), annals::first_batch_of(&name));
+            let (disk, first) = (self.0.disk.clone(), group_files::first_batch_of(&name));
             let read =
                 self.0.workers.run(Lane::Background, move || file::read(&*disk, &name)).await;
             let filed = match read {
@@ -166,7 +128,7 @@ impl CosignatureStore {
                 }
                 // Nobody can be given these, so their auditors are asked for them again.
                 Err(error) => {
-                    reached!("board: a file of the annals cannot be read");
+                    reached!("cosignatures: a group file cannot be read");
                     tracing::warn!(%error, first, "cannot read a file of cosignatures");
                     Vec::new()
                 }

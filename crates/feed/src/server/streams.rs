@@ -13,10 +13,10 @@ use rootbook_protocol::{BatchNumber, Digest, Encoded, Form, FrameKind, SliceRang
 use rootbook_rpc::Refusal;
 use tokio::time::timeout;
 
+use super::batches::BatchSource;
 use super::pace::paced;
-use super::shelf::Shelf;
 use crate::archive::{Held, Wanted};
-use crate::feed_server::joined;
+use crate::calls::joined;
 use crate::frames::{Extra, frame, head_frame};
 use crate::short::MAX_SHORT_BYTES;
 use crate::{Archive, Chunks, CosignatureStore, Inserts};
@@ -25,7 +25,7 @@ use crate::{Archive, Chunks, CosignatureStore, Inserts};
 const SLICES_AHEAD: usize = 8;
 
 struct Cursor {
-    shelf: Arc<Shelf>,
+    source: Arc<BatchSource>,
     form: Form,
     range: SliceRange,
     extra: Extra,
@@ -37,7 +37,7 @@ struct Cursor {
 }
 
 pub(super) async fn batches(
-    shelf: Arc<Shelf>,
+    source: Arc<BatchSource>,
     form: Form,
     from: BatchNumber,
     range: Option<SliceRange>,
@@ -45,15 +45,23 @@ pub(super) async fn batches(
     heartbeat: Duration,
     pace_bytes_per_s: u64,
 ) -> Result<Chunks, Refusal> {
-    let head = shelf.head()?;
+    let head = source.head()?;
     let range = range.unwrap_or(head.header().slicing.all());
     if from == 0 {
         return Err(Refusal::bad_request("batch 0 has no delta: start from pieces"));
     } else if !range.fits(head.header().slicing) {
         return Err(Refusal::bad_request("the ledger has no such slices"));
     }
-    let mut cursor =
-        Cursor { shelf, form, range, extra, heartbeat, pace_bytes_per_s, next: from, assets: None };
+    let mut cursor = Cursor {
+        source,
+        form,
+        range,
+        extra,
+        heartbeat,
+        pace_bytes_per_s,
+        next: from,
+        assets: None,
+    };
     // Read before the status is sent, so that a batch that is gone gets its 410.
     let first = if from <= head.batch() { Some(cursor.advance().await?) } else { None };
     let rest = stream::try_unfold(cursor, |mut cursor| async move {
@@ -66,10 +74,10 @@ pub(super) async fn batches(
 impl Cursor {
     /// The next batch's frames, or a heartbeat.
     async fn advance(&mut self) -> Result<Chunks, Refusal> {
-        if timeout(self.heartbeat, self.shelf.archive.reached(self.next)).await.is_err() {
-            return Ok(ready(head_frame(self.shelf.head()?.batch())));
+        if timeout(self.heartbeat, self.source.archive.reached(self.next)).await.is_err() {
+            return Ok(ready(head_frame(self.source.head()?.batch())));
         }
-        let held = self.shelf.batch(self.next, Wanted::Range(self.range)).await?;
+        let held = self.source.batch(self.next, Wanted::Range(self.range)).await?;
         self.next += 1;
 
         let mut front = Vec::new();
@@ -84,7 +92,7 @@ impl Cursor {
             front.extend(frame(FrameKind::Assets, held.assets.encode()));
         }
         // A reader that is behind keeps its connection busy, and TCP then finds the pace itself.
-        let is_newest = self.next > self.shelf.head()?.batch();
+        let is_newest = self.next > self.source.head()?.batch();
         let pace = if is_newest { self.pace_bytes_per_s } else { 0 };
         Ok(ready(front).chain(slices(held, self.form, self.range, self.extra, pace)).boxed())
     }
@@ -121,21 +129,21 @@ pub(super) fn heads(archive: &Archive, heartbeat: Duration) -> Chunks {
 }
 
 pub(super) fn cosignatures(
-    cosignature_store: CosignatureStore,
-    shelf: Arc<Shelf>,
+    cosignatures: CosignatureStore,
+    source: Arc<BatchSource>,
     from: BatchNumber,
     heartbeat: Duration,
 ) -> Chunks {
-    let head = move || head_frame(shelf.archive.head().map_or(0, |head| head.batch()));
+    let head = move || head_frame(source.archive.head().map_or(0, |head| head.batch()));
     let opening = ready(head());
     let rest = stream::unfold(
-        (cosignature_store, head, 0),
-        move |(cosignature_store, head, mut cursor)| async move {
-            let next = match timeout(heartbeat, cosignature_store.next(&mut cursor, from)).await {
+        (cosignatures, head, 0),
+        move |(cosignatures, head, mut cursor)| async move {
+            let next = match timeout(heartbeat, cosignatures.next(&mut cursor, from)).await {
                 Ok(some) => frame(FrameKind::Cosignatures, joined(&some)),
                 Err(_) => head(),
             };
-            Some((ready(next), (cosignature_store, head, cursor)))
+            Some((ready(next), (cosignatures, head, cursor)))
         },
     );
     opening.chain(rest.flatten()).boxed()

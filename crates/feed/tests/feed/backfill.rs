@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use rootbook_feed::feed_server::{Backfilled, backfilled, cosignatures_of};
-use rootbook_feed::feed_server::{post_cosignatures, post_evidence};
+use rootbook_feed::calls::{Backfilled, backfilled, cosignatures_of};
+use rootbook_feed::calls::{post_cosignatures, post_evidence};
 use rootbook_feed::*;
 use rootbook_io::{Disk, Host, Job, Lane, MemoryDisk, Workers};
 use rootbook_protocol::{BatchNumber, Cosignature, Digest, Encoded, Evidence, Form};

@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use rootbook_feed::feed_server::{cosignatures_of, post_cosignatures};
+use rootbook_feed::calls::{cosignatures_of, post_cosignatures};
 use rootbook_feed::*;
 use rootbook_io::{Aftermath, Disk, DiskFault, MemoryDisk};
 use rootbook_protocol::{BatchNumber, Cosignature, Form, Header, PublicKey};

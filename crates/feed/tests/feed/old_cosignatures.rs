@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use rootbook_feed::feed_server::{Cosigner, cosignatures_of, post_cosignatures, uncosigned};
+use rootbook_feed::calls::{Cosigner, cosignatures_of, post_cosignatures, uncosigned};
 use rootbook_io::MemoryDisk;
 use rootbook_protocol::{BatchNumber, Cosignature, Form, Header};
 use rootbook_rpc::{CallError, StatusCode};

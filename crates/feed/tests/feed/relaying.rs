@@ -10,7 +10,7 @@ use rootbook_rpc::{NodeStatus, State};
 
 use crate::support::*;
 
-async fn standing(cluster: &Cluster) -> (State, Option<BatchNumber>) {
+async fn status_of(cluster: &Cluster) -> (State, Option<BatchNumber>) {
     pass_seconds(5).await;
     let call = cluster.peer("exchange-1", "relay-1").get("/v1/status");
     let status: NodeStatus = call.json().await.unwrap();
@@ -48,7 +48,7 @@ async fn slices_are_forwarded_before_the_batch_is_whole_and_finished_from_anothe
     let (cluster, chain) = (Cluster::new(2, 1), Chain::sized(1, 2, 6000));
     let first = cluster.feed_server("ledger-1", &chain, 0..=0).await;
     let _relay = cluster.relay("relay-1", &MemoryDisk::new());
-    assert_eq!(standing(&cluster).await, (State::Ready, Some(0)));
+    assert_eq!(status_of(&cluster).await, (State::Ready, Some(0)));
     let client = cluster.client("auditor-2", Sources::FeedServers);
     let mut early = client.follow(chain.signed(0), Form::Blind, "0-1".parse().ok());
     let mut whole = client.follow(chain.signed(0), Form::Blind, None);
@@ -66,21 +66,21 @@ async fn slices_are_forwarded_before_the_batch_is_whole_and_finished_from_anothe
 async fn a_relay_starts_empty_resumes_and_skips_what_is_gone() {
     let (cluster, chain, disk) = (Cluster::new(1, 1), Chain::new(20), MemoryDisk::new());
     let relay = cluster.relay("relay-1", &disk);
-    assert_eq!(standing(&cluster).await, (State::Joining, None));
+    assert_eq!(status_of(&cluster).await, (State::Joining, None));
     let ledger = cluster.feed_server("ledger-1", &chain, 0..=5).await;
-    assert_eq!(standing(&cluster).await, (State::Ready, Some(5)));
+    assert_eq!(status_of(&cluster).await, (State::Ready, Some(5)));
     relay.stop.cancel();
     soon(relay.task).await.unwrap().unwrap();
 
     ledger.kept.add(&chain, 6..=9).await;
     let disk = disk.power_cut(0);
     let _relay = cluster.relay("relay-1", &disk);
-    assert_eq!(standing(&cluster).await, (State::Ready, Some(9)));
+    assert_eq!(status_of(&cluster).await, (State::Ready, Some(9)));
     ledger.stop.cancel();
-    assert_eq!(standing(&cluster).await, (State::Stale, Some(9)));
+    assert_eq!(status_of(&cluster).await, (State::Stale, Some(9)));
 
     let _forgetful = cluster.feed_server("ledger-1", &chain, 18..=20).await;
-    assert_eq!(standing(&cluster).await, (State::Ready, Some(20)));
+    assert_eq!(status_of(&cluster).await, (State::Ready, Some(20)));
     let client = cluster.client("auditor-1", Sources::FeedServers);
     assert_eq!(client.headers(0, 100).await.unwrap().len(), 10);
     chain.assert_has(7, &client.batch(7, Form::Open, None).await.unwrap());
@@ -129,7 +129,7 @@ async fn a_broken_link_halts_the_relay_and_still_reaches_its_auditors() {
     let _relay = cluster.relay("relay-1", &disk);
     pass_seconds(1).await;
     ledger.kept.add(&chain, 3..=3).await;
-    assert_eq!(standing(&cluster).await, (State::Halted, Some(2)));
+    assert_eq!(status_of(&cluster).await, (State::Halted, Some(2)));
     assert!(disk.files().iter().any(|(name, _)| name.starts_with("evidence/relay-1.")));
 
     let client = cluster.client("auditor-1", Sources::FeedServers);
@@ -145,7 +145,7 @@ async fn a_halted_relay_stays_halted_after_a_restart() {
     let relay = cluster.relay("relay-1", &disk);
     pass_seconds(1).await;
     ledger.kept.add(&broken, 3..=3).await;
-    assert_eq!(standing(&cluster).await, (State::Halted, Some(2)));
+    assert_eq!(status_of(&cluster).await, (State::Halted, Some(2)));
     relay.stop.cancel();
     soon(relay.task).await.unwrap().unwrap();
     ledger.stop.cancel();
@@ -154,7 +154,7 @@ async fn a_halted_relay_stays_halted_after_a_restart() {
     // This batch 3 follows batch 2, and is a second header for its number.
     let _ledger = cluster.feed_server("ledger-1", &chain, 0..=3).await;
     let _relay = cluster.relay("relay-1", &disk.power_cut(0));
-    assert_eq!(standing(&cluster).await, (State::Halted, Some(2)));
+    assert_eq!(status_of(&cluster).await, (State::Halted, Some(2)));
 }
 
 #[tokio::test(start_paused = true)]

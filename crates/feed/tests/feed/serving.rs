@@ -1,6 +1,6 @@
 //! Rights, refusals and limits of the feed server.
 
-use rootbook_feed::feed_server::{Report, Reported, post_evidence, post_report};
+use rootbook_feed::calls::{Report, Reported, post_evidence, post_report};
 use rootbook_feed::*;
 use rootbook_protocol::{Encoded, Evidence, Form};
 use rootbook_rpc::{Body, Call, State};

@@ -8,7 +8,7 @@ use rootbook_io::{Lane, Workers};
 use rootbook_protocol::{
     AssetList, BatchNumber, Digest, Encoded, Form, FrameKind, Published, SignedHeader,
 };
-use rootbook_rpc::{CallError, Peer, Refusal, Response, reply};
+use rootbook_rpc::{CallError, Peer, Refusal, Response, Route, reply};
 
 use crate::batch::slice_count;
 use crate::frames::{Frames, frame, malformed};
@@ -34,7 +34,7 @@ pub(super) async fn fetch(
     patience: Duration,
 ) -> Result<Batch, CallError> {
     let header = signed.header;
-    let call = peer.get(&format!("/v1/deltas/{}", header.batch)).timeout(patience);
+    let call = peer.get(&Route::Delta.with(&[&header.batch])).timeout(patience);
     let mut frames = Frames::new(call.send().await?, patience);
     let table = match Published::decode(&frames.next().await?.1).map_err(malformed)? {
         published if published.signed.header == header => published.table,

@@ -11,11 +11,8 @@ mod round;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use rootbook_io::{Host, reached};
-use rootbook_protocol::BatchNumber;
+use rootbook_io::{Host, Retry, reached};
 use rootbook_rpc::{Refusal, Transport};
-use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 pub(super) use deltas::serve as serve_delta;
@@ -23,22 +20,13 @@ use inventory::Inventory;
 use round::Copier;
 
 use super::{FeedServer, unreadable};
-use crate::feed_server::{BACKFILL_PATIENCE, Backfilled};
+use crate::calls::{BACKFILL_PATIENCE, Backfilled};
 use crate::{ClientSettings, LiveTrust};
 
-/// A round that falls short is tried again after twice the last pause, up to this many doublings.
-const MOST_DOUBLINGS: u32 = 8;
-
-/// How far the rounds have got.
-#[derive(Default)]
-pub(super) struct Rounds {
-    begun: Mutex<u64>,
-    /// The last to have ended: its number, and what it came to.
-    ended: watch::Sender<(u64, Backfilled)>,
-    wanted: Notify,
-    /// The batch whose delta is being copied.
-    copying: Mutex<Option<BatchNumber>>,
-}
+/// The pause after a round that falls short starts at `retry_ms`, and doubles up to this multiple.
+const LONGEST_RETRY: u32 = 128;
+/// Rounds in a row that may fall short before one is logged.
+const QUIET_FAILURES: u64 = 4;
 
 impl FeedServer {
     /// Copies older headers, deltas, cosignatures and evidence from the other feed servers. Drop
@@ -50,28 +38,34 @@ impl FeedServer {
         trust: LiveTrust,
         settings: ClientSettings,
     ) -> Infallible {
-        let (archive, rounds) = (&self.0.shelf.archive, &self.0.rounds);
+        let (archive, rounds) = (&self.0.source.archive, &self.0.rounds);
         let mut copier = Copier::new(self, host, transport, trust, settings);
-        let (retry_ms, pause_ms) =
-            (archive.settings().retry_ms, archive.settings().backfill_pause_ms);
+        let [shortest, period] =
+            [archive.settings().retry_ms, archive.settings().backfill_pause_ms]
+                .map(Duration::from_millis);
+        let mut retry = Retry::doubling(shortest, period.min(shortest * LONGEST_RETRY));
         let mut failures = 0;
         archive.until_started().await;
         for number in 1.. {
             *rounds.begun.lock() = number;
             let outcome = copier.round().await;
-            if let Some(lack) = outcome.lack.as_ref().filter(|_| failures == MOST_DOUBLINGS / 2) {
+            if let Some(lack) = outcome.lack.as_ref().filter(|_| failures == QUIET_FAILURES) {
                 tracing::warn!("this feed server {lack}");
             }
             let is_done = outcome.lack.is_none() && outcome.unheard.is_empty();
-            failures = if is_done { 0 } else { MOST_DOUBLINGS.min(failures + 1) };
+            failures = if is_done { 0 } else { failures + 1 };
             rounds.ended.send_replace((number, outcome));
-            let pause_ms =
-                if is_done { pause_ms } else { pause_ms.min(retry_ms << (failures - 1)) };
+            let pause = if is_done {
+                retry.reset();
+                period
+            } else {
+                retry.next_pause()
+            };
             tokio::select! {
                 biased;
                 () = rounds.wanted.notified() => {}
                 () = archive.until_gap() => reached!("backfill: a new gap starts a round"),
-                () = sleep(Duration::from_millis(pause_ms)) => {}
+                () = sleep(pause) => {}
             }
         }
         unreachable!("the rounds never run out")
@@ -97,12 +91,12 @@ impl FeedServer {
 
     pub(super) async fn inventory(&self) -> Result<Inventory, Refusal> {
         Ok(Inventory {
-            deltas: self.0.shelf.archive.stretches().await,
-            cosignatures: self.0.cosignature_store.group_sums().await.map_err(unreadable)?,
-            evidence: self.0.desk.evidence_names().await?,
-            retention_ms: self.0.shelf.archive.known_time_ms().await,
-            keep_ms: self.0.shelf.archive.settings().keep_ms,
-            keep_bytes: self.0.shelf.archive.settings().keep_bytes,
+            deltas: self.0.source.archive.delta_ranges().await,
+            cosignatures: self.0.cosignatures.group_sums().await.map_err(unreadable)?,
+            evidence: self.0.inbox.evidence_names().await?,
+            retention_ms: self.0.source.archive.known_time_ms().await,
+            keep_ms: self.0.source.archive.settings().keep_ms,
+            keep_bytes: self.0.source.archive.settings().keep_bytes,
         })
     }
 }

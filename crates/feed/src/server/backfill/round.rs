@@ -11,16 +11,17 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rootbook_io::{Host, Knowledge, Workers, reached};
 use rootbook_protocol::{BatchNumber, Cosignature, Encoded, SignedHeader, Trust};
-use rootbook_rpc::{CallError, Peer, Role, StatusCode, Transport};
+use rootbook_rpc::{CallError, Peer, Role, Route, StatusCode, Transport};
 use tokio::time::{Instant, sleep_until};
 
 use super::deltas;
 use super::inventory::{Gap, Inventory, gaps};
+use crate::calls::Backfilled;
 use crate::cosignature_store::GROUP_BATCHES;
-use crate::feed_server::Backfilled;
 use crate::frames::malformed;
-use crate::server::desk::EVIDENCE_BYTES;
-use crate::server::{FeedServer, Shared};
+use crate::server::FeedServer;
+use crate::server::handle::Shared;
+use crate::server::inbox::EVIDENCE_BYTES;
 use crate::{Archive, Batch, ClientSettings, FeedClient, LiveTrust, Sources};
 
 const DELTAS_AT_ONCE: usize = 4;
@@ -36,12 +37,12 @@ type Lack = String;
 type Merged = (BatchNumber, BatchNumber, u64);
 
 pub(super) struct Copier<'a> {
-    feed_server: &'a Shared,
+    server: &'a Shared,
     archive: &'a Archive,
     workers: &'a Arc<dyn Workers>,
     transport: &'a Transport,
-    /// Apart from the node's own, so that old headers teach it nothing.
-    feed_servers: FeedClient,
+    /// Not the node's own client, whose keyring must learn nothing from old headers.
+    client: FeedClient,
     settings: ClientSettings,
     has_sampled_headers: bool,
     /// A group may differ for good, as when a peer has those of an auditor whom we do not know. So
@@ -49,7 +50,7 @@ pub(super) struct Copier<'a> {
     merged: (Arc<Trust>, BTreeSet<Merged>),
 }
 
-struct Other {
+struct Answer {
     peer: Peer,
     role: Role,
     holds: Knowledge<Inventory>,
@@ -65,21 +66,21 @@ impl<'a> Copier<'a> {
     ) -> Self {
         let sources = Sources::RelaysThenLedgers;
         Self {
-            feed_server: &server.0,
-            archive: &server.0.shelf.archive,
+            server: &server.0,
+            archive: &server.0.source.archive,
             workers: &host.workers,
             transport,
-            feed_servers: FeedClient::new(host, transport.clone(), trust, sources, settings),
+            client: FeedClient::new(host, transport.clone(), trust, sources, settings),
             settings,
             has_sampled_headers: false,
-            merged: (server.0.cosignature_store.trust(), BTreeSet::new()),
+            merged: (server.0.cosignatures.trust(), BTreeSet::new()),
         }
     }
 
     /// Goes on past whatever fails, so that one bad peer or file keeps nothing else out.
     pub(super) async fn round(&mut self) -> Backfilled {
         let others = self.ask_others().await;
-        let is_silent = |other: &&Other| matches!(other.holds, Knowledge::Unknown);
+        let is_silent = |other: &&Answer| matches!(other.holds, Knowledge::Unknown);
         let unheard: Vec<_> =
             others.iter().filter(is_silent).map(|other| other.peer.name().to_owned()).collect();
 
@@ -89,7 +90,7 @@ impl<'a> Copier<'a> {
         let evidence = self.copy_evidence(&others).await;
         let headers = self.copy_headers().await;
         let deltas = self.copy_deltas(&others, &unheard).await;
-        *self.feed_server.rounds.copying.lock() = None;
+        *self.server.rounds.copying.lock() = None;
         // A feed server keeps the cosignatures only of batches that it has, so these come last.
         let flushed = self.archive.flush().await.map_err(|error| format!("has stopped: {error}"));
         let cosignatures = self.copy_cosignatures(&others).await;
@@ -97,17 +98,18 @@ impl<'a> Copier<'a> {
         Backfilled { lack, unheard, outlasted_by: self.outlasted_by(&others).await }
     }
 
-    async fn ask_others(&self) -> Vec<Other> {
+    async fn ask_others(&self) -> Vec<Answer> {
         let ask = async |(role, peer): (Role, Peer)| {
-            let call =
-                peer.get("/v1/inventory").timeout(Duration::from_millis(self.settings.stall_ms));
+            let call = peer
+                .get(Route::Inventory.path())
+                .timeout(Duration::from_millis(self.settings.stall_ms));
             let holds = match call.json().await {
                 Ok(inventory) => Knowledge::Has(inventory),
                 // Release 0.3.0 offers nothing. Waiting for it would stop an upgrade for good.
                 Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => Knowledge::HasNone,
                 Err(_) => Knowledge::Unknown,
             };
-            Other { peer, role, holds }
+            Answer { peer, role, holds }
         };
         // Relays first, so that the ledger nodes' disks are spared.
         let with_role = |role| self.transport.peers(role).into_iter().map(move |peer| (role, peer));
@@ -118,25 +120,25 @@ impl<'a> Copier<'a> {
         if !std::mem::replace(&mut self.has_sampled_headers, true) {
             self.archive.sample_headers().await;
         }
-        let repaired = self.archive.repair_absent_headers(&self.feed_servers).await;
+        let repaired = self.archive.repair_absent_headers(&self.client).await;
         repaired.map_err(|error| format!("lacks headers: {error}"))
     }
 
-    async fn gaps(&self, others: &[Other]) -> Vec<Gap> {
+    async fn gaps(&self, others: &[Answer]) -> Vec<Gap> {
         let head = self.archive.head().expect("rounds begin once there is a head").batch();
         let listed = others.iter().map(|other| match &other.holds {
             Knowledge::Has(inventory) => Knowledge::Has(&inventory.deltas[..]),
             Knowledge::HasNone => Knowledge::HasNone,
             Knowledge::Unknown => Knowledge::Unknown,
         });
-        gaps(&self.archive.stretches().await, head, &Vec::from_iter(listed))
+        gaps(&self.archive.delta_ranges().await, head, &Vec::from_iter(listed))
     }
 
-    /// Only settings count. Like feed servers prune at different moments, so one of them always has
+    /// Only settings count. Feed servers with the same settings prune at different moments, so one of them always has
     /// a few deltas that the others have dropped.
-    async fn outlasted_by(&self, others: &[Other]) -> Vec<String> {
+    async fn outlasted_by(&self, others: &[Answer]) -> Vec<String> {
         let (gaps, own) = (self.gaps(others).await, self.archive.settings());
-        let outlasts = |(place, other): &(usize, &Other)| {
+        let outlasts = |(place, other): &(usize, &Answer)| {
             let Knowledge::Has(its) = &other.holds else { return false };
             (its.keep_ms > own.keep_ms || its.keep_bytes > own.keep_bytes)
                 && gaps.iter().any(|(_, holders)| *holders == Knowledge::Has(vec![*place]))
@@ -145,7 +147,7 @@ impl<'a> Copier<'a> {
     }
 
     /// Newest first, until the archive would keep no more.
-    async fn copy_deltas(&self, others: &[Other], unheard: &[String]) -> Result<(), Lack> {
+    async fn copy_deltas(&self, others: &[Answer], unheard: &[String]) -> Result<(), Lack> {
         let mut outcome = Ok(());
         for (gap, holders) in self.gaps(others).await {
             let goes_on = match holders {
@@ -195,7 +197,7 @@ impl<'a> Copier<'a> {
                 reached!("backfill: the archive has no room for older batches");
                 return Ok(false);
             }
-            *self.feed_server.rounds.copying.lock() = Some(batch.number());
+            *self.server.rounds.copying.lock() = Some(batch.number());
             self.archive.fill(batch).await.map_err(|error| format!("has stopped: {error}"))?;
             reached!("backfill: copied a delta");
             due = Instant::now().max(due + Duration::from_secs_f64(bytes as f64 / rate));
@@ -226,20 +228,18 @@ impl<'a> Copier<'a> {
         Err(lack)
     }
 
-    async fn copy_cosignatures(&mut self, others: &[Other]) -> Result<(), Lack> {
-        let (cosignature_store, roster) =
-            (&self.feed_server.cosignature_store, self.transport.roster());
-        let is_called =
-            roster.feed_servers().any(|feed_server| feed_server.name == self.transport.name());
-        self.feed_server.stopwatch.set_second_hand(!is_called);
-        let (trust, mut earlier) = (cosignature_store.trust(), std::mem::take(&mut self.merged.1));
+    async fn copy_cosignatures(&mut self, others: &[Answer]) -> Result<(), Lack> {
+        let (cosignatures, roster) = (&self.server.cosignatures, self.transport.roster());
+        let is_called = roster.feed_servers().any(|it| it.name == self.transport.name());
+        self.server.latencies.set_indirect(!is_called);
+        let (trust, mut earlier) = (cosignatures.trust(), std::mem::take(&mut self.merged.1));
         if !Arc::ptr_eq(&trust, &std::mem::replace(&mut self.merged.0, trust.clone())) {
             earlier.clear();
         }
         let (Some(oldest), Some(head)) = (self.archive.oldest(), self.archive.head()) else {
             return Ok(());
         };
-        let own = cosignature_store.group_sums().await.map_err(unusable)?;
+        let own = cosignatures.group_sums().await.map_err(unusable)?;
         let mut outcome = Ok(());
         for (peer, inventory) in listing(others) {
             // Newest first, so that each goes straight to its place in memory or on disk.
@@ -260,7 +260,7 @@ impl<'a> Copier<'a> {
                 self.merged.1.insert(merged);
             }
         }
-        outcome.and(cosignature_store.stored().await.map_err(unusable))
+        outcome.and(cosignatures.stored().await.map_err(unusable))
     }
 
     async fn copy_group(
@@ -269,27 +269,27 @@ impl<'a> Copier<'a> {
         first: BatchNumber,
         kept: Range<BatchNumber>,
     ) -> Result<(), Lack> {
-        let call = peer.get(&format!("/v1/cosignature-groups/{first}")).timeout(TRANSFER_TIMEOUT);
+        let call = peer.get(&Route::CosignatureGroup.with(&[&first])).timeout(TRANSFER_TIMEOUT);
         let theirs = call.bytes(MAX_GROUP_BYTES).await;
         let theirs = theirs.and_then(|bytes| Cosignature::decode_joined(&bytes).map_err(malformed));
         let mut theirs = theirs.map_err(|error| uncopied("cosignatures", peer, error))?;
-        let own = self.feed_server.cosignature_store.group(first).await.map_err(unusable)?;
+        let own = self.server.cosignatures.group(first).await.map_err(unusable)?;
         theirs.retain(|one| kept.contains(&one.batch) && !own.contains_key(&one.signature.0));
         if !theirs.is_empty() {
             reached!("backfill: copied cosignatures");
             theirs.sort_by_key(|one| std::cmp::Reverse(one.batch));
-            let _only_sound_ones_are_kept = self.feed_server.cosignature_store.add(theirs).await;
-            self.feed_server.cosignature_store.stored().await.map_err(unusable)?;
+            let _only_sound_ones_are_kept = self.server.cosignatures.add(theirs).await;
+            self.server.cosignatures.stored().await.map_err(unusable)?;
         }
         Ok(())
     }
 
     /// Nothing shows that evidence came from the member whom it names, so a relay may not fill a
     /// ledger node's disk with it.
-    async fn copy_evidence(&self, others: &[Other]) -> Result<(), Lack> {
-        let (desk, roster) = (&self.feed_server.desk, self.transport.roster());
+    async fn copy_evidence(&self, others: &[Answer]) -> Result<(), Lack> {
+        let (inbox, roster) = (&self.server.inbox, self.transport.roster());
         let is_relay = roster.named(self.transport.name()).is_some_and(|it| it.role == Role::Relay);
-        let mut own = BTreeSet::from_iter(desk.evidence_names().await.map_err(unusable)?);
+        let mut own = BTreeSet::from_iter(inbox.evidence_names().await.map_err(unusable)?);
         let sources = others.iter().filter(|other| is_relay || other.role == Role::Ledger);
         for (peer, inventory) in listing(sources) {
             for name in &inventory.evidence {
@@ -298,10 +298,10 @@ impl<'a> Copier<'a> {
                 let Some(member) = member.filter(|_| is_plain(name) && !own.contains(name)) else {
                     continue;
                 };
-                let call = peer.get(&format!("/v1/evidence/{name}")).timeout(TRANSFER_TIMEOUT);
+                let call = peer.get(&Route::Evidence.with(&[name])).timeout(TRANSFER_TIMEOUT);
                 let encoded = call.bytes(EVIDENCE_BYTES).await;
                 let encoded = encoded.map_err(|error| uncopied("evidence", peer, error))?;
-                match desk.file_evidence(member, encoded).await {
+                match inbox.keep_evidence(member, encoded).await {
                     Err(refusal) if refusal.status.is_server_error() => {
                         return Err(unusable(refusal));
                     }
@@ -315,8 +315,8 @@ impl<'a> Copier<'a> {
     }
 }
 
-fn listing<'a>(others: impl IntoIterator<Item = &'a Other>) -> Vec<(&'a Peer, &'a Inventory)> {
-    let listed = |other: &'a Other| match &other.holds {
+fn listing<'a>(others: impl IntoIterator<Item = &'a Answer>) -> Vec<(&'a Peer, &'a Inventory)> {
+    let listed = |other: &'a Answer| match &other.holds {
         Knowledge::Has(inventory) => Some((&other.peer, inventory)),
         Knowledge::HasNone | Knowledge::Unknown => None,
     };

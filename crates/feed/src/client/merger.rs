@@ -1,6 +1,6 @@
 //! Where all the streams of one follower meet.
 //!
-//! Each stream offers what it has checked. The outlet passes on every part once and in order, so
+//! Each stream offers what it has checked. The merger passes on every part once and in order, so
 //! streams may race each other for the same slices, or share out the slices between them.
 
 use bytes::Bytes;
@@ -36,13 +36,13 @@ impl Position {
     }
 }
 
-pub(super) struct Outlet {
+pub(super) struct Merger {
     pub(super) range: SliceRange,
     parts: mpsc::Sender<Result<Part, FeedError>>,
     position: watch::Sender<Position>,
 }
 
-impl Outlet {
+impl Merger {
     pub(super) fn new(
         last: SignedHeader,
         range: SliceRange,
@@ -130,7 +130,7 @@ impl Outlet {
 
     async fn turn_of(&self, turn: (BatchNumber, usize)) {
         let mut position = self.position.subscribe();
-        position.wait_for(|now| now.turn() >= turn).await.expect("the outlet holds the sender");
+        position.wait_for(|now| now.turn() >= turn).await.expect("the merger holds the sender");
     }
 }
 

@@ -12,7 +12,7 @@ use rootbook_rpc::{Refusal, Request, StatusCode, declared_bytes, read_body};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::feed_server::{Report, Reported};
+use crate::calls::{Report, Reported};
 
 const FOLDER: &str = "evidence";
 const SUFFIX: &str = ".evidence";
@@ -25,23 +25,23 @@ const SMALL_EVIDENCE_BYTES: u64 = 8 << 20;
 const LARGE_EVIDENCE_AT_ONCE: usize = 2;
 const DETAIL_CHARS: usize = 1000;
 
-pub(super) struct Desk {
+pub(super) struct Inbox {
     data: Arc<dyn Disk>,
     workers: Arc<dyn Workers>,
     reports: Mutex<BTreeMap<String, (Instant, Report)>>,
     /// Held while evidence is written, so that the limit on it holds.
-    filing: Arc<tokio::sync::Mutex<()>>,
+    writing: Arc<tokio::sync::Mutex<()>>,
     large_evidence: Semaphore,
 }
 
-impl Desk {
+impl Inbox {
     pub(super) fn new(host: &Host) -> Self {
         let (data, workers) = (host.disk.clone(), host.workers.clone());
         let large_evidence = Semaphore::new(LARGE_EVIDENCE_AT_ONCE);
-        Self { data, workers, reports: Mutex::default(), filing: Arc::default(), large_evidence }
+        Self { data, workers, reports: Mutex::default(), writing: Arc::default(), large_evidence }
     }
 
-    pub(super) fn file_report(&self, name: &str, mut report: Report) {
+    pub(super) fn keep_report(&self, name: &str, mut report: Report) {
         let printable = |char: char| if char.is_control() { ' ' } else { char };
         let tidy = |detail: String| detail.chars().take(DETAIL_CHARS).map(printable).collect();
         report.detail = report.detail.map(tidy);
@@ -69,14 +69,14 @@ impl Desk {
                     "the limit on large evidence at once is {LARGE_EVIDENCE_AT_ONCE}"
                 ))
             })?;
-        self.file_evidence(member, read_body(request, EVIDENCE_BYTES).await?).await
+        self.keep_evidence(member, read_body(request, EVIDENCE_BYTES).await?).await
     }
 
     /// Keeps unfounded evidence too, since it shows the operator what is wrong with its auditor.
-    pub(super) async fn file_evidence(&self, member: &str, encoded: Bytes) -> Result<(), Refusal> {
-        let (member, filing) = (member.to_owned(), self.filing.clone().lock_owned().await);
+    pub(super) async fn keep_evidence(&self, member: &str, encoded: Bytes) -> Result<(), Refusal> {
+        let (member, writing) = (member.to_owned(), self.writing.clone().lock_owned().await);
         self.in_folder(move |folder| {
-            let _filing = filing;
+            let _writing = writing;
             if let Err(error) = Evidence::decode(&encoded) {
                 return Ok(Err(Refusal::bad_request(format!("it is not evidence: {error}"))));
             }

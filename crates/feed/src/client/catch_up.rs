@@ -11,15 +11,15 @@ use rootbook_io::reached;
 use rootbook_protocol::SliceRange;
 use tokio::time::sleep;
 
-use super::probe::Gauge;
+use super::probe::StreamState;
 use super::reading::{Reading, Subscription};
 use super::{FeedError, Sources, hedge};
 
 const FAR_BEHIND_BATCHES: u64 = 16;
 
 /// Follows until that is no longer possible. `main` measures the only stream, or the first.
-pub(super) async fn run(subscription: &Subscription, main: &Gauge) -> FeedError {
-    let (range, settings) = (subscription.outlet.range, subscription.client.0.settings);
+pub(super) async fn run(subscription: &Subscription, main: &StreamState) -> FeedError {
+    let (range, settings) = (subscription.merger.range, subscription.client.0.settings);
     loop {
         tokio::select! {
             biased;
@@ -29,28 +29,28 @@ pub(super) async fn run(subscription: &Subscription, main: &Gauge) -> FeedError 
         }
         reached!("feed: a follower catches up over several streams");
         let ranges = split(range, settings.catch_up_streams);
-        let at = subscription.outlet.last().header.batch;
-        let others = Vec::from_iter(ranges[1..].iter().map(|_| Gauge::at(at)));
-        let lanes = ranges.iter().zip([main].into_iter().chain(&others));
-        let lanes = lanes.map(|(&range, gauge)| Reading::new(subscription, range, gauge).run());
+        let at = subscription.merger.last().header.batch;
+        let others = Vec::from_iter(ranges[1..].iter().map(|_| StreamState::at(at)));
+        let streams = ranges.iter().zip([main].into_iter().chain(&others));
+        let streams = streams.map(|(&range, state)| Reading::new(subscription, range, state).run());
         let level = async {
             while behind(subscription, main) > 1 {
-                subscription.outlet.passed(subscription.outlet.last().header.batch + 1).await;
+                subscription.merger.passed(subscription.merger.last().header.batch + 1).await;
             }
         };
         tokio::select! {
             biased;
             () = level => {}
-            (error, ..) = select_all(lanes.map(Box::pin)) => return error,
+            (error, ..) = select_all(streams.map(Box::pin)) => return error,
         }
     }
 }
 
-async fn until_far_behind(subscription: &Subscription, main: &Gauge) {
-    let Subscription { client, outlet, .. } = subscription;
+async fn until_far_behind(subscription: &Subscription, main: &StreamState) {
+    let Subscription { client, merger, .. } = subscription;
     let settings = client.0.settings;
     // Only auditors are far away. Any other follower would just take more of its source's link.
-    if client.1 != Sources::FeedServers || split(outlet.range, settings.catch_up_streams).len() == 1
+    if client.1 != Sources::FeedServers || split(merger.range, settings.catch_up_streams).len() == 1
     {
         return pending().await;
     }
@@ -64,9 +64,9 @@ async fn until_far_behind(subscription: &Subscription, main: &Gauge) {
     }
 }
 
-fn behind(Subscription { client, outlet, .. }: &Subscription, main: &Gauge) -> u64 {
+fn behind(Subscription { client, merger, .. }: &Subscription, main: &StreamState) -> u64 {
     let seen = client.newest_seen().map_or(0, |signed| signed.header.batch);
-    seen.max(main.progress.lock().head).saturating_sub(outlet.last().header.batch)
+    seen.max(main.progress.lock().head).saturating_sub(merger.last().header.batch)
 }
 
 fn split(range: SliceRange, most: usize) -> Vec<SliceRange> {

@@ -7,24 +7,25 @@ use http::Method;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{Refusal, Request, Response, query, read_body, reply};
+use crate::{Refusal, Request, Response, Route, query, read_body, reply};
 
 /// `GET ?after=EDITION` gives a later roster, or 204. `POST` offers one, and is answered once that
 /// or a later one is saved and in force.
-pub const ROSTER_PATH: &str = "/v1/roster";
+pub const ROSTER_PATH: &str = Route::Roster.path();
 /// Room for some 4,000 members.
 pub const MAX_ROSTER_BYTES: usize = 1 << 20;
 
 /// A roster that was posted, and where to say why it is refused.
 pub type RosterOffer = (Bytes, oneshot::Sender<Result<(), String>>);
 
+/// The signed roster that this member hands out, and the queue of those that it is offered.
 #[derive(Default)]
-pub struct RosterDesk {
+pub struct RosterSync {
     shown: Mutex<(u64, Option<Bytes>)>,
     offers: Mutex<Option<mpsc::Sender<RosterOffer>>>,
 }
 
-impl RosterDesk {
+impl RosterSync {
     /// Notes the edition in force, and gives `text` to whoever has an earlier one.
     pub fn show(&self, edition: u64, text: Option<Bytes>) {
         *self.shown.lock() = (edition, text);
@@ -47,11 +48,11 @@ impl RosterDesk {
             return Ok(text.filter(|_| edition > after).map_or_else(reply::empty, reply::bytes));
         }
         let offers = self.offers.lock().clone().filter(|_| request.method() == Method::POST);
-        let (offers, (sender, verdict)) =
+        let (offers, (sender, outcome)) =
             (offers.ok_or_else(Refusal::no_route)?, oneshot::channel());
         let text = read_body(request, MAX_ROSTER_BYTES).await?;
         offers.send((text, sender)).await.map_err(Refusal::unavailable)?;
-        verdict.await.map_err(Refusal::unavailable)?.map_err(Refusal::bad_request)?;
+        outcome.await.map_err(Refusal::unavailable)?.map_err(Refusal::bad_request)?;
         Ok(reply::empty())
     }
 }

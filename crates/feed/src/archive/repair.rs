@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::time::Duration;
 
-use rootbook_io::{Counter, Lane, Metrics};
+use rootbook_io::{Lane, Retry};
 use rootbook_protocol::{BatchNumber, Form, SignedHeader};
 use tokio::time::sleep;
 
@@ -15,29 +15,13 @@ use crate::{FeedClient, FeedError, MAX_HEADERS};
 const RUN: u64 = MAX_HEADERS as u64;
 
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum MendError {
+pub(crate) enum RepairError {
     #[error(transparent)]
     Fetch(#[from] FeedError),
     #[error(transparent)]
     Write(#[from] super::WriteError),
     #[error("the peers' headers do not join ours at batch {0}")]
     Unjoined(BatchNumber),
-}
-
-pub(super) struct Meters {
-    pub damaged: Counter,
-    repaired: Counter,
-    scrubs: Counter,
-}
-
-impl Meters {
-    pub fn new(metrics: &Metrics) -> Self {
-        Self {
-            damaged: metrics.counter("archive_damaged_batches", "Batches that failed a read"),
-            repaired: metrics.counter("archive_repaired_batches", "Batches fetched again"),
-            scrubs: metrics.counter("archive_scrubs", "Finished passes over the whole archive"),
-        }
-    }
 }
 
 impl Archive {
@@ -52,15 +36,15 @@ impl Archive {
         }
     }
 
-    /// Headers are kept for ever, so each stint reads only so many, from where the last left off.
+    /// Headers are kept for ever, so each pass reads only so many, from where the last left off.
     async fn scrub_headers(&self) -> Infallible {
         let settings = self.0.settings;
-        let runs_in_a_stint = settings.scrub_header_bytes.div_ceil(header_file::bytes(MAX_HEADERS));
+        let runs_per_pass = settings.scrub_header_bytes.div_ceil(header_file::bytes(MAX_HEADERS));
         let mut unread_runs = 0;
         loop {
             let end = self.until(|state| state.newest()).await + 1;
             let last = if unread_runs == 0 { end.div_ceil(RUN) } else { unread_runs };
-            unread_runs = last.saturating_sub(runs_in_a_stint.max(1));
+            unread_runs = last.saturating_sub(runs_per_pass.max(1));
             // Newest first, since those are the ones asked for.
             for first in (unread_runs..last).rev().map(|run| run * RUN) {
                 let slots = self.slots(Lane::Background, first..end.min(first + RUN)).await;
@@ -75,18 +59,6 @@ impl Archive {
         }
     }
 
-    /// Tells the mender. `slots` are those that were read with it, and only a gap is no damage.
-    pub(super) fn found_absent_header(&self, batch: BatchNumber, slots: &[Slot]) {
-        if self.0.state.lock().absent_headers.insert(batch)
-            && let Some(Slot::Damaged(damage)) =
-                slots.iter().find(|slot| matches!(slot, Slot::Damaged(_)))
-        {
-            tracing::warn!(%damage, "found damage in the archive");
-            self.0.mending.damaged.inc();
-        }
-        self.0.to_mend.notify_one();
-    }
-
     async fn pace(&self, bytes_read: u64) {
         let rate = self.0.settings.scrub_bytes_per_s.max(1);
         sleep(Duration::from_secs_f64(bytes_read as f64 / rate as f64)).await;
@@ -99,12 +71,12 @@ impl Archive {
             self.scrub_assets().await;
             let mut before = end;
             while let Some((batch, size)) = self.next_to_scrub(before) {
-                let _the_mender_is_told =
+                let _damage_is_queued =
                     self.read_file(Lane::Background, batch, Wanted::Whole).await;
                 self.pace(size).await;
                 before = batch;
             }
-            self.0.mending.scrubs.inc();
+            self.0.meters.scrubs.inc();
             sleep(Duration::from_millis(settings.scrub_pause_ms)).await;
         }
     }
@@ -115,7 +87,7 @@ impl Archive {
         let filed = self.on_disk(Lane::Background, asset_file::read).await;
         for damage in &filed.damage {
             tracing::warn!(%damage, "found damage in the archive");
-            self.0.mending.damaged.inc();
+            self.0.meters.damaged.inc();
         }
         // A longer list than ours is being written now, or could not be read at the start.
         if filed.list.count() < expected || (filed.list.count() == expected && !filed.is_doubled) {
@@ -130,23 +102,23 @@ impl Archive {
     }
 
     async fn repair(&self, peers: &FeedClient) -> Infallible {
-        let retry = Duration::from_millis(self.0.settings.retry_ms);
-        let mut failures = 0;
+        let shortest = Duration::from_millis(self.0.settings.retry_ms);
+        let (mut retry, mut is_failing) = (Retry::doubling(shortest, 16 * shortest), false);
         loop {
             let mut failure = self.repair_absent_headers(peers).await.err();
             for batch in self.batches_due() {
                 failure = self.repair_batch(peers, batch).await.err().or(failure);
             }
             let Some(error) = failure else {
-                failures = 0;
-                self.0.to_mend.notified().await;
+                is_failing = false;
+                retry.reset();
+                self.0.to_repair.notified().await;
                 continue;
             };
-            if failures == 0 {
+            if !std::mem::replace(&mut is_failing, true) {
                 tracing::warn!(%error, "cannot repair the archive yet");
             }
-            sleep(retry * (1 << failures.min(4))).await;
-            failures += 1;
+            retry.pause().await;
         }
     }
 
@@ -154,7 +126,7 @@ impl Archive {
     /// copied downwards a run at a time, so what is left ends with a run, or just behind a delta.
     pub(crate) async fn sample_headers(&self) {
         let ends = (RUN..=self.until(|state| state.newest()).await).step_by(MAX_HEADERS);
-        let starts = self.stretches().await.into_iter().map(|stretch| stretch.start);
+        let starts = self.delta_ranges().await.into_iter().map(|stretch| stretch.start);
         for batch in ends.chain(starts).filter_map(|end| end.checked_sub(1)) {
             let slots = self.slots(Lane::Background, batch..batch + 1).await;
             if slots[0].header().is_none() && Some(batch) < self.0.state.lock().newest() {
@@ -164,7 +136,10 @@ impl Archive {
     }
 
     /// Fetches the headers that are known to be absent, newest first.
-    pub(crate) async fn repair_absent_headers(&self, peers: &FeedClient) -> Result<(), MendError> {
+    pub(crate) async fn repair_absent_headers(
+        &self,
+        peers: &FeedClient,
+    ) -> Result<(), RepairError> {
         let _turn = self.0.repairing_headers.lock().await;
         let (absent, mut outcome) = (self.0.state.lock().absent_headers.clone(), Ok(()));
         for batch in absent.into_iter().rev() {
@@ -187,7 +162,11 @@ impl Archive {
         suspects.copied().chain(needed.rev().filter(is_missing)).collect()
     }
 
-    async fn repair_batch(&self, peers: &FeedClient, batch: BatchNumber) -> Result<(), MendError> {
+    async fn repair_batch(
+        &self,
+        peers: &FeedClient,
+        batch: BatchNumber,
+    ) -> Result<(), RepairError> {
         let leave_it = || {
             self.0.state.lock().suspects.remove(&batch);
             Ok(())
@@ -202,7 +181,7 @@ impl Archive {
         let whole = match peers.batch(batch, Form::Open, None).await {
             Err(FeedError::Gone) => {
                 tracing::error!(batch, "no peer keeps a batch that is damaged or missing here");
-                if self.0.state.lock().unmended.insert(batch) {
+                if self.0.state.lock().unrepaired.insert(batch) {
                     self.0.to_backfill.notify_one();
                 }
                 return leave_it();
@@ -212,7 +191,7 @@ impl Archive {
         self.append(whole).await?;
         self.flush().await?;
         tracing::info!(batch, "repaired a batch in the archive");
-        self.0.mending.repaired.inc();
+        self.0.meters.repaired.inc();
         Ok(())
     }
 
@@ -221,7 +200,7 @@ impl Archive {
         &self,
         peers: &FeedClient,
         batch: BatchNumber,
-    ) -> Result<(), MendError> {
+    ) -> Result<(), RepairError> {
         let newest = self.until(|state| state.newest()).await;
         for first in (0..=batch / RUN).rev().map(|run| run * RUN) {
             let slots = self.slots(Lane::Background, first..(first + RUN).min(newest + 1)).await;
@@ -245,7 +224,7 @@ impl Archive {
         &self,
         peers: &FeedClient,
         gap: Range<BatchNumber>,
-    ) -> Result<(), MendError> {
+    ) -> Result<(), RepairError> {
         let mut run: Vec<SignedHeader> = Vec::new();
         while let Some(next) = gap.clone().nth(run.len()) {
             match self.read_file(Lane::Background, next, Wanted::Front).await {
@@ -260,7 +239,7 @@ impl Archive {
         let is_broken =
             |pair: &&[&SignedHeader]| pair[1].header.check_follows(&pair[0].header).is_err();
         if let Some(pair) = chain.windows(2).find(is_broken) {
-            return Err(MendError::Unjoined(pair[1].header.batch));
+            return Err(RepairError::Unjoined(pair[1].header.batch));
         }
 
         self.0.state.lock().note_handovers(&run);

@@ -1,11 +1,12 @@
-//! What an auditor tells a feed server, and what a feed server bears witness to. Each call may
-//! safely be repeated.
+//! Calls to one given feed server, and their messages: what auditors post, and what operators and
+//! other nodes ask. Each call may safely be repeated.
 
-use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Evidence, Root, SignedHeader};
-use rootbook_rpc::{Call, CallError, Peer, State, StatusCode};
-use serde::{Deserialize, Serialize};
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
+
+use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Evidence, Root, SignedHeader};
+use rootbook_rpc::{Call, CallError, Peer, Route, State, StatusCode};
+use serde::{Deserialize, Serialize};
 
 pub use crate::cosignature_store::Cosigner;
 use crate::frames::malformed;
@@ -15,8 +16,6 @@ pub const MAX_COSIGNATURES: usize = 1024;
 /// The most runs of batches in one answer to [`uncosigned`].
 pub(crate) const MAX_GAPS: usize = 1024;
 
-/// Gives a relay's newest signed header, or nothing if it knows of none.
-pub(crate) const SEEN_PATH: &str = "/v1/seen";
 /// Above a cosignature for every part of 500 auditors.
 const MAX_BATCH_COSIGNATURES_BYTES: usize = 8 << 20;
 
@@ -26,7 +25,7 @@ const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(120);
 /// copying.
 pub(crate) const BACKFILL_PATIENCE: Duration = Duration::from_secs(8);
 
-/// Where an auditor stands. It listens on no port, so this is how an operator sees it.
+/// An auditor's status. It listens on no port, so this is how an operator sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     pub state: State,
@@ -61,8 +60,8 @@ pub struct Backfilled {
 
 /// Has a feed server copy what it lacks now. `None` from a feed server of release 0.3.0, which
 /// copies nothing.
-pub async fn backfilled(feed_server: &Peer) -> Result<Option<Backfilled>, CallError> {
-    match feed_server.get("/v1/backfill").timeout(BACKFILL_PATIENCE + TIMEOUT).json().await {
+pub async fn backfilled(server: &Peer) -> Result<Option<Backfilled>, CallError> {
+    match server.get(Route::Backfill.path()).timeout(BACKFILL_PATIENCE + TIMEOUT).json().await {
         Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => Ok(None),
         answer => answer.map(Some),
     }
@@ -70,8 +69,8 @@ pub async fn backfilled(feed_server: &Peer) -> Result<Option<Backfilled>, CallEr
 
 /// The runs of batches whose deltas a feed server has, oldest first. `None` from a feed server of
 /// release 0.3.0.
-pub async fn deltas_of(feed_server: &Peer) -> Result<Option<Vec<Range<BatchNumber>>>, CallError> {
-    match feed_server.get("/v1/deltas").timeout(TIMEOUT).json().await {
+pub async fn deltas_of(server: &Peer) -> Result<Option<Vec<Range<BatchNumber>>>, CallError> {
+    match server.get(Route::Deltas.path()).timeout(TIMEOUT).json().await {
         Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => Ok(None),
         answer => answer.map(Some),
     }
@@ -79,45 +78,46 @@ pub async fn deltas_of(feed_server: &Peer) -> Result<Option<Vec<Range<BatchNumbe
 
 /// Once this returns, they are on the feed server's disk.
 pub async fn post_cosignatures(
-    feed_server: &Peer,
+    server: &Peer,
     cosignatures: &[Cosignature],
 ) -> Result<(), CallError> {
     for some in cosignatures.chunks(MAX_COSIGNATURES) {
-        deliver(feed_server.post("/v1/cosignatures", joined(some)), TIMEOUT).await?;
+        deliver(server.post(Route::PostCosignatures.path(), joined(some)), TIMEOUT).await?;
     }
     Ok(())
 }
 
 /// What a feed server keeps for a batch, however old. None of them is checked.
 pub async fn cosignatures_of(
-    feed_server: &Peer,
+    server: &Peer,
     batch: BatchNumber,
 ) -> Result<Vec<Cosignature>, CallError> {
-    let call = feed_server.get(&format!("/v1/cosignatures/{batch}")).timeout(TIMEOUT);
+    let call = server.get(&Route::BatchCosignatures.with(&[&batch])).timeout(TIMEOUT);
     Cosignature::decode_joined(&call.bytes(MAX_BATCH_COSIGNATURES_BYTES).await?).map_err(malformed)
 }
 
 /// Those of `batches` that a feed server keeps without `cosigner`'s cosignature, oldest first. If
 /// there are many runs of them, it gives the newest.
 pub async fn uncosigned(
-    feed_server: &Peer,
+    server: &Peer,
     Cosigner { auditor, form, slices }: Cosigner,
     batches: RangeInclusive<BatchNumber>,
 ) -> Result<Vec<RangeInclusive<BatchNumber>>, CallError> {
     let (from, to) = batches.into_inner();
-    let path = format!("/v1/uncosigned/{form}/{auditor}?slices={slices}&from={from}&to={to}");
-    let bytes = feed_server.get(&path).timeout(TIMEOUT).bytes(MAX_GAPS * 16).await?;
+    let path = Route::Uncosigned.with(&[&form, &auditor]);
+    let path = format!("{path}?slices={slices}&from={from}&to={to}");
+    let bytes = server.get(&path).timeout(TIMEOUT).bytes(MAX_GAPS * 16).await?;
     let numbers = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_be_bytes));
     Ok(numbers.as_chunks().0.iter().map(|&[first, last]| first..=last).collect())
 }
 
-pub async fn post_report(feed_server: &Peer, report: &Report) -> Result<(), CallError> {
-    deliver(feed_server.post_json("/v1/reports", report), TIMEOUT).await
+pub async fn post_report(server: &Peer, report: &Report) -> Result<(), CallError> {
+    deliver(server.post_json(Route::PostReport.path(), report), TIMEOUT).await
 }
 
 /// Once this returns, the evidence is on the feed server's disk.
-pub async fn post_evidence(feed_server: &Peer, evidence: &Evidence) -> Result<(), CallError> {
-    deliver(feed_server.post("/v1/evidence", evidence.encode()), EVIDENCE_TIMEOUT).await
+pub async fn post_evidence(server: &Peer, evidence: &Evidence) -> Result<(), CallError> {
+    deliver(server.post(Route::PostEvidence.path(), evidence.encode()), EVIDENCE_TIMEOUT).await
 }
 
 /// The newest header that a relay or a proof server knows of, with or without its delta. It is not
@@ -126,7 +126,7 @@ pub async fn newest_seen(
     relay: &Peer,
     timeout: Duration,
 ) -> Result<Option<SignedHeader>, CallError> {
-    let seen = relay.get(SEEN_PATH).timeout(timeout).bytes(SignedHeader::BYTES).await?;
+    let seen = relay.get(Route::Seen.path()).timeout(timeout).bytes(SignedHeader::BYTES).await?;
     Ok(SignedHeader::decode_joined(&seen).map_err(malformed)?.pop())
 }
 

@@ -18,25 +18,25 @@ use crate::{Archive, FeedClient, FeedError, ReadError};
 /// the load that they can put on the ledger.
 const FETCHING: usize = 4;
 /// Those, and the ones waiting for their turn.
-const BACKFILLS: usize = 1024;
+const MOST_FETCHES: usize = 1024;
 
-type Backfill = Shared<BoxFuture<'static, Result<Arc<Held>, Refusal>>>;
+type Fetch = Shared<BoxFuture<'static, Result<Arc<Held>, Refusal>>>;
 
-pub(super) struct Shelf {
+pub(super) struct BatchSource {
     pub(super) archive: Archive,
     upstream: Option<FeedClient>,
-    backfills: Arc<Mutex<BTreeMap<BatchNumber, Backfill>>>,
+    fetches: Arc<Mutex<BTreeMap<BatchNumber, Fetch>>>,
     /// The last few. The archive may prune one at once, while its slices are still being asked for.
     fetched: Arc<Mutex<VecDeque<Arc<Held>>>>,
     turns: Arc<Semaphore>,
 }
 
-impl Shelf {
+impl BatchSource {
     pub(super) fn new(archive: Archive, upstream: Option<FeedClient>) -> Self {
         Self {
             archive,
             upstream,
-            backfills: Arc::default(),
+            fetches: Arc::default(),
             fetched: Arc::default(),
             turns: Arc::new(Semaphore::new(FETCHING)),
         }
@@ -59,7 +59,7 @@ impl Shelf {
     ) -> Result<Arc<Held>, Refusal> {
         match self.archive.held(batch, wanted).await {
             Ok(held) => Ok(held),
-            Err(error) => self.backfill(self.upstream_for(error)?, batch)?.await,
+            Err(error) => self.fetch(self.upstream_for(error)?, batch)?.await,
         }
     }
 
@@ -90,15 +90,15 @@ impl Shelf {
     }
 
     /// Fetches a batch once for all who want it, in a task that outlives any of them.
-    fn backfill(&self, upstream: &FeedClient, batch: BatchNumber) -> Result<Backfill, Refusal> {
-        let mut backfills = self.backfills.lock();
-        if let Some(backfill) = backfills.get(&batch) {
-            return Ok(backfill.clone());
+    fn fetch(&self, upstream: &FeedClient, batch: BatchNumber) -> Result<Fetch, Refusal> {
+        let mut fetches = self.fetches.lock();
+        if let Some(shared) = fetches.get(&batch) {
+            return Ok(shared.clone());
         } else if let Some(held) =
             self.fetched.lock().iter().find(|it| it.published.batch() == batch)
         {
             return Ok(ready(Ok(held.clone())).boxed().shared());
-        } else if backfills.len() >= BACKFILLS {
+        } else if fetches.len() >= MOST_FETCHES {
             return Err(Refusal::unavailable("too many old batches are being fetched"));
         }
         let (archive, upstream) = (self.archive.clone(), upstream.clone());
@@ -116,11 +116,11 @@ impl Shelf {
             fetched.push_front(held.clone());
             Ok(held)
         };
-        let all = self.backfills.clone();
+        let all = self.fetches.clone();
         let task = tokio::spawn(fetch.inspect(move |_| _ = all.lock().remove(&batch)));
-        let backfill = task.map(|joined| joined.map_err(Refusal::unavailable)?).boxed().shared();
-        backfills.insert(batch, backfill.clone());
-        Ok(backfill)
+        let shared = task.map(|joined| joined.map_err(Refusal::unavailable)?).boxed().shared();
+        fetches.insert(batch, shared.clone());
+        Ok(shared)
     }
 }
 

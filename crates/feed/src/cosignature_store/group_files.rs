@@ -12,10 +12,10 @@ use super::window::PER_AUDITOR_AND_BATCH;
 
 const SUFFIX: &str = ".cosignatures";
 /// 300 KB with 30 auditors. A file is read whole, to look one batch up and to add to it.
-pub(super) const BATCHES_PER_FILE: u64 = 64;
+pub(crate) const GROUP_BATCHES: u64 = 64;
 
 pub(super) fn name(batch: BatchNumber) -> String {
-    format!("{:012}{SUFFIX}", batch - batch % BATCHES_PER_FILE)
+    format!("{:012}{SUFFIX}", batch - batch % GROUP_BATCHES)
 }
 
 pub(super) fn first_batch_of(name: &str) -> Option<BatchNumber> {
@@ -23,7 +23,7 @@ pub(super) fn first_batch_of(name: &str) -> Option<BatchNumber> {
 }
 
 fn last_batch_of(name: &str) -> Option<BatchNumber> {
-    first_batch_of(name)?.checked_add(BATCHES_PER_FILE - 1)
+    first_batch_of(name)?.checked_add(GROUP_BATCHES - 1)
 }
 
 /// Durably adds them, and forgets the batches before `oldest`.
@@ -33,7 +33,7 @@ pub(super) fn add(
     oldest: BatchNumber,
 ) -> io::Result<()> {
     cosignatures.sort_by_key(|one| one.batch);
-    let file_of = |one: &Cosignature| one.batch / BATCHES_PER_FILE;
+    let file_of = |one: &Cosignature| one.batch / GROUP_BATCHES;
     let mut has_new_file = false;
     for new in cosignatures.chunk_by(|one, next| file_of(one) == file_of(next)) {
         let name = name(new[0].batch);

@@ -1,6 +1,6 @@
 //! How long each batch takes to be cosigned, and by each auditor, as this feed server sees it.
 //!
-//! Laps start when the batch gets here. A header's time is its close, which shows neither a root
+//! Times count from when the batch gets here. A header's time is its close, which shows neither a root
 //! that was held up nor whether it is the auditors who are slow.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -23,24 +23,24 @@ const EARLY_KEPT: usize = 4096;
 
 /// Reads the archive and the cosignature store from a task of its own, so neither ever waits for
 /// it.
-pub(super) struct Stopwatch {
-    cosignature_store: CosignatureStore,
-    laps: Arc<Mutex<Laps>>,
+pub(super) struct Latencies {
+    cosignatures: CosignatureStore,
+    timings: Arc<Mutex<Timings>>,
     _task: AbortOnDropHandle<()>,
 }
 
-struct Laps {
+struct Timings {
     ages: Ages,
-    /// On a feed server that auditors do not call, cosignatures come only with the backfill's
-    /// rounds.
-    is_second_hand: bool,
+    /// Auditors do not call this feed server. Cosignatures come only with the backfill, too late
+    /// to be worth timing.
+    is_indirect: bool,
     by_auditor: Labelled<Histogram>,
     intervals: Histogram,
-    batches: BTreeMap<BatchNumber, Lap>,
+    batches: BTreeMap<BatchNumber, Timing>,
     auditors: BTreeMap<PublicKey, AuditorTime>,
 }
 
-struct Lap {
+struct Timing {
     header: Header,
     hash: HeaderHash,
     /// `None` for genesis, and if the feed server had the batch before it started.
@@ -50,47 +50,44 @@ struct Lap {
     cosigned_ms: Option<u64>,
 }
 
-impl Stopwatch {
-    pub(super) fn start(
-        host: &Host,
-        archive: Archive,
-        cosignature_store: CosignatureStore,
-    ) -> Self {
+impl Latencies {
+    pub(super) fn start(host: &Host, archive: Archive, cosignatures: CosignatureStore) -> Self {
         let help = "From a batch's arrival here until that of an auditor's cosignature";
         let between = "From one batch's arrival here to the next one's";
-        let laps = Arc::new(Mutex::new(Laps {
+        let timings = Arc::new(Mutex::new(Timings {
             ages: Ages::new(host),
-            is_second_hand: false,
+            is_indirect: false,
             by_auditor: host.metrics.histograms("auditor_latency_seconds", help, ["auditor"]),
             intervals: host.metrics.histogram("batch_interval_seconds", between),
             batches: BTreeMap::new(),
             auditors: BTreeMap::new(),
         }));
         let held = archive.head().map_or(0, |head| head.batch());
-        let task = tokio::spawn(watch(archive, held, cosignature_store.clone(), laps.clone()));
-        Self { cosignature_store, laps, _task: AbortOnDropHandle::new(task) }
+        let task = tokio::spawn(watch(archive, held, cosignatures.clone(), timings.clone()));
+        Self { cosignatures, timings, _task: AbortOnDropHandle::new(task) }
     }
 
-    pub(super) fn set_second_hand(&self, is_second_hand: bool) {
-        self.laps.lock().is_second_hand = is_second_hand;
+    pub(super) fn set_indirect(&self, is_indirect: bool) {
+        self.timings.lock().is_indirect = is_indirect;
     }
 
     pub(super) fn recent(&self) -> Recent {
         let (newest, auditors): (Vec<_>, _) = {
-            let laps = self.laps.lock();
-            let newest = laps.batches.values().rev().take(ROOTS_SHOWN);
-            let newest = newest
-                .map(|lap| (lap.header, lap.age_ms(), lap.cosignatures.is_none(), lap.cosigned_ms));
-            (newest.collect(), laps.auditors.values().copied().collect())
+            let timings = self.timings.lock();
+            let newest = timings.batches.values().rev().take(ROOTS_SHOWN);
+            let newest = newest.map(|timing| {
+                (timing.header, timing.age_ms(), timing.cosignatures.is_none(), timing.cosigned_ms)
+            });
+            (newest.collect(), timings.auditors.values().copied().collect())
         };
-        let trust = self.cosignature_store.trust();
+        let trust = self.cosignatures.trust();
         let root = |(header, age_ms, is_cosigned, cosigned_ms): (Header, _, _, _)| RecentRoot {
             batch: header.batch,
             id: header.id,
             root: header.post_root,
             time_ms: header.time_ms,
             age_ms,
-            cosigners: trust.cosigners(&header, &self.cosignature_store.cosignatures(&header)),
+            cosigners: trust.cosigners(&header, &self.cosignatures.cosignatures(&header)),
             is_cosigned,
             cosigned_ms,
         };
@@ -101,53 +98,55 @@ impl Stopwatch {
 async fn watch(
     archive: Archive,
     held: BatchNumber,
-    cosignature_store: CosignatureStore,
-    laps: Arc<Mutex<Laps>>,
+    cosignatures: CosignatureStore,
+    timings: Arc<Mutex<Timings>>,
 ) {
     let mut heads = archive.watch_head();
     heads.mark_changed();
     let (mut next_batch, mut cursor, mut untimed) = (BatchNumber::default(), 0, VecDeque::new());
     loop {
+        let from = next_batch.saturating_sub(PROVABLE_ROOTS);
         tokio::select! {
-                   biased;
-                   Ok(()) = heads.changed() => {
-                       let head = heads.borrow_and_update().as_ref().map(|head| head.batch());
-                       let end = head.map_or(0, |head| head + 1);
-                       for batch in next_batch.max(end.saturating_sub(ROOTS_SHOWN as u64))..end {
-                           if let Ok(signed) = archive.header(batch).await {
-                               let arrived = (batch > held).then(Instant::now);
-        laps.lock().begin(signed.header, arrived, &cosignature_store.trust());
-                           }
-                       }
-                       next_batch = end;
-                   }
-                   arrived = cosignature_store.next(&mut cursor, next_batch.saturating_sub(PROVABLE_ROOTS)) => {
-                       untimed.extend(arrived);
-                       untimed.drain(..untimed.len().saturating_sub(EARLY_KEPT));
-                   }
-               }
-        let (mut laps, trust) = (laps.lock(), cosignature_store.trust());
+            biased;
+            Ok(()) = heads.changed() => {
+                let head = heads.borrow_and_update().as_ref().map(|head| head.batch());
+                let end = head.map_or(0, |head| head + 1);
+                for batch in next_batch.max(end.saturating_sub(ROOTS_SHOWN as u64))..end {
+                    if let Ok(signed) = archive.header(batch).await {
+                        let arrived = (batch > held).then(Instant::now);
+                        timings.lock().begin(signed.header, arrived, &cosignatures.trust());
+                    }
+                }
+                next_batch = end;
+            }
+            arrived = cosignatures.next(&mut cursor, from) => {
+                untimed.extend(arrived);
+                untimed.drain(..untimed.len().saturating_sub(EARLY_KEPT));
+            }
+        }
+        let (mut timings, trust) = (timings.lock(), cosignatures.trust());
         untimed.retain(|one: &Cosignature| {
             let is_early = one.batch >= next_batch;
-            if !is_early && !laps.is_second_hand {
-                laps.time(one, &trust);
+            if !is_early && !timings.is_indirect {
+                timings.time(one, &trust);
             }
             is_early
         });
     }
 }
 
-impl Laps {
+impl Timings {
     fn begin(&mut self, header: Header, arrived: Option<Instant>, trust: &Trust) {
         self.ages.reach("received", &header);
         let before = header.batch.checked_sub(1).and_then(|before| self.batches.get(&before));
-        if let Some(interval_ms) = before.and_then(Lap::age_ms) {
+        if let Some(interval_ms) = before.and_then(Timing::age_ms) {
             self.intervals.observe(interval_ms as f64 / 1e3);
         }
         let cosignatures = Some(Vec::new());
-        let mut lap = Lap { header, hash: header.hash(), arrived, cosignatures, cosigned_ms: None };
-        lap.finish_if_enough(trust, &self.ages);
-        self.batches.insert(header.batch, lap);
+        let mut timing =
+            Timing { header, hash: header.hash(), arrived, cosignatures, cosigned_ms: None };
+        timing.finish_if_enough(trust, &self.ages);
+        self.batches.insert(header.batch, timing);
         if self.batches.len() > PROVABLE_ROOTS as usize {
             self.batches.pop_first();
         }
@@ -155,31 +154,31 @@ impl Laps {
 
     fn time(&mut self, cosignature: &Cosignature, trust: &Trust) {
         let Cosignature { auditor: key, batch, header: hash, .. } = *cosignature;
-        let lap = self.batches.get_mut(&batch).filter(|lap| lap.hash == hash);
-        let (Some(lap), Some(auditor)) = (lap, trust.auditor_of(cosignature)) else { return };
-        if let Some(latency_ms) = lap.age_ms()
+        let timing = self.batches.get_mut(&batch).filter(|timing| timing.hash == hash);
+        let (Some(timing), Some(auditor)) = (timing, trust.auditor_of(cosignature)) else { return };
+        if let Some(latency_ms) = timing.age_ms()
             && self.auditors.get(&key).is_none_or(|last| last.batch < batch)
         {
             self.auditors.insert(key, AuditorTime { key, batch, latency_ms });
             self.by_auditor.of([&auditor.name]).observe(latency_ms as f64 / 1e3);
         }
-        if let Some(so_far) = &mut lap.cosignatures
-            && cosignature.slices.fits(lap.header.slicing)
+        if let Some(so_far) = &mut timing.cosignatures
+            && cosignature.slices.fits(timing.header.slicing)
         {
             so_far.push(*cosignature);
-            lap.finish_if_enough(trust, &self.ages);
+            timing.finish_if_enough(trust, &self.ages);
         }
     }
 }
 
-impl Lap {
+impl Timing {
     fn age_ms(&self) -> Option<u64> {
         self.arrived.map(|arrived| arrived.elapsed().as_millis() as u64)
     }
 
     fn finish_if_enough(&mut self, trust: &Trust, ages: &Ages) {
         let Some(so_far) = &self.cosignatures else { return };
-        // Counting in earnest looks up every key, so it waits until it could succeed.
+        // The full count looks up every key, so it is skipped until it could succeed.
         if trust.require.iter().all(|needed| so_far.len() >= needed.at_least)
             && trust.count_cosigners(&self.header, so_far).is_ok()
         {

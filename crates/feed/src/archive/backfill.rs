@@ -28,13 +28,13 @@ impl Archive {
         self.until(|state| state.floor.and(state.newest())).await;
     }
 
-    /// Waits until the head jumps, or a damaged batch cannot be mended from the ledger nodes.
+    /// Waits until the head jumps, or a damaged batch cannot be repaired from the ledger nodes.
     pub(crate) async fn until_gap(&self) {
         self.0.to_backfill.notified().await;
     }
 
     /// The batches that it has and believes sound, in rising order.
-    pub(crate) async fn stretches(&self) -> Vec<Range<BatchNumber>> {
+    pub(crate) async fn delta_ranges(&self) -> Vec<Range<BatchNumber>> {
         let shared = self.0.clone();
         let list = move || {
             // First, since a batch leaves this queue only once it is stored.

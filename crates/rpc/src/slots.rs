@@ -17,13 +17,13 @@ const TURNED_AWAY_AT_ONCE: usize = 256;
 /// Time for a handshake and a first request, so that callers in a crowd do not push each other out.
 const GRACE: Duration = Duration::from_millis(500);
 
-/// Those that have a seat and have not yet shown a use for it, in order of arrival.
+/// Connections that have shown no certificate or request yet, in order of arrival.
 type Newcomers = Arc<Mutex<BTreeMap<u64, (Instant, AbortHandle)>>>;
 
-pub(crate) struct Seats {
+pub(crate) struct Slots {
     count: usize,
-    seats: Arc<Semaphore>,
-    doorway: Arc<Semaphore>,
+    slots: Arc<Semaphore>,
+    refusing: Arc<Semaphore>,
     newcomers: Newcomers,
     arrivals: u64,
 }
@@ -35,7 +35,7 @@ pub(crate) struct Place {
     pub(crate) permit: OwnedSemaphorePermit,
 }
 
-/// Until this is dropped, a full port may give its connection's seat to another.
+/// A connection that is still silent. Until this is dropped, a full port may give its connection's slot to another.
 pub(crate) struct Newcomer {
     newcomers: Newcomers,
     arrival: u64,
@@ -47,27 +47,27 @@ impl Drop for Newcomer {
     }
 }
 
-impl Seats {
+impl Slots {
     /// Up to `wanted`, such that with those being turned away no more than `descriptors` are open.
     pub(crate) fn new(wanted: usize, descriptors: usize) -> Self {
-        let doorway = TURNED_AWAY_AT_ONCE.min(descriptors / 8);
-        let count = wanted.min(descriptors - doorway).min(Semaphore::MAX_PERMITS);
-        let [seats, doorway] = [count, doorway].map(Semaphore::new).map(Arc::new);
-        Self { count, seats, doorway, newcomers: Newcomers::default(), arrivals: 0 }
+        let refusing = TURNED_AWAY_AT_ONCE.min(descriptors / 8);
+        let count = wanted.min(descriptors - refusing).min(Semaphore::MAX_PERMITS);
+        let [slots, refusing] = [count, refusing].map(Semaphore::new).map(Arc::new);
+        Self { count, slots, refusing, newcomers: Newcomers::default(), arrivals: 0 }
     }
 
     pub(crate) fn count(&self) -> usize {
         self.count
     }
 
-    /// A seat, or a place in which to be refused, or neither.
+    /// A slot to be served in, or one to be refused in, or neither.
     pub(crate) async fn take(&mut self) -> Option<(Place, Result<Newcomer, Refusal>)> {
         let (eviction, evicted) = AbortHandle::new_pair();
-        let seat = match self.seats.clone().try_acquire_owned() {
-            Ok(seat) => seat,
-            Err(_) if self.evict() => self.seats.clone().acquire_owned().await.ok()?,
+        let slot = match self.slots.clone().try_acquire_owned() {
+            Ok(slot) => slot,
+            Err(_) if self.evict() => self.slots.clone().acquire_owned().await.ok()?,
             Err(_) => {
-                let permit = self.doorway.clone().try_acquire_owned().ok()?;
+                let permit = self.refusing.clone().try_acquire_owned().ok()?;
                 let full = format!("the server is at its limit of {} connections", self.count);
                 return Some((Place { evicted, permit }, Err(Refusal::unavailable(full))));
             }
@@ -75,7 +75,7 @@ impl Seats {
         self.arrivals += 1;
         self.newcomers.lock().insert(self.arrivals, (Instant::now(), eviction));
         let newcomer = Newcomer { newcomers: self.newcomers.clone(), arrival: self.arrivals };
-        Some((Place { evicted, permit: seat }, Ok(newcomer)))
+        Some((Place { evicted, permit: slot }, Ok(newcomer)))
     }
 
     /// Ends the connection that has been silent for longest, if any has had its time.

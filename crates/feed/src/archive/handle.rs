@@ -1,0 +1,170 @@
+//! The archive's shared state, how it is opened, and what can be asked of it without the disk.
+
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rootbook_io::{Counter, Disk, Host, Lane, Metrics, Turns, Workers};
+use rootbook_protocol::{BatchNumber, Published};
+use tokio::sync::{Notify, watch};
+
+use super::state::State;
+use super::{FOLDER, WriteError};
+use crate::{ArchiveSettings, RetentionClock};
+
+/// Old batches share the disk's threads with the ledger's log, so only a few are read at once.
+const COLD_READS: usize = 3;
+
+/// Cheap to clone. Nothing reaches the disk unless [`Self::run`] is running.
+#[derive(Clone)]
+pub struct Archive(pub(super) Arc<Shared>);
+
+pub(super) struct Shared {
+    pub(super) disk: Arc<dyn Disk>,
+    pub(super) workers: Arc<dyn Workers>,
+    pub(super) settings: ArchiveSettings,
+    pub(super) state: Mutex<State>,
+    pub(super) clock: RetentionClock,
+    /// Wakes readers when a batch appears, and appenders when the backlog shrinks.
+    pub(super) changed: Notify,
+    pub(super) to_write: Notify,
+    pub(super) to_repair: Notify,
+    pub(super) to_backfill: Notify,
+    /// Held while headers are fetched, so that none is fetched twice.
+    pub(super) repairing_headers: tokio::sync::Mutex<()>,
+    pub(super) head: watch::Sender<Option<Arc<Published>>>,
+    pub(super) durable: watch::Sender<Option<BatchNumber>>,
+    pub(super) cold_reads: Turns,
+    pub(super) meters: Meters,
+}
+
+pub(super) struct Meters {
+    pub(super) damaged: Counter,
+    pub(super) repaired: Counter,
+    pub(super) scrubs: Counter,
+}
+
+impl Meters {
+    pub fn new(metrics: &Metrics) -> Self {
+        Self {
+            damaged: metrics.counter("archive_damaged_batches", "Batches that failed a read"),
+            repaired: metrics.counter("archive_repaired_batches", "Batches fetched again"),
+            scrubs: metrics.counter("archive_scrubs", "Finished passes over the whole archive"),
+        }
+    }
+}
+
+impl Archive {
+    /// Opens the archive, made if it is missing. No delta is pruned before [`Self::set_floor`].
+    pub async fn open(host: &Host, settings: ArchiveSettings) -> io::Result<Self> {
+        let data = host.disk.clone();
+        let recover = move || {
+            let disk = data.folder(FOLDER)?;
+            State::recover(&*disk).map(|state| (disk, state))
+        };
+        let (disk, state) = host.workers.run(Lane::Disk, recover).await?;
+        let head = state.head.as_ref().map(|head| head.published.clone());
+        let meters = Meters::new(&host.metrics);
+        meters.damaged.inc_by(state.suspects.len() as u64);
+        Ok(Self(Arc::new(Shared {
+            disk,
+            workers: host.workers.clone(),
+            settings,
+            state: Mutex::new(state),
+            clock: RetentionClock::new(host, "archive.clock", settings.keep_ms),
+            changed: Notify::new(),
+            to_write: Notify::new(),
+            to_repair: Notify::new(),
+            to_backfill: Notify::new(),
+            repairing_headers: Default::default(),
+            durable: watch::Sender::new(head.as_ref().map(|head| head.batch())),
+            head: watch::Sender::new(head),
+            cold_reads: Turns::new(host.workers.clone(), Lane::Disk, COLD_READS),
+            meters,
+        })))
+    }
+
+    /// The newest batch, durable or not.
+    pub fn head(&self) -> Option<Arc<Published>> {
+        self.0.head.borrow().clone()
+    }
+
+    pub fn watch_head(&self) -> watch::Receiver<Option<Arc<Published>>> {
+        self.0.head.subscribe()
+    }
+
+    /// The newest batch that a power cut cannot take, nor any that was appended before it.
+    pub fn durable(&self) -> watch::Receiver<Option<BatchNumber>> {
+        self.0.durable.subscribe()
+    }
+
+    /// The oldest batch that is kept. There may be gaps after it.
+    pub fn oldest(&self) -> Option<BatchNumber> {
+        self.0.state.lock().oldest()
+    }
+
+    /// Keeps this batch and all later ones whatever the settings say, and has [`Self::mend`] fetch
+    /// any that are missing. `BatchNumber::MAX` leaves it all to the settings.
+    pub fn set_floor(&self, batch: BatchNumber) {
+        if self.0.state.lock().floor.replace(batch) != Some(batch) {
+            self.0.changed.notify_waiters();
+            self.0.to_write.notify_one();
+            self.0.to_repair.notify_one();
+        }
+    }
+
+    /// Whether the backlog is full, so that [`Self::append`] would wait.
+    pub fn is_full(&self) -> bool {
+        self.0.state.lock().backlog_bytes >= self.0.settings.backlog_bytes.max(1)
+    }
+
+    /// Why the latest write failed, such as a full disk, until one succeeds. Or why the next will.
+    pub fn trouble(&self) -> Option<String> {
+        self.want_of_inodes().or_else(|| self.0.state.lock().trouble.clone())
+    }
+
+    /// Says so if the disk can take no more files, which to their writers looks like a full disk.
+    pub fn want_of_inodes(&self) -> Option<String> {
+        self.0.state.lock().is_out_of_inodes.then(|| "its disk has run out of inodes".into())
+    }
+
+    /// Waits until every batch appended so far is durable, those that fill gaps too.
+    pub async fn flush(&self) -> Result<(), WriteError> {
+        let wanted = self.0.state.lock().enqueued;
+        self.until(|state| match &state.stopped {
+            _ if state.enqueued - state.unwritten.len() as u64 >= wanted => Some(Ok(())),
+            stopped => stopped.clone().map(|cause| Err(WriteError::Stopped(cause))),
+        })
+        .await
+    }
+
+    /// Waits until a stream has something to send for this batch, or an error to give.
+    pub(crate) async fn reached(&self, batch: BatchNumber) {
+        let is_reached =
+            |state: &State| state.held.contains_key(&batch) || state.newest() >= Some(batch);
+        self.until(|state| is_reached(state).then_some(())).await;
+    }
+
+    pub(super) async fn until<T>(&self, mut ready: impl FnMut(&mut State) -> Option<T>) -> T {
+        loop {
+            let changed = self.0.changed.notified();
+            if let Some(result) = ready(&mut self.0.state.lock()) {
+                return result;
+            }
+            changed.await;
+        }
+    }
+
+    pub(super) fn on_disk<T, F>(
+        &self,
+        lane: Lane,
+        job: F,
+    ) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce(&dyn Disk) -> T + Send + 'static,
+    {
+        let disk = self.0.disk.clone();
+        self.0.workers.run(lane, move || job(&*disk))
+    }
+}

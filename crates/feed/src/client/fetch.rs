@@ -1,0 +1,150 @@
+//! Single requests for a batch, a slice, the asset list or a snapshot piece.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use rootbook_io::Lane;
+use rootbook_protocol::{AssetList, BatchNumber, Digest, Encoded, Form, FrameKind, Header};
+use rootbook_protocol::{DecodeError, Published, SliceRange};
+use rootbook_rpc::{CallError, Member, Peer, Reply, Route};
+
+use super::{FeedClient, FeedError, Miss, Sources, expect};
+use crate::batch::slice_count;
+use crate::{Batch, Chunks};
+
+const SLICES_AT_ONCE: usize = 8;
+/// Above the longest table and the longest asset list.
+const MAX_LIST_BYTES: usize = 2 << 20;
+
+/// A snapshot piece on its way. Nothing in it is checked: only building its tree can do that.
+pub struct Piece {
+    pub source: String,
+    pub chunks: Chunks,
+}
+
+impl FeedClient {
+    /// The newest batch of the first source that answers, which may be behind others.
+    pub async fn head(&self) -> Result<Arc<Published>, FeedError> {
+        self.ask(|source| async move { self.head_of(&source).await }).await
+    }
+
+    pub(super) async fn head_of(&self, source: &Peer) -> Result<Arc<Published>, Miss> {
+        let call =
+            self.with_newest_seen(self.get(source, Route::Head.path())).timeout(self.stall());
+        self.accept(source, &call.bytes(MAX_LIST_BYTES).await?).await
+    }
+
+    pub async fn published(&self, batch: BatchNumber) -> Result<Arc<Published>, FeedError> {
+        self.ask(|source| async move {
+            let bytes = self.get(&source, &Route::Batch.with(&[&batch])).bytes(MAX_LIST_BYTES);
+            let published = self.accept(&source, &bytes.await?).await?;
+            expect(published.batch() == batch, "it is another batch")?;
+            Ok(published)
+        })
+        .await
+    }
+
+    /// A slice with the digest that `published` gives for it.
+    pub async fn slice(
+        &self,
+        published: &Published,
+        form: Form,
+        slice: usize,
+    ) -> Result<Bytes, FeedError> {
+        let path = Route::BatchSlice.with(&[&published.batch(), &form, &slice]);
+        self.with_digest(&path, published.table[slice].digest(form)).await
+    }
+
+    /// The list that `header` names.
+    pub async fn assets(&self, header: &Header) -> Result<Arc<AssetList>, FeedError> {
+        let path = Route::Assets.with(&[&header.asset_count]);
+        let list = self.decode_assets(&self.with_digest(&path, header.assets).await?);
+        list.map_err(|error| FeedError::Unavailable(error.to_string()))
+    }
+
+    /// The feed sends the whole list whenever it grows.
+    pub(super) fn decode_assets(&self, encoded: &[u8]) -> Result<Arc<AssetList>, DecodeError> {
+        let list = AssetList::decode(encoded)?;
+        let mut longest = self.0.assets.lock();
+        let list = list.sharing(&longest);
+        if list.count() > longest.count() {
+            *longest = list.clone();
+        }
+        Ok(Arc::new(list))
+    }
+
+    /// One batch, checked against its own header. With no `range`, every slice.
+    pub async fn batch(
+        &self,
+        batch: BatchNumber,
+        form: Form,
+        range: Option<SliceRange>,
+    ) -> Result<Batch, FeedError> {
+        let published = self.published(batch).await?;
+        let header = published.header();
+        let assets = if form == Form::Open { self.assets(header).await? } else { Arc::default() };
+        let range = range.unwrap_or(header.slicing.all());
+        let slices = stream::iter(range.slices().take(slice_count(header)))
+            .map(|slice| self.slice(&published, form, slice));
+        let slices = slices.buffered(SLICES_AT_ONCE).try_collect().await?;
+        Ok(Batch::new(published, assets, form, range, slices))
+    }
+
+    /// Starts a slice's newest piece. Each `attempt` begins with another source, so count it up
+    /// after a piece breaks off or fails its check.
+    pub async fn piece(
+        &self,
+        form: Form,
+        slice: usize,
+        attempt: usize,
+    ) -> Result<Piece, FeedError> {
+        let path = &Route::Piece.with(&[&form, &slice]);
+        let (mut order, mut skip, roster) = (self.order(), attempt, self.0.transport.roster());
+        // A worker's head may only ask it back. It draws on all the others, whose roots need their links.
+        let head = roster.named(self.0.transport.name()).and_then(Member::head);
+        if let Some(head) = head.filter(|_| order.len() > 1) {
+            order.retain(|source| source.name() != head);
+            skip += slice;
+        }
+        self.ask_in(order, skip, |source| async move {
+            let reply = match self.piece_of_worker(&source, slice, path).await {
+                Some(reply) => reply,
+                None => self.get(&source, path).send().await?,
+            };
+            let silence = Duration::from_millis(self.0.settings.request_ms);
+            Ok(Piece { source: source.name().into(), chunks: reply.into_stream(silence) })
+        })
+        .await
+    }
+
+    /// Asks a split node's worker, so that the bytes need not pass through its head.
+    async fn piece_of_worker(&self, head: &Peer, slice: usize, path: &str) -> Option<Reply> {
+        let (transport, roster) = (&self.0.transport, self.0.transport.roster());
+        let worker = roster.worker_holding(head.name(), slice)?;
+        (self.1 == Sources::Ledgers && worker.name != transport.name()).then_some(())?;
+        transport.peer(&worker.name).get(path).timeout(self.stall()).send().await.ok()
+    }
+
+    async fn with_digest(&self, path: &str, digest: Digest) -> Result<Bytes, FeedError> {
+        self.ask(|source| async move {
+            let bytes = self.get(&source, path).bytes(FrameKind::MAX_PAYLOAD_BYTES).await?;
+            Ok(self.check_digest(bytes, digest).await?)
+        })
+        .await
+    }
+
+    /// The hashing threads may all be replaying, and a socket that is not read meanwhile stops its
+    /// sender. So only what would hold up the network's other tasks goes to them.
+    pub(super) async fn check_digest(
+        &self,
+        bytes: Bytes,
+        digest: Digest,
+    ) -> Result<Bytes, CallError> {
+        let is_small = bytes.len() <= self.0.settings.check_bytes;
+        let check =
+            move || expect(Digest::of(&bytes) == digest, "bytes fail their digest").map(|()| bytes);
+        if is_small { check() } else { self.0.workers.run(Lane::Compute, check).await }
+    }
+}

@@ -1,0 +1,179 @@
+//! The client's shared state, and the order in which it tries its sources.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rootbook_io::{Host, Workers};
+use rootbook_protocol::{AssetList, BatchNumber, KeyId, PublicKey, SignedHeader};
+use rootbook_rpc::{Call, CallError, Peer, StatusCode, Transport};
+use tokio::time::Instant;
+
+use super::{FeedError, Miss, Sources};
+use crate::{ClientSettings, LiveTrust};
+
+/// Cheap to clone. Each request tries every source once, the best first.
+#[derive(Clone)]
+pub struct FeedClient(pub(super) Arc<Shared>, pub(super) Sources);
+
+pub(super) struct Shared {
+    pub(super) transport: Transport,
+    pub(super) workers: Arc<dyn Workers>,
+    pub(super) trust: LiveTrust,
+    pub(super) settings: ClientSettings,
+    /// The ledger node that was last known to lead, if anything is finding that out.
+    pub(super) leader: Mutex<Option<String>>,
+    pub(super) failed: Mutex<BTreeMap<String, Shunned>>,
+    pub(super) seen: Mutex<Seen>,
+    /// The longest asset list so far, whose memory the others share.
+    pub(super) assets: Mutex<AssetList>,
+}
+
+#[derive(Default)]
+pub(super) struct Seen {
+    pub(super) headers: BTreeMap<BatchNumber, SignedHeader>,
+    /// The keys that signed headers have named, each after its header's signer, whom the trust file
+    /// may yet retire.
+    pub(super) keys: BTreeSet<(KeyId, PublicKey)>,
+}
+
+/// A source that failed or lagged, and is tried after the others for a while.
+pub(super) struct Shunned {
+    failed_at: Instant,
+    until: Instant,
+}
+
+impl FeedClient {
+    pub fn new(
+        host: &Host,
+        transport: Transport,
+        trust: LiveTrust,
+        sources: Sources,
+        settings: ClientSettings,
+    ) -> Self {
+        let (workers, failed, seen) = (host.workers.clone(), Mutex::default(), Mutex::default());
+        let (assets, leader) = Default::default();
+        let shared = Shared { transport, workers, trust, settings, leader, failed, seen, assets };
+        Self(Arc::new(shared), sources)
+    }
+
+    /// A client of other sources, which shares all that this one has seen.
+    pub(crate) fn reading(&self, sources: Sources) -> Self {
+        Self(self.0.clone(), sources)
+    }
+
+    /// Has [`Sources::Upstream`] leave this ledger node for last.
+    pub(crate) fn spare(&self, leader: String) {
+        *self.0.leader.lock() = Some(leader);
+    }
+
+    pub(crate) fn transport(&self) -> &Transport {
+        &self.0.transport
+    }
+
+    /// Tries each source in turn.
+    pub(super) async fn ask<T, F>(&self, request: impl Fn(Peer) -> F) -> Result<T, FeedError>
+    where
+        F: Future<Output = Result<T, Miss>>,
+    {
+        self.ask_in(self.order(), 0, request).await
+    }
+
+    /// Tries each source of `order` in turn, but begins after the first `skip` that are not shunned.
+    pub(super) async fn ask_in<T, F>(
+        &self,
+        mut order: Vec<Peer>,
+        skip: usize,
+        request: impl Fn(Peer) -> F,
+    ) -> Result<T, FeedError>
+    where
+        F: Future<Output = Result<T, Miss>>,
+    {
+        let sound = order.iter().filter(|it| !self.0.failed.lock().contains_key(it.name())).count();
+        order[..sound].rotate_left(skip.checked_rem(sound).unwrap_or(0));
+        let mut round = Round::default();
+        for source in order {
+            match request(source.clone()).await {
+                Ok(answer) => return Ok(answer),
+                Err(Miss::Ledger(evidence)) => return Err(FeedError::Contradiction(evidence)),
+                Err(Miss::Source(error)) => round.note(self, &source, error),
+            }
+        }
+        Err(round.conclude(self))
+    }
+
+    pub(super) fn tiers(&self) -> Vec<Vec<String>> {
+        let Shared { transport, leader, .. } = &*self.0;
+        self.1.tiers(&transport.roster(), transport.name(), leader.lock().as_deref())
+    }
+
+    /// Every source, the best first. Those that failed of late come last, the latest very last.
+    pub(super) fn order(&self) -> Vec<Peer> {
+        let mut names = self.tiers().concat();
+        let mut failed = self.0.failed.lock();
+        failed.retain(|_, shunned| Instant::now() < shunned.until);
+        names.sort_by_key(|name| failed.get(name).map(|shunned| shunned.failed_at));
+        names.iter().map(|name| self.0.transport.peer(name)).collect()
+    }
+
+    /// Has the source tried last for a while, and says whether that is new.
+    pub(super) fn shun(&self, source: &Peer) -> bool {
+        self.shun_for(source, 1)
+    }
+
+    pub(super) fn shun_for(&self, source: &Peer, periods: u32) -> bool {
+        let period = Duration::from_millis(self.0.settings.shun_ms);
+        let mut failed = self.0.failed.lock();
+        let failed_at = Instant::now();
+        let until = failed_at + period * periods;
+        let until = failed.get(source.name()).map_or(until, |earlier| until.max(earlier.until));
+        failed.insert(source.name().into(), Shunned { failed_at, until }).is_none()
+    }
+
+    pub(super) fn get(&self, source: &Peer, path: &str) -> Call {
+        source.get(path).timeout(Duration::from_millis(self.0.settings.request_ms))
+    }
+
+    pub(super) fn stall(&self) -> Duration {
+        Duration::from_millis(self.0.settings.stall_ms)
+    }
+}
+
+/// What the sources said in one pass over them.
+#[derive(Default)]
+pub(super) struct Round {
+    pub(super) gone: BTreeSet<String>,
+    pub(super) not_yet: bool,
+    pub(super) failure: Option<String>,
+}
+
+impl Round {
+    pub(super) fn note(&mut self, client: &FeedClient, source: &Peer, error: CallError) {
+        match error.status() {
+            Some(StatusCode::GONE) => _ = self.gone.insert(source.name().into()),
+            Some(StatusCode::NOT_FOUND) => self.not_yet = true,
+            _ => {
+                if client.shun(source) {
+                    tracing::info!(source = source.name(), %error, "a source of the feed failed");
+                }
+                self.failure = Some(format!("{}: {error}", source.name()));
+            }
+        }
+    }
+
+    /// Giving up on a batch is costly, so one source's word does not do while the others are out
+    /// of reach. Nor can it take them all, or a dead one would block a follower for ever.
+    pub(super) fn conclude(self, client: &FeedClient) -> FeedError {
+        let agrees = |tier: &Vec<String>| {
+            2 * tier.iter().filter(|name| self.gone.contains(*name)).count() >= tier.len()
+        };
+        if client.tiers().iter().any(agrees) {
+            FeedError::Gone
+        } else if self.not_yet {
+            FeedError::NotYet
+        } else {
+            FeedError::Unavailable(self.failure.unwrap_or("the roster names no source".into()))
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Copying new cosignatures from the feed servers as they arrive.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rootbook_protocol::{BatchNumber, Cosignature, Encoded, FrameKind};
+use rootbook_rpc::{CallError, Peer, Route, Transport};
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{CosignatureStore, Unaccepted};
+use crate::ClientSettings;
+use crate::frames::{Frames, malformed};
+
+impl CosignatureStore {
+    /// Copies from every feed server in the roster, those that join later too. `from` gives the
+    /// oldest batch of interest, which may move. Drop the future to stop it.
+    pub async fn follow_feed_servers(
+        &self,
+        transport: &Transport,
+        settings: ClientSettings,
+        from: impl Fn() -> BatchNumber + Send + Sync + 'static,
+    ) -> Infallible {
+        let (mut roster, from) = (transport.watch_roster(), Arc::new(from));
+        let mut tasks = BTreeMap::new();
+        loop {
+            let now = roster.borrow_and_update().clone();
+            let servers = now.feed_servers().filter(|server| server.name != transport.name());
+            let follow = |name: &String| {
+                let (store, server, from) = (self.clone(), transport.peer(name), from.clone());
+                let task = async move { store.follow(&server, settings, &*from).await };
+                AbortOnDropHandle::new(tokio::spawn(task))
+            };
+            tasks = servers
+                .map(|server| tasks.remove_entry(&server.name).ok_or(&server.name))
+                .map(|kept| kept.unwrap_or_else(|name| (name.clone(), follow(name))))
+                .collect();
+            roster.changed().await.expect("the transport outlives this call");
+        }
+    }
+
+    async fn follow(
+        &self,
+        server: &Peer,
+        settings: ClientSettings,
+        from: impl Fn() -> BatchNumber + Sync,
+    ) {
+        let stall = Duration::from_millis(settings.stall_ms);
+        loop {
+            let mut trust = self.0.trust.clone();
+            trust.mark_unchanged();
+            tokio::select! {
+                biased;
+                // Start over, for those of a new auditor that were turned away until now.
+                Ok(()) = trust.changed() => {}
+                Err(error) = self.copy(server, stall, &from) => {
+                    tracing::debug!(server = server.name(), %error, "lost a stream of cosignatures");
+                    sleep(Duration::from_millis(settings.retry_ms)).await;
+                }
+            }
+        }
+    }
+
+    async fn copy(
+        &self,
+        server: &Peer,
+        stall: Duration,
+        from: &(impl Fn() -> BatchNumber + Sync),
+    ) -> Result<Infallible, CallError> {
+        let call =
+            server.get(&format!("{}?from={}", Route::Cosignatures.path(), from())).timeout(stall);
+        let mut frames = Frames::new(call.send().await?, stall);
+        loop {
+            if let (FrameKind::Cosignatures, payload) = frames.next().await? {
+                let wanted_from = from();
+                self.0.window.lock().wanted_from = wanted_from;
+                let added =
+                    self.add(Cosignature::decode_joined(&payload).map_err(malformed)?).await;
+                if added == Err(Unaccepted::Forged) {
+                    tracing::warn!(
+                        server = server.name(),
+                        "a feed server passed on a forged cosignature"
+                    );
+                }
+            }
+        }
+    }
+}

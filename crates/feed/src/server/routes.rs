@@ -1,0 +1,164 @@
+//! What the feed server answers on each of its routes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Form, SliceRange};
+use rootbook_rpc::{Caller, Refusal, Request, Response, Role, Route};
+use rootbook_rpc::{parse, query, read_body, read_json, reply};
+use tokio::time::timeout;
+
+use super::handle::Shared;
+use super::{FeedServer, backfill, streams, unreadable};
+use crate::archive::Wanted;
+use crate::calls::{Cosigner, MAX_COSIGNATURES, MAX_GAPS, Report, joined};
+use crate::frames::Extra;
+use crate::{Chunks, MAX_HEADERS};
+
+const MAX_REPORT_BYTES: usize = 16 << 10;
+/// An auditor's next cosignature waits for its last post, so a hung disk must not hold one long.
+const STORING_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl FeedServer {
+    /// Answers any request, with 404 for a path that is not the feed's. So mount it last.
+    pub async fn handle(&self, caller: Caller, request: Request) -> Result<Response, Refusal> {
+        let uri = request.uri().clone();
+        let Shared { source, cosignatures, inbox, pieces, settings, .. } = &*self.0;
+        let heartbeat = Duration::from_millis(settings.heartbeat_ms);
+        let form = |text| parse::<Form>(text, "the form");
+        let from = || query(&uri, "from")?.ok_or_else(|| Refusal::bad_request("from is missing"));
+
+        match Route::find(request.method(), uri.path())? {
+            (Route::Head, _) => Ok(reply::bytes(source.head()?.encode())),
+            (Route::Newest, _) => Ok(reply::json(&source.newest().await?)),
+            (Route::Batch, [batch, ..]) => {
+                let held = source.batch(parse(batch, "the batch")?, Wanted::Front).await?;
+                Ok(reply::bytes(held.published.encode()))
+            }
+            (Route::BatchSlice, [batch, text, slice]) => {
+                let (form, slice) = (form(text)?, parse(slice, "the slice")?);
+                let range = SliceRange::new(slice, slice).map_err(Refusal::bad_request)?;
+                let held = source.batch(parse(batch, "the batch")?, Wanted::Range(range)).await?;
+                Ok(reply::bytes(held.slice(form, slice.into()).await?))
+            }
+            (Route::Headers, _) => match query(&uri, "count")?.unwrap_or(1) {
+                count @ 1..=MAX_HEADERS => {
+                    Ok(reply::bytes(joined(&source.headers(from()?, count).await?)))
+                }
+                _ => Err(Refusal::bad_request(format!("count must be from 1 to {MAX_HEADERS}"))),
+            },
+            (Route::Handovers, _) => Ok(reply::bytes(joined(&source.handovers().await?))),
+            (Route::Assets, [count, ..]) => {
+                let count = parse(count, "the count")?;
+                let list = source.archive.assets().and_then(|newest| newest.prefix(count));
+                let list =
+                    list.ok_or_else(|| Refusal::not_found("there are fewer assets so far"))?;
+                Ok(reply::bytes(list.encode()))
+            }
+            (Route::Stream, [text, ..]) => {
+                let (form, range) = (form(text)?, query(&uri, "slices")?);
+                let pace = if caller.role.is_auditor() { settings.pace_bytes_per_s } else { 0 };
+                let extra = Extra::named(query(&uri, "extra")?);
+                let warm = heartbeat.min(Duration::from_millis(settings.keep_warm_ms.max(1)));
+                let heartbeat = if extra == Extra::None { heartbeat } else { warm };
+                let stream =
+                    streams::batches(source.clone(), form, from()?, range, extra, heartbeat, pace);
+                self.limited(&caller, stream).await
+            }
+            (Route::Heads, _) => {
+                self.limited(&caller, async { Ok(streams::heads(&source.archive, heartbeat)) })
+                    .await
+            }
+            (Route::Piece, [text, slice, ..]) => {
+                let (form, slice) = (form(text)?, parse(slice, "the slice")?);
+                if slice >= source.head()?.header().slicing.count() {
+                    return Err(Refusal::bad_request("the ledger has no such slice"));
+                }
+                self.limited(&caller, async { pieces.piece(form, slice).await }).await
+            }
+            (Route::Cosignatures, _) => {
+                let stream =
+                    streams::cosignatures(cosignatures.clone(), source.clone(), from()?, heartbeat);
+                self.limited(&caller, async { Ok(stream) }).await
+            }
+            (Route::BatchCosignatures, [batch, ..]) => {
+                let kept = cosignatures.of_batch(parse(batch, "the batch")?).await;
+                Ok(reply::bytes(joined(&kept.map_err(unreadable)?)))
+            }
+            (Route::PostCosignatures, _) => {
+                let body = read_body(request, MAX_COSIGNATURES * Cosignature::BYTES).await?;
+                let posted = Cosignature::decode_joined(&body).map_err(Refusal::bad_request)?;
+                // A new auditor can be in the roster before it is in the trust file. It would take a
+                // 400 as final, so it is told to try again.
+                let has_own = posted.iter().any(|one| one.auditor.0 == caller.key);
+                if has_own && !cosignatures.knows(&caller.key) {
+                    return Err(Refusal::unavailable("trust.json does not list your key yet"));
+                }
+                let added = cosignatures.add(posted).await;
+                let stored = timeout(STORING_TIMEOUT, cosignatures.stored()).await;
+                stored.unwrap_or_else(|late| Err(late.into())).map_err(unreadable)?;
+                added.map(|()| reply::empty()).map_err(Refusal::bad_request)
+            }
+            (Route::Uncosigned, [text, key, ..]) => {
+                let (form, auditor) = (form(text)?, parse(key, "the key")?);
+                let slices = query(&uri, "slices")?;
+                let slices = slices.ok_or_else(|| Refusal::bad_request("slices is missing"))?;
+                let batches = from()?..=query(&uri, "to")?.unwrap_or(BatchNumber::MAX);
+                let gaps = cosignatures.uncosigned(Cosigner { auditor, form, slices }, batches);
+                let newest = gaps[gaps.len().saturating_sub(MAX_GAPS)..].iter();
+                let ends = newest.flat_map(|gap| [*gap.start(), *gap.end()]);
+                Ok(reply::bytes(Vec::from_iter(ends.flat_map(u64::to_be_bytes))))
+            }
+            (Route::Recent, _) => Ok(reply::json(&self.0.latencies.recent())),
+            (Route::Reports, _) => Ok(reply::json(&inbox.reports())),
+            (Route::PostReport, _) => {
+                let report: Report = read_json(request, MAX_REPORT_BYTES).await?;
+                inbox.keep_report(&caller.name, report);
+                Ok(reply::empty())
+            }
+            (Route::PostEvidence, _) => {
+                let _slot = self.take_slot(&caller, "evidence", 1)?;
+                inbox.receive_evidence(&caller.name, request).await.map(|()| reply::empty())
+            }
+            (Route::EvidenceNames, _) => Ok(reply::json(&inbox.evidence_names().await?)),
+            (Route::Evidence, [name, ..]) => Ok(reply::bytes(inbox.evidence(name).await?)),
+            (Route::Inventory, _) => Ok(reply::json(&self.inventory().await?)),
+            (Route::Deltas, _) => Ok(reply::json(&source.archive.delta_ranges().await)),
+            (Route::Delta, [batch, ..]) => {
+                backfill::serve_delta(&source.archive, parse(batch, "the batch")?).await
+            }
+            (Route::CosignatureGroup, [first, ..]) => {
+                let group =
+                    cosignatures.group(parse(first, "the batch")?).await.map_err(unreadable)?;
+                Ok(reply::bytes(joined(&Vec::from_iter(group.into_values()))))
+            }
+            (Route::Backfill, _) => Ok(reply::json(&self.backfilled().await)),
+            _ => Err(Refusal::no_route()),
+        }
+    }
+
+    /// Answers with a stream that counts against the caller's limit until it ends.
+    async fn limited(
+        &self,
+        caller: &Caller,
+        start: impl Future<Output = Result<Chunks, Refusal>>,
+    ) -> Result<Response, Refusal> {
+        // A relay asks on behalf of many, so only the port's limit on connections holds it.
+        let is_feed_server = matches!(caller.role, Role::Ledger | Role::Relay);
+        let limit = if is_feed_server { usize::MAX } else { self.0.settings.streams_per_follower };
+        let slot = self.take_slot(caller, "streams", limit)?;
+        let chunks = start.await?.take_until(self.0.streams_end.clone().cancelled_owned());
+        Ok(reply::stream(chunks.inspect(move |_| _ = &slot)))
+    }
+
+    fn take_slot(&self, caller: &Caller, what: &str, limit: usize) -> Result<Arc<()>, Refusal> {
+        let mut slots = self.0.slots.lock();
+        let slot = slots.entry(format!("{what} of {}", caller.name)).or_default();
+        if Arc::strong_count(slot) > limit {
+            let message = format!("the limit on a member's {what} at once is {limit}");
+            return Err(Refusal::unavailable(message));
+        }
+        Ok(slot.clone())
+    }
+}
