@@ -20,7 +20,7 @@ pub const EVIDENCE_FILE: &str = "evidence";
 
 /// Under `data/`. Holds the number of a batch whose replay differed, perhaps through our own
 /// damage. The node must replay that very batch before it accepts a later one.
-const UNVERIFIED_FILE: &str = "unjudged";
+const UNJUDGED_FILE: &str = "unjudged";
 
 /// Under `data/`. Records of a slice's number and a blinder, which the signed table checks.
 const BLINDERS_FILE: &str = "blinders";
@@ -29,7 +29,7 @@ pub const BLINDER_RECORD_BYTES: usize = 33;
 pub struct Files {
     disk: RetryingDisk,
     log: Arc<Mutex<AcceptedLog>>,
-    unverified: Option<BatchNumber>,
+    unjudged: Option<BatchNumber>,
 }
 
 /// The node's disk, with each call repeated until it succeeds.
@@ -88,9 +88,9 @@ impl RetryingDisk {
 impl Files {
     pub async fn open(disk: RetryingDisk) -> Self {
         let log = disk.retry(|disk| AcceptedLog::open(disk.clone())).await;
-        let marker = disk.retry(|disk| disk.read(UNVERIFIED_FILE)).await;
-        let unverified = marker.and_then(|bytes| bytes.try_into().ok()).map(u64::from_be_bytes);
-        Self { disk, log: Arc::new(Mutex::new(log)), unverified }
+        let marker = disk.retry(|disk| disk.read(UNJUDGED_FILE)).await;
+        let unjudged = marker.and_then(|bytes| bytes.try_into().ok()).map(u64::from_be_bytes);
+        Self { disk, log: Arc::new(Mutex::new(log)), unjudged }
     }
 
     /// The newest hundred or so, oldest first.
@@ -109,14 +109,14 @@ impl Files {
     }
 
     /// Whether the batch after the last accepted one must be replayed, whatever it takes.
-    pub fn is_next_unverified(&self) -> bool {
-        self.last().is_some_and(|last| self.unverified == Some(last.batch() + 1))
+    pub fn is_next_unjudged(&self) -> bool {
+        self.last().is_some_and(|last| self.unjudged == Some(last.batch() + 1))
     }
 
     /// The mark lapses by itself once the batch is accepted.
-    pub async fn mark_unverified(&mut self, batch: BatchNumber) {
-        if self.unverified.replace(batch) != Some(batch) {
-            self.disk.retry(move |disk| disk.replace(UNVERIFIED_FILE, &batch.to_be_bytes())).await;
+    pub async fn mark_unjudged(&mut self, batch: BatchNumber) {
+        if self.unjudged.replace(batch) != Some(batch) {
+            self.disk.retry(move |disk| disk.replace(UNJUDGED_FILE, &batch.to_be_bytes())).await;
         }
     }
 

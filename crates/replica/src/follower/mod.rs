@@ -191,7 +191,7 @@ impl<R: Kept> Follower<R> {
             Stop::Mismatched(batch, mismatches) => {
                 if mismatches.iter().any(|(_, mismatch)| matches!(mismatch, Mismatch::Differs)) {
                     // From here on no crash, outage or repair can carry the node past this batch.
-                    files.mark_unverified(batch.number()).await;
+                    files.mark_unjudged(batch.number()).await;
                 }
                 self.replica.assign_fault(&self.feed, &batch, &mismatches).await?;
                 Ok(Phase::Repairing)
@@ -293,7 +293,7 @@ impl<R: Kept> Follower<R> {
         let goal = Goal {
             batch,
             merge_until: if self.is_auditing { batch } else { BatchNumber::MAX },
-            is_exact: files.is_next_unverified(),
+            is_exact: files.is_next_unjudged(),
             anchor: before.map(|before| before.signed),
             is_outdated: std::mem::take(&mut self.is_outdated),
         };

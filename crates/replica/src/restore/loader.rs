@@ -94,7 +94,7 @@ impl SliceLoader<'_> {
             return Err(piece.refuse("is older than any delta that is kept").into());
         } else if self.goal.is_exact && head.batch > self.goal.batch {
             return Err(AttemptError::Transient(format!(
-                "batch {} is unverified, and slice {slice} can only be had from after it",
+                "batch {} is unjudged, and slice {slice} can only be had from after it",
                 self.goal.batch + 1
             )));
         }
