@@ -1,5 +1,9 @@
 //! The relay: takes each batch from a ledger node or another relay, and passes it to many
 //! followers.
+//!
+//! Each slice is passed on as soon as it has been checked. With an empty disk a relay starts at the
+//! newest batch. If the ledger signs a contradiction, the relay passes the header on, keeps the
+//! evidence, and follows no further while that file is there, restarts included.
 
 use std::io;
 use std::sync::Arc;

@@ -38,8 +38,6 @@ pub struct ArchiveSettings {
     pub scrub_pause_ms: u64,
     /// How fast older deltas are copied from other feed servers.
     pub backfill_bytes_per_s: u64,
-    /// The pause between two looks at what the other feed servers hold.
-    pub backfill_pause_ms: u64,
 }
 
 impl Default for ArchiveSettings {
@@ -56,7 +54,6 @@ impl Default for ArchiveSettings {
             scrub_header_bytes: 1024 * MIB,
             scrub_pause_ms: HOUR_MS,
             backfill_bytes_per_s: 64 * MIB,
-            backfill_pause_ms: 30_000,
         }
     }
 }
@@ -119,10 +116,6 @@ impl Default for ClientSettings {
 pub struct ServerSettings {
     /// How often an idle stream shows that it is alive.
     pub heartbeat_ms: u64,
-    /// The same, for a stream of short slices or to a relay. Linux halves the window of a
-    /// connection that has sent nothing for a round trip and 200 ms, and the next batch then takes
-    /// a round trip more. A heartbeat within that time keeps the window.
-    pub keep_warm_ms: u64,
     /// Streams and pieces open at once for one auditor or proof server.
     pub streams_per_follower: usize,
     /// How fast the newest batch is sent to each auditor, unless it would then take over 80 ms.
@@ -132,11 +125,6 @@ pub struct ServerSettings {
 
 impl Default for ServerSettings {
     fn default() -> Self {
-        Self {
-            heartbeat_ms: 1000,
-            keep_warm_ms: 150,
-            streams_per_follower: 64,
-            pace_bytes_per_s: 32 * MIB,
-        }
+        Self { heartbeat_ms: 1000, streams_per_follower: 64, pace_bytes_per_s: 32 * MIB }
     }
 }

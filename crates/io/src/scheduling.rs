@@ -19,7 +19,7 @@ pub fn take_short_turns() {
 
 /// For compute thread `place` of `threads`.
 ///
-/// Woken together after a lull, such threads are often put two to a core while others idle. So
+/// Woken together after a pause, such threads are often put two to a core while others idle. So
 /// where there is one for each core, each keeps to its own.
 pub(crate) fn settle_to_compute(place: usize, threads: usize) {
     // A thread inherits the turns of the one that started it.

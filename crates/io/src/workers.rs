@@ -18,7 +18,7 @@ pub enum Lane {
     Compute,
     /// Reads, writes and syncs that somebody is waiting for.
     Disk,
-    /// Folding, scrubbing and snapshots, at low priority.
+    /// Compaction, scrubbing and snapshots, at low priority.
     Background,
 }
 

@@ -19,6 +19,10 @@ use crate::{Chunks, MAX_HEADERS};
 const MAX_REPORT_BYTES: usize = 16 << 10;
 /// An auditor's next cosignature waits for its last post, so a hung disk must not hold one long.
 const STORING_TIMEOUT: Duration = Duration::from_secs(2);
+/// The longest silence on a stream of short slices, or to a relay. Linux halves the window of a
+/// connection that has sent nothing for a round trip and 200 ms, and the next batch then takes a
+/// round trip more.
+const KEEP_WARM: Duration = Duration::from_millis(150);
 
 impl FeedServer {
     /// Answers any request, with 404 for a path that is not the feed's. So mount it last.
@@ -60,7 +64,7 @@ impl FeedServer {
                 let (form, range) = (form(text)?, query(&uri, "slices")?);
                 let pace = if caller.role.is_auditor() { settings.pace_bytes_per_s } else { 0 };
                 let extra = Extra::named(query(&uri, "extra")?);
-                let warm = heartbeat.min(Duration::from_millis(settings.keep_warm_ms.max(1)));
+                let warm = heartbeat.min(KEEP_WARM);
                 let heartbeat = if extra == Extra::None { heartbeat } else { warm };
                 let stream =
                     streams::batches(source.clone(), form, from()?, range, extra, heartbeat, pace);

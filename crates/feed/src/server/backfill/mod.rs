@@ -2,7 +2,9 @@
 //! not have.
 //!
 //! It goes in rounds, and each starts from what the disks hold. So an empty disk, an old one,
-//! damage, an outage and a crash in the middle of a copy are all one case.
+//! damage, an outage and a crash in the middle of a copy are all one case. Headers are checked
+//! against the chain down from the archive's head, deltas against those headers, and cosignatures
+//! against the trust file. New batches never wait for it.
 
 mod deltas;
 mod inventory;
@@ -23,6 +25,8 @@ use super::{FeedServer, unreadable};
 use crate::calls::{BACKFILL_PATIENCE, Backfilled};
 use crate::{ClientSettings, LiveTrust};
 
+/// Between rounds, while nothing is lacking.
+const PERIOD: Duration = Duration::from_secs(30);
 /// The pause after a round that falls short starts at `retry_ms`, and doubles up to this multiple.
 const LONGEST_RETRY: u32 = 128;
 /// Rounds in a row that may fall short before one is logged.
@@ -40,10 +44,8 @@ impl FeedServer {
     ) -> Infallible {
         let (archive, rounds) = (&self.0.source.archive, &self.0.rounds);
         let mut copier = Copier::new(self, host, transport, trust, settings);
-        let [shortest, period] =
-            [archive.settings().retry_ms, archive.settings().backfill_pause_ms]
-                .map(Duration::from_millis);
-        let mut retry = Retry::doubling(shortest, period.min(shortest * LONGEST_RETRY));
+        let shortest = Duration::from_millis(archive.settings().retry_ms);
+        let mut retry = Retry::doubling(shortest, PERIOD.min(shortest * LONGEST_RETRY));
         let mut failures = 0;
         archive.until_started().await;
         for number in 1.. {
@@ -57,7 +59,7 @@ impl FeedServer {
             rounds.ended.send_replace((number, outcome));
             let pause = if is_done {
                 retry.reset();
-                period
+                PERIOD
             } else {
                 retry.next_pause()
             };
