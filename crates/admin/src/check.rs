@@ -60,13 +60,13 @@ fn damaged_spots(data: &Path, role: Role) -> Result<Vec<rootbook_io::Damage>> {
     if role == Role::Ledger {
         spots.extend(rootbook_raft::check(&disk)?);
     }
-    if !role.is_auditor() && role != Role::Worker {
+    if !matches!(role, Role::BlindAuditor | Role::Worker) {
         spots.extend(rootbook_feed::check(&*disk)?);
     }
     if role != Role::Relay {
         spots.extend(rootbook_replica::check(&*disk)?);
     }
-    if matches!(role, Role::Ledger | Role::Worker | Role::Prover) {
+    if matches!(role, Role::Ledger | Role::Worker | Role::Prover | Role::OpenAuditor) {
         spots.extend(rootbook_history::check(&*disk)?);
     }
     Ok(spots)

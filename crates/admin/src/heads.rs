@@ -7,7 +7,7 @@ use std::{fs, io};
 use anyhow::{Context, Result, ensure};
 use rootbook_feed::{ClientSettings, FeedClient, Sources};
 use rootbook_io::{Host, MemoryDisk};
-use rootbook_protocol::{BatchNumber, Encoded, Evidence, Finding, Keyring, SignedHeader};
+use rootbook_protocol::{BatchNumber, Encoded, Evidence, Finding, Header, Keyring, SignedHeader};
 use rootbook_replica::{ACCEPTED_FILE, Comparison, EVIDENCE_FILE, Held};
 use tokio::sync::watch;
 
@@ -54,6 +54,23 @@ impl Heads {
         self.held.recent()
     }
 
+    pub fn newest(&self) -> Header {
+        self.recent().last().expect("there is at least one").header
+    }
+
+    /// Fails unless the ledger signed that header, and no accepted one contradicts it.
+    pub(crate) fn require_own(&self, signed: &SignedHeader) -> Result<()> {
+        let comparison = self.held.compare(signed, &self.keyring()?)?;
+        ensure!(!matches!(comparison, Comparison::Contradicted(_)), "it is of another history");
+        Ok(())
+    }
+
+    fn keyring(&self) -> Result<Keyring> {
+        let mut keyring = self.folder.trust()?.keyring();
+        self.held.teach(&mut keyring);
+        Ok(keyring)
+    }
+
     /// `shown` is oldest first. A relay is asked only about those that the auditor no longer holds
     /// and that the next does not name, and only if no fork has shown without it.
     ///
@@ -63,8 +80,7 @@ impl Heads {
         shown: &[SignedHeader],
         for_keys: &[SignedHeader],
     ) -> Result<Compared> {
-        let mut keyring = self.folder.trust()?.keyring();
-        self.held.teach(&mut keyring);
+        let mut keyring = self.keyring()?;
         let (mut compared, mut unheld) = (Compared::default(), Vec::<&SignedHeader>::new());
         for signed in shown {
             // They may be of two histories, so a header speaks only for the one that it names.

@@ -83,7 +83,7 @@ pub use heads::{Compared, Heads};
 pub use init::{Founded, init, init_on, init_with};
 pub use members::{Revoking, make_auditor};
 pub use node::Node;
-pub use open_auditor::OpenAuditor;
+pub use open_auditor::{OpenAuditor, SavedTotals};
 pub use pins::{Pinned, Survey};
 pub use plan::Plan;
 pub use platform::{Platform, RealPlatform};

@@ -70,6 +70,11 @@ impl Part {
             (_, _, Some(form)) => {
                 let mut settings: rootbook_follower::auditor::Settings = settings(folder, config)?;
                 size(&mut settings.replica);
+                ensure!(
+                    settings.history_days == 0
+                        || (config.role == Role::OpenAuditor && settings.replica.slices.is_none()),
+                    "`settings.history_days`: only an open auditor that holds every slice can keep history"
+                );
                 let key = SigningKey::from_seed(folder.key(folder::KEY)?.seed());
                 Self::Auditor(Identity { key, form }, settings)
             }

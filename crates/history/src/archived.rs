@@ -39,6 +39,19 @@ impl Past {
 }
 
 impl Archived<'_> {
+    /// The runs of batches that can be rebuilt from `bases`, which rise: each one's first and last.
+    pub fn reach(&self, bases: impl IntoIterator<Item = BatchNumber>) -> Vec<[BatchNumber; 2]> {
+        let mut reached = Vec::<[BatchNumber; 2]>::new();
+        for base in bases {
+            let last = first_lacking(&self.runs, base) - 1;
+            match reached.last_mut() {
+                Some([_, end]) if base <= *end + 1 => *end = last,
+                _ => reached.push([base, last]),
+            }
+        }
+        reached
+    }
+
     /// Whether a replay from `base` reaches `last`, or the feed servers' newest batch if that comes
     /// first.
     pub async fn replays(&self, base: BatchNumber, last: BatchNumber) -> Knowledge<()> {
@@ -51,11 +64,13 @@ impl Archived<'_> {
     }
 }
 
+/// The first batch after `base` whose delta is in none of `runs`.
+fn first_lacking(runs: &[Range<BatchNumber>], base: BatchNumber) -> BatchNumber {
+    runs.iter().fold(base + 1, |next, run| if run.contains(&next) { run.end } else { next })
+}
+
 fn leads_on(runs: &[Range<BatchNumber>], base: BatchNumber, last: BatchNumber) -> bool {
-    let extend = |next: BatchNumber, run: &Range<BatchNumber>| {
-        if run.contains(&next) { run.end } else { next }
-    };
-    let lacking = runs.iter().fold(base + 1, extend);
+    let lacking = first_lacking(runs, base);
     lacking > last || runs.last().is_some_and(|run| run.start < lacking)
 }
 

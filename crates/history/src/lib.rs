@@ -7,9 +7,11 @@
 
 mod archived;
 mod catalog;
+mod offline;
 mod past;
 mod pins;
 mod rebuild;
+mod recorder;
 mod vouching;
 
 pub use archived::Archived;
@@ -17,3 +19,4 @@ pub use catalog::{Catalog, Front, Listed, Order, ScheduleTime};
 pub use past::{Past, PastError};
 pub use pins::{Duty, Keeper, Pin, PinSettings, Pins, Standing, answer_for_workers, check};
 pub use rebuild::{Entry, Rebuild, Sink};
+pub use recorder::Recorder;

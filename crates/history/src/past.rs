@@ -4,10 +4,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use rootbook_client::status::status;
+use rootbook_feed::feed_server::cosignatures_of;
 use rootbook_feed::newest::{PATIENCE, newest};
 use rootbook_feed::{ClientSettings, FeedClient, FeedError, LiveTrust, Sources};
 use rootbook_io::{Host, MemoryDisk, Workers};
+use rootbook_protocol::Cosignature;
 use rootbook_protocol::{BatchId, BatchNumber, Header, SignedHeader};
 use rootbook_rpc::Transport;
 use tokio::time::{Instant, sleep};
@@ -43,6 +46,9 @@ pub enum PastError {
     /// Try again if auditors were down. Those that began after the batch can never vouch for it.
     #[error("too few auditors vouch for the totals of batch {batch}: {cause}")]
     NotVouched { batch: BatchNumber, cause: String },
+    /// Ask the exchange's servers, or name an earlier batch.
+    #[error("the auditor's own history ends at batch {last}, so it cannot tell what came later")]
+    BeyondOwnHistory { last: BatchNumber },
     /// Try again later.
     #[error("{0}")]
     Unavailable(String),
@@ -73,6 +79,8 @@ pub struct Past {
     pub(crate) transport: Transport,
     pub(crate) trust: LiveTrust,
     pub(crate) feed: FeedClient,
+    /// Set when it reads an auditor's own history, which the ledger may have gone beyond.
+    pub(crate) last_kept: Option<BatchNumber>,
 }
 
 impl Past {
@@ -92,19 +100,38 @@ impl Past {
         (sources, settings): (Sources, ClientSettings),
     ) -> Self {
         let feed = FeedClient::new(host, transport.clone(), trust.clone(), sources, settings);
-        Self { workers: host.workers.clone(), transport, trust, feed }
+        Self { workers: host.workers.clone(), transport, trust, feed, last_kept: None }
+    }
+
+    /// The way to the nodes that it asks.
+    pub fn transport(&self) -> &Transport {
+        &self.transport
     }
 
     /// The newest batch, on the word of most ledger nodes.
-    pub async fn newest(&self) -> Result<Header, PastError> {
+    async fn newest_of_ledger(&self) -> Result<Header, PastError> {
+        if let Some(last) = self.last_kept {
+            return Err(PastError::BeyondOwnHistory { last });
+        }
         let batch = newest(&self.transport, PATIENCE).await.map_err(|unknown| {
             PastError::Unavailable(format!("{unknown}. An earlier one can be named with --batch"))
         })?;
         Ok(self.header(batch).await?.header)
     }
 
+    /// The ledger's newest batch, or the last of an auditor's own history.
+    pub async fn newest(&self) -> Result<Header, PastError> {
+        match self.last_kept {
+            Some(last) => Ok(self.header(last).await?.header),
+            None => self.newest_of_ledger().await,
+        }
+    }
+
     /// The last batch that any node in reach holds. The ledger may be further.
     pub async fn furthest_held(&self) -> Result<Header, PastError> {
+        if self.last_kept.is_some() {
+            return self.newest().await;
+        }
         Ok(match status(&self.transport).await.batch {
             Some(batch) => self.header(batch).await?.header,
             // A halted node has no position, but may still serve its archive.
@@ -114,6 +141,9 @@ impl Past {
 
     /// Every header is kept for ever.
     pub async fn header(&self, batch: BatchNumber) -> Result<SignedHeader, PastError> {
+        if let Some(last) = self.last_kept.filter(|&last| last < batch) {
+            return Err(PastError::BeyondOwnHistory { last });
+        }
         Ok(self.feed.headers(batch, 1).await.map_err(|error| PastError::of(batch, error))?[0])
     }
 
@@ -121,7 +151,7 @@ impl Past {
     pub async fn with_id(&self, id: BatchId) -> Result<Header, PastError> {
         let mut last = self.furthest_held().await?;
         if last.id < id {
-            last = self.newest().await?;
+            last = self.newest_of_ledger().await?;
         }
         let found = self.last_where(0, last, |header| header.id <= id).await?;
         let found = found.filter(|header| header.id == id);
@@ -143,7 +173,7 @@ impl Past {
                 )));
             }
             sleep(PUBLISHING).await;
-            let earlier = std::mem::replace(&mut newest, self.newest().await?);
+            let earlier = std::mem::replace(&mut newest, self.newest_of_ledger().await?);
             if newest.batch <= earlier.batch {
                 break;
             }
@@ -244,4 +274,12 @@ impl Past {
         }
         outcome
     }
+}
+
+/// What the feed servers that answer keep for `batch`. None is checked, and some may be repeated.
+pub(crate) async fn cosignatures_at(transport: &Transport, batch: BatchNumber) -> Vec<Cosignature> {
+    let servers =
+        Vec::from_iter(transport.roster().feed_servers().map(|it| transport.peer(&it.name)));
+    let answers = join_all(servers.iter().map(|server| cosignatures_of(server, batch))).await;
+    answers.into_iter().flatten().flatten().collect()
 }

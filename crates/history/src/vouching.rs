@@ -6,12 +6,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::join_all;
-use rootbook_feed::feed_server::cosignatures_of;
 use rootbook_feed::{ClientSettings, CosignatureStore, CosignatureStoreSettings, MAX_HEADERS};
 use rootbook_protocol::{Attested, BatchNumber, Cosignature, Header, SignedHeader};
 use tokio::time::timeout;
 
+use crate::past::cosignatures_at;
 use crate::{Front, Past, PastError};
 
 /// Two days of batches, which make a statement of about 200 MiB.
@@ -21,15 +20,9 @@ const COSIGNING_PATIENCE: Duration = Duration::from_secs(5);
 impl Past {
     /// A header with the sound cosignatures that any feed server keeps of it. They may be too few.
     pub async fn attested(&self, batch: BatchNumber) -> Result<Attested, PastError> {
-        let (header, roster) = (self.header(batch).await?, self.transport.roster());
-        let feed_servers = Vec::from_iter(
-            roster.feed_servers().map(|feed_server| self.transport.peer(&feed_server.name)),
-        );
-        let answers =
-            join_all(feed_servers.iter().map(|feed_server| cosignatures_of(feed_server, batch)))
-                .await;
+        let header = self.header(batch).await?;
         let mut cosignatures = Vec::<Cosignature>::new();
-        for one in answers.into_iter().flatten().flatten() {
+        for one in cosignatures_at(&self.transport, batch).await {
             if !cosignatures.contains(&one) && one.is_about(&header.header) && one.is_signed() {
                 cosignatures.push(one);
             }

@@ -89,7 +89,7 @@ impl Archive {
     }
 
     /// Changes nothing unless the archive joined late, and has yet to learn the time.
-    pub(crate) async fn learn_time(&self, now_ms: u64) {
+    pub async fn learn_time(&self, now_ms: u64) {
         let saved = {
             let mut state = self.0.state.lock();
             if std::mem::replace(&mut state.start, Start::Known) == Start::Known {

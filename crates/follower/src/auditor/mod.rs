@@ -4,48 +4,28 @@
 //! every feed server told. An auditor only dials out, and no feed server can hold it up.
 
 mod backlog;
+mod settings;
+mod totals_file;
 mod uploader;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::future::ready;
 
-use rootbook_feed::{ClientSettings, FeedClient, LiveTrust, Sources};
+use futures::future::OptionFuture;
+use rootbook_feed::{FeedClient, LiveTrust, Sources};
+use rootbook_history::Recorder;
 use rootbook_io::Host;
 use rootbook_protocol::SigningKey;
 use rootbook_protocol::{BlindRecord, Cosignature, Form, OpenRecord};
 use rootbook_replica::{Accepted, Follower, Kept, Reader};
 use rootbook_rpc::Transport;
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+pub use settings::Settings;
+pub use totals_file::TOTALS_FILE;
 use uploader::{MOST_UNSENT, Outbox};
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Settings {
-    /// How often each feed server hears where the auditor stands.
-    pub report_ms: u64,
-    /// How often each feed server is asked which cosignatures it lacks, and sent the recent ones
-    /// again.
-    pub repost_ms: u64,
-    /// Whether to ask for slices in their short form, which has two fifths fewer bytes or better.
-    pub short_slices: bool,
-    /// An auditor proves nothing, so it keeps one version, or two if open, whatever this says.
-    pub replica: rootbook_replica::Settings,
-    pub feed: ClientSettings,
-}
-
-impl Default for Settings {
-    fn default() -> Self {
-        let (mut replica, feed) =
-            (rootbook_replica::Settings::retaining(1), ClientSettings::default());
-        // Blind records are larger, and this keeps 300 million of them under 30 MB written a batch.
-        replica.store.fold_cycle_batches = 700;
-        Self { report_ms: 500, repost_ms: 10_000, short_slices: true, replica, feed }
-    }
-}
 
 pub struct Identity {
     pub key: SigningKey,
@@ -67,7 +47,29 @@ pub async fn run(
     let Identity { key, form } = identity;
     match form {
         Form::Open => {
-            Auditor::<OpenRecord>::new(host, transport, trust, key, settings).run(shutdown).await;
+            let (keep_days, feed_settings) = (settings.history_days, settings.feed);
+            let auditor = Auditor::<OpenRecord>::new(
+                host.clone(),
+                transport.clone(),
+                trust.clone(),
+                key,
+                settings,
+            );
+            let (feed, reader) = (auditor.outbox.feed.clone(), auditor.reader());
+            let totals = totals_file::keep(&host, auditor.follower.totals());
+            let recorder = Recorder {
+                host: host.clone(),
+                transport,
+                trust,
+                feed,
+                feed_settings,
+                reader,
+                keep_days,
+            };
+            let history = OptionFuture::from(
+                (keep_days > 0).then(|| Box::pin(recorder.run(shutdown.clone()))),
+            );
+            tokio::join!(auditor.run(shutdown), totals, history);
         }
         Form::Blind => {
             Auditor::<BlindRecord>::new(host, transport, trust, key, settings).run(shutdown).await;

@@ -40,7 +40,10 @@ pub fn recover(
     disk: &Arc<dyn Disk>,
     to_write: &Arc<Notify>,
 ) -> io::Result<(BTreeMap<BatchNumber, Arc<Pin>>, Orders)> {
-    remove_drafts(&**disk)?;
+    match remove_drafts(&**disk) {
+        Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {}
+        removed => removed?,
+    }
     let batches: BTreeSet<_> = disk.list()?.iter().filter_map(|name| batch_of(name)).collect();
     let mut pins = BTreeMap::new();
     for &batch in &batches {

@@ -41,6 +41,9 @@ pub enum Duty {
     /// A ledger node's: the [bases](super::bases) that proof servers lack. It only remembers
     /// orders, for new servers. A worker has a key range.
     Bases(Option<SliceRange>),
+    /// An open auditor's: the bases of its [own history](crate::Recorder). It gives its own orders,
+    /// and no other node has a say in what it keeps.
+    OwnHistory,
 }
 
 /// Looks after a node's [`Pins`].
@@ -87,6 +90,7 @@ impl Keeper {
         let (range, sources) = match duty {
             Duty::Proofs(range) => (range, Sources::RelaysThenLedgers),
             Duty::Bases(range) => (range, Sources::ItselfThenFeedServers),
+            Duty::OwnHistory => (None, Sources::FeedServers),
         };
         let past = Past::on(&host, transport, pins.0.trust.clone(), (sources, feed));
         let (needs_sweep, (wanted, needs)) = (AtomicBool::new(true), Default::default());
@@ -130,7 +134,7 @@ impl Keeper {
         let slicing = newest.expect("a batch has been published").slicing;
         self.genesis.hold(slicing, self.segments(0)).await;
         self.show_genesis();
-        let joining = self.joining().await;
+        let joining = if self.duty == Duty::OwnHistory { None } else { self.joining().await };
         let (tend, sync) = (self.tend().boxed(), self.sync(joining).boxed());
         join_all([tend, sync, self.write().boxed(), self.scrub().boxed()]).await;
     }
@@ -157,6 +161,7 @@ impl Keeper {
                         let is_spare = self.needs.lock().get(&0) == Some(&Need::Spare);
                         if !schedule.marks.contains_key(&0)
                             || is_spare
+                            || self.duty == Duty::OwnHistory
                             || self.pins.get(0).is_some_and(is_whole)
                         {
                             self.genesis.release().await;
@@ -216,6 +221,11 @@ impl Keeper {
             let needs = self.needs.lock();
             wanted.retain(|batch, _| needs.get(batch) == Some(&Need::Write));
         } else {
+            if self.duty == Duty::OwnHistory {
+                // Its first order is for the batch at which its history begins.
+                let first = self.pins.0.orders.lock().keys().next().copied();
+                wanted.retain(|&batch, _| first.is_some_and(|first| first <= batch));
+            }
             for order in self.pins.0.orders.lock().values().filter(|it| it.until_ms > now_ms) {
                 wanted.entry(order.batch).or_insert(0);
             }
@@ -289,7 +299,9 @@ impl Keeper {
             _ if wanted.contains_key(&batch) => false,
             Duty::Proofs(_) => pins.standing(batch) == Standing::Unpinned,
             Duty::Bases(_) if marks.contains_key(&batch) => needs.get(&batch) == Some(&Need::Spare),
-            Duty::Bases(_) => pins.get(batch).is_none_or(|pin| pin.state().promised_ms <= now_ms),
+            Duty::Bases(_) | Duty::OwnHistory => {
+                pins.get(batch).is_none_or(|pin| pin.state().promised_ms <= now_ms)
+            }
         };
         for batch in self.pins.all().iter().map(|pin| pin.batch()).filter(|&it| has_ended(it)) {
             reached!("pins: a pin has ended");
@@ -316,15 +328,8 @@ impl Keeper {
             if let Some(unfinished) = joining {
                 joining = self.join_schedule(&catalogs, unfinished).await;
             }
-            let round = Round::new(asked_ms, &catalogs);
-            let is_in_doubt = !self.keeps_bases() && !round.is_whole();
-            // Before its orders are saved, which may fail. They still keep a pin from ending, and
-            // others must go on ending, since that is what makes room.
-            self.pins.0.outlook.send_modify(|outlook| outlook.round = Some(round));
-            let orders = catalogs.iter().flat_map(|(_, catalog)| catalog.orders.clone());
-            if let Err(error) = self.pins.take_orders(orders.collect()).await {
-                tracing::warn!(%error, "cannot save the orders to pin");
-            }
+            let is_in_doubt =
+                self.duty != Duty::OwnHistory && self.copy_orders(asked_ms, &catalogs).await;
             if self.keeps_bases() {
                 let needs = self.bases_needed(&catalogs, &mut short_since).await;
                 *self.needs.lock() = needs;
@@ -343,6 +348,20 @@ impl Keeper {
             next_pause = if is_in_doubt { wait.saturating_mul(2) } else { FIRST_PAUSE };
             let _ = timeout(wait, self.pins.0.to_sync.notified()).await;
         }
+    }
+
+    /// Says whether a node that was silent may have an order that this one needs.
+    async fn copy_orders(&self, asked_ms: u64, catalogs: &Catalogs) -> bool {
+        let round = Round::new(asked_ms, catalogs);
+        let is_in_doubt = !self.keeps_bases() && !round.is_whole();
+        // Shown before the orders are saved, which fails on a full disk. Pins must go on ending
+        // then, since that is what makes room.
+        self.pins.0.outlook.send_modify(|outlook| outlook.round = Some(round));
+        let orders = catalogs.iter().flat_map(|(_, catalog)| catalog.orders.clone());
+        if let Err(error) = self.pins.take_orders(orders.collect()).await {
+            tracing::warn!(%error, "cannot save the orders to pin");
+        }
+        is_in_doubt
     }
 
     async fn fetch_fronts(&self, catalogs: &Catalogs) {

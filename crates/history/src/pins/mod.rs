@@ -167,7 +167,7 @@ impl Pins {
     }
 
     /// Durably merges them into the orders here.
-    async fn take_orders(&self, offered: Vec<Order>) -> io::Result<()> {
+    pub(crate) async fn take_orders(&self, offered: Vec<Order>) -> io::Result<()> {
         let turn = self.0.ordering.clone().lock_owned().await;
         let mut orders = self.0.orders.lock().clone();
         for order in offered {

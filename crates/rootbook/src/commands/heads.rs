@@ -25,8 +25,7 @@ pub struct Show {
 impl Show {
     pub fn run(self, output: Output) -> Result<ExitCode> {
         let heads = Heads::open(&self.folder)?;
-        let headers = heads.recent();
-        let newest = headers[headers.len() - 1].header;
+        let (headers, newest) = (heads.recent(), heads.newest());
         let lines = headers.iter().map(|signed| format!("{} {signed}", signed.header.batch));
         output.print(
             json!({ "batch": newest.batch, "root": newest.post_root, "headers": headers }),

@@ -12,7 +12,7 @@ use rootbook_io::Tcp;
 use rootbook_protocol::{Account, Asset, Credential};
 use serde_json::Value;
 
-use super::past::BatchFlags;
+use super::past::{AuditorFlags, BatchFlags};
 use super::verify::in_words;
 use crate::input::read_text;
 use crate::output::{Output, note};
@@ -23,7 +23,7 @@ use crate::output::{Output, note};
 pub struct Prove {
     /// The cluster folder, which stands in for --url, --trust and --proof-key
     #[arg(short, long, value_name = "DIR", env = "ROOTBOOK_CLUSTER")]
-    #[arg(required_unless_present = "url")]
+    #[arg(required_unless_present_any = ["url", "auditor"])]
     cluster: Option<PathBuf>,
     #[arg(allow_negative_numbers = true)]
     account: Account,
@@ -35,6 +35,8 @@ pub struct Prove {
     separate: bool,
     #[command(flatten)]
     when: BatchFlags,
+    #[command(flatten)]
+    own: AuditorFlags,
     /// Ask only this proof server, such as prover-2
     #[arg(long, value_name = "NAME", conflicts_with = "url")]
     from: Option<String>,
@@ -58,9 +60,16 @@ impl Prove {
             !(self.separate && output.json),
             "--separate prints several objects, and --json one"
         );
-        let trust = match &self.trust {
-            Some(path) => read_trust(path)?,
-            None => self.cluster()?.trust()?,
+        let auditor = self.own.open()?;
+        ensure!(
+            auditor.is_none()
+                || (self.proof_key.is_some() && self.url.is_empty() && self.from.is_none()),
+            "--auditor takes the account's --proof-key, and no --url or --from"
+        );
+        let trust = match (&self.trust, &auditor) {
+            (Some(path), _) => read_trust(path)?,
+            (None, Some(auditor)) => auditor.trust.clone(),
+            (None, None) => self.cluster()?.trust()?,
         };
         let credential = match &self.proof_key {
             Some(given) => read_credential(given)?,
@@ -71,12 +80,22 @@ impl Prove {
             credential.certificate.ledger == trust.ledger,
             "the proof key and the trust file are for different ledgers"
         );
-        let client = ProofClient::new(self.servers()?, trust.clone());
-        let ProvenJointly { receipt, statements } = if self.when.needs_a_search() {
-            ensure!(self.cluster.is_some(), "--at and --id read the archive, which takes -c DIR");
-            self.when.prove(self.cluster()?, (&client, &trust), &credential, &self.assets).await?
-        } else {
-            client.prove_all(&credential, &self.assets, self.when.batch).await?
+        let client = match auditor {
+            Some(_) => None,
+            None => Some(ProofClient::new(self.servers()?, trust.clone())),
+        };
+        let ProvenJointly { receipt, statements } = match &client {
+            Some(client) if !self.when.needs_a_search() => {
+                client.prove_all(&credential, &self.assets, self.when.batch).await?
+            }
+            _ => {
+                ensure!(
+                    client.is_none() || self.cluster.is_some(),
+                    "--at and --id read the archive, which takes -c DIR"
+                );
+                let asker = self.own.asker(self.cluster.as_deref()).await?;
+                self.when.prove(asker, (client.as_ref(), &trust), &credential, &self.assets).await?
+            }
         };
         let code = if self.separate {
             let lines = receipt

@@ -3,6 +3,7 @@
 mod bases;
 mod newcomers;
 mod outages;
+mod own_history;
 
 use std::fs;
 use std::os::unix::fs::{FileTypeExt, MetadataExt, symlink};

@@ -6,7 +6,7 @@ mod rebuild;
 mod receipt;
 mod totals;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -17,7 +17,6 @@ use rootbook_admin::{Cluster, OpenAuditor};
 use rootbook_history::{Past, Rebuild as Rebuilding};
 use rootbook_io::Threads;
 use rootbook_protocol::{BatchId, BatchNumber, Header, SigningKey, Trust};
-use rootbook_rpc::Transport;
 use tokio::sync::watch;
 
 pub use self::calendar::ClosedAtFlag;
@@ -33,45 +32,71 @@ struct AskerFlags {
     #[arg(short, long, value_name = "DIR", env = "ROOTBOOK_CLUSTER")]
     #[arg(required_unless_present = "auditor")]
     cluster: Option<PathBuf>,
+    #[command(flatten)]
+    own: AuditorFlags,
+}
+
+#[derive(Args)]
+pub struct AuditorFlags {
     /// Ask as the open auditor that has this node folder, and not as the exchange
     #[arg(long, value_name = "FOLDER")]
     auditor: Option<PathBuf>,
+    /// Answer from that folder alone. All but the newest totals need `settings.history_days`
+    #[arg(long, requires = "auditor")]
+    offline: bool,
 }
 
-struct Asker {
+/// Who asks about the past, and its way there.
+pub struct Asker {
     past: Past,
-    transport: Transport,
     trust: Trust,
-    standing: Standing,
+    identity: Identity,
 }
 
-enum Standing {
+enum Identity {
     Exchange(Cluster),
     Auditor(Box<SigningKey>),
 }
 
 impl AskerFlags {
-    fn open(&self) -> Result<Asker> {
-        let Some(folder) = &self.auditor else {
-            return Asker::exchange(Cluster::open(
-                self.cluster.as_deref().context("give -c DIR")?,
-            )?);
+    async fn open(&self) -> Result<Asker> {
+        self.own.asker(self.cluster.as_deref()).await
+    }
+}
+
+impl AuditorFlags {
+    pub fn open(&self) -> Result<Option<OpenAuditor>> {
+        self.auditor.as_deref().map(OpenAuditor::open).transpose()
+    }
+
+    /// The auditor if these flags name one, or else the exchange.
+    pub async fn asker(&self, cluster: Option<&Path>) -> Result<Asker> {
+        let Some(OpenAuditor { transport, trust, key, data, .. }) = self.open()? else {
+            return Asker::exchange(Cluster::open(cluster.context("give -c DIR")?)?);
         };
-        let OpenAuditor { transport, trust, key } = OpenAuditor::open(folder)?;
-        Asker::new(transport, trust, Standing::Auditor(Box::new(key)))
+        let (workers, live_trust) = (Arc::new(Threads::new(0)?), unchanging(&trust));
+        let past = if self.offline {
+            Past::offline(data, workers, live_trust).await?.context(
+                "this auditor has kept no history, only its newest totals. To keep it from now on, \
+                 set `history_days` under [settings] in its node.toml, and restart it",
+            )?
+        } else {
+            Past::new(workers, transport, live_trust)
+        };
+        Ok(Asker { past, trust, identity: Identity::Auditor(Box::new(key)) })
     }
 }
 
 impl Asker {
     fn exchange(cluster: Cluster) -> Result<Self> {
-        Self::new(cluster.transport()?, cluster.trust()?, Standing::Exchange(cluster))
+        let trust = cluster.trust()?;
+        let past = Past::new(Arc::new(Threads::new(0)?), cluster.transport()?, unchanging(&trust));
+        Ok(Self { past, trust, identity: Identity::Exchange(cluster) })
     }
+}
 
-    fn new(transport: Transport, trust: Trust, standing: Standing) -> Result<Self> {
-        let live_trust = watch::channel(Arc::new(trust.clone())).1;
-        let past = Past::new(Arc::new(Threads::new(0)?), transport.clone(), live_trust);
-        Ok(Self { past, transport, trust, standing })
-    }
+fn unchanging(trust: &Trust) -> watch::Receiver<Arc<Trust>> {
+    watch::channel(Arc::new(trust.clone())).1
 }
 
 #[derive(Args)]

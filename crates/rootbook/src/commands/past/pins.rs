@@ -33,9 +33,9 @@ pub struct Pins {
 
 impl Pins {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
-        let asker = self.asker.open()?;
+        let asker = self.asker.open().await?;
         let (survey, newest) = (
-            Survey::take(&asker.transport).await.map_err(made_harmless)?,
+            Survey::take(asker.past.transport()).await.map_err(made_harmless)?,
             asker.past.furthest_held().await?,
         );
         let rows = survey.pins(newest.slicing);
@@ -73,6 +73,13 @@ impl Pins {
                 "The archive reaches no pin: only pinned and recent batches can be rebuilt.".into()
             }
         };
+        let runs = archived.reach(survey.bases(newest.slicing));
+        let is_earlier = |[first, last]: &&[BatchNumber; 2]| {
+            first < last && archived_from.is_none_or(|from| *last < from)
+        };
+        for [first, last] in runs.iter().filter(is_earlier) {
+            text += &format!("\nSo can {first} to {last}. The deltas that follow are missing.");
+        }
         for (node, catalog) in &survey.ledgers {
             for Listed { batch, trouble, .. } in &catalog.pins {
                 if let Some(trouble) = trouble.as_deref().map(harmless) {
@@ -86,7 +93,8 @@ impl Pins {
         let fields = json!({
             "pins": rows,
             "archived_from": archived_from,
-            "newest": newest.batch,
+            "rebuildable": runs,
+        "newest": newest.batch,
             "silent": survey.silent,
         });
         output.print(fields, text)

@@ -31,7 +31,7 @@ impl Rebuild {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let is_piped = self.out.as_deref() == Some(Path::new("-"));
         ensure!(!(is_piped && output.json), "--out - and --json both want standard output");
-        let past = self.asker.open()?.past;
+        let past = self.asker.open().await?.past;
         let header = self.batch.find(&past).await?;
         let rebuild = past.rebuild(header.batch).await?;
         match &self.out {

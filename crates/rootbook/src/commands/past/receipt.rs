@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use rootbook_admin::Cluster;
 use rootbook_client::prove::{ProofClient, ProvenJointly};
 use rootbook_io::OsDisk;
 use rootbook_protocol::{Asset, Credential, JointReceipt, Trust};
@@ -11,19 +10,20 @@ use rootbook_protocol::{Asset, Credential, JointReceipt, Trust};
 use super::{Asker, BatchFlags};
 
 impl BatchFlags {
-    /// Asks the proof servers first, since they are quicker for a batch that is recent or pinned.
+    /// Asks any proof servers first, since they are quicker for a batch that is recent or pinned.
     pub async fn prove(
         &self,
-        cluster: Cluster,
-        (client, trust): (&ProofClient, &Trust),
+        Asker { past, .. }: Asker,
+        (client, trust): (Option<&ProofClient>, &Trust),
         credential: &Credential,
         assets: &[Asset],
     ) -> Result<ProvenJointly> {
-        let past = Asker::exchange(cluster)?.past;
         let batch = self.find(&past).await?.batch;
-        match client.prove_all(credential, assets, Some(batch)).await {
-            Err(error) if error.is_for_want_of_a_server() => {}
-            proven => return Ok(proven?),
+        if let Some(client) = client {
+            match client.prove_all(credential, assets, Some(batch)).await {
+                Err(error) if error.is_for_want_of_a_server() => {}
+                proven => return Ok(proven?),
+            }
         }
         let attested = past.attested(batch).await?;
         let not_cosigned = || format!("batch {batch} has no receipt that the trust file accepts");

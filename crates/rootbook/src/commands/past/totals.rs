@@ -6,16 +6,17 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use rootbook_history::{Entry, Rebuild, Sink};
+use rootbook_admin::{OpenAuditor, SavedTotals};
+use rootbook_history::{Entry, PastError, Rebuild, Sink};
 use rootbook_protocol::{AssetList, Endorsement, Header, Liabilities, OpenedSlice, Opening, Owed};
 use rootbook_protocol::{Secret, Strict, TotalsError, TotalsStatement, Trust};
 use serde_json::{Value, json};
 
 use super::rebuild::each_slice;
-use super::{AskerFlags, BatchFlags, Standing, describe};
+use super::{AskerFlags, BatchFlags, Identity, describe};
 use crate::input::{name_of, read_text};
 use crate::listing::OutFile;
-use crate::output::{Output, counted, harmless};
+use crate::output::{Output, counted, harmless, note};
 
 /// A slice's total of one entry is that balance, and of two it tells each holder the other's.
 const FEWEST_TO_HIDE_AMONG: u8 = 3;
@@ -41,7 +42,21 @@ pub struct Totals {
 
 impl Totals {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
-        let asker = self.asker.open()?;
+        let wants_newest = self.batch.batch.is_none() && !self.batch.needs_a_search();
+        let (own, is_plain) = (&self.asker.own, wants_newest && self.out.is_none());
+        match own.open()? {
+            Some(auditor) if own.offline && is_plain => print_saved(&auditor, output),
+            Some(_) if !own.offline => self.rebuild_and_sum(output).await.inspect_err(|error| {
+                if let Some(PastError::Unavailable(_)) = error.downcast_ref() {
+                    note("with --offline, the auditor answers from its own folder");
+                }
+            }),
+            _ => self.rebuild_and_sum(output).await,
+        }
+    }
+
+    async fn rebuild_and_sum(&self, output: Output) -> Result<ExitCode> {
+        let asker = self.asker.open().await?;
         let joined = self.join.as_deref().map(read_statement).transpose()?;
         let header = match &joined {
             Some(joined) => asker.past.header(joined.batch).await?.header,
@@ -60,14 +75,14 @@ impl Totals {
         let (links, attested) = asker.past.vouched(header.batch).await?;
         let tallies = tally(&rebuild).await?;
         let mut statement = TotalsStatement::new(sum(&tallies, rebuild.assets()), links, attested);
-        match &asker.standing {
-            Standing::Exchange(cluster) => {
+        match &asker.identity {
+            Identity::Exchange(cluster) => {
                 if !self.reveal_balances {
                     require_crowds(&tallies, rebuild.assets())?;
                 }
                 statement.opening = Some(open(&rebuild, tallies, &cluster.secret()?));
             }
-            Standing::Auditor(key) => {
+            Identity::Auditor(key) => {
                 statement.endorsements = joined.map_or(Vec::new(), |joined| joined.endorsements);
                 statement.endorsements.retain(|earlier| earlier.auditor != key.public());
                 statement.endorsements.push(Endorsement::new(&header, &statement.totals, key));
@@ -88,6 +103,17 @@ impl Totals {
         output
             .print(fields(&header, &statement.totals), in_words(&text, &header, &statement.totals))
     }
+}
+
+fn print_saved(auditor: &OpenAuditor, output: Output) -> Result<ExitCode> {
+    let SavedTotals { header, totals, newest_accepted } = auditor.saved_totals()?;
+    if newest_accepted > header.batch {
+        note(format_args!(
+            "the auditor has accepted up to batch {newest_accepted} since it saved these"
+        ));
+    }
+    let text = "The auditor's newest totals, which the ledger's signed header commits to:";
+    output.print(fields(&header, &totals), in_words(text, &header, &totals))
 }
 
 /// One slice's totals, and for each asset how many entries make it, up to 255.

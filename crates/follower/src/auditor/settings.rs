@@ -1,0 +1,39 @@
+//! An auditor's `[settings]`.
+
+use rootbook_feed::ClientSettings;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// How often each feed server hears where the auditor stands.
+    pub report_ms: u64,
+    /// How often each feed server is asked which cosignatures it lacks, and sent the recent ones
+    /// again.
+    pub repost_ms: u64,
+    /// Whether to ask for slices in their short form, which has two fifths fewer bytes or better.
+    pub short_slices: bool,
+    /// For how many days an open auditor keeps every batch, to answer from with `--offline`. With
+    /// 0 it keeps only the newest totals.
+    pub history_days: u32,
+    /// An auditor proves nothing, so it keeps one version, or two if open, whatever this says.
+    pub replica: rootbook_replica::Settings,
+    pub feed: ClientSettings,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        let (mut replica, feed) =
+            (rootbook_replica::Settings::retaining(1), ClientSettings::default());
+        // Blind records are larger, and this keeps 300 million of them under 30 MB written a batch.
+        replica.store.fold_cycle_batches = 700;
+        Self {
+            report_ms: 500,
+            repost_ms: 10_000,
+            short_slices: true,
+            history_days: 0,
+            replica,
+            feed,
+        }
+    }
+}
