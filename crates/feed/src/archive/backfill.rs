@@ -6,7 +6,7 @@ use std::ops::Range;
 use rootbook_io::Lane;
 use rootbook_protocol::{BatchNumber, SignedHeader};
 
-use super::retention::{Space, excess};
+use super::space::{Space, excess};
 use super::state::State;
 use super::{Archive, WriteError, same_header};
 use crate::{ArchiveSettings, Batch};

@@ -20,6 +20,7 @@ mod offline;
 mod read;
 mod repair;
 mod retention;
+mod space;
 mod state;
 mod writer;
 

@@ -1,65 +1,10 @@
-//! How much of the past fits, which decides both what is pruned and what is copied from peers.
-
-use std::io;
+//! How old a delta may be before it is pruned.
 
 use futures::future::OptionFuture;
-use rootbook_io::{Disk, reached};
+use rootbook_io::reached;
 
 use super::Archive;
-use crate::ArchiveSettings;
-
-/// A disk can run out of either first.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) struct Space {
-    pub(super) bytes: u64,
-    pub(super) files: u64,
-}
-
-impl Space {
-    /// For a disk that does not say what it has left, so that the limits on the archive still hold.
-    pub(super) const ENDLESS: Self = Self { bytes: u64::MAX, files: u64::MAX };
-
-    /// Blocks.
-    pub(super) fn free_on(disk: &dyn Disk) -> io::Result<Self> {
-        Ok(Self { bytes: disk.free_bytes()?, files: disk.free_files()? })
-    }
-
-    pub(super) fn plus(self, more: Self) -> Self {
-        Self { bytes: self.bytes + more.bytes, files: self.files + more.files }
-    }
-
-    pub(super) fn less(self, other: Self) -> Self {
-        let (bytes, files) = (self.bytes, self.files);
-        Self { bytes: bytes.saturating_sub(other.bytes), files: files.saturating_sub(other.files) }
-    }
-
-    pub(super) fn is_zero(self) -> bool {
-        self == Self::default()
-    }
-}
-
-/// How much of the `stored` deltas must go.
-pub(super) fn excess(stored: Space, free: Space, settings: &ArchiveSettings) -> Space {
-    // Holding no more than is left free also shares a disk fairly among archives.
-    let past_half = stored.less(free);
-    let bytes = (past_half.bytes / 2)
-        .max(stored.bytes.saturating_sub(settings.keep_bytes))
-        .max(settings.leave_free_bytes.saturating_sub(free.bytes));
-    Space { bytes, files: past_half.files.div_ceil(2) }
-}
-
-/// Where the retention's clock gets its first time. The newest header's will not do for an archive
-/// that joins late: that time may have leapt, and the other feed servers still keep what came
-/// before.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum Start {
-    /// From its own past, or from the other feed servers.
-    #[default]
-    Known,
-    Joined,
-    /// It runs from 1970, so that nothing expires, even after a restart.
-    AwaitsPeers,
-}
+use super::state::Start;
 
 impl Archive {
     /// The time that ages are counted back from, once there is a head and a floor.

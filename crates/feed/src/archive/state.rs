@@ -8,10 +8,23 @@ use rootbook_io::{Disk, Workers};
 use rootbook_protocol::{AssetList, BatchNumber, SignedHeader};
 
 use super::batch_file::{self, Wanted};
-use super::retention::{Space, Start};
+use super::space::Space;
 use super::{Held, WriteError, asset_file, same_header};
 use crate::Batch;
 use crate::short::RecentInserts;
+
+/// Where the retention's clock gets its first time. The newest header's will not do for an archive
+/// that joins late: that time may have leapt, and the other feed servers still keep what came
+/// before.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Start {
+    /// From its own past, or from the other feed servers.
+    #[default]
+    Known,
+    Joined,
+    /// It runs from 1970, so that nothing expires, even after a restart.
+    AwaitsPeers,
+}
 
 #[derive(Default)]
 pub(super) struct State {

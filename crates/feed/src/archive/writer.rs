@@ -9,7 +9,7 @@ use rootbook_protocol::{AssetList, BatchNumber, Published, SignedHeader};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use super::retention::{Space, excess};
+use super::space::{Space, excess};
 use super::state::State;
 use super::{Archive, FOLDER, WriteError, asset_file, batch_file, header_file, same_header};
 use crate::Batch;
