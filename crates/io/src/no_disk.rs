@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::disk::{Disk, File};
 
-/// Fails every call, so that nothing can believe that it has stored something.
+/// Always empty. Every change fails, so that nothing can believe that it has stored something.
 pub struct NoDisk;
 
 fn refuse<T>() -> io::Result<T> {
@@ -18,11 +18,11 @@ impl Disk for NoDisk {
     }
 
     fn open(&self, _name: &str) -> io::Result<Arc<dyn File>> {
-        refuse()
+        Err(io::ErrorKind::NotFound.into())
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        refuse()
+        Ok(Vec::new())
     }
 
     fn rename(&self, _from: &str, _to: &str) -> io::Result<()> {
@@ -38,10 +38,22 @@ impl Disk for NoDisk {
     }
 
     fn folder(&self, _name: &str) -> io::Result<Arc<dyn Disk>> {
-        refuse()
+        Ok(Arc::new(Self))
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        refuse()
+        Ok(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_subfolder_reads_as_empty_and_takes_no_file() {
+        let folder = NoDisk.folder("any").unwrap();
+        assert_eq!(folder.read("file").unwrap(), None);
+        assert_eq!(folder.replace("file", b"").unwrap_err().kind(), io::ErrorKind::Unsupported);
     }
 }
