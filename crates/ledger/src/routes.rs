@@ -8,6 +8,7 @@ use rootbook_client::submit::api::MIN_TERM_HEADER;
 use rootbook_feed::newest::{VOTERS_HEADER, seal_path};
 use rootbook_feed::{FeedServer, seen_header};
 use rootbook_io::reached;
+use rootbook_raft::Term;
 use rootbook_rpc::{Caller, Method, Refusal, Request, Response, Role, Route, read_json, reply};
 
 use crate::commit::reports;
@@ -69,7 +70,8 @@ impl Routes {
         };
         match route {
             Route::Ticket => {
-                let min_term = requests::header(&request, MIN_TERM_HEADER, |it| it.parse().ok())?;
+                let min_term =
+                    requests::header(&request, MIN_TERM_HEADER, |it| it.parse().ok().map(Term))?;
                 let query = read_json(request, MAX_JSON_BYTES).await?;
                 let first_unwon = node.leadership.await_term(&node.log, min_term).await?;
                 admit_exchange().await?;
@@ -120,7 +122,7 @@ async fn remove(node: &Node, name: String) -> Result<Response, Refusal> {
     // A roster that was signed from an old copy of the folder can lack a voter.
     if node.transport.roster().with_role(Role::Ledger).all(|it| it.name != name) {
         node.log.catch_up().await.map_err(Refusal::unavailable)?;
-        if node.log.members().borrow().seat(&name).is_none() {
+        if node.log.members().borrow().state_of(&name).is_none() {
             return Err(Refusal::gone("this node knows of no such ledger node"));
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rootbook_protocol::{BatchNumber, PublicKey};
-use rootbook_raft::{Phase, Seat};
+use rootbook_raft::{MemberState, Phase, Term};
 use rootbook_rpc::{NodeStatus, Role, State};
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,7 @@ use crate::rollback::{Reach, Why};
 pub struct Status {
     #[serde(flatten)]
     pub node: NodeStatus,
-    pub term: u64,
+    pub term: Term,
     /// The newest batch that the archive has synced.
     pub archived: Option<BatchNumber>,
     /// The public halves of the keys that the node can sign with.
@@ -61,6 +61,15 @@ pub fn status(node: &Node) -> Status {
             node.history.archive.want_of_inodes().or(Some("its disk is full".into())),
         ),
         (_, None) => (State::Joining, Some("restoring its tree".into())),
+        _ if node
+            .settings
+            .workers
+            .iter()
+            .any(|name| node.transport.roster().named(name).is_none()) =>
+        {
+            let reason = "the roster no longer lists the workers that it started with: restart it";
+            (State::Joining, Some(reason.into()))
+        }
         _ if let Some(reason) = node.workers.why_waiting() => (State::Joining, Some(reason)),
         _ if let Some(reason) = node.reports.upgrades_needed() => (State::Stale, Some(reason)),
         _ if log.leader.is_none() => (State::Stale, Some("it knows of no leader".into())),
@@ -72,14 +81,14 @@ pub fn status(node: &Node) -> Status {
     // A leader says so while it waits for witnesses: the spool may be the only one, and makes no call
     // until it sees a leader.
     let leader = state == State::Ready && node.leadership.current().is_some();
-    let seat = node.log.members().borrow().seat(node.transport.name());
+    let member = node.log.members().borrow().state_of(node.transport.name());
     let witnessed = node.witnesses.have_vouched();
     let (state, detail) = match state {
-        State::Ready if seat == Some(Seat::Learner) => {
+        State::Ready if member == Some(MemberState::Learner) => {
             (State::Joining, Some("it has no vote yet".into()))
         }
         State::Ready | State::Stale
-            if !seat.is_some_and(|seat| seat == Seat::Learner || seat.votes())
+            if !member.is_some_and(|member| member == MemberState::Learner || member.votes())
                 && log.phase == Phase::Voting =>
         {
             (State::Stale, Some("it votes no more: finish `rootbook ledger remove`".into()))

@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rootbook_io::Host;
-use rootbook_raft::{Checkpoint, Command, Consensus, Event, Events, LogId, Settings, bootstrap};
+use rootbook_raft::{
+    Checkpoint, Command, Consensus, Event, Events, LogId, Settings, Term, bootstrap,
+};
 use rootbook_rpc::{Roster, Transport};
 
 const ROUNDS: usize = 300;
@@ -20,7 +22,7 @@ type Outcome<T> = Result<T, Box<dyn Error>>;
 struct Voter {
     log: Consensus,
     events: Events,
-    term: u64,
+    term: Term,
     /// Of requests, and of seals.
     times: [Vec<Duration>; 2],
 }

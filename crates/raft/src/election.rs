@@ -15,10 +15,11 @@ use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
 use tokio::time::{sleep, timeout};
 
+use crate::Term;
+use crate::adapter::{Raft, Vote};
 use crate::members::id_of;
 use crate::node::Node;
-use crate::raft::{Raft, Vote};
-use crate::rpc::messages::{Role, Standing};
+use crate::rpc::messages::{Role, VoterStatus};
 
 /// An election takes two syncs and a round trip, so it is over within this many [`turn`]s.
 const TURNS_TO_ELECT: u64 = 2;
@@ -26,19 +27,24 @@ const TURNS_TO_ELECT: u64 = 2;
 const TURNS_APART: u64 = 2 * TURNS_TO_ELECT;
 
 /// By place among the voters, with this node and without those that it does not hear.
-type Standings = BTreeMap<u64, Standing>;
+type VoterStatuses = BTreeMap<u64, VoterStatus>;
 
 /// How many turns `own` lets pass before it campaigns. `None` if it should not.
-fn turns_to_wait(own: u64, standings: &Standings, voters: usize, is_unlucky: bool) -> Option<u64> {
-    let term = standings.values().map(|it| it.term).max()?;
+fn turns_to_wait(
+    own: u64,
+    statuses: &VoterStatuses,
+    voters: usize,
+    is_unlucky: bool,
+) -> Option<u64> {
+    let term = statuses.values().map(|it| it.term).max()?;
     // Ties go round the voters, so that none which cannot lead is chosen every time.
-    let place = |id: u64| (id + voters as u64 - term % voters as u64) % voters as u64;
-    let rank = |id: u64| match standings[&id].role {
+    let place = |id: u64| (id + voters as u64 - term.0 % voters as u64) % voters as u64;
+    let rank = |id: u64| match statuses[&id].role {
         Role::Leaderless { last, .. } => Some((last, Reverse(place(id)))),
         _ => None,
     };
-    let own_rank = rank(own).filter(|_| standings[&own].may_lead)?;
-    let ranks = || standings.keys().filter_map(|&id| Some((rank(id)?, standings[&id].may_lead)));
+    let own_rank = rank(own).filter(|_| statuses[&own].may_lead)?;
+    let ranks = || statuses.keys().filter_map(|&id| Some((rank(id)?, statuses[&id].may_lead)));
     if ranks().filter(|(theirs, _)| theirs.0 <= own_rank.0).count() <= voters / 2 {
         return None;
     }
@@ -48,10 +54,10 @@ fn turns_to_wait(own: u64, standings: &Standings, voters: usize, is_unlucky: boo
     let ahead = ranks().filter(|&(theirs, may_lead)| may_lead && theirs > own_rank).count() as u64;
     // One that has yet to notice the loss may turn out to rank first.
     let is_undecided =
-        |it: &Standing| it.may_lead && matches!(it.role, Role::Follower | Role::Saving);
-    let undecided = u64::from(standings.values().any(is_undecided));
+        |it: &VoterStatus| it.may_lead && matches!(it.role, Role::Follower | Role::Saving);
+    let undecided = u64::from(statuses.values().any(is_undecided));
     // In a term that nobody has been seen to lead, an election may still be under way.
-    let was_led = standings
+    let was_led = statuses
         .values()
         .any(|it| it.term == term && matches!(it.role, Role::Leaderless { was_led: true, .. }));
     let under_way = if was_led { 0 } else { TURNS_TO_ELECT + u64::from(is_unlucky) };
@@ -66,11 +72,11 @@ async fn turn(node: &Node) {
     sleep(node.settings.heartbeat() + 2 * round_trip).await;
 }
 
-fn role(node: &Node, own: u64, vote: Option<Vote>, others: &Standings, was_led: bool) -> Role {
+fn role(node: &Node, own: u64, vote: Option<Vote>, others: &VoterStatuses, was_led: bool) -> Role {
     let (term, last) = node.log.look(|state| (state.term, state.chain.last()));
-    if vote.is_some_and(|synced| synced.leader_id.term < term) {
+    if vote.is_some_and(|synced| synced.leader_id.term < term.0) {
         Role::Saving
-    } else if vote == Some(Vote::new_committed(term, own)) {
+    } else if vote == Some(Vote::new_committed(term.0, own)) {
         Role::Leader
     } else if others.values().any(|it| it.role == Role::Leader && it.term >= term) {
         Role::Follower
@@ -79,37 +85,37 @@ fn role(node: &Node, own: u64, vote: Option<Vote>, others: &Standings, was_led: 
     }
 }
 
-/// Publishes where this node stands, and campaigns in its turn. Ends only if Raft has.
+/// Publishes this node's status, and campaigns in its turn. Ends only if Raft has.
 pub async fn take_part(node: &Node, raft: &Raft) -> io::Result<Infallible> {
     let own = *raft.node_id();
-    let (mut votes, mut orders) = (raft.watch_vote_progress(), node.orders.subscribe());
+    let (mut votes, mut controls) = (raft.watch_vote_progress(), node.controls.subscribe());
     let (mut links, mut log) = (node.links.changes(), node.log.changes());
     // At first, long enough to hear of a leader, or of a better candidate.
     let mut hesitation = Box::pin(sleep(node.settings.least_silence()).fuse());
     let mut this_turn = Box::pin(Fuse::terminated());
     let (mut newest_term, mut turns, mut is_unlucky) = (None, 0, false);
     // The newest leader that this node has heard say so, with its term.
-    let mut led: Option<(u64, u64)> = None;
+    let mut led: Option<(Term, u64)> = None;
     loop {
         let heard = node.links.heard();
-        let mut standings: Standings = heard.iter().map(|(&id, it)| (id, it.standing)).collect();
-        let leaders = standings.iter().filter(|(_, it)| it.role == Role::Leader);
+        let mut statuses: VoterStatuses = heard.iter().map(|(&id, it)| (id, it.status)).collect();
+        let leaders = statuses.iter().filter(|(_, it)| it.role == Role::Leader);
         led = led.max(leaders.map(|(&id, it)| (it.term, id)).max());
 
         let term = node.log.look(|state| state.term);
         let lost = led.filter(|(led, _)| *led == term).map(|(_, leader)| leader);
-        let role = role(node, own, votes.get(), &standings, lost.is_some());
+        let role = role(node, own, votes.get(), &statuses, lost.is_some());
         if matches!(role, Role::Leader | Role::Follower) {
             hesitation.set(Fuse::terminated());
-        } else if matches!(node.standing.borrow().role, Role::Leader | Role::Follower) {
+        } else if matches!(node.voter_status.borrow().role, Role::Leader | Role::Follower) {
             let left = node.settings.reluctance().saturating_sub(node.last_led.lock().elapsed());
             hesitation.set(if left.is_zero() { Fuse::terminated() } else { sleep(left).fuse() });
         }
-        let may_lead = orders.borrow_and_update().may_lead && hesitation.is_terminated();
-        node.stand(Standing { term, role, may_lead });
-        standings.insert(own, Standing { term, role, may_lead });
+        let may_lead = controls.borrow_and_update().may_lead && hesitation.is_terminated();
+        node.set_voter_status(VoterStatus { term, role, may_lead });
+        statuses.insert(own, VoterStatus { term, role, may_lead });
 
-        let newest = standings.values().map(|it| it.term).max();
+        let newest = statuses.values().map(|it| it.term).max();
         if newest > newest_term {
             (newest_term, turns, is_unlucky) = (newest, 0, node.entropy.next_u64() % 2 == 1);
             this_turn.set(Fuse::terminated());
@@ -118,8 +124,8 @@ pub async fn take_part(node: &Node, raft: &Raft) -> io::Result<Infallible> {
         let voters = Vec::from_iter(members.voters().map(id_of));
         let place =
             |id| (0..).zip(&voters).find(|(_, voter)| **voter == id).map(|(place, _)| place);
-        let standings = standings.iter().filter_map(|(&id, it)| Some((place(id)?, *it))).collect();
-        match place(own).and_then(|own| turns_to_wait(own, &standings, voters.len(), is_unlucky)) {
+        let statuses = statuses.iter().filter_map(|(&id, it)| Some((place(id)?, *it))).collect();
+        match place(own).and_then(|own| turns_to_wait(own, &statuses, voters.len(), is_unlucky)) {
             None => {
                 turns = 0;
                 this_turn.set(Fuse::terminated());
@@ -153,7 +159,7 @@ pub async fn take_part(node: &Node, raft: &Raft) -> io::Result<Infallible> {
             biased;
             changed = votes.next() => changed.map(drop).map_err(io::Error::other)?,
             _ = links.changed() => {}
-            _ = orders.changed() => {}
+            _ = controls.changed() => {}
             () = &mut hesitation => {}
             () = &mut this_turn => turns += 1,
             _ = log_changed => {}
@@ -166,11 +172,13 @@ mod tests {
     use super::*;
     use crate::LogId;
 
-    fn choices() -> Vec<Option<Standing>> {
+    fn choices() -> Vec<Option<VoterStatus>> {
         let leaderless =
-            |index| Role::Leaderless { last: Some(LogId { term: 1, index }), was_led: true };
+            |index| Role::Leaderless { last: Some(LogId { term: Term(1), index }), was_led: true };
         let roles = [Role::Absent, Role::Follower, Role::Saving, leaderless(1), leaderless(2)];
-        let both = |role| [false, true].map(|may_lead| Some(Standing { term: 1, role, may_lead }));
+        let both = |role| {
+            [false, true].map(|may_lead| Some(VoterStatus { term: Term(1), role, may_lead }))
+        };
         roles.into_iter().flat_map(both).chain([None]).collect()
     }
 
@@ -180,14 +188,14 @@ mod tests {
         for voters in [3, 5] {
             for case in 0..choices.len().pow(voters) {
                 let choice = |id| choices[case / choices.len().pow(id) % choices.len()];
-                let all: Standings =
+                let all: VoterStatuses =
                     (0..voters).filter_map(|id| Some((id.into(), choice(id)?))).collect();
                 let wait = |&id| turns_to_wait(id, &all, voters as usize, false);
                 let mut waits: Vec<_> = all.keys().filter_map(wait).collect();
                 waits.sort();
                 assert!(waits.windows(2).all(|pair| pair[1] - pair[0] >= TURNS_APART), "{all:?}");
 
-                let leaderless = |it: &&Standing| matches!(it.role, Role::Leaderless { .. });
+                let leaderless = |it: &&VoterStatus| matches!(it.role, Role::Leaderless { .. });
                 let leaderless: Vec<_> = all.values().filter(leaderless).collect();
                 if leaderless.len() <= voters as usize / 2 {
                     assert!(waits.is_empty(), "{all:?}");

@@ -1,25 +1,35 @@
 //! A replicated log that survives old and empty disks.
 //!
-//! Raft, by `openraft`, with our own log files and calls, and a roll call at every start. The state
-//! machine [proposes](Consensus::propose) opaque commands and reads what becomes of them from
-//! [`Events`]. `docs/consensus.md` has the formats, the rules and what each fault costs.
+//! It is Raft, by `openraft`, with our own log files and calls, and a recovery at every start. The
+//! state machine [proposes](Consensus::propose) opaque commands, and reads what becomes of them from
+//! [`Events`]. Nothing that must be right rests on a clock: openraft's timer and leases are not used.
+//!
+//! | Where | What |
+//! |---|---|
+//! | `lifecycle.rs`, `supervise.rs` | A voter's main loops. Start here. |
+//! | `proposals.rs`, `events.rs` | The ways into the log and out of it. |
+//! | `log/` | The files. |
+//! | `rpc/` | The calls between voters. |
+//! | `adapter/` | Both, as openraft wants them. |
+//! | `recovery/` | Why an old disk is safe. |
+//! | `members.rs`, `membership.rs` | Who votes, and changing that. |
+//! | `health/`, `election.rs`, `transfer/` | Who should lead. |
 
-mod cost;
+mod adapter;
 mod election;
 mod events;
-mod links;
+mod health;
+mod lifecycle;
 mod log;
 mod members;
+mod membership;
 mod node;
-mod pace;
 mod proposals;
-mod raft;
-mod recent;
-mod rejoin;
+mod recovery;
 mod rpc;
-mod seating;
 mod settings;
-mod steering;
+mod supervise;
+mod transfer;
 mod types;
 
 use std::io;
@@ -35,17 +45,16 @@ use tokio_util::task::TaskTracker;
 use tracing::Instrument;
 
 pub use self::events::Events;
+pub use self::health::DiskWait;
 use self::log::{Kind, Manifest};
-pub use self::log::{Remains, bootstrap, check};
-pub use self::members::{Members, Seat};
+pub use self::log::{StoredLog, bootstrap, check};
+pub use self::members::{MemberState, Members};
 use self::node::Node;
-pub use self::pace::DiskWait;
 use self::proposals::Proposal;
-pub use self::rpc::ROUTE_PREFIX;
 use self::rpc::messages::Barrier;
 pub use self::settings::Settings;
 pub use self::types::{
-    Checkpoint, Command, Entry, Event, LogId, NoQuorum, Phase, Refused, Status, Work,
+    Checkpoint, Command, Entry, Event, LogId, NoQuorum, Phase, Refused, Status, Term, Work,
 };
 
 #[cfg(feature = "fuzzing")]
@@ -64,8 +73,8 @@ pub struct Consensus {
 }
 
 impl Consensus {
-    /// Reads the log from disk and returns; the roll call goes on in the background. From now on,
-    /// and whatever becomes of the node, pass requests under [`ROUTE_PREFIX`] to [`Self::handle`].
+    /// Reads the log from disk and returns; recovery goes on in the background. From now on,
+    /// and whatever becomes of the node, pass requests for Raft's routes to [`Self::handle`].
     pub async fn start(
         host: &Host,
         transport: &Transport,
@@ -75,7 +84,7 @@ impl Consensus {
         let events = Events::new(node.clone());
         let (proposals, queued) = mpsc::unbounded_channel();
         let (running, runner) = (TaskTracker::new(), node.clone());
-        running.spawn(async move { runner.run(queued).await }.in_current_span());
+        running.spawn(async move { lifecycle::run(&runner, queued).await }.in_current_span());
         running.close();
         Ok((Self { node, proposals, running }, events))
     }
@@ -95,7 +104,7 @@ impl Consensus {
     /// After [`Refused::NotLeader`], no later proposal is appended in that term either.
     pub fn propose(
         &self,
-        term: u64,
+        term: Term,
         command: Command,
     ) -> impl Future<Output = Result<LogId, Refused>> + Send + use<> {
         let (outcome, decided) = oneshot::channel();
@@ -125,7 +134,7 @@ impl Consensus {
     }
 
     /// The head of the newest flagged command after the checkpoint, synced or not, and the
-    /// checkpoint. `None` until the roll call is over, and while not voting.
+    /// checkpoint. `None` until recovery is over, and while not voting.
     pub fn newest_flagged(&self) -> Option<(Option<Bytes>, Checkpoint)> {
         let newest = self.node.log.look(|state| {
             let checkpoint = state.trusted()?.checkpoint.clone();
@@ -155,7 +164,7 @@ impl Consensus {
 
     /// Has the leader take `name` out of the members. Call it until it says that this is done.
     pub async fn remove(&self, name: &str) -> Result<bool, Refusal> {
-        seating::remove(&self.node, name).await
+        membership::remove(&self.node, name).await
     }
 
     /// Waits until this node's log holds all that was committed before the call.
@@ -182,7 +191,7 @@ impl Consensus {
 
     /// Drops the entries up to `index`, but none after the checkpoint, in the background.
     pub fn purge(&self, index: u64) {
-        self.node.orders.send_modify(|orders| orders.purge_index = index);
+        self.node.controls.send_modify(|controls| controls.purge_index = index);
     }
 
     /// Purges all but `entries` or `bytes` behind the checkpoint, whichever is less.
@@ -199,16 +208,16 @@ impl Consensus {
     /// Says that batches can count on this node whenever it may lead. Until then a learner gets no
     /// vote, and no voter is let go on its account.
     pub fn set_dependable(&self) {
-        self.node.orders.send_modify(|orders| orders.is_dependable = true);
+        self.node.controls.send_modify(|controls| controls.is_dependable = true);
     }
 
     /// Counts against this node's disk while it is held. A leader that waits for
     /// [`Settings::slow_disk_ms`] hands over, if the others' disks are quicker.
     pub fn waiting_for_disk(&self, what: &'static str) -> DiskWait<'_> {
-        self.node.pace.waiting_for(what)
+        self.node.disk_waits.waiting_for(what)
     }
 
-    /// Stops voting and replicating until the process is restarted. Roll calls are still answered.
+    /// Stops voting and replicating until the process is restarted. Polls for recovery are still answered.
     pub fn halt(&self, reason: &str) {
         self.node.halt(reason);
     }

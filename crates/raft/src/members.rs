@@ -7,11 +7,11 @@ use serde::{Deserialize, Serialize};
 
 /// A node moves down this list, one entry at a time. One that has never voted may skip to the end.
 ///
-/// A roll call goes by the newest entry that it hears of, which may yet be lost, or be followed by one
-/// more meanwhile. So a node is called for one step before it can vote, and for one after.
+/// A recovery goes by the newest entry that it hears of, which may yet be lost, or be followed by one
+/// more meanwhile. So a node is polled for one step before it can vote, and for one after.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-pub enum Seat {
+pub enum MemberState {
     /// It gets the log, and votes once it has caught up.
     Learner,
     Voter,
@@ -23,7 +23,7 @@ pub enum Seat {
     Removed,
 }
 
-impl Seat {
+impl MemberState {
     /// What a name is stored behind. A list of voters is thus as release 0.3.0 wrote it.
     const MARKS: [(&str, Self); 5] = [
         ("+", Self::Learner),
@@ -41,25 +41,25 @@ impl Seat {
 /// By roster name. Cheap to clone. An empty disk has none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<String>", into = "Vec<String>")]
-pub struct Members(Arc<BTreeMap<String, Seat>>);
+pub struct Members(Arc<BTreeMap<String, MemberState>>);
 
 impl Members {
-    pub fn seat(&self, name: &str) -> Option<Seat> {
+    pub fn state_of(&self, name: &str) -> Option<MemberState> {
         self.0.get(name).copied()
     }
 
-    pub fn seats(&self) -> impl Iterator<Item = (&str, Seat)> {
-        self.0.iter().map(|(name, seat)| (name.as_str(), *seat))
+    pub fn iter(&self) -> impl Iterator<Item = (&str, MemberState)> {
+        self.0.iter().map(|(name, state)| (name.as_str(), *state))
     }
 
     /// In the order of their names.
     pub fn voters(&self) -> impl Iterator<Item = &str> {
-        self.seats().filter(|(_, seat)| seat.votes()).map(|(name, _)| name)
+        self.iter().filter(|(_, state)| state.votes()).map(|(name, _)| name)
     }
 
     /// Those who may hold a vote or an acknowledgement that still counts.
-    pub fn called(&self) -> impl Iterator<Item = &str> {
-        self.seats().filter(|(_, seat)| *seat != Seat::Removed).map(|(name, _)| name)
+    pub fn polled(&self) -> impl Iterator<Item = &str> {
+        self.iter().filter(|(_, state)| *state != MemberState::Removed).map(|(name, _)| name)
     }
 
     /// Whether `holds` is true of more than half of the voters.
@@ -68,12 +68,12 @@ impl Members {
     }
 
     pub(crate) fn named(&self, id: u64) -> Option<&str> {
-        self.seats().map(|(name, _)| name).find(|name| id_of(name) == id)
+        self.iter().map(|(name, _)| name).find(|name| id_of(name) == id)
     }
 
-    pub(crate) fn with(&self, name: &str, seat: Option<Seat>) -> Self {
-        let others = self.seats().filter(|(other, _)| *other != name);
-        others.chain(seat.map(|seat| (name, seat))).collect()
+    pub(crate) fn with(&self, name: &str, state: Option<MemberState>) -> Self {
+        let others = self.iter().filter(|(other, _)| *other != name);
+        others.chain(state.map(|state| (name, state))).collect()
     }
 }
 
@@ -83,27 +83,29 @@ pub(crate) fn id_of(name: &str) -> u64 {
     name.bytes().fold(0xcbf2_9ce4_8422_2325, mix)
 }
 
-impl<'a> FromIterator<(&'a str, Seat)> for Members {
-    fn from_iter<I: IntoIterator<Item = (&'a str, Seat)>>(seats: I) -> Self {
-        Self(Arc::new(seats.into_iter().map(|(name, seat)| (name.to_owned(), seat)).collect()))
+impl<'a> FromIterator<(&'a str, MemberState)> for Members {
+    fn from_iter<I: IntoIterator<Item = (&'a str, MemberState)>>(states: I) -> Self {
+        Self(Arc::new(states.into_iter().map(|(name, state)| (name.to_owned(), state)).collect()))
     }
 }
 
 impl From<Vec<String>> for Members {
     fn from(marked: Vec<String>) -> Self {
-        let seats = marked.iter().filter_map(|marked| {
-            Seat::MARKS.iter().find_map(|(mark, seat)| Some((marked.strip_prefix(mark)?, *seat)))
+        let states = marked.iter().filter_map(|marked| {
+            MemberState::MARKS
+                .iter()
+                .find_map(|(mark, state)| Some((marked.strip_prefix(mark)?, *state)))
         });
-        seats.collect()
+        states.collect()
     }
 }
 
 impl From<Members> for Vec<String> {
     fn from(members: Members) -> Self {
-        let marked = |(name, own): (&str, Seat)| {
-            let mark = Seat::MARKS.iter().find(|(_, seat)| *seat == own);
-            [mark.expect("every seat has a mark").0, name].concat()
+        let marked = |(name, own): (&str, MemberState)| {
+            let mark = MemberState::MARKS.iter().find(|(_, state)| *state == own);
+            [mark.expect("every state has a mark").0, name].concat()
         };
-        members.seats().map(marked).collect()
+        members.iter().map(marked).collect()
     }
 }

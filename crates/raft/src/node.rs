@@ -1,7 +1,6 @@
-//! One voter's life: rejoin, take part, and after trouble with its disk, start over or halt.
+//! What a voter's tasks share, and what it answers from that alone.
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
@@ -10,47 +9,43 @@ use openraft::raft::linearizable_read::LinearizerOption;
 use parking_lot::Mutex;
 use rootbook_io::{Counter, Entropy, Host, Labelled, reached};
 use rootbook_rpc::{Refusal, Transport};
-use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep};
+use tokio::sync::watch;
+use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::cost::Costs;
-use crate::links::{self, Links};
-use crate::log::{Failure, Kind, Log};
-use crate::pace::{self, Pace};
-use crate::proposals::{Proposal, propose_all};
-use crate::raft::{self, Data, Raft};
-use crate::rejoin::rejoin;
-use crate::rpc::messages::{Readiness, Standing};
+use crate::adapter::{self, Data, Raft};
+use crate::health::{Costs, DiskWaits, Links};
+use crate::log::{Kind, Log};
+use crate::rpc::messages::{Readiness, VoterStatus};
 use crate::rpc::spares::Spares;
-use crate::{Command, LogId, Members, Phase, Seat, Settings, Status, steering};
+use crate::{Command, LogId, MemberState, Members, Phase, Settings, Status};
 
 pub struct Node {
     pub transport: Transport,
     pub entropy: Arc<dyn Entropy>,
     pub settings: Settings,
     pub log: Arc<Log>,
-    pub pace: Pace,
+    pub disk_waits: DiskWaits,
     pub status: watch::Sender<Status>,
-    pub orders: watch::Sender<Orders>,
+    pub controls: watch::Sender<Controls>,
     pub stopping: CancellationToken,
     pub links: Arc<Links>,
     pub spares: Arc<Spares>,
     pub costs: Costs,
     /// What this node tells the other voters.
-    pub standing: watch::Sender<Standing>,
+    pub voter_status: watch::Sender<VoterStatus>,
     /// The streams that peers have open, by name and route. Dropping a guard closes one.
     pub streams: Mutex<BTreeMap<(String, String), DropGuard>>,
     /// When a leader last sent a heartbeat or entries.
     pub last_led: Mutex<Instant>,
     elections: Labelled<Counter, 1>,
-    /// Present only between the roll call and the next trouble.
+    /// Present only between recovery and the next trouble.
     raft: Mutex<Option<Raft>>,
 }
 
 /// What the state machine has asked for. They outlast a restart of Raft.
 #[derive(Clone, Copy, Default)]
-pub struct Orders {
+pub struct Controls {
     pub may_lead: bool,
     pub is_dependable: bool,
     pub purge_index: u64,
@@ -58,7 +53,7 @@ pub struct Orders {
 
 impl Node {
     pub async fn open(host: &Host, transport: &Transport, settings: Settings) -> io::Result<Self> {
-        raft::config(&settings)?;
+        adapter::config(&settings)?;
         let log = Log::open(host, &settings).await?;
         reached!("start: the log is open");
 
@@ -70,12 +65,12 @@ impl Node {
             links: Arc::new(Links::new(&settings, &host.metrics)),
             spares: Arc::default(),
             costs: Costs::new(),
-            standing: watch::Sender::default(),
+            voter_status: watch::Sender::default(),
             settings,
             log,
-            pace: Pace::new(),
+            disk_waits: DiskWaits::new(),
             status: watch::Sender::new(status),
-            orders: watch::Sender::default(),
+            controls: watch::Sender::default(),
             stopping: CancellationToken::new(),
             streams: Mutex::default(),
             last_led: Mutex::new(Instant::now()),
@@ -84,102 +79,8 @@ impl Node {
         })
     }
 
-    pub async fn run(&self, proposals: mpsc::UnboundedReceiver<Proposal>) {
-        tokio::select! {
-            biased;
-            () = self.stopping.cancelled() => {}
-            () = propose_all(self, proposals) => {}
-            reason = self.take_part_while_possible() => self.halt(&reason),
-            never = pace::watch(self) => match never {},
-        }
-        self.stop("it was shut down");
-        if let Ok(raft) = self.raft() {
-            steering::hand_over(self, &raft).await;
-        }
-        self.stop_raft().await;
-        self.log.until(|state| state.is_idle().then_some(())).await;
-    }
-
-    /// Ends with the reason to halt.
-    async fn take_part_while_possible(&self) -> String {
-        let mut excused = self.settings.absent_voters.clone();
-        loop {
-            let failure = tokio::select! {
-                biased;
-                failure = self.log.until(|state| state.failure.clone()) => failure,
-                Err(error) = self.take_part(&mut excused) => {
-                    let Some(failure) = self.log.look(|state| state.failure.clone()) else {
-                        return error.to_string();
-                    };
-                    failure
-                }
-            };
-            if let Err(reason) = self.recover_from(failure).await {
-                return reason;
-            }
-        }
-    }
-
-    async fn take_part(&self, excused: &mut Vec<String>) -> io::Result<Infallible> {
-        rejoin(self, excused).await?;
-        excused.clear();
-        tokio::select! {
-            biased;
-            never = links::keep(self) => match never {},
-            failed = self.run_raft() => failed,
-        }
-    }
-
-    async fn run_raft(&self) -> io::Result<Infallible> {
-        loop {
-            let manifest = self.log.look(|state| state.manifest.clone());
-            let manifest = manifest.expect("a log that reached its floor has a checkpoint");
-            let raft = raft::start(self, &manifest).await?;
-            *self.raft.lock() = Some(raft.clone());
-            reached!("start: the node votes");
-
-            steering::steer(self, &raft).await?;
-            // openraft cannot be told to step down, but it always starts as a follower.
-            self.stop_raft().await;
-        }
-    }
-
-    /// Does all that a restart would, and no more: the roll call then repairs what was lost.
-    async fn recover_from(&self, mut failure: Failure) -> Result<(), String> {
-        loop {
-            tracing::warn!(%failure, "leaving the cluster");
-            match &failure {
-                Failure::Broken(_) => return Err(failure.to_string()),
-                Failure::Full => self.set_phase(Phase::DiskFull),
-                Failure::Unreadable(_) => self.note_waiting(format!("a repair: {failure}")),
-            }
-            self.stop_raft().await;
-            let loaded = self.log.load().await;
-            if failure == Failure::Full {
-                // Room is awaited after loading, so that roll calls are answered meanwhile.
-                sleep(self.settings.election()).await;
-                while self.log.room().await < self.settings.message_bytes {
-                    sleep(self.settings.election()).await;
-                }
-            }
-            match loaded {
-                Ok(()) => return Ok(()),
-                Err(error) => failure = (&error).into(),
-            }
-        }
-    }
-
-    async fn stop_raft(&self) {
-        self.publish(|status| (status.leading, status.leader) = (false, None));
-        self.stand(Standing::default());
-        if let Ok(raft) = self.raft() {
-            let _may_have_died = raft.shutdown().await;
-        }
-        *self.raft.lock() = None;
-    }
-
-    pub fn stand(&self, standing: Standing) {
-        self.standing.send_if_modified(|it| mem::replace(it, standing) != standing);
+    pub fn set_voter_status(&self, status: VoterStatus) {
+        self.voter_status.send_if_modified(|it| mem::replace(it, status) != status);
     }
 
     pub fn count_election(&self, cause: &str) {
@@ -195,17 +96,22 @@ impl Node {
         self.raft.lock().clone().ok_or_else(|| Refusal::unavailable("this node is not voting"))
     }
 
+    pub fn set_raft(&self, raft: Option<Raft>) {
+        *self.raft.lock() = raft;
+    }
+
     pub fn may_lead(&self) -> bool {
-        self.orders.borrow().may_lead && self.raft().is_ok() && !self.stopping.is_cancelled()
+        self.controls.borrow().may_lead && self.raft().is_ok() && !self.stopping.is_cancelled()
     }
 
     pub fn readiness(&self) -> Readiness {
-        // Its roll call may have copied an entry that admits it, and that was never committed.
-        let is_stranded = matches!(self.members().seat(self.name()), None | Some(Seat::Learner))
-            && self.status.borrow().leader.is_none();
+        // Its recovery may have copied an entry that admits it, and that was never committed.
+        let is_stranded =
+            matches!(self.members().state_of(self.name()), None | Some(MemberState::Learner))
+                && self.status.borrow().leader.is_none();
         match self.raft().is_err() || is_stranded {
             true if !self.stopping.is_cancelled() => Readiness::Outside,
-            _ if self.may_lead() && self.orders.borrow().is_dependable => Readiness::Ready,
+            _ if self.may_lead() && self.controls.borrow().is_dependable => Readiness::Ready,
             _ => Readiness::CatchingUp,
         }
     }
@@ -215,7 +121,7 @@ impl Node {
     }
 
     pub fn set_may_lead(&self, may_lead: bool) {
-        self.orders.send_if_modified(|it| mem::replace(&mut it.may_lead, may_lead) != may_lead);
+        self.controls.send_if_modified(|it| mem::replace(&mut it.may_lead, may_lead) != may_lead);
     }
 
     /// Always a round of heartbeats, never a lease: voters keep none.
@@ -237,7 +143,7 @@ impl Node {
 
     /// Commits a fresh entry, as the floor of the member `name`.
     pub async fn vouch_for(&self, name: &str) -> Result<LogId, Refusal> {
-        if self.members().called().all(|member| member != name) {
+        if self.members().polled().all(|member| member != name) {
             return Err(Refusal::unavailable("the caller is not a member"));
         }
         let filler = Data::Whole { kind: Kind::Filler, command: Command::default(), receipt: None };
@@ -261,7 +167,7 @@ impl Node {
         self.set_phase(Phase::Joining { waiting_for });
     }
 
-    fn set_phase(&self, phase: Phase) {
+    pub fn set_phase(&self, phase: Phase) {
         self.publish(|status| *status = Status { phase, leading: false, leader: None, ..*status });
     }
 

@@ -1,6 +1,5 @@
 //! Puts a leader's commands in its log, in the order in which they were proposed.
 
-use std::convert::Infallible;
 use std::mem;
 use std::pin::pin;
 use std::sync::Arc;
@@ -9,36 +8,18 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
+use crate::adapter::{Data, Outcome, Receipt, Vote};
 use crate::log::Kind;
 use crate::node::Node;
-use crate::raft::{Data, Vote};
-use crate::{Command, LogId, Refused};
-
-/// Dropping it unused tells the proposer that this node does not lead.
-type Outcome = oneshot::Sender<Result<LogId, Refused>>;
+use crate::{Command, Refused, Term};
 
 pub struct Proposal {
-    pub term: u64,
+    pub term: Term,
     pub command: Command,
     pub outcome: Outcome,
-}
-
-/// Rides with a command through Raft, so the proposer hears the truth even if the node is stopping.
-pub struct Receipt {
-    outcome: Arc<Mutex<Option<Outcome>>>,
-    /// Dropped when Raft has logged or refused the command.
-    _unsettled: mpsc::Sender<Infallible>,
-}
-
-impl Receipt {
-    pub fn logged(self, id: LogId) {
-        if let Some(outcome) = self.outcome.lock().take() {
-            let _proposer_may_be_gone = outcome.send(Ok(id));
-        }
-    }
 }
 
 /// Commands that are waiting go in together, and so share one message and one sync.
@@ -89,7 +70,7 @@ impl Room {
         }
         let age = self.counted.map_or(Duration::MAX, |counted| counted.elapsed());
         if self.bytes < bytes || age >= Self::LASTS {
-            let _waiting = node.pace.waiting_for("a count of its free bytes");
+            let _waiting = node.disk_waits.waiting_for("a count of its free bytes");
             let bytes = node.log.room().await;
             *self = Self { bytes, counted: Some(Instant::now()), recount: None };
         } else if age >= Self::LASTS / 2 {
@@ -103,7 +84,7 @@ impl Room {
 /// Admitted commands of one term.
 #[derive(Default)]
 struct Group {
-    term: u64,
+    term: Term,
     bytes: u64,
     commands: Vec<(Command, Arc<Mutex<Option<Outcome>>>)>,
 }
@@ -134,7 +115,7 @@ impl Group {
     async fn write(self, node: &Node) {
         let Self { term, commands, .. } = self;
         let (Some((_, first)), Ok(raft)) = (commands.first(), node.raft()) else { return };
-        let leading = Vote::new_committed(term, *raft.node_id());
+        let leading = Vote::new_committed(term.0, *raft.node_id());
         loop {
             let (unsettled, mut settled) = mpsc::channel(1);
             let writes = commands.iter().map(move |(command, outcome)| {
@@ -142,7 +123,7 @@ impl Group {
                 let receipt = Receipt { outcome: outcome.clone(), _unsettled: unsettled.clone() };
                 (Data::Whole { kind, command: command.clone(), receipt: Some(receipt) }, None)
             });
-            if raft.write_many(Vec::from_iter(writes)).with_leader(term).await.is_err() {
+            if raft.write_many(Vec::from_iter(writes)).with_leader(term.0).await.is_err() {
                 return;
             }
             settled.recv().await;

@@ -33,7 +33,7 @@ pub struct Settings {
     pub ahead_bytes: u64,
     /// With less free disk than this, a leader refuses commands that have a body and no flag.
     pub reserve_bytes: u64,
-    /// The operator's override, for one start: these voters are gone, so finish the roll call
+    /// The operator's override, for one start: these voters are gone, so finish recovery
     /// without them. It is never read from a file, where it could be forgotten.
     #[serde(skip)]
     pub absent_voters: Vec<String>,

@@ -1,21 +1,43 @@
 //! What the log holds, and what it tells the state machine above it.
 
 use std::fmt;
+use std::ops::Add;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+/// Raft's count of elections. A term has at most one leader.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+#[serde(transparent)]
+pub struct Term(pub u64);
+
+impl Add<u64> for Term {
+    type Output = Self;
+
+    fn add(self, elections: u64) -> Self {
+        Self(self.0 + elections)
+    }
+}
+
+impl fmt::Display for Term {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
 /// Names one entry for ever. Later terms sort higher, as in Raft's "up to date" rule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LogId {
-    pub term: u64,
+    pub term: Term,
     pub index: u64,
 }
 
 impl LogId {
     /// Where `init` leaves every log.
-    pub const GENESIS: Self = Self { term: 0, index: 0 };
+    pub const GENESIS: Self = Self { term: Term(0), index: 0 };
 }
 
 impl fmt::Display for LogId {
@@ -88,7 +110,7 @@ pub enum Event {
 pub struct Status {
     pub phase: Phase,
     /// The newest term that this node knows of.
-    pub term: u64,
+    pub term: Term,
     /// Whether this node won `term`. It may have been deposed and not know it yet.
     pub leading: bool,
     /// The roster name of the leader of `term`, if known.
@@ -104,7 +126,7 @@ pub enum Phase {
     Voting,
     /// Out of the cluster for now, and back by itself once there is room.
     DiskFull,
-    /// Out of the cluster until restarted. It still answers roll calls, unless a write or sync
+    /// Out of the cluster until restarted. It still answers peers' polls, unless a write or sync
     /// failed: then it cannot vouch for its log, and others may be waiting for that restart.
     Halted {
         reason: String,

@@ -1,7 +1,7 @@
 //! Every run of a small cluster whose members change, with old disks, and under each weaker rule.
 //!
-//! It is Raft without messages, as in `model.rs`, which checks the two rounds of a roll call and the
-//! copy step by step. Here a roll call is one step, to leave room for changes. A proof server asks
+//! It is Raft without messages, as in `model.rs`, which checks the two rounds of a recovery and the
+//! copy step by step. Here a recovery is one step, to leave room for changes. A proof server asks
 //! about freshness in every state, with every roster that it could have.
 
 use stateright::{Checker, Model, Property};
@@ -9,11 +9,11 @@ use stateright::{Checker, Model, Property};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Rule {
     Ours,
-    /// A roll call asks the members that the node's own disk remembers.
+    /// A recovery asks the members that the node's own disk remembers.
     OwnMembers,
-    /// A roll call asks only those who vote.
+    /// A recovery asks only those who vote.
     VotersOnly,
-    /// A voter goes straight out of the roll call.
+    /// A voter goes straight out of recovery.
     NoRetirement,
     /// A change is made before the last one is committed.
     ChangesOverlap,
@@ -131,13 +131,13 @@ enum Step {
     Campaign,
     AskForVote(usize),
     Replicate(usize),
-    /// Moves that node to its next seat.
+    /// Moves that node to its next state.
     Advance(usize),
     /// Removes a learner that never got its vote.
     Dismiss(usize),
     /// Restarts with only this many entries, and no later term.
     RollBack(u8),
-    /// Ends a roll call in which that node had the newest log.
+    /// Ends a recovery in which that node had the newest log.
     CallRoll(usize),
     /// The shortcut, with the fresh entry at every other member of that leader.
     AskToVouch(usize),

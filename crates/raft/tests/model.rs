@@ -2,7 +2,7 @@
 //!
 //! The model is Raft without messages: a vote or an acknowledgement reaches its candidate or leader
 //! at once, and stays counted there whatever becomes of its sender, which is the whole danger.
-//! Each question of a roll call and each copied entry is a step of its own.
+//! Each question of a recovery and each copied entry is a step of its own.
 
 use stateright::{Checker, Model, Property};
 

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use rootbook_feed::{Archive, CosignatureStore};
 use rootbook_io::{Disk, Host, MemoryDisk};
 use rootbook_protocol::*;
-use rootbook_raft::LogId;
 use rootbook_raft::fuzzing::record::{HEADER_BYTES, Header as RecordHeader, Kind};
 use rootbook_raft::fuzzing::record::{Meaning, Stamp, checksum};
+use rootbook_raft::{LogId, Term};
 use rootbook_replica::Accepted;
 use rootbook_replica::fuzzing::{self as logbook, Logbook};
 use rootbook_store::{Hashable, Store};
@@ -56,14 +56,14 @@ fn seal_log(file: &mut [u8]) {
 }
 
 fn log_file() -> Vec<u8> {
-    let id = |term, index| LogId { term, index };
-    let entry = |id, kind, previous_term| Meaning::Entry { id, kind, previous_term };
+    let id = |term, index| LogId { term: Term(term), index };
+    let entry = |id, kind, previous| Meaning::Entry { id, kind, previous_term: Term(previous) };
     let mut file = Vec::new();
     for meaning in [
-        Meaning::Term(1),
+        Meaning::Term(Term(1)),
         entry(id(1, 1), Kind::Opening, 0),
         entry(id(1, 2), Kind::Command, 1),
-        Meaning::Synced { term: 1, last: id(1, 2) },
+        Meaning::Synced { term: Term(1), last: id(1, 2) },
         entry(id(2, 2), Kind::Flagged, 1),
     ] {
         RecordHeader::new(meaning, b"head", b"body").encode(STAMP, file.len() as u64, &mut file);

@@ -9,7 +9,7 @@ use rootbook_ledger::fuzzing::{
 use rootbook_protocol::{HeaderHash, PublicKey, sha256};
 use rootbook_raft::fuzzing::messages::*;
 use rootbook_raft::fuzzing::{self as log, Logged, Manifest, frame};
-use rootbook_raft::{Checkpoint, Command, LogId};
+use rootbook_raft::{Checkpoint, Command, LogId, Term};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -73,14 +73,14 @@ pub const SUBMIT: Target = Target {
     },
 };
 
-const POSITION: LogId = LogId { term: 2, index: 9 };
+const POSITION: LogId = LogId { term: Term(2), index: 9 };
 
 fn submit() -> Submit {
     Submit::of(&request(Kind::Changes, 1), 5)
 }
 
 fn state_in(encoded: &[u8]) -> Option<State> {
-    let applied = LogId { term: 2, index: u64::MAX };
+    let applied = LogId { term: Term(2), index: u64::MAX };
     State::decode(&Checkpoint { applied, state: Bytes::copy_from_slice(encoded) })
 }
 
@@ -147,12 +147,12 @@ fn message<T: Serialize + DeserializeOwned>(encoded: &Bytes) -> bool {
 pub const RAFT_FRAMES: Target = Target {
     name: "raft-frames",
     seeds: || {
-        let (vote, last) = (Vote { term: 2, voter: 1, won: true }, Some(POSITION));
+        let (vote, last) = (Vote { term: Term(2), voter: 1, won: true }, Some(POSITION));
         let (head, body) = (Bytes::from("head"), Bytes::from("body"));
         let entry = Logged { id: POSITION, kind: log::Kind::Command, head, body };
         let members = manifest().members;
         let role = Role::Leaderless { last, was_led: true };
-        let standing = Standing { term: 2, role, may_lead: true };
+        let status = VoterStatus { term: Term(2), role, may_lead: true };
         let time = std::time::Duration::from_millis(3);
         let cost = Cost { round_trip: Some(time), work: Some(Default::default()) };
         let frames = [
@@ -161,10 +161,13 @@ pub const RAFT_FRAMES: Target = Target {
                 &Appended::Conflict { previous: POSITION, hint: Some(vec![POSITION]) },
                 &[],
             ),
-            frame::encode(&RollbackCheck { candidate: vote, last }, &[]),
-            frame::encode(&Report { answers_ping: true, standing, cost }, &[]),
+            frame::encode(&RequestVote { candidate: vote, last }, &[]),
+            frame::encode(&Report { answers_ping: true, status, cost }, &[]),
             frame::encode(&Snapshot { leader: vote, manifest: manifest() }, &[]),
-            frame::encode(&Presence { boot: 1, term: 2, members, last, lost_up_to: last }, &[]),
+            frame::encode(
+                &LogSummary { boot: 1, term: Term(2), members, last, lost_up_to: last },
+                &[],
+            ),
             frame::encode(&Piece::Checkpoint(manifest()), &[]),
         ];
         frames.map(|parts| parts.concat()[4..].to_vec()).into()
@@ -175,17 +178,17 @@ pub const RAFT_FRAMES: Target = Target {
         let kinds = [
             message::<Append>,
             message::<Appended>,
-            message::<RollbackCheck>,
+            message::<RequestVote>,
             message::<Ballot>,
             message::<Report>,
             message::<Snapshot>,
             message::<Vote>,
             message::<HandOver>,
             message::<LogId>,
-            message::<Presence>,
+            message::<LogSummary>,
             message::<Fetch>,
             message::<Piece>,
-            message::<RollCall>,
+            message::<AskLog>,
         ];
         kinds.iter().filter(|decodes| decodes(&encoded)).count() > 0
     },

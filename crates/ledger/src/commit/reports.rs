@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::stream::{self, AbortHandle, Abortable, BoxStream, SelectAll, abortable};
 use futures::{Stream, StreamExt, TryStreamExt};
-use rootbook_raft::{Members, Seat};
+use rootbook_raft::{MemberState, Members};
 use rootbook_rpc::{Body, Peer, Response, Route, StatusCode, reply};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -72,7 +72,8 @@ impl Voters {
             Some(event) = self.heard.next() => return Some(event),
         }
         let members = self.members.borrow_and_update().clone();
-        let has_left = |name: &String, _: &mut _| !members.seat(name).is_some_and(Seat::votes);
+        let has_left =
+            |name: &String, _: &mut _| !members.state_of(name).is_some_and(MemberState::votes);
         for (name, (_, listening)) in self.numbers.extract_if(.., has_left) {
             self.node.reports.outdated.lock().remove(&name);
             listening.abort();

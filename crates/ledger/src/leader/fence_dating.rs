@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use rootbook_raft::Term;
 use rootbook_rpc::{Peer, Role, Route};
 use tokio::time::timeout;
 
@@ -12,7 +13,7 @@ use crate::node::Node;
 const MOST_PATIENCE: Duration = Duration::from_millis(500);
 
 /// Has the leader of `term` date the fence at `index` as early as any node that answers can.
-pub async fn consult_peers(node: &Node, index: u64, term: u64) {
+pub async fn consult_peers(node: &Node, index: u64, term: Term) {
     if node.fence_ages.was_raised_in(index, term) {
         return;
     }

@@ -134,7 +134,7 @@ async fn submit(
     body: &mut BodyReader,
 ) -> Result<(Answer, RowLines), Refusal> {
     let (_, view) = node.require_leader()?;
-    let own_ticket = asked.ticket.unwrap_or(view.state.ticket);
+    let own_ticket = asked.ticket.unwrap_or(view.state.ticket.0);
     // Nobody knows when a call with no ticket began: it may have stalled in the network since before
     // its id was called rejected. So every fence on the id must stop it.
     let is_stopped = asked.ticket.is_none() && view.state.fences.may_cover(asked.id);
@@ -244,7 +244,7 @@ fn respond(node: &Node, answer: Answer, lines: &RowLines) -> Result<Response, Re
     Ok(match answer {
         Answer::Saved { .. } => reply::json(&answer),
         Answer::Rejected { reason } => {
-            let ticket = node.view().map_or(0, |view| view.state.ticket);
+            let ticket = node.view().map_or(0, |view| view.state.ticket.0);
             let message = match reason {
                 Reason::Fenced => format!(
                     "this id was rejected before, or `outcome` was asked about it; \

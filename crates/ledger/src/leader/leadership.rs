@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rootbook_client::submit::api::LONGEST_WAIT;
-use rootbook_raft::Consensus;
+use rootbook_raft::{Consensus, Term};
 use rootbook_rpc::Refusal;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
@@ -45,8 +45,8 @@ impl Leadership {
     pub async fn await_term(
         &self,
         log: &Consensus,
-        min_term: Option<u64>,
-    ) -> Result<Option<u64>, Refusal> {
+        min_term: Option<Term>,
+    ) -> Result<Option<Term>, Refusal> {
         let Some(min_term) = min_term else { return Ok(None) };
         let first_unwon = {
             let status = log.status();
@@ -62,7 +62,7 @@ impl Leadership {
     }
 
     pub fn begin(&self, leader: Arc<Leader>) {
-        tracing::info!(term = leader.term, "leading");
+        tracing::info!(term = %leader.term, "leading");
         self.replace(Some(leader));
     }
 

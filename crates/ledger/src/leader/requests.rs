@@ -10,6 +10,7 @@ use rootbook_client::submit::api::{
 use rootbook_client::submit::frames::{Close, Frame, FrameReader, Open};
 use rootbook_client::submit::request::{Request, RequestReader};
 use rootbook_protocol::Digest;
+use rootbook_raft::Term;
 use rootbook_rpc::{self as rpc, BodyReader, Refusal, Response, Route, StatusCode, reply};
 
 use super::fence_dating;
@@ -29,7 +30,7 @@ const MOST_ROW_BYTES: usize = 256;
 pub async fn ticket(
     node: &Node,
     query: TicketQuery,
-    first_unwon: Option<u64>,
+    first_unwon: Option<Term>,
 ) -> Result<Response, Refusal> {
     let (leader, _) = node.require_leader()?;
     // A deposed leader's ticket would be safe, but might be stopped by a fence that it never saw.
@@ -42,8 +43,8 @@ pub async fn ticket(
     let (leader, view) = node.require_leader()?;
     let fence_age = view.state.fences.asked_by(query.id).map(|index| node.fence_ages.age(index));
     Ok(reply::json(&Ticket {
-        ticket: view.state.ticket,
-        term: leader.term,
+        ticket: view.state.ticket.0,
+        term: leader.term.0,
         max_rows: view.state.max_rows,
         fenced_ms_ago: fence_age.map(|age| age.as_millis() as u64),
         held: leader.sequencer().held(),
@@ -63,7 +64,7 @@ pub async fn frames(node: &Arc<Node>, call: rpc::Request) -> Result<Response, Re
         match frames.next() {
             None => frames = cut(body.next().await?)?,
             Some(Frame::Open(Open { id, term, kind, submit })) => {
-                break admission.open(id, kind, term, Some(submit))?;
+                break admission.open(id, kind, Term(term), Some(submit))?;
             }
             Some(_) => return Err(Refusal::bad_request("the first frame must be an open")),
         }
@@ -120,7 +121,7 @@ async fn read_whole(
         }
     };
     check_count(head.close.rows, admission.max_rows()?)?;
-    let mut upload = admission.open(head.id, head.kind, head.term, None)?;
+    let mut upload = admission.open(head.id, head.kind, Term(head.term), None)?;
     loop {
         while let Some(chunk) = reader.next_chunk() {
             upload.push(chunk)?;
@@ -174,6 +175,6 @@ pub async fn change_key(node: &Node, KeyChange { key }: KeyChange) -> Result<Res
         status.signing_keys.contains(&key).then_some(()).ok_or_else(lacks)
     };
     let members = node.log.members().borrow().clone();
-    try_join_all(members.called().map(str::to_owned).map(holds_key)).await?;
+    try_join_all(members.polled().map(str::to_owned).map(holds_key)).await?;
     leader.decide(Record::ChangeKey { key }).await?.map(|_| reply::empty()).ok_or_else(deposed)
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, ready};
 use parking_lot::{Mutex, MutexGuard};
-use rootbook_raft::{Consensus, LogId, Refused};
+use rootbook_raft::{Consensus, LogId, Refused, Term};
 use rootbook_rpc::{Refusal, StatusCode};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
@@ -23,7 +23,7 @@ use crate::rules::sequencer::Sequencer;
 pub type Proposed = BoxFuture<'static, Result<LogId, Refused>>;
 
 pub struct Leader {
-    pub term: u64,
+    pub term: Term,
     /// Cancelled when the term ends.
     pub over: CancellationToken,
     log: Consensus,
@@ -43,7 +43,7 @@ impl Leader {
         log: Consensus,
         views: Arc<Views>,
         settings: &Settings,
-        term: u64,
+        term: Term,
         mut inherited: Inherited,
     ) -> Arc<Self> {
         let undecided = Vec::from_iter(inherited.commands.iter().map(|(position, _)| *position));

@@ -14,7 +14,7 @@ use rootbook_client::submit::frames::{self, SubmitName};
 use rootbook_client::submit::{ChunkTable, Kind, Reason, RowsChunk};
 use rootbook_io::{Lane, reached};
 use rootbook_protocol::{BatchId, Digest};
-use rootbook_raft::{LogId, Refused};
+use rootbook_raft::{LogId, Refused, Term};
 use rootbook_rpc::{Body, BodyReader, Refusal, Response, StatusCode, reply};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
@@ -22,7 +22,7 @@ use tokio::time::Instant;
 use crate::leader::term::{Leader, Proposed, busy, deposed, refusal};
 use crate::node::Node;
 use crate::node::timings::Stage;
-use crate::rules::command::{Close, Open, Submit};
+use crate::rules::command::{Close, Open, Submit, Ticket};
 use crate::rules::execute::repeat;
 use crate::rules::result::CommandResult;
 use crate::rules::sequencer::{Closing, Gap, Received};
@@ -51,7 +51,7 @@ impl Admission {
         Ok(Self { node: node.clone(), leader, arrived: Instant::now(), _permit })
     }
 
-    pub fn term(&self) -> u64 {
+    pub fn term(&self) -> Term {
         self.leader.term
     }
 
@@ -64,14 +64,14 @@ impl Admission {
         self,
         id: BatchId,
         kind: Kind,
-        term: u64,
+        term: Term,
         name: Option<SubmitName>,
     ) -> Result<Upload, Refusal> {
         if term != self.term() {
             return Err(Refusal::unavailable("the attempt was meant for another term"));
         }
         let made_up =
-            |number| SubmitName((u128::from(term) << 64 | u128::from(number)).to_be_bytes());
+            |number| SubmitName((u128::from(term.0) << 64 | u128::from(number)).to_be_bytes());
         let open = |number: u64| Open { id, kind, submit: name.unwrap_or(made_up(number)) };
         let received = self.leader.sequencer().begin(open);
         Ok(Upload { admission: self, received, has_name: name.is_some(), proposed: None })
@@ -160,6 +160,7 @@ impl Upload {
     async fn admit(&mut self, close: frames::Close) -> Result<Close, Refusal> {
         let frames::Close { ticket, rows, digest, closed_ms, after, after_rows } = close;
         let node = &self.admission.node;
+        let ticket = Ticket(ticket);
         if ticket > node.view().ok_or_else(deposed)?.state.ticket {
             return Err(Refusal::bad_request("no such ticket has been issued"));
         }

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_raft::LogId;
+use rootbook_raft::{LogId, Term};
 use tokio::time::Instant;
 
 use crate::rules::fences::MAX_FENCES;
@@ -21,7 +21,8 @@ pub struct FenceAges(Mutex<BTreeMap<u64, Sighting>>);
 
 /// An entry, and so every one before it, existed at `time`.
 struct Sighting {
-    term: u64,
+    /// `None` if a peer told of it.
+    term: Option<Term>,
     time: Instant,
     /// How old a peer knew it to be by then.
     age_then: Duration,
@@ -37,7 +38,7 @@ impl FenceAges {
     /// `position` is a fence that has taken effect, or the end of a checkpoint that may hold some.
     pub fn note(&self, position: LogId, time: Instant) {
         let mut sightings = self.0.lock();
-        let sighting = Sighting { term: position.term, time, age_then: Duration::ZERO };
+        let sighting = Sighting { term: Some(position.term), time, age_then: Duration::ZERO };
         sightings.entry(position.index).or_insert(sighting);
         if sightings.len() > 2 * MAX_FENCES {
             sightings.pop_first();
@@ -50,14 +51,16 @@ impl FenceAges {
     }
 
     /// Whether the entry at `index` is of `term`, whose leader has then seen it from its start.
-    pub fn was_raised_in(&self, index: u64, term: u64) -> bool {
-        self.0.lock().get(&index).is_some_and(|sighting| sighting.term == term)
+    pub fn was_raised_in(&self, index: u64, term: Term) -> bool {
+        self.0.lock().get(&index).is_some_and(|sighting| sighting.term == Some(term))
     }
 
     /// Takes a peer's word, if that makes the fence older.
     pub fn learn(&self, index: u64, age: Duration) {
         if age > self.age(index) {
-            self.0.lock().insert(index, Sighting { term: 0, time: Instant::now(), age_then: age });
+            self.0
+                .lock()
+                .insert(index, Sighting { term: None, time: Instant::now(), age_then: age });
         }
     }
 }
@@ -71,7 +74,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_fence_whose_time_is_lost_never_looks_older_than_it_is() {
         let ages = FenceAges::default();
-        let note = |index| ages.note(LogId { term: 1, index }, Instant::now());
+        let note = |index| ages.note(LogId { term: Term(1), index }, Instant::now());
         note(10);
         tokio::time::advance(SECOND).await;
         assert_eq!((ages.age(10), ages.age(11)), (SECOND, Duration::ZERO));

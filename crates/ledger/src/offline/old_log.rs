@@ -6,7 +6,7 @@ use std::io;
 use rootbook_client::submit::RowsChunk;
 use rootbook_io::Disk;
 use rootbook_protocol::{BatchId, BatchNumber, Header, HeaderHash, PublicKey};
-use rootbook_raft::{Entry, LogId, Remains};
+use rootbook_raft::{Entry, LogId, StoredLog};
 
 use crate::rules::command::Command;
 use crate::rules::pending::Pending;
@@ -36,7 +36,7 @@ pub struct Sealed {
 impl OldLog {
     /// Reads a node's `data/` folder, and changes no file. Blocks.
     pub fn read(data: &dyn Disk) -> io::Result<Self> {
-        let Remains { checkpoint, entries, last, lost_up_to } = Remains::read(data)?;
+        let StoredLog { checkpoint, entries, last, lost_up_to } = StoredLog::read(data)?;
         let mut log = Self { checkpoint_batch: 0, sealed: Vec::new(), last, lost_up_to };
         let Some(checkpoint) = checkpoint else { return Ok(log) };
         let too_new = || io::Error::other("its log is from a later version");

@@ -30,9 +30,15 @@ pub struct Open {
     pub submit: SubmitName,
 }
 
+/// When a submit began: the log index of the newest command that had taken effect by then. A fence
+/// stops every ticket that is older than itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Ticket(pub u64);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Close {
-    pub ticket: u64,
+    pub ticket: Ticket,
     pub rows: u32,
     /// Of the table of chunks.
     pub digest: Digest,
@@ -76,7 +82,7 @@ impl Submit {
     /// Of a request from the past: one that 0.3.0 logged, or whose header exists already.
     pub fn of(request: &Request, time_ms: u64) -> Self {
         let Request { id, attempt, after, ref rows } = *request;
-        let (ticket, digest) = (attempt.ticket, Digest(rows.digest()));
+        let (ticket, digest) = (Ticket(attempt.ticket), Digest(rows.digest()));
         Self {
             open: Open { id, kind: rows.kind(), submit: SubmitName([0; 16]) },
             close: Close {
@@ -124,7 +130,7 @@ pub mod examples {
         chunks(0..rows).iter().for_each(|chunk| table.push(chunk));
         let digest = Digest(table.digest(Kind::Changes));
         Close {
-            ticket: 0,
+            ticket: Ticket(0),
             rows,
             digest,
             time_ms: 0,

@@ -10,7 +10,7 @@ use rootbook_client::submit::Reason;
 use rootbook_protocol::{BatchId, Digest, sha256};
 use serde::{Deserialize, Serialize};
 
-use crate::rules::command::Submit;
+use crate::rules::command::{Submit, Ticket};
 
 /// Past this many, the oldest fence is widened to cover every id, which is safe and takes no room.
 pub const MAX_FENCES: usize = 1024;
@@ -35,7 +35,7 @@ pub struct Fences {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Link {
     id: BatchId,
-    ticket: u64,
+    ticket: Ticket,
     rows: Digest,
 }
 
@@ -56,7 +56,7 @@ struct Fence {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rejection {
     pub reason: Reason,
-    ticket: u64,
+    ticket: Ticket,
     /// Enough of a digest of what was asked to tell two submits apart. It only picks the message.
     asked: u32,
 }
@@ -71,8 +71,8 @@ impl Rejection {
 
 impl Fences {
     /// Whether a submit of `id` with this ticket has been ended.
-    pub fn stops(&self, id: BatchId, ticket: u64) -> bool {
-        ticket < self.floor || self.by_id.get(&id).is_some_and(|fence| ticket < fence.index)
+    pub fn stops(&self, id: BatchId, ticket: Ticket) -> bool {
+        ticket.0 < self.floor || self.by_id.get(&id).is_some_and(|fence| ticket.0 < fence.index)
     }
 
     /// What to tell a submit that a fence has stopped.
@@ -127,7 +127,7 @@ impl Fences {
 
     pub fn follows_broken_link(&self, Submit { close, .. }: &Submit) -> bool {
         close.after.zip(close.after_rows).is_some_and(|(after, rows)| {
-            self.broken.contains(&Link { id: after.id, ticket: after.ticket, rows })
+            self.broken.contains(&Link { id: after.id, ticket: Ticket(after.ticket), rows })
         })
     }
 
@@ -145,9 +145,9 @@ mod tests {
     fn a_fence_stops_older_tickets_of_its_own_id_only() {
         let mut fences = Fences::default();
         fences.raise(7, 10, None);
-        assert!(fences.stops(7, 9));
-        assert!(!fences.stops(7, 10));
-        assert!(!fences.stops(8, 9));
+        assert!(fences.stops(7, Ticket(9)));
+        assert!(!fences.stops(7, Ticket(10)));
+        assert!(!fences.stops(8, Ticket(9)));
     }
 
     #[test]
@@ -157,14 +157,14 @@ mod tests {
             fences.raise(id, 10 * id, None);
         }
         assert_eq!(fences.by_id.len(), MAX_FENCES);
-        assert!((1..=2 * MAX_FENCES as u64).all(|id| fences.stops(id, 10 * id - 1)));
+        assert!((1..=2 * MAX_FENCES as u64).all(|id| fences.stops(id, Ticket(10 * id - 1))));
         assert!((1..=2 * MAX_FENCES as u64).all(|id| fences.asked_by(id) >= Some(10 * id)));
         assert_eq!(fences.asked_by(2 * MAX_FENCES as u64 + 1), None);
     }
 
     #[test]
     fn a_rejection_is_no_question_and_hides_none() {
-        let rejection = Some(Rejection { reason: Reason::Unreadable, ticket: 0, asked: 0 });
+        let rejection = Some(Rejection { reason: Reason::Unreadable, ticket: Ticket(0), asked: 0 });
         let mut fences = Fences::default();
         fences.raise(7, 10, rejection);
         assert_eq!(fences.asked_by(7), None);

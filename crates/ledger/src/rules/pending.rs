@@ -186,12 +186,13 @@ mod tests {
     use std::ops::Range;
 
     use rootbook_protocol::BatchId;
+    use rootbook_raft::Term;
 
     use super::*;
     use crate::rules::command::examples::{chunks, close, open};
 
     const fn at(term: u64, index: u64) -> LogId {
-        LogId { term, index }
+        LogId { term: Term(term), index }
     }
 
     fn seal(position: LogId) -> Record {

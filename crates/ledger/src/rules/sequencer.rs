@@ -203,7 +203,9 @@ mod tests {
     use rootbook_protocol::BatchId;
 
     use super::*;
+    use crate::rules::command::Ticket;
     use crate::rules::command::examples::{chunks, close, open};
+    use rootbook_raft::Term;
 
     fn request(sequencer: &mut Sequencer, id: BatchId, rows: Range<u32>) -> Received {
         Received { chunks: chunks(rows), ..sequencer.begin(|_| open(id)) }
@@ -276,12 +278,12 @@ mod tests {
 
     #[test]
     fn a_close_of_an_earlier_term_is_found_only_by_the_same_close() {
-        let position = LogId { term: 1, index: 7 };
+        let position = LogId { term: Term(1), index: 7 };
         let commands = vec![(position, Command::Submit(Submit { open: open(1), close: close(3) }))];
         let mut sequencer = Sequencer::new(2, Inherited { commands, open: None });
         assert_eq!(sequencer.held(), Some(Held { submit: open(1).submit, rows: 3 }));
         let again = request(&mut sequencer, 1, 3..3);
-        assert_eq!(sequencer.close(&again, Close { ticket: 1, ..close(3) }), Err(Gap));
+        assert_eq!(sequencer.close(&again, Close { ticket: Ticket(1), ..close(3) }), Err(Gap));
         assert_eq!(sequencer.close(&again, close(3)), Ok(Closing::Logged(position)));
     }
 }

@@ -9,7 +9,7 @@ use rootbook_protocol::{BatchId, BatchNumber, Digest, Header, PublicKey};
 use rootbook_raft::Checkpoint;
 use serde::{Deserialize, Serialize};
 
-use crate::rules::command::{Command, Submit};
+use crate::rules::command::{Command, Submit, Ticket};
 use crate::rules::fences::Fences;
 use crate::rules::result::CommandResult;
 
@@ -30,7 +30,7 @@ pub struct State {
     last_digests: Vec<Digest>,
     /// The index of the newest command.
     #[serde(default = "unknown_ticket")]
-    pub ticket: u64,
+    pub ticket: Ticket,
     /// The key that the next header names as the signer of the one after.
     pub next_key: PublicKey,
     pub max_rows: u32,
@@ -38,21 +38,29 @@ pub struct State {
 }
 
 /// A checkpoint of 0.3.0 lies at its newest command, which [`State::decode`] goes by.
-fn unknown_ticket() -> u64 {
-    u64::MAX
+fn unknown_ticket() -> Ticket {
+    Ticket(u64::MAX)
 }
 
 impl State {
     /// Of a log that begins after `header`.
     pub fn at(header: &Header, max_rows: u32) -> Self {
         let (Header { batch, id, next_key, .. }, fences) = (*header, Fences::default());
-        Self { batch, last_id: id, last_digests: Vec::new(), ticket: 0, next_key, max_rows, fences }
+        Self {
+            batch,
+            last_id: id,
+            last_digests: Vec::new(),
+            ticket: Ticket(0),
+            next_key,
+            max_rows,
+            fences,
+        }
     }
 
     /// The state after `command`, which is at `index` of the log.
     pub fn after(&self, index: u64, command: &Command, result: CommandResult) -> Arc<Self> {
-        assert!(index > self.ticket, "commands take effect in the order of the log");
-        let mut next = Self { ticket: index, ..self.clone() };
+        assert!(Ticket(index) > self.ticket, "commands take effect in the order of the log");
+        let mut next = Self { ticket: Ticket(index), ..self.clone() };
         match result {
             CommandResult::Publish { id, batch, .. } => {
                 assert!(id > self.last_id, "saved ids increase");
@@ -98,7 +106,7 @@ impl State {
     pub fn out_of_turn(&self, submit: &Submit) -> Option<Reason> {
         let after = submit.close.after?;
         let is_other = |named| !self.last_digests.is_empty() && !self.last_digests.contains(&named);
-        if self.fences.stops(after.id, after.ticket) {
+        if self.fences.stops(after.id, Ticket(after.ticket)) {
             Some(Reason::AfterRejected { after: after.id })
         } else if after.id != self.last_id {
             Some(Reason::NotAfter { after: after.id, last_id: self.last_id })
@@ -121,7 +129,7 @@ impl State {
 
     pub fn decode(checkpoint: &Checkpoint) -> Option<Self> {
         let state: Self = serde_json::from_slice(split(&checkpoint.state)?.1).ok()?;
-        Some(Self { ticket: state.ticket.min(checkpoint.applied.index), ..state })
+        Some(Self { ticket: state.ticket.min(Ticket(checkpoint.applied.index)), ..state })
     }
 
     pub fn batch_of(encoded: &[u8]) -> Option<BatchNumber> {

@@ -41,7 +41,7 @@ async fn start_with_errors(errors_ms: [i64; 3]) -> (Cluster, Arc<Wall>, [Arc<Wal
     for (machine, wall) in cluster.machines.iter_mut().zip(&walls) {
         machine.clock = Some(wall.clone());
     }
-    let transport = cluster.transport("desk");
+    let transport = cluster.transport("second");
     cluster.submitter = Submitter::with_clock(transport, Default::default(), exchange.clone());
     cluster.start_all().await;
     (cluster, exchange, walls)

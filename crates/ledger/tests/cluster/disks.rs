@@ -156,7 +156,7 @@ async fn one_old_disk_loses_nothing() {
     // These two are a majority, and neither has the last three batches.
     cluster.boot(0);
     cluster.boot(1);
-    assert!(matches!(cluster.desk().outcome(5).await, Outcome::Unknown { .. }));
+    assert!(matches!(cluster.other_submitter().outcome(5).await, Outcome::Unknown { .. }));
     cluster.boot(2);
     cluster.expect_all_level().await;
 }
@@ -201,7 +201,8 @@ async fn a_rolled_back_ledger_asks_the_relays_before_it_takes_a_batch() {
     }
     cluster.nodes().for_each(|node| cluster.boot(node));
 
-    let outcome = cluster.desk().submit(Batch { id: 3, after: None, rows: changes(&[]) }).await;
+    let outcome =
+        cluster.other_submitter().submit(Batch { id: 3, after: None, rows: changes(&[]) }).await;
     assert!(matches!(outcome, Outcome::Unknown { .. }), "{outcome:?}");
     let mut halted = 0;
     for node in cluster.nodes() {
@@ -252,7 +253,8 @@ async fn a_node_that_was_left_behind_does_not_vouch_for_a_rolled_back_majority()
         cluster.boot(node);
     }
     cluster.wires.heal();
-    let outcome = cluster.desk().submit(Batch { id: 9, after: None, rows: changes(&[]) }).await;
+    let outcome =
+        cluster.other_submitter().submit(Batch { id: 9, after: None, rows: changes(&[]) }).await;
     assert!(matches!(outcome, Outcome::Unknown { .. }), "{outcome:?}");
     assert_eq!(cluster.leader().await, 2);
 }

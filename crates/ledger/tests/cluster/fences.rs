@@ -23,7 +23,7 @@ const FENCED: Outcome = Outcome::Rejected(Reason::Fenced);
 async fn a_delayed_request_stops_at_the_fence_and_a_fresh_submit_passes() {
     let mut cluster = Cluster::start(3).await;
     let delayed = cluster.request(1, changes(DEPOSIT)).await;
-    assert_eq!(cluster.desk().outcome(1).await, FENCED);
+    assert_eq!(cluster.other_submitter().outcome(1).await, FENCED);
     let fresh = cluster.request(1, changes(OVERDRAFT)).await;
     assert_eq!(
         cluster.deliver(&delayed).await.unwrap(),
@@ -42,7 +42,7 @@ async fn a_delayed_request_stops_at_the_fence_and_a_fresh_submit_passes() {
 async fn a_fence_outlives_every_process_and_the_log_that_held_it() {
     let mut cluster = Cluster::start(3).await;
     let mut retry = cluster.request(900, changes(DEPOSIT)).await;
-    assert_eq!(cluster.desk().outcome(900).await, FENCED);
+    assert_eq!(cluster.other_submitter().outcome(900).await, FENCED);
     cluster.trade(40).await;
     cluster.kill_all();
     cluster.start_all().await;
@@ -59,7 +59,7 @@ async fn a_copy_of_an_overdraft_stays_rejected_once_the_funds_arrive() {
     assert_eq!(cluster.deliver(&request).await.unwrap(), Answer::Rejected { reason });
     let _ = cluster.save(1, DEPOSIT).await;
     assert_eq!(cluster.deliver(&request).await.unwrap(), Answer::Rejected { reason });
-    assert_eq!(cluster.desk().outcome(5).await, Outcome::Rejected(reason));
+    assert_eq!(cluster.other_submitter().outcome(5).await, Outcome::Rejected(reason));
     let _ = cluster.save(5, OVERDRAFT).await;
 }
 
@@ -75,7 +75,7 @@ async fn outcome_ends_the_retries_of_a_submit_that_is_still_running() {
     cluster.kill(leader);
     cluster.wires.heal();
     cluster.wires.cut_off("exchange");
-    assert_eq!(cluster.desk().outcome(2).await, FENCED);
+    assert_eq!(cluster.other_submitter().outcome(2).await, FENCED);
     cluster.wires.heal();
     assert_eq!(running.await, FENCED);
     cluster.boot(leader);
@@ -92,7 +92,7 @@ async fn outcome_ends_a_submit_that_was_still_looking_for_the_ledger() {
         cluster.wires.cut_off("exchange");
         let running = cluster.submit(id, changes(DEPOSIT));
         sleep(Duration::from_millis(delay_ms)).await;
-        assert_eq!(cluster.desk().outcome(id).await, FENCED);
+        assert_eq!(cluster.other_submitter().outcome(id).await, FENCED);
         sleep(Duration::from_millis(delay_ms)).await;
         cluster.wires.heal();
         assert_eq!(running.await, FENCED);
@@ -104,7 +104,7 @@ async fn outcome_ends_a_submit_that_was_still_looking_for_the_ledger() {
 #[tokio::test(start_paused = true)]
 async fn outcome_and_a_racing_submit_always_agree() {
     let mut cluster = Cluster::start(3).await;
-    let (desk, mut fenced) = (cluster.desk(), 0);
+    let (other, mut fenced) = (cluster.other_submitter(), 0);
     for id in 1..=40 {
         let mut request = cluster.request(id, changes(DEPOSIT)).await;
         request.after = Some(After { id: cluster.id, ticket: request.attempt.ticket });
@@ -120,7 +120,7 @@ async fn outcome_and_a_racing_submit_always_agree() {
             },
             async {
                 after_yields(200 - 5 * id).await;
-                desk.outcome(id).await
+                other.outcome(id).await
             },
         );
         match answer {
@@ -141,7 +141,7 @@ async fn outcome_leaves_other_ids_alone() {
     let _ = cluster.save(1, DEPOSIT).await;
     let request = cluster.request(3, changes(DEPOSIT)).await;
     for id in [0, 1, 2, 4] {
-        let _ = cluster.desk().outcome(id).await;
+        let _ = cluster.other_submitter().outcome(id).await;
     }
     assert!(matches!(cluster.deliver(&request).await.unwrap(), Answer::Saved { batch: 2, .. }));
 }
@@ -177,7 +177,10 @@ async fn a_batch_behind_a_rejected_one_does_not_follow_its_correction() {
 #[tokio::test(start_paused = true)]
 async fn a_rejection_passes_on_until_the_caller_has_seen_it() {
     let mut cluster = Cluster::start(3).await;
-    let theirs = cluster.desk().submit(Batch { id: 1, after: None, rows: changes(DEPOSIT) }).await;
+    let theirs = cluster
+        .other_submitter()
+        .submit(Batch { id: 1, after: None, rows: changes(DEPOSIT) })
+        .await;
     assert_eq!(theirs, cluster.book(1, DEPOSIT));
     let second = || Batch { id: 2, after: Some(1), rows: changes(DEPOSIT) };
     let first = cluster.submit(1, changes(&[]));
@@ -195,7 +198,7 @@ async fn a_rejection_passes_through_batches_that_another_writer_has_saved() {
         let mut cluster = Cluster::start(3).await;
         for id in their_first..=3 {
             let batch = Batch { id, after: None, rows: changes(DEPOSIT) };
-            assert_eq!(cluster.desk().submit(batch).await, cluster.book(id, DEPOSIT));
+            assert_eq!(cluster.other_submitter().submit(batch).await, cluster.book(id, DEPOSIT));
         }
         let ours = [(1, &[][..]), (2, DEPOSIT), (3, DEPOSIT), (4, DEPOSIT)];
         let outcomes = join_all(ours.map(|(id, lines)| cluster.submit(id, changes(lines)))).await;
@@ -217,7 +220,7 @@ async fn a_submit_that_never_reached_the_log_stops_the_batches_behind_a_repeat()
         let mut cluster = Cluster::start(3).await;
         for id in 1..=2 {
             let batch = Batch { id, after: None, rows: changes(DEPOSIT) };
-            assert_eq!(cluster.desk().submit(batch).await, cluster.book(id, DEPOSIT));
+            assert_eq!(cluster.other_submitter().submit(batch).await, cluster.book(id, DEPOSIT));
         }
         let too_many = cluster.submit(1, changes(&vec![(1, "BTC", 1); MAX_ROWS as usize + 1]));
         let [repeat, last] = [2, 3].map(|id| cluster.submit(id, changes(DEPOSIT)));
@@ -276,7 +279,7 @@ async fn outcome_ends_a_submit_whose_task_has_not_run_yet() {
         let _spawning_there = busy.enter();
         cluster.submit(1, changes(DEPOSIT))
     };
-    let asked = cluster.desk().outcome(1).await;
+    let asked = cluster.other_submitter().outcome(1).await;
     sleep(Duration::from_millis(200)).await;
     let submitted = tokio::task::spawn_blocking(move || busy.block_on(running)).await.unwrap();
     assert_eq!([asked, submitted], [FENCED, FENCED]);
@@ -304,11 +307,13 @@ async fn a_leader_that_learnt_of_a_fence_late_still_knows_which_submits_it_ends(
     let never_leads = &mut cluster.machines[2].settings.consensus;
     (never_leads.election_min_ms, never_leads.election_max_ms) = (600, 700);
     cluster.start_all().await;
-    cluster.wires.cut_off("desk");
-    let ended = cluster.desk().submit(Batch { id: 1, after: None, rows: changes(DEPOSIT) });
+    cluster.wires.cut_off("second");
+    let ended =
+        cluster.other_submitter().submit(Batch { id: 1, after: None, rows: changes(DEPOSIT) });
     sleep(Duration::from_millis(50)).await;
     assert_eq!(cluster.submitter.outcome(1).await, FENCED);
-    let fresh = cluster.desk().submit(Batch { id: 1, after: None, rows: changes(OVERDRAFT) });
+    let fresh =
+        cluster.other_submitter().submit(Batch { id: 1, after: None, rows: changes(OVERDRAFT) });
     sleep(Duration::from_millis(50)).await;
     for node in [0, 1] {
         cluster.kill(node);
@@ -324,12 +329,12 @@ async fn a_leader_that_learnt_of_a_fence_late_still_knows_which_submits_it_ends(
 #[tokio::test(start_paused = true)]
 async fn many_other_fences_do_not_end_a_waiting_submit() {
     let mut cluster = Cluster::start(1).await;
-    let desk = cluster.desk();
-    assert_eq!(desk.outcome(1).await, FENCED);
+    let other = cluster.other_submitter();
+    assert_eq!(other.outcome(1).await, FENCED);
     cluster.wires.cut_off("exchange");
     let fresh = cluster.submit(1, changes(DEPOSIT));
     for id in 2..300 {
-        assert_eq!(desk.outcome(id).await, FENCED);
+        assert_eq!(other.outcome(id).await, FENCED);
     }
     cluster.wires.heal();
     assert_eq!(fresh.await, cluster.book(1, DEPOSIT));

@@ -111,7 +111,7 @@ impl Cluster {
         let ledgers = names.iter().map(|name| (name.as_str(), Role::Ledger));
         let others = [
             ("exchange", Role::Exchange),
-            ("desk", Role::Exchange),
+            ("second", Role::Exchange),
             ("auditor", Role::OpenAuditor),
             ("relay", Role::Relay),
         ];
@@ -200,8 +200,8 @@ impl Cluster {
     }
 
     /// A second process of the exchange, which has seen nothing yet.
-    pub fn desk(&self) -> Submitter {
-        Submitter::new(self.transport("desk"), SubmitterSettings::default())
+    pub fn other_submitter(&self) -> Submitter {
+        Submitter::new(self.transport("second"), SubmitterSettings::default())
     }
 
     pub fn nodes(&self) -> std::ops::Range<usize> {

@@ -260,7 +260,7 @@ async fn a_close_that_old_disks_bring_back_gets_no_second_header() {
         cluster.boot(node);
         cluster.machines[node].settings.consensus.absent_voters.clear();
     }
-    let exchange = cluster.desk();
+    let exchange = cluster.other_submitter();
     let saved = exchange.submit(Batch { id: 2, after: Some(1), rows: changes(&deposits(5, 2)) });
     assert!(matches!(saved.await, Outcome::Saved { batch: 2, .. }));
     let seen = exchange.newest_header().unwrap();
@@ -364,7 +364,7 @@ async fn outcome_ends_the_open_batch_of_its_id_and_no_other() {
     for (asked, is_saved) in [(1, false), (7, true)] {
         let submit = Submit::new(&cluster, 1, &lines).await;
         let attempt = submit.begin(&cluster, 0..3).await;
-        assert_eq!(cluster.desk().outcome(asked).await, fenced);
+        assert_eq!(cluster.other_submitter().outcome(asked).await, fenced);
         assert_eq!(ticket(&cluster, 1).await.held, None);
         let expected = if is_saved { cluster.book(1, &lines) } else { fenced.clone() };
         assert_eq!(submit.finish(attempt, 3).await, Ok(expected));

@@ -65,7 +65,7 @@ async fn the_lead_goes_to_a_follower_whose_disk_is_quick() {
     }
 }
 
-/// Followers that took longer than an election time-out to sync were no heirs, however long the
+/// Followers that took longer than an election time-out to sync were no transfer targets, however long the
 /// leader had waited, so no batch was ever saved.
 #[tokio::test(start_paused = true)]
 async fn a_hung_disk_gives_way_to_slow_ones() {
@@ -91,9 +91,9 @@ async fn a_disk_that_hangs_in_a_run_of_batches_still_costs_the_lead() {
     assert!(leaders[1..].iter().all(|&leader| leader == leaders[1] && leader != hung));
 }
 
-/// The time that followers leave an heir must end with its election.
+/// The time that followers leave a transfer target must end with its election.
 #[tokio::test(start_paused = true)]
-async fn an_heir_that_dies_at_once_is_replaced_as_quickly_as_any_leader() {
+async fn a_target_that_dies_at_once_is_replaced_as_quickly_as_any_leader() {
     let mut cluster = Cluster::start(5).await;
     cluster.trade(3).await;
     cluster.nodes().for_each(|node| set_disk_time(&cluster, node, Duration::from_secs(2)));
@@ -103,11 +103,11 @@ async fn an_heir_that_dies_at_once_is_replaced_as_quickly_as_any_leader() {
 
     let hung = cluster.leader().await;
     set_disk_time(&cluster, hung, FOR_EVER);
-    let mut heir = hung;
-    while heir == hung {
-        heir = trade_within(&mut cluster, 1, 10 * LONGEST_GAP).await[0];
+    let mut target = hung;
+    while target == hung {
+        target = trade_within(&mut cluster, 1, 10 * LONGEST_GAP).await[0];
     }
-    cluster.kill(heir);
+    cluster.kill(target);
     trade_within(&mut cluster, 1, LONGEST_GAP).await;
 }
 
@@ -128,7 +128,7 @@ async fn with_a_stuck_archive() -> (Cluster, usize) {
 
 /// Its log is the quickest, so it would win every election that it stood in.
 #[tokio::test(start_paused = true)]
-async fn a_leader_with_a_stuck_archive_does_not_win_the_lead_back_from_slow_heirs() {
+async fn a_leader_with_a_stuck_archive_does_not_win_the_lead_back_from_slow_targets() {
     let (mut cluster, stuck) = with_a_stuck_archive().await;
     cluster.trade(14).await;
     for node in cluster.others(stuck) {

@@ -143,7 +143,7 @@ async fn a_batch_that_is_never_closed_ends_no_other_submit_of_its_id() {
         let refused = is_behind_a_refusal.then(|| cluster.submit(1, changes(&too_many)));
         let mut doomed = cluster.submitter.open_batch(2, None, Kind::Changes);
         push(&mut doomed, if is_behind_a_refusal { DEPOSIT } else { &too_many });
-        let mut other = cluster.desk().open_batch(2, None, Kind::Changes);
+        let mut other = cluster.other_submitter().open_batch(2, None, Kind::Changes);
         push(&mut other, DEPOSIT);
         sleep(500 * MILLISECOND).await;
         drop((doomed, refused));

@@ -77,7 +77,7 @@ async fn an_upload_that_is_cut_short_or_garbled_leaves_no_trace() {
 async fn a_submit_that_guessed_its_ticket_meets_no_older_fence() {
     let mut cluster = Cluster::start(3).await;
     let _ = cluster.save(1, &deposits("BTC", 2)).await;
-    assert_eq!(cluster.desk().outcome(2).await, Outcome::Rejected(Reason::Fenced));
+    assert_eq!(cluster.other_submitter().outcome(2).await, Outcome::Rejected(Reason::Fenced));
     let _ = cluster.save(2, &deposits("BTC", 3)).await;
     cluster.expect_all_level().await;
 }

@@ -1,7 +1,7 @@
 //! Every state of a small ledger that takes a batch's rows before its close.
 //!
 //! The nodes do not run this protocol yet: `journal/open-batches.md` says what the models decided.
-//! Both take Raft and the roll call as given, which `crates/raft/tests/model.rs` checks. So there
+//! Both take Raft and recovery as given, which `crates/raft/tests/model.rs` checks. So there
 //! is one log, a change of leader may cut off what is not committed, and a node that restarts, on
 //! whatever disk, gets back all that is.
 

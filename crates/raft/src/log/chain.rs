@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use super::file::LogFile;
 use super::record::{HEADER_BYTES, Kind, Logged};
-use crate::raft::convert;
+use crate::adapter::convert;
 use crate::{LogId, Members};
 
 #[derive(Clone)]

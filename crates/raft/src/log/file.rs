@@ -1,4 +1,7 @@
-//! One log file: naming it, reading its records, and telling a torn tail from damage.
+//! One log file, `log-SEQUENCE-SALT`: naming it, reading its records, and telling a torn tail from damage.
+//!
+//! A bad record with a mark of a sync after it is damage. Without one it is a torn tail, of which nobody
+//! was told. An unreadable sector with no such mark may hide anything, so that disk counts as empty.
 
 use std::io;
 use std::ops::Range;
@@ -9,6 +12,8 @@ use rootbook_io::{Disk, File, reached};
 
 use super::record::{ALIGNMENT, HEADER_BYTES, Header, Meaning, Stamp, checksum};
 
+/// Within a node's `data/` folder.
+pub const FOLDER: &str = "raft";
 const CHUNK_BYTES: u64 = 1 << 20;
 const SECTOR_BYTES: u64 = 512;
 /// A read that fails this often in a row has met a bad sector, and no passing fault.

@@ -1,4 +1,6 @@
 //! The checkpoint file. A disk without one is empty, whatever else it holds.
+//!
+//! It is a version byte, the [`Manifest`] in postcard, and a big-endian CRC-32 of both.
 
 use std::io;
 use std::sync::Arc;

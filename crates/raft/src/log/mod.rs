@@ -7,79 +7,195 @@
 mod chain;
 mod file;
 mod manifest;
+mod offline;
+mod pool;
 pub mod record;
 mod recover;
-mod remains;
-mod shelf;
+mod state;
+
+/// Group commit: whatever queued up during one sync goes out together in the next.
+impl Log {
+    /// Calls `waiter` once everything queued so far is durable.
+    fn submit(self: &Arc<Self>, mut state: MutexGuard<'_, State>, waiter: OnSynced) {
+        let idle = !state.writer.busy && !state.writer.queued.has_records();
+        if idle || state.failure.is_some() {
+            let health = state.health();
+            drop(state);
+            return waiter(health);
+        }
+        state.writer.queued.waiters.push(waiter);
+        let already_writing = mem::replace(&mut state.writer.busy, true);
+        drop(state);
+        if !already_writing {
+            let log = self.clone();
+            self.workers.spawn(Lane::Disk, Box::new(move || while log.write_next_group() {}));
+        }
+        self.changed.send_replace(());
+    }
+
+    /// False once there is nothing left to write.
+    fn write_next_group(self: &Arc<Self>) -> bool {
+        let mut state = self.state.lock();
+        let mut group = mem::take(&mut state.writer.queued);
+        if group.waiters.is_empty() {
+            state.writer.busy = false;
+            drop(state);
+            self.changed.send_replace(());
+            return false;
+        }
+        let must_write = state.failure.is_none() && group.has_records();
+        let (term, last) = (state.term, state.chain.last().unwrap_or(LogId::GENESIS));
+        drop(state);
+        if must_write && let Err(error) = self.commit(&mut group, term, last) {
+            self.fail((&error).into());
+        }
+        for waiter in group.waiters {
+            let health = self.state.lock().health();
+            waiter(health);
+        }
+        true
+    }
+
+    fn commit(self: &Arc<Self>, group: &mut Group, term: Term, last: LogId) -> io::Result<()> {
+        let (mut tail, full) = self.tail_for(group.bytes())?;
+        // A crash from here to the sync leaves a torn tail, of which nobody has been told.
+        let places = tail.write_and_sync(group, term)?;
+
+        let mut state = self.state.lock();
+        for ((entry, _), place) in group.entries.iter().zip(places) {
+            state.chain.place(entry.id, place);
+        }
+        state.chain.evict(self.settings.cache_bytes);
+        state.writer.unsynced_bytes -= group.bytes();
+        if let Some(Tail { file, highest_index, .. }) = full {
+            state.pool.close(Closed { file, highest_index });
+        }
+        state.pool.term_is_safe = true;
+        state.pool.spare_wanted |= state.pool.spare.is_none() && tail.offset >= tail.capacity / 2;
+        drop(state);
+        group.waiters.drain(..).for_each(|waiter| waiter(Ok(())));
+        self.changed.send_replace(());
+
+        // This rides on the next sync. If it is lost, damage just before it passes for a torn tail.
+        tail.put(Meaning::Synced { term, last }, &[], &[])?;
+        tail.write_buffer()?;
+        self.state.lock().writer.tail = Some(tail);
+        self.tidy();
+        Ok(())
+    }
+
+    /// The file to write `bytes` to, and the one that it replaces.
+    fn tail_for(&self, bytes: u64) -> io::Result<(Tail, Option<Tail>)> {
+        let mut state = self.state.lock();
+        let Some(tail) = state.writer.tail.take() else {
+            let stamp = state.pool.next_stamp(self.entropy.next_u64());
+            drop(state);
+            return Ok((Tail::new(LogFile::create(&*self.disk, stamp, 0)?, 0), None));
+        };
+        Ok(match state.pool.spare.take_if(|_| tail.offset + bytes > tail.capacity) {
+            Some(spare) => (Tail::new(spare, self.settings.file_bytes), Some(tail)),
+            None => (tail, None),
+        })
+    }
+}
+
+/// Recycling files, in the background.
+impl Log {
+    fn tidy(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        if state.failure.is_some() || state.pool.busy || !state.pool.has_chore(state.purged()) {
+            return;
+        }
+        state.pool.busy = true;
+        drop(state);
+        let log = self.clone();
+        self.workers.spawn(Lane::Background, Box::new(move || log.do_chores()));
+    }
+
+    fn do_chores(&self) {
+        while let Some(chore) = self.take_chore() {
+            let done = match chore {
+                Chore::Delete(file) => self.disk.remove(&file.stamp.file_name()),
+                Chore::Prepare { stamp, spent, is_wanted } => {
+                    let prepared = self.prepare(stamp, spent, is_wanted);
+                    let pool = &mut self.state.lock().pool;
+                    pool.spare_wanted = false;
+                    prepared.map(|spare| pool.spare = spare)
+                }
+            };
+            // The file being written just grows meanwhile, and the next start finds any stray.
+            if let Err(error) = done {
+                tracing::warn!(%error, "could not prepare or delete a log file");
+            }
+        }
+        self.changed.send_replace(());
+    }
+
+    fn take_chore(&self) -> Option<Chore> {
+        let mut state = self.state.lock();
+        let purged = state.purged();
+        let chore = match state.failure {
+            None => state.pool.next_chore(purged, || self.entropy.next_u64()),
+            Some(_) => None,
+        };
+        state.pool.busy = chore.is_some();
+        chore
+    }
+
+    fn prepare(
+        &self,
+        stamp: Stamp,
+        spent: Option<Arc<LogFile>>,
+        is_wanted: bool,
+    ) -> io::Result<Option<Arc<LogFile>>> {
+        let size = self.settings.file_bytes;
+        if let Some(spent) = spent {
+            let name = spent.stamp.file_name();
+            if (size..=size.saturating_mul(2)).contains(&spent.handle.size()?) {
+                self.disk.rename(&name, &stamp.file_name())?;
+                self.disk.sync()?;
+                // Under its new salt no record counts, so a crash half-way leaves no damage.
+                let spare = LogFile::open(&*self.disk, stamp)?;
+                return spare.wipe(spare.handle.size()?).map(|()| Some(spare));
+            }
+            self.disk.remove(&name)?;
+        }
+        if !is_wanted || self.disk.free_bytes()? < size.saturating_add(self.settings.reserve_bytes)
+        {
+            return Ok(None);
+        }
+        let created = LogFile::create(&*self.disk, stamp, size);
+        if created.is_err() {
+            let _may_not_exist = self.disk.remove(&stamp.file_name());
+        }
+        created.map(Some)
+    }
+}
+
 #[cfg(test)]
 mod tests;
 mod writer;
 
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::{io, mem};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rootbook_io::{Disk, Entropy, Host, Lane, Workers};
 use tokio::sync::{oneshot, watch};
 
-use self::chain::Chain;
 pub use self::chain::Slot;
+use self::file::{FOLDER, LogFile};
 pub use self::manifest::Manifest;
-use self::record::Meaning;
+pub use self::offline::{StoredLog, bootstrap, check};
+use self::pool::{Chore, Closed, FilePool};
 pub use self::record::{Kind, Logged};
+use self::record::{Meaning, Stamp};
 use self::recover::Recovered;
-pub use self::remains::Remains;
-use self::shelf::Shelf;
-use self::writer::{OnSynced, Writer};
-use crate::{Checkpoint, Damage, LogId, Members, Settings};
-
-const FOLDER: &str = "raft";
-
-/// Writes the log that a new cluster starts from into a node's `data/` folder: a checkpoint at
-/// [`LogId::GENESIS`] that holds `state`. Every voter must get the same `voters` and `state`.
-pub fn bootstrap(data: &Arc<dyn Disk>, voters: &[String], state: &[u8]) -> io::Result<()> {
-    let distinct = voters.iter().enumerate().all(|(at, name)| !voters[..at].contains(name));
-    if voters.is_empty() || !distinct {
-        let message = "a log needs at least one voter, each with a name of its own";
-        return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
-    }
-    let disk = data.folder(FOLDER)?;
-    if !disk.list()?.is_empty() {
-        return Err(io::Error::new(io::ErrorKind::AlreadyExists, "this node already has a log"));
-    }
-    let checkpoint = Checkpoint { applied: LogId::GENESIS, state: Bytes::copy_from_slice(state) };
-    Manifest { members: voters.to_vec().into(), checkpoint }.write(&*disk)
-}
-
-/// Reads the whole log in a stopped node's `data/` folder. A torn tail is not damage.
-pub fn check(data: &Arc<dyn Disk>) -> io::Result<Vec<Damage>> {
-    Ok(Recovered::read(&*data.folder(FOLDER)?)?.damage)
-}
-
-/// Why the log takes no more writes until it is reloaded.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Failure {
-    /// Reload once there is room.
-    #[error("the disk is full")]
-    Full,
-    /// Reload, and copy what is missing from a peer.
-    #[error("{0} can no longer be read")]
-    Unreadable(String),
-    /// Halt: the disk cannot be trusted to keep what it is given.
-    #[error("writing the log failed: {0}")]
-    Broken(String),
-}
-
-impl From<&io::Error> for Failure {
-    fn from(error: &io::Error) -> Self {
-        match error.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
-            _ => Self::Broken(error.to_string()),
-        }
-    }
-}
+pub use self::state::{Failure, State};
+use self::writer::{Group, OnSynced, Tail};
+use crate::{LogId, Members, Settings, Term};
 
 pub struct Log {
     disk: Arc<dyn Disk>,
@@ -92,78 +208,6 @@ pub struct Log {
     manifest_file: Mutex<()>,
     changed: watch::Sender<()>,
     members: watch::Sender<Members>,
-}
-
-#[derive(Default)]
-pub struct State {
-    /// New at every load, since a load may have forgotten something.
-    pub boot: u64,
-    /// The newest term in which this node may have voted.
-    pub term: u64,
-    pub manifest: Option<Arc<Manifest>>,
-    pub chain: Chain,
-    pub committed: Option<LogId>,
-    /// Where the log ended before it was damaged, until the roll call has made that good.
-    pub lost_up_to: Option<LogId>,
-    pub failure: Option<Failure>,
-    /// Whether the roll call has vouched for this load.
-    joined: bool,
-    writer: Writer,
-    shelf: Shelf,
-}
-
-impl State {
-    pub fn applied(&self) -> Option<LogId> {
-        self.manifest.as_ref().map(|manifest| manifest.checkpoint.applied)
-    }
-
-    /// By the newest entry, committed or not, as Raft has it.
-    pub fn members(&self) -> Members {
-        self.members_at(u64::MAX)
-    }
-
-    pub fn members_at(&self, index: u64) -> Members {
-        let Some(manifest) = &self.manifest else { return Members::default() };
-        let later = self.chain.members(manifest.checkpoint.applied.index + 1..=index);
-        later.unwrap_or(&manifest.members).clone()
-    }
-
-    /// The checkpoint, if the log is known to lack nothing that this node ever acknowledged.
-    pub fn trusted(&self) -> Option<&Arc<Manifest>> {
-        self.manifest.as_ref().filter(|_| self.joined && self.failure.is_none())
-    }
-
-    /// Whether no job is writing to the disk.
-    pub fn is_idle(&self) -> bool {
-        !self.writer.busy && !self.shelf.busy
-    }
-
-    pub fn unsynced_bytes(&self) -> u64 {
-        self.writer.unsynced_bytes
-    }
-
-    /// The index up to which a purge leaves `entries` or `bytes` behind the checkpoint, whichever
-    /// is less.
-    pub fn surplus(&self, entries: u64, bytes: u64) -> u64 {
-        let applied = self.applied().map_or(0, |id| id.index);
-        let (oldest, mut kept_bytes) = (applied.saturating_sub(entries), 0);
-        let is_too_much = |slot: &&Slot| {
-            kept_bytes += slot.size();
-            kept_bytes > bytes
-        };
-        let newest_first = &mut self.chain.slots(oldest + 1..applied + 1).rev();
-        newest_first.find(is_too_much).map_or(oldest, |slot| slot.id.index)
-    }
-
-    /// The index up to which no file is needed any more.
-    fn purged(&self) -> u64 {
-        let index = |id: Option<LogId>| id.map_or(0, |id| id.index);
-        index(self.chain.base()).min(index(self.applied()))
-    }
-
-    fn health(&self) -> io::Result<()> {
-        self.failure.clone().map_or(Ok(()), |failure| Err(io::Error::other(failure)))
-    }
 }
 
 impl Log {
@@ -215,7 +259,7 @@ impl Log {
             manifest: found.manifest,
             chain: found.chain,
             lost_up_to: found.lost_up_to,
-            shelf: Shelf::new(found.files),
+            pool: FilePool::new(found.files),
             ..State::default()
         };
         self.update(|state| *state = loaded);
@@ -236,7 +280,7 @@ impl Log {
 
     fn show_members(&self, state: &State) {
         let members = state.members();
-        self.members.send_if_modified(|shown| std::mem::replace(shown, members) != *shown);
+        self.members.send_if_modified(|shown| mem::replace(shown, members) != *shown);
     }
 
     pub async fn until<T>(&self, mut ready: impl FnMut(&State) -> Option<T>) -> T {
@@ -256,7 +300,7 @@ impl Log {
             let previous = entry.id.index.checked_sub(1).and_then(|at| state.chain.id_at(at));
             state.chain.push(entry.clone().into());
             state.writer.unsynced_bytes += entry.size();
-            state.writer.queued.entries.push((entry, previous.map_or(0, |id| id.term)));
+            state.writer.queued.entries.push((entry, previous.map_or(Term(0), |id| id.term)));
         }
         self.show_members(&state);
         self.submit(state, on_synced);
@@ -264,7 +308,7 @@ impl Log {
 
     /// Durably notes that this node has reached `term`. Whom it voted for is not kept, because
     /// after a restart it never votes again in that term.
-    pub async fn save_term(self: &Arc<Self>, term: u64) -> io::Result<()> {
+    pub async fn save_term(self: &Arc<Self>, term: Term) -> io::Result<()> {
         let synced = {
             let mut state = self.state.lock();
             if term <= state.term {
@@ -305,7 +349,7 @@ impl Log {
 
     fn once_synced(
         self: &Arc<Self>,
-        state: parking_lot::MutexGuard<'_, State>,
+        state: MutexGuard<'_, State>,
     ) -> impl Future<Output = io::Result<()>> + Send + use<> {
         let (sender, receiver) = oneshot::channel();
         self.submit(state, Box::new(|result| drop(sender.send(result))));

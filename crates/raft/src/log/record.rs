@@ -1,11 +1,23 @@
-//! The bytes of one record. `docs/consensus.md` has the layout.
+//! The bytes of one record. Integers are big-endian, and checksums are CRC-32.
+//!
+//! | Offset | Bytes | Field |
+//! |---|---|---|
+//! | 0 | 8 | The file's salt |
+//! | 8 | 1 | The version, 1 |
+//! | 9 | 7 | The tag: a [`Kind`] from 0 to 4, `0x80` for a term or `0x81` for a sync. Then zeros |
+//! | 16 | 16 | An entry's term and index |
+//! | 32 | 8 | The other term that its [`Meaning`] has |
+//! | 40 | 8 | The lengths of the head and the body, 4 bytes each |
+//! | 48 | 4 | The checksum of the head and body |
+//! | 52 | 4 | The checksum of the file's sequence, this record's offset, and bytes 0 to 51 |
+//! | 56 | | The head, then the body |
 
 use std::{fmt, io};
 
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, Entry, LogId};
+use crate::{Command, Entry, LogId, Term};
 
 pub const FORMAT_VERSION: u8 = 1;
 pub const HEADER_BYTES: usize = 56;
@@ -18,7 +30,7 @@ pub enum Kind {
     Opening,
     Command,
     Flagged,
-    /// Committed only to give a rejoining node its floor.
+    /// Committed only to give a recovering node its floor.
     Filler,
     /// All the members, from here on.
     Membership,
@@ -72,12 +84,12 @@ impl fmt::Debug for Logged {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Meaning {
     /// Replaces any entry at or after its index. The previous term links it to the one before.
-    Entry { id: LogId, kind: Kind, previous_term: u64 },
+    Entry { id: LogId, kind: Kind, previous_term: Term },
     /// The node may have voted in this term.
-    Term(u64),
+    Term(Term),
     /// Written after a sync: whatever is wrong before it is damage, not a torn write. It repeats
     /// the term and the last id, so a node knows how much a damaged record has cost it.
-    Synced { term: u64, last: LogId },
+    Synced { term: Term, last: LogId },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -129,9 +141,9 @@ impl Header {
         let start = out.len();
         out.put_u64(stamp.salt);
         out.put_slice(&[FORMAT_VERSION, tag, 0, 0, 0, 0, 0, 0]);
-        out.put_u64(id.term);
+        out.put_u64(id.term.0);
         out.put_u64(id.index);
-        out.put_u64(term);
+        out.put_u64(term.0);
         out.put_u32(self.head_bytes);
         out.put_u32(self.body_bytes);
         out.put_u32(self.payload_checksum);
@@ -152,8 +164,8 @@ impl Header {
         }
         let [version, tag, ..] = fields.get_u64().to_be_bytes();
         check_version(version)?;
-        let id = LogId { term: fields.get_u64(), index: fields.get_u64() };
-        let term = fields.get_u64();
+        let id = LogId { term: Term(fields.get_u64()), index: fields.get_u64() };
+        let term = Term(fields.get_u64());
         let meaning = match (tag, KINDS.get(usize::from(tag))) {
             (TERM_TAG, _) => Meaning::Term(term),
             (SYNCED_TAG, _) => Meaning::Synced { term, last: id },

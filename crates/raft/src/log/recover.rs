@@ -4,25 +4,24 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use rootbook_io::Disk;
+use rootbook_io::{Damage, Disk};
 
-use super::FOLDER;
 use super::chain::{Chain, Place, Slot};
-use super::file::{LogFile, Record};
+use super::file::{FOLDER, LogFile, Record};
 use super::manifest::{self, Manifest, Stored};
+use super::pool::Closed;
 use super::record::{Meaning, Stamp};
-use super::shelf::Closed;
-use crate::{Damage, LogId};
+use crate::{LogId, Term};
 
 /// Where a log counts as ending if its end cannot be read: past all that any voter holds.
-const UNKNOWN_END: LogId = LogId { term: u64::MAX, index: u64::MAX };
+const UNKNOWN_END: LogId = LogId { term: Term(u64::MAX), index: u64::MAX };
 
 #[derive(Default)]
 pub struct Recovered {
     pub manifest: Option<Arc<Manifest>>,
     /// Includes the checkpoint's entry, and is empty without one.
     pub chain: Chain,
-    pub term: u64,
+    pub term: Term,
     /// The last entry that the files speak of, if the chain does not lead to it.
     pub lost_up_to: Option<LogId>,
     pub files: Vec<Closed>,
@@ -101,7 +100,7 @@ impl Recovered {
     }
 
     /// False if the entry is cut off from the checkpoint by a hole.
-    fn link(&mut self, slot: Slot, previous_term: u64) -> bool {
+    fn link(&mut self, slot: Slot, previous_term: Term) -> bool {
         let (Some(applied), Some(index)) = (self.applied(), slot.id.index.checked_sub(1)) else {
             return false;
         };

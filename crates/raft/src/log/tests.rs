@@ -2,15 +2,16 @@
 
 use std::io::ErrorKind;
 
-use rootbook_io::{Aftermath, DiskFault, MemoryDisk};
+use rootbook_io::{Aftermath, Damage, DiskFault, MemoryDisk};
 
 use super::*;
+use crate::Checkpoint;
 
 fn entry(term: u64, index: u64) -> Logged {
     // One body is large enough to be written apart from its header.
     let bytes = if index == 13 { 40_000 } else { index as usize * 29 % 200 };
     let body = vec![(term * 100 + index) as u8; bytes].into();
-    Logged { id: LogId { term, index }, kind: Kind::Command, head: "head".into(), body }
+    Logged { id: LogId { term: Term(term), index }, kind: Kind::Command, head: "head".into(), body }
 }
 
 fn manifest(applied: LogId) -> Arc<Manifest> {
@@ -60,7 +61,7 @@ fn changes() -> Vec<Change> {
         let pair = move |index| Change::Append(vec![entry(term, index), entry(term, index + 1)]);
         indexes.step_by(2).map(pair)
     };
-    let checkpoint = |term, index| [Change::Checkpoint(LogId { term, index })];
+    let checkpoint = |term, index| [Change::Checkpoint(LogId { term: Term(term), index })];
     (run(1, 1..11).chain([Change::Term(2)]).chain(run(2, 7..27)).chain(checkpoint(2, 24)))
         .chain(run(2, 27..35).chain([Change::Term(5)]).chain(checkpoint(4, 50)))
         .chain(run(5, 51..59))
@@ -99,7 +100,7 @@ impl Expected {
     }
 
     async fn matches(&self, log: &Arc<Log>) -> bool {
-        let (term, applied) = log.look(|state| (state.term, state.applied().unwrap().index));
+        let (term, applied) = log.look(|state| (state.term.0, state.applied().unwrap().index));
         term >= self.term && applied == self.applied && contents(log).await == self.entries
     }
 }
@@ -111,13 +112,13 @@ async fn run_changes(disk: &MemoryDisk) -> Vec<Expected> {
     for change in changes() {
         let mut states = expected.through(&change);
         let done = match change {
-            Change::Term(term) => log.save_term(term).await,
+            Change::Term(term) => log.save_term(Term(term)).await,
             Change::Append(entries) => append(&log, entries).await,
             Change::Checkpoint(id) => log.install(manifest(id)).await.map(|()| log.purge(id)),
         };
         if done.is_err() {
             let calls = disk.calls();
-            assert!(log.save_term(99).await.is_err());
+            assert!(log.save_term(Term(99)).await.is_err());
             assert_eq!(disk.calls(), calls, "a failed log wrote again");
             return states;
         }
@@ -173,7 +174,7 @@ async fn a_fault_at_any_call_loses_nothing_that_was_reported_synced() {
 async fn a_flipped_bit_anywhere_is_harmless_or_both_named_and_known_to_the_roll_call() {
     let disk = founded();
     let log = open(&disk).await.unwrap();
-    log.save_term(7).await.unwrap();
+    log.save_term(Term(7)).await.unwrap();
     let entries: Vec<_> = (1..=9).map(|index| entry(7, index)).collect();
     for entry in &entries {
         append(&log, vec![entry.clone()]).await.unwrap();
@@ -183,7 +184,7 @@ async fn a_flipped_bit_anywhere_is_harmless_or_both_named_and_known_to_the_roll_
         for bit in (0..size).map(|byte| byte * 8 + byte % 8) {
             disk.flip_bit(&file, bit);
             let found = Recovered::read(&*disk.folder(FOLDER).unwrap()).unwrap();
-            assert_eq!(found.term, 7);
+            assert_eq!(found.term, Term(7));
             if found.chain.last() != Some(entries[8].id) {
                 losses += 1;
                 assert_eq!(found.lost_up_to, Some(entries[8].id));
@@ -227,7 +228,7 @@ async fn files_are_recycled_and_what_they_held_never_comes_back() {
     let disk = founded();
     let log = open(&disk).await.unwrap();
     for index in 14..500 {
-        let last = LogId { term: 1, index: index - 1 };
+        let last = LogId { term: Term(1), index: index - 1 };
         log.save_manifest(manifest(last)).await.unwrap();
         log.purge(last);
         append(&log, vec![entry(1, index)]).await.unwrap();
@@ -247,7 +248,7 @@ async fn a_purged_file_keeps_nothing_that_it_held() {
             .await
             .unwrap();
     }
-    let last = LogId { term: 1, index: 39 };
+    let last = LogId { term: Term(1), index: 39 };
     log.save_manifest(manifest(last)).await.unwrap();
     log.purge(last);
     let folder = disk.folder(FOLDER).unwrap();
@@ -293,7 +294,7 @@ async fn what_is_kept_behind_the_checkpoint_is_counted_across_restarts() {
         append(&open(&disk).await.unwrap(), vec![sized(index)]).await.unwrap();
     }
     let log = open(&disk).await.unwrap();
-    log.save_manifest(manifest(LogId { term: 1, index: 15 })).await.unwrap();
+    log.save_manifest(manifest(LogId { term: Term(1), index: 15 })).await.unwrap();
     let surplus = |entries, bytes| log.look(|state| state.surplus(entries, bytes));
     assert_eq!(sized(1).size(), 1000);
     assert_eq!([surplus(4, 9000), surplus(9, 3999), surplus(9, 4000)], [11, 12, 11]);

@@ -9,9 +9,9 @@ use rootbook_rpc::Refusal;
 
 use super::messages::{Append, Vote};
 use crate::LogId;
+use crate::adapter::{Types, convert};
 use crate::log::{Logged, State};
 use crate::node::Node;
-use crate::raft::{Types, convert};
 
 impl Node {
     pub(super) fn admit(

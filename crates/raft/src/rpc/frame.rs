@@ -79,12 +79,12 @@ pub async fn read<T: DeserializeOwned>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::LogId;
     use crate::log::Kind;
+    use crate::{LogId, Term};
 
     fn sample() -> (Vec<Logged>, Vec<u8>) {
         let entry = |index, body: &'static str| Logged {
-            id: LogId { term: 3, index },
+            id: LogId { term: Term(3), index },
             kind: Kind::Command,
             head: "head".into(),
             body: body.into(),

@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::log::Manifest;
-use crate::{LogId, Members, Work};
+use crate::{LogId, Members, Term, Work};
 
 /// A request, posted to the route of that name.
 pub trait Question: Serialize + DeserializeOwned {
@@ -33,7 +33,7 @@ routes! {
     "how-slow": HowSlow => Slowness,
     "hand-over": HandOver => (),
     "barrier": Barrier => LogId,
-    "roll": RollCall => Presence,
+    "roll": AskLog => LogSummary,
     "vouch": Vouch => LogId,
     "fetch": Fetch => Piece,
 }
@@ -46,16 +46,16 @@ pub const PING_ROUTE: &str = "ping";
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Report {
-    /// Otherwise it is sent because `standing` has changed.
+    /// Otherwise it is sent because `status` has changed.
     pub answers_ping: bool,
-    pub standing: Standing,
+    pub status: VoterStatus,
     pub cost: Cost,
 }
 
 /// A voter's part in elections.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Standing {
-    pub term: u64,
+pub struct VoterStatus {
+    pub term: Term,
     pub role: Role,
     pub may_lead: bool,
 }
@@ -88,7 +88,7 @@ pub struct Cost {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Vote {
-    pub term: u64,
+    pub term: Term,
     pub voter: u64,
     /// Whether a majority is known to have granted it.
     pub won: bool,
@@ -136,7 +136,7 @@ pub struct HowReady;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Readiness {
-    /// It has not got past its roll call, or it has no vote and no leader sends it the log.
+    /// It has not got past its recovery, or it has no vote and no leader sends it the log.
     Outside,
     CatchingUp,
     /// Batches can count on it.
@@ -167,13 +167,13 @@ pub struct HandOver {
 pub struct Barrier;
 
 #[derive(Serialize, Deserialize)]
-pub struct RollCall;
+pub struct AskLog;
 
 /// Covers entries that were not yet synced when asked, and is sent once they are.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Presence {
+pub struct LogSummary {
     pub boot: u64,
-    pub term: u64,
+    pub term: Term,
     /// As of `last`.
     pub members: Members,
     /// `None` on an empty disk.

@@ -13,14 +13,11 @@ pub mod spares;
 use std::io;
 use std::time::Duration;
 
-use rootbook_rpc::{Body, Peer};
+use rootbook_rpc::{Body, Peer, Route};
 use tokio_util::io::StreamReader;
 
 use self::messages::Question;
 use crate::log::Logged;
-
-/// Every path that [`Consensus::handle`](crate::Consensus::handle) serves starts with this.
-pub const ROUTE_PREFIX: &str = "/v1/raft";
 
 /// Gives up after `patience` without a byte from the peer.
 pub async fn ask<Q: Question>(
@@ -37,7 +34,7 @@ pub async fn ask_for_entries<Q: Question>(
     patience: Duration,
 ) -> io::Result<(Q::Answer, Vec<Logged>)> {
     let body = Body::joined(frame::encode(&question, &[]));
-    let call = peer.post(&format!("{ROUTE_PREFIX}/{}", Q::ROUTE), body).repeatable();
+    let call = peer.post(&Route::RaftMessage.with(&[&Q::ROUTE]), body).repeatable();
     let reply = call.timeout(patience).send().await.map_err(io::Error::other)?;
     let mut body = StreamReader::new(reply.into_stream(patience));
     let answer = frame::read(&mut body).await?;

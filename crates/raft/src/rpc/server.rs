@@ -1,4 +1,4 @@
-//! Answers other voters. Until the roll call is over there is no Raft to pass anything to, so a
+//! Answers other voters. Until recovery is over there is no Raft to pass anything to, so a
 //! joining node cannot vote, acknowledge or be handed the lead, whatever it is sent.
 
 use std::sync::Arc;
@@ -7,24 +7,24 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use openraft::raft::TransferLeaderRequest;
 use rootbook_io::Stream;
-use rootbook_rpc::{
-    Body, Caller, Method, Refusal, Request, Response, Role, read_body, reply, upgrade,
-};
+use rootbook_rpc::{Body, Caller, Refusal, Request, Response, Route, read_body, reply, upgrade};
 use serde::Serialize;
 use tokio::io::BufReader;
 use tokio::task::unconstrained;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use super::frame;
 use super::messages::{
-    Append, Appended, Ballot, Barrier, Fetch, HandOver, HowReady, HowSlow, MayLead, PING_ROUTE,
-    Question, REPLICATE_ROUTE, RequestVote, RollCall, Snapshot, Vote, Vouch,
+    Append, Appended, AskLog, Ballot, Barrier, Fetch, HandOver, HowReady, HowSlow, MayLead,
+    PING_ROUTE, Question, REPLICATE_ROUTE, RequestVote, Snapshot, Vote, Vouch,
 };
-use super::{ROUTE_PREFIX, frame};
+use crate::adapter::convert;
+use crate::health::pings;
 use crate::log::Logged;
 use crate::node::Node;
-use crate::raft::convert;
-use crate::{Checkpoint, links, pace, rejoin};
+use crate::transfer::slow_disk;
+use crate::{Checkpoint, recovery};
 
 const MAX_QUESTION_BYTES: usize = Checkpoint::MAX_STATE_BYTES + (64 << 10);
 /// How many of a stream's messages may wait for one sync. The leader's window bounds their bytes.
@@ -36,9 +36,8 @@ impl Node {
         caller: &Caller,
         request: Request,
     ) -> Result<Response, Refusal> {
-        caller.require(&[Role::Ledger])?;
-        let route = request.uri().path().strip_prefix(ROUTE_PREFIX);
-        let route = route.and_then(|rest| rest.strip_prefix('/')).unwrap_or_default().to_owned();
+        let (kind, [route, ..]) = Route::find(request.method(), request.uri().path())?;
+        let route = route.to_owned();
         if route == REPLICATE_ROUTE {
             // Raft only queues messages while it saves a term. If the disk hangs then, the leader
             // would time out, dial again and add the same entries to that queue, again and again.
@@ -47,10 +46,10 @@ impl Node {
         }
         if route == PING_ROUTE {
             return self.accept_stream(caller, route, request, async |node, connection| {
-                let _closed = links::answer(&node, connection).await;
+                let _closed = pings::answer(&node, connection).await;
             });
         }
-        if request.method() != Method::POST {
+        if kind != Route::RaftMessage {
             return Err(Refusal::no_route());
         }
         let body = read_body(request, MAX_QUESTION_BYTES).await?;
@@ -61,17 +60,17 @@ impl Node {
             HandOver::ROUTE => answer(body, |it| self.take_over(it)).await,
             MayLead::ROUTE => answer(body, |MayLead| async { Ok(self.may_lead()) }).await,
             HowReady::ROUTE => answer(body, |HowReady| async { Ok(self.readiness()) }).await,
-            HowSlow::ROUTE => answer(body, |HowSlow| pace::slowness(self)).await,
+            HowSlow::ROUTE => answer(body, |HowSlow| slow_disk::slowness(self)).await,
             Barrier::ROUTE => answer(body, |Barrier| self.read_index()).await,
             Vouch::ROUTE => answer(body, |Vouch| self.vouch_for(&caller.name)).await,
-            RollCall::ROUTE => {
-                let presence = self.log.look_durably(rejoin::presence);
-                answer(body, |RollCall| async { presence.await.map_err(Refusal::unavailable) })
-                    .await
+            AskLog::ROUTE => {
+                let summary = self.log.look_durably(recovery::summary);
+                answer(body, |AskLog| async { summary.await.map_err(Refusal::unavailable) }).await
             }
             Fetch::ROUTE => {
-                let (piece, entries) =
-                    rejoin::piece(&self.log, decode(body)?).await.map_err(Refusal::unavailable)?;
+                let (piece, entries) = recovery::piece(&self.log, decode(body)?)
+                    .await
+                    .map_err(Refusal::unavailable)?;
                 Ok(respond(&piece, &entries))
             }
             _ => Err(Refusal::no_route()),
@@ -141,7 +140,7 @@ async fn follow(node: Arc<Node>, connection: Box<dyn Stream>) {
         Logged::follow(append.previous, &entries).then_some(((append, entries), reader))
     });
     let results = requests.map(|(append, entries)| {
-        let own_term = node.standing.borrow().term;
+        let own_term = node.voter_status.borrow().term;
         node.links.note_heard(append.leader.voter, own_term);
         // Each must reach Raft when it is first polled, or a later one could overtake it.
         unconstrained(node.append(append, entries))

@@ -9,10 +9,9 @@ use std::sync::Arc;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use rootbook_io::Stream;
-use rootbook_rpc::Peer;
+use rootbook_rpc::{Peer, Route};
 use tokio::io::AsyncReadExt;
 
-use super::ROUTE_PREFIX;
 use super::messages::REPLICATE_ROUTE;
 use crate::Settings;
 
@@ -78,6 +77,6 @@ async fn take_or_dial(
     {
         return Ok(stream);
     }
-    let path = format!("{ROUTE_PREFIX}/{REPLICATE_ROUTE}");
+    let path = Route::RaftStream.with(&[&REPLICATE_ROUTE]);
     peer.upgrade(&path, settings.stall()).await.map_err(io::Error::other)
 }

@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rootbook_io::{Aftermath, DiskFault, DiskImage};
-use rootbook_raft::{Phase, Seat};
+use rootbook_raft::{MemberState, Phase};
 
 use crate::harness::{Cluster, for_each_seed, pause};
 
@@ -26,7 +26,9 @@ async fn change_members(cluster: &mut Cluster, leaving: &mut Option<usize>) {
     let staying = listed
         .iter()
         .filter(|&&node| {
-            cluster.current_leader().is_some_and(|at| cluster.seat(at, node) == Some(Seat::Voter))
+            cluster
+                .current_leader()
+                .is_some_and(|at| cluster.state_of(at, node) == Some(MemberState::Voter))
         })
         .count();
     match *leaving {

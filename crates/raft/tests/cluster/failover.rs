@@ -192,7 +192,7 @@ async fn the_lead_leaves_a_slow_processor_and_comes_to_rest_if_leading_is_what_i
             }
             pause(500).await;
         }
-        cluster.status(cluster.leader().await).term - term
+        cluster.status(cluster.leader().await).term.0 - term.0
     };
     assert_eq!(work(30, 20, true).await, 0);
     assert_eq!(work(30, 50, false).await, 0);

@@ -3,8 +3,8 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use rootbook_raft::{Command, NoQuorum, Phase, ROUTE_PREFIX, Refused, Remains, Settings};
-use rootbook_rpc::StatusCode;
+use rootbook_raft::{Command, NoQuorum, Phase, Refused, Settings, StoredLog};
+use rootbook_rpc::{Route, StatusCode};
 use tokio::time::Instant;
 
 use crate::harness::{Cluster, name, pause};
@@ -20,7 +20,7 @@ async fn one_three_or_five_voters_commit_in_order() {
         pause(100).await;
         let applied = cluster.applied(0).id;
         cluster.cut_power(0);
-        assert_eq!(Remains::read(&cluster.nodes[0].disk).unwrap().last, applied);
+        assert_eq!(StoredLog::read(&cluster.nodes[0].disk).unwrap().last, applied);
     }
 }
 
@@ -176,15 +176,15 @@ async fn a_leader_hands_over_to_a_willing_follower_sooner_than_an_election_could
     let mut cluster = Cluster::new(3, 0).await;
     cluster.assert_nothing_lost().await;
     let leader = cluster.leader().await;
-    let [unwilling, heir] = cluster.after(leader);
+    let [unwilling, target] = cluster.after(leader);
     cluster.process(unwilling).log.set_may_lead(false);
     let asked = Instant::now();
     cluster.process(leader).log.shutdown().await;
     cluster.commit(1).await;
     assert!(asked.elapsed() < Duration::from_millis(cluster.settings.election_min_ms));
-    assert_eq!(cluster.leader().await, heir);
+    assert_eq!(cluster.leader().await, target);
 
-    cluster.process(heir).log.set_may_lead(false);
+    cluster.process(target).log.set_may_lead(false);
     pause(5000).await;
     assert_eq!(cluster.current_leader(), None);
     cluster.process(unwilling).log.set_may_lead(true);
@@ -209,7 +209,7 @@ async fn a_follower_behind_the_purged_log_restores_from_the_checkpoint() {
 
 /// Before installing a snapshot that conflicts with the log, openraft truncates back to the last
 /// commit that it knows of, which after a restart is an old one. That once hid committed entries,
-/// from the state machine and from roll calls, until the snapshot was on disk.
+/// from the state machine and from peers' polls, until the snapshot was on disk.
 #[tokio::test(start_paused = true)]
 async fn a_snapshot_that_conflicts_with_the_log_never_hides_a_commit() {
     let mut cluster = Cluster::new(3, 0).await;
@@ -249,7 +249,7 @@ async fn a_halted_node_is_out_but_still_answers_roll_calls() {
 #[tokio::test(start_paused = true)]
 async fn only_ledger_nodes_are_answered_and_only_in_the_right_form() {
     let cluster = Cluster::new(3, 0).await;
-    let path = format!("{ROUTE_PREFIX}/fetch");
+    let path = Route::RaftMessage.with(&[&"fetch"]);
     let refused = cluster.exchange().peer(&name(0)).post(&path, "").bytes(100).await.unwrap_err();
     assert_eq!(refused.status(), Some(StatusCode::FORBIDDEN));
     let peer = cluster.process(1).transport.peer(&name(0));

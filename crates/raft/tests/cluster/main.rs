@@ -10,5 +10,5 @@ mod leading;
 mod machine;
 mod members;
 mod network;
-mod rejoining;
+mod recovery;
 mod two_pasts;

@@ -1,20 +1,22 @@
 //! Changes of members, with old disks and under the mixed faults.
 
-use rootbook_raft::Seat;
+use rootbook_raft::MemberState;
 use tokio::time::{Duration, timeout};
 
 use crate::harness::{Cluster, name, pause};
 
 impl Cluster {
-    pub fn seat(&self, seen_by: usize, node: usize) -> Option<Seat> {
-        self.process(seen_by).log.members().borrow().seat(&name(node))
+    pub fn state_of(&self, seen_by: usize, node: usize) -> Option<MemberState> {
+        self.process(seen_by).log.members().borrow().state_of(&name(node))
     }
 
     async fn add_voter(&mut self) -> usize {
         let node = self.list_new_node();
         self.start(node).await;
-        let votes =
-            || self.current_leader().is_some_and(|at| self.seat(at, node) == Some(Seat::Voter));
+        let votes = || {
+            self.current_leader()
+                .is_some_and(|at| self.state_of(at, node) == Some(MemberState::Voter))
+        };
         self.until("a new voter", votes).await;
         self.commit(1).await;
         node
@@ -39,7 +41,7 @@ impl Cluster {
             }
             pause(50).await;
         }
-        panic!("node {node} keeps its seat");
+        panic!("node {node} is still a member");
     }
 }
 
@@ -61,7 +63,7 @@ async fn three_become_five_and_then_three_others_with_no_election_but_hand_overs
     let leader = cluster.leader().await;
     assert_eq!(cluster.status(leader).term, term + 1);
     cluster.commit(5).await;
-    cluster.until("both to be forgotten", || cluster.seat(leader, first).is_none()).await;
+    cluster.until("both to be forgotten", || cluster.state_of(leader, first).is_none()).await;
     // Three are left, so two are a majority.
     cluster.kill(leader);
     cluster.assert_nothing_lost().await;
@@ -139,7 +141,7 @@ async fn a_voter_keeps_its_vote_while_the_others_need_it() {
     cluster.assert_nothing_lost().await;
 }
 
-/// A roll call copies the newest log, in which the entry that admits it may never be committed.
+/// A recovery copies the newest log, in which the entry that admits it may never be committed.
 #[tokio::test(start_paused = true)]
 async fn a_newcomer_whose_seat_was_lost_with_its_leader_is_admitted_again() {
     let mut cluster = Cluster::new(5, 1).await;
@@ -150,8 +152,10 @@ async fn a_newcomer_whose_seat_was_lost_with_its_leader_is_admitted_again() {
     cluster.start(new).await;
     others.into_iter().for_each(|node| cluster.switch.cut(old, node));
     cluster.until("its roll call to end", || cluster.is_voting(new)).await;
-    assert_eq!(cluster.seat(new, new), Some(Seat::Learner));
+    assert_eq!(cluster.state_of(new, new), Some(MemberState::Learner));
     cluster.kill(old);
-    assert!(others.iter().all(|&node| cluster.seat(node, new).is_none()));
-    cluster.until("its vote", || cluster.seat(others[0], new) == Some(Seat::Voter)).await;
+    assert!(others.iter().all(|&node| cluster.state_of(node, new).is_none()));
+    cluster
+        .until("its vote", || cluster.state_of(others[0], new) == Some(MemberState::Voter))
+        .await;
 }

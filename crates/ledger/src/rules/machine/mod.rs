@@ -14,7 +14,7 @@ use std::sync::Arc;
 use rootbook_client::submit::{Kind, RowsChunk};
 use rootbook_io::reached;
 use rootbook_protocol::{BatchId, BatchNumber, Header};
-use rootbook_raft::LogId;
+use rootbook_raft::{LogId, Term};
 
 use crate::halt::Halt;
 use crate::rules::command::{Command, Open};
@@ -35,7 +35,7 @@ pub enum Event {
     },
     Committed(LogId),
     /// The term that this node has won, for as long as it may still lead it.
-    Leading(Option<u64>),
+    Leading(Option<Term>),
     Reported {
         voter: usize,
         report: Report,
@@ -78,12 +78,12 @@ pub enum Action {
     },
     Report(Report),
     Seal {
-        term: u64,
+        term: Term,
         seal: Seal,
     },
     /// Log a [`Record::Cancel`].
     Cancel {
-        term: u64,
+        term: Term,
     },
     /// The command has taken effect. A new batch comes with its candidate, unless the tree was
     /// restored past it or it was borrowed.
@@ -96,7 +96,7 @@ pub enum Action {
     Show,
     /// Everything that earlier leaders committed has taken effect, so requests may be taken.
     Lead {
-        term: u64,
+        term: Term,
         inherited: Inherited,
     },
 }
@@ -142,7 +142,7 @@ enum Job {
 }
 
 struct Leading {
-    term: u64,
+    term: Term,
     /// It has proposed the seal of every command up to here, or cancelled it.
     sealed: LogId,
     takes_requests: bool,

@@ -11,7 +11,7 @@ const RIGHT: CommandResult = CommandResult::AlreadySaved { batch: 0 };
 const WRONG: CommandResult = CommandResult::Void;
 
 const fn at(term: u64, index: u64) -> LogId {
-    LogId { term, index }
+    LogId { term: Term(term), index }
 }
 
 fn header(batch: BatchNumber) -> Header {
@@ -137,7 +137,7 @@ fn a_new_leader_seals_what_it_inherits_in_order_and_only_on_a_majoritys_word() {
     let machine = &mut machine();
     after(machine, [rows(at(1, 1), 1, 0..1, true), rows(at(1, 2), 2, 0..1, true)]);
     let second = [0, 1].map(|voter| reported(voter, at(1, 2), RIGHT));
-    let elected = [Event::Leading(Some(2)), Event::Appended(at(2, 3), Record::NewTerm)];
+    let elected = [Event::Leading(Some(Term(2))), Event::Appended(at(2, 3), Record::NewTerm)];
     assert!(after(machine, second.into_iter().chain(elected)).is_empty());
     assert_eq!(after(machine, [Event::Committed(at(2, 3))]), ["lead 2"]);
 
@@ -154,7 +154,7 @@ fn a_leader_cancels_what_was_unsealed_when_it_started_and_all_that_is_behind_it(
     after(machine, positions.map(|position| rows(position, position.index, 0..1, true)));
     let agreed =
         positions.into_iter().flat_map(|it| [0, 1].map(|voter| reported(voter, it, RIGHT)));
-    let elected = [Event::Leading(Some(2)), Event::Appended(at(2, 3), Record::NewTerm)];
+    let elected = [Event::Leading(Some(Term(2))), Event::Appended(at(2, 3), Record::NewTerm)];
     assert_eq!(after(machine, agreed.chain(elected)), ["cancel"]);
     assert!(after(machine, [Event::Committed(at(2, 3))]).is_empty());
     assert_eq!(after(machine, [Event::Appended(at(2, 4), Record::Cancel)]), ["lead 0"]);
@@ -164,7 +164,7 @@ fn a_leader_cancels_what_was_unsealed_when_it_started_and_all_that_is_behind_it(
 #[test]
 fn a_voter_that_is_lost_no_longer_counts() {
     let machine = &mut machine();
-    after(machine, [Event::Leading(Some(1)), rows(at(1, 1), 1, 0..1, true)]);
+    after(machine, [Event::Leading(Some(Term(1))), rows(at(1, 1), 1, 0..1, true)]);
     let events =
         [reported(0, at(1, 1), RIGHT), Event::Lost { voter: 0 }, reported(1, at(1, 1), RIGHT)];
     assert!(after(machine, events).is_empty());
@@ -197,5 +197,5 @@ fn a_checkpoint_may_pass_an_aborted_batch_but_never_an_open_one() {
     assert_eq!(machine.progress().applied, LogId::GENESIS);
     after(machine, [Event::Appended(at(1, 2), Record::Abort), rows(at(1, 3), 1, 0..2, false)]);
     after(machine, [Event::Committed(at(1, 3))]);
-    assert_eq!((machine.progress().applied, machine.progress().state.ticket), (at(1, 1), 0));
+    assert_eq!((machine.progress().applied, machine.progress().state.ticket.0), (at(1, 1), 0));
 }

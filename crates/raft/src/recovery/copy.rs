@@ -7,14 +7,14 @@ use std::sync::Arc;
 
 use rootbook_io::reached;
 
-use super::Floor;
+use super::poll::Floor;
 use crate::LogId;
 use crate::log::{Log, Logged, State};
 use crate::node::Node;
 use crate::rpc::ask_for_entries;
 use crate::rpc::messages::{Fetch, Piece};
 
-/// False if the holder, or its floor, has gone: call the roll again.
+/// False if the holder, or its floor, has gone: poll again.
 pub async fn reach(node: &Node, floor: &Floor) -> io::Result<bool> {
     let (log, peer) = (&node.log, node.transport.peer(&floor.holder));
     let mut after = log.look(|state| state.chain.last());
@@ -26,7 +26,7 @@ pub async fn reach(node: &Node, floor: &Floor) -> io::Result<bool> {
             Ok((Piece::Entries, entries)) if Logged::follow(after, &entries) => {
                 let Some(last) = entries.last() else { return Ok(false) };
                 after = Some(last.id);
-                graft(log, entries).await?;
+                append_missing(log, entries).await?;
                 reached!("roll call: entries are copied");
             }
             Ok((Piece::Checkpoint(manifest), _)) => {
@@ -60,7 +60,7 @@ fn retreat(state: &State, from: LogId, steps: u64) -> Option<LogId> {
 
 /// Entries that are here already stay untouched: rewriting one would drop those after it, which
 /// this node may have acknowledged. One piece is synced while the next is fetched.
-async fn graft(log: &Arc<Log>, mut entries: Vec<Logged>) -> io::Result<()> {
+async fn append_missing(log: &Arc<Log>, mut entries: Vec<Logged>) -> io::Result<()> {
     log.flush().await?;
     log.look(|state| entries.retain(|entry| !state.chain.holds(entry.id)));
     log.append(entries, Box::new(drop));

@@ -1,7 +1,7 @@
 //! Asking every other member how far it has come.
 //!
 //! An old disk remembers old members. So who must answer is taken from the newest log that any
-//! answer shows, and the call goes on until all of those have answered and shown none newer.
+//! answer shows, and the poll goes on until all of those have answered and shown none newer.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,18 +10,24 @@ use rootbook_io::reached;
 use rootbook_rpc::Role;
 use tokio::time::sleep;
 
-use super::Floor;
-use crate::Members;
 use crate::log::State;
 use crate::node::Node;
 use crate::rpc::ask;
-use crate::rpc::messages::{Presence, RollCall};
+use crate::rpc::messages::{AskLog, LogSummary};
+use crate::{LogId, Members, Term};
+
+pub struct Floor {
+    pub id: LogId,
+    pub term: Term,
+    /// A voter whose log holds `id`.
+    pub holder: String,
+}
 
 /// The answers, by name, with this node's own.
-type Round = BTreeMap<String, Presence>;
+type Round = BTreeMap<String, LogSummary>;
 
-pub fn presence(state: &State) -> Presence {
-    Presence {
+pub fn summary(state: &State) -> LogSummary {
+    LogSummary {
         boot: state.boot,
         term: state.term,
         members: state.members(),
@@ -34,12 +40,12 @@ pub fn presence(state: &State) -> Presence {
 pub fn others(node: &Node, members: &Members) -> BTreeSet<String> {
     let roster = node.transport.roster();
     let listed = roster.with_role(Role::Ledger).map(|member| member.name.as_str());
-    members.called().chain(listed).filter(|name| *name != node.name()).map(Into::into).collect()
+    members.polled().chain(listed).filter(|name| *name != node.name()).map(Into::into).collect()
 }
 
 /// One round is not enough: an entry can move to a member that has answered, from one that then
 /// loses it before it is asked. Equal boot ids in two rounds show that nobody restarted meanwhile.
-pub async fn call(node: &Node, excused: &[String]) -> Floor {
+pub async fn find_floor(node: &Node, excused: &[String]) -> Floor {
     let (mut members, mut earlier_boots) = (node.log.look(State::members), None);
     let mut is_stuck = false;
     loop {
@@ -55,7 +61,7 @@ pub async fn call(node: &Node, excused: &[String]) -> Floor {
                 }
                 Ok(_) => {
                     reached!("roll call: two rounds agree");
-                    let term = round.values().map(|it| it.term).fold(id.term, u64::max);
+                    let term = round.values().map(|it| it.term).fold(id.term, Term::max);
                     let floor = Floor { id, term, holder: holder.clone() };
                     match refusal(&round, &members, &floor, excused) {
                         Some(refusal) => refusal,
@@ -82,13 +88,13 @@ pub async fn call(node: &Node, excused: &[String]) -> Floor {
 /// Those who need not answer get little time, unless the last round failed and they may know better.
 async fn ask_everyone(node: &Node, members: &Members, excused: &[String], is_stuck: bool) -> Round {
     let answers = join_all(others(node, members).into_iter().map(async |name| {
-        let is_member = members.called().any(|called| called == name);
+        let is_member = members.polled().any(|called| called == name);
         let is_awaited = (is_member || is_stuck) && !excused.contains(&name);
         let patience = if is_awaited { node.settings.stall() } else { node.settings.election() };
-        Some((name.clone(), ask(&node.transport.peer(&name), RollCall, patience).await.ok()?))
+        Some((name.clone(), ask(&node.transport.peer(&name), AskLog, patience).await.ok()?))
     }));
     let answers = answers.await.into_iter().flatten();
-    answers.chain([(node.name().to_owned(), node.log.look(presence))]).collect()
+    answers.chain([(node.name().to_owned(), node.log.look(summary))]).collect()
 }
 
 /// The boot id of each member, or what to wait for.
@@ -98,23 +104,23 @@ fn boots(
     members: &Members,
     excused: &[String],
 ) -> Result<Vec<(String, u64)>, String> {
-    if members.called().all(|name| name != node.name()) {
+    if members.polled().all(|name| name != node.name()) {
         return Err("the leader to admit this node, unless it was removed".into());
     }
     let is_silent =
         |name: &&str| !round.contains_key(*name) && !excused.iter().any(|it| it == name);
-    let silent = Vec::from_iter(members.called().filter(is_silent));
+    let silent = Vec::from_iter(members.polled().filter(is_silent));
     if !silent.is_empty() {
         return Err(format!("{} to answer the roll call", silent.join(" and ")));
     }
-    Ok(members.called().filter_map(|name| Some((name.to_owned(), round.get(name)?.boot))).collect())
+    Ok(members.polled().filter_map(|name| Some((name.to_owned(), round.get(name)?.boot))).collect())
 }
 
 /// The rule holds while only a minority of disks is old. An old disk cannot be told from a good
 /// one, but an empty or damaged one can, so a majority of those is refused rather than trusted.
 fn refusal(round: &Round, members: &Members, floor: &Floor, excused: &[String]) -> Option<String> {
     let has_lost = |name: &str| {
-        let has_lost = |it: &Presence| it.last.is_none() || it.lost_up_to > Some(floor.id);
+        let has_lost = |it: &LogSummary| it.last.is_none() || it.lost_up_to > Some(floor.id);
         round.get(name).is_some_and(has_lost) && !excused.iter().any(|excused| excused == name)
     };
     let lost = Vec::from_iter(members.voters().filter(|name| has_lost(name))).join(" and ");

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use super::convert::{self, RaftEntry, RaftId};
 use super::{Data, Types, Vote};
+use crate::Term;
 use crate::log::{Log, Logged, Slot};
 
 #[derive(Clone)]
@@ -24,7 +25,7 @@ struct View {
     vote: Option<Vote>,
     /// Entries from here on are truncated, but stay in the log until something replaces them.
     /// Before a snapshot, openraft truncates even committed entries, if it was restarted since
-    /// they were committed, and a roll call must not miss those.
+    /// they were committed, and a recovery must not miss those.
     hidden_from: u64,
 }
 
@@ -96,7 +97,7 @@ impl RaftLogStorage<Types> for Storage {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.log.save_term(vote.leader_id.term).await?;
+        self.log.save_term(Term(vote.leader_id.term)).await?;
         self.view.lock().vote = Some(*vote);
         Ok(())
     }

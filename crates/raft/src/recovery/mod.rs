@@ -1,11 +1,17 @@
-//! What a node does at every start before it votes, because it cannot tell that its disk is old.
+//! Recovery: what a node does at every start before it votes, since it cannot tell that its disk is old.
+//! Status messages call it the *roll call*.
 //!
-//! It finds a *floor*, an entry at or after everything that it may ever have acknowledged, and a
-//! term at or after any in which it may have voted. Then it copies the log up to the floor.
-//! `tests/model.rs` and `tests/members_model.rs` check the rule, and `docs/consensus.md` explains it.
+//! 1. It [polls](poll) every other member for its term and last entry, until two rounds in a row show
+//!    that nobody restarted. With over three nodes, a leader's fresh entry is a [`shortcut`].
+//! 2. It takes the highest term, and never votes in that term. The highest entry is its *floor*: at or
+//!    after everything that it may ever have acknowledged.
+//! 3. It [copies](copy) the log up to the floor. Raft starts only then.
+//!
+//! No committed entry is lost while fewer than half of the disks are old, empty or damaged at once, in
+//! every list of voters that the log has had. `tests/model.rs` and `tests/members_model.rs` check that.
 
 mod copy;
-mod roll_call;
+mod poll;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -16,29 +22,23 @@ use rootbook_io::reached;
 use tokio::time::sleep;
 
 pub use self::copy::piece;
-pub use self::roll_call::presence;
+use self::poll::Floor;
+pub use self::poll::summary;
 use crate::LogId;
 use crate::node::Node;
 use crate::rpc::ask;
 use crate::rpc::messages::Vouch;
 
-/// With fewer, a majority without this node is every other node, and the roll call works too.
+/// With fewer, a majority without this node is every other node, and the poll works too.
 const SHORTCUT_OTHERS: usize = 3;
-
-struct Floor {
-    id: LogId,
-    term: u64,
-    /// A voter whose log holds `id`.
-    holder: String,
-}
 
 /// Raft must be stopped. `excused` voters are not waited for. Only this node's own disk can make
 /// it fail; other trouble makes it wait.
-pub async fn rejoin(node: &Node, excused: &[String]) -> io::Result<()> {
+pub async fn recover(node: &Node, excused: &[String]) -> io::Result<()> {
     if !excused.is_empty() {
         tracing::warn!(?excused, "the operator has given up on whatever only these voters hold");
     }
-    let others = roll_call::others(node, &node.members());
+    let others = poll::others(node, &node.members());
     if let Some(stranger) =
         excused.iter().find(|name| !others.contains(*name) && *name != node.name())
     {
@@ -47,7 +47,7 @@ pub async fn rejoin(node: &Node, excused: &[String]) -> io::Result<()> {
     loop {
         let floor = tokio::select! {
             biased;
-            floor = roll_call::call(node, excused) => floor,
+            floor = poll::find_floor(node, excused) => floor,
             floor = shortcut(node) => floor,
         };
         reached!("roll call: a floor is found");
@@ -81,10 +81,10 @@ async fn shortcut(node: &Node) -> Floor {
                     return Floor { id, term: id.term, holder };
                 }
             }
-            // The roll call gets a head start, since it costs the cluster no entry.
+            // The poll gets a head start, since it costs the cluster no entry.
             () = sleep(node.settings.election()) => {
                 // Only a leader can vouch, and any node may become one.
-                let others = roll_call::others(node, &node.members());
+                let others = poll::others(node, &node.members());
                 let is_shorter = others.len() >= SHORTCUT_OTHERS;
                 for name in others.into_iter().filter(|it| is_shorter && asked.insert(it.clone())) {
                     asking.push(async move {

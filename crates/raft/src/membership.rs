@@ -1,7 +1,8 @@
-//! How a leader changes the members: one node by one [`Seat`] at a time, each step committed first.
+//! How a leader changes the members: one node by one [`MemberState`] at a time, each step committed first.
 //!
-//! Majorities of two lists that differ by one voter always share a node. The next step follows from
-//! the log and the roster alone, so any later leader carries on from a crash at any point.
+//! The roster only says who may talk. Who votes is in the log, and each node goes by its newest such
+//! entry. Majorities of two lists that differ by one voter always share a node. The next step follows
+//! from the log and the roster alone, so any later leader carries on from a crash at any point.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,13 +15,13 @@ use rootbook_io::reached;
 use rootbook_rpc::{Refusal, Role, StatusCode};
 use tokio::time::sleep;
 
+use crate::adapter::convert::{self, RaftId};
+use crate::adapter::{NodeInfo, Raft};
 use crate::members::id_of;
 use crate::node::Node;
-use crate::raft::convert::{self, RaftId};
-use crate::raft::{Raft, Tenant};
 use crate::rpc::ask;
 use crate::rpc::messages::{HowReady, Readiness};
-use crate::{Members, Seat, steering};
+use crate::{MemberState, Members, transfer};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -38,15 +39,20 @@ impl Current {
 
     /// Ends once that is committed. Raft refuses it unless this node leads, has committed an entry
     /// of its own term, and has committed these members and no later ones.
-    async fn change(&self, raft: &Raft, name: &str, to: Option<Seat>) -> Result<(), Refusal> {
-        tracing::info!(name, from = ?self.members.seat(name), ?to, "changing the members");
+    async fn change(
+        &self,
+        raft: &Raft,
+        name: &str,
+        to: Option<MemberState>,
+    ) -> Result<(), Refusal> {
+        tracing::info!(name, from = ?self.members.state_of(name), ?to, "changing the members");
         reached!("members: about to change a seat");
         let unchanged = [Precondition::LastMembershipLogId { last_membership_log_id: self.entry }];
-        let written = match self.members.seat(name).zip(to) {
+        let written = match self.members.state_of(name).zip(to) {
             // openraft has a call of its own for what it keeps about a node.
             Some((from, to)) if from.votes() == to.votes() => {
-                let tenant = BTreeMap::from([(id_of(name), Tenant::new(name, to))]);
-                raft.change_membership_if(ChangeMembers::SetNodes(tenant), true, unchanged).await
+                let info = BTreeMap::from([(id_of(name), NodeInfo::new(name, to))]);
+                raft.change_membership_if(ChangeMembers::SetNodes(info), true, unchanged).await
             }
             _ => {
                 let next = convert::membership(&self.members.with(name, to));
@@ -66,19 +72,19 @@ pub async fn remove(node: &Node, name: &str) -> Result<bool, Refusal> {
         return Err(Refusal::unavailable("this node does not lead"));
     }
     let current = Current::of(&raft);
-    let stays = |(other, seat): (&str, Seat)| other != name && seat == Seat::Voter;
-    if !current.members.seats().any(stays) {
+    let stays = |(other, state): (&str, MemberState)| other != name && state == MemberState::Voter;
+    if !current.members.iter().any(stays) {
         return Err(Refusal::new(StatusCode::CONFLICT, "no other ledger node would vote"));
     }
-    let next = match current.members.seat(name) {
-        None | Some(Seat::Learner) => Seat::Removed,
-        Some(Seat::Voter) => Seat::Leaving,
-        Some(Seat::Leaving | Seat::Retired) => return Ok(false),
-        Some(Seat::Removed) => {
+    let next = match current.members.state_of(name) {
+        None | Some(MemberState::Learner) => MemberState::Removed,
+        Some(MemberState::Voter) => MemberState::Leaving,
+        Some(MemberState::Leaving | MemberState::Retired) => return Ok(false),
+        Some(MemberState::Removed) => {
             return Ok(current.entry.map(Into::into) <= node.log.look(|state| state.committed));
         }
     };
-    current.change(&raft, name, Some(next)).await.map(|()| next == Seat::Removed)
+    current.change(&raft, name, Some(next)).await.map(|()| next == MemberState::Removed)
 }
 
 /// Takes every step that is due while this node leads. It never ends.
@@ -89,9 +95,9 @@ pub async fn keep_moving(node: &Node, raft: &Raft) -> std::convert::Infallible {
             continue;
         }
         let current = Current::of(raft);
-        if current.members.seat(node.name()) == Some(Seat::Leaving) {
+        if current.members.state_of(node.name()) == Some(MemberState::Leaving) {
             reached!("members: a leaving leader hands over");
-            steering::hand_over(node, raft).await;
+            transfer::hand_over(node, raft).await;
         } else if let Some((name, to)) = next_step(node, raft, &current.members).await
             && let Err(error) = current.change(raft, &name, to).await
         {
@@ -100,23 +106,31 @@ pub async fn keep_moving(node: &Node, raft: &Raft) -> std::convert::Infallible {
     }
 }
 
-async fn next_step(node: &Node, raft: &Raft, members: &Members) -> Option<(String, Option<Seat>)> {
+async fn next_step(
+    node: &Node,
+    raft: &Raft,
+    members: &Members,
+) -> Option<(String, Option<MemberState>)> {
     let roster = node.transport.roster();
     let listed = Vec::from_iter(roster.with_role(Role::Ledger).map(|member| member.name.as_str()));
-    for (name, seat) in members.seats() {
-        let next = match seat {
-            Seat::Learner if can_carry_on(node, raft, members, name).await => Some(Seat::Voter),
-            Seat::Leaving if can_carry_on(node, raft, members, name).await => Some(Seat::Retired),
-            Seat::Retired => Some(Seat::Removed),
-            Seat::Removed if !listed.contains(&name) => None,
+    for (name, state) in members.iter() {
+        let next = match state {
+            MemberState::Learner if can_carry_on(node, raft, members, name).await => {
+                Some(MemberState::Voter)
+            }
+            MemberState::Leaving if can_carry_on(node, raft, members, name).await => {
+                Some(MemberState::Retired)
+            }
+            MemberState::Retired => Some(MemberState::Removed),
+            MemberState::Removed if !listed.contains(&name) => None,
             _ => continue,
         };
         return Some((name.to_owned(), next));
     }
-    // Not before it runs, or every roll call would wait for it.
+    // Not before it runs, or every recovery would wait for it.
     for name in listed.into_iter().filter(|name| members.named(id_of(name)).is_none()) {
         if readiness(node, name).await == Some(Readiness::Outside) {
-            return Some((name.to_owned(), Some(Seat::Learner)));
+            return Some((name.to_owned(), Some(MemberState::Learner)));
         }
     }
     None
@@ -133,11 +147,11 @@ async fn can_carry_on(node: &Node, raft: &Raft, members: &Members, name: &str) -
         name == node.name()
             || readiness(node, name).await == Some(Readiness::Ready) && has_the_log()
     };
-    let joins = members.seat(name) == Some(Seat::Learner);
+    let joins = members.state_of(name) == Some(MemberState::Learner);
     if joins && !is_ready(name).await {
         return false;
     }
-    let after = members.with(name, joins.then_some(Seat::Voter));
+    let after = members.with(name, joins.then_some(MemberState::Voter));
     let ready = join_all(after.voters().map(is_ready)).await;
     2 * ready.iter().filter(|is_ready| **is_ready).count() > ready.len()
 }

@@ -1,15 +1,40 @@
-//! What a stopped node's log holds, for starting again once the cluster is lost.
+//! Founding, checking and reading a log with no node running.
 
 use std::io;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use rootbook_io::Disk;
+use rootbook_io::{Damage, Disk};
 
+use super::chain::Slot;
+use super::file::FOLDER;
+use super::manifest::Manifest;
 use super::recover::Recovered;
-use super::{FOLDER, Slot};
 use crate::{Checkpoint, Entry, LogId};
 
-pub struct Remains {
+/// Writes the log that a new cluster starts from into a node's `data/` folder: a checkpoint at
+/// [`LogId::GENESIS`] that holds `state`. Every voter must get the same `voters` and `state`.
+pub fn bootstrap(data: &Arc<dyn Disk>, voters: &[String], state: &[u8]) -> io::Result<()> {
+    let distinct = voters.iter().enumerate().all(|(at, name)| !voters[..at].contains(name));
+    if voters.is_empty() || !distinct {
+        let message = "a log needs at least one voter, each with a name of its own";
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+    }
+    let disk = data.folder(FOLDER)?;
+    if !disk.list()?.is_empty() {
+        return Err(io::Error::new(io::ErrorKind::AlreadyExists, "this node already has a log"));
+    }
+    let checkpoint = Checkpoint { applied: LogId::GENESIS, state: Bytes::copy_from_slice(state) };
+    Manifest { members: voters.to_vec().into(), checkpoint }.write(&*disk)
+}
+
+/// Reads the whole log in a stopped node's `data/` folder. A torn tail is not damage.
+pub fn check(data: &Arc<dyn Disk>) -> io::Result<Vec<Damage>> {
+    Ok(Recovered::read(&*data.folder(FOLDER)?)?.damage)
+}
+
+/// What a stopped node's log holds, for starting again once the cluster is lost.
+pub struct StoredLog {
     /// `None` if the disk has no log, or its checkpoint is damaged.
     pub checkpoint: Option<Checkpoint>,
     /// Those after the checkpoint. Nothing on one disk tells which of them were committed.
@@ -19,7 +44,7 @@ pub struct Remains {
     pub lost_up_to: Option<LogId>,
 }
 
-impl Remains {
+impl StoredLog {
     /// Reads a node's `data/` folder, and changes no file. Blocks.
     pub fn read(data: &dyn Disk) -> io::Result<Self> {
         let Recovered { manifest, chain, lost_up_to, .. } =

@@ -20,11 +20,10 @@ use openraft::raft::{
 use rootbook_rpc::{Peer, Transport};
 
 use super::convert::{self, RaftSnapshot};
-use super::{Tenant, Types, Vote};
+use super::{NodeInfo, Types, Vote};
 use crate::Settings;
-use crate::links::Links;
+use crate::health::Links;
 use crate::log::Manifest;
-use crate::node::Node;
 use crate::rpc::messages::{HandOver, Question, RequestVote, Snapshot};
 use crate::rpc::spares::Spares;
 use crate::rpc::{ask, pipeline};
@@ -40,16 +39,21 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(node: &Node) -> Self {
+    pub fn new(
+        transport: &Transport,
+        settings: &Settings,
+        links: &Arc<Links>,
+        spares: &Arc<Spares>,
+    ) -> Self {
         Self {
-            transport: node.transport.clone(),
-            settings: Arc::new(node.settings.clone()),
-            links: node.links.clone(),
-            spares: node.spares.clone(),
+            transport: transport.clone(),
+            settings: Arc::new(settings.clone()),
+            links: links.clone(),
+            spares: spares.clone(),
         }
     }
 
-    fn link(&self, target: &Tenant, heartbeats: bool) -> Link {
+    fn link(&self, target: &NodeInfo, heartbeats: bool) -> Link {
         Link {
             peer: self.transport.peer(&target.name),
             settings: self.settings.clone(),
@@ -63,11 +67,11 @@ impl Network {
 impl RaftNetworkFactory<Types> for Network {
     type Network = Link;
 
-    async fn new_client(&mut self, _id: u64, target: &Tenant) -> Link {
+    async fn new_client(&mut self, _id: u64, target: &NodeInfo) -> Link {
         self.link(target, false)
     }
 
-    async fn new_heartbeat_client(&mut self, _id: u64, target: &Tenant) -> Link {
+    async fn new_heartbeat_client(&mut self, _id: u64, target: &NodeInfo) -> Link {
         self.link(target, true)
     }
 }

@@ -1,95 +1,39 @@
-//! Notices that this node's disk is slow, and finds a leader a better heir.
+//! Finds that a leader's disk is slow, and that a follower's would do better.
 //!
 //! Followers can commit without their leader's disk, but not for long: its backlogs are bounded.
 //! Heartbeats need no disk, so nobody would replace such a leader unless it stood aside.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
-use parking_lot::Mutex;
 use rootbook_rpc::Refusal;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
+use crate::adapter::Raft;
+use crate::health::disk_waits::MEMORY;
 use crate::members::id_of;
 use crate::node::Node;
-use crate::raft::Raft;
-use crate::recent::RecentMax;
 use crate::rpc::ask;
 use crate::rpc::messages::{HowSlow, Slowness};
 
-/// A wait counts against a disk for one or two of these after it has ended.
-const MEMORY: Duration = Duration::from_secs(15);
-/// How many times quicker an heir's disk must be. The old leader remembers its own wait, so the
+/// How many times quicker a target's disk must be. The old leader remembers its own wait, so the
 /// lead comes back only from a disk that is that much slower again, and so comes to rest.
 const MARGIN: u32 = 2;
-/// The heir's vote, the others' votes, its first entry, and the batch that was waiting.
+/// The target's vote, the others' votes, its first entry, and the batch that was waiting.
 const SYNCS_TO_HAND_OVER: u32 = 4;
 const LOOKS_PER_LIMIT: u32 = 20;
-
-/// What this node waits for from its disk, and the longest that it has waited of late.
-pub struct Pace(Mutex<Waits>);
-
-struct Waits {
-    /// By serial number, so the oldest is first.
-    ongoing: BTreeMap<u64, (&'static str, Instant)>,
-    begun: u64,
-    ended: RecentMax,
-}
-
-/// Counts against the node's disk until it is dropped.
-#[must_use]
-pub struct DiskWait<'a> {
-    pace: &'a Pace,
-    serial: u64,
-}
-
-impl Drop for DiskWait<'_> {
-    fn drop(&mut self) {
-        let mut waits = self.pace.0.lock();
-        let (_, began) = waits.ongoing.remove(&self.serial).expect("only this removes it");
-        waits.ended.note(began.elapsed());
-    }
-}
-
-impl Pace {
-    pub fn new() -> Self {
-        Self(Mutex::new(Waits {
-            ongoing: BTreeMap::new(),
-            begun: 0,
-            ended: RecentMax::new(MEMORY),
-        }))
-    }
-
-    pub fn waiting_for(&self, what: &'static str) -> DiskWait<'_> {
-        let mut waits = self.0.lock();
-        waits.begun += 1;
-        let serial = waits.begun;
-        waits.ongoing.insert(serial, (what, Instant::now()));
-        DiskWait { pace: self, serial }
-    }
-
-    pub fn longest_of_late(&self) -> Duration {
-        let ended = self.0.lock().ended.get();
-        self.oldest().map_or(Duration::ZERO, |(_, waited)| waited).max(ended)
-    }
-
-    fn oldest(&self) -> Option<(&'static str, Duration)> {
-        self.0.lock().ongoing.values().next().map(|&(what, began)| (what, began.elapsed()))
-    }
-}
 
 pub async fn slowness(node: &Node) -> Result<Slowness, Refusal> {
     node.raft()?;
     node.log.try_the_disk().await.map_err(Refusal::unavailable)?;
-    Ok(Slowness { of_late: node.pace.longest_of_late(), may_lead: node.may_lead() })
+    Ok(Slowness { of_late: node.disk_waits.longest_of_late(), may_lead: node.may_lead() })
 }
 
 fn overdue(node: &Node) -> Option<(&'static str, Duration)> {
-    node.pace.oldest().filter(|(_, waited)| *waited >= node.settings.slow_disk())
+    node.disk_waits.oldest().filter(|(_, waited)| *waited >= node.settings.slow_disk())
 }
 
 async fn until_the_next_look(node: &Node) {
@@ -97,11 +41,11 @@ async fn until_the_next_look(node: &Node) {
 }
 
 /// Times the log's syncs by sampling, which costs a commit nothing, and tells the operator.
-pub async fn watch(node: &Node) -> Infallible {
+pub async fn watch_disk(node: &Node) -> Infallible {
     let time_syncs = async {
         loop {
             until_the_next_look(node).await;
-            let _waiting = node.pace.waiting_for("the log to be synced");
+            let _waiting = node.disk_waits.waiting_for("the log to be synced");
             let _a_failure_is_handled_elsewhere = node.log.flush().await;
         }
     };
@@ -121,13 +65,13 @@ pub async fn watch(node: &Node) -> Infallible {
     }
 }
 
-/// Ends, with the heir, once this node leads on a slow disk and the others would do better.
-pub async fn until_outpaced(node: &Node, raft: &Raft) -> u64 {
+/// Ends, with the target, once this node leads on a slow disk and the others would do better.
+pub async fn until_disk_is_slower(node: &Node, raft: &Raft) -> u64 {
     loop {
         until_the_next_look(node).await;
         if node.status.borrow().leading && overdue(node).is_some() {
-            match find_heir(node, raft).await {
-                Some(heir) => return heir,
+            match find_target(node, raft).await {
+                Some(target) => return target,
                 // Each search costs every follower a sync.
                 None => sleep(node.settings.election()).await,
             }
@@ -138,11 +82,11 @@ pub async fn until_outpaced(node: &Node, raft: &Raft) -> u64 {
 /// How soon the others must sync to be worth an election. It grows with this node's own wait, so
 /// that a hung disk gives way to slow ones, up to the longest that a vote may take.
 pub fn patience(node: &Node) -> Duration {
-    let waited = node.pace.oldest().map_or(Duration::ZERO, |(_, waited)| waited);
+    let waited = node.disk_waits.oldest().map_or(Duration::ZERO, |(_, waited)| waited);
     (waited / SYNCS_TO_HAND_OVER).min(node.settings.stall()).max(node.links.patience())
 }
 
-async fn find_heir(node: &Node, raft: &Raft) -> Option<u64> {
+async fn find_target(node: &Node, raft: &Raft) -> Option<u64> {
     let committed = node.log.look(|state| state.committed).map(Into::into);
     let patience = patience(node);
     let members = node.members();
@@ -165,8 +109,13 @@ async fn find_heir(node: &Node, raft: &Raft) -> Option<u64> {
                 && matched.get(id) >= Some(&committed)
         };
         if let Some(&(id, _)) = quick.iter().filter(is_fit).min_by_key(|(_, it)| it.of_late) {
-            let (waited_ms, heir) = (waited.as_millis(), members.named(id));
-            tracing::warn!(waiting_for, waited_ms, heir, "the leader's disk is slow: handing over");
+            let (waited_ms, target) = (waited.as_millis(), members.named(id));
+            tracing::warn!(
+                waiting_for,
+                waited_ms,
+                target,
+                "the leader's disk is slow: handing over"
+            );
             return Some(id);
         }
     }

@@ -1,34 +1,30 @@
 //! Keeps a running Raft in line with what the state machine has asked for.
 
-use std::cmp::Reverse;
 use std::io;
 use std::pin::pin;
 
-use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval};
 
-use crate::members::id_of;
-use crate::node::{Node, Orders};
-use crate::raft::{Metrics, Raft, Vote};
-use crate::rpc::ask;
-use crate::rpc::messages::{MayLead, Standing};
-use crate::{Phase, Seat, Status, cost, election, pace, seating};
+use crate::adapter::{Metrics, Raft, Vote};
+use crate::node::{Controls, Node};
+use crate::transfer::{give_way, hand_over, slow_disk, slow_leader};
+use crate::{Phase, Status, Term, election, membership};
 
 /// Returns when this node leads and should not, and fails if Raft has.
-pub async fn steer(node: &Node, raft: &Raft) -> io::Result<()> {
+pub async fn supervise(node: &Node, raft: &Raft) -> io::Result<()> {
     // The vote, and not the metrics, which would wake this task several times for each entry.
     let mut votes = raft.watch_vote_progress();
-    let mut orders = node.orders.subscribe();
+    let mut controls = node.controls.subscribe();
     let mut ticks = interval(2 * node.settings.heartbeat());
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut silence = Silence::default();
     let mut elections = pin!(election::take_part(node, raft));
-    let mut slow_disk = pin!(pace::until_outpaced(node, raft));
-    let mut much_slower = pin!(cost::until_much_slower(node));
-    let mut seating = pin!(seating::keep_moving(node, raft));
-    let heir = loop {
-        let Orders { may_lead, purge_index, .. } = *orders.borrow_and_update();
+    let mut slow_disk = pin!(slow_disk::until_disk_is_slower(node, raft));
+    let mut much_slower = pin!(slow_leader::until_much_slower(node));
+    let mut membership = pin!(membership::keep_moving(node, raft));
+    let target = loop {
+        let Controls { may_lead, purge_index, .. } = *controls.borrow_and_update();
         let leading = publish_status(node, votes.get());
         if leading && !may_lead && !hand_over(node, raft).await {
             return Ok(());
@@ -46,13 +42,13 @@ pub async fn steer(node: &Node, raft: &Raft) -> io::Result<()> {
                 }
                 trim(node, raft, &now, purge_index).await?;
             }
-            heir = &mut slow_disk => break heir,
-            heir = &mut much_slower => break heir,
-            never = &mut seating => match never {},
-            _ = orders.changed() => {}
+            target = &mut slow_disk => break target,
+            target = &mut much_slower => break target,
+            never = &mut membership => match never {},
+            _ = controls.changed() => {}
         }
     };
-    give_way(node, raft, heir).await;
+    give_way(node, raft, target).await;
     Ok(())
 }
 
@@ -62,7 +58,7 @@ fn check(raft: &Raft) -> io::Result<()> {
 
 /// True if this node leads.
 fn publish_status(node: &Node, vote: Option<Vote>) -> bool {
-    let term = vote.map_or_else(|| node.log.look(|state| state.term), |it| it.leader_id.term);
+    let term = vote.map_or_else(|| node.log.look(|state| state.term), |it| Term(it.leader_id.term));
     let winner = vote.filter(|vote| vote.committed).map(|vote| vote.leader_id.voted_for);
     let mut leader = winner.and_then(|id| node.members().named(id).map(str::to_owned));
     let leading = leader.as_deref() == Some(node.name());
@@ -107,42 +103,4 @@ async fn trim(node: &Node, raft: &Raft, metrics: &Metrics, purge_index: u64) -> 
         raft.trigger().purge_log(purge_index).await.map_err(io::Error::other)?;
     }
     Ok(())
-}
-
-/// Offers the lead to the willing follower that has the most. False if this node still leads.
-pub async fn hand_over(node: &Node, raft: &Raft) -> bool {
-    let metrics = raft.metrics().borrow_watched().clone();
-    let (Some(progress), members) = (metrics.replication, node.members()) else { return true };
-
-    let heirs = members.seats().filter(|&(name, seat)| seat.votes() && name != node.name());
-    let mut heirs =
-        Vec::from_iter(heirs.map(|(name, seat)| (seat == Seat::Leaving, id_of(name), name)));
-    heirs.sort_by_key(|(is_leaving, id, _)| (*is_leaving, Reverse(progress.get(id).copied())));
-    let willing = join_all(heirs.iter().map(async |&(_, id, name)| {
-        let peer = node.transport.peer(name);
-        ask(&peer, MayLead, node.links.patience() / 2).await.unwrap_or(false).then_some(id)
-    }));
-    let Some(heir) = willing.await.into_iter().flatten().next() else { return false };
-    pass_to(node, raft, heir).await
-}
-
-/// Leaves the lead to a majority of other voters, that are quicker than this node.
-async fn give_way(node: &Node, raft: &Raft, heir: u64) {
-    // Raft itself will say so only once the slow disk holds the heir's term.
-    node.publish(|status| (status.leading, status.leader) = (false, None));
-    let two_syncs = 2 * pace::patience(node);
-    if !pass_to(node, raft, heir).await {
-        // The heir may be slow too. While it is elected, this node must neither egg on a rival nor,
-        // if only its archive or tree is stuck, win the lead back.
-        node.stand(Standing::default());
-        let _may_have_died = raft.shutdown().await;
-        sleep(two_syncs).await;
-    }
-}
-
-/// This node stays until the heir has won, because the heir may need its vote.
-async fn pass_to(node: &Node, raft: &Raft, heir: u64) -> bool {
-    let succeeded = |now: &Metrics| now.current_leader.is_some_and(|leader| leader != now.id);
-    raft.trigger().transfer_leader(heir).await.is_ok()
-        && raft.wait(Some(node.links.patience())).metrics(succeeded, "hand-over").await.is_ok()
 }

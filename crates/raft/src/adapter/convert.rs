@@ -11,12 +11,11 @@ use openraft::raft::{
 use openraft::vote::leader_id_std::CommittedLeaderId;
 use openraft::{EntryPayload, SnapshotMeta};
 
-use super::{Data, Tenant, Types, Vote};
+use super::{Data, NodeInfo, Receipt, Types, Vote};
 use crate::log::{Kind, Logged, Manifest};
 use crate::members::id_of;
-use crate::proposals::Receipt;
 use crate::rpc::messages::{self, Append, Appended, Ballot, RequestVote};
-use crate::{Command, LogId, Members};
+use crate::{Command, LogId, Members, Term};
 
 pub type RaftId = openraft::LogId<CommittedLeaderId<u64>>;
 pub type RaftEntry = EntryOf<Types>;
@@ -24,25 +23,29 @@ pub type RaftSnapshot = SnapshotOf<Types, Arc<Manifest>>;
 
 impl From<LogId> for RaftId {
     fn from(id: LogId) -> Self {
-        Self::new(id.term.into(), id.index)
+        Self::new(id.term.0.into(), id.index)
     }
 }
 
 impl From<RaftId> for LogId {
     fn from(id: RaftId) -> Self {
-        Self { term: id.committed_leader_id().term, index: id.index() }
+        Self { term: Term(id.committed_leader_id().term), index: id.index() }
     }
 }
 
 impl From<Vote> for messages::Vote {
     fn from(vote: Vote) -> Self {
-        Self { term: vote.leader_id.term, voter: vote.leader_id.voted_for, won: vote.committed }
+        Self {
+            term: Term(vote.leader_id.term),
+            voter: vote.leader_id.voted_for,
+            won: vote.committed,
+        }
     }
 }
 
 impl From<messages::Vote> for Vote {
     fn from(vote: messages::Vote) -> Self {
-        Self { committed: vote.won, ..Self::new(vote.term, vote.voter) }
+        Self { committed: vote.won, ..Self::new(vote.term.0, vote.voter) }
     }
 }
 
@@ -75,16 +78,16 @@ pub fn logged(entry: RaftEntry) -> (Logged, Option<Receipt>) {
 }
 
 /// Each node's id, whether it votes, and the rest.
-type Listed = Vec<(u64, bool, Tenant)>;
+type Listed = Vec<(u64, bool, NodeInfo)>;
 
 fn listed(membership: &MembershipOf<Types>) -> Listed {
     let votes = |id| membership.voter_ids().any(|voter| voter == id);
-    membership.nodes().map(|(&id, tenant)| (id, votes(id), tenant.clone())).collect()
+    membership.nodes().map(|(&id, info)| (id, votes(id), info.clone())).collect()
 }
 
 fn from_listed(listed: Listed) -> MembershipOf<Types> {
     let voters = listed.iter().filter(|(_, votes, _)| *votes).map(|(id, ..)| *id).collect();
-    let nodes = BTreeMap::from_iter(listed.into_iter().map(|(id, _, tenant)| (id, tenant)));
+    let nodes = BTreeMap::from_iter(listed.into_iter().map(|(id, _, info)| (id, info)));
     MembershipOf::<Types>::new(vec![voters], nodes).expect("every voter is among the nodes")
 }
 
@@ -98,14 +101,15 @@ pub fn decode(head: &[u8]) -> MembershipOf<Types> {
 }
 
 pub fn membership(members: &Members) -> MembershipOf<Types> {
-    let listed =
-        members.seats().map(|(name, seat)| (id_of(name), seat.votes(), Tenant::new(name, seat)));
+    let listed = members
+        .iter()
+        .map(|(name, state)| (id_of(name), state.votes(), NodeInfo::new(name, state)));
     from_listed(listed.collect())
 }
 
 pub fn members(membership: &MembershipOf<Types>) -> Members {
     let listed = listed(membership);
-    listed.iter().map(|(_, votes, tenant)| (tenant.name.as_str(), tenant.seat(*votes))).collect()
+    listed.iter().map(|(_, votes, info)| (info.name.as_str(), info.state(*votes))).collect()
 }
 
 /// As if the checkpoint's own entry had set them, which puts them before any later change.

@@ -1,0 +1,12 @@
+//! What a node measures of its links, its disk and its processor. Elections and transfers of the
+//! lead go by it, and safety never does.
+
+mod costs;
+pub mod disk_waits;
+mod links;
+pub mod pings;
+mod recent;
+
+pub use self::costs::Costs;
+pub use self::disk_waits::{DiskWait, DiskWaits};
+pub use self::links::Links;
