@@ -6,7 +6,7 @@ use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
 use rootbook_feed::{ClientSettings, FeedClient, Sources};
-use rootbook_io::{Host, MemoryDisk};
+use rootbook_io::{Host, NoDisk};
 use rootbook_protocol::{BatchNumber, Encoded, Evidence, Finding, Header, Keyring, SignedHeader};
 use rootbook_replica::{ACCEPTED_FILE, Comparison, EVIDENCE_FILE, Held};
 use tokio::sync::watch;
@@ -125,7 +125,7 @@ impl Heads {
     }
 
     fn feed(&self) -> Result<FeedClient> {
-        let (host, trust) = (Host::inline(MemoryDisk::new()), Arc::new(self.folder.trust()?));
+        let (host, trust) = (Host::inline(NoDisk), Arc::new(self.folder.trust()?));
         let (transport, trust) =
             (self.folder.transport(&RealPlatform, &self.name)?, watch::channel(trust).1);
         Ok(FeedClient::new(

@@ -9,7 +9,7 @@ use rootbook_client::status::status;
 use rootbook_feed::feed_server::cosignatures_of;
 use rootbook_feed::newest::{PATIENCE, newest};
 use rootbook_feed::{ClientSettings, FeedClient, FeedError, LiveTrust, Sources};
-use rootbook_io::{Host, MemoryDisk, Workers};
+use rootbook_io::{Host, NoDisk, Workers};
 use rootbook_protocol::Cosignature;
 use rootbook_protocol::{BatchId, BatchNumber, Header, SignedHeader};
 use rootbook_rpc::Transport;
@@ -90,7 +90,7 @@ impl Past {
     }
 
     pub(crate) fn diskless(workers: Arc<dyn Workers>) -> Host {
-        Host { workers, ..Host::inline(MemoryDisk::default()) }
+        Host { workers, ..Host::inline(NoDisk) }
     }
 
     pub(crate) fn on(
