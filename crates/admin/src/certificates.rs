@@ -13,11 +13,11 @@ use tokio::time::{Instant, sleep};
 
 use crate::Cluster;
 use crate::addresses::parse_address;
-use crate::chain;
 use crate::cluster::{AUTHORITY_KEY, EXCHANGE};
 use crate::config::{Config, ISSUED_PUBLIC_CERTIFICATE};
 use crate::files::{self, Readers};
 use crate::folder::{self, Folder, NEXT_KEY};
+use crate::x509;
 
 const NEXT_AUTHORITY_KEY: &str = "next-ca-key.pem";
 /// Several of a node's looks at its files.
@@ -60,9 +60,9 @@ impl Cluster {
                 "{name} is not a ledger node, worker, relay, proof server or the exchange; an auditor changes its key with `auditor enrol`"
             );
             ensure!(
-                files::is_there(&folder.0)?,
+                files::is_there(&folder.path)?,
                 "{} is missing: copy it here, without data/",
-                folder.0.display()
+                folder.path.display()
             );
             ensure!(
                 roster.second_key(name).is_none() || folder.has(NEXT_KEY)?,
@@ -236,7 +236,7 @@ impl Cluster {
 
 /// The operator may have put a certificate of their own under the same file name.
 fn has_issued(authority: &Authority, certificate_pem: &str) -> Result<bool> {
-    Ok(chain::first(certificate_pem)?.issuer == chain::first(&authority.certificate_pem())?.issuer)
+    Ok(x509::first(certificate_pem)?.issuer == x509::first(&authority.certificate_pem())?.issuer)
 }
 
 fn hosts(member: &Member) -> Result<Vec<String>> {

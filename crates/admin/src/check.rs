@@ -3,15 +3,15 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use rootbook_io::{Disk, ReadOnlyDisk};
 use rootbook_rpc::Role;
 use serde::Serialize;
 
-use crate::Cluster;
 use crate::config::Config;
 use crate::folder::{self, Folder};
+use crate::{Cluster, files};
 
 #[derive(Debug, Serialize)]
 pub struct Damage {
@@ -28,9 +28,14 @@ pub struct Checked {
 }
 
 /// Reads every stored byte of one node, or of each node in a cluster folder. It mends nothing.
-pub fn check(path: &Path) -> Result<Checked> {
-    let mut folders = vec![Folder(path.to_owned())];
-    if !folders[0].has(folder::CONFIG)? {
+///
+/// `data` is where that one node's data is, if not in its folder.
+pub fn check(path: &Path, data: Option<&Path>) -> Result<Checked> {
+    let mut folders = vec![Folder::at(path.to_owned()).with_data(data)];
+    if let Some(data) = data {
+        ensure!(folders[0].has(folder::CONFIG)?, "--data goes with one node's folder");
+        ensure!(files::is_there(data)?, "{} is missing", data.display());
+    } else if !folders[0].has(folder::CONFIG)? {
         let cluster = Cluster::open(path)?;
         folders = cluster.nodes()?.iter().map(|name| cluster.folder(name)).collect();
     }
@@ -41,8 +46,8 @@ pub fn check(path: &Path) -> Result<Checked> {
 
 fn check_node(folder: &Folder) -> Result<(String, Vec<Damage>)> {
     let Config { name, role, .. } = Config::read(folder)?;
-    let data = folder.file(folder::DATA);
-    let spots = if folder.has(folder::DATA)? { damaged_spots(&data, role) } else { Ok(Vec::new()) };
+    let data = folder.data();
+    let spots = if files::is_there(&data)? { damaged_spots(&data, role) } else { Ok(Vec::new()) };
     let damage = |rootbook_io::Damage { file, offset, problem }| Damage {
         node: name.clone(),
         file: data.join(file),

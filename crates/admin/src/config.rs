@@ -201,7 +201,8 @@ impl Public {
     pub fn exposure(&self, folder: &Folder) -> Result<Exposure> {
         Ok(match (&self.certificate, &self.key) {
             (Some(certificate), Some(key)) => {
-                let [chain, key] = [certificate, key].map(|file| files::read(&folder.0.join(file)));
+                let [chain, key] =
+                    [certificate, key].map(|file| files::read(&folder.path.join(file)));
                 let (chain, key) =
                     (chain.context("`public.certificate`")?, key.context("`public.key`")?);
                 let usable = PublicCertificate::new(&chain, &key);

@@ -54,7 +54,7 @@ impl Cluster {
             let former = self.folder(name).roster().ok();
             let former = former.and_then(|roster| Some(roster.named(name)?.role));
             let has_voted = role == Role::Ledger
-                && self.folder(EXCHANGE).edition()?.ledger_nodes_ever().contains(name);
+                && self.folder(EXCHANGE).signed_roster()?.ledger_nodes_ever().contains(name);
             ensure!(former == Some(role) || has_voted, "there is no {role} node named {name}");
             return Ok(None);
         };

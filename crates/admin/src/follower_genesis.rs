@@ -10,7 +10,7 @@ use rootbook_replica::FollowerSlice;
 use rootbook_rpc::Role;
 
 use crate::config::Config;
-use crate::folder::{self, Folder};
+use crate::folder::Folder;
 use crate::identity::form_of;
 
 /// The folder of a proof server or an auditor, and what it follows.
@@ -23,7 +23,7 @@ pub struct FollowerGenesis {
 impl FollowerGenesis {
     /// `None` for a ledger node or its worker.
     pub fn of(node: &Path) -> Result<Option<Self>> {
-        let folder = Folder(node.to_owned());
+        let folder = Folder::at(node.to_owned());
         let Config { role, name, .. } = Config::read(&folder)?;
         let form = match (role, form_of(role)) {
             (Role::Ledger | Role::Worker, _) => return Ok(None),
@@ -47,12 +47,12 @@ impl FollowerGenesis {
         loading: Loading,
     ) -> Result<u64> {
         let held = self.held.unwrap_or(slicing.all());
-        let data = self.folder.file(folder::DATA);
+        let data = self.folder.data();
         if data.read_dir().is_ok_and(|mut files| files.next().is_some()) {
             bail!("{} is not empty", data.display());
         }
         let disk = OsDisk::lock(&data)?;
-        let loading = Loading { scratch: self.folder.0, ..loading };
+        let loading = Loading { scratch: data, ..loading };
         let sorted = Sorted::of_slices(dump, secret, &loading, (slicing, held))?;
         let assets = sorted.assets().clone();
         let counts = sorted.slices(slicing, |slice, runs| {

@@ -20,9 +20,11 @@ use tokio::time::{sleep, timeout};
 
 use crate::config::Config;
 use crate::files::{self, Draft, Readers};
-use crate::folder::{self, Folder};
+use crate::folder::Folder;
 
 const PENDING: &str = "genesis.json";
+/// In the data folder of a node that gave up its genesis, and cannot remove [`PENDING`].
+const FORGONE: &str = "genesis-forgone";
 /// Long enough that a service manager does not take the restarts for a crash loop, and give up.
 const PEERS_PATIENCE: Duration = Duration::from_secs(12);
 const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
@@ -54,7 +56,7 @@ pub(crate) fn defer(folder: &Folder, charter: &Charter, root: Root) -> Result<()
 }
 
 pub(crate) fn is_pending(folder: &Folder) -> Result<bool> {
-    Ok(files::is_there(&folder.file(PENDING))? && files::is_free(&folder.file(folder::DATA))?)
+    Ok(files::is_there(&folder.file(PENDING))? && files::is_free(&folder.data())?)
 }
 
 /// A folder that is still waiting for genesis may be a copy that replaces a lost machine. If the
@@ -73,11 +75,21 @@ pub(crate) async fn forgo_if_founded(folder: &Folder, transport: &Transport) -> 
     };
     if timeout(PEERS_PATIENCE, until_founded).await.is_ok() {
         tracing::info!("the other nodes have the ledger, so this one will copy it");
-        let order = folder.file(PENDING);
-        std::fs::remove_file(&order)
-            .with_context(|| format!("cannot remove {}", order.display()))?;
+        if folder.is_read_only() {
+            Folder::at(folder.data()).made()?.write(FORGONE, "", Readers::Anyone)?;
+        }
+        end_pending(folder)?;
     }
     Ok(())
+}
+
+/// A read-only folder keeps the file, which means nothing once the data folder holds anything.
+fn end_pending(folder: &Folder) -> Result<()> {
+    if folder.is_read_only() {
+        return Ok(());
+    }
+    let file = folder.file(PENDING);
+    std::fs::remove_file(&file).with_context(|| format!("cannot remove {}", file.display()))
 }
 
 /// Most disks of a new cluster must be made by genesis, or the roll call waits for an operator.
@@ -95,12 +107,13 @@ async fn is_founded(transport: &Transport) -> bool {
 /// It works once. A node that later loses its disk must learn the history from its peers.
 pub fn make_genesis(
     node: &Path,
+    data: Option<&Path>,
     secret: Option<Secret>,
     dump: Dump,
     loading: Loading,
 ) -> Result<Commitment> {
-    let folder = Folder(node.to_owned());
-    let (order, data) = (folder.file(PENDING), folder.file(folder::DATA));
+    let folder = Folder::at(node.to_owned()).with_data(data);
+    let (order, data) = (folder.file(PENDING), folder.data());
     ensure!(
         files::is_there(&order)?,
         "{} is not a ledger node or a worker that is waiting for genesis",
@@ -116,7 +129,7 @@ pub fn make_genesis(
     let range = folder.roster()?.named(&name).and_then(Member::slices);
     let draft = Draft::of(&data)?;
     let homes = [(range.unwrap_or(charter.slicing.all()), draft.path().to_owned())];
-    let loading = Loading { scratch: node.to_owned(), ..loading };
+    let loading = Loading { scratch: draft.path().to_owned(), ..loading };
     let books = Books::write(&homes, folder.trust()?.ledger, &charter, &secret, dump, &loading)?;
     let made = books.commitment(homes[0].0);
     ensure!(
@@ -129,8 +142,7 @@ pub fn make_genesis(
         books.found(&folder, draft.path(), &charter)?;
     }
     draft.finish()?;
-    std::fs::remove_file(&order).with_context(|| format!("cannot remove {}", order.display()))?;
-    Ok(made)
+    end_pending(&folder).map(|()| made)
 }
 
 /// The books at genesis, as the first header binds them.

@@ -10,7 +10,6 @@ use rootbook_protocol::{BatchNumber, LedgerId, Root, Secret, SigningKey, Slicing
 use rootbook_rpc::{Authority, NodeKey, Role, Roster};
 
 use crate::cluster::{AUTHORITY_KEY, EXCHANGE, TERMS, Terms};
-use crate::edition::Edition;
 use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
 use crate::genesis::{self, Books, Charter};
@@ -18,6 +17,7 @@ use crate::identity::{dialling_member, trusted_auditor};
 use crate::plan::Plan;
 use crate::seat::Seat;
 use crate::{Cluster, Platform, RealPlatform, vitals};
+use rootbook_client::folder::SignedRoster;
 
 /// A node's folder takes a dozen syncs, and a disk does many at once for the price of one.
 const FOLDERS_AT_ONCE: usize = 64;
@@ -57,7 +57,7 @@ pub fn init_on(
     let writers = rayon::ThreadPoolBuilder::new().num_threads(seats.len().min(FOLDERS_AT_ONCE));
     writers.build()?.install(|| seats.par_iter().zip(&founding.keys).try_for_each(write_node))?;
     for (seat, port) in seats.iter().zip(plan.monitor_port.into_iter().flat_map(|first| first..)) {
-        vitals::assign_port(&Folder(draft.path().join(&seat.name)), port)?;
+        vitals::assign_port(&Folder::at(draft.path().join(&seat.name)), port)?;
     }
     let loading = Loading { scratch: draft.path().to_owned(), ..loading };
     let Commitment { root, entries } = founding.write_genesis(dump, &loading)?;
@@ -76,7 +76,7 @@ struct Founding<'a> {
     exchange_key: NodeKey,
     /// One for each seat.
     keys: Vec<NodeKey>,
-    edition: Edition,
+    edition: SignedRoster,
     trust: Trust,
 }
 
@@ -96,7 +96,7 @@ impl<'a> Founding<'a> {
         let auditors = members.iter().filter_map(trusted_auditor).collect();
         let authority = Authority::new(platform.new_key());
         Ok(Self {
-            edition: Edition::sign(&Roster::new(members)?, 1, None, authority.key())?,
+            edition: SignedRoster::sign(&Roster::new(members)?, 1, None, authority.key())?,
             plan,
             path,
             secret: plan.secret.unwrap_or_else(|| Secret(platform.random())),
@@ -110,8 +110,8 @@ impl<'a> Founding<'a> {
     }
 
     fn write_member(&self, name: &str) -> Result<Folder> {
-        let folder = Folder(self.path.join(name));
-        files::make_private_folder(&folder.0)?;
+        let folder = Folder::at(self.path.join(name));
+        files::make_private_folder(&folder.path)?;
         folder.write_roster(&self.edition)?;
         Ok(folder)
     }
@@ -122,7 +122,7 @@ impl<'a> Founding<'a> {
     }
 
     fn write_exchange(&self) -> Result<()> {
-        Folder(self.path.to_owned()).write_trust(&self.trust)?;
+        Folder::at(self.path.to_owned()).write_trust(&self.trust)?;
         let folder = self.write_member(EXCHANGE)?;
         folder.write_credentials(&self.authority.issue(EXCHANGE, &[], &self.exchange_key)?)?;
         self.write_ledger_keys(&folder)?;
@@ -142,7 +142,7 @@ impl<'a> Founding<'a> {
     fn split_keys(&mut self) -> Result<()> {
         let cluster = Cluster::open(self.path)?.on(self.platform.clone());
         cluster.split_keys()?;
-        (self.edition, self.trust) = (cluster.folder(EXCHANGE).edition()?, cluster.trust()?);
+        (self.edition, self.trust) = (cluster.folder(EXCHANGE).signed_roster()?, cluster.trust()?);
         Ok(())
     }
 
@@ -163,8 +163,8 @@ impl<'a> Founding<'a> {
             voters: voters.collect(),
         };
         let Self { plan, secret, trust, .. } = self;
-        let (folder, all) = (|name: &str| Folder(self.path.join(name)), charter.slicing.all());
-        let data = |name: &str| folder(name).file(folder::DATA);
+        let (folder, all) = (|name: &str| Folder::at(self.path.join(name)), charter.slicing.all());
+        let data = |name: &str| folder(name).data();
         // Who holds a ledger node's tree: its workers, or else itself.
         let holders = |node: &str| {
             let workers = self.edition.roster.workers_of(node);

@@ -15,17 +15,9 @@
 
 // The folder's files.
 mod addresses;
-mod chain;
 mod cluster;
 mod config;
-mod edition;
-mod fields;
-mod files;
-mod folder;
 mod identity;
-mod platform;
-mod seen;
-mod sent;
 
 // Founding a cluster.
 mod follower_genesis;
@@ -46,16 +38,17 @@ mod provers;
 mod rosters;
 mod signing;
 mod split_keys;
+mod unlisted;
 mod workers;
 
 // Running one node.
-mod membership;
 mod node;
 mod process;
 mod reload;
 mod retention;
 mod roles;
 mod service;
+mod settings;
 mod vitals;
 
 // Running them all.
@@ -71,6 +64,9 @@ mod heads;
 mod open_auditor;
 
 pub mod monitor;
+pub mod reconcile;
+
+use rootbook_client::folder::{fields, files, member as folder, membership, x509};
 
 pub use backup::{Backup, Restored, Restoring, verify_backup};
 pub use certificates::Rotated;
@@ -86,9 +82,8 @@ pub use node::Node;
 pub use open_auditor::{OpenAuditor, SavedTotals};
 pub use pins::{Pinned, Survey};
 pub use plan::Plan;
-pub use platform::{Platform, RealPlatform};
 pub use process::{raise_file_limit, stop_signal};
-pub use seen::SeenKeeper;
+pub use rootbook_client::folder::{Platform, RealPlatform, SeenKeeper};
 pub use supervisor::Supervisor;
 pub use vitals::plain_port;
 pub use workers::{NewWorker, Split};

@@ -5,10 +5,12 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use rootbook_client::folder::polling;
 use rootbook_feed::newest::{PATIENCE, newest};
 use rootbook_protocol::{Auditor, BatchNumber, Form, PublicKey, Slicing, Trust};
 use rootbook_rpc::{Member, NodeKey, Part, Role, Roster};
 
+use crate::Cluster;
 use crate::addresses::{address, listen_address, parse_address};
 use crate::cluster::EXCHANGE;
 use crate::config::Config;
@@ -16,7 +18,6 @@ use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
 use crate::identity::{dialling_member, role_of};
 use crate::split_keys::RESERVED;
-use crate::{Cluster, reload};
 
 /// Whom [`Cluster::revoke`] shuts out.
 #[derive(Clone, Debug, Default)]
@@ -36,7 +37,7 @@ pub struct Revoking {
 pub fn make_auditor(path: &Path, name: &str, form: Form, key: &NodeKey) -> Result<PublicKey> {
     Roster::new(vec![dialling_member(name, role_of(form), key.public())])?;
     let draft = Draft::of(path)?.private()?;
-    let folder = Folder(draft.path().to_owned());
+    let folder = Folder::at(draft.path().to_owned());
     folder.write(folder::KEY, key.to_pem(), Readers::Owner)?;
     folder.write(folder::CERTIFICATE, key.self_signed(name)?, Readers::Anyone)?;
     Config::new(name, role_of(form), "localhost").write(&folder)?;
@@ -87,11 +88,11 @@ impl Cluster {
         }
         set_requirement(&mut trust, require, &roster, self.slicing()?)?;
 
-        if !files::is_there(&pack.0)? {
-            files::make_private_folder(&pack.0)?;
+        if !files::is_there(&pack.path)? {
+            files::make_private_folder(&pack.path)?;
         }
         self.publish(&roster, &trust)?;
-        Ok(pack.0)
+        Ok(pack.path)
     }
 
     fn roster_with(&self, new: Member) -> Result<Roster> {
@@ -135,10 +136,10 @@ impl Cluster {
                 // cosignatures.
                 let (roster, trust) = self.without_auditor(revoking, &names, newest().await?)?;
                 self.require_up_to_date(&roster, &trust)?;
-                self.hand_out(&self.edition_of(&roster)?)?;
+                self.hand_out(&self.signed(&roster)?)?;
                 self.spread().await?;
                 // Feed servers of 0.3.0 take no push, but look at their files.
-                tokio::time::sleep(2 * reload::PERIOD).await;
+                tokio::time::sleep(2 * polling::PERIOD).await;
                 newest().await?
             }
         };
@@ -211,7 +212,7 @@ impl Cluster {
 
     /// Keeps two changes from each overwriting the other.
     pub(crate) fn lock(&self) -> Result<File> {
-        let path = self.folder(EXCHANGE).0;
+        let path = self.folder(EXCHANGE).path;
         let locked = File::open(&path).and_then(|folder| folder.lock().map(|()| folder));
         locked.with_context(|| format!("cannot lock {}", path.display()))
     }

@@ -1,6 +1,5 @@
 //! Writing the folder of a new ledger node, relay or proof server, and listing it.
 
-use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,8 +10,7 @@ use rootbook_rpc::{Member, Part, Role, Roster};
 use crate::Cluster;
 use crate::addresses::{address, parse_address};
 use crate::cluster::EXCHANGE;
-use crate::files::{self, Draft};
-use crate::folder::{self, Folder};
+use crate::folder::Folder;
 use crate::members::add_member;
 use crate::plan::MOST_PROVERS;
 use crate::seat::Seat;
@@ -64,19 +62,16 @@ impl Cluster {
                 has.eq(wanted),
                 "{name} is at {at} already, with other workers: change those with `ledger split` or `ledger unsplit`"
             );
-            return self.publish(&old, &trust).map(|()| (name.clone(), self.folder(name).0));
+            return self.publish(&old, &trust).map(|()| (name.clone(), self.folder(name).path));
         }
         require_room(&old, &seat)?;
         let mut members = old.members().to_vec();
         add_member(&mut members, new);
         let workers = self.worker_seats(&seat.name, workers, &members)?;
 
-        let (path, authority) = (self.folder(&seat.name).0, self.authority()?);
-        if files::is_there(&path)? {
-            fs::remove_dir_all(&path)?;
-        }
-        let draft = Draft::of(&path)?.private()?;
-        let folder = Folder(draft.path().to_owned());
+        let (path, authority) = (self.folder(&seat.name).path, self.authority()?);
+        let draft = self.draft_of_member(&path)?;
+        let folder = Folder::at(draft.path().to_owned());
         seat.furnish(&folder, &key, &authority, None, self.max_rows()?)?;
         if role == Role::Ledger {
             folder.write_secret(&self.secret()?)?;
@@ -95,18 +90,12 @@ impl Cluster {
         self.publish(&roster, &trust).map(|()| (seat.name, path))
     }
 
-    /// The first that no member has had. A run that was cut short leaves a folder with no roster
-    /// and no data, whose key nobody knows.
+    /// The first that no member has had.
     fn free_name(&self, role: Role, roster: &Roster) -> Result<String> {
-        let edition = self.folder(EXCHANGE).edition()?;
+        let edition = self.folder(EXCHANGE).signed_roster()?;
         let taken = edition.ledger_nodes_ever();
         for name in (1..).map(|number| format!("{role}-{number}")) {
-            let folder = self.folder(&name);
-            let is_free = !folder.is_there()?
-                || !folder.has(folder::ROSTER)?
-                    && folder.has(folder::CONFIG)?
-                    && files::is_free(&folder.file(folder::DATA))?;
-            if is_free && roster.named(&name).is_none() && !taken.contains(&*name) {
+            if self.is_name_free(&name, roster)? && !taken.contains(&*name) {
                 return Ok(name);
             }
         }

@@ -32,7 +32,12 @@ pub struct Node {
 
 impl Node {
     pub fn open(path: &Path) -> Result<Self> {
-        let folder = Folder(path.to_owned());
+        Self::with_data(path, None)
+    }
+
+    /// With `data`, the node keeps there all that it writes, and only reads `path`.
+    pub fn with_data(path: &Path, data: Option<&Path>) -> Result<Self> {
+        let folder = Folder::at(path.to_owned()).with_data(data);
         ensure!(
             folder.has(folder::CONFIG)?,
             "{} is not a node's folder, such as DIR/ledger-1: it has no {}",

@@ -8,7 +8,7 @@ use rootbook_rpc::Roster;
 
 use crate::Cluster;
 use crate::cluster::EXCHANGE;
-use crate::issuing::ISSUER;
+use crate::cluster::ISSUER;
 
 impl Cluster {
     /// The members' copies, by folder. One that cannot be read is in force nowhere, and the next
@@ -35,7 +35,7 @@ impl Cluster {
                 );
             }
         }
-        let later = self.later_copy(roster, &self.folder(EXCHANGE).edition()?);
+        let later = self.later_copy(roster, &self.folder(EXCHANGE).signed_roster()?);
         if let Some((name, _)) = later.filter(|(_, copy)| copy.roster != *roster) {
             bail!(
                 "{name}/roster.toml has a change that {EXCHANGE}/roster.toml lacks, so that is an old \

@@ -1,10 +1,9 @@
 //! Takes up changes to a running member's files. A faulty file leaves the last good one in force.
 
-use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rootbook_client::folder::polling::on_change;
 use rootbook_io::Metrics;
 use rootbook_protocol::Trust;
 use rootbook_rpc::Exposure;
@@ -12,9 +11,7 @@ use tokio::sync::watch;
 
 use crate::config::Public;
 use crate::folder::{self, Folder};
-use crate::{Platform, chain, files};
-
-pub const PERIOD: Duration = Duration::from_millis(500);
+use crate::{Platform, files, x509};
 
 pub async fn trust(platform: Arc<dyn Platform>, folder: Folder, trust: watch::Sender<Arc<Trust>>) {
     on_change(platform, [folder.file(folder::TRUST)], move || {
@@ -38,7 +35,7 @@ pub fn public_certificate(
     metrics: &Metrics,
 ) -> impl Future<Output = ()> + Send + use<> {
     let paths = public.certificate.as_ref().zip(public.key.as_ref());
-    let paths = paths.map(|(chain, key)| [chain, key].map(|path| folder.0.join(path)));
+    let paths = paths.map(|(chain, key)| [chain, key].map(|path| folder.path.join(path)));
     let (exposure, metrics) = (exposure.clone(), metrics.clone());
     async move {
         let (Exposure::Tls(served), Some([chain, key])) = (exposure, paths) else { return };
@@ -50,7 +47,7 @@ pub fn public_certificate(
             let until =
                 valid_until(&chain_pem).with_context(|| format!("in {}", chain.display()))?;
             served.renew(&chain_pem, &files::read(&key)?)?;
-            expiry.set(chain::expiry(&chain_pem).unwrap_or(0) as f64);
+            expiry.set(x509::expiry(&chain_pem).unwrap_or(0) as f64);
             tracing::info!(until, "serving the public certificate");
             Ok(())
         })
@@ -60,56 +57,17 @@ pub fn public_certificate(
 
 /// Fails unless the first certificate is valid now, since every browser would refuse it.
 fn valid_until(chain_pem: &str) -> Result<String> {
-    let validity = chain::first(chain_pem)?.validity;
+    let validity = x509::first(chain_pem)?.validity;
     let (from, until) = (validity.not_before, validity.not_after);
     ensure!(validity.is_valid(), "the certificate is valid only from {from} to {until}");
     Ok(until.to_string())
 }
 
-/// Calls `take_up`, which may block, once soon and then whenever any of the files has changed.
-async fn on_change<const N: usize>(
-    platform: Arc<dyn Platform>,
-    paths: [PathBuf; N],
-    take_up: impl FnMut() -> Result<()> + Send + 'static,
-) {
-    on_change_of(platform, move || contents(&paths), take_up).await;
-}
-
-pub(crate) fn contents<const N: usize>(paths: &[PathBuf; N]) -> [Option<Vec<u8>>; N] {
-    paths.each_ref().map(|path| std::fs::read(path).ok())
-}
-
-/// Like [`on_change`], for whatever `observe` gives.
-pub(crate) async fn on_change_of<T: PartialEq + Send + 'static>(
-    platform: Arc<dyn Platform>,
-    observe: impl Fn() -> T + Send + 'static,
-    take_up: impl FnMut() -> Result<()> + Send + 'static,
-) {
-    let (mut seen, mut take_up, mut complaint) = (None, take_up, None);
-    let mut look = move || {
-        let has_changed = seen.replace(observe()) != seen;
-        // A refusal may pass by itself, as when a certificate's first day comes.
-        if has_changed || complaint.is_some() {
-            let refusal = take_up().err().map(|error| format!("{error:#}"));
-            if let Some(refusal) = refusal.as_ref().filter(|_| refusal != complaint) {
-                tracing::error!("a changed file is ignored: {refusal:?}");
-            }
-            complaint = refusal;
-        }
-    };
-    loop {
-        tokio::time::sleep(PERIOD).await;
-        let job = move || {
-            look();
-            look
-        };
-        let Ok(again) = platform.blocking(job).await else { return };
-        look = again;
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use rootbook_client::folder::polling::PERIOD;
     use rootbook_rpc::{Authority, NodeKey};
     use tokio::time::{sleep, timeout};
 
@@ -119,7 +77,7 @@ mod tests {
     #[tokio::test]
     async fn only_a_certificate_that_is_served_sets_the_expiry() {
         let scratch = tempfile::tempdir().unwrap();
-        let folder = Folder(scratch.path().to_owned());
+        let folder = Folder::at(scratch.path().to_owned());
         let issue = || Authority::new(NodeKey::generate()).issue("a", &[], &NodeKey::generate());
         let (first, mut second) = (issue().unwrap(), issue().unwrap());
         let (mut public, metrics) = (Public::new(String::new(), false), Metrics::default());

@@ -57,7 +57,7 @@ impl Retention {
     /// Puts back in `settings`, which were read from `text`, what a cut could have taken.
     pub fn uphold(folder: &Folder, text: &str, settings: &mut Table) -> Self {
         // Damage in `data/` must never stop a node, and the next note mends it.
-        let noted = files::parse(&folder.file(folder::DATA).join(NOTE), str::parse::<Table>);
+        let noted = files::parse(&folder.data().join(NOTE), str::parse::<Table>);
         let noted = noted.unwrap_or_default();
         // A number that one more digit would change stands at the very end.
         let longer = format!("{text}0").parse::<Table>().ok();
@@ -100,7 +100,7 @@ impl Retention {
                 folder::CONFIG
             );
         }
-        let path = folder.file(folder::DATA).join(NOTE);
+        let path = folder.data().join(NOTE);
         if !self.is_noted
             && let Err(error) = files::replace(&path, self.in_force.to_string(), Readers::Anyone)
         {

@@ -12,10 +12,10 @@ use tokio_util::sync::CancellationToken;
 use toml::{Table, Value};
 
 use crate::config::Config;
-use crate::fields;
 use crate::folder::{self, Folder};
 use crate::genesis;
 use crate::identity::form_of;
+use crate::settings::from_settings;
 
 /// A role with all that it takes from its folder, checked before anything starts.
 #[allow(clippy::large_enum_variant, reason = "a process has one")]
@@ -139,7 +139,7 @@ fn settings<T: Default + Serialize + DeserializeOwned>(
     }
     let mut table = Table::try_from(T::default())?;
     overlay(&mut table, &config.settings);
-    fields::from_settings(table).with_context(|| in_config(folder))
+    from_settings(table).with_context(|| in_config(folder))
 }
 
 fn in_config(folder: &Folder) -> String {

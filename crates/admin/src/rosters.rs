@@ -13,11 +13,11 @@ use rootbook_rpc::{Peer, ROSTER_PATH, Roster, Transport};
 
 use crate::Cluster;
 use crate::cluster::EXCHANGE;
-use crate::edition::Edition;
+use crate::cluster::ISSUER;
 use crate::files::{self, Readers};
 use crate::folder::{self, Folder};
-use crate::issuing::ISSUER;
 use crate::membership::{ask_for_later, servers};
+use rootbook_client::folder::SignedRoster;
 
 /// A push is answered after a sync.
 const PUSH_PATIENCE: Duration = Duration::from_secs(3);
@@ -45,14 +45,14 @@ impl Cluster {
         let (authorities, servers) = (folder.authorities()?, servers(&transport));
         let ask = async |peer: &Peer| {
             let text = ask_for_later(peer, 0).await.ok()??;
-            Some((peer.name().to_owned(), Edition::verify(&text, &authorities).ok()?))
+            Some((peer.name().to_owned(), SignedRoster::verify(&text, &authorities).ok()?))
         };
         let held = Vec::from_iter(join_all(servers.iter().map(ask)).await.into_iter().flatten());
-        let own = folder.edition()?;
+        let own = folder.signed_roster()?;
         let later = held.iter().map(|(_, it)| it).filter(|it| it.follows(&own));
         later.max_by_key(|it| it.number).map_or(Ok(()), |newest| folder.advance_roster(newest))?;
 
-        let own = folder.edition()?;
+        let own = folder.signed_roster()?;
         let unknown = Vec::from_iter(held.iter().filter(|(_, it)| !own.follows(it)));
         let Some((_, theirs)) = unknown.first() else { return Ok(()) };
         let holders = Vec::from_iter(unknown.iter().map(|(name, _)| &**name)).join(", ");
@@ -69,15 +69,14 @@ impl Cluster {
 
     /// Pushes the exchange's roster to every server, and gives those that have not taken it.
     pub async fn spread(&self) -> Result<Vec<String>> {
-        Ok(push(&self.transport()?, &self.folder(EXCHANGE).edition()?).await)
+        Ok(push(&self.transport()?, &self.folder(EXCHANGE).signed_roster()?).await)
     }
 
     /// Writes both to every member's folder that is here. The exchange's trust file follows the
     /// others', so that an unfinished change shows as not made.
     pub(crate) fn publish(&self, roster: &Roster, trust: &Trust) -> Result<()> {
         self.require_up_to_date(roster, trust)?;
-        let (edition, authorities) =
-            (self.edition_of(roster)?, self.folder(EXCHANGE).authorities()?);
+        let (edition, authorities) = (self.signed(roster)?, self.folder(EXCHANGE).authorities()?);
         // It is about to replace everybody's.
         ensure!(
             edition.is_signed_by(&authorities),
@@ -95,7 +94,7 @@ impl Cluster {
     }
 
     /// The exchange's copy goes first. Any other may spread at once, and cannot be taken back.
-    pub(crate) fn hand_out(&self, edition: &Edition) -> Result<()> {
+    pub(crate) fn hand_out(&self, edition: &SignedRoster) -> Result<()> {
         self.folder(EXCHANGE).write_roster(edition)?;
         reached!("roster: only the exchange has the new one");
         let folders = self.other_folders(&edition.roster)?;
@@ -103,9 +102,9 @@ impl Cluster {
     }
 
     /// The newest edition if that says the same, or else the next.
-    pub(crate) fn edition_of(&self, roster: &Roster) -> Result<Edition> {
+    pub(crate) fn signed(&self, roster: &Roster) -> Result<SignedRoster> {
         let exchange = self.folder(EXCHANGE);
-        let (own, authorities) = (exchange.edition()?, exchange.authorities()?);
+        let (own, authorities) = (exchange.signed_roster()?, exchange.authorities()?);
         let newest = self.later_copy(roster, &own).map_or(own, |(_, copy)| copy);
         if newest.roster == *roster && newest.is_signed_by(&authorities) {
             return Ok(newest);
@@ -114,14 +113,18 @@ impl Cluster {
         let number = newest.number.saturating_add(1).max(self.platform().clock().unix_ms());
         // The newest, so that whoever takes a roster with its certificates' keys has it in `ca.pem`.
         let authority = self.authority().context("only the authority can sign a roster")?;
-        Edition::sign(roster, number, Some(&newest), authority.key())
+        SignedRoster::sign(roster, number, Some(&newest), authority.key())
     }
 
     /// The newest copy in a member's folder, with that member, of those that `own` does not follow.
-    pub(crate) fn later_copy(&self, roster: &Roster, own: &Edition) -> Option<(String, Edition)> {
+    pub(crate) fn later_copy(
+        &self,
+        roster: &Roster,
+        own: &SignedRoster,
+    ) -> Option<(String, SignedRoster)> {
         let names = roster.members().iter().map(|member| &member.name);
         let copies =
-            names.filter_map(|name| Some((name.clone(), self.folder(name).edition().ok()?)));
+            names.filter_map(|name| Some((name.clone(), self.folder(name).signed_roster().ok()?)));
         copies.filter(|(_, copy)| !own.follows(copy)).max_by_key(|(_, copy)| copy.number)
     }
 
@@ -129,7 +132,7 @@ impl Cluster {
         let mut folders = Vec::new();
         for member in roster.members().iter().filter(|member| member.name != EXCHANGE) {
             let folder = self.folder(&member.name);
-            folders.extend(files::is_there(&folder.0)?.then_some(folder));
+            folders.extend(files::is_there(&folder.path)?.then_some(folder));
         }
         Ok(folders)
     }
@@ -143,7 +146,7 @@ fn differences(one: &Roster, other: &Roster) -> String {
 }
 
 /// Gives the servers that have not taken it.
-pub(crate) async fn push(transport: &Transport, edition: &Edition) -> Vec<String> {
+pub(crate) async fn push(transport: &Transport, edition: &SignedRoster) -> Vec<String> {
     let offer = async |peer: Peer| {
         let call = peer.post(ROSTER_PATH, edition.text.clone()).repeatable().timeout(PUSH_PATIENCE);
         let error = call.send().await.err()?;

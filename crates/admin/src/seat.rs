@@ -6,7 +6,7 @@ use rootbook_rpc::{Authority, Member, NodeKey, Part, Role};
 use crate::addresses::{address, is_loopback, listen_address};
 use crate::config::{Config, Public};
 use crate::files;
-use crate::folder::{self, Folder};
+use crate::folder::Folder;
 
 pub(crate) struct Seat {
     pub name: String,
@@ -71,7 +71,7 @@ impl Seat {
         config.write(folder)?;
         match self.role {
             Role::Ledger | Role::Worker => Ok(()),
-            _ => files::make_private_folder(&folder.file(folder::DATA)),
+            _ => files::make_private_folder(&folder.data()),
         }
     }
 }

@@ -8,9 +8,9 @@ use rootbook_rpc::{BACKUP, MONITOR, Role, Transport};
 
 use crate::Cluster;
 use crate::cluster::EXCHANGE;
+use crate::cluster::ISSUER;
 use crate::folder::{self, Purpose};
 use crate::identity::dialling_member;
-use crate::issuing::ISSUER;
 use crate::members::add_member;
 use crate::signing::OFFLINE;
 
@@ -26,7 +26,7 @@ impl Cluster {
         for name in RESERVED {
             let is_taken = old.named(name).is_some_and(|member| member.role != Role::Exchange)
                 || self.folder(name).has(folder::DATA)?;
-            let path = self.folder(name).0;
+            let path = self.folder(name).path;
             ensure!(!is_taken, "{} is needed for keys: move what is there", path.display());
         }
         self.add_secret_checks()?;
@@ -47,7 +47,7 @@ impl Cluster {
             let name = self.folder(OFFLINE).made()?.write_signing_key(number, &key)?;
             fs::remove_file(exchange.file(&name))?;
         }
-        Ok(fs::File::open(&exchange.0)?.sync_all()?)
+        Ok(fs::File::open(&exchange.path)?.sync_all()?)
     }
 
     fn add_secret_checks(&self) -> Result<()> {

@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::addresses::{LOOPBACK, address, is_loopback, parse_address};
 use crate::config::{Config, Monitor};
-use crate::folder::{self, Folder};
+use crate::folder::Folder;
 use crate::{Cluster, Platform};
 
 const SAMPLE_PERIOD: Duration = Duration::from_secs(2);
@@ -90,7 +90,7 @@ impl Sampler {
         budget.set((config.machine.memory_mib() << 20) as f64);
 
         let sampler = Self {
-            data: folder.file(folder::DATA),
+            data: folder.data(),
             disk_free: metrics.gauge("disk_free_bytes", "Free on the disk that holds data/"),
             disk_size: metrics.gauge("disk_size_bytes", "The size of the disk that holds data/"),
             system: System::new().ok(),

@@ -10,7 +10,6 @@ use serde::Serialize;
 
 use crate::Cluster;
 use crate::addresses::{address, parse_address};
-use crate::files::Draft;
 use crate::folder::Folder;
 use crate::members::add_member;
 use crate::seat::Seat;
@@ -55,6 +54,12 @@ impl Cluster {
         let sets = old.worker_sets(head);
         ensure!(at.len() + sets.len() > 0, "{head} is not split");
         let in_use = sets.iter().find(|set| !at.is_empty() && are_ready(set, &nodes));
+        if let Some(newest) = sets.last().filter(|&newest| Some(newest) != in_use)
+            && let Some(workers) = self.made_already(newest, at)?
+        {
+            self.publish(&old, &self.trust()?)?;
+            return Ok(Split { workers, replaced: Vec::new(), in_use: in_use.is_some() });
+        }
         let (replaced, mut members) = without_other_workers(&old, head, in_use);
         let seats = self.worker_seats(head, at, &members)?;
         let workers = self.write_workers(seats, &mut members)?;
@@ -77,6 +82,22 @@ impl Cluster {
         self.publish(&old.with_members(members)?, &self.trust()?).map(|()| replaced)
     }
 
+    /// `listed`, if an earlier run of the same command made them: they are at just those addresses,
+    /// and their folders are here.
+    fn made_already(&self, listed: &[&Member], at: &[String]) -> Result<Option<Vec<NewWorker>>> {
+        let wanted =
+            at.iter().map(|at| parse_address(at).ok().map(|(host, port)| address(host, port)));
+        if !listed.iter().map(|worker| worker.address.clone()).eq(wanted) {
+            return Ok(None);
+        }
+        let here = self.nodes()?;
+        let made = |worker: &&Member| {
+            let (name, folder) = (worker.name.clone(), self.folder(&worker.name).path);
+            here.contains(&name).then_some(NewWorker { name, slices: worker.slices()?, folder })
+        };
+        Ok(listed.iter().map(made).collect())
+    }
+
     /// Writes their folders, and adds them to `members`.
     pub(crate) fn write_workers(
         &self,
@@ -85,11 +106,11 @@ impl Cluster {
     ) -> Result<Vec<NewWorker>> {
         let (authority, mut workers) = (self.authority()?, Vec::new());
         for seat in seats {
-            let (key, folder) = (self.platform().new_key(), self.folder(&seat.name).0);
+            let (key, folder) = (self.platform().new_key(), self.folder(&seat.name).path);
             add_member(members, seat.member(&key));
-            let draft = Draft::of(&folder)?.private()?;
+            let draft = self.draft_of_member(&folder)?;
             seat.furnish(
-                &Folder(draft.path().to_owned()),
+                &Folder::at(draft.path().to_owned()),
                 &key,
                 &authority,
                 None,
@@ -102,7 +123,7 @@ impl Cluster {
         Ok(workers)
     }
 
-    /// Even ranges, under names that no member or folder has had. `others` are the members that stay.
+    /// Even ranges, under names that no member has had. `others` are the members that stay.
     pub(crate) fn worker_seats(
         &self,
         head: &str,
@@ -124,7 +145,7 @@ impl Cluster {
             let name = loop {
                 number += 1;
                 let name = format!("{head}-worker-{number}");
-                if roster.named(&name).is_none() && !self.folder(&name).is_there()? {
+                if self.is_name_free(&name, &roster)? {
                     break name;
                 }
             };

@@ -16,6 +16,7 @@ mod sort;
 pub use accounts::{Accounts, Holder};
 pub use arriving::ArrivingFile;
 pub use batch::{BatchFile, BatchReader, RowLines, read_batch};
+#[cfg(feature = "summary")]
 pub use bulk::{Commitment, Summary, SummedSlice, root, summarize};
 pub use bulk::{Dump, Generator, Loading, Run, Runs, Sorted};
 pub use error::{Cause, Error};

@@ -1,5 +1,7 @@
-//! Submits batches, and fetches and checks proofs.
+//! Submits batches, and fetches and checks proofs, with the keys in a cluster folder. It has no
+//! server code.
 
+pub mod folder;
 pub mod prove;
 pub mod status;
 pub mod submit;

@@ -8,7 +8,7 @@ use anyhow::Result;
 use futures::FutureExt;
 use futures::future::join;
 use parking_lot::Mutex;
-use rootbook_admin::{Cluster, SeenKeeper};
+use rootbook_client::folder::{ClusterFolder, SeenKeeper};
 use rootbook_client::submit::{Dated, Outcome, Pending, Submitter, SubmitterSettings};
 use rootbook_protocol::BatchId;
 use rootbook_rpc::Transport;
@@ -24,7 +24,7 @@ use crate::Issuer;
 /// each change to the folder's roster and certificates.
 #[derive(Clone)]
 pub struct Exchange {
-    pub(crate) cluster: Cluster,
+    pub(crate) cluster: ClusterFolder,
     pub(crate) transport: Transport,
     submitter: Submitter,
     seen: Arc<Mutex<SeenKeeper>>,
@@ -41,11 +41,12 @@ impl Exchange {
     /// Calls keep trying for `patience`, in place of 30 s, before the outcome is unknown.
     pub fn with_patience(folder: impl AsRef<Path>, patience: Duration) -> Result<Self> {
         let settings = SubmitterSettings { patience, ..SubmitterSettings::default() };
-        Self::of(Cluster::open(folder.as_ref())?, settings)
+        Self::of(ClusterFolder::open(folder.as_ref())?, settings)
     }
 
     /// For a folder that is open already, with a say in every setting.
-    pub fn of(cluster: Cluster, settings: SubmitterSettings) -> Result<Self> {
+    pub fn of(cluster: impl Into<ClusterFolder>, settings: SubmitterSettings) -> Result<Self> {
+        let cluster = cluster.into();
         let transport = cluster.transport()?;
         let submitter = cluster.submitter_on(transport.clone(), settings)?;
         let seen = Arc::new(Mutex::new(SeenKeeper::new(cluster.clone())));

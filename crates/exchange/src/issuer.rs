@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::Result;
-use rootbook_admin::Cluster;
+use rootbook_client::folder::ClusterFolder;
 use rootbook_client::prove::require_private;
 use rootbook_protocol::{Account, Asset, Credential, Digest, LedgerId, Secret, SigningKey};
 
@@ -19,10 +19,10 @@ pub struct Issuer {
 impl Issuer {
     /// `folder` is a cluster folder, or a copy of its `issuer/`, which can neither sign a header nor submit.
     pub fn open(folder: impl AsRef<Path>) -> Result<Self> {
-        Self::of(&Cluster::open(folder.as_ref())?)
+        Self::of(&ClusterFolder::open(folder.as_ref())?)
     }
 
-    pub(crate) fn of(cluster: &Cluster) -> Result<Self> {
+    pub(crate) fn of(cluster: &ClusterFolder) -> Result<Self> {
         let (secret, certifying_key) = cluster.issuing_keys()?;
         Ok(Self { ledger: cluster.trust()?.ledger, secret, certifying_key })
     }

@@ -7,7 +7,6 @@
 //! | Give users their proof keys and links | [`Issuer`] |
 //! | Keep trading while the ledger is loading or down | [`spool`] |
 //! | Take batches from a pipe | [`stream`] |
-//! | Hold the books against a published root | [`Exchange::reconcile`] |
 //!
 //! ```no_run
 #![doc = include_str!("../examples/back_end.rs")]
@@ -16,7 +15,6 @@
 mod exchange;
 mod issuer;
 mod open;
-pub mod reconcile;
 mod rows;
 pub mod spool;
 pub mod stream;

@@ -5,7 +5,7 @@
 
 use std::any::TypeId;
 use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use clap::builder::{PathBufValueParser, TypedValueParser};
 use clap::{Arg, Command};
@@ -28,5 +28,18 @@ fn require_local(path: PathBuf) -> Result<PathBuf, &'static str> {
         ),
         Some(b"~") => Err("no shell has expanded the ~, so give the whole path"),
         _ => Ok(path),
+    }
+}
+
+#[derive(clap::Args)]
+pub struct DataFlag {
+    /// The node's data folder, in place of data/ in its own folder, which is then only read
+    #[arg(long, value_name = "PATH")]
+    data: Option<PathBuf>,
+}
+
+impl DataFlag {
+    pub fn path(&self) -> Option<&Path> {
+        self.data.as_deref()
     }
 }

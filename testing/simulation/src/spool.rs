@@ -37,7 +37,7 @@ struct Writer<'a> {
 /// It may be killed at any point.
 pub async fn run(world: &World, process: &Process) -> Result<()> {
     let writer = Writer { world, process, spool: Spool::create(SPOOL)? };
-    let (cluster, spool) = (process.cluster()?, writer.spool.clone());
+    let (cluster, spool) = (process.cluster()?.into(), writer.spool.clone());
     let mut random = process.machine.random();
     // Large files take a while to read, which gives the second writer its chance.
     process.machine.slowness_ms.store([2, 30, 150][random.random_range(0..3)], Relaxed);

@@ -45,13 +45,13 @@ impl NewLedger<'_> {
     /// Replaces the keys of the ledger nodes, their workers and the exchange, with no overlap. An old node can then
     /// reach no follower, and this exchange can ask it to sign nothing.
     pub fn shut_out_old_ledger(&self) -> Result<()> {
-        let (cluster, keys) = (self.cluster, Folder(self.bench.file(NEW_KEYS)));
+        let (cluster, keys) = (self.cluster, Folder::at(self.bench.file(NEW_KEYS)));
         let old = cluster.roster()?;
         cluster.require_up_to_date(&old, &cluster.trust()?)?;
         if !self.has_keys()? {
-            files::make_private_folder(&keys.0)?;
+            files::make_private_folder(&keys.path)?;
         }
-        let former = Folder(keys.file(FORMER_EXCHANGE)).made()?;
+        let former = Folder::at(keys.file(FORMER_EXCHANGE)).made()?;
         if !former.has(folder::KEY)? {
             former.write_credentials(&cluster.folder(EXCHANGE).credentials()?)?;
         }
@@ -72,8 +72,9 @@ impl NewLedger<'_> {
 
     /// Pushes the new roster with the exchange's old key, the only one that a follower knows.
     pub async fn tell_followers(&self) -> Result<()> {
-        let (exchange, keys) = (self.cluster.folder(EXCHANGE), Folder(self.bench.file(NEW_KEYS)));
-        let (former, edition) = (Folder(keys.file(FORMER_EXCHANGE)), exchange.edition()?);
+        let (exchange, keys) =
+            (self.cluster.folder(EXCHANGE), Folder::at(self.bench.file(NEW_KEYS)));
+        let (former, edition) = (Folder::at(keys.file(FORMER_EXCHANGE)), exchange.signed_roster()?);
         let roster = exchange.as_dialled(&edition.roster)?;
         let transport =
             self.cluster.platform().transport(EXCHANGE, &former.credentials()?, roster)?;
@@ -83,10 +84,10 @@ impl NewLedger<'_> {
 
     /// The new keys leave the workbench first, so no later restore takes them for unused.
     pub fn install(&self, newest: &Header) -> Result<()> {
-        let (cluster, keys) = (self.cluster, Folder(self.bench.file(NEW_KEYS)));
+        let (cluster, keys) = (self.cluster, Folder::at(self.bench.file(NEW_KEYS)));
         let read = |member: &Member| keys.key(&member.name);
         let node_keys = self.members.iter().map(read).collect::<Result<Vec<_>>>()?;
-        fs::remove_dir_all(&keys.0)?;
+        fs::remove_dir_all(&keys.path)?;
 
         let folders = self.members.iter().map(|member| self.furnish(member));
         let folders = folders.collect::<Result<Vec<_>>>()?;
@@ -113,7 +114,7 @@ impl NewLedger<'_> {
             // Last, so that a node never joins with the new key and the old disk.
             self.admit(member, key, folder)?;
         }
-        Ok(fs::remove_dir_all(&self.bench.0)?)
+        Ok(fs::remove_dir_all(&self.bench.path)?)
     }
 
     /// A worker gets the segments of its slices, a head the archive, and any other node both.
@@ -133,8 +134,8 @@ impl NewLedger<'_> {
     /// The node's folder, which is made afresh if that was lost too.
     fn furnish(&self, member: &Member) -> Result<Folder> {
         let (folder, exchange) = (self.cluster.folder(&member.name), self.cluster.folder(EXCHANGE));
-        if !files::is_there(&folder.0)? {
-            files::make_private_folder(&folder.0)?;
+        if !files::is_there(&folder.path)? {
+            files::make_private_folder(&folder.path)?;
         }
         if !files::is_there(&folder.file(folder::CONFIG))? {
             let (host, port) = parse_address(member.address.as_deref().unwrap_or_default())?;
@@ -153,7 +154,7 @@ impl NewLedger<'_> {
 
     fn admit(&self, member: &Member, key: &NodeKey, folder: &Folder) -> Result<()> {
         folder.write_trust(&self.cluster.trust()?)?;
-        folder.write_roster(&self.cluster.folder(EXCHANGE).edition()?)?;
+        folder.write_roster(&self.cluster.folder(EXCHANGE).signed_roster()?)?;
         folder.write_credentials(&self.cluster.credentials_for(member, key)?)
     }
 }
@@ -180,7 +181,7 @@ fn set_aside(folder: &Folder, draft: &Path) -> Result<()> {
     if names.is_empty() {
         return Ok(());
     }
-    let beside = make_old_folder(&folder.0)?;
+    let beside = make_old_folder(&folder.path)?;
     match move_to(&beside) {
         // The old data may not fit anywhere but on its own volume.
         Err(error) if error.kind() == ErrorKind::CrossesDevices => {
@@ -188,7 +189,7 @@ fn set_aside(folder: &Folder, draft: &Path) -> Result<()> {
             Ok(move_to(&make_old_folder(&data)?)?)
         }
         moved => {
-            moved.and_then(|()| fs::File::open(&folder.0)?.sync_all()).map_err(io::Error::into)
+            moved.and_then(|()| fs::File::open(&folder.path)?.sync_all()).map_err(io::Error::into)
         }
     }
 }

@@ -48,7 +48,7 @@ impl Cluster {
     /// Brings the backup in `path` to the newest batch, or starts one there. A run that is cut
     /// short leaves an earlier backup whole, and the next run keeps what it fetched.
     pub async fn back_up(&self, path: &Path, patience: Duration) -> Result<Backup> {
-        let (folder, trust) = (Folder(path.to_owned()), self.trust()?);
+        let (folder, trust) = (Folder::at(path.to_owned()), self.trust()?);
         let transport = self.transport_of(BACKUP)?;
         let _watching = AbortOnDropHandle::new(tokio::spawn(self.keep_current(transport.clone())));
         let has = |name| files::is_there(&folder.file(name));
@@ -59,7 +59,7 @@ impl Cluster {
         } else {
             let draft = files::Draft::of(path)?;
             files::make_private_folder(&draft.path().join(folder::DATA))?;
-            Folder(draft.path().to_owned()).write_trust(&trust)?;
+            Folder::at(draft.path().to_owned()).write_trust(&trust)?;
             draft.finish()?;
         }
         let mut mirror = Mirror::open(&**self.platform(), &folder, trust.clone()).await?;
@@ -84,7 +84,7 @@ pub async fn verify_backup(
     path: &Path,
     trust: Option<Trust>,
 ) -> Result<Backup> {
-    let folder = Folder(path.to_owned());
+    let folder = Folder::at(path.to_owned());
     ensure!(folder.has(folder::DATA)?, "{} is not a backup: it has no data/", path.display());
     let trust = trust.map_or_else(|| folder.trust(), Ok)?;
     let verified =

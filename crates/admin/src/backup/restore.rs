@@ -174,7 +174,7 @@ impl Restore<'_> {
         }
         let original = self.restoring.backup.join(folder::DATA);
         let lock = |data: &_| self.platform().lock_to_read(data);
-        let _unchanging = Folder(self.restoring.backup.clone()).claim_data(lock)?;
+        let _unchanging = Folder::at(self.restoring.backup.clone()).claim_data(lock)?;
         let draft = Draft::of(&data)?;
         copy_batches(&original, draft.path())?;
         draft.finish()?;
@@ -250,7 +250,7 @@ impl Restore<'_> {
         ensure!(has_key, "offline/ lacks the signing key {}", newest.header().next_key);
         if self.bench.has(UNCHECKED)? {
             fs::remove_file(self.bench.file(UNCHECKED))?;
-            fs::File::open(&self.bench.0)?.sync_all()?;
+            fs::File::open(&self.bench.path)?.sync_all()?;
         }
         Ok((newest, replayed.iter().filter(|one| one.batch > shown).map(|one| one.id).collect()))
     }
@@ -331,7 +331,7 @@ impl Restore<'_> {
         rollback_answer: &mut RollbackAnswer,
     ) -> Result<OldLogs> {
         let backup = &self.restoring.backup;
-        let mut disks = vec![(backup.display().to_string(), Folder(backup.clone()))];
+        let mut disks = vec![(backup.display().to_string(), Folder::at(backup.clone()))];
         for member in self.ledgers.iter().filter(|member| member.role == Role::Ledger) {
             let folder = self.cluster.folder(&member.name);
             // One that is running has been asked instead.

@@ -9,6 +9,7 @@ mod deal;
 mod progress;
 mod runs;
 mod spill;
+#[cfg(feature = "summary")]
 mod summary;
 
 use std::path::PathBuf;
@@ -21,6 +22,7 @@ use rootbook_protocol::{Asset, AssetIndex, AssetList, OpenRecord, Secret, SliceR
 use crate::{Error, Input};
 pub use runs::{Run, Runs};
 use spill::Pile;
+#[cfg(feature = "summary")]
 pub use summary::{Commitment, Summary, SummedSlice, root, summarize};
 
 /// Every balance in the books, each entry once.

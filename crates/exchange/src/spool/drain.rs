@@ -7,12 +7,12 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::Result;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use rootbook_admin::Cluster;
 use rootbook_books::{BatchReader, Input, RowLines};
+use rootbook_client::folder::ClusterFolder;
 use rootbook_client::status::status;
 use rootbook_client::submit::{Outcome, Reason, SubmitterSettings};
-use rootbook_feed::newest::newest;
 use rootbook_protocol::{BatchId, BatchNumber, Root};
+use rootbook_rpc::newest::newest;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::folder::Stamp;
@@ -64,7 +64,7 @@ pub enum Event<'a> {
 }
 
 pub struct Drain {
-    pub cluster: Cluster,
+    pub cluster: ClusterFolder,
     pub spool: Spool,
     pub until: Until,
     /// Delete each saved batch, where it would otherwise stay in `saved/`.

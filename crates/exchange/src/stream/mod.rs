@@ -12,8 +12,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use rootbook_admin::Cluster;
 use rootbook_books::{Mark, RowLines, StreamReader};
+use rootbook_client::folder::ClusterFolder;
 use rootbook_client::submit::{Kind, Outcome, SubmitterSettings};
 use rootbook_protocol::BatchId;
 use tokio::time::{Instant, sleep_until};
@@ -31,7 +31,7 @@ const PIPE_BYTES: usize = 1 << 20;
 const OUTAGE_PERIOD: Duration = Duration::from_secs(10);
 
 pub struct Stream {
-    pub cluster: Cluster,
+    pub cluster: ClusterFolder,
     /// The id that the first batch must follow.
     pub after: BatchId,
     /// Where input goes while the ledger is behind: the first of these that has room.

@@ -15,6 +15,7 @@ use super::NotationFlag;
 use super::past::ClosedAtFlag;
 use crate::input::in_file;
 use crate::output::{Output, counted};
+use crate::paths::DataFlag;
 
 #[derive(Args)]
 pub struct Init {
@@ -86,6 +87,8 @@ pub struct Genesis {
     #[arg(long, value_name = "F")]
     secret_file: Option<PathBuf>,
     #[command(flatten)]
+    data: DataFlag,
+    #[command(flatten)]
     notation: NotationFlag,
 }
 
@@ -94,7 +97,13 @@ impl Genesis {
         let input = self.notation.open(&self.file)?;
         let secret = self.secret_file.as_deref().map(read_secret).transpose()?;
         let make = move |loading| {
-            rootbook_admin::make_genesis(&self.node, secret, Dump::File(input), loading)
+            rootbook_admin::make_genesis(
+                &self.node,
+                self.data.path(),
+                secret,
+                Dump::File(input),
+                loading,
+            )
         };
         print(interruptibly(make).await.map_err(|error| in_file(error, &self.file))?, output)
     }

@@ -8,17 +8,20 @@ use clap::Args;
 use rootbook_admin::Damage;
 
 use crate::output::{Output, counted};
+use crate::paths::DataFlag;
 
 #[derive(Args)]
 pub struct Check {
     /// A node's folder, or a cluster folder for all of its nodes
     #[arg(value_name = "DIR[/NAME]")]
     path: PathBuf,
+    #[command(flatten)]
+    data: DataFlag,
 }
 
 impl Check {
     pub fn run(self, output: Output) -> Result<ExitCode> {
-        let checked = rootbook_admin::check(&self.path)?;
+        let checked = rootbook_admin::check(&self.path, self.data.path())?;
         let spot = |Damage { file, offset, problem, .. }: &Damage| {
             format!("{} at byte {offset}: {problem}\n", file.display())
         };

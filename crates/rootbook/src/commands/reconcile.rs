@@ -5,9 +5,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::Args;
+use rootbook_admin::reconcile::{At, Difference, DumpFile};
 use rootbook_books::{Input, Loading};
-use rootbook_exchange::Exchange;
-use rootbook_exchange::reconcile::{At, Difference, DumpFile};
 use rootbook_protocol::{BatchId, BatchNumber};
 use serde_json::{Value, json};
 
@@ -55,7 +54,7 @@ impl Reconcile {
 
     async fn compare(self, output: Output) -> Result<ExitCode> {
         self.accounts.iter().chain([&self.file]).try_for_each(|file| self.listing.spare(file))?;
-        let exchange = Exchange::open(&self.cluster.path)?;
+        let cluster = self.cluster.open()?;
         let mut loading = Loading { show_progress: true, ..Loading::default() };
         loading.scratch = self.scratch.unwrap_or(loading.scratch);
         let accounts = self.accounts.map(|path| Input::open(&path).with_context(|| name_of(&path)));
@@ -63,7 +62,7 @@ impl Reconcile {
         let dump = DumpFile::open(&self.file, self.notation.mark(), &loading.scratch);
         let dump = dump.map_err(|error| in_file(error.into(), &self.file))?;
         let at = self.id.map(At::Id).or(self.batch.map(At::Batch)).unwrap_or(At::Newest);
-        let reconciled = exchange.reconcile(dump, at, loading).await;
+        let reconciled = cluster.reconcile(dump, at, loading).await;
         let reconciled = reconciled.map_err(|error| in_file(error, &self.file))?;
 
         let (header, agrees) = (reconciled.header, reconciled.agrees());

@@ -15,6 +15,7 @@ use super::ClusterFlag;
 use crate::allocator;
 use crate::logging::LogFlag;
 use crate::output::{Output, counted, note};
+use crate::paths::DataFlag;
 
 #[derive(Args)]
 pub struct Up {
@@ -74,6 +75,8 @@ pub struct Node {
     /// The node's folder
     #[arg(value_name = "DIR/NAME")]
     path: PathBuf,
+    #[command(flatten)]
+    data: DataFlag,
     /// Finish this start's roll call without these ledger nodes. If this node's disk is old, batches
     /// that only they hold are lost
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
@@ -87,12 +90,15 @@ pub struct Node {
 
 impl Node {
     pub fn run(self, output: Output) -> Result<ExitCode> {
-        self.play(rootbook_admin::Node::open(&self.path)?, output)
+        self.play(rootbook_admin::Node::with_data(&self.path, self.data.path())?, output)
     }
 
     /// With another disk and clock than the machine's own. Only `rootbook-tools` has one to give.
     pub fn run_on(self, platform: Arc<dyn Platform>, output: Output) -> Result<ExitCode> {
-        self.play(rootbook_admin::Node::open(&self.path)?.on(platform), output)
+        self.play(
+            rootbook_admin::Node::with_data(&self.path, self.data.path())?.on(platform),
+            output,
+        )
     }
 
     fn play(&self, node: rootbook_admin::Node, output: Output) -> Result<ExitCode> {

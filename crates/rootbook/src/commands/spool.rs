@@ -10,6 +10,7 @@ use rootbook_admin::stop_signal;
 use rootbook_books::{Input, read_batch};
 use rootbook_exchange::spool::{self, Adding, Drain, Event, Format, Name, Stop, Until};
 use rootbook_io::{Clock, SystemClock};
+use rootbook_protocol::BatchId;
 use serde_json::json;
 use tracing::Level;
 
@@ -49,10 +50,10 @@ pub struct Add {
     file: PathBuf,
     /// The exchange's own increasing number for the batch
     #[arg(long, value_name = "N")]
-    id: u64,
+    id: BatchId,
     /// The id of the batch before it [default: N - 1]
     #[arg(long, value_name = "M")]
-    after: Option<u64>,
+    after: Option<BatchId>,
     /// Take the place of a batch that is already spooled, to mend it
     #[arg(long)]
     replace: bool,
@@ -112,7 +113,7 @@ impl Submitter {
         output.never_wait()?;
         note_exchange_warnings();
         let drain = Drain {
-            cluster: self.cluster.open()?,
+            cluster: self.cluster.open()?.into(),
             spool: spool::Spool::open(&self.spool)?,
             until,
             delete: self.delete,

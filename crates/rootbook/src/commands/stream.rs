@@ -28,7 +28,7 @@ pub struct Stream {
     cluster: ClusterFlag,
     /// The id that the first batch follows
     #[arg(long, value_name = "M")]
-    after: u64,
+    after: BatchId,
     /// Where input waits during an outage [default: exchange/ in the cluster folder, or else TMPDIR]
     #[arg(long, value_name = "DIR")]
     spill: Option<PathBuf>,
@@ -60,8 +60,11 @@ impl Stream {
             },
             None => vec![self.cluster.path.join("exchange"), std::env::temp_dir()],
         };
-        let stream =
-            stream::Stream { cluster: self.cluster.open()?, after: self.after, spill_folders };
+        let stream = stream::Stream {
+            cluster: self.cluster.open()?.into(),
+            after: self.after,
+            spill_folders,
+        };
         let tell = |event: Event| match event {
             Event::Decided { id, outcome, lines } => {
                 Verdict::of(outcome, |reason| lines.explain(reason)).print(id, output);

@@ -11,7 +11,7 @@ use rootbook_books::Error::Line;
 use rootbook_client::submit::{Outcome, Reason, SubmitterSettings};
 use rootbook_exchange::Exchange;
 use rootbook_io::{Clock, SystemClock};
-use rootbook_protocol::Root;
+use rootbook_protocol::{BatchId, BatchNumber, Root};
 use rootbook_rpc::Role;
 use serde_json::json;
 use tokio::time::Instant;
@@ -35,7 +35,7 @@ pub struct Ask {
     cluster: ClusterFlag,
     /// The exchange's own increasing number for the batch
     #[arg(long, value_name = "N")]
-    id: u64,
+    id: BatchId,
     /// How long to keep trying before the answer is "unknown"
     #[arg(long, value_name = "SECONDS", default_value_t = SubmitterSettings::default().patience.as_secs() as u32)]
     timeout: u32,
@@ -68,7 +68,7 @@ pub struct Submit {
     ask: Ask,
     /// Save the batch only if M is the last saved id
     #[arg(long, value_name = "M")]
-    after: Option<u64>,
+    after: Option<BatchId>,
     #[command(flatten)]
     closed_at: ClosedAtFlag,
     #[command(flatten)]
@@ -139,7 +139,7 @@ impl Submit {
 
 /// "Rejected" is the word of the ledger or of the rows. No error leads to it.
 pub(super) enum Verdict {
-    Saved { batch: u64, root: Root },
+    Saved { batch: BatchNumber, root: Root },
     Rejected(String),
     Unknown(String),
 }
@@ -174,7 +174,7 @@ impl Verdict {
     }
 
     /// The exit code tells the outcome even if nothing can be printed.
-    pub fn print(self, id: u64, output: Output) -> ExitCode {
+    pub fn print(self, id: BatchId, output: Output) -> ExitCode {
         let (code, outcome, text) = match &self {
             Self::Saved { batch, root } => {
                 (0, "saved", format!("id {id} is batch {batch}, root {root}"))

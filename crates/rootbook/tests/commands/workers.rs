@@ -151,3 +151,53 @@ fn a_split_that_would_stop_the_ledger_or_clash_is_refused() {
     let next = format!("ledger split -c c ledger-2 --at 127.0.0.1:{}", port + 2);
     shell.run(&next).fails_with("finish with ledger-1 first");
 }
+
+/// The files are put as a kill at each step leaves them. A second run once made workers 3 and 4.
+#[test]
+fn a_command_that_was_killed_gives_the_same_workers_when_it_is_run_again() {
+    let shell = Shell::with_cluster(SMALL);
+    let port = own_ports();
+    let at = |first| format!("127.0.0.1:{},127.0.0.1:{}", port + first, port + first + 1);
+    let rosters = || {
+        let files = shell.list("c").into_iter().map(|name| format!("c/{name}/roster.toml"));
+        let files = files.filter(|file| shell.path(file).is_file());
+        Vec::from_iter(files.map(|file| (shell.read(&file), file)))
+    };
+    let command = &format!("ledger add -c c --at 127.0.0.1:{port} --workers {}", at(1));
+    let before = rosters();
+    shell.run(command).succeeds();
+    for is_listed in [false, true] {
+        for (text, file) in rosters() {
+            match before.iter().find(|(_, old)| *old == file) {
+                _ if is_listed && file.contains("exchange") => shell.write(&file, text),
+                Some((old, _)) => shell.write(&file, old),
+                None => fs::remove_file(shell.path(&file)).unwrap(),
+            }
+        }
+        shell.run(command).succeeds();
+        let workers = [1, 2].map(|number| format!("ledger-4-worker-{number}"));
+        let mut made = shell.list("c");
+        made.retain(|name| name.starts_with("ledger-4-") || name.starts_with('.'));
+        assert_eq!(made, workers);
+        for worker in workers {
+            shell.run(&format!("node c/{worker} --settings")).succeeds();
+            let own = shell.read(&format!("c/{worker}/roster.toml"));
+            assert_eq!(own, shell.read("c/exchange/roster.toml"));
+        }
+    }
+}
+
+#[test]
+fn a_split_can_be_repeated_and_an_unsplit_head_says_that_it_must_be_restarted() {
+    let shell = Shell::with_cluster(&format!("{SMALL} --ledger-ranges 2"));
+    let _up = shell.up();
+    let (port, can_stop) = (own_ports(), || shell.run("can-stop -c c ledger-1").code == Some(0));
+    crate::shell::eventually("a node can stop", can_stop);
+    let split = format!("ledger split -c c ledger-1 --at 127.0.0.1:{port} --json");
+    assert_eq!(shell.run(&split).json(0), shell.run(&split).json(0));
+
+    shell.run("ledger unsplit -c c ledger-1").succeeds();
+    crate::shell::eventually("the head asks for a restart", || {
+        nodes(&shell)[0]["detail"].as_str().is_some_and(|detail| detail.contains("restart"))
+    });
+}

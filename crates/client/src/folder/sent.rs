@@ -5,13 +5,13 @@
 use anyhow::Result;
 use rootbook_protocol::BatchId;
 
-use crate::Cluster;
-use crate::cluster::EXCHANGE;
-use crate::files::{self, Readers};
+use super::ClusterFolder;
+use super::cluster::EXCHANGE;
+use super::files::{self, Readers};
 
 const SENT: &str = "sent";
 
-impl Cluster {
+impl ClusterFolder {
     /// Whether this folder has sent `id` or a later one, or has been answered with one.
     pub fn may_have_saved(&self, id: BatchId) -> Result<bool> {
         Ok(self.sent()?.max(self.seen()?.map(|seen| seen.header.id)) >= Some(id))

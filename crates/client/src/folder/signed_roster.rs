@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use rootbook_protocol::{PublicKey, Signature, SigningKey};
 use rootbook_rpc::{NodeKey, Role, Roster};
 
-use crate::{chain, fields};
+use super::{fields, x509};
 
 const OPENING: &str = "# edition ";
 const MIDDLE: &str = ", signed ";
@@ -21,14 +21,14 @@ const FORMER: &str = "# former ledger node: ";
 const PURPOSE: &[u8] = b"rootbook roster\0";
 
 #[derive(Clone)]
-pub struct Edition {
+pub struct SignedRoster {
     /// Later editions have higher ones. A file without the first line has 0.
     pub number: u64,
     pub roster: Roster,
     pub text: String,
 }
 
-impl Edition {
+impl SignedRoster {
     pub fn sign(
         roster: &Roster,
         number: u64,
@@ -63,7 +63,7 @@ impl Edition {
             key.try_into().is_ok_and(|key| PublicKey(key).verifies(&message, &signature))
         };
         ensure!(
-            chain::keys(authorities)?.into_iter().any(has_signed),
+            x509::keys(authorities)?.into_iter().any(has_signed),
             "the roster is not signed by an authority in ca.pem"
         );
         Self::read(text)
@@ -107,18 +107,23 @@ fn message(number: u64, body: &str) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
-    use rootbook_rpc::Authority;
+    use rootbook_rpc::{Authority, Member};
 
     use super::*;
-    use crate::identity::dialling_member;
+
+    fn exchange(seed: u8) -> Member {
+        let (name, role, key) = ("exchange".into(), Role::Exchange, [seed; 32]);
+        Member { name, role, key, address: None, public_url: None, part: None }
+    }
 
     #[test]
     fn only_a_roster_that_the_authority_signed_as_one_is_verified() {
         let [own, other] = [1, 2].map(|seed| Authority::new(NodeKey::from_seed([seed; 32])));
-        let roster = Roster::new(vec![dialling_member("exchange", Role::Exchange, [7; 32])]);
+        let roster = Roster::new(vec![exchange(7)]);
         let (roster, pem) = (roster.unwrap(), own.certificate_pem());
-        let verify = |text: &str| Edition::verify(text.as_bytes(), &pem).map(|it| it.number).ok();
-        let text = Edition::sign(&roster, 7, None, own.key()).unwrap().text;
+        let verify =
+            |text: &str| SignedRoster::verify(text.as_bytes(), &pem).map(|it| it.number).ok();
+        let text = SignedRoster::sign(&roster, 7, None, own.key()).unwrap().text;
         assert_eq!(verify(&text), Some(7));
         assert_eq!(fields::roster(&text).unwrap(), roster);
 
@@ -130,23 +135,22 @@ mod tests {
             &text.replace("edition 7", "edition 8"),
             &text.replace("name = \"exchange", "name = \"exchanger"),
             &format!("{OPENING}7{MIDDLE}{for_no_purpose}\n{body}"),
-            &Edition::sign(&roster, 7, None, other.key()).unwrap().text,
+            &SignedRoster::sign(&roster, 7, None, other.key()).unwrap().text,
         ] {
             assert_eq!(verify(false_one), None, "{false_one}");
         }
         let both = other.certificate_pem() + &pem;
-        assert!(Edition::verify(text.as_bytes(), &both).is_ok());
+        assert!(SignedRoster::verify(text.as_bytes(), &both).is_ok());
     }
 
     #[test]
     fn an_edition_follows_its_ancestors_and_no_rival_whatever_the_numbers() {
         let key = NodeKey::from_seed([1; 32]);
-        let roster =
-            |seed| Roster::new(vec![dialling_member("exchange", Role::Exchange, [seed; 32])]);
-        let next = |before: &Edition, number, seed| {
-            Edition::sign(&roster(seed).unwrap(), number, Some(before), &key).unwrap()
+        let roster = |seed| Roster::new(vec![exchange(seed)]);
+        let next = |before: &SignedRoster, number, seed| {
+            SignedRoster::sign(&roster(seed).unwrap(), number, Some(before), &key).unwrap()
         };
-        let unsigned = Edition::read(&toml::to_string(&roster(1).unwrap()).unwrap()).unwrap();
+        let unsigned = SignedRoster::read(&toml::to_string(&roster(1).unwrap()).unwrap()).unwrap();
         let first = next(&unsigned, 1, 1);
         let second = next(&first, 2, 2);
         let last = (3..100).fold(second.clone(), |before, number| next(&before, number, 2));

@@ -32,7 +32,7 @@ use self::compare::Comparison;
 use self::naming::Findings;
 pub use self::source::DumpFile;
 use self::tape::{Lined, Recorder, Tape};
-use crate::Exchange;
+use crate::Cluster;
 
 /// The batch that a dump is of.
 #[derive(Clone, Copy, Debug)]
@@ -78,17 +78,17 @@ pub struct Reconciled {
     scratch: PathBuf,
 }
 
-impl Exchange {
+impl Cluster {
     /// Compares the roots. That needs no entry from the ledger, and batches may go on meanwhile.
     pub async fn reconcile(&self, dump: DumpFile, at: At, loading: Loading) -> Result<Reconciled> {
-        let trust = watch::channel(Arc::new(self.cluster.trust()?)).1;
-        let past = Past::new(Arc::new(Threads::new(0)?), self.transport.clone(), trust);
+        let trust = watch::channel(Arc::new(self.trust()?)).1;
+        let past = Past::new(Arc::new(Threads::new(0)?), self.transport()?, trust);
         let batch = match at {
             At::Id(id) => past.with_id(id).await?.batch,
             At::Batch(batch) => batch,
             At::Newest => past.newest().await?.batch,
         };
-        let (rebuild, secret) = (past.rebuild(batch).await?, self.cluster.secret()?);
+        let (rebuild, secret) = (past.rebuild(batch).await?, self.secret()?);
         spawn_blocking(move || Reconciled::new(dump, secret, rebuild, loading)).await?
     }
 }

@@ -14,9 +14,9 @@ use anyhow::{Context, Result, ensure};
 use rootbook_io::inherit_owner;
 use rootbook_protocol::{SignedHeader, Trust};
 
-use crate::Cluster;
-use crate::cluster::EXCHANGE;
-use crate::files::{self, Readers};
+use super::ClusterFolder;
+use super::cluster::EXCHANGE;
+use super::files::{self, Readers};
 
 const SEEN: &str = "seen";
 /// The next `seen`, which is made while the ledger works on the batch.
@@ -26,7 +26,7 @@ const LOCK: &str = ".seen.lock";
 /// A writer that is paused must not hold up the others for ever.
 const LOCK_PATIENCE: Duration = Duration::from_secs(5);
 
-impl Cluster {
+impl ClusterFolder {
     /// `None` if there is no such file, or another ledger left it, such as a trial.
     pub fn seen(&self) -> Result<Option<SignedHeader>> {
         let trust = self.trust()?;
@@ -61,7 +61,7 @@ impl Cluster {
 
 /// Writes `seen` between a batch's answer and its caller, and so does all that it can beforehand.
 pub struct SeenKeeper {
-    cluster: Cluster,
+    cluster: ClusterFolder,
     /// Blank, and durable under its name.
     draft: Option<File>,
     /// The file that the draft will replace. While it is open, the rename need not wait for its
@@ -72,7 +72,7 @@ pub struct SeenKeeper {
 }
 
 impl SeenKeeper {
-    pub fn new(cluster: Cluster) -> Self {
+    pub fn new(cluster: ClusterFolder) -> Self {
         Self { cluster, draft: None, replaced: None, checked: None }
     }
 
@@ -96,7 +96,7 @@ impl SeenKeeper {
         Ok(())
     }
 
-    /// Keeps `signed` durably for [`Cluster::seen`], unless that is as new.
+    /// Keeps `signed` durably for [`ClusterFolder::seen`], unless that is as new.
     pub fn keep(&mut self, signed: SignedHeader) -> Result<()> {
         // Without the lock, a header that may be overwritten is still better than none.
         let alone = lock(&self.path(LOCK), LOCK_PATIENCE);

@@ -19,19 +19,19 @@ use rootbook_rpc::{
 };
 use tokio::time::sleep;
 
-use crate::cluster::EXCHANGE;
-use crate::edition::Edition;
-use crate::folder::{self, Folder};
-use crate::reload::{contents, on_change_of};
-use crate::{Cluster, Platform};
+use super::cluster::EXCHANGE;
+use super::member::{self, Folder};
+use super::polling::{contents, on_change_of};
+use super::signed_roster::SignedRoster;
+use super::{ClusterFolder, Platform};
 
 const FILES: [&str; 5] =
-    [folder::ROSTER, folder::ADDRESSES, folder::AUTHORITY, folder::CERTIFICATE, folder::KEY];
+    [member::ROSTER, member::ADDRESSES, member::AUTHORITY, member::CERTIFICATE, member::KEY];
 const ASK_EVERY: Duration = Duration::from_secs(1);
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(200);
 const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
 
-impl Cluster {
+impl ClusterFolder {
     /// Keeps a long-lived [transport](Self::transport) on the newest roster, and on the
     /// certificates in its own folder. It never ends.
     pub fn keep_current(&self, transport: Transport) -> impl Future<Output = ()> + Send + use<> {
@@ -53,7 +53,7 @@ struct Membership {
     folder: Folder,
     transport: Transport,
     credentials: Option<Credentials>,
-    edition: Option<Edition>,
+    edition: Option<SignedRoster>,
 }
 
 /// It never ends.
@@ -66,7 +66,7 @@ pub fn keep(
         (FILES.map(|name| folder.file(name)), transport.roster_desk().offers());
     // Read now, since the key may be replaced before the task first runs.
     let credentials = folder.credentials().ok();
-    let edition = folder.edition().ok();
+    let edition = folder.signed_roster().ok();
     let own = Membership { folder, transport: transport.clone(), credentials, edition };
     own.show();
     let own = Arc::new(Mutex::new(own));
@@ -100,7 +100,7 @@ impl Membership {
 
     fn take(&mut self, text: &[u8]) -> Result<()> {
         let authorities = self.folder.authorities()?;
-        let offered = Edition::verify(text, &authorities)?;
+        let offered = SignedRoster::verify(text, &authorities)?;
         if let Some(held) = self.edition.as_ref().filter(|held| !offered.follows(held)) {
             ensure!(
                 held.follows(&offered),
@@ -123,10 +123,10 @@ impl Membership {
     }
 
     fn read_files(&mut self) -> Result<()> {
-        let mut edition = self.folder.edition()?;
+        let mut edition = self.folder.signed_roster()?;
         let mut saved = Ok(());
         if let Some(later) = self.edition.clone().filter(|held| !edition.follows(held)) {
-            let older = || format!("{} does not follow the roster in force", folder::ROSTER);
+            let older = || format!("{} does not follow the roster in force", member::ROSTER);
             saved = self.folder.advance_roster(&later).with_context(older);
             edition = later;
         }
@@ -145,7 +145,7 @@ impl Membership {
         ensure!(
             old.key_pem == new.key_pem || (is_own(&old.key_pem) && is_own(&new.key_pem)),
             "the roster does not list both the running key and the one in {}",
-            folder::KEY
+            member::KEY
         );
         self.transport.set_credentials(&new)?;
         if old.certificate_pem != new.certificate_pem {
@@ -155,7 +155,7 @@ impl Membership {
         Ok(())
     }
 
-    fn put_in_force(&mut self, edition: Edition) -> Result<()> {
+    fn put_in_force(&mut self, edition: SignedRoster) -> Result<()> {
         let roster = self.folder.as_dialled(&edition.roster)?;
         if roster != *self.transport.roster() {
             let (edition, members) = (edition.number, roster.members().len());
@@ -210,14 +210,14 @@ async fn keep_asking(
 }
 
 /// Every other member that has a port.
-pub(crate) fn servers(transport: &Transport) -> Vec<Peer> {
+pub fn servers(transport: &Transport) -> Vec<Peer> {
     let roster = transport.roster();
     let others = roster.members().iter().filter(|member| member.name != transport.name());
     others.filter(|member| member.address.is_some()).map(|it| transport.peer(&it.name)).collect()
 }
 
 /// What it gives is not checked.
-pub(crate) async fn ask_for_later(peer: &Peer, edition: u64) -> Result<Option<Bytes>, CallError> {
+pub async fn ask_for_later(peer: &Peer, edition: u64) -> Result<Option<Bytes>, CallError> {
     let call = peer.get(&format!("{ROSTER_PATH}?after={edition}")).timeout(ANSWER_PATIENCE);
     Ok(Some(call.bytes(MAX_ROSTER_BYTES).await?).filter(|text| !text.is_empty()))
 }
@@ -225,10 +225,10 @@ pub(crate) async fn ask_for_later(peer: &Peer, edition: u64) -> Result<Option<By
 /// TOML that was cut short still parses. It would lack ledger nodes whose majority a proof server
 /// counts, or witnesses that a ledger node must hear. The exchange is listed after all of those.
 /// An auditor counts neither, and `conform --live` gives it a roster with just one relay.
-pub(crate) fn require_whole(roster: &Roster, own_name: &str) -> Result<()> {
+pub fn require_whole(roster: &Roster, own_name: &str) -> Result<()> {
     let is_auditor = roster.named(own_name).is_some_and(|own| own.role.is_auditor());
     for name in [own_name].into_iter().chain((!is_auditor).then_some(EXCHANGE)) {
-        let file = folder::ROSTER;
+        let file = member::ROSTER;
         ensure!(roster.named(name).is_some(), "{file} does not list {name}: is it whole?");
     }
     Ok(())

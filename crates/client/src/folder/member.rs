@@ -10,9 +10,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use rootbook_protocol::{Digest, Secret, SigningKey, Trust};
 use rootbook_rpc::{Credentials, NodeKey, Roster, Transport};
 
-use crate::edition::Edition;
-use crate::files::{self, Readers};
-use crate::{Platform, chain, fields};
+use super::files::{self, Readers};
+use super::signed_roster::SignedRoster;
+use super::{Platform, fields, x509};
 
 pub const CONFIG: &str = "node.toml";
 pub const ROSTER: &str = "roster.toml";
@@ -50,15 +50,42 @@ impl Purpose {
 }
 
 #[derive(Clone, Debug)]
-pub struct Folder(pub PathBuf);
+pub struct Folder {
+    pub path: PathBuf,
+    /// Where a node's data is, if not in `data/`. Nothing under `path` is then ever written.
+    data_elsewhere: Option<PathBuf>,
+}
+
+#[doc(hidden)]
+#[allow(non_snake_case)]
+pub fn Folder(path: PathBuf) -> Folder {
+    Folder::at(path)
+}
 
 impl Folder {
+    pub fn at(path: PathBuf) -> Self {
+        Self { path, data_elsewhere: None }
+    }
+
+    /// With `Some`, all that the node writes goes there, so the folder itself may be read-only.
+    pub fn with_data(self, data: Option<&Path>) -> Self {
+        Self { data_elsewhere: data.map(Path::to_owned), ..self }
+    }
+
+    pub fn data(&self) -> PathBuf {
+        self.data_elsewhere.clone().unwrap_or_else(|| self.file(DATA))
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.data_elsewhere.is_some()
+    }
+
     pub fn file(&self, name: &str) -> PathBuf {
-        self.0.join(name)
+        self.path.join(name)
     }
 
     pub fn is_there(&self) -> Result<bool> {
-        files::is_there(&self.0)
+        files::is_there(&self.path)
     }
 
     pub fn has(&self, name: &str) -> Result<bool> {
@@ -69,12 +96,21 @@ impl Folder {
         files::replace(&self.file(name), contents, readers)
     }
 
-    pub fn edition(&self) -> Result<Edition> {
-        files::parse(&self.file(ROSTER), Edition::read)
+    /// The folder's own, unless the node has since fetched one that was derived from it.
+    pub fn signed_roster(&self) -> Result<SignedRoster> {
+        let own = files::parse(&self.file(ROSTER), SignedRoster::read)?;
+        let is_later = |fetched: &SignedRoster| fetched.follows(&own) && !own.follows(fetched);
+        Ok(self.fetched_roster().filter(is_later).unwrap_or(own))
+    }
+
+    /// One that is damaged, or another cluster's, counts as none, and is fetched again.
+    fn fetched_roster(&self) -> Option<SignedRoster> {
+        let text = std::fs::read(self.data_elsewhere.as_ref()?.join(ROSTER)).ok()?;
+        SignedRoster::verify(&text, &self.authorities().ok()?).ok()
     }
 
     pub fn roster(&self) -> Result<Roster> {
-        Ok(self.edition()?.roster)
+        Ok(self.signed_roster()?.roster)
     }
 
     /// `roster` with the addresses by which this member reaches others, where those differ.
@@ -93,18 +129,22 @@ impl Folder {
         })
     }
 
-    pub fn write_roster(&self, edition: &Edition) -> Result<()> {
+    pub fn write_roster(&self, edition: &SignedRoster) -> Result<()> {
         self.write(ROSTER, &edition.text, Readers::Anyone)
     }
 
     /// Writes it unless the file follows it, or a command is at work here and may write a later one.
-    pub fn advance_roster(&self, edition: &Edition) -> Result<()> {
-        let folder = File::open(&self.0)?;
-        let is_busy = matches!(folder.try_lock(), Err(TryLockError::WouldBlock));
-        if is_busy || self.edition().is_ok_and(|own| own.follows(edition)) {
-            return Ok(());
+    pub fn advance_roster(&self, edition: &SignedRoster) -> Result<()> {
+        let is_held = || self.signed_roster().is_ok_and(|own| own.follows(edition));
+        match &self.data_elsewhere {
+            Some(_) if is_held() => Ok(()),
+            Some(data) => files::replace(&data.join(ROSTER), &edition.text, Readers::Anyone),
+            None => {
+                let folder = File::open(&self.path)?;
+                let is_busy = matches!(folder.try_lock(), Err(TryLockError::WouldBlock));
+                if is_busy || is_held() { Ok(()) } else { self.write_roster(edition) }
+            }
         }
-        self.write_roster(edition)
     }
 
     /// The text of `ca.pem`.
@@ -158,11 +198,11 @@ impl Folder {
 
     /// By their numbers. A folder that is not there has none.
     pub fn keys(&self, purpose: Purpose) -> Result<BTreeMap<usize, SigningKey>> {
-        let entries = match std::fs::read_dir(&self.0) {
+        let entries = match std::fs::read_dir(&self.path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(BTreeMap::new()),
             listing => listing.and_then(Iterator::collect::<io::Result<Vec<_>>>),
         };
-        let entries = entries.with_context(|| format!("cannot list {}", self.0.display()))?;
+        let entries = entries.with_context(|| format!("cannot list {}", self.path.display()))?;
         let numbers = entries.iter().filter_map(|entry| {
             let name = entry.file_name();
             name.to_str()?.strip_prefix(purpose.prefix())?.strip_suffix(".pem")?.parse().ok()
@@ -184,8 +224,8 @@ impl Folder {
     /// Makes the folder, for its owner alone, unless it is there.
     pub fn made(self) -> Result<Self> {
         if !self.is_there()? {
-            files::make_private_folder(&self.0)?;
-            File::open(self.0.join(".."))?.sync_all()?;
+            files::make_private_folder(&self.path)?;
+            File::open(self.path.join(".."))?.sync_all()?;
         }
         Ok(self)
     }
@@ -211,7 +251,7 @@ impl Folder {
 
     /// Runs `lock` on `data/`, giving a process that is on its way out a moment to let go of it.
     pub fn claim_data<T>(&self, lock: impl Fn(&Path) -> io::Result<T>) -> Result<T> {
-        let (data, deadline) = (self.file(DATA), Instant::now() + HAND_OVER_WAIT);
+        let (data, deadline) = (self.data(), Instant::now() + HAND_OVER_WAIT);
         loop {
             match lock(&data) {
                 Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
@@ -226,12 +266,12 @@ impl Folder {
     pub fn transport(&self, platform: &dyn Platform, name: &str) -> Result<Transport> {
         platform
             .transport(name, &self.credentials()?, self.as_dialled(&self.roster()?)?)
-            .with_context(|| format!("in {}", self.0.display()))
+            .with_context(|| format!("in {}", self.path.display()))
     }
 }
 
 fn certifies(certificate_pem: &str, key: &NodeKey) -> bool {
-    chain::first(certificate_pem).is_ok_and(|certificate| certificate.key == key.public())
+    x509::first(certificate_pem).is_ok_and(|certificate| certificate.key == key.public())
 }
 
 pub fn read_trust(path: &Path) -> Result<Trust> {

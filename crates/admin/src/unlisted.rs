@@ -1,0 +1,45 @@
+//! Folders that a command wrote for new members, and was killed before it could list them.
+//!
+//! A member's folder appears whole, but with no roster: it gets one only after the exchange's own
+//! roster lists it. So a folder with no roster and no data, that the exchange does not list, holds a
+//! key that nobody knows. The next run takes its name and replaces it.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use rootbook_rpc::Roster;
+
+use crate::files::{self, Draft};
+use crate::{Cluster, folder};
+
+/// Where such a folder goes to be deleted, so that none is ever half there under a member's name.
+const DISCARDED: &str = ".discarded";
+
+impl Cluster {
+    pub(crate) fn is_name_free(&self, name: &str, roster: &Roster) -> Result<bool> {
+        let folder = self.folder(name);
+        Ok(roster.named(name).is_none()
+            && (!folder.is_there()?
+                || !folder.has(folder::ROSTER)?
+                    && folder.has(folder::CONFIG)?
+                    && files::is_free(&folder.data())?))
+    }
+
+    /// `path` is the folder of a [free name](Self::is_name_free), and the cluster folder is locked.
+    pub(crate) fn draft_of_member<'a>(&self, path: &'a Path) -> Result<Draft<'a>> {
+        let discarded = self.path().join(DISCARDED);
+        let discard = || {
+            if files::is_there(&discarded)? {
+                fs::remove_dir_all(&discarded)?;
+            }
+            if files::is_there(path)? {
+                fs::rename(path, &discarded)?;
+                fs::remove_dir_all(&discarded)?;
+            }
+            anyhow::Ok(())
+        };
+        discard().with_context(|| format!("cannot replace {}", path.display()))?;
+        Draft::of(path)?.private()
+    }
+}

@@ -1,0 +1,21 @@
+//! The files that give a program its keys and its way into a cluster.
+//!
+//! A [`ClusterFolder`] has one [`member::Folder`] for each member. This is the part that the
+//! exchange's programs and the nodes share. Commands that change a cluster are in `rootbook_admin`.
+
+mod cluster;
+pub mod fields;
+pub mod files;
+pub mod member;
+pub mod membership;
+mod platform;
+pub mod polling;
+mod seen;
+mod sent;
+mod signed_roster;
+pub mod x509;
+
+pub use cluster::{ClusterFolder, EXCHANGE, ISSUER, TERMS, Terms};
+pub use platform::{Platform, RealPlatform};
+pub use seen::SeenKeeper;
+pub use signed_roster::SignedRoster;
