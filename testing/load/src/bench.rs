@@ -123,8 +123,9 @@ impl Bench {
                     return Ok(ExitCode::SUCCESS);
                 }
                 let secret = Some(rootbook_protocol::Secret(books.secret()));
-                let made =
-                    block_in_place(|| make_genesis(&node, secret, dump, interrupt.loading()))?;
+                let made = block_in_place(|| {
+                    make_genesis(&node, None, secret, dump, interrupt.loading())
+                })?;
                 if made.entries != books.entries {
                     print_entries_held(made.entries, json)?;
                     return Ok(ExitCode::SUCCESS);

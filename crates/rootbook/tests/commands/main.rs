@@ -17,6 +17,7 @@ mod monitoring;
 mod offline;
 mod past;
 mod ranges;
+mod read_only;
 mod reconcile;
 mod released;
 mod restarts;
