@@ -1,11 +1,12 @@
 //! A cluster folder, as its operator uses it. Each job adds its methods in its own module.
 
+use std::fs::File;
 use std::net::UdpSocket;
 use std::ops::Deref;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rootbook_client::folder::{ClusterFolder, Platform};
 pub(crate) use rootbook_client::folder::{EXCHANGE, ISSUER, TERMS, Terms};
 use rootbook_rpc::Roster;
@@ -44,6 +45,13 @@ impl Cluster {
         Self(self.0.on(platform))
     }
 
+    /// Keeps two changes from each overwriting the other.
+    pub(crate) fn lock(&self) -> Result<File> {
+        let path = self.folder(EXCHANGE).path;
+        let locked = File::open(&path).and_then(|folder| folder.lock().map(|()| folder));
+        locked.with_context(|| format!("cannot lock {}", path.display()))
+    }
+
     /// The first proof server with HTTPS has it from the cluster's own authority. If `roster` has
     /// some already, who vouches for them is the operator's choice.
     pub(crate) fn vouch_for_public_ports(&self, roster: &Roster) -> Result<()> {
@@ -69,11 +77,11 @@ impl Cluster {
 
     pub(crate) fn host_of(&self, name: &str) -> Result<String> {
         #[derive(Deserialize)]
-        struct Placement {
+        struct Host {
             host: String,
         }
         let path = self.folder(name).file(folder::CONFIG);
-        Ok(files::parse(&path, |text| toml::from_str::<Placement>(text))?.host)
+        Ok(files::parse(&path, |text| toml::from_str::<Host>(text))?.host)
     }
 
     /// The members that have a folder here and are meant for this machine.

@@ -12,7 +12,7 @@ use crate::addresses::{is_loopback, parse_address};
 use crate::fields;
 use crate::files::{self, Readers};
 use crate::folder::{self, Folder};
-use crate::retention::Retention;
+use crate::node::retention::Retention;
 
 /// Where a proof server's HTTPS certificate from the cluster's own authority goes.
 pub(crate) const ISSUED_PUBLIC_CERTIFICATE: &str = "public-cert.pem";
@@ -58,7 +58,7 @@ impl Config {
         files::parse(&folder.file(folder::CONFIG), Self::parse)
     }
 
-    /// As the node runs with it, which is not always [all that the file says](crate::retention).
+    /// As the node runs with it, which is not always [all that the file says](crate::node::retention).
     pub fn read_to_run(folder: &Folder) -> Result<(Self, Retention)> {
         let parse = |text: &str| Self::parse(text).map(|config| (config, text.to_owned()));
         let (mut config, text) = files::parse(&folder.file(folder::CONFIG), parse)?;

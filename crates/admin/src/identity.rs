@@ -3,6 +3,14 @@
 use rootbook_protocol::{Auditor, Form, PublicKey};
 use rootbook_rpc::{Member, Role};
 
+use crate::cluster::EXCHANGE;
+
+/// The exchange stays last, which [shows a roster to be whole](crate::membership::require_whole).
+pub(crate) fn add_member(members: &mut Vec<Member>, member: Member) {
+    members.push(member);
+    members.sort_by_key(|member| member.name == EXCHANGE);
+}
+
 pub fn dialling_member(name: &str, role: Role, key: [u8; 32]) -> Member {
     Member { name: name.to_owned(), role, key, address: None, public_url: None, part: None }
 }

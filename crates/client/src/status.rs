@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use rootbook_protocol::{BatchId, BatchNumber};
-use rootbook_rpc::{Member, NodeStatus, Role, State, Transport};
+use rootbook_rpc::{Member, NodeStatus, Role, Route, State, Transport};
 use serde::{Deserialize, Serialize};
 
 /// All nodes are asked at once, so this bounds the whole survey.
@@ -56,7 +56,11 @@ pub async fn status(transport: &Transport) -> ClusterStatus {
         if member.role.is_auditor() { None } else { Some(ask(transport, member).await) }
     });
     let heard = roster.feed_servers().map(|feed_server| {
-        transport.peer(&feed_server.name).get("/v1/reports").timeout(TIMEOUT).json::<Vec<Report>>()
+        transport
+            .peer(&feed_server.name)
+            .get(Route::Reports.path())
+            .timeout(TIMEOUT)
+            .json::<Vec<Report>>()
     });
     let (answers, reports) = join(join_all(asked), join_all(heard)).await;
     let reports: Vec<Report> = reports.into_iter().flatten().flatten().collect();
@@ -95,7 +99,7 @@ fn note_lag(node: &mut NodeStatus, newest: Option<BatchNumber>) {
 }
 
 async fn ask(transport: &Transport, member: &Member) -> NodeStatus {
-    match transport.peer(&member.name).get("/v1/status").timeout(TIMEOUT).json().await {
+    match transport.peer(&member.name).get(Route::Status.path()).timeout(TIMEOUT).json().await {
         Ok(status) => NodeStatus { name: member.name.clone(), role: member.role, ..status },
         Err(error) => down(member, error.to_string()),
     }

@@ -19,7 +19,7 @@ use crate::cluster::EXCHANGE;
 use crate::config::Config;
 use crate::files::{self, Draft};
 use crate::folder::{self, Folder};
-use crate::rosters::push;
+use crate::members::rosters::push;
 
 const NEW_KEYS: &str = "keys";
 /// Beside them, the exchange's old key. No member has this name.
@@ -31,7 +31,7 @@ const OLD_DATA: &str = "data.old-";
 pub struct NewLedger<'a> {
     pub cluster: &'a Cluster,
     /// Holds the batches that the nodes start with, and their keys until they are installed.
-    pub bench: &'a Folder,
+    pub work: &'a Folder,
     /// Workers come first, so that a head with a log never meets one with an old disk.
     pub members: &'a [Member],
 }
@@ -39,13 +39,13 @@ pub struct NewLedger<'a> {
 impl NewLedger<'_> {
     /// Whether an earlier run has begun to shut out the old ledger.
     pub fn has_keys(&self) -> Result<bool> {
-        files::is_there(&self.bench.file(NEW_KEYS))
+        files::is_there(&self.work.file(NEW_KEYS))
     }
 
     /// Replaces the keys of the ledger nodes, their workers and the exchange, with no overlap. An old node can then
     /// reach no follower, and this exchange can ask it to sign nothing.
     pub fn shut_out_old_ledger(&self) -> Result<()> {
-        let (cluster, keys) = (self.cluster, Folder::at(self.bench.file(NEW_KEYS)));
+        let (cluster, keys) = (self.cluster, Folder::at(self.work.file(NEW_KEYS)));
         let old = cluster.roster()?;
         cluster.require_up_to_date(&old, &cluster.trust()?)?;
         if !self.has_keys()? {
@@ -73,7 +73,7 @@ impl NewLedger<'_> {
     /// Pushes the new roster with the exchange's old key, the only one that a follower knows.
     pub async fn tell_followers(&self) -> Result<()> {
         let (exchange, keys) =
-            (self.cluster.folder(EXCHANGE), Folder::at(self.bench.file(NEW_KEYS)));
+            (self.cluster.folder(EXCHANGE), Folder::at(self.work.file(NEW_KEYS)));
         let (former, edition) = (Folder::at(keys.file(FORMER_EXCHANGE)), exchange.signed_roster()?);
         let roster = exchange.as_dialled(&edition.roster)?;
         let transport =
@@ -82,14 +82,14 @@ impl NewLedger<'_> {
         Ok(())
     }
 
-    /// The new keys leave the workbench first, so no later restore takes them for unused.
+    /// The new keys leave the work folder first, so no later restore takes them for unused.
     pub fn install(&self, newest: &Header) -> Result<()> {
-        let (cluster, keys) = (self.cluster, Folder::at(self.bench.file(NEW_KEYS)));
+        let (cluster, keys) = (self.cluster, Folder::at(self.work.file(NEW_KEYS)));
         let read = |member: &Member| keys.key(&member.name);
         let node_keys = self.members.iter().map(read).collect::<Result<Vec<_>>>()?;
         fs::remove_dir_all(&keys.path)?;
 
-        let folders = self.members.iter().map(|member| self.furnish(member));
+        let folders = self.members.iter().map(|member| self.write_folder(member));
         let folders = folders.collect::<Result<Vec<_>>>()?;
         let places = Vec::from_iter(folders.iter().map(|folder| folder.file(folder::DATA)));
         let drafts = places.par_iter().zip(self.members).map(|(data, member)| {
@@ -114,12 +114,12 @@ impl NewLedger<'_> {
             // Last, so that a node never joins with the new key and the old disk.
             self.admit(member, key, folder)?;
         }
-        Ok(fs::remove_dir_all(&self.bench.path)?)
+        Ok(fs::remove_dir_all(&self.work.path)?)
     }
 
     /// A worker gets the segments of its slices, a head the archive, and any other node both.
     fn copy_share(&self, member: &Member, to: &Path) -> Result<()> {
-        let from = self.bench.file(folder::DATA);
+        let from = self.work.file(folder::DATA);
         if let Some(range) = member.slices() {
             let names = Vec::from_iter(range.slices().map(segment_name));
             let is_own = |name: &OsStr| names.iter().any(|own| name == &**own);
@@ -132,7 +132,7 @@ impl NewLedger<'_> {
     }
 
     /// The node's folder, which is made afresh if that was lost too.
-    fn furnish(&self, member: &Member) -> Result<Folder> {
+    fn write_folder(&self, member: &Member) -> Result<Folder> {
         let (folder, exchange) = (self.cluster.folder(&member.name), self.cluster.folder(EXCHANGE));
         if !files::is_there(&folder.path)? {
             files::make_private_folder(&folder.path)?;

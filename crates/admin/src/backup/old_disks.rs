@@ -8,7 +8,7 @@ use rootbook_ledger::{Memory, OldLog, Sealed};
 use rootbook_protocol::{BatchId, Form, Header, SignedHeader};
 
 use super::mirror::Mirror;
-use super::witnesses::RollbackAnswer;
+use super::witnesses::Witnesses;
 use crate::Cluster;
 use crate::folder::Folder;
 
@@ -17,14 +17,14 @@ use crate::folder::Folder;
 pub struct OldLogs(Vec<(String, OldLog)>);
 
 impl OldLogs {
-    /// Gives `mirror` the later batches in a disk's archive, and `rollback_answer` all that it
+    /// Gives `mirror` the later batches in a disk's archive, and `witnesses` all that it
     /// knows.
     pub async fn salvage(
         &mut self,
         (name, folder): (String, Folder),
         cluster: &Cluster,
         mirror: &Mirror,
-        rollback_answer: &mut RollbackAnswer,
+        witnesses: &mut Witnesses,
     ) -> Result<()> {
         let read = async {
             let mut headers = Vec::from_iter(salvage_archive(&folder, cluster, mirror).await?);
@@ -41,8 +41,8 @@ impl OldLogs {
         let (headers, log) =
             read.await.with_context(|| format!("cannot read what is left of {name}'s data/"))?;
         let who = format!("{name}'s disk");
-        rollback_answer.headers.extend(headers.into_iter().map(|signed| (who.clone(), signed)));
-        rollback_answer.numbers.push((who, log.checkpoint_batch));
+        witnesses.headers.extend(headers.into_iter().map(|signed| (who.clone(), signed)));
+        witnesses.numbers.push((who, log.checkpoint_batch));
         self.0.push((name, log));
         self.0.sort_by_key(|(_, log)| Reverse(log.last));
         Ok(())
@@ -61,29 +61,21 @@ impl OldLogs {
 
     /// The seals that follow `newest`, and whose they are. Of the logs that no known header
     /// overrules and that reach that far, the latest decides: it knows which seals were voided.
-    pub fn after(
-        &self,
-        newest: &Header,
-        rollback_answer: &RollbackAnswer,
-    ) -> Option<(&str, &[Sealed])> {
-        let standing = self.standing(newest, rollback_answer).into_iter();
-        let standing = standing.filter(|(_, log)| log.checkpoint_batch <= newest.batch);
-        let furthest = rollback_answer.furthest().map_or(0, |(batch, _)| batch);
+    pub fn after(&self, newest: &Header, witnesses: &Witnesses) -> Option<(&str, &[Sealed])> {
+        let logs = self.not_overruled(newest, witnesses).into_iter();
+        let logs = logs.filter(|(_, log)| log.checkpoint_batch <= newest.batch);
+        let furthest = witnesses.furthest().map_or(0, |(batch, _)| batch);
         // Among equals `min_by_key` takes the first, which is the latest.
         let (name, log) =
-            standing.min_by_key(|(_, log)| furthest.saturating_sub(log.newest_batch()))?;
+            logs.min_by_key(|(_, log)| furthest.saturating_sub(log.newest_batch()))?;
         Some((name, &log.sealed[log.sealed.partition_point(|it| it.batch <= newest.batch)..]))
     }
 
     /// Fails if any log has seals after the last known header. A later log that lacks them is no
     /// proof that they were voided: each restore begins a new log, whose terms start again.
-    pub fn require_none_unproven(
-        &self,
-        newest: &Header,
-        rollback_answer: &RollbackAnswer,
-    ) -> Result<()> {
-        let shown = rollback_answer.furthest_header().unwrap_or(0).max(newest.batch);
-        for (name, log) in self.standing(newest, rollback_answer) {
+    pub fn require_none_unproven(&self, newest: &Header, witnesses: &Witnesses) -> Result<()> {
+        let shown = witnesses.furthest_header().unwrap_or(0).max(newest.batch);
+        for (name, log) in self.not_overruled(newest, witnesses) {
             let unproven = log.sealed.iter().filter(|one| one.batch > shown);
             let ids = Vec::from_iter(unproven.map(|one| one.id.to_string()));
             ensure!(
@@ -101,9 +93,9 @@ impl OldLogs {
         &self,
         (name, unproven): (&str, &[Sealed]),
         newest: &Header,
-        rollback_answer: &RollbackAnswer,
+        witnesses: &Witnesses,
     ) -> Result<()> {
-        for (other, log) in self.standing(newest, rollback_answer) {
+        for (other, log) in self.not_overruled(newest, witnesses) {
             let is_rival = |one: &&Sealed| {
                 unproven.iter().any(|own| own.batch == one.batch && own.header != one.header)
             };
@@ -123,10 +115,10 @@ impl OldLogs {
         &self,
         (name, id): (&str, BatchId),
         newest: &Header,
-        rollback_answer: &RollbackAnswer,
+        witnesses: &Witnesses,
     ) -> Result<()> {
         let holds_it = |(_, log): &&(_, OldLog)| log.sealed.iter().any(|one| one.id == id);
-        let holder = self.standing(newest, rollback_answer).into_iter().find(holds_it);
+        let holder = self.not_overruled(newest, witnesses).into_iter().find(holds_it);
         if let Some((other, _)) = holder.filter(|(_, log)| log.checkpoint_batch <= newest.batch) {
             bail!(
                 "{other}'s log holds id {id}, but that of {name} passes for later and lacks it. If {name} is from before an earlier restore, move its data/raft away. If not, bring the exchange's `seen`, or a newer disk"
@@ -136,13 +128,8 @@ impl OldLogs {
     }
 
     /// Those that no known header overrules.
-    fn standing(
-        &self,
-        newest: &Header,
-        rollback_answer: &RollbackAnswer,
-    ) -> Vec<&(String, OldLog)> {
-        let known =
-            || rollback_answer.headers.iter().map(|(_, signed)| &signed.header).chain([newest]);
+    fn not_overruled(&self, newest: &Header, witnesses: &Witnesses) -> Vec<&(String, OldLog)> {
+        let known = || witnesses.headers.iter().map(|(_, signed)| &signed.header).chain([newest]);
         let stands = |(_, log): &&(_, OldLog)| !known().any(|it| log.is_overruled_by(it));
         self.0.iter().filter(stands).collect()
     }

@@ -14,24 +14,23 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use rootbook_client::submit::Rows;
 use rootbook_feed::{FeedClient, Sources};
-use rootbook_io::reached;
+use rootbook_io::{Retry, reached};
 use rootbook_ledger::{Sealed, Why};
 use rootbook_protocol::{BatchId, BatchNumber, Published, SignedHeader};
 use rootbook_rpc::{Member, NodeStatus, Role, State};
 use serde::Serialize;
-use tokio::time::{Instant, sleep};
 
 use super::install::{NewLedger, copy_batches};
 use super::mirror::Mirror;
 use super::old_disks::OldLogs;
-use super::witnesses::RollbackAnswer;
+use super::witnesses::Witnesses;
 use super::{Backup, verify_backup};
 use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
 use crate::{Cluster, Platform};
 
 /// Holds the copy and the new keys between runs, so that a restore can wait for an operator.
-const WORKBENCH: &str = ".restoring";
+const WORK_FOLDER: &str = ".restoring";
 /// There while the copy has batches from an old log that have not been held against everybody's
 /// word.
 const UNCHECKED: &str = "unchecked";
@@ -80,14 +79,14 @@ impl Cluster {
         }
         let ledgers = roster.with_role(Role::Worker).chain(roster.with_role(Role::Ledger));
         let ledgers = ledgers.cloned().collect();
-        let restore = Restore { cluster: self, bench: self.folder(WORKBENCH), ledgers, restoring };
+        let restore = Restore { cluster: self, work: self.folder(WORK_FOLDER), ledgers, restoring };
         restore.run().await
     }
 }
 
 struct Restore<'a> {
     cluster: &'a Cluster,
-    bench: Folder,
+    work: Folder,
     /// With their workers.
     ledgers: Vec<Member>,
     restoring: Restoring,
@@ -102,9 +101,9 @@ enum Round {
 }
 
 impl Restore<'_> {
-    /// The restore story.
+    /// A trial round changes nothing. The final round runs once the old ledger is shut out.
     async fn run(self) -> Result<Restored> {
-        let new = NewLedger { cluster: self.cluster, bench: &self.bench, members: &self.ledgers };
+        let new = NewLedger { cluster: self.cluster, work: &self.work, members: &self.ledgers };
         let is_resumed = new.has_keys()?;
         if !is_resumed {
             self.refuse_if_needless().await?;
@@ -142,15 +141,14 @@ impl Restore<'_> {
     }
 
     async fn refuse_if_needless(&self) -> Result<()> {
-        let rollback_answer = self.gather(0).await?;
-        if let Some(leader) = rollback_answer.positions.iter().find(|node| node.leader) {
+        let witnesses = self.gather(0).await?;
+        if let Some(leader) = witnesses.positions.iter().find(|node| node.leader) {
             bail!(
                 "the ledger is running, led by {}: a node that is lost rejoins from its peers",
                 leader.name
             );
         }
-        let refusing =
-            rollback_answer.awaited.0.iter().filter(|(_, why)| **why == Why::RefusesOurKey);
+        let refusing = witnesses.awaited.0.iter().filter(|(_, why)| **why == Why::RefusesOurKey);
         let refusing = Vec::from_iter(refusing.map(|(name, _)| &**name));
         ensure!(
             refusing.is_empty(),
@@ -162,11 +160,11 @@ impl Restore<'_> {
 
     /// What an earlier run gathered is kept, unless the backup has more or it may be wrong.
     async fn copy(&self, backup_batch: BatchNumber) -> Result<Mirror> {
-        let (data, trust) = (self.bench.file(folder::DATA), self.cluster.trust()?);
+        let (data, trust) = (self.work.file(folder::DATA), self.cluster.trust()?);
         if files::is_there(&data)? {
-            let earlier = Mirror::open(self.platform(), &self.bench, trust.clone()).await?;
+            let earlier = Mirror::open(self.platform(), &self.work, trust.clone()).await?;
             let is_ahead = earlier.newest().is_some_and(|newest| newest.batch() >= backup_batch);
-            if is_ahead && !self.bench.has(UNCHECKED)? {
+            if is_ahead && !self.work.has(UNCHECKED)? {
                 return Ok(earlier);
             }
             earlier.close().await?;
@@ -178,7 +176,7 @@ impl Restore<'_> {
         let draft = Draft::of(&data)?;
         copy_batches(&original, draft.path())?;
         draft.finish()?;
-        Mirror::open(self.platform(), &self.bench, trust).await
+        Mirror::open(self.platform(), &self.work, trust).await
     }
 
     /// Brings `mirror` to the newest batch that anybody has heard of, or fails. Also gives the ids
@@ -189,24 +187,23 @@ impl Restore<'_> {
         round: Round,
     ) -> Result<(Arc<Published>, Vec<BatchId>)> {
         let newest = |mirror: &Mirror| mirror.newest().context("the backup holds no batch");
-        let mut rollback_answer = self.hear_everyone(round, newest(mirror)?.batch()).await?;
-        let logs = self.salvage(mirror, &mut rollback_answer).await?;
-        let (batch, who) = rollback_answer.furthest().unwrap_or_default();
+        let mut witnesses = self.hear_everyone(round, newest(mirror)?.batch()).await?;
+        let logs = self.salvage(mirror, &mut witnesses).await?;
+        let (batch, who) = witnesses.furthest().unwrap_or_default();
         let feed = mirror.feed(self.cluster.transport()?, Sources::RelaysThenLedgers);
         let Restoring { lost_batches, patience, .. } = &self.restoring;
 
         let fetched_up_to = batch.saturating_sub(lost_batches.len() as u64);
         let mut reached = mirror.advance(&feed, fetched_up_to, *patience).await.map(drop);
-        let (name, sealed) =
-            logs.after(newest(mirror)?.header(), &rollback_answer).unwrap_or_default();
-        let shown = rollback_answer.furthest_header().unwrap_or(0);
+        let (name, sealed) = logs.after(newest(mirror)?.header(), &witnesses).unwrap_or_default();
+        let shown = witnesses.furthest_header().unwrap_or(0);
         if self.restoring.last_saved_id.is_none() {
-            logs.require_none_unproven(newest(mirror)?.header(), &rollback_answer)?;
+            logs.require_none_unproven(newest(mirror)?.header(), &witnesses)?;
         }
         let published = self.last_published(sealed, shown);
         let sealed = &sealed[..sealed.partition_point(|one| one.batch <= published)];
         let unproven = &sealed[sealed.partition_point(|one| one.batch <= shown)..];
-        logs.require_no_rival((name, unproven), newest(mirror)?.header(), &rollback_answer)?;
+        logs.require_no_rival((name, unproven), newest(mirror)?.header(), &witnesses)?;
         let last = if round == Round::Final { published } else { batch };
         let replayed = &sealed[..sealed.partition_point(|one| one.batch <= last)];
         self.replay_log(mirror, &feed, name, replayed).await?;
@@ -223,8 +220,7 @@ impl Restore<'_> {
         reached?;
         let still_lost = &lost_batches[lost_batches.len() - batch.saturating_sub(own) as usize..];
         for (rows, number) in still_lost.iter().zip(own + 1..) {
-            let signed =
-                rollback_answer.headers.iter().find(|(_, signed)| signed.header.batch == number);
+            let signed = witnesses.headers.iter().find(|(_, signed)| signed.header.batch == number);
             let signed = match signed {
                 Some((_, signed)) => *signed,
                 None => feed.headers(number, 1).await.with_context(|| {
@@ -234,11 +230,11 @@ impl Restore<'_> {
             mirror.reenact(&self.cluster.secret()?, signed, rows.clone()).await?;
         }
         let newest = mirror.advance(&feed, batch, *patience).await?;
-        rollback_answer.check_against(mirror).await?;
+        witnesses.check_against(mirror).await?;
         mirror.require_secret(&self.cluster.secret()?)?;
         let last_id = sealed.iter().map(|one| one.id).fold(newest.header().id, BatchId::max);
         if let Some(id) = self.restoring.last_saved_id.filter(|id| *id > last_id) {
-            logs.require_none_hidden((name, id), newest.header(), &rollback_answer)?;
+            logs.require_none_hidden((name, id), newest.header(), &witnesses)?;
             bail!(
                 "id {id} was saved, but all that is at hand ends at id {last_id}. Bring the exchange's `seen`, or a newer disk"
             );
@@ -248,9 +244,9 @@ impl Restore<'_> {
         let keys = self.cluster.signing_keys()?;
         let has_key = keys.values().any(|key| key.public() == newest.header().next_key);
         ensure!(has_key, "offline/ lacks the signing key {}", newest.header().next_key);
-        if self.bench.has(UNCHECKED)? {
-            fs::remove_file(self.bench.file(UNCHECKED))?;
-            fs::File::open(&self.bench.path)?.sync_all()?;
+        if self.work.has(UNCHECKED)? {
+            fs::remove_file(self.work.file(UNCHECKED))?;
+            fs::File::open(&self.work.path)?.sync_all()?;
         }
         Ok((newest, replayed.iter().filter(|one| one.batch > shown).map(|one| one.id).collect()))
     }
@@ -267,7 +263,7 @@ impl Restore<'_> {
             };
             bail!("{} is still running, and {harm}: stop it, and run this again", alive.name);
         }
-        let deadline = Instant::now() + self.restoring.patience;
+        let mut retry = Retry::every(RETRY_PAUSE).within(self.restoring.patience);
         // One that reads another relay is ready for as long as that runs, and shows nothing.
         let roster = self.cluster.roster()?;
         let reads_a_relay = |detail: &str| {
@@ -280,21 +276,20 @@ impl Restore<'_> {
         };
         while let Some(relay) = self.gather(newest).await?.positions.iter().find(is_fed) {
             ensure!(
-                Instant::now() < deadline,
+                retry.again().await,
                 "a ledger node is still running, since {} hears from it: stop it, and run this again",
                 relay.name
             );
-            sleep(RETRY_PAUSE).await;
         }
         Ok(())
     }
 
-    async fn gather(&self, newest: BatchNumber) -> Result<RollbackAnswer> {
-        RollbackAnswer::gather(self.cluster, &self.restoring.absent, newest).await
+    async fn gather(&self, newest: BatchNumber) -> Result<Witnesses> {
+        Witnesses::gather(self.cluster, &self.restoring.absent, newest).await
     }
 
-    async fn hear_everyone(&self, round: Round, newest: BatchNumber) -> Result<RollbackAnswer> {
-        let deadline = Instant::now() + self.restoring.patience;
+    async fn hear_everyone(&self, round: Round, newest: BatchNumber) -> Result<Witnesses> {
+        let mut retry = Retry::every(RETRY_PAUSE).within(self.restoring.patience);
         let advice = match round {
             Round::Final => {
                 "Copy the new roster.toml to relays and proof servers of 0.3.0, start what is down"
@@ -302,19 +297,18 @@ impl Restore<'_> {
             Round::Trial => "Start what is down",
         };
         loop {
-            let mut rollback_answer = self.gather(newest).await?;
-            if rollback_answer.awaited.is_nobody() {
+            let mut witnesses = self.gather(newest).await?;
+            if witnesses.awaited.is_nobody() {
                 let given = self.restoring.headers.iter().map(|one| ("--headers".to_owned(), *one));
-                rollback_answer.headers.extend(given);
-                return Ok(rollback_answer);
+                witnesses.headers.extend(given);
+                return Ok(witnesses);
             }
             reached!("restore: waits for witnesses");
             ensure!(
-                Instant::now() < deadline,
+                retry.again().await,
                 "{}. Any of them may have held a later header. {advice}, and run this again. Name those that are gone for good with --absent. A revoked auditor is one, since it cannot answer",
-                rollback_answer.awaited
+                witnesses.awaited
             );
-            sleep(RETRY_PAUSE).await;
         }
     }
 
@@ -325,11 +319,7 @@ impl Restore<'_> {
         sealed.iter().rfind(was_saved).map_or(shown, |one| one.batch.max(shown))
     }
 
-    async fn salvage(
-        &self,
-        mirror: &Mirror,
-        rollback_answer: &mut RollbackAnswer,
-    ) -> Result<OldLogs> {
+    async fn salvage(&self, mirror: &Mirror, witnesses: &mut Witnesses) -> Result<OldLogs> {
         let backup = &self.restoring.backup;
         let mut disks = vec![(backup.display().to_string(), Folder::at(backup.clone()))];
         for member in self.ledgers.iter().filter(|member| member.role == Role::Ledger) {
@@ -343,7 +333,7 @@ impl Restore<'_> {
         }
         let mut logs = OldLogs::default();
         for disk in disks {
-            logs.salvage(disk, self.cluster, mirror, rollback_answer).await?;
+            logs.salvage(disk, self.cluster, mirror, witnesses).await?;
         }
         if !self.restoring.accepts_damaged_log {
             logs.require_whole()?;
@@ -362,7 +352,7 @@ impl Restore<'_> {
         let Some(first) = sealed.first() else { return Ok(()) };
         reached!("restore: replays an old log");
         mirror.advance(feed, first.batch - 1, self.restoring.patience).await?;
-        self.bench.write(UNCHECKED, "", Readers::Owner)?;
+        self.work.write(UNCHECKED, "", Readers::Owner)?;
         let (secret, keys) = (self.cluster.secret()?, self.cluster.signing_keys()?);
         for one in sealed {
             let replayed = mirror.reenact_sealed(&secret, one, &keys).await;

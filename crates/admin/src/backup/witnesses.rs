@@ -17,7 +17,7 @@ use crate::Cluster;
 /// For a follower's answer, and the most that an auditor's report may have aged.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(3);
 
-pub struct RollbackAnswer {
+pub struct Witnesses {
     /// Each with who showed it. Their signatures are not checked yet.
     pub headers: Vec<(String, SignedHeader)>,
     /// Batches that were published, though no header comes with the word. Each with whose word.
@@ -28,7 +28,7 @@ pub struct RollbackAnswer {
     pub awaited: Awaited,
 }
 
-impl RollbackAnswer {
+impl Witnesses {
     /// The backup holds batch `newest`. `absent` members are not awaited, and are believed only if
     /// they show a later header that the ledger signed.
     pub async fn gather(

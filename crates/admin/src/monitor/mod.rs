@@ -1,4 +1,4 @@
-//! A cluster as its operator watches it. `docs/monitoring.md` is the manual.
+//! A cluster as its operator watches it.
 //!
 //! A [`Survey`] is one look at every node. A [`Monitor`] takes one each second, and serves it as a
 //! page and as metrics. It also passes Prometheus's scrapes on to the nodes over mutual TLS, so no

@@ -8,7 +8,7 @@ use rootbook_client::status::{ClusterStatus, status};
 use rootbook_feed::recent::{Recent, RecentRoot};
 use rootbook_io::{Clock, SystemClock};
 use rootbook_protocol::BatchNumber;
-use rootbook_rpc::{NodeStatus, Role, Roster, Transport};
+use rootbook_rpc::{NodeStatus, Role, Roster, Route, Transport};
 use serde::Serialize;
 
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -32,7 +32,8 @@ pub struct Survey {
 impl Survey {
     pub async fn take(transport: &Transport) -> Self {
         let (roster, time_ms) = (transport.roster(), SystemClock.unix_ms());
-        let ask = |name| transport.peer(name).get("/v1/recent").timeout(TIMEOUT).json::<Recent>();
+        let ask =
+            |name| transport.peer(name).get(Route::Recent.path()).timeout(TIMEOUT).json::<Recent>();
         // Ledger nodes too, or roots that reach no relay would never show as lacking cosignatures.
         let feed_servers = roster.with_role(Role::Relay).chain(roster.with_role(Role::Ledger));
         let feed_servers = join_all(feed_servers.map(|feed_server| ask(&feed_server.name)));

@@ -15,7 +15,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rootbook_io::reached;
 use rootbook_rpc::{
-    CallError, Credentials, MAX_ROSTER_BYTES, NodeKey, Peer, ROSTER_PATH, Roster, Transport,
+    CallError, Credentials, MAX_ROSTER_BYTES, NodeKey, Peer, Roster, Route, Transport,
 };
 use tokio::time::sleep;
 
@@ -218,7 +218,8 @@ pub fn servers(transport: &Transport) -> Vec<Peer> {
 
 /// What it gives is not checked.
 pub async fn ask_for_later(peer: &Peer, edition: u64) -> Result<Option<Bytes>, CallError> {
-    let call = peer.get(&format!("{ROSTER_PATH}?after={edition}")).timeout(ANSWER_PATIENCE);
+    let call =
+        peer.get(&format!("{}?after={edition}", Route::Roster.path())).timeout(ANSWER_PATIENCE);
     Ok(Some(call.bytes(MAX_ROSTER_BYTES).await?).filter(|text| !text.is_empty()))
 }
 

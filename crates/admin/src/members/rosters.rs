@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use rootbook_io::reached;
 use rootbook_protocol::Trust;
-use rootbook_rpc::{Peer, ROSTER_PATH, Roster, Transport};
+use rootbook_rpc::{Peer, Roster, Route, Transport};
 
 use crate::Cluster;
 use crate::cluster::EXCHANGE;
@@ -148,7 +148,10 @@ fn differences(one: &Roster, other: &Roster) -> String {
 /// Gives the servers that have not taken it.
 pub(crate) async fn push(transport: &Transport, edition: &SignedRoster) -> Vec<String> {
     let offer = async |peer: Peer| {
-        let call = peer.post(ROSTER_PATH, edition.text.clone()).repeatable().timeout(PUSH_PATIENCE);
+        let call = peer
+            .post(Route::OfferRoster.path(), edition.text.clone())
+            .repeatable()
+            .timeout(PUSH_PATIENCE);
         let error = call.send().await.err()?;
         tracing::debug!(%error, peer = peer.name(), "the roster was not taken");
         Some(peer.name().to_owned())

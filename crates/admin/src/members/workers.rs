@@ -11,8 +11,8 @@ use serde::Serialize;
 use crate::Cluster;
 use crate::addresses::{address, parse_address};
 use crate::folder::Folder;
-use crate::members::add_member;
-use crate::seat::Seat;
+use crate::founding::placement::Placement;
+use crate::identity::add_member;
 
 /// What [`Cluster::split`] changed.
 #[derive(Debug, Serialize)]
@@ -61,8 +61,8 @@ impl Cluster {
             return Ok(Split { workers, replaced: Vec::new(), in_use: in_use.is_some() });
         }
         let (replaced, mut members) = without_other_workers(&old, head, in_use);
-        let seats = self.worker_seats(head, at, &members)?;
-        let workers = self.write_workers(seats, &mut members)?;
+        let placements = self.place_workers(head, at, &members)?;
+        let workers = self.write_workers(placements, &mut members)?;
         self.publish(&old.with_members(members)?, &self.trust()?)?;
         Ok(Split { workers, replaced, in_use: in_use.is_some() })
     }
@@ -101,15 +101,15 @@ impl Cluster {
     /// Writes their folders, and adds them to `members`.
     pub(crate) fn write_workers(
         &self,
-        seats: Vec<Seat>,
+        placements: Vec<Placement>,
         members: &mut Vec<Member>,
     ) -> Result<Vec<NewWorker>> {
         let (authority, mut workers) = (self.authority()?, Vec::new());
-        for seat in seats {
-            let (key, folder) = (self.platform().new_key(), self.folder(&seat.name).path);
-            add_member(members, seat.member(&key));
+        for placement in placements {
+            let (key, folder) = (self.platform().new_key(), self.folder(&placement.name).path);
+            add_member(members, placement.member(&key));
             let draft = self.draft_of_member(&folder)?;
-            seat.furnish(
+            placement.write_folder(
                 &Folder::at(draft.path().to_owned()),
                 &key,
                 &authority,
@@ -117,25 +117,25 @@ impl Cluster {
                 self.max_rows()?,
             )?;
             draft.finish()?;
-            let slices = seat.part.expect("a worker has a range").slices;
-            workers.push(NewWorker { name: seat.name, slices, folder });
+            let slices = placement.part.expect("a worker has a range").slices;
+            workers.push(NewWorker { name: placement.name, slices, folder });
         }
         Ok(workers)
     }
 
     /// Even ranges, under names that no member has had. `others` are the members that stay.
-    pub(crate) fn worker_seats(
+    pub(crate) fn place_workers(
         &self,
         head: &str,
         at: &[String],
         others: &[Member],
-    ) -> Result<Vec<Seat>> {
+    ) -> Result<Vec<Placement>> {
         let (slicing, roster, here) = (self.slicing()?, self.roster()?, self.nodes()?);
         let ranges = slicing.ranges(at.len().max(1));
         let ranges =
             ranges.with_context(|| format!("there are only {} slices", slicing.count()))?;
         let places = at.iter().map(|at| parse_address(at)).collect::<Result<Vec<_>>>()?;
-        let (mut seats, mut number) = (Vec::new(), 0);
+        let (mut placements, mut number) = (Vec::new(), 0);
         for (index, (&(host, port), slices)) in places.iter().zip(ranges).enumerate() {
             let wanted = address(host, port);
             ensure!(!places[..index].contains(&(host, port)), "{wanted} is given twice");
@@ -154,7 +154,7 @@ impl Cluster {
             };
             let sharing = places.iter().filter(|(other, _)| *other == host).count();
             let share = 1.0 / (sharing + others.iter().filter(is_neighbour).count()) as f64;
-            seats.push(Seat {
+            placements.push(Placement {
                 name,
                 role: Role::Worker,
                 host: host.to_owned(),
@@ -166,7 +166,7 @@ impl Cluster {
                 memory_share: share,
             });
         }
-        Ok(seats)
+        Ok(placements)
     }
 }
 

@@ -14,7 +14,7 @@ use rootbook_protocol::BatchNumber;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{Instant, sleep};
 
-use crate::readiness::{Probe, Readiness};
+use crate::supervisor::readiness::{Probe, Readiness};
 use crate::{Cluster, folder};
 
 /// Set for a supervised node. Its standard input is then a pipe that only the supervisor holds

@@ -11,7 +11,7 @@ use rootbook_protocol::{BatchId, Secret, SliceRange, Slicing};
 use rootbook_rpc::{Part, Role};
 
 use crate::addresses::{LOOPBACK, check_host};
-use crate::seat::Seat;
+use crate::founding::placement::Placement;
 
 /// Below the ports that any common system hands to outgoing connections.
 const DEFAULT_PORTS: std::ops::Range<u16> = 10_000..20_000;
@@ -123,10 +123,10 @@ impl std::fmt::Debug for Plan {
 }
 
 impl Plan {
-    pub(crate) fn seats(&self) -> Result<Vec<Seat>> {
+    pub(crate) fn placements(&self) -> Result<Vec<Placement>> {
         self.check()?;
         let mut shared_hosts = self.hosts_for(None).into_iter().cycle();
-        let mut seats = Vec::new();
+        let mut placements = Vec::new();
         let split = if self.ledger_ranges > 1 { self.ledgers } else { 0 };
         let counts = [self.ledgers, split, self.provers, self.relays, self.auditors];
         let ledger_ranges = self.ranges(self.ledger_ranges, "--ledger-ranges")?;
@@ -160,7 +160,7 @@ impl Plan {
                     };
                     let mut port_if = |wanted: bool| if wanted { ports.next() } else { None };
                     let of = (ranges.len() > 1).then(|| name.clone());
-                    seats.push(Seat {
+                    placements.push(Placement {
                         name: of
                             .as_ref()
                             .map_or(name.clone(), |of| format!("{of}-{piece}-{number}")),
@@ -176,24 +176,28 @@ impl Plan {
                 }
             }
         }
-        for index in 0..seats.len() {
+        for index in 0..placements.len() {
             let share = |weight: fn(&Self, Role) -> f64| {
-                let neighbours = seats.iter().filter(|seat| seat.host == seats[index].host);
-                let total: f64 = neighbours.map(|seat| weight(self, seat.role)).sum();
-                (weight(self, seats[index].role) / total * 1e4).round().max(1.0) / 1e4
+                let neighbours =
+                    placements.iter().filter(|placement| placement.host == placements[index].host);
+                let total: f64 = neighbours.map(|placement| weight(self, placement.role)).sum();
+                (weight(self, placements[index].role) / total * 1e4).round().max(1.0) / 1e4
             };
-            (seats[index].share, seats[index].memory_share) =
+            (placements[index].share, placements[index].memory_share) =
                 (share(Self::core_weight), share(Self::memory_weight));
         }
         if let Some(first) = self.monitor_port {
-            let end = u16::try_from(usize::from(first) + seats.len());
+            let end = u16::try_from(usize::from(first) + placements.len());
             let wanted = first..end.context("--monitor-port leaves no room for every node")?;
-            let mut taken = seats.iter().flat_map(|seat| [seat.port, seat.public_port]).flatten();
+            let mut taken = placements
+                .iter()
+                .flat_map(|placement| [placement.port, placement.public_port])
+                .flatten();
             if let Some(port) = taken.find(|port| wanted.contains(port)) {
                 bail!("--monitor-port: port {port} is a node's own already");
             }
         }
-        Ok(seats)
+        Ok(placements)
     }
 
     /// `None` stands for every slice.
@@ -285,27 +289,36 @@ impl Plan {
 mod tests {
     use super::*;
 
-    fn seats(hosts: &str) -> Result<Vec<Seat>> {
+    fn placements(hosts: &str) -> Result<Vec<Placement>> {
         let hosts = hosts.split_terminator(',').map(String::from).collect();
-        Plan { auditors: 6, relays: 1, base_port: Some(7000), hosts, ..Plan::default() }.seats()
+        Plan { auditors: 6, relays: 1, base_port: Some(7000), hosts, ..Plan::default() }
+            .placements()
     }
 
     #[test]
     fn every_fifth_auditor_is_open_and_one_machine_is_shared_out() {
-        let seats = seats("").unwrap();
-        let open = seats.iter().filter(|seat| seat.role == Role::OpenAuditor);
-        assert_eq!(open.map(|seat| &seat.name).collect::<Vec<_>>(), ["auditor-1", "auditor-6"]);
-        let ports = seats.iter().flat_map(|seat| [seat.port, seat.public_port]).flatten();
+        let placements = placements("").unwrap();
+        let open = placements.iter().filter(|placement| placement.role == Role::OpenAuditor);
+        assert_eq!(
+            open.map(|placement| &placement.name).collect::<Vec<_>>(),
+            ["auditor-1", "auditor-6"]
+        );
+        let ports = placements
+            .iter()
+            .flat_map(|placement| [placement.port, placement.public_port])
+            .flatten();
         assert!(ports.eq(7000..7008));
-        assert!((seats.iter().map(|seat| seat.share).sum::<f64>() - 1.0).abs() < 0.01);
+        assert!(
+            (placements.iter().map(|placement| placement.share).sum::<f64>() - 1.0).abs() < 0.01
+        );
     }
 
     #[test]
     fn a_role_with_hosts_of_its_own_keeps_to_them() {
-        let seats = seats("ledger=a,ledger=b,ledger=c,x,y").unwrap();
-        let hosts: String = seats.iter().map(|seat| seat.host.as_str()).collect();
+        let placements = placements("ledger=a,ledger=b,ledger=c,x,y").unwrap();
+        let hosts: String = placements.iter().map(|placement| placement.host.as_str()).collect();
         assert_eq!(hosts, "abcxyxyxyxyx");
-        assert_eq!(seats[0].share, 1.0);
+        assert_eq!(placements[0].share, 1.0);
     }
 
     #[test]
@@ -317,15 +330,16 @@ mod tests {
             auditor_ranges: 2,
             ..Plan::default()
         };
-        let describe = |seat: Seat| Some(format!("{} {}", seat.name, seat.part?.slices));
-        let parts: Vec<_> = plan.seats().unwrap().into_iter().filter_map(describe).collect();
+        let describe =
+            |placement: Placement| Some(format!("{} {}", placement.name, placement.part?.slices));
+        let parts: Vec<_> = plan.placements().unwrap().into_iter().filter_map(describe).collect();
         assert_eq!(
             parts.join(", "),
             "prover-1 0-20, prover-2 21-41, prover-3 42-63, prover-4 0-20, \
              auditor-1-part-1 0-31, auditor-1-part-2 32-63"
         );
         for (prover_ranges, auditor_ranges) in [(0, 1), (5, 1), (1, 0), (1, 65)] {
-            assert!(Plan { prover_ranges, auditor_ranges, ..plan.clone() }.seats().is_err());
+            assert!(Plan { prover_ranges, auditor_ranges, ..plan.clone() }.placements().is_err());
         }
     }
 
@@ -333,23 +347,23 @@ mod tests {
     fn each_ledger_node_gets_workers_on_the_hosts_that_are_named_for_them() {
         let hosts = "worker=a,worker=b,worker=c,worker=d,x".split(',').map(String::from).collect();
         let plan = Plan { ledger_ranges: 2, hosts, ..Plan::default() };
-        let describe = |seat: Seat| {
-            let Part { slices, of } = seat.part?;
-            Some(format!("{} {slices} of {} on {}", seat.name, of?, seat.host))
+        let describe = |placement: Placement| {
+            let Part { slices, of } = placement.part?;
+            Some(format!("{} {slices} of {} on {}", placement.name, of?, placement.host))
         };
-        let workers: Vec<_> = plan.seats().unwrap().into_iter().filter_map(describe).collect();
+        let workers: Vec<_> = plan.placements().unwrap().into_iter().filter_map(describe).collect();
         assert_eq!(workers.len(), 6);
         assert_eq!(workers[0], "ledger-1-worker-1 0-31 of ledger-1 on a");
         assert_eq!(workers[3], "ledger-2-worker-2 32-63 of ledger-2 on d");
         for ledger_ranges in [0, 65, u16::MAX] {
-            assert!(Plan { ledger_ranges, ..plan.clone() }.seats().is_err());
+            assert!(Plan { ledger_ranges, ..plan.clone() }.placements().is_err());
         }
     }
 
     #[test]
     fn unusable_hosts_are_refused() {
         for hosts in ["ledger=a", "judge=a", "a:7000", "a,,b"] {
-            assert!(seats(hosts).is_err(), "{hosts}");
+            assert!(placements(hosts).is_err(), "{hosts}");
         }
     }
 }

@@ -14,7 +14,7 @@ use rootbook_protocol::{
 };
 use rootbook_protocol::{Subtree, Totals};
 use rootbook_replica::GenesisSlice;
-use rootbook_rpc::{Member, NodeStatus, Peer, Role, Transport};
+use rootbook_rpc::{Member, NodeStatus, Peer, Role, Route, Transport};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -33,7 +33,7 @@ const ASK_AGAIN: Duration = Duration::from_millis(200);
 /// With the node's keys and the books, all that the first header depends on.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Charter {
+pub struct GenesisParameters {
     pub id: BatchId,
     pub time_ms: u64,
     pub slicing: Slicing,
@@ -44,13 +44,13 @@ pub struct Charter {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Pending {
-    charter: Charter,
+    charter: GenesisParameters,
     /// For a worker, of the entries in its own range.
     root: Root,
 }
 
 /// Leaves the making of `data/` to [`make_genesis`].
-pub(crate) fn defer(folder: &Folder, charter: &Charter, root: Root) -> Result<()> {
+pub(crate) fn defer(folder: &Folder, charter: &GenesisParameters, root: Root) -> Result<()> {
     let pending = Pending { charter: charter.clone(), root };
     folder.write(PENDING, serde_json::to_string_pretty(&pending)? + "\n", Readers::Anyone)
 }
@@ -95,7 +95,8 @@ fn end_pending(folder: &Folder) -> Result<()> {
 /// Most disks of a new cluster must be made by genesis, or the roll call waits for an operator.
 async fn is_founded(transport: &Transport) -> bool {
     let peers = transport.peers(Role::Ledger);
-    let ask = |peer: &Peer| peer.get("/v1/status").timeout(ANSWER_PATIENCE).json::<NodeStatus>();
+    let ask =
+        |peer: &Peer| peer.get(Route::Status.path()).timeout(ANSWER_PATIENCE).json::<NodeStatus>();
     let answers = join_all(peers.iter().map(ask)).await;
     let batches: Vec<_> = answers.into_iter().flatten().filter_map(|peer| peer.batch).collect();
     batches.iter().any(|&batch| batch > 0) || batches.len() > peers.len().div_ceil(2)
@@ -158,7 +159,7 @@ impl Books {
     pub fn write(
         homes: &[(SliceRange, PathBuf)],
         ledger: LedgerId,
-        &Charter { slicing, .. }: &Charter,
+        &GenesisParameters { slicing, .. }: &GenesisParameters,
         secret: &Secret,
         dump: Dump,
         loading: &Loading,
@@ -186,7 +187,7 @@ impl Books {
     pub fn of_summary(
         summary: &Summary,
         ledger: LedgerId,
-        &Charter { slicing, .. }: &Charter,
+        &GenesisParameters { slicing, .. }: &GenesisParameters,
         secret: &Secret,
     ) -> Result<Self> {
         ensure!(summary.slices.len() == slicing.count(), "the summary is of another slicing");
@@ -212,9 +213,9 @@ impl Books {
 
     /// Adds the first header and the log to a ledger node's `data`. The same inputs give the same
     /// header on any machine.
-    pub fn found(&self, node: &Folder, data: &Path, charter: &Charter) -> Result<()> {
+    pub fn found(&self, node: &Folder, data: &Path, charter: &GenesisParameters) -> Result<()> {
         let (ledger, key) = (node.trust()?.ledger, node.signing_keys()?.swap_remove(0));
-        let Charter { id, time_ms, slicing, max_rows, voters } = charter.clone();
+        let GenesisParameters { id, time_ms, slicing, max_rows, voters } = charter.clone();
         let (assets, table) = (self.assets.clone(), self.table.clone());
         let genesis = Genesis { ledger, id, time_ms, slicing, assets, table, max_rows, voters };
         let disk: Arc<dyn Disk> = Arc::new(OsDisk::lock(data)?);

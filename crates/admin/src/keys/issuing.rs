@@ -9,7 +9,7 @@ use crate::folder::Purpose;
 
 impl Cluster {
     /// Sees that `issuer/` has a key of this number or a later one, and that `trust` lists it.
-    pub(crate) fn furnish_issuer(&self, number: usize, trust: &mut Trust) -> Result<PublicKey> {
+    pub(crate) fn write_issuer(&self, number: usize, trust: &mut Trust) -> Result<PublicKey> {
         let issuer = self.folder(ISSUER).made()?;
         issuer.write_secret(&self.secret()?)?;
         let key = match issuer.keys(Purpose::Certifying)?.pop_last() {

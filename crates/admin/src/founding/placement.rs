@@ -1,4 +1,4 @@
-//! One node's place in a cluster, and the folder that it needs there.
+//! Where a new node will run, and the folder that it needs there.
 
 use anyhow::Result;
 use rootbook_rpc::{Authority, Member, NodeKey, Part, Role};
@@ -8,7 +8,7 @@ use crate::config::{Config, Public};
 use crate::files;
 use crate::folder::Folder;
 
-pub(crate) struct Seat {
+pub(crate) struct Placement {
     pub name: String,
     pub role: Role,
     pub host: String,
@@ -21,7 +21,7 @@ pub(crate) struct Seat {
     pub memory_share: f64,
 }
 
-impl Seat {
+impl Placement {
     pub fn member(&self, key: &NodeKey) -> Member {
         let scheme = if self.needs_public_tls() { "https" } else { "http" };
         Member {
@@ -41,7 +41,7 @@ impl Seat {
     }
 
     /// Writes what is the node's alone: its certificates, its `node.toml`, and a follower's `data/`.
-    pub fn furnish(
+    pub fn write_folder(
         &self,
         folder: &Folder,
         key: &NodeKey,

@@ -1,20 +1,19 @@
 //! Adding and removing ledger nodes and relays while a cluster runs.
 //!
 //! The roster only says who may talk. Who votes is in the ledger's log, and its leader changes that:
-//! a node is listed before it gets a seat, and until it has lost it.
+//! a node is listed before it gets a vote, and until it has lost it.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::select_ok;
-use rootbook_io::reached;
+use rootbook_io::{Retry, reached};
 use rootbook_rpc::{Role, Route, StatusCode};
-use tokio::time::{Instant, sleep};
 
 use crate::Cluster;
 use crate::cluster::EXCHANGE;
-use crate::spare::Absence;
+use crate::members::can_stop::Absence;
 
 const ANSWER_PATIENCE: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -33,22 +32,23 @@ impl Cluster {
     /// Takes a ledger node's vote away, and then shuts it out. After a failure, call it again. Says
     /// whether it was running, since otherwise it may have the only copy of some history.
     pub async fn remove_ledger(&self, name: &str, patience: Duration) -> Result<bool> {
-        let deadline = Instant::now() + patience;
-        let is_running = self.until_spare(name, Role::Ledger, deadline).await?;
+        let mut retry = Retry::every(RETRY_PAUSE).within(patience);
+        let is_running = self.until_spare(name, Role::Ledger, &mut retry).await?;
         // Only the log can say that one which the roster lacks has no vote.
-        self.unseat(name, is_running.is_some(), deadline).await?;
+        self.remove_voter(name, is_running.is_some(), &mut retry).await?;
         reached!("ledger remove: it has no seat, and is still listed");
         self.shut_out(name).map(|()| is_running == Some(true))
     }
 
     /// Like [`Self::remove_ledger`].
     pub async fn remove_relay(&self, name: &str, patience: Duration) -> Result<bool> {
-        let is_running = self.until_spare(name, Role::Relay, Instant::now() + patience).await?;
+        let mut retry = Retry::every(RETRY_PAUSE).within(patience);
+        let is_running = self.until_spare(name, Role::Relay, &mut retry).await?;
         self.shut_out(name).map(|()| is_running == Some(true))
     }
 
     /// Gives whether the node is running, or `None` if an earlier run has taken it off the roster.
-    async fn until_spare(&self, name: &str, role: Role, deadline: Instant) -> Result<Option<bool>> {
+    async fn until_spare(&self, name: &str, role: Role, retry: &mut Retry) -> Result<Option<bool>> {
         let roster = self.roster()?;
         let Some(member) = roster.named(name).filter(|member| member.role == role) else {
             let former = self.folder(name).roster().ok();
@@ -64,17 +64,16 @@ impl Cluster {
         );
         // One that is paused or cut off may have its port, but can say nothing of what it holds.
         let peer = self.transport()?.peer(&member.name);
-        while peer.get("/v1/status").timeout(ANSWER_PATIENCE).send().await.is_ok() {
+        while peer.get(Route::Status.path()).timeout(ANSWER_PATIENCE).send().await.is_ok() {
             match self.can_spare(name, Absence::ForGood).await? {
                 Ok(()) => return Ok(Some(true)),
-                Err(reason) if Instant::now() >= deadline => bail!("{name} is needed: {reason}"),
-                Err(_) => sleep(RETRY_PAUSE).await,
+                Err(reason) => ensure!(retry.again().await, "{name} is needed: {reason}"),
             }
         }
         Ok(Some(false))
     }
 
-    async fn unseat(&self, name: &str, is_listed: bool, deadline: Instant) -> Result<()> {
+    async fn remove_voter(&self, name: &str, is_listed: bool, retry: &mut Retry) -> Result<()> {
         let transport = self.transport()?;
         loop {
             let calls = transport.peers(Role::Ledger).into_iter().map(|peer| {
@@ -102,11 +101,7 @@ impl Cluster {
                 }
                 Err(error) => anyhow!("no leader answers ({error})"),
             };
-            ensure!(
-                Instant::now() < deadline,
-                "{name} is not removed yet: {hindrance}. Run this again"
-            );
-            sleep(RETRY_PAUSE).await;
+            ensure!(retry.again().await, "{name} is not removed yet: {hindrance}. Run this again");
         }
     }
 

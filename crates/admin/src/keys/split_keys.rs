@@ -10,9 +10,8 @@ use crate::Cluster;
 use crate::cluster::EXCHANGE;
 use crate::cluster::ISSUER;
 use crate::folder::{self, Purpose};
-use crate::identity::dialling_member;
-use crate::members::add_member;
-use crate::signing::OFFLINE;
+use crate::identity::{add_member, dialling_member};
+use crate::keys::signing::OFFLINE;
 
 /// The exchange's own folders, whose names no auditor may take.
 pub(crate) const RESERVED: [&str; 4] = [MONITOR, BACKUP, ISSUER, OFFLINE];
@@ -37,7 +36,7 @@ impl Cluster {
             self.folder(name).made()?.write_credentials(&self.credentials_for(&member, &key)?)?;
             add_member(&mut members, member);
         }
-        self.furnish_issuer(1, &mut trust)?;
+        self.write_issuer(1, &mut trust)?;
         reached!("split keys: the new keys are written, and not yet listed");
         self.publish(&old.with_members(members)?, &trust)?;
 

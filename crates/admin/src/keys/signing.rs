@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use rootbook_protocol::{BatchNumber, Encoded, LedgerKey, PublicKey, SignedHeader, SigningKey};
-use rootbook_rpc::Role;
+use rootbook_rpc::{Role, Route};
 
 use crate::Cluster;
 use crate::cluster::EXCHANGE;
@@ -57,7 +57,8 @@ impl Cluster {
         let mut handovers = None;
         let to_newest = |signed: &&SignedHeader| signed.header.next_key == key;
         for node in self.transport()?.peers(Role::Ledger) {
-            let Ok(joined) = node.get("/v1/handovers").bytes(HANDOVERS_LIMIT_BYTES).await else {
+            let Ok(joined) = node.get(Route::Handovers.path()).bytes(HANDOVERS_LIMIT_BYTES).await
+            else {
                 continue;
             };
             let found = SignedHeader::decode_joined(&joined)?;
@@ -77,7 +78,7 @@ impl Cluster {
         let last = trust.keyring().after(&handovers)?.check(handover)?.batch;
         trust.ledger_keys.retain(|known| known.key != key);
         let renews = was_stolen && !self.exchange_signs()?;
-        let certifier = renews.then(|| self.furnish_issuer(number, &mut trust)).transpose()?;
+        let certifier = renews.then(|| self.write_issuer(number, &mut trust)).transpose()?;
         for old in trust.ledger_keys.iter_mut().filter(|known| Some(known.key) != certifier) {
             old.last_batch.get_or_insert(last);
             old.certifies &= !was_stolen;

@@ -11,9 +11,9 @@ use crate::Cluster;
 use crate::addresses::{address, parse_address};
 use crate::cluster::EXCHANGE;
 use crate::folder::Folder;
-use crate::members::add_member;
-use crate::plan::MOST_PROVERS;
-use crate::seat::Seat;
+use crate::founding::placement::Placement;
+use crate::founding::plan::MOST_PROVERS;
+use crate::identity::add_member;
 
 /// Seven, and room to add before removing.
 const MOST_LEDGERS: u16 = 9;
@@ -37,8 +37,8 @@ impl Cluster {
             _ => None,
         };
         self.check_range(slices)?;
-        let (old, trust, share) = (self.roster()?, self.trust()?, self.share_of_newcomer(host)?);
-        let seat = Seat {
+        let (old, trust, share) = (self.roster()?, self.trust()?, self.share_of_new_node(host)?);
+        let placement = Placement {
             name: self.free_name(role, &old)?,
             role,
             host: host.to_owned(),
@@ -50,7 +50,7 @@ impl Cluster {
             memory_share: share,
         };
         let key = self.platform().new_key();
-        let new = seat.member(&key);
+        let new = placement.member(&key);
         let is_same =
             |it: &&Member| **it == Member { name: it.name.clone(), key: it.key, ..new.clone() };
         if let Some(Member { name, .. }) = old.members().iter().find(is_same) {
@@ -64,15 +64,15 @@ impl Cluster {
             );
             return self.publish(&old, &trust).map(|()| (name.clone(), self.folder(name).path));
         }
-        require_room(&old, &seat)?;
+        require_room(&old, &placement)?;
         let mut members = old.members().to_vec();
         add_member(&mut members, new);
-        let workers = self.worker_seats(&seat.name, workers, &members)?;
+        let workers = self.place_workers(&placement.name, workers, &members)?;
 
-        let (path, authority) = (self.folder(&seat.name).path, self.authority()?);
+        let (path, authority) = (self.folder(&placement.name).path, self.authority()?);
         let draft = self.draft_of_member(&path)?;
         let folder = Folder::at(draft.path().to_owned());
-        seat.furnish(&folder, &key, &authority, None, self.max_rows()?)?;
+        placement.write_folder(&folder, &key, &authority, None, self.max_rows()?)?;
         if role == Role::Ledger {
             folder.write_secret(&self.secret()?)?;
             self.newest_signing_key()?;
@@ -84,10 +84,10 @@ impl Cluster {
         self.write_workers(workers, &mut members)?;
         let roster = old.with_members(members)?;
         reached!("add: the folder is written, and not yet listed");
-        if role == Role::Prover && seat.needs_public_tls() {
+        if role == Role::Prover && placement.needs_public_tls() {
             self.vouch_for_public_ports(&old)?;
         }
-        self.publish(&roster, &trust).map(|()| (seat.name, path))
+        self.publish(&roster, &trust).map(|()| (placement.name, path))
     }
 
     /// The first that no member has had.
@@ -103,24 +103,27 @@ impl Cluster {
     }
 
     /// An equal part of a machine that other nodes are on already.
-    fn share_of_newcomer(&self, host: &str) -> Result<f64> {
+    fn share_of_new_node(&self, host: &str) -> Result<f64> {
         let is_neighbour = |name: &&String| self.host_of(name).is_ok_and(|other| other == host);
         Ok(1.0 / (1 + self.nodes()?.iter().filter(is_neighbour).count()) as f64)
     }
 }
 
-fn require_room(roster: &Roster, seat: &Seat) -> Result<()> {
-    let (most, kind) = match seat.role {
+fn require_room(roster: &Roster, placement: &Placement) -> Result<()> {
+    let (most, kind) = match placement.role {
         Role::Ledger => (MOST_LEDGERS, "ledger nodes"),
         Role::Relay => (MOST_RELAYS, "relays"),
         _ => (MOST_PROVERS, "proof servers"),
     };
     ensure!(
-        roster.with_role(seat.role).count() < most.into(),
+        roster.with_role(placement.role).count() < most.into(),
         "a cluster has at most {most} {kind}"
     );
-    for wanted in
-        seat.port.into_iter().chain(seat.public_port).map(|port| address(&seat.host, port))
+    for wanted in placement
+        .port
+        .into_iter()
+        .chain(placement.public_port)
+        .map(|port| address(&placement.host, port))
     {
         let has_it = |one: &&Member| {
             let public = one.public_url.as_deref().and_then(|url| Some(url.split_once("://")?.1));

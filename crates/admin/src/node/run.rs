@@ -12,10 +12,14 @@ use tokio_util::sync::CancellationToken;
 
 use crate::config::Config;
 use crate::folder::{self, Folder};
-use crate::process::{stop_signal, supervisor_gone};
-use crate::retention::Retention;
-use crate::roles::Part;
-use crate::{Platform, RealPlatform, genesis, membership, reload, service, vitals};
+use crate::founding::genesis;
+use crate::node::process::{stop_signal, supervisor_gone};
+use crate::node::reload;
+use crate::node::retention::Retention;
+use crate::node::roles::Prepared;
+use crate::node::systemd;
+use crate::node::vitals;
+use crate::{Platform, RealPlatform, membership};
 
 /// All that a node has promised is on disk already, so a slow stop is simply cut short.
 const STOP_LIMIT: Duration = Duration::from_secs(5);
@@ -79,7 +83,7 @@ impl Node {
 
     /// The role's settings as they would apply on this machine, defaults included.
     pub fn settings(&self) -> Result<toml::Table> {
-        Part::read(&self.folder, &self.config, Vec::new())?.settings()
+        Prepared::read(&self.folder, &self.config, Vec::new())?.settings()
     }
 
     /// Runs until SIGTERM or Ctrl-C, or until the node cannot go on.
@@ -117,7 +121,7 @@ impl Node {
     pub async fn run_until(self, stop: impl Future<Output = ()>) -> Result<()> {
         let (platform, transport) = (&self.platform, self.transport()?);
         genesis::forgo_if_founded(&self.folder, &transport).await?;
-        let part = Part::read(&self.folder, &self.config, self.absent_voters.clone())?;
+        let prepared = Prepared::read(&self.folder, &self.config, self.absent_voters.clone())?;
         let host = self.folder.claim_data(|data| {
             platform.host(data, self.config.machine.compute_threads(self.config.role))
         })?;
@@ -132,7 +136,7 @@ impl Node {
         let (trust, watched_trust) = watch::channel(Arc::new(self.folder.trust()?));
         tokio::spawn(membership::keep(platform.clone(), self.folder.clone(), transport.clone()));
         tokio::spawn(reload::trust(platform.clone(), self.folder.clone(), trust));
-        if let (Part::Prover(exposure, ..), Some(public)) = (&part, &self.config.public) {
+        if let (Prepared::Prover(exposure, ..), Some(public)) = (&prepared, &self.config.public) {
             let (folder, metrics) = (&self.folder, &host.metrics);
             tokio::spawn(reload::public_certificate(
                 platform.clone(),
@@ -142,7 +146,7 @@ impl Node {
                 metrics,
             ));
         }
-        tokio::spawn(service::report(transport.vitals().clone()));
+        tokio::spawn(systemd::report(transport.vitals().clone()));
 
         let shutdown = CancellationToken::new();
         let overdue = async {
@@ -154,7 +158,7 @@ impl Node {
         tracing::trace!("logging at every level");
         let removal = host.disk.removal();
         tokio::select! {
-            ended = part.play(host, transport, watched_trust, shutdown.clone()) => ended?,
+            ended = prepared.run(host, transport, watched_trust, shutdown.clone()) => ended?,
             // Roles wait for a failing disk, but only a new start can make a folder again.
             reason = removal => bail!("{reason}: start the node again"),
             () = overdue => tracing::warn!("some work was still running, and is abandoned"),

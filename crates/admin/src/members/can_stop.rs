@@ -11,7 +11,7 @@ use rootbook_history::Catalog;
 use rootbook_rpc::{CallError, Member, Role, Roster, State, StatusCode, Transport};
 
 use crate::Cluster;
-use crate::members::set_requirement;
+use crate::members::auditors::set_requirement;
 
 const NEWEST_PATIENCE: Duration = Duration::from_secs(1);
 

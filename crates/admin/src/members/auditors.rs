@@ -1,23 +1,20 @@
-//! Changes to who is in a cluster, and where. Running nodes pick them up from their files.
+//! Enrolling and revoking auditors, which changes both the roster and the trust file.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use rootbook_client::folder::polling;
 use rootbook_feed::newest::{PATIENCE, newest};
 use rootbook_protocol::{Auditor, BatchNumber, Form, PublicKey, Slicing, Trust};
-use rootbook_rpc::{Member, NodeKey, Part, Role, Roster};
+use rootbook_rpc::{Member, NodeKey, Part, Roster};
 
 use crate::Cluster;
-use crate::addresses::{address, listen_address, parse_address};
-use crate::cluster::EXCHANGE;
 use crate::config::Config;
 use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
-use crate::identity::{dialling_member, role_of};
-use crate::split_keys::RESERVED;
+use crate::identity::{add_member, dialling_member, role_of};
+use crate::keys::split_keys::RESERVED;
 
 /// Whom [`Cluster::revoke`] shuts out.
 #[derive(Clone, Debug, Default)]
@@ -182,46 +179,6 @@ impl Cluster {
         set_requirement(&mut trust, *require, &roster, self.slicing()?)?;
         Ok((roster, trust))
     }
-
-    /// Gives a ledger node, worker or relay a new address and a new key. The old machine is then
-    /// shut out, so that one voter can never be in two places.
-    pub fn move_node(&self, name: &str, to: &str) -> Result<()> {
-        let _alone = self.lock_if_up_to_date()?;
-        let (host, port) = parse_address(to)?;
-        let mut members = self.roster()?.members().to_vec();
-        let address = Some(address(host, port));
-        if let Some(other) = members.iter().find(|one| one.address == address && one.name != name) {
-            bail!("{to} is the address of {}", other.name);
-        }
-        let member = members.iter_mut().find(|member| member.name == name);
-        let member = member
-            .filter(|member| matches!(member.role, Role::Ledger | Role::Worker | Role::Relay));
-        let member =
-            member.with_context(|| format!("{name} is not a ledger node, a worker or a relay"))?;
-        let key = self.platform().new_key();
-        (member.key, member.address) = (key.public(), address);
-
-        let folder = self.folder(name);
-        // Writing it again would make a whole line of one that was cut short.
-        let (mut config, _) = Config::read_to_run(&folder)?;
-        (config.host, config.listen) = (host.to_owned(), Some(listen_address(host, port)));
-        folder.write_credentials(&self.authority()?.issue(name, &[host.to_owned()], &key)?)?;
-        config.write(&folder)?;
-        self.publish(&self.roster()?.with_members(members)?, &self.trust()?)
-    }
-
-    /// Keeps two changes from each overwriting the other.
-    pub(crate) fn lock(&self) -> Result<File> {
-        let path = self.folder(EXCHANGE).path;
-        let locked = File::open(&path).and_then(|folder| folder.lock().map(|()| folder));
-        locked.with_context(|| format!("cannot lock {}", path.display()))
-    }
-}
-
-/// The exchange stays last, which [shows a roster to be whole](crate::membership::require_whole).
-pub(crate) fn add_member(members: &mut Vec<Member>, member: Member) {
-    members.push(member);
-    members.sort_by_key(|member| member.name == EXCHANGE);
 }
 
 /// With half or fewer, two sets of honest auditors could each cosign a history of its own.

@@ -13,13 +13,13 @@ use toml::{Table, Value};
 
 use crate::config::Config;
 use crate::folder::{self, Folder};
-use crate::genesis;
+use crate::founding::genesis;
 use crate::identity::form_of;
-use crate::settings::from_settings;
+use crate::node::settings::from_settings;
 
 /// A role with all that it takes from its folder, checked before anything starts.
 #[allow(clippy::large_enum_variant, reason = "a process has one")]
-pub enum Part {
+pub enum Prepared {
     Ledger(rootbook_ledger::Keys, rootbook_ledger::Settings),
     Worker(rootbook_ledger::Settings),
     Prover(Exposure, rootbook_follower::prover::Settings),
@@ -27,7 +27,7 @@ pub enum Part {
     Auditor(Identity, rootbook_follower::auditor::Settings),
 }
 
-impl Part {
+impl Prepared {
     pub fn read(folder: &Folder, config: &Config, absent_voters: Vec<String>) -> Result<Self> {
         let slices = folder.roster().ok().and_then(|roster| roster.named(&config.name)?.slices());
         let size = |replica: &mut rootbook_replica::Settings| {
@@ -93,7 +93,7 @@ impl Part {
         Ok(Table::from_iter([("settings".to_owned(), settings?)]))
     }
 
-    pub async fn play(
+    pub async fn run(
         self,
         host: Host,
         transport: Transport,

@@ -9,7 +9,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 
-use crate::supervisor::SUPERVISED;
+use crate::supervisor::processes::SUPERVISED;
 
 /// Room for a full port of connections, and the node's files.
 const DESCRIPTORS_RESERVED: u64 = 32_768;

@@ -12,11 +12,12 @@ use rootbook_rpc::{Authority, NodeKey, Role, Roster};
 use crate::cluster::{AUTHORITY_KEY, EXCHANGE, TERMS, Terms};
 use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
-use crate::genesis::{self, Books, Charter};
+use crate::founding::genesis::{self, Books, GenesisParameters};
+use crate::founding::placement::Placement;
+use crate::founding::plan::Plan;
 use crate::identity::{dialling_member, trusted_auditor};
-use crate::plan::Plan;
-use crate::seat::Seat;
-use crate::{Cluster, Platform, RealPlatform, vitals};
+use crate::node::vitals;
+use crate::{Cluster, Platform, RealPlatform};
 use rootbook_client::folder::SignedRoster;
 
 /// A node's folder takes a dozen syncs, and a disk does many at once for the price of one.
@@ -48,16 +49,21 @@ pub fn init_on(
     dump: Dump,
     loading: Loading,
 ) -> Result<Founded> {
-    let seats = plan.seats()?;
+    let placements = plan.placements()?;
     let draft = Draft::of(path)?;
-    let mut founding = Founding::new(platform, plan, &seats, draft.path())?;
+    let mut founding = Founding::new(platform, plan, &placements, draft.path())?;
     founding.write_exchange()?;
     founding.split_keys()?;
-    let write_node = |(seat, key)| founding.write_node(seat, key);
-    let writers = rayon::ThreadPoolBuilder::new().num_threads(seats.len().min(FOLDERS_AT_ONCE));
-    writers.build()?.install(|| seats.par_iter().zip(&founding.keys).try_for_each(write_node))?;
-    for (seat, port) in seats.iter().zip(plan.monitor_port.into_iter().flat_map(|first| first..)) {
-        vitals::assign_port(&Folder::at(draft.path().join(&seat.name)), port)?;
+    let write_node = |(placement, key)| founding.write_node(placement, key);
+    let writers =
+        rayon::ThreadPoolBuilder::new().num_threads(placements.len().min(FOLDERS_AT_ONCE));
+    writers
+        .build()?
+        .install(|| placements.par_iter().zip(&founding.keys).try_for_each(write_node))?;
+    for (placement, port) in
+        placements.iter().zip(plan.monitor_port.into_iter().flat_map(|first| first..))
+    {
+        vitals::assign_port(&Folder::at(draft.path().join(&placement.name)), port)?;
     }
     let loading = Loading { scratch: draft.path().to_owned(), ..loading };
     let Commitment { root, entries } = founding.write_genesis(dump, &loading)?;
@@ -74,7 +80,7 @@ struct Founding<'a> {
     signing_key: SigningKey,
     authority: Authority,
     exchange_key: NodeKey,
-    /// One for each seat.
+    /// One for each placement.
     keys: Vec<NodeKey>,
     edition: SignedRoster,
     trust: Trust,
@@ -84,13 +90,13 @@ impl<'a> Founding<'a> {
     fn new(
         platform: Arc<dyn Platform>,
         plan: &'a Plan,
-        seats: &[Seat],
+        placements: &[Placement],
         path: &'a Path,
     ) -> Result<Self> {
-        let keys: Vec<_> = seats.iter().map(|_| platform.new_key()).collect();
+        let keys: Vec<_> = placements.iter().map(|_| platform.new_key()).collect();
         let exchange_key = platform.new_key();
         let mut members: Vec<_> =
-            seats.iter().zip(&keys).map(|(seat, key)| seat.member(key)).collect();
+            placements.iter().zip(&keys).map(|(placement, key)| placement.member(key)).collect();
         members.push(dialling_member(EXCHANGE, Role::Exchange, exchange_key.public()));
         let signing_key = SigningKey::from_seed(platform.random());
         let auditors = members.iter().filter_map(trusted_auditor).collect();
@@ -146,16 +152,22 @@ impl<'a> Founding<'a> {
         Ok(())
     }
 
-    fn write_node(&self, seat: &Seat, key: &NodeKey) -> Result<()> {
-        let folder = self.write_member(&seat.name)?;
+    fn write_node(&self, placement: &Placement, key: &NodeKey) -> Result<()> {
+        let folder = self.write_member(&placement.name)?;
         folder.write_trust(&self.trust)?;
-        seat.furnish(&folder, key, &self.authority, self.plan.compute_threads, self.plan.max_rows)?;
-        if seat.role == Role::Ledger { self.write_ledger_keys(&folder) } else { Ok(()) }
+        placement.write_folder(
+            &folder,
+            key,
+            &self.authority,
+            self.plan.compute_threads,
+            self.plan.max_rows,
+        )?;
+        if placement.role == Role::Ledger { self.write_ledger_keys(&folder) } else { Ok(()) }
     }
 
     fn write_genesis(&self, dump: Dump, loading: &Loading) -> Result<Commitment> {
         let voters = self.edition.roster.with_role(Role::Ledger).map(|member| member.name.clone());
-        let charter = Charter {
+        let charter = GenesisParameters {
             id: self.plan.genesis_id,
             time_ms: self.plan.genesis_time_ms.unwrap_or_else(|| self.platform.clock().unix_ms()),
             slicing: Slicing::new(self.plan.slice_bits)?,

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use rootbook_rpc::{Authority, CallError, Member, NodeKey, Role, Roster, Transport};
+use rootbook_io::Retry;
+use rootbook_rpc::{Authority, CallError, Member, NodeKey, Role, Roster, Route, Transport};
 use serde::Serialize;
-use tokio::time::{Instant, sleep};
 
 use crate::Cluster;
 use crate::addresses::parse_address;
@@ -202,16 +202,18 @@ impl Cluster {
         transport: &Transport,
         nodes: Vec<&Member>,
     ) -> Result<Vec<String>> {
-        let deadline = Instant::now() + RELOAD_PATIENCE;
-        let ask = async |node: &Member| loop {
-            let call = transport.peer(&node.name).get("/v1/status").timeout(ANSWER_PATIENCE);
-            let error: CallError = match call.send().await {
-                Ok(_) => return Ok(None),
-                Err(_) if !self.is_listening(node).await => return Ok(Some(node.name.clone())),
-                Err(error) => error,
-            };
-            ensure!(Instant::now() < deadline, "{}: {error}", node.name);
-            sleep(RETRY_PAUSE).await;
+        let ask = async |node: &Member| {
+            let mut retry = Retry::every(RETRY_PAUSE).within(RELOAD_PATIENCE);
+            loop {
+                let call =
+                    transport.peer(&node.name).get(Route::Status.path()).timeout(ANSWER_PATIENCE);
+                let error: CallError = match call.send().await {
+                    Ok(_) => return Ok(None),
+                    Err(_) if !self.is_listening(node).await => return Ok(Some(node.name.clone())),
+                    Err(error) => error,
+                };
+                ensure!(retry.again().await, "{}: {error}", node.name);
+            }
         };
         join_all(nodes.into_iter().map(ask))
             .await

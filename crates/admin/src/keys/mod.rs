@@ -1,0 +1,6 @@
+//! Makes and replaces the cluster's keys.
+
+pub(crate) mod certificates;
+pub(crate) mod issuing;
+pub(crate) mod signing;
+pub(crate) mod split_keys;

@@ -1,0 +1,13 @@
+//! Adds, moves and removes the members of a running cluster.
+
+pub(crate) mod auditors;
+pub(crate) mod can_stop;
+pub(crate) mod dismiss;
+pub(crate) mod feed_servers;
+pub(crate) mod moving;
+pub(crate) mod new_server;
+pub(crate) mod old_copies;
+pub(crate) mod provers;
+pub(crate) mod rosters;
+pub(crate) mod unlisted;
+pub(crate) mod workers;

@@ -1,0 +1,10 @@
+//! Runs one node from its folder.
+
+pub(crate) mod process;
+pub(crate) mod reload;
+pub(crate) mod retention;
+pub(crate) mod roles;
+pub(crate) mod run;
+pub(crate) mod settings;
+pub(crate) mod systemd;
+pub(crate) mod vitals;
