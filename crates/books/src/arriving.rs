@@ -2,7 +2,7 @@
 
 use std::io;
 
-use rootbook_client::submit::{Kind, Row};
+use rootbook_submit::{Kind, Row};
 
 use crate::read::{Blocks, Layout, Wanted};
 use crate::{DecimalMark, Ending, Error, RowLines};

@@ -1,6 +1,6 @@
 //! A batch file, read whole or handed over row by row.
 
-use rootbook_client::submit::{Kind, Reason, Row, Rows, RowsBuilder};
+use rootbook_submit::{Kind, Reason, Row, Rows, RowsBuilder};
 
 use crate::read::{Blocks, Layout};
 use crate::{Cause, Error, Input};

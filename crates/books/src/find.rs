@@ -2,8 +2,8 @@
 
 use std::ops::ControlFlow;
 
-use rootbook_client::submit::Row;
 use rootbook_protocol::Account;
+use rootbook_submit::Row;
 
 use crate::{Error, Input};
 

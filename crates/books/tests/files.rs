@@ -3,8 +3,8 @@
 use std::io::Cursor;
 
 use rootbook_books::{Accounts, ArrivingFile, DecimalMark, Ending, Input, read_batch};
-use rootbook_client::submit::{Reason, Row, Sign};
 use rootbook_protocol::Amount;
+use rootbook_submit::{Reason, Row, Sign};
 
 fn input(file: impl AsRef<[u8]>) -> Input {
     Input::from_stream(Cursor::new(file.as_ref().to_vec()))

@@ -5,8 +5,8 @@ use std::net::{Ipv4Addr, TcpListener};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, value_parser};
 use rootbook_books::Summary;
+use rootbook_client::submit::MAX_ROWS;
 use rootbook_io::{Entropy, SystemEntropy};
-use rootbook_ledger::MAX_ROWS;
 use rootbook_protocol::{BatchId, Secret, SliceRange, Slicing};
 use rootbook_rpc::{Part, Role};
 

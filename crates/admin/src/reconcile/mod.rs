@@ -8,6 +8,7 @@
 
 mod by_line;
 mod compare;
+mod difference;
 mod naming;
 mod source;
 mod tape;
@@ -21,14 +22,13 @@ use futures::TryStreamExt;
 use rootbook_books::{Dump, Input, Loading, Sorted};
 use rootbook_history::{Past, Rebuild};
 use rootbook_io::Threads;
-use rootbook_protocol::{
-    Account, Amount, Asset, BatchId, BatchNumber, Header, Path, Root, Secret, Subtree, TopTree,
-};
+use rootbook_protocol::{BatchId, BatchNumber, Header, Root, Secret, Subtree, TopTree};
 use rootbook_store::SubtreeHasher;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
 use self::compare::Comparison;
+pub use self::difference::Difference;
 use self::naming::Findings;
 pub use self::source::DumpFile;
 use self::tape::{Lined, Recorder, Tape};
@@ -40,30 +40,6 @@ pub enum At {
     Id(BatchId),
     Batch(BatchNumber),
     Newest,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Difference {
-    WrongBalance {
-        line: u64,
-        account: Account,
-        asset: Asset,
-        dump: Amount,
-        ledger: Amount,
-    },
-    MissingFromLedger {
-        line: u64,
-        account: Account,
-        asset: Asset,
-        dump: Amount,
-    },
-    /// `account` is known only if the dump, or the list of other accounts, names it somewhere.
-    MissingFromDump {
-        account: Option<Account>,
-        path: Path,
-        asset: Asset,
-        ledger: Amount,
-    },
 }
 
 pub struct Reconciled {

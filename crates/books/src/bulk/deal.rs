@@ -5,9 +5,9 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use rootbook_client::submit::Kind;
 use rootbook_hash::Lanes;
 use rootbook_protocol::{Amount, Asset, AssetIndex, AssetList, Secret};
+use rootbook_submit::Kind;
 
 use super::spill::{Pile, Spilled};
 use super::{Dump, Generator, Loading, earliest_fault, progress};

@@ -16,8 +16,8 @@ mod table;
 use std::io::Read;
 use std::path::Path;
 
-use rootbook_client::submit::{Kind, Row, Sign};
 use rootbook_protocol::{Account, Amount, Asset};
+use rootbook_submit::{Kind, Row, Sign};
 
 use crate::{Cause, Error};
 pub(crate) use blocks::{Block, Blocks};

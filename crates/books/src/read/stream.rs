@@ -4,8 +4,8 @@ use std::mem;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use memchr::{memchr, memrchr};
-use rootbook_client::submit::{Kind, Row};
 use rootbook_protocol::BatchId;
+use rootbook_submit::{Kind, Row};
 use serde::Deserialize;
 use serde_json::Value;
 

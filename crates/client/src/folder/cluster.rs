@@ -6,15 +6,13 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use rootbook_protocol::{Account, Credential, Secret, SigningKey, Slicing, Trust};
 use rootbook_rpc::{Role, Roster, Transport};
+use rootbook_submit::MAX_ROWS;
 use serde::{Deserialize, Serialize};
 
 use super::member::{self, Folder, Purpose};
 use super::{Platform, RealPlatform, fields, files};
 use crate::prove::ProofServer;
 use crate::submit::{Submitter, SubmitterSettings};
-
-/// The most rows that any ledger can be set to take in a batch.
-const MAX_ROWS: u32 = 1_000_000;
 
 pub const EXCHANGE: &str = "exchange";
 pub const TERMS: &str = "exchange.toml";

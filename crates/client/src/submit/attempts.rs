@@ -13,16 +13,16 @@ use std::time::Duration;
 use futures::channel::mpsc::{UnboundedSender, unbounded};
 use futures::future::pending;
 use rootbook_protocol::BatchId;
-use rootbook_rpc::{Body, CallError, StatusCode};
+use rootbook_rpc::{Body, CallError, Route, StatusCode};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::api::{Answer, BATCHES_PATH, NEXT_TICKET_HEADER};
+use super::api::{Answer, NEXT_TICKET_HEADER};
 use super::frames::{Close, Frame, Open, SubmitName};
 use super::leader::{Leader, NO_ID};
 use super::outbox::{Chunks, Next, Outbox};
 use super::pipeline::{Place, Turn};
 use super::request::After;
-use super::submitter::Shared;
+use super::shared::Shared;
 use super::ticket::take_ticket;
 use super::{Outcome, Reason};
 
@@ -176,7 +176,8 @@ impl Submit {
     /// The status line comes once the close is in the log, and the body once it is decided.
     async fn send(&mut self, leader: &Leader, may_be_followed: bool) -> Result<Answer, CallError> {
         let (frames, queued) = unbounded();
-        let call = leader.peer.post(BATCHES_PATH, Body::stream(queued)).timeout(NO_TIMEOUT);
+        let call =
+            leader.peer.post(Route::SubmitFrames.path(), Body::stream(queued)).timeout(NO_TIMEOUT);
         // The ticket may be from before this leader's disk was put back.
         let call = self.shared.finder.showing_header(call);
         let reply = tokio::select! {

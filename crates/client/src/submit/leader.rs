@@ -7,12 +7,12 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rootbook_protocol::{BatchId, SignedHeader};
-use rootbook_rpc::{Call, CallError, Peer, Role, Transport};
+use rootbook_rpc::{Call, CallError, Peer, Role, Route, Transport};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::SubmitterSettings;
-use super::api::{LONGEST_WAIT, MIN_TERM_HEADER, SEEN_HEADER, TICKET_PATH, Ticket, TicketQuery};
+use super::api::{LONGEST_WAIT, MIN_TERM_HEADER, SEEN_HEADER, Ticket, TicketQuery};
 
 /// Each round of asking waits this share of the outage so far, so a long one draws few calls.
 const PAUSE_DIVISOR: u32 = 30;
@@ -236,5 +236,5 @@ impl Finder {
 }
 
 fn ticket_call(peer: &Peer, id: BatchId, term: Option<u64>) -> Call {
-    peer.post_json(TICKET_PATH, &TicketQuery { id, term }).repeatable()
+    peer.post_json(Route::Ticket.path(), &TicketQuery { id, term }).repeatable()
 }

@@ -1,28 +1,34 @@
 //! Submits batches to the ledger and learns what became of them.
 //!
 //! Build [`Rows`] with a [`RowsBuilder`], hand them to a [`Submitter`] and act on the [`Outcome`].
-//! [`request`] and [`api`] are the bytes on the wire, which ledger nodes share.
+//! The bytes on the wire are in [`rootbook_submit`], all of which is exported here too.
 
-pub mod api;
 mod attempts;
 mod batch;
-mod chunk;
-pub mod frames;
 mod leader;
 mod open;
 mod outbox;
 mod outcome;
-mod packed;
 mod pipeline;
-mod plain;
-pub mod request;
-mod rows;
+mod settings;
+mod shared;
 mod submitter;
 mod ticket;
 
 pub use batch::{Batch, Dated};
-pub use chunk::{ChunkBuilder, ChunkTable, Encoding, PlainChunk, RowsChunk};
 pub use open::{OpenBatch, Pending};
-pub use outcome::{Outcome, Reason};
-pub use rows::{Kind, Malformed, Row, Rows, RowsBuilder, Sign};
-pub use submitter::{Submitter, SubmitterSettings};
+pub use outcome::Outcome;
+pub use rootbook_submit::*;
+pub use settings::SubmitterSettings;
+pub use submitter::Submitter;
+
+pub mod api {
+    use rootbook_rpc::Route;
+    pub use rootbook_submit::api::*;
+
+    pub const TICKET_PATH: &str = Route::Ticket.path();
+    pub const BATCHES_PATH: &str = Route::SubmitFrames.path();
+    pub const SUBMIT_PATH: &str = Route::Submit.path();
+    pub const OUTCOME_PATH: &str = Route::Outcome.path();
+    pub const SIGNING_KEY_PATH: &str = Route::SigningKey.path();
+}

@@ -44,7 +44,7 @@ impl Outbox {
     pub fn holding(rows: &Rows) -> Self {
         let mut outbox = Self::new(rows.kind());
         let unsent = outbox.rows.get_mut();
-        (unsent.full, unsent.count) = (rows.chunks.iter().cloned().collect(), rows.count());
+        (unsent.full, unsent.count) = (rows.plain_chunks().iter().cloned().collect(), rows.count());
         outbox
     }
 

@@ -1,68 +1,25 @@
 //! The calls that an exchange makes.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use rootbook_io::{Clock, Entropy, SystemClock, SystemEntropy};
 use rootbook_protocol::{BatchId, PublicKey, SignedHeader};
-use rootbook_rpc::{CallError, Transport};
+use rootbook_rpc::{CallError, Route, Transport};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::api::{Answer, KeyChange, OUTCOME_PATH, OutcomeQuery, SIGNING_KEY_PATH};
+use super::api::KeyChange;
 use super::attempts::Submit;
 use super::frames::SubmitName;
-use super::leader::{Finder, Leader, NO_ID};
+use super::leader::{Finder, NO_ID};
 use super::outbox::{Chunks, Outbox};
-use super::pipeline::Pipeline;
-use super::ticket::FENCE_MARGIN;
-use super::{Dated, Kind, OpenBatch, Outcome, Pending};
-
-#[derive(Clone, Copy, Debug)]
-pub struct SubmitterSettings {
-    /// How long after a batch's close, or a call's start, the answer is [`Outcome::Unknown`].
-    pub patience: Duration,
-    /// The longest that a row of an open batch waits for others to travel with.
-    pub linger: Duration,
-    /// How long a leader may be silent, besides a few round trips, before every node is asked
-    /// whether it still leads.
-    pub suspicion: Duration,
-    pub retry_pause: Duration,
-    /// How long a call for a ticket may go unanswered before another is made.
-    pub ticket_timeout: Duration,
-    /// Bounds one attempt, from the batch's close to its answer.
-    pub attempt_timeout: Duration,
-}
-
-impl Default for SubmitterSettings {
-    fn default() -> Self {
-        Self {
-            patience: Duration::from_secs(30),
-            linger: Duration::from_millis(2),
-            suspicion: Duration::from_millis(150),
-            retry_pause: Duration::from_millis(15),
-            ticket_timeout: Duration::from_secs(2),
-            attempt_timeout: Duration::from_secs(20),
-        }
-    }
-}
+use super::shared::Shared;
+use super::{Dated, Kind, OpenBatch, Outcome, Pending, SubmitterSettings};
 
 /// The exchange's way into the ledger. Clones share one pipeline.
 #[derive(Clone)]
 pub struct Submitter(Arc<Shared>);
-
-pub(super) struct Shared {
-    pub finder: Arc<Finder>,
-    pub settings: SubmitterSettings,
-    clock: Arc<dyn Clock>,
-    entropy: Arc<dyn Entropy>,
-    pipeline: Pipeline,
-    /// Runs [`Finder::watch`]. Started by the first batch, since making a submitter needs no runtime.
-    watcher: OnceLock<AbortOnDropHandle<()>>,
-    /// Fences from before this may be lost.
-    restored_by: Mutex<Option<Instant>>,
-}
 
 impl Submitter {
     /// `transport` must have the role of the exchange.
@@ -190,52 +147,6 @@ impl Submitter {
     pub async fn change_signing_key(&self, key: PublicKey) -> Result<(), CallError> {
         let found = timeout(self.0.settings.patience, self.0.finder.find(NO_ID)).await;
         let leader = found.map_err(|_| CallError::TimedOut)?;
-        leader.peer.post_json(SIGNING_KEY_PATH, &KeyChange { key }).send().await.map(drop)
-    }
-}
-
-impl Shared {
-    pub fn was_restored_since(&self, began: Instant) -> bool {
-        Some(began) < *self.restored_by.lock()
-    }
-
-    /// Asks `outcome` until there is an answer.
-    pub async fn fence(&self, id: BatchId) -> Outcome {
-        loop {
-            let leader = self.finder.find(NO_ID).await;
-            let (asked_at, call) =
-                (Instant::now(), leader.peer.post_json(OUTCOME_PATH, &OutcomeQuery { id }));
-            let answer = tokio::select! {
-                biased;
-                answer = call.timeout(self.settings.attempt_timeout).json() => answer,
-                _ = self.finder.successor(&leader, async {}) => continue,
-            };
-            match self.outcome_in(&leader, answer) {
-                Some(rejected @ Outcome::Rejected(_)) => {
-                    // So that a submit which starts as we return is plainly younger than the fence.
-                    sleep(asked_at.elapsed().clamp(*FENCE_MARGIN.start(), *FENCE_MARGIN.end()))
-                        .await;
-                    return rejected;
-                }
-                Some(outcome) => return outcome,
-                None => sleep(self.settings.retry_pause).await,
-            }
-        }
-    }
-
-    /// `None` if the attempt decided nothing.
-    pub fn outcome_in(
-        &self,
-        leader: &Leader,
-        answer: Result<Answer, CallError>,
-    ) -> Option<Outcome> {
-        match answer.inspect_err(|error| self.finder.note_trouble(&leader.peer, error)).ok()? {
-            Answer::Saved { batch, root, header } => {
-                self.finder.note_saved(*header);
-                Some(Outcome::Saved { batch, root })
-            }
-            Answer::Rejected { reason } => Some(Outcome::Rejected(reason)),
-            Answer::Retry => None,
-        }
+        leader.peer.post_json(Route::SigningKey.path(), &KeyChange { key }).send().await.map(drop)
     }
 }

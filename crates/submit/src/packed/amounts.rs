@@ -1,7 +1,7 @@
 //! An amount as digits and a power of ten. Few assets use all 18 decimals, so most end in zeros.
 
-use crate::submit::plain::{MINUS_BIT, put_digits, take_byte, take_digits};
-use crate::submit::{Malformed, Sign};
+use crate::plain::{MINUS_BIT, put_digits, take_byte, take_digits};
+use crate::{Malformed, Sign};
 
 /// What assets with 18, 9, 8, 6, 4, 2 and no decimals leave unused. With a sign and a length, no
 /// more than seven fit in a byte.

@@ -1,18 +1,13 @@
-//! The paths and JSON bodies of the ledger's API, as `docs/ledger-api.md` gives them.
+//! The HTTP headers and JSON bodies of the ledger's API, as `clients/README.md` gives them.
 
 use std::time::Duration;
 
 use rootbook_protocol::{BatchId, BatchNumber, PublicKey, Root, SignedHeader};
 use serde::{Deserialize, Serialize};
 
-use super::Reason;
-use super::frames::SubmitName;
+use crate::Reason;
+use crate::frames::SubmitName;
 
-pub const TICKET_PATH: &str = "/v1/ticket";
-pub const BATCHES_PATH: &str = "/v1/batches";
-pub const SUBMIT_PATH: &str = "/v1/submit";
-pub const OUTCOME_PATH: &str = "/v1/outcome";
-pub const SIGNING_KEY_PATH: &str = "/v1/signing-key";
 /// An HTTP header on a submit's answer: the ticket that will be issued once that request is decided,
 /// until another is.
 pub const NEXT_TICKET_HEADER: &str = "rootbook-next-ticket";

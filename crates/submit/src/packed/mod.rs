@@ -1,4 +1,4 @@
-//! The packed encoding of a chunk, as `docs/ledger-api.md` gives it.
+//! The packed encoding of a chunk, as `clients/README.md` gives it.
 //!
 //! Each account and asset is spelt once, and an amount loses its trailing zeros. The accounts' bytes
 //! follow the rows, in [`columns`]. `journal/row-bytes.md` says why no general compressor is used.

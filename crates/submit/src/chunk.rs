@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use sha2::{Digest as _, Sha256};
 
-use super::{Kind, Malformed, Row, packed, plain};
+use crate::{Kind, Malformed, Row, packed, plain};
 
 /// How a chunk's bytes hold its rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,10 +67,10 @@ impl RowsChunk {
 /// Rows as a builder wrote them, not yet packed or hashed. Cheap to clone.
 #[derive(Clone, Debug)]
 pub struct PlainChunk {
-    pub(super) indexes: Range<u32>,
-    pub(super) bytes: Bytes,
+    pub(crate) indexes: Range<u32>,
+    pub(crate) bytes: Bytes,
     /// If they came in a request, which says what they should hash to.
-    pub(super) checksum: Option<[u8; 32]>,
+    pub(crate) checksum: Option<[u8; 32]>,
 }
 
 impl PlainChunk {
@@ -86,7 +86,7 @@ impl PlainChunk {
         }
     }
 
-    pub(super) fn unpacked(&self) -> RowsChunk {
+    pub(crate) fn unpacked(&self) -> RowsChunk {
         RowsChunk {
             first_row: self.indexes.start,
             count: self.indexes.len() as u32,
@@ -96,7 +96,7 @@ impl PlainChunk {
         }
     }
 
-    pub(super) fn read(&self, kind: Kind) -> Result<Vec<Row<'_>>, Malformed> {
+    pub(crate) fn read(&self, kind: Kind) -> Result<Vec<Row<'_>>, Malformed> {
         if self.checksum.is_some_and(|checksum| Sha256::digest(&self.bytes)[..] != checksum) {
             return Err(Malformed::Checksum);
         }
@@ -167,7 +167,7 @@ impl ChunkBuilder {
 #[derive(Clone, Debug, Default)]
 pub struct ChunkTable {
     rows: u32,
-    pub(super) entries: Vec<u8>,
+    pub(crate) entries: Vec<u8>,
 }
 
 impl ChunkTable {

@@ -6,8 +6,8 @@
 
 use rootbook_protocol::Account;
 
-use crate::submit::Malformed;
-use crate::submit::plain::{take, take_byte};
+use crate::Malformed;
+use crate::plain::{take, take_byte};
 
 // UTF-8 has none of these, so any other first byte can stand for a column of itself.
 const ANY_BYTES: u8 = 0xfd;

@@ -1,20 +1,20 @@
-//! The plain encoding of a chunk, as `docs/ledger-api.md` gives it: one row after another.
+//! The plain encoding of a chunk, as `clients/README.md` gives it: one row after another.
 
 use std::ops::Range;
 
 use rootbook_protocol::{Account, Asset};
 
-use super::{Kind, Malformed, Row, Sign};
+use crate::{Kind, Malformed, Row, Sign};
 
 pub const MAX_ROW_BYTES: usize = 1 + Account::MAX_BYTES + 1 + Asset::MAX_BYTES + 1 + 16;
 pub const MINUS_BIT: u8 = 0x80;
 
 impl Sign {
-    pub(super) fn bit(self) -> u8 {
+    pub(crate) fn bit(self) -> u8 {
         if self == Self::Minus { MINUS_BIT } else { 0 }
     }
 
-    pub(super) fn of_marker(marker: u8) -> Self {
+    pub(crate) fn of_marker(marker: u8) -> Self {
         if marker & MINUS_BIT == 0 { Self::Plus } else { Self::Minus }
     }
 }

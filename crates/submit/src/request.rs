@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use rootbook_protocol::BatchId;
-use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::frames::Close;
-use super::plain::MAX_ROW_BYTES;
-use super::{ChunkBuilder, Kind, Malformed, PlainChunk, Rows, RowsChunk};
+pub use crate::frames::After;
+use crate::frames::Close;
+use crate::plain::MAX_ROW_BYTES;
+use crate::{ChunkBuilder, Kind, Malformed, PlainChunk, Rows, RowsChunk};
 
 const MAGIC: &[u8; 4] = b"RBRQ";
 const VERSION: u8 = 1;
@@ -30,15 +30,6 @@ pub struct Attempt {
     pub ticket: u64,
     /// The term of the leader that the attempt was sent to. It counts in no other.
     pub term: u64,
-}
-
-/// The batch that a request must come straight after.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct After {
-    pub id: BatchId,
-    /// The ticket of that batch's submit if it is still running, so that its rejection passes to
-    /// this one. Otherwise this submit's own.
-    pub ticket: u64,
 }
 
 #[derive(Clone)]
@@ -216,7 +207,7 @@ impl RequestReader {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::submit::{Row, RowsBuilder, Sign};
+    use crate::{Row, RowsBuilder, Sign};
 
     fn request(rows: &[Row<'_>]) -> Request {
         let mut builder = RowsBuilder::new(Kind::Changes);

@@ -1,7 +1,7 @@
 use rand::prelude::*;
 
 use super::*;
-use crate::submit::{ChunkBuilder, Encoding, RowsChunk, Sign};
+use crate::{ChunkBuilder, Encoding, RowsChunk, Sign};
 
 fn row<'a>(account: &'a str, asset: &str, sign: Sign, amount: u128) -> Row<'a> {
     Row { account, asset: asset.parse().unwrap(), sign, amount }

@@ -1,11 +1,10 @@
-//! The body of `POST /v1/batches`, as `docs/ledger-api.md` gives it: an open, rows, and a close.
+//! The body of `POST /v1/batches`, as `clients/README.md` gives it: an open, rows, and a close.
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use rootbook_protocol::BatchId;
 use serde::{Deserialize, Serialize};
 
-use super::request::After;
-use super::{Encoding, Kind, Malformed, RowsChunk};
+use crate::{Encoding, Kind, Malformed, RowsChunk};
 
 const VERSION: u8 = 1;
 const OPEN: u8 = b'O';
@@ -28,6 +27,15 @@ pub struct Open {
     pub term: u64,
     pub kind: Kind,
     pub submit: SubmitName,
+}
+
+/// The batch that a request must come straight after.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct After {
+    pub id: BatchId,
+    /// The ticket of that batch's submit if it is still running, so that its rejection passes to
+    /// this one. Otherwise this submit's own.
+    pub ticket: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -214,7 +222,7 @@ impl FrameReader {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::submit::{ChunkTable, Row, RowsBuilder, Sign};
+    use crate::{ChunkTable, Row, RowsBuilder, Sign};
 
     fn frames(rows: u128) -> Vec<Frame> {
         let mut builder = RowsBuilder::new(Kind::Changes);

@@ -1,0 +1,32 @@
+//! A submitter's timeouts.
+
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug)]
+pub struct SubmitterSettings {
+    /// How long after a batch's close, or a call's start, the answer is [`Outcome::Unknown`].
+    pub patience: Duration,
+    /// The longest that a row of an open batch waits for others to travel with.
+    pub linger: Duration,
+    /// How long a leader may be silent, besides a few round trips, before every node is asked
+    /// whether it still leads.
+    pub suspicion: Duration,
+    pub retry_pause: Duration,
+    /// How long a call for a ticket may go unanswered before another is made.
+    pub ticket_timeout: Duration,
+    /// Bounds one attempt, from the batch's close to its answer.
+    pub attempt_timeout: Duration,
+}
+
+impl Default for SubmitterSettings {
+    fn default() -> Self {
+        Self {
+            patience: Duration::from_secs(30),
+            linger: Duration::from_millis(2),
+            suspicion: Duration::from_millis(150),
+            retry_pause: Duration::from_millis(15),
+            ticket_timeout: Duration::from_secs(2),
+            attempt_timeout: Duration::from_secs(20),
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! What a submitter and all of its running submits share.
+
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use rootbook_io::{Clock, Entropy};
+use rootbook_protocol::BatchId;
+use rootbook_rpc::{CallError, Route};
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::api::{Answer, OutcomeQuery};
+use super::leader::{Finder, Leader, NO_ID};
+use super::pipeline::Pipeline;
+use super::ticket::FENCE_MARGIN;
+use super::{Outcome, SubmitterSettings};
+
+pub(super) struct Shared {
+    pub finder: Arc<Finder>,
+    pub settings: SubmitterSettings,
+    pub clock: Arc<dyn Clock>,
+    pub entropy: Arc<dyn Entropy>,
+    pub pipeline: Pipeline,
+    /// Runs [`Finder::watch`]. Started by the first batch, since making a submitter needs no runtime.
+    pub watcher: OnceLock<AbortOnDropHandle<()>>,
+    /// Fences from before this may be lost.
+    pub restored_by: Mutex<Option<Instant>>,
+}
+
+impl Shared {
+    pub fn was_restored_since(&self, began: Instant) -> bool {
+        Some(began) < *self.restored_by.lock()
+    }
+
+    /// Asks `outcome` until there is an answer.
+    pub async fn fence(&self, id: BatchId) -> Outcome {
+        loop {
+            let leader = self.finder.find(NO_ID).await;
+            let (asked_at, call) = (
+                Instant::now(),
+                leader.peer.post_json(Route::Outcome.path(), &OutcomeQuery { id }),
+            );
+            let answer = tokio::select! {
+                biased;
+                answer = call.timeout(self.settings.attempt_timeout).json() => answer,
+                _ = self.finder.successor(&leader, async {}) => continue,
+            };
+            match self.outcome_in(&leader, answer) {
+                Some(rejected @ Outcome::Rejected(_)) => {
+                    // So that a submit which starts as we return is plainly younger than the fence.
+                    sleep(asked_at.elapsed().clamp(*FENCE_MARGIN.start(), *FENCE_MARGIN.end()))
+                        .await;
+                    return rejected;
+                }
+                Some(outcome) => return outcome,
+                None => sleep(self.settings.retry_pause).await,
+            }
+        }
+    }
+
+    /// `None` if the attempt decided nothing.
+    pub fn outcome_in(
+        &self,
+        leader: &Leader,
+        answer: Result<Answer, CallError>,
+    ) -> Option<Outcome> {
+        match answer.inspect_err(|error| self.finder.note_trouble(&leader.peer, error)).ok()? {
+            Answer::Saved { batch, root, header } => {
+                self.finder.note_saved(*header);
+                Some(Outcome::Saved { batch, root })
+            }
+            Answer::Rejected { reason } => Some(Outcome::Rejected(reason)),
+            Answer::Retry => None,
+        }
+    }
+}

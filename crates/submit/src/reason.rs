@@ -1,0 +1,61 @@
+//! Why the ledger rejects a batch.
+
+use rootbook_protocol::{BatchId, BatchNumber};
+use serde::{Deserialize, Serialize};
+
+/// Why a batch was rejected. Rows count from 0, and no reason repeats an account or an amount.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(tag = "code", rename_all = "snake_case")]
+pub enum Reason {
+    /// `row` is the entry's first debit.
+    #[error("overdraft: the balance would fall below zero")]
+    Overdraft { row: u32 },
+    /// `row` is the entry's first credit.
+    #[error("overflow: the balance would pass the largest amount")]
+    Overflow { row: u32 },
+    #[error("duplicate: a batch of balances may name each account and asset only once")]
+    Duplicate { row: u32, first_row: u32 },
+    #[error("an account must be 1 to 128 bytes of UTF-8")]
+    BadAccount { row: u32 },
+    #[error("an asset must be 1 to 20 characters of A-Z 0-9 . _ -")]
+    BadAsset { row: u32 },
+    #[error("a balance cannot be negative")]
+    NegativeBalance { row: u32 },
+    #[error("too many assets: the ledger holds at most {limit}")]
+    TooManyAssets { row: u32, limit: u32 },
+    #[error("too many rows: this ledger takes at most {limit} in a batch")]
+    TooManyRows { limit: u32 },
+    #[error("the request is not in a format that the ledger reads")]
+    Unreadable,
+    /// The id stays saved, with the rows that it had.
+    #[error("this id is already saved, as batch {batch}, with different rows")]
+    SavedWithOtherRows { batch: BatchNumber },
+    #[error("ids must increase, and the last saved id is {last_id}")]
+    IdTooLow { last_id: BatchId },
+    #[error("this id would leave too few for later batches: the highest allowed is {highest_id}")]
+    IdTooHigh { highest_id: BatchId },
+    #[error("it must follow id {after}, but the last saved id is {last_id}")]
+    NotAfter { after: BatchId, last_id: BatchId },
+    #[error("it must follow id {after}, which was rejected")]
+    AfterRejected { after: BatchId },
+    #[error("not saved, and every attempt under way has been ended; it may be submitted again")]
+    Fenced,
+    #[error("the ledger's disk is full; submit it again once there is room")]
+    DiskFull,
+}
+
+impl Reason {
+    /// The row at fault, if one is.
+    pub fn row(&self) -> Option<u32> {
+        match *self {
+            Self::Overdraft { row }
+            | Self::Overflow { row }
+            | Self::Duplicate { row, .. }
+            | Self::BadAccount { row }
+            | Self::BadAsset { row }
+            | Self::NegativeBalance { row }
+            | Self::TooManyAssets { row, .. } => Some(row),
+            _ => None,
+        }
+    }
+}
