@@ -9,8 +9,9 @@ use rootbook_hash::Lanes;
 use rootbook_protocol::{Amount, Asset, AssetIndex, AssetList, Secret};
 use rootbook_submit::Kind;
 
+use super::loading::{Dump, Generator, Loading, earliest_fault};
+use super::progress;
 use super::spill::{Pile, Spilled};
-use super::{Dump, Generator, Loading, earliest_fault, progress};
 use crate::{Cause, Error, Input};
 
 const PILES: usize = 256;

@@ -2,9 +2,9 @@
 
 use indicatif::ProgressBar;
 use rootbook_hash::Lanes;
-use rootbook_protocol::{Amount, OpenRecord, Path, Tag};
+use rootbook_protocol::{Amount, AssetIndex, OpenRecord, Path, Tag};
 
-use super::Sorted;
+use super::Loading;
 use super::spill::{Pile, Spilled};
 use crate::{Cause, Error};
 
@@ -18,13 +18,24 @@ pub type Run = Vec<(Path, OpenRecord)>;
 pub struct Runs<'a> {
     /// With their depths, and the leftmost last.
     piles: Vec<(usize, Pile)>,
-    sorted: &'a Sorted,
+    asset_indexes: &'a [AssetIndex],
+    loading: &'a Loading,
     bar: &'a ProgressBar,
 }
 
 impl<'a> Runs<'a> {
-    pub(super) fn new(piles: Vec<Pile>, sorted: &'a Sorted, bar: &'a ProgressBar) -> Self {
-        Self { piles: piles.into_iter().rev().map(|pile| (8, pile)).collect(), sorted, bar }
+    pub(super) fn new(
+        piles: Vec<Pile>,
+        asset_indexes: &'a [AssetIndex],
+        loading: &'a Loading,
+        bar: &'a ProgressBar,
+    ) -> Self {
+        Self {
+            piles: piles.into_iter().rev().map(|pile| (8, pile)).collect(),
+            asset_indexes,
+            loading,
+            bar,
+        }
     }
 
     /// The same runs, each with the line of the file that each of its entries is on.
@@ -38,7 +49,7 @@ impl<'a> Runs<'a> {
 
     fn next_run(&mut self, note_line: impl FnMut(u64)) -> Result<Option<Run>, Error> {
         while let Some((depth, pile)) = self.piles.pop() {
-            self.sorted.loading.go_on()?;
+            self.loading.go_on()?;
             if pile.rows() <= self.run_rows() as u64 {
                 self.bar.inc(pile.rows());
                 return self.sort(pile, note_line).map(Some);
@@ -49,7 +60,7 @@ impl<'a> Runs<'a> {
     }
 
     fn run_rows(&self) -> usize {
-        self.sorted.loading.run_rows.max(2)
+        self.loading.run_rows.max(2)
     }
 
     fn sort(&self, pile: Pile, mut note_line: impl FnMut(u64)) -> Result<Run, Error> {
@@ -59,7 +70,7 @@ impl<'a> Runs<'a> {
         let mut run = Vec::with_capacity(rows.len());
         run.extend(held.map(|index| {
             let (tag, amount) = (Tag(rows[index].tag()), Amount(rows[index].amount()));
-            let asset = self.sorted.asset_indexes[usize::from(rows[index].asset_id())];
+            let asset = self.asset_indexes[usize::from(rows[index].asset_id())];
             note_line(rows[index].line());
             (Path(paths[index]), OpenRecord { tag, asset, amount })
         }));
@@ -76,7 +87,7 @@ impl<'a> Runs<'a> {
             }
             for (row, path) in rows.iter().zip(paths) {
                 let part = usize::from(path[depth / 8] << (depth % 8) >> (8 - SPLIT_BITS));
-                parts[part].extend([row], &self.sorted.loading.scratch).map_err(Error::Write)?;
+                parts[part].extend([row], &self.loading.scratch).map_err(Error::Write)?;
             }
         }
         self.piles.extend(parts.into_iter().rev().map(|part| (depth + SPLIT_BITS, part)));

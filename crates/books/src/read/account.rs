@@ -3,7 +3,7 @@
 //! Accounts are taken exactly, so any of it would credit another account that looks the same. It is
 //! refused and never removed, since it may be somebody's real name. Quotes say that it is.
 
-use super::BYTE_ORDER_MARK;
+use super::row::BYTE_ORDER_MARK;
 use crate::Cause;
 
 /// A byte-order mark that was read as Latin-1 and saved again.

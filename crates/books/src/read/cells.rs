@@ -5,8 +5,8 @@
 
 use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
 
-use super::BYTE_ORDER_MARK;
 use super::blocks::{line_breaks, split_line};
+use super::row::BYTE_ORDER_MARK;
 use crate::Cause;
 
 pub struct Cells<'a> {

@@ -2,12 +2,13 @@
 
 use std::borrow::Cow;
 
+use rootbook_submit::Kind;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use super::blocks::split_line;
+use super::row::{BYTE_ORDER_MARK, RawRow, Wanted, amount_column};
 use super::scan::length_until;
-use super::{BYTE_ORDER_MARK, Kind, RawRow, Wanted, amount_column};
 use crate::{Cause, Error};
 
 /// Values stay raw, so that one of the wrong type is reported by its key and never by its contents.

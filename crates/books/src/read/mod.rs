@@ -8,6 +8,7 @@ mod cells;
 mod foreign;
 mod json_lines;
 mod number;
+mod row;
 mod scan;
 mod source;
 mod stream;
@@ -16,18 +17,18 @@ mod table;
 use std::io::Read;
 use std::path::Path;
 
-use rootbook_protocol::{Account, Amount, Asset};
-use rootbook_submit::{Kind, Row, Sign};
+use rootbook_protocol::Asset;
+use rootbook_submit::{Kind, Row};
 
 use crate::{Cause, Error};
 pub(crate) use blocks::{Block, Blocks};
 pub use number::DecimalMark;
 use number::Notation;
+pub(crate) use row::Wanted;
+use row::{BYTE_ORDER_MARK, RawRow};
 pub use source::{Ending, Source};
 pub use stream::{Mark, StreamReader};
 use table::Table;
-
-const BYTE_ORDER_MARK: char = '\u{feff}';
 
 /// A file or stream that has not been read yet.
 pub struct Input {
@@ -77,27 +78,6 @@ impl Input {
 impl From<Source> for Input {
     fn from(source: Source) -> Self {
         Self { size: source.size(), ending: source.ending(), ..Self::from_stream(source) }
-    }
-}
-
-/// What a file must say in each row.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Wanted {
-    /// An account, an asset and an amount.
-    Amounts,
-    /// An account, and perhaps an asset.
-    Accounts,
-}
-
-impl Wanted {
-    fn kind_with(self, has_balance: bool, has_change: bool) -> Result<Kind, Cause> {
-        match (has_balance, has_change) {
-            _ if self == Self::Accounts => Ok(Kind::Balances),
-            (true, false) => Ok(Kind::Balances),
-            (false, true) => Ok(Kind::Changes),
-            (true, true) => Err(Cause::BalancesAndChanges),
-            (false, false) => Err(Cause::NoAmounts),
-        }
     }
 }
 
@@ -207,53 +187,5 @@ impl Layout {
         });
         let assumed = (separator != b';').then_some(DecimalMark::Point);
         shown.or(assumed).map_or(Notation::Unknown, Notation::Seen)
-    }
-}
-
-/// A row's three values, as the file has them.
-struct RawRow<'a> {
-    line: u64,
-    account: &'a str,
-    asset: &'a str,
-    amount: &'a str,
-}
-
-impl<'a> RawRow<'a> {
-    fn check(&self, kind: Kind, notation: Notation) -> Result<Row<'a>, Cause> {
-        let (account, asset) = (self.account()?, self.asset()?);
-        let text = self.amount.trim();
-        if text.is_empty() {
-            return Err(Cause::MissingValue(amount_column(kind)));
-        }
-        let (negative, size) = notation.rewrite(text)?;
-        let Amount(amount) =
-            size.parse().map_err(|error| Cause::Amount { value: text.to_owned(), error })?;
-        let sign = if negative && amount != 0 { Sign::Minus } else { Sign::Plus };
-        if sign == Sign::Minus && kind == Kind::Balances {
-            return Err(Cause::NegativeBalance(text.to_owned()));
-        }
-        Ok(Row { account, asset, sign, amount })
-    }
-
-    fn account(&self) -> Result<&'a str, Cause> {
-        match self.account.len() {
-            0 => Err(Cause::MissingValue("account")),
-            1..=Account::MAX_BYTES => Ok(self.account),
-            length => Err(Cause::Account(length)),
-        }
-    }
-
-    fn asset(&self) -> Result<Asset, Cause> {
-        match self.asset.trim() {
-            "" => Err(Cause::MissingValue("asset")),
-            name => name.parse().map_err(|_| Cause::Asset(name.to_owned())),
-        }
-    }
-}
-
-fn amount_column(kind: Kind) -> &'static str {
-    match kind {
-        Kind::Balances => "balance",
-        Kind::Changes => "change",
     }
 }

@@ -1,9 +1,12 @@
 //! CSV: finding the header, and picking our three columns out of each row.
 
+use rootbook_submit::Kind;
+
+use super::account;
 use super::blocks::split_line;
 use super::cells::{Cell, Cells};
 use super::number::DecimalMark;
-use super::{Kind, RawRow, Wanted, account, amount_column};
+use super::row::{RawRow, Wanted, amount_column};
 use crate::{Cause, Error};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";

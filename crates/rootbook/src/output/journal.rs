@@ -63,7 +63,7 @@ impl Lines {
 
 impl Write for Lines {
     fn write(&mut self, text: &[u8]) -> io::Result<usize> {
-        match super::OUTLETS.get() {
+        match super::outlet::OUTLETS.get() {
             Some(outlets) => outlets.log.send(&self.marked(text)),
             None => io::stderr().write_all(&self.marked(text))?,
         }

@@ -6,7 +6,6 @@ mod outlet;
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::ExitCode;
-use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -15,18 +14,10 @@ use serde::Serialize;
 use tracing::Level;
 
 pub use journal::Stderr;
-use outlet::Outlet;
+use outlet::{OUTLETS, Outlet, Outlets};
 
 /// For how long a command that is ending waits for the reader of each stream.
 const LAST_WORDS: Duration = Duration::from_secs(2);
-
-/// Set by [`Output::never_wait`].
-static OUTLETS: OnceLock<Outlets> = OnceLock::new();
-
-struct Outlets {
-    results: Outlet,
-    log: Outlet,
-}
 
 #[derive(Clone, Copy)]
 pub struct Output {

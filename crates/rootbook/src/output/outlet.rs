@@ -2,9 +2,17 @@
 
 use std::collections::VecDeque;
 use std::io::{self, Write};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread;
 use std::time::Duration;
+
+/// Set by `Output::never_wait`.
+pub static OUTLETS: OnceLock<Outlets> = OnceLock::new();
+
+pub struct Outlets {
+    pub results: Outlet,
+    pub log: Outlet,
+}
 
 /// Hours of a healthy node's log, or of a spool's results.
 const QUEUE_BYTES: usize = 4 << 20;
