@@ -10,7 +10,7 @@
 //! DIR/NAME/         one node, with all that it needs and nothing else
 //! ```
 //!
-//! [`init`] writes the folder, [`Cluster`] reads and changes it, [`Node`] runs one subfolder, and
+//! [`init()`] writes the folder, [`Cluster`] reads and changes it, [`Node`] runs one subfolder, and
 //! [`Supervisor`] runs them all. The files that the exchange's programs read too are in
 //! [`rootbook_client::folder`].
 

@@ -8,6 +8,7 @@ use clap::Args;
 use rootbook_admin::stop_signal;
 use rootbook_exchange::Exchange;
 use rootbook_exchange::stream::{self, End, Event};
+use rootbook_protocol::BatchId;
 use tracing::Level;
 
 use super::ClusterFlag;
