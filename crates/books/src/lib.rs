@@ -1,7 +1,7 @@
 //! Reads the exchange's books: batches and dumps, as CSV or JSON Lines.
 //!
 //! [`read_batch`] turns a file into rows to submit. [`Sorted`] takes a [`Dump`] of any size to the
-//! tree's path order in bounded memory, for genesis and for [`root`]. `docs/files.md` has the rules.
+//! tree's path order in bounded memory, for genesis and for [`root`]. `docs/exchange.md` has the rules.
 
 mod accounts;
 mod arriving;

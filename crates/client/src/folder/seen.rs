@@ -72,8 +72,8 @@ pub struct SeenKeeper {
 }
 
 impl SeenKeeper {
-    pub fn new(cluster: ClusterFolder) -> Self {
-        Self { cluster, draft: None, replaced: None, checked: None }
+    pub fn new(cluster: impl Into<ClusterFolder>) -> Self {
+        Self { cluster: cluster.into(), draft: None, replaced: None, checked: None }
     }
 
     /// Lets the next [`Self::keep`] wait for one block to be written, and for no file to be made.

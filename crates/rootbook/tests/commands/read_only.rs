@@ -56,7 +56,9 @@ fn every_role_runs_through_a_change_of_roster_and_a_restart_and_writes_nothing_b
         let fetched = shell.path(&format!("volumes/{name}/roster.toml"));
         eventually(name, || fs::read_to_string(&fetched).is_ok_and(|text| text == roster));
     }
-    running.into_iter().for_each(|node| drop(node.stop(Signal::KILL)));
+    for node in running {
+        node.stop(Signal::KILL);
+    }
 
     // No member that runs has the new roster among its keys, and the new relay needs to be admitted
     // before it can hand that over.
@@ -67,7 +69,9 @@ fn every_role_runs_through_a_change_of_roster_and_a_restart_and_writes_nothing_b
         shell.wait_for_node(name, "ready", Some(2));
     }
     assert_eq!(shell.run("prove -c c kim BTC").json(0)["balance"], "2");
-    running.into_iter().for_each(|node| drop(node.stop(Signal::TERM)));
+    for node in running {
+        node.stop(Signal::TERM);
+    }
 
     for name in &names {
         let checked = shell.run(&format!("check keys/{name} --data volumes/{name} --json"));

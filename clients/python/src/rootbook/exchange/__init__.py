@@ -1,4 +1,4 @@
-"""The exchange's side: submitting batches, and issuing proof keys (docs/ledger-api.md)."""
+"""The exchange's side: submitting batches, and issuing proof keys (clients/README.md)."""
 
 from .blocking import Exchange, OpenBatch
 from .issuer import Issuer

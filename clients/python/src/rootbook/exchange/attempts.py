@@ -1,4 +1,4 @@
-"""One submit, or one `outcome`, with safe retries. The steps are those of docs/ledger-api.md."""
+"""One submit, or one `outcome`, with safe retries. The steps are those of clients/README.md."""
 
 import asyncio
 import json

@@ -1,4 +1,4 @@
-"""The frames of `POST /v1/batches` (docs/ledger-api.md, "Open batches")."""
+"""The frames of `POST /v1/batches` (clients/README.md, "Open batches")."""
 
 import struct
 import zlib
