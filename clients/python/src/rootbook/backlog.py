@@ -21,7 +21,7 @@ log = logging.getLogger(__name__)
 
 
 class Backlog(threading.Thread):
-    """Apart from the courier, so that a long absence does not delay the newest cosignature."""
+    """Apart from the uploader, so that a long absence does not delay the newest cosignature."""
 
     def __init__(
         self, relay: Relay, store: Store, key: Ed25519PrivateKey, stopping: threading.Event
@@ -35,7 +35,7 @@ class Backlog(threading.Thread):
                 for stretch in reversed(self._store.stretches):
                     self._fill(stretch)
             except FeedError as error:
-                # The courier logs a lost relay, and one of release 0.3.0 cannot be asked.
+                # The uploader logs a lost relay, and one of release 0.3.0 cannot be asked.
                 log.debug("older cosignatures must wait: %s", error)
             except Refused as error:
                 log.warning("cannot cosign again for %s: %s", self._relay.address, error)

@@ -15,7 +15,6 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from .auditor import Auditor
 from .backlog import Backlog
 from .cosignatures import cosign
-from .courier import RESENT_COSIGNATURES, Courier
 from .errors import Halted, Refused, StateDamaged, require
 from .feed import FeedError, Relay
 from .headers import SignedHeader
@@ -24,6 +23,7 @@ from .keyring import Keyring
 from .published import PublishedBatch
 from .slices import form_name
 from .store import Store, Stretch
+from .uploader import RESENT_COSIGNATURES, Uploader
 from .wire import decode
 
 _HEARTBEAT, _PUBLISHED, _ASSETS, _SLICE = range(4)
@@ -49,14 +49,14 @@ class Follower:
         self._settings = settings
         self._store = store
         self._relays = [Relay(address, settings.tls) for address in settings.relays]
-        self._couriers = [Courier(Relay(address, settings.tls)) for address in settings.relays]
+        self._uploaders = [Uploader(Relay(address, settings.tls)) for address in settings.relays]
         self._stopping = threading.Event()
         self._durable = store.last_header()
         self._auditor: Auditor | None = None
         self._repair_to = store.repair_limit()
         self._uncosigned: deque[SignedHeader] = deque(maxlen=RESENT_COSIGNATURES)
         self._gone_from: set[Relay] = set()
-        self._observed: dict[Courier, SignedHeader] = {}
+        self._observed: dict[Uploader, SignedHeader] = {}
         self._newest_elsewhere = 0
         self._last_status: tuple[str, str | None] | None = None
 
@@ -67,8 +67,8 @@ class Follower:
         """Runs until `stop`. Once halted it only reports, so that the operator can see why."""
         evidence = self._store.evidence()
         self._report("joining" if evidence is None else "halted")
-        for courier in self._couriers:
-            courier.start()
+        for uploader in self._uploaders:
+            uploader.start()
         for address in self._settings.relays:
             relay = Relay(address, self._settings.tls)
             Backlog(relay, self._store, self._settings.key, self._stopping).start()
@@ -82,13 +82,13 @@ class Follower:
             self._stay_halted(halted.fault, halted.evidence)
         finally:
             self.stop()
-            for courier in self._couriers:
-                courier.stop()
+            for uploader in self._uploaders:
+                uploader.stop()
 
     def _stay_halted(self, why: str, evidence: bytes) -> None:
         self._report("halted", f"{why}; the evidence is in {self._store.evidence_path.name}")
-        for courier in self._couriers:
-            courier.send_evidence(evidence)
+        for uploader in self._uploaders:
+            uploader.send_evidence(evidence)
         self._stopping.wait()
 
     def _audit_until_stopped(self) -> None:
@@ -182,16 +182,16 @@ class Follower:
                 auditor.slices,
                 auditor.since,
             )
-            for courier in self._couriers:
-                courier.send_cosignature(cosignature)
+            for uploader in self._uploaders:
+                uploader.send_cosignature(cosignature)
 
     def _observe_heads(self, auditor: Auditor) -> None:
         """Compares the other relays' heads, to notice a fork or a stream that has stalled."""
-        for courier in self._couriers:
-            head = courier.head
-            if head is None or self._observed.get(courier) is head:
+        for uploader in self._uploaders:
+            head = uploader.head
+            if head is None or self._observed.get(uploader) is head:
                 continue
-            self._observed[courier] = head
+            self._observed[uploader] = head
             try:
                 auditor.observe(head)
             except Refused:
@@ -200,8 +200,8 @@ class Follower:
 
     def _report(self, state: str, detail: str | None = None) -> None:
         header = self._durable
-        for courier in self._couriers:
-            courier.report = {
+        for uploader in self._uploaders:
+            uploader.report = {
                 "state": state,
                 "batch": header and header.batch,
                 "root": header and header.post_root.hex(),

@@ -38,6 +38,9 @@ impl Cluster {
     pub async fn split(&self, head: &str, at: &[String]) -> Result<Split> {
         let is_ledger = self.roster()?.named(head).is_some_and(|it| it.role == Role::Ledger);
         ensure!(is_ledger, "{head} is not a ledger node");
+        if let Some(split) = self.resume_split(head, at).await? {
+            return Ok(split);
+        }
         let spare = self.can_stop(head).await?;
         spare.with_context(|| format!("the ledger cannot do without {head} now"))?;
         // A node that has yet to be restarted onto its new workers still looks ready.
@@ -54,17 +57,36 @@ impl Cluster {
         let sets = old.worker_sets(head);
         ensure!(at.len() + sets.len() > 0, "{head} is not split");
         let in_use = sets.iter().find(|set| !at.is_empty() && are_ready(set, &nodes));
-        if let Some(newest) = sets.last().filter(|&newest| Some(newest) != in_use)
-            && let Some(workers) = self.made_already(newest, at)?
-        {
-            self.publish(&old, &self.trust()?)?;
-            return Ok(Split { workers, replaced: Vec::new(), in_use: in_use.is_some() });
-        }
         let (replaced, mut members) = without_other_workers(&old, head, in_use);
         let placements = self.place_workers(head, at, &members)?;
         let workers = self.write_workers(placements, &mut members)?;
         self.publish(&old.with_members(members)?, &self.trust()?)?;
         Ok(Split { workers, replaced, in_use: in_use.is_some() })
+    }
+
+    /// If an earlier run has listed workers at just these addresses, their folders are here and they
+    /// are not in use yet, this only finishes handing the roster out.
+    async fn resume_split(&self, head: &str, at: &[String]) -> Result<Option<Split>> {
+        let (roster, here) = (self.roster()?, self.nodes()?);
+        let mut sets = roster.worker_sets(head);
+        let Some(newest) = sets.pop() else { return Ok(None) };
+        let wanted =
+            at.iter().map(|at| parse_address(at).ok().map(|(host, port)| address(host, port)));
+        if !newest.iter().map(|worker| worker.address.clone()).eq(wanted) {
+            return Ok(None);
+        }
+        let made = |worker: &&Member| {
+            let (name, folder) = (worker.name.clone(), self.folder(&worker.name).path);
+            here.contains(&name).then_some(NewWorker { name, slices: worker.slices()?, folder })
+        };
+        let Some(workers) = newest.iter().map(made).collect() else { return Ok(None) };
+        let nodes = status(&self.transport()?).await.nodes;
+        if are_ready(&newest, &nodes) {
+            return Ok(None);
+        }
+        let _alone = self.lock_if_up_to_date()?;
+        self.publish(&self.roster()?, &self.trust()?)?;
+        Ok(Some(Split { workers, replaced: Vec::new(), in_use: !sets.is_empty() }))
     }
 
     /// Shuts out the old workers of `head` once it works with its new ones, and names them.
@@ -80,22 +102,6 @@ impl Cluster {
         );
         let (replaced, members) = without_other_workers(&old, head, Some(&newest));
         self.publish(&old.with_members(members)?, &self.trust()?).map(|()| replaced)
-    }
-
-    /// `listed`, if an earlier run of the same command made them: they are at just those addresses,
-    /// and their folders are here.
-    fn made_already(&self, listed: &[&Member], at: &[String]) -> Result<Option<Vec<NewWorker>>> {
-        let wanted =
-            at.iter().map(|at| parse_address(at).ok().map(|(host, port)| address(host, port)));
-        if !listed.iter().map(|worker| worker.address.clone()).eq(wanted) {
-            return Ok(None);
-        }
-        let here = self.nodes()?;
-        let made = |worker: &&Member| {
-            let (name, folder) = (worker.name.clone(), self.folder(&worker.name).path);
-            here.contains(&name).then_some(NewWorker { name, slices: worker.slices()?, folder })
-        };
-        Ok(listed.iter().map(made).collect())
     }
 
     /// Writes their folders, and adds them to `members`.

@@ -20,11 +20,11 @@ _FINAL_REFUSALS = (400, 413)
 log = logging.getLogger(__name__)
 
 
-class Courier(threading.Thread):
+class Uploader(threading.Thread):
     """Posts cosignatures, reports and evidence. `head` is the relay's newest header, unchecked."""
 
     def __init__(self, relay: Relay) -> None:
-        super().__init__(name=f"courier {relay.address}", daemon=True)
+        super().__init__(name=f"uploader {relay.address}", daemon=True)
         self.head: SignedHeader | None = None
         self.report: Mapping[str, object] = {"state": "joining"}
         self._relay = relay
