@@ -52,7 +52,7 @@ impl OpenAuditor {
         let damaged =
             || format!("data/{TOTALS_FILE} is damaged: start the auditor to write it again");
         let opening: Opening = serde_json::from_slice(&bytes).with_context(damaged)?;
-        let (heads, signed) = (Heads::open(&self.folder.0)?, opening.published.signed);
+        let (heads, signed) = (Heads::open(&self.folder.path)?, opening.published.signed);
         heads.require_own(&signed).with_context(damaged)?;
         let totals = opening.sums(&signed.header).with_context(damaged)?;
         Ok(SavedTotals { header: signed.header, totals, newest_accepted: heads.newest().batch })
