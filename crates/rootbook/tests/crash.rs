@@ -10,7 +10,7 @@ use std::time::Duration;
 use rootbook_admin::{Cluster, Plan, Supervisor};
 use rootbook_books::Loading;
 use rootbook_client::status::status;
-use rootbook_load::{Exchange, Load, Report, Run, Traffic, found};
+use rootbook_load::{Books, Load, Report, Run, Traffic, found};
 use rootbook_protocol::{BatchNumber, PROVABLE_ROOTS};
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -26,7 +26,7 @@ async fn the_cluster_resumes_at_its_last_published_root_with_the_whole_window() 
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("cluster");
     let plan = Plan { relays: 1, auditors: 3, ..Plan::default() };
-    found(&path, &Exchange::new(20_000, 1), &plan, Loading::default()).unwrap();
+    found(&path, &Books::new(20_000, 1), &plan, Loading::default()).unwrap();
     let cluster = Cluster::open(&path).unwrap();
     let mut nodes = Supervisor::start(Path::new(env!("CARGO_BIN_EXE_rootbook")), &cluster).unwrap();
     nodes.ready(PATIENCE).await.unwrap();

@@ -14,7 +14,7 @@ use rootbook_client::prove::ProofServer;
 use rootbook_client::status::status;
 use rootbook_client::submit::{Batch, Kind, Outcome, Row, RowsBuilder, Sign, Submitter};
 use rootbook_io::Tcp;
-use rootbook_load::{Exchange, found};
+use rootbook_load::{Books, found};
 use rootbook_protocol::{
     BatchNumber, Cosignature, Encoded, Form, ProofRequest, SigningKey, Tag, sha256,
 };
@@ -81,7 +81,7 @@ impl Rig {
             compute_threads: Some(2),
             ..Plan::default()
         };
-        found(&path, &Exchange::new(100_000, 1), &plan, Loading::default()).unwrap();
+        found(&path, &Books::new(100_000, 1), &plan, Loading::default()).unwrap();
         let cluster = Cluster::open(&path).unwrap();
         let program = Path::new(env!("CARGO_BIN_EXE_rootbook"));
         let mut nodes = Supervisor::start(program, &cluster).unwrap();

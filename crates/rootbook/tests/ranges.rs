@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rootbook_admin::{Cluster, Plan, Supervisor};
 use rootbook_books::Loading;
-use rootbook_load::{Exchange, Load, Run, Traffic, found};
+use rootbook_load::{Books, Load, Run, Traffic, found};
 use rootbook_protocol::PROVABLE_ROOTS;
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -38,7 +38,7 @@ async fn a_range_is_added_and_a_machine_is_lost_under_load() {
         auditor_ranges: 2,
         ..Plan::default()
     };
-    found(&path, &Exchange::new(20_000, 1), &plan, Loading::default()).unwrap();
+    found(&path, &Books::new(20_000, 1), &plan, Loading::default()).unwrap();
     let cluster = Cluster::open(&path).unwrap();
     let mut nodes = Supervisor::start(Path::new(env!("CARGO_BIN_EXE_rootbook")), &cluster).unwrap();
     nodes.ready(PATIENCE).await.unwrap();

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rootbook_admin::{Cluster, Plan, Supervisor};
 use rootbook_books::Loading;
 use rootbook_client::status::status;
-use rootbook_load::{Exchange, Load, Run, Traffic, found};
+use rootbook_load::{Books, Load, Run, Traffic, found};
 use rootbook_rpc::{NodeStatus, State};
 use tokio::time::{sleep, timeout};
 
@@ -64,7 +64,7 @@ async fn each_node_is_split_and_split_anew_under_load() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("cluster");
     let plan = Plan { provers: 1, relays: 1, auditors: 2, ..Plan::default() };
-    found(&path, &Exchange::new(20_000, 1), &plan, Loading::default()).unwrap();
+    found(&path, &Books::new(20_000, 1), &plan, Loading::default()).unwrap();
     let cluster = Cluster::open(&path).unwrap();
     let mut nodes = Supervisor::start(Path::new(env!("CARGO_BIN_EXE_rootbook")), &cluster).unwrap();
     nodes.ready(PATIENCE).await.unwrap();

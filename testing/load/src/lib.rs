@@ -10,7 +10,7 @@ mod recipe;
 mod recompute;
 
 // Putting a cluster under load.
-mod judge;
+mod oracle;
 mod report;
 mod run;
 mod tally;

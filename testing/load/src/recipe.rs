@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use rootbook_protocol::{BatchNumber, PROVABLE_ROOTS};
-use rootbook_workload::{Books, Model, Traffic};
+use rootbook_workload::{BalanceModel, Books, Traffic};
 use serde::{Deserialize, Serialize};
 
 const FILE: &str = "load.json";
@@ -73,7 +73,7 @@ impl Recipe {
     }
 
     /// Adds the next batch to `model`.
-    pub fn extend(&self, model: &Model) -> Result<()> {
+    pub fn extend(&self, model: &BalanceModel) -> Result<()> {
         let batch = model.newest_batch() + 1;
         let phase = self.phases.iter().rfind(|phase| phase.first_batch <= batch);
         let phase = phase.context("the ledger has batches that `bench cluster` did not make")?;
@@ -82,8 +82,8 @@ impl Recipe {
     }
 
     /// The model of a ledger whose newest batch is `head`, and of `ahead` batches more.
-    pub fn replay(&self, head: BatchNumber, ahead: u64) -> Result<Model> {
-        let model = Model::new(self.books);
+    pub fn replay(&self, head: BatchNumber, ahead: u64) -> Result<BalanceModel> {
+        let model = BalanceModel::new(self.books);
         for batch in 1..=head + ahead {
             self.extend(&model)?;
             model.forget_before(batch.min(head).saturating_sub(PROVABLE_ROOTS));

@@ -7,7 +7,7 @@ use rootbook_books::{Dump, Generator, Loading};
 use rootbook_client::submit::{Kind, Sign};
 use rootbook_protocol::{Amount, Asset, Leaf, Secret, Subtree, value_hash};
 use rootbook_workload::arrivals::{RUSH, before_close};
-use rootbook_workload::{Accounts, Books, Model, Purpose, Random, Spread, Traffic};
+use rootbook_workload::{Accounts, BalanceModel, Books, Purpose, Random, Spread, Traffic};
 
 use crate::naming::{Entry, NamedBatch, OpeningDump};
 use crate::recipe::Recipe;
@@ -57,7 +57,7 @@ fn genesis_has_exactly_the_entries_asked_for_and_the_root_of_a_dump() {
     for entries in (0..35).chain([30_720, 40_001]) {
         let books = Books::new(entries, entries);
         assert_eq!(genesis(&books).len() as u64, entries);
-        let tree = recompute(&Model::new(books).at(0).unwrap());
+        let tree = recompute(&BalanceModel::new(books).at(0).unwrap());
         let dump = rootbook_books::root(
             Dump::Generated(&OpeningDump(books)),
             &Secret(books.secret()),
@@ -76,7 +76,7 @@ fn the_model_knows_every_balance_at_every_batch() {
     {
         let books = Books { room: 100, ..Books::new(500, 7) };
         let traffic = Traffic { changes: 200, spread, inserts, deletes, balances: 30, hot };
-        let model = Model::new(books);
+        let model = BalanceModel::new(books);
         let mut history = vec![genesis(&books)];
         for _ in 0..20 {
             let mut held = history.last().unwrap().clone();
@@ -100,7 +100,7 @@ fn the_model_knows_every_balance_at_every_batch() {
 #[test]
 fn batches_have_the_mix_asked_for() {
     let books = Books::new(1_000_000, 3);
-    let model = Model::new(books);
+    let model = BalanceModel::new(books);
     let batch = Traffic { changes: 10_000, ..Traffic::KESTREL }.next_batch(&model);
     assert_eq!(batch.rows.len(), 10_000);
     let was_held = |slot| books.is_in_genesis(slot);
@@ -116,7 +116,7 @@ fn a_batch_of_balances_has_every_row_asked_for() {
     for spread in [Spread::Uniform, Spread::Skewed] {
         let traffic =
             Traffic { changes: 2000, spread, inserts: 50, deletes: 0, balances: 100, hot: 0 };
-        assert_eq!(traffic.next_batch(&Model::new(Books::new(20_000, 1))).rows.len(), 2000);
+        assert_eq!(traffic.next_batch(&BalanceModel::new(Books::new(20_000, 1))).rows.len(), 2000);
     }
 }
 
@@ -136,7 +136,7 @@ fn skewed_traffic_favours_a_few_entries_and_reaches_them_all() {
 fn a_recipe_makes_the_same_books_again_after_a_run_was_cut_short() {
     let books = Books::new(1000, 5);
     let [first, lost, second] = [50, 60, 70].map(|changes| Traffic { changes, ..Traffic::KESTREL });
-    let model = Model::new(books);
+    let model = BalanceModel::new(books);
     for traffic in [first, first, first, second, second] {
         traffic.next_batch(&model);
     }
@@ -171,7 +171,7 @@ fn each_account_has_a_name_of_its_own_in_every_form() {
 #[test]
 fn hot_entries_are_in_every_part_of_a_batch() {
     let traffic = Traffic { changes: 10_000, balances: 0, hot: 10, ..Traffic::KESTREL };
-    let batch = traffic.next_batch(&Model::new(Books::new(1_000_000, 3)));
+    let batch = traffic.next_batch(&BalanceModel::new(Books::new(1_000_000, 3)));
     for part in batch.rows.chunks(500) {
         assert!((25..80).contains(&part.iter().filter(|&&(slot, _)| slot < 16).count()));
     }

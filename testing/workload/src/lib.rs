@@ -5,7 +5,7 @@
 //!
 //! | Made by | Holds | Needs to know |
 //! |---|---|---|
-//! | [`Traffic::next_batch`] | The benchmark's mix: skew, hot entries, inserts, deletes | A [`Model`] |
+//! | [`Traffic::next_batch`] | The benchmark's mix: skew, hot entries, inserts, deletes | A [`BalanceModel`] |
 //! | [`Batch::independent`] | Rows that are valid whichever batches came before | Nothing |
 //! | [`Batch::affordable`] | Deletes, round amounts, a debit that only its net makes valid | The balances |
 //! | [`Batch::crowded`] | Tiny amounts on few entries, so overdrafts are common | Nothing |
@@ -28,6 +28,6 @@ mod traffic;
 pub use accounts::{Accounts, NameBuffer};
 pub use batch::{Batch, Kind};
 pub use books::{ASSET_NAMES, Books, SLOTS_AN_ACCOUNT, Slot};
-pub use model::{Model, View};
+pub use model::{BalanceModel, View};
 pub use random::{Purpose, Random};
 pub use traffic::{Spread, Traffic, percent};

@@ -47,13 +47,13 @@ impl UndoLog {
 }
 
 /// One thread adds batches while any number read.
-pub struct Model {
+pub struct BalanceModel {
     books: Books,
     writes: Box<[AtomicU32]>,
     undo: RwLock<UndoLog>,
 }
 
-impl Model {
+impl BalanceModel {
     /// The books at genesis.
     pub fn new(books: Books) -> Self {
         let writes = (0..books.slots()).map(|_| AtomicU32::new(0)).collect();
@@ -117,7 +117,7 @@ impl Model {
 
 /// The books after one batch.
 pub struct View<'a> {
-    model: &'a Model,
+    model: &'a BalanceModel,
     undo: RwLockReadGuard<'a, UndoLog>,
     batch: u64,
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::batch::{Batch, Kind};
 use crate::books::Slot;
-use crate::model::Model;
+use crate::model::BalanceModel;
 use crate::random::{Purpose, Random};
 
 /// How many slots to try for one that suits a row. One in sixteen is empty, so an insert finds
@@ -85,7 +85,7 @@ impl Traffic {
     };
 
     /// Makes up the batch after the model's newest, and applies it to the model.
-    pub fn next_batch(&self, model: &Model) -> Batch {
+    pub fn next_batch(&self, model: &BalanceModel) -> Batch {
         let books = model.books();
         let batch = model.newest_batch() + 1;
         let mut random = Random::new(books.seed, Purpose::Batch, batch);

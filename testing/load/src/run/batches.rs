@@ -13,8 +13,8 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use super::cosigning;
-use super::handing::{Entrance, Submitted, Way, sleep_until};
 use super::load::Form;
+use super::sender::{BatchSender, Submitted, Way, sleep_until};
 use super::shared::{Shared, UNDER_WAY};
 use crate::naming::{Entry, NamedBatch, NamedRow};
 
@@ -34,7 +34,7 @@ struct Turn {
 }
 
 /// Starts two threads: one makes batches up, and one does nothing but hand them over on time.
-pub fn start(shared: &Arc<Shared>, entrance: Entrance, id_offset: u64) {
+pub fn start(shared: &Arc<Shared>, batch_sender: BatchSender, id_offset: u64) {
     let turns = prepare(shared.clone(), id_offset);
     let (shared, runtime, running) = (shared.clone(), Handle::current(), shared.tasks.token());
     thread::spawn(move || {
@@ -46,16 +46,16 @@ pub fn start(shared: &Arc<Shared>, entrance: Entrance, id_offset: u64) {
             if let Some(opens) = close.checked_sub(shared.schedule.interval) {
                 sleep_until(opens);
             }
-            let first_try = entrance.hand_over(&batch, way, close);
+            let first_try = batch_sender.send(&batch, way, close);
             if let Some(row) = overdraft {
                 // The next batch has the same id, so it cannot open before this one is decided.
                 let rejection = expect_overdraft(&shared, number, row, close, first_try);
                 block_on(shared.stop.run_until_cancelled(rejection));
                 continue;
             }
-            let (publishing, entrance) = (shared.clone(), entrance.clone());
+            let (publishing, batch_sender) = (shared.clone(), batch_sender.clone());
             shared.spawn(async move {
-                publish(&publishing, &entrance, number, &batch, first_try).await;
+                publish(&publishing, &batch_sender, number, &batch, first_try).await;
                 drop(place);
             });
             shared.spawn(cosigning::follow(shared.clone(), number));
@@ -66,21 +66,21 @@ pub fn start(shared: &Arc<Shared>, entrance: Entrance, id_offset: u64) {
 fn prepare(shared: Arc<Shared>, id_offset: u64) -> Receiver<Turn> {
     let (sender, turns) = sync_channel(PREPARED + shared.load.backlog as usize);
     thread::spawn(move || {
-        let Shared { load, schedule, judge, .. } = &*shared;
-        let books = judge.model.books();
+        let Shared { load, schedule, oracle, .. } = &*shared;
+        let books = oracle.model.books();
         for number in schedule.before + 1..=schedule.last {
             let batch =
-                NamedBatch::of(books, &load.traffic.next_batch(&judge.model), id_offset + number);
-            judge
+                NamedBatch::of(books, &load.traffic.next_batch(&oracle.model), id_offset + number);
+            oracle
                 .model
                 .forget_before(shared.published().saturating_sub(shared.remembered_batches()));
             let (close, mut random) =
                 (schedule.close_of(number), Random::new(books.seed, Purpose::Arrivals, number));
-            let spoilt = load.is_after_rejected(number - schedule.before).then(|| {
+            let rejected = load.is_after_rejected(number - schedule.before).then(|| {
                 let row = random.below(batch.rows.len() as u64) as u32;
                 (overdrawn(&shared, &batch, row), close - schedule.interval, Some(row))
             });
-            for (batch, close, overdraft) in spoilt.into_iter().chain([(batch, close, None)]) {
+            for (batch, close, overdraft) in rejected.into_iter().chain([(batch, close, None)]) {
                 let way = match way(&shared, &batch, &mut random) {
                     Ok(way) => way,
                     Err(error) => {
@@ -123,7 +123,7 @@ fn way(
 /// Credits to the entries of `batch`, but for one debit from an account that has nothing. If any
 /// were left behind, the batch after would give other balances than the model's.
 fn overdrawn(shared: &Shared, batch: &NamedBatch, row: u32) -> NamedBatch {
-    let books = shared.judge.model.books();
+    let books = shared.oracle.model.books();
     let mut rows = batch.rows.to_vec();
     rows.iter_mut().for_each(|row| row.sign = Sign::Plus);
     let stranger = Entry::of(books, books.slots());
@@ -168,7 +168,7 @@ async fn expect_overdraft(
 /// Keeps at one batch until it is saved, as an exchange would.
 async fn publish(
     shared: &Shared,
-    entrance: &Entrance,
+    batch_sender: &BatchSender,
     number: BatchNumber,
     batch: &NamedBatch,
     first_try: Submitted,
@@ -178,7 +178,7 @@ async fn publish(
     let saved = loop {
         let trouble = match outcome {
             Outcome::Saved { batch, root } if batch == number => {
-                break shared.judge.hear_root(number, root, "the answer to its submit");
+                break shared.oracle.observe_root(number, root, "the answer to its submit");
             }
             Outcome::Saved { batch, .. } => {
                 break Err(format!("batch {number} was saved as {batch}"));
@@ -196,7 +196,7 @@ async fn publish(
         tokio::time::sleep(RETRY_PAUSE).await;
         shared.until_published(number - 1).await;
         follows_saved = true;
-        outcome = entrance.whole(batch).await;
+        outcome = batch_sender.whole(batch).await;
     };
     if let Err(what) = saved {
         // The model and the ledger have parted, so nothing later would mean anything.

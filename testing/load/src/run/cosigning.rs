@@ -7,7 +7,7 @@ use rootbook_client::prove::{FetchError, ProofServer};
 use rootbook_protocol::{Attested, BatchNumber, Cosignature, TrustError};
 
 use super::shared::Shared;
-use crate::judge::Failure;
+use crate::oracle::Failure;
 
 /// How long one proof server may keep us waiting before we ask the next.
 const TURN: Duration = Duration::from_millis(500);
@@ -16,7 +16,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// A batch that this gives up on stays in [`Shared::waiting`], and is counted when the run ends.
 pub async fn follow(shared: Arc<Shared>, batch: BatchNumber) {
     let mut watch = Watch { shared: &shared, batch, cosigned: false, wanted: 0 };
-    watch.wanted = shared.judge.trust.require.iter().map(|one| one.at_least).max().unwrap_or(0);
+    watch.wanted = shared.oracle.trust.require.iter().map(|one| one.at_least).max().unwrap_or(0);
     let in_turn = shared.servers.iter().cycle().skip(batch as usize % shared.servers.len());
     for server in in_turn {
         match watch.turn(server).await {
@@ -45,7 +45,7 @@ impl Watch<'_> {
             let attested = server.root(Some(batch), self.wanted, TURN).await?;
             let is_trusted = self.check(&attested).map_err(Failure::Wrong)?;
             if is_trusted && !self.cosigned {
-                shared.judge.prove(server, Some(batch), &shared.telling_slots(batch, 1)).await?;
+                shared.oracle.prove(server, Some(batch), &shared.telling_slots(batch, 1)).await?;
                 shared.record(|tally| tally.cosigned.record(close.elapsed()));
                 shared.waiting.lock().cosigned.remove(&batch);
                 self.cosigned = true;
@@ -57,7 +57,7 @@ impl Watch<'_> {
                 return Ok(true);
             }
             let held =
-                shared.judge.trust.cosigners(&attested.header.header, &attested.cosignatures);
+                shared.oracle.trust.cosigners(&attested.header.header, &attested.cosignatures);
             let timed_out = held < self.wanted;
             self.wanted = match (self.cosigned, timed_out) {
                 (true, _) => shared.live_auditors().len().max(held + 1),
@@ -73,8 +73,8 @@ impl Watch<'_> {
 
     /// Checks every signature, and says whether there are enough.
     fn check(&self, attested: &Attested) -> Result<bool, String> {
-        self.shared.judge.hear_header(self.batch, attested)?;
-        match self.shared.judge.trust.check(attested) {
+        self.shared.oracle.observe_header(self.batch, attested)?;
+        match self.shared.oracle.trust.check(attested) {
             Ok(_) => Ok(true),
             Err(TrustError::TooFewCosigners { .. }) => Ok(false),
             Err(error) => Err(format!("batch {}: {error}", self.batch)),
@@ -82,7 +82,7 @@ impl Watch<'_> {
     }
 
     fn missing_auditors(&self, attested: &Attested) -> usize {
-        let trust = &self.shared.judge.trust;
+        let trust = &self.shared.oracle.trust;
         let is_missing = |name: &&String| {
             let is_own = |one: &&Cosignature| {
                 trust.auditor_of(one).is_some_and(|auditor| auditor.name == **name)

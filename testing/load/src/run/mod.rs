@@ -1,16 +1,16 @@
 //! One run of the main job against a cluster, here or elsewhere.
 //!
 //! [`batches`] and [`proofs`] make the load, [`cosigning`] follows each root through the auditors,
-//! and [`closing`] checks what is left when it stops. An [`onlooker`] asks for proofs alone.
+//! and [`final_checks`] checks what is left when it stops. [`proofs_only`] is for a run that submits nothing.
 
 mod batches;
-mod caller;
-mod closing;
+mod connection;
 mod cosigning;
-mod handing;
+mod final_checks;
 mod load;
-mod onlooker;
 mod proofs;
+mod proofs_only;
+mod sender;
 mod shared;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,11 +30,11 @@ use tokio::time::{sleep, sleep_until, timeout_at};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
-use self::handing::Entrance;
 use self::load::Schedule;
 pub use self::load::{Form, Load};
+use self::sender::BatchSender;
 use self::shared::{Shared, Waiting};
-use crate::judge::Judge;
+use crate::oracle::Oracle;
 use crate::recipe::Recipe;
 use crate::report::{Backlog, Latency, Percentiles, Report, Second};
 use crate::tally::Tally;
@@ -83,14 +83,14 @@ impl Run {
             recipe.continue_with(head.batch, load.traffic);
             recipe.write(cluster.path())?;
         }
-        let ahead = if load.proofs_only { onlooker::MODEL_LEAD } else { 0 };
+        let ahead = if load.proofs_only { proofs_only::MODEL_LEAD } else { 0 };
         let replay = move || recipe.replay(head.batch, ahead).map(|model| (model, recipe));
         let (model, recipe) = tokio::task::spawn_blocking(replay).await??;
-        let judge = match load.proofs_only {
-            true => Judge::of_others_batches(model, cluster.trust()?),
-            false => Judge::new(model, cluster.trust()?),
+        let oracle = match load.proofs_only {
+            true => Oracle::of_others_batches(model, cluster.trust()?),
+            false => Oracle::new(model, cluster.trust()?),
         };
-        judge.hear_root(head.batch, head.root, "the ledger").map_err(anyhow::Error::msg)?;
+        oracle.observe_root(head.batch, head.root, "the ledger").map_err(anyhow::Error::msg)?;
 
         let connecting = LEAD_A_CONNECTION * load.connections() * servers.len() as u32;
         let making = LEAD * (1 + load.backlog) * (1 + load.traffic.changes / 100_000);
@@ -101,7 +101,7 @@ impl Run {
         let shared = Arc::new(Shared {
             load,
             schedule,
-            judge,
+            oracle,
             servers,
             published: watch::Sender::new(head.batch),
             waiting: Mutex::new(Waiting { published: all(), cosigned: all(), audited: all() }),
@@ -112,14 +112,14 @@ impl Run {
         });
         let _stop = shared.stop.clone().drop_guard();
         if shared.load.proofs_only {
-            onlooker::start(&shared, recipe);
+            proofs_only::start(&shared, recipe);
         } else {
             let watching = watch_nodes(shared.clone(), transport);
             tokio::spawn(shared.stop.clone().run_until_cancelled_owned(watching));
             exchange.warm_up();
             let (folder, program) = (cluster.path().into(), shared.load.program.clone());
-            let entrance = Entrance { exchange, folder, program };
-            batches::start(&shared, entrance, head.id - head.batch);
+            let batch_sender = BatchSender { exchange, folder, program };
+            batches::start(&shared, batch_sender, head.id - head.batch);
         }
         let user_tallies = proofs::start(&shared, bare)?;
         shared.tasks.close();
@@ -173,7 +173,7 @@ impl Run {
     /// The newest batch that the ledger has called saved, and its root.
     pub fn published(&self) -> (BatchNumber, Root) {
         let batch = self.shared.published();
-        (batch, self.shared.judge.root(batch).expect("a saved batch came with its root"))
+        (batch, self.shared.oracle.root(batch).expect("a saved batch came with its root"))
     }
 
     /// All that has happened up to the last [`next_second`](Self::next_second).
@@ -194,18 +194,18 @@ impl Run {
         let (provable_roots, entries) = if shared.load.proofs_only {
             (None, None)
         } else {
-            let proved = closing::prove_window(&shared, batch).await;
-            closing::check_chain(&shared);
+            let proved = final_checks::prove_window(&shared, batch).await;
+            final_checks::check_chain(&shared);
             match shared.load.skip_final_root {
                 true => (Some(proved), None),
-                false => (Some(proved), Some(closing::check_root(&shared, batch).await.count)),
+                false => (Some(proved), Some(final_checks::check_root(&shared, batch).await.count)),
             }
         };
         self.collect();
         let by_leader = self.total.published_by_leader.iter();
         Report {
             form: shared.load.form(),
-            accounts: shared.judge.model.books().accounts,
+            accounts: shared.oracle.model.books().accounts,
             published_by_leader: by_leader
                 .map(|(name, times)| (name.clone(), Latency::of(times)))
                 .collect(),
@@ -267,21 +267,21 @@ async fn settle(mut head: Head, exchange: &Exchange) -> Result<Head> {
 
 /// Keeps [`Shared::nodes`] fresh. No honest node halts, or gives a batch another root.
 async fn watch_nodes(shared: Arc<Shared>, transport: Transport) {
-    let mut accused = BTreeSet::new();
+    let mut reported = BTreeSet::new();
     loop {
         sleep(STATUS_PAUSE).await;
         let nodes = status(&transport).await.nodes;
         for node in &nodes {
             let root = node.root.as_ref().and_then(|root| root.parse().ok());
-            let verdict = match (node.state, node.batch.zip(root)) {
+            let checked = match (node.state, node.batch.zip(root)) {
                 (State::Halted, _) => {
                     Err(format!("{} halted: {}", node.name, node.detail.as_deref().unwrap_or("")))
                 }
-                (_, Some((batch, root))) => shared.judge.hear_root(batch, root, &node.name),
+                (_, Some((batch, root))) => shared.oracle.observe_root(batch, root, &node.name),
                 (_, None) => Ok(()),
             };
-            if let Err(what) = verdict
-                && accused.insert(node.name.clone())
+            if let Err(what) = checked
+                && reported.insert(node.name.clone())
             {
                 shared.record(|tally| tally.wrong(what));
             }

@@ -20,16 +20,16 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{sleep, sleep_until, timeout_at};
 
-use super::caller::Caller;
+use super::connection::Connection;
 use super::shared::{PROOF_PATIENCE, Shared, oldest_provable};
-use crate::judge::{Checked, Failure};
+use crate::oracle::{Checked, Failure};
 use crate::tally::Tally;
 
 const TRY_TIMEOUT: Duration = Duration::from_secs(2);
 const COSIGNING_WAIT_MS: u64 = 1_000;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// How long a server that failed is passed over while another is left to try.
-const SHUNNED: Duration = Duration::from_millis(250);
+const AVOIDED: Duration = Duration::from_millis(250);
 /// Requests are due in bursts this far apart. Finer would cost more in wake-ups than in requests.
 const TICK: Duration = Duration::from_micros(250);
 const PROOFS_A_THREAD: u32 = 10_000;
@@ -112,17 +112,17 @@ fn pace(shared: &Shared, queues: &[mpsc::UnboundedSender<Burst>]) {
 struct Users {
     shared: Arc<Shared>,
     tally: Arc<Mutex<Tally>>,
-    routes: Vec<Route>,
+    pools: Vec<Pool>,
 }
 
 /// One thread's connections to one proof server.
-struct Route {
+struct Pool {
     server: ProofServer,
     /// One connection each. They are used in turn, so that none lies idle until it is closed.
-    idle: RefCell<VecDeque<Caller>>,
+    idle: RefCell<VecDeque<Connection>>,
     /// A permit for each that is idle.
     connections: Semaphore,
-    shunned_until: Cell<Instant>,
+    avoided_until: Cell<Instant>,
     /// The newest batch that the server has answered from.
     newest: Cell<BatchNumber>,
 }
@@ -130,7 +130,7 @@ struct Route {
 struct Question {
     slots: Vec<Slot>,
     batch: Option<BatchNumber>,
-    first_route: usize,
+    first_pool: usize,
 }
 
 enum Ending {
@@ -148,16 +148,16 @@ impl Users {
         tally: Arc<Mutex<Tally>>,
         connections: usize,
     ) -> Self {
-        let route = |server: &ProofServer| Route {
+        let pool = |server: &ProofServer| Pool {
             server: server.dedicated().with_timeout(TRY_TIMEOUT),
             idle: RefCell::new(
-                (0..connections).map(|_| Caller::new(server.peer().clone())).collect(),
+                (0..connections).map(|_| Connection::new(server.peer().clone())).collect(),
             ),
             connections: Semaphore::new(connections),
-            shunned_until: Cell::new(Instant::now()),
+            avoided_until: Cell::new(Instant::now()),
             newest: Cell::new(shared.schedule.before),
         };
-        Self { routes: servers.iter().map(route).collect(), shared, tally }
+        Self { pools: servers.iter().map(pool).collect(), shared, tally }
     }
 
     async fn serve(self: Rc<Self>, bursts: mpsc::UnboundedReceiver<Burst>) {
@@ -177,8 +177,8 @@ impl Users {
         let end = start + self.shared.load.duration();
         sleep_until(start.into()).await;
         let mut askers = JoinSet::new();
-        for (place, route) in self.routes.iter().enumerate() {
-            for _ in 0..route.connections.available_permits() {
+        for (place, pool) in self.pools.iter().enumerate() {
+            for _ in 0..pool.connections.available_permits() {
                 let users = self.clone();
                 askers.spawn_local(async move {
                     let times = iter::repeat_with(Instant::now).take_while(|&now| now < end);
@@ -195,8 +195,8 @@ impl Users {
         let mut under_way = JoinSet::new();
         while let Some(Burst { due, requests }) = bursts.recv().await {
             for number in requests {
-                let (users, route) = (self.clone(), number as usize % self.routes.len());
-                under_way.spawn_local(async move { users.request(number, route, due).await });
+                let (users, pool) = (self.clone(), number as usize % self.pools.len());
+                under_way.spawn_local(async move { users.request(number, pool, due).await });
             }
             while let Some(ended) = under_way.try_join_next() {
                 ended.expect("a request does not panic");
@@ -208,22 +208,22 @@ impl Users {
     /// Connections that are kept alive stand for a load balancer's, which are open beforehand.
     async fn connect(&self) {
         let until = self.shared.schedule.start.into();
-        let opening = self.routes.iter().map(|route| async {
+        let opening = self.pools.iter().map(|pool| async {
             let open = async |_| {
-                let mut caller =
-                    route.idle.borrow_mut().pop_front().expect("there are no users yet");
-                let _it_opens_when_used = timeout_at(until, caller.call("/readyz", &[])).await;
-                route.idle.borrow_mut().push_back(caller);
+                let mut connection =
+                    pool.idle.borrow_mut().pop_front().expect("there are no users yet");
+                let _it_opens_when_used = timeout_at(until, connection.call("/readyz", &[])).await;
+                pool.idle.borrow_mut().push_back(connection);
             };
-            stream::iter(0..route.connections.available_permits())
+            stream::iter(0..pool.connections.available_permits())
                 .for_each_concurrent(8, open)
                 .await;
         });
         join_all(opening).await;
     }
 
-    async fn request(&self, number: u64, first_route: usize, due: Instant) {
-        let question = self.question(number, first_route, due);
+    async fn request(&self, number: u64, first_pool: usize, due: Instant) {
+        let question = self.question(number, first_pool, due);
         let (ending, answer_bytes) = self.ask(&question, due + PROOF_PATIENCE).await;
         let mut tally = self.tally.lock();
         tally.proof.record(due.elapsed());
@@ -243,17 +243,17 @@ impl Users {
         }
     }
 
-    fn question(&self, number: u64, first_route: usize, now: Instant) -> Question {
-        let Shared { load, schedule, judge, .. } = &*self.shared;
-        let books = judge.model.books();
+    fn question(&self, number: u64, first_pool: usize, now: Instant) -> Question {
+        let Shared { load, schedule, oracle, .. } = &*self.shared;
+        let books = oracle.model.books();
         let mut random = Random::new(books.seed, Purpose::Proof, number);
         let slot = match random.chance(load.strangers) {
             true => Slot::MAX - random.below((Slot::MAX - books.slots()).into()) as Slot,
             false => load.traffic.spread.pick(books.slots(), &mut random),
         };
         let batch = random.chance(load.old_roots).then(|| {
-            let route = &self.routes[first_route];
-            let newest = route.newest.get().max(self.shared.published().saturating_sub(FRESH_LAG));
+            let pool = &self.pools[first_pool];
+            let newest = pool.newest.get().max(self.shared.published().saturating_sub(FRESH_LAG));
             let expected = match load.proofs_only {
                 true => newest + 1 + FRESH_LAG,
                 false => schedule.closed_by(now + WINDOW_MARGIN),
@@ -264,7 +264,7 @@ impl Users {
         let first = slot - slot % SLOTS_AN_ACCOUNT;
         let slots =
             if load.whole_checks { first..=first + (SLOTS_AN_ACCOUNT - 1) } else { slot..=slot };
-        Question { slots: slots.collect(), batch, first_route }
+        Question { slots: slots.collect(), batch, first_pool }
     }
 
     /// Tries the servers in turn until one settles the question, and gives the size of its answers.
@@ -274,31 +274,31 @@ impl Users {
     async fn ask(&self, question: &Question, deadline: Instant) -> (Ending, u64) {
         let mut tries = 0;
         loop {
-            let route = &self.routes[(question.first_route + tries) % self.routes.len()];
-            let connection = route.connections.acquire().await.expect("it is never closed");
+            let pool = &self.pools[(question.first_pool + tries) % self.pools.len()];
+            let permit = pool.connections.acquire().await.expect("it is never closed");
             let now = Instant::now();
             if now > deadline {
                 return (Ending::Unanswered, 0);
             }
             tries += 1;
-            if tries < self.routes.len() && route.shunned_until.get() > now {
+            if tries < self.pools.len() && pool.avoided_until.get() > now {
                 continue;
             }
-            let mut caller =
-                route.idle.borrow_mut().pop_front().expect("the permit stands for one");
-            let tried = self.try_once(route, &mut caller, question).await;
-            let answer_bytes = caller.take_answer_bytes();
+            let mut connection =
+                pool.idle.borrow_mut().pop_front().expect("the permit stands for one");
+            let tried = self.try_once(pool, &mut connection, question).await;
+            let answer_bytes = connection.take_answer_bytes();
             if !self.shared.load.keeps_connections() {
-                caller.hang_up();
+                connection.hang_up();
             }
-            route.idle.borrow_mut().push_back(caller);
+            pool.idle.borrow_mut().push_back(connection);
             match tried {
                 Ok(ending) => return (ending, answer_bytes),
-                Err(failure) => self.count(route, &failure),
+                Err(failure) => self.count(pool, &failure),
             }
-            drop(connection);
-            route.shunned_until.set(Instant::now() + SHUNNED);
-            if tries >= self.routes.len() {
+            drop(permit);
+            pool.avoided_until.set(Instant::now() + AVOIDED);
+            if tries >= self.pools.len() {
                 sleep(RETRY_PAUSE * tries as u32).await;
             }
         }
@@ -306,18 +306,18 @@ impl Users {
 
     async fn try_once(
         &self,
-        route: &Route,
-        caller: &mut Caller,
+        pool: &Pool,
+        connection: &mut Connection,
         question: &Question,
     ) -> Result<Ending, Failure> {
         let Shared { schedule, load, .. } = &*self.shared;
         if load.bare.is_some() {
-            self.mimic(caller, question).await.map_err(FetchError::from)?;
+            self.mimic(connection, question).await.map_err(FetchError::from)?;
             return Ok(Ending::Bare);
         }
         let published = self.shared.published();
-        let url = route.server.url();
-        match self.prove(route, caller, question).await {
+        let url = pool.server.url();
+        match self.prove(pool, connection, question).await {
             Ok(Checked { batch, stale: false, .. })
                 if question.batch.is_none() && batch + FRESH_LAG < published =>
             {
@@ -326,7 +326,7 @@ impl Users {
                 )))
             }
             Ok(checked) => {
-                route.newest.set(route.newest.get().max(checked.batch));
+                pool.newest.set(pool.newest.get().max(checked.batch));
                 Ok(Ending::Answered(checked))
             }
             Err(Failure::Wrong(what)) => Ok(Ending::Wrong(what)),
@@ -348,43 +348,43 @@ impl Users {
 
     async fn prove(
         &self,
-        route: &Route,
-        caller: &mut Caller,
+        pool: &Pool,
+        connection: &mut Connection,
         question: &Question,
     ) -> Result<Checked, Failure> {
-        let Shared { judge, load, .. } = &*self.shared;
-        let asked = judge.ask(question.batch, &question.slots);
+        let Shared { oracle, load, .. } = &*self.shared;
+        let asked = oracle.ask(question.batch, &question.slots);
         // As `rootbook prove` and the user's page do.
         let path = if load.whole_checks { "/v1/proofs?catch_up=true" } else { "/v1/proofs" };
-        let answer: ProofAnswer = decoded(caller.call(path, &asked.request.encode()).await)?;
+        let answer: ProofAnswer = decoded(connection.call(path, &asked.request.encode()).await)?;
         if load.whole_checks {
-            Box::pin(self.fetch_cosignatures(caller, answer.batch)).await?;
+            Box::pin(self.fetch_cosignatures(connection, answer.batch)).await?;
         }
-        judge.check(&route.server, &asked, &answer).await
+        oracle.check(&pool.server, &asked, &answer).await
     }
 
     /// With key ranges, a refusal may come from another server than was asked, which is a batch ahead.
     /// One that is down must not excuse the refusals of the rest.
     async fn newest_anywhere(&self) -> Result<BatchNumber, FetchError> {
-        let asking = self.routes.iter().map(|route| route.server.root(None, 0, Duration::ZERO));
+        let asking = self.pools.iter().map(|pool| pool.server.root(None, 0, Duration::ZERO));
         let newest = join_all(asking).await.into_iter().map(|root| Ok(root?.header.header.batch));
         newest.max_by_key(|batch| batch.as_ref().ok().copied()).expect("one was just asked")
     }
 
     async fn fetch_cosignatures(
         &self,
-        caller: &mut Caller,
+        connection: &mut Connection,
         batch: BatchNumber,
     ) -> Result<(), Failure> {
-        let judge = &self.shared.judge;
-        let mut wanted = judge.trust.require.iter().map(|it| it.at_least).max().unwrap_or(0);
+        let oracle = &self.shared.oracle;
+        let mut wanted = oracle.trust.require.iter().map(|it| it.at_least).max().unwrap_or(0);
         loop {
             let path = format!("/v1/roots/{batch}?cosigners={wanted}&wait_ms={COSIGNING_WAIT_MS}");
-            let attested: Attested = decoded(caller.call(&path, &[]).await)?;
-            if judge.is_cosigned(batch, &attested).map_err(Failure::Wrong)? {
+            let attested: Attested = decoded(connection.call(&path, &[]).await)?;
+            if oracle.is_cosigned(batch, &attested).map_err(Failure::Wrong)? {
                 return Ok(());
             }
-            let held = judge.trust.cosigners(&attested.header.header, &attested.cosignatures);
+            let held = oracle.trust.cosigners(&attested.header.header, &attested.cosignatures);
             if held < wanted {
                 return Err(FetchError::NotYet(format!("batch {batch} is not cosigned")).into());
             }
@@ -394,22 +394,26 @@ impl Users {
     }
 
     /// The same calls to a bare server.
-    async fn mimic(&self, caller: &mut Caller, question: &Question) -> Result<(), CallError> {
-        let asked = self.shared.judge.ask(question.batch, &question.slots);
-        caller.call("/v1/proofs", &asked.request.encode()).await?;
+    async fn mimic(
+        &self,
+        connection: &mut Connection,
+        question: &Question,
+    ) -> Result<(), CallError> {
+        let asked = self.shared.oracle.ask(question.batch, &question.slots);
+        connection.call("/v1/proofs", &asked.request.encode()).await?;
         if self.shared.load.whole_checks {
-            caller.call("/v1/roots/latest", &[]).await?;
+            connection.call("/v1/roots/latest", &[]).await?;
         }
         Ok(())
     }
 
-    fn count(&self, route: &Route, failure: &Failure) {
+    fn count(&self, pool: &Pool, failure: &Failure) {
         let mut tally = self.tally.lock();
         match failure {
             Failure::Fetch(FetchError::Failed(_)) => tally.counts.errors += 1,
             _ => tally.counts.refusals += 1,
         }
-        tally.trouble(format!("{}: {failure}", route.server.url()));
+        tally.trouble(format!("{}: {failure}", pool.server.url()));
     }
 }
 

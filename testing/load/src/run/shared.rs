@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::load::{Load, Schedule};
-use crate::judge::Judge;
+use crate::oracle::Oracle;
 use crate::tally::Tally;
 
 /// How long after its scheduled time a request for a proof is no longer sent.
@@ -28,7 +28,7 @@ const REMEMBERED_CHANGES: u64 = 20_000_000;
 pub struct Shared {
     pub load: Load,
     pub schedule: Schedule,
-    pub judge: Judge,
+    pub oracle: Oracle,
     pub servers: Vec<ProofServer>,
     /// The newest batch that is known to be saved.
     pub published: watch::Sender<BatchNumber>,
@@ -87,7 +87,7 @@ impl Shared {
 
     /// Slots whose balances tell `batch` from the batches on either side of it.
     pub fn telling_slots(&self, batch: BatchNumber, each: usize) -> Vec<Slot> {
-        let written = self.judge.model.at(batch).map(|books| books.written_nearby(each));
+        let written = self.oracle.model.at(batch).map(|books| books.written_nearby(each));
         let slots: BTreeSet<_> = written.into_iter().flatten().chain([0]).collect();
         slots.into_iter().collect()
     }

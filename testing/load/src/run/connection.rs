@@ -16,7 +16,7 @@ const READ_BYTES: usize = 4096;
 const MOST_HEADERS: usize = 32;
 const ANSWER_LIMIT_BYTES: usize = 16 << 20;
 
-pub struct Caller {
+pub struct Connection {
     peer: Peer,
     stream: Option<Box<dyn Stream>>,
     buffer: Vec<u8>,
@@ -30,7 +30,7 @@ struct Head {
     body_bytes: usize,
 }
 
-impl Caller {
+impl Connection {
     pub fn new(peer: Peer) -> Self {
         Self { peer, stream: None, buffer: Vec::new(), answer_bytes: 0 }
     }

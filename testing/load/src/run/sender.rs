@@ -31,16 +31,16 @@ pub enum Way {
 pub type Submitted = BoxFuture<'static, Outcome>;
 
 #[derive(Clone)]
-pub struct Entrance {
+pub struct BatchSender {
     pub exchange: Exchange,
     pub folder: PathBuf,
     /// Whose `submit` to run, if not that of the `rootbook` beside this program.
     pub program: Option<PathBuf>,
 }
 
-impl Entrance {
+impl BatchSender {
     /// Blocks until the batch has closed, which is no sooner than `close`.
-    pub fn hand_over(&self, batch: &NamedBatch, way: Way, close: Instant) -> Submitted {
+    pub fn send(&self, batch: &NamedBatch, way: Way, close: Instant) -> Submitted {
         match way {
             Way::Whole => {
                 sleep_until(close);

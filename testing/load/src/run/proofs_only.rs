@@ -11,7 +11,7 @@ use futures::executor::block_on;
 use rootbook_client::prove::ProofServer;
 
 use super::shared::Shared;
-use crate::judge::Failure;
+use crate::oracle::Failure;
 use crate::recipe::Recipe;
 
 /// How many batches the model is ahead of the newest header, so that no answer waits for it.
@@ -24,7 +24,7 @@ pub fn start(shared: &Arc<Shared>, recipe: Recipe) {
     tokio::spawn(shared.stop.clone().run_until_cancelled_owned(follow_headers(shared.clone())));
     let shared = shared.clone();
     thread::spawn(move || {
-        let model = &shared.judge.model;
+        let model = &shared.oracle.model;
         let is_due = || shared.until_published(model.newest_batch() + 1 - MODEL_LEAD);
         while block_on(shared.stop.run_until_cancelled(is_due())).is_some() {
             recipe.extend(model).expect("the batch before had its traffic, and so has this");
@@ -35,7 +35,7 @@ pub fn start(shared: &Arc<Shared>, recipe: Recipe) {
 
 async fn follow_headers(shared: Arc<Shared>) {
     for server in shared.servers.iter().cycle() {
-        match hear_next(&shared, server).await {
+        match observe_next(&shared, server).await {
             Ok(()) => {}
             Err(Failure::Wrong(what)) => return shared.record(|tally| tally.wrong(what)),
             Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
@@ -43,14 +43,14 @@ async fn follow_headers(shared: Arc<Shared>) {
     }
 }
 
-async fn hear_next(shared: &Shared, server: &ProofServer) -> Result<(), Failure> {
+async fn observe_next(shared: &Shared, server: &ProofServer) -> Result<(), Failure> {
     let attested = match server.root(Some(shared.published() + 1), 0, TURN).await {
         Ok(next) => next,
         // We may have fallen out of its window.
         Err(_) => server.root(None, 0, Duration::ZERO).await?,
     };
     let batch = attested.header.header.batch;
-    shared.judge.hear_header(batch, &attested).map_err(Failure::Wrong)?;
+    shared.oracle.observe_header(batch, &attested).map_err(Failure::Wrong)?;
     shared.note_published(batch);
     Ok(())
 }

@@ -10,23 +10,23 @@ use rootbook_protocol::{
     Amount, Asset, Attested, BatchNumber, Header, Holding, ProofAnswer, ProofRequest,
 };
 use rootbook_protocol::{Cosignature, Root, Secret, SignedHeader, Tag, Trust, TrustError};
-use rootbook_workload::{Model, Slot};
+use rootbook_workload::{BalanceModel, Slot};
 use tokio::sync::OnceCell;
 
 use crate::naming::Entry;
 
-pub struct Judge {
-    pub model: Model,
+pub struct Oracle {
+    pub model: BalanceModel,
     pub trust: Trust,
     secret: Secret,
     /// Whether no batch can be published that the model lacks.
     knows_every_batch: bool,
-    batches: RwLock<BTreeMap<BatchNumber, Arc<Heard>>>,
+    batches: RwLock<BTreeMap<BatchNumber, Arc<Seen>>>,
 }
 
-/// What has been heard of one batch.
+/// What has been seen of one batch.
 #[derive(Default)]
-struct Heard {
+struct Seen {
     /// From whoever spoke first.
     root: OnceLock<Root>,
     /// Fetched and checked once, however many proofs rest on it.
@@ -65,14 +65,14 @@ pub struct Checked {
     pub holdings: Vec<Holding>,
 }
 
-impl Judge {
-    pub fn new(model: Model, trust: Trust) -> Self {
+impl Oracle {
+    pub fn new(model: BalanceModel, trust: Trust) -> Self {
         let (secret, batches) = (Secret(model.books().secret()), RwLock::default());
         Self { secret, model, trust, knows_every_batch: true, batches }
     }
 
     /// For batches that somebody else submits, who may get ahead of the model.
-    pub fn of_others_batches(model: Model, trust: Trust) -> Self {
+    pub fn of_others_batches(model: BalanceModel, trust: Trust) -> Self {
         Self { knows_every_batch: false, ..Self::new(model, trust) }
     }
 
@@ -97,7 +97,7 @@ impl Judge {
         Asked { request, slots, entries }
     }
 
-    /// `server` is asked for the signed header, unless that has been heard.
+    /// `server` is asked for the signed header, unless that has been seen.
     pub async fn check(
         &self,
         server: &ProofServer,
@@ -152,15 +152,15 @@ impl Judge {
                 self.check_signature(batch, &attested).map_err(Failure::Wrong)
             })
         };
-        Ok(self.heard(batch).header.get_or_try_init(fetch).await?.post_root)
+        Ok(self.seen(batch).header.get_or_try_init(fetch).await?.post_root)
     }
 
     /// Checks that the ledger signed this header for `batch`, and has shown no other.
-    pub fn hear_header(&self, batch: BatchNumber, attested: &Attested) -> Result<(), String> {
+    pub fn observe_header(&self, batch: BatchNumber, attested: &Attested) -> Result<(), String> {
         let header = self.check_signature(batch, attested)?;
-        let heard = self.heard(batch);
-        let _already_known = heard.header.set(header);
-        match heard.header.get() {
+        let seen = self.seen(batch);
+        let _already_known = seen.header.set(header);
+        match seen.header.get() {
             Some(known) if *known != header => Err(format!("batch {batch} has two signed headers")),
             _ => Ok(()),
         }
@@ -168,19 +168,19 @@ impl Judge {
 
     /// Checks every signature, and says whether the trust file demands more of them.
     pub fn is_cosigned(&self, batch: BatchNumber, attested: &Attested) -> Result<bool, String> {
-        let (heard, header) = (self.heard(batch), &attested.header.header);
-        if heard.signed.get() != Some(&attested.header) {
-            self.hear_header(batch, attested)?;
-            let _already_known = heard.signed.set(attested.header);
+        let (seen, header) = (self.seen(batch), &attested.header.header);
+        if seen.signed.get() != Some(&attested.header) {
+            self.observe_header(batch, attested)?;
+            let _already_known = seen.signed.set(attested.header);
         }
-        let known = heard.cosignatures.read();
+        let known = seen.cosignatures.read();
         let new = Vec::from_iter(attested.cosignatures.iter().filter(|one| !known.contains(one)));
         drop(known);
         for one in new {
             if !one.is_about(header) || !one.is_signed() {
                 return Err(format!("batch {batch}: {}", TrustError::BadCosignature));
             }
-            let mut known = heard.cosignatures.write();
+            let mut known = seen.cosignatures.write();
             if !known.contains(one) {
                 known.push(*one);
             }
@@ -195,26 +195,26 @@ impl Judge {
         if header.batch != batch {
             return Err(format!("the header of batch {} was given for {batch}", header.batch));
         }
-        self.hear_root(batch, header.post_root, "its signed header")?;
+        self.observe_root(batch, header.post_root, "its signed header")?;
         Ok(header)
     }
 
     /// Checks that everybody gives `batch` the same root.
-    pub fn hear_root(&self, batch: BatchNumber, root: Root, from: &str) -> Result<(), String> {
-        match *self.heard(batch).root.get_or_init(|| root) {
+    pub fn observe_root(&self, batch: BatchNumber, root: Root, from: &str) -> Result<(), String> {
+        match *self.seen(batch).root.get_or_init(|| root) {
             first if first == root => Ok(()),
             first => Err(format!("batch {batch} has the root {first}, but {from} gives {root}")),
         }
     }
 
     pub fn root(&self, batch: BatchNumber) -> Option<Root> {
-        self.heard(batch).root.get().copied()
+        self.seen(batch).root.get().copied()
     }
 
     /// Checks that each header that was seen follows the one before it.
     pub fn check_chain(&self) -> Result<(), String> {
         let batches = self.batches.read();
-        let headers: Vec<_> = batches.values().filter_map(|heard| heard.header.get()).collect();
+        let headers: Vec<_> = batches.values().filter_map(|seen| seen.header.get()).collect();
         let mut neighbours = headers.windows(2).filter(|pair| pair[0].batch + 1 == pair[1].batch);
         neighbours.try_for_each(|pair| {
             let link = pair[1].check_follows(pair[0]);
@@ -222,7 +222,7 @@ impl Judge {
         })
     }
 
-    fn heard(&self, batch: BatchNumber) -> Arc<Heard> {
+    fn seen(&self, batch: BatchNumber) -> Arc<Seen> {
         let known = self.batches.read().get(&batch).cloned();
         known.unwrap_or_else(|| self.batches.write().entry(batch).or_default().clone())
     }

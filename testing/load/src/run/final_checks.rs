@@ -8,7 +8,7 @@ use rootbook_protocol::{BatchNumber, Subtree};
 use tokio::time::{Instant, sleep};
 
 use super::shared::{Shared, oldest_provable};
-use crate::judge::Failure;
+use crate::oracle::Failure;
 use crate::recompute::recompute;
 
 /// How long a proof server gets to come up or catch up.
@@ -19,16 +19,16 @@ const SLOTS_A_BATCH: usize = 8;
 /// The model's tree at `head`, which must have the root that the cluster gave.
 pub async fn check_root(shared: &Arc<Shared>, head: BatchNumber) -> Subtree {
     let owner = shared.clone();
-    let work = move || recompute(&owner.judge.model.at(head).expect("the model keeps the head"));
+    let work = move || recompute(&owner.oracle.model.at(head).expect("the model keeps the head"));
     let tree = tokio::task::spawn_blocking(work).await.expect("hashing does not panic");
-    if let Err(what) = shared.judge.hear_root(head, tree.root(), "the model") {
+    if let Err(what) = shared.oracle.observe_root(head, tree.root(), "the model") {
         shared.record(|tally| tally.wrong(what));
     }
     tree
 }
 
 pub fn check_chain(shared: &Shared) {
-    if let Err(what) = shared.judge.check_chain() {
+    if let Err(what) = shared.oracle.check_chain() {
         shared.record(|tally| tally.wrong(what));
     }
 }
@@ -45,7 +45,7 @@ async fn provable_roots(shared: &Shared, server: &ProofServer, head: BatchNumber
     let mut proved = 0;
     for batch in (oldest_provable(head)..=head).rev() {
         let slots = shared.telling_slots(batch, SLOTS_A_BATCH);
-        while let Err(failure) = shared.judge.prove(server, Some(batch), &slots).await {
+        while let Err(failure) = shared.oracle.prove(server, Some(batch), &slots).await {
             let what =
                 format!("at the end, {} did not prove batch {batch}: {failure}", server.url());
             match failure {

@@ -1,0 +1,49 @@
+# The test tools: a second binary, one workload, and CI in parts
+
+## Out of the binary that holds the signing key
+
+`rootbook` linked the load generator, `torture` with its failing disk, and the conformance suite. No setting led to
+them, but a reviewer of the key's process had to read 10,000 lines to know that. The four commands also had to go on
+working from `cargo run --release -- demo`, from `cargo install` and from the Debian package.
+
+| Option | Why not |
+|---|---|
+| A cargo feature | The default build either has the tools or lacks `demo`, and the benchmark would time another binary than the one shipped |
+| A package of its own | `cargo install --path crates/rootbook` and `cargo build -p rootbook` would leave it out |
+| Look for it on `PATH` | It could be of another release, or anybody's program |
+
+So `rootbook-tools` is a second `[[bin]]` of the same package, and `rootbook` execs the one in its own folder. The price is
+that `cargo tree` still lists the test crates under the package. The compiler links only the crates that a binary names,
+and `crates/rootbook/tests/tools.rs` searches the built binary for their symbols. It first shows that the search finds
+them in `rootbook-tools`.
+
+`cargo run` builds only the binary that it runs. Under it, `rootbook` asks cargo to build the other with the same profile
+and target folder, every time, so it is never stale. `cargo test` sets the same variables, and there a build would replace
+binaries under running tests. `CARGO_BIN_EXE_rootbook` tells the two apart.
+
+The benchmark's nodes are `rootbook`. Those of `torture` are `rootbook-tools tortured-node`: the same node on another
+disk and clock.
+
+A wrong guess: that moving the crates was enough. `nm` still showed 61 symbols of the tests' failing in-memory disk, which
+two commands used as a stand-in for no disk at all.
+
+## One workload
+
+The five generators differed for reasons. The benchmark's needs no table, at 300M entries. Those of `torture` must be valid
+whichever earlier batches were saved, so that a record can name one by its seed. The simulator wants overdrafts to be
+common. One generator with a setting for each would have hidden those reasons, so `testing/workload` has one set of books,
+one batch type and one source of random numbers, and a short function for each kind of batch.
+
+The benchmark's rows did not change. The digests in `tests/frozen.rs` were made by the generator as it was before the move,
+and after 20 batches from one seed, 0.3.0 and this build reached the same root. The fault tests' seeds now give other rows
+than they did, of the same kinds, since they drew on two libraries' generators.
+
+## CI in parts
+
+`scripts/test` ran everything in turn. With 16 cores or more it now builds and lints side by side, waits, and then runs
+four groups of tests side by side. The wait keeps compilers away from tests with time limits, and the simulator gets a
+quarter of the cores for the same reason. The client scripts are given the tests' own binary. Before, each ran
+`cargo build`, whose features differ from those of `cargo test`.
+
+The fuzzer and the outside check stay workspaces of their own. They already share the target folder, and the fuzzer's
+features would reach the product's crates.
