@@ -1,4 +1,4 @@
-//! A submitter that lives in a cluster folder, and is a witness to the ledger's history.
+//! A submitter that takes its keys from a cluster folder, and keeps the newest header there.
 
 use std::path::Path;
 use std::sync::{Arc, OnceLock};

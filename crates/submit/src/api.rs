@@ -36,7 +36,7 @@ pub struct TicketQuery {
     pub term: Option<u64>,
 }
 
-/// The leader's leave to submit.
+/// Places a submit among the `outcome` calls, so that a later call can end it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Ticket {
     pub ticket: u64,
@@ -65,7 +65,7 @@ pub struct KeyChange {
     pub key: PublicKey,
 }
 
-/// The leader's last word on one attempt or query.
+/// The leader's answer to one attempt or query.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "outcome", rename_all = "snake_case")]
 pub enum Answer {

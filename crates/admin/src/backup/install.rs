@@ -17,7 +17,7 @@ use crate::Cluster;
 use crate::addresses::{listen_address, parse_address};
 use crate::cluster::EXCHANGE;
 use crate::config::Config;
-use crate::files::{self, Draft};
+use crate::files::{self, DraftFolder};
 use crate::folder::{self, Folder};
 use crate::members::rosters::push;
 
@@ -93,7 +93,7 @@ impl NewLedger<'_> {
         let folders = folders.collect::<Result<Vec<_>>>()?;
         let places = Vec::from_iter(folders.iter().map(|folder| folder.file(folder::DATA)));
         let drafts = places.par_iter().zip(self.members).map(|(data, member)| {
-            let draft = Draft::joining(data)?;
+            let draft = DraftFolder::joining(data)?;
             self.copy_share(member, draft.path()).map(|()| draft)
         });
         let drafts = drafts.collect::<Result<Vec<_>>>()?;

@@ -57,7 +57,7 @@ impl Cluster {
             let is_ours = folder.trust()?.ledger == trust.ledger;
             ensure!(is_ours, "{} is a backup of another ledger", path.display());
         } else {
-            let draft = files::Draft::of(path)?;
+            let draft = files::DraftFolder::of(path)?;
             files::make_private_folder(&draft.path().join(folder::DATA))?;
             Folder::at(draft.path().to_owned()).write_trust(&trust)?;
             draft.finish()?;

@@ -25,7 +25,7 @@ use super::mirror::Mirror;
 use super::old_disks::OldLogs;
 use super::witnesses::Witnesses;
 use super::{Backup, verify_backup};
-use crate::files::{self, Draft, Readers};
+use crate::files::{self, DraftFolder, Readers};
 use crate::folder::{self, Folder};
 use crate::{Cluster, Platform};
 
@@ -173,7 +173,7 @@ impl Restore<'_> {
         let original = self.restoring.backup.join(folder::DATA);
         let lock = |data: &_| self.platform().lock_to_read(data);
         let _unchanging = Folder::at(self.restoring.backup.clone()).claim_data(lock)?;
-        let draft = Draft::of(&data)?;
+        let draft = DraftFolder::of(&data)?;
         copy_batches(&original, draft.path())?;
         draft.finish()?;
         Mirror::open(self.platform(), &self.work, trust).await

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::config::Config;
-use crate::files::{self, Draft, Readers};
+use crate::files::{self, DraftFolder, Readers};
 use crate::folder::Folder;
 
 const PENDING: &str = "genesis.json";
@@ -92,7 +92,7 @@ fn end_pending(folder: &Folder) -> Result<()> {
     std::fs::remove_file(&file).with_context(|| format!("cannot remove {}", file.display()))
 }
 
-/// Most disks of a new cluster must be made by genesis, or the roll call waits for an operator.
+/// Most disks of a new cluster must be made by genesis, or the nodes wait for an operator as they start.
 async fn is_founded(transport: &Transport) -> bool {
     let peers = transport.peers(Role::Ledger);
     let ask =
@@ -128,7 +128,7 @@ pub fn make_genesis(
         Some(secret) => secret,
     };
     let range = folder.roster()?.named(&name).and_then(Member::slices);
-    let draft = Draft::of(&data)?;
+    let draft = DraftFolder::of(&data)?;
     let homes = [(range.unwrap_or(charter.slicing.all()), draft.path().to_owned())];
     let loading = Loading { scratch: draft.path().to_owned(), ..loading };
     let books = Books::write(&homes, folder.trust()?.ledger, &charter, &secret, dump, &loading)?;

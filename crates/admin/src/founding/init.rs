@@ -10,7 +10,7 @@ use rootbook_protocol::{BatchNumber, LedgerId, Root, Secret, SigningKey, Slicing
 use rootbook_rpc::{Authority, NodeKey, Role, Roster};
 
 use crate::cluster::{AUTHORITY_KEY, EXCHANGE, TERMS, Terms};
-use crate::files::{self, Draft, Readers};
+use crate::files::{self, DraftFolder, Readers};
 use crate::folder::{self, Folder};
 use crate::founding::genesis::{self, Books, GenesisParameters};
 use crate::founding::placement::Placement;
@@ -50,7 +50,7 @@ pub fn init_on(
     loading: Loading,
 ) -> Result<Founded> {
     let placements = plan.placements()?;
-    let draft = Draft::of(path)?;
+    let draft = DraftFolder::of(path)?;
     let mut founding = Founding::new(platform, plan, &placements, draft.path())?;
     founding.write_exchange()?;
     founding.split_keys()?;

@@ -11,7 +11,7 @@ use rootbook_rpc::{Member, NodeKey, Part, Roster};
 
 use crate::Cluster;
 use crate::config::Config;
-use crate::files::{self, Draft, Readers};
+use crate::files::{self, DraftFolder, Readers};
 use crate::folder::{self, Folder};
 use crate::identity::{add_member, dialling_member, role_of};
 use crate::keys::split_keys::RESERVED;
@@ -33,7 +33,7 @@ pub struct Revoking {
 /// it.
 pub fn make_auditor(path: &Path, name: &str, form: Form, key: &NodeKey) -> Result<PublicKey> {
     Roster::new(vec![dialling_member(name, role_of(form), key.public())])?;
-    let draft = Draft::of(path)?.private()?;
+    let draft = DraftFolder::of(path)?.private()?;
     let folder = Folder::at(draft.path().to_owned());
     folder.write(folder::KEY, key.to_pem(), Readers::Owner)?;
     folder.write(folder::CERTIFICATE, key.self_signed(name)?, Readers::Anyone)?;

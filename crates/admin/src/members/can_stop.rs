@@ -60,7 +60,7 @@ impl Cluster {
             ensure!(ready.len() - no_copies.len() >= needed, "history could be lost: {why}");
             Ok(())
         };
-        let mut judge = || match node.role {
+        let mut check = || match node.role {
             Role::Ledger => {
                 // That many also let the node rejoin: both others of three, or three of five.
                 let gone = usize::from(absence == Absence::ForGood);
@@ -89,11 +89,11 @@ impl Cluster {
             }
         };
         let unready: Vec<_> = unready.iter().map(|member| member.name.as_str()).collect();
-        let verdict = match judge().and_then(|()| Ok(newest.map(drop)?)) {
+        let result = match check().and_then(|()| Ok(newest.map(drop)?)) {
             Ok(()) => require_pins_copied(&transport, node).await,
             refused => refused,
         };
-        Ok(verdict.map_err(|reason| match unready.is_empty() {
+        Ok(result.map_err(|reason| match unready.is_empty() {
             true => reason,
             false => anyhow::anyhow!("{reason}; not ready: {}", unready.join(", ")),
         }))

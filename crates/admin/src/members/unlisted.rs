@@ -10,7 +10,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use rootbook_rpc::Roster;
 
-use crate::files::{self, Draft};
+use crate::files::{self, DraftFolder};
 use crate::{Cluster, folder};
 
 /// Where such a folder goes to be deleted, so that none is ever half there under a member's name.
@@ -27,7 +27,7 @@ impl Cluster {
     }
 
     /// `path` is the folder of a [free name](Self::is_name_free), and the cluster folder is locked.
-    pub(crate) fn draft_of_member<'a>(&self, path: &'a Path) -> Result<Draft<'a>> {
+    pub(crate) fn draft_of_member<'a>(&self, path: &'a Path) -> Result<DraftFolder<'a>> {
         let discarded = self.path().join(DISCARDED);
         let discard = || {
             if files::is_there(&discarded)? {
@@ -40,6 +40,6 @@ impl Cluster {
             anyhow::Ok(())
         };
         discard().with_context(|| format!("cannot replace {}", path.display()))?;
-        Draft::of(path)?.private()
+        DraftFolder::of(path)?.private()
     }
 }

@@ -67,7 +67,7 @@ impl Node {
         Self { platform, ..self }
     }
 
-    /// The operator's override: finish this start's roll call without these ledger nodes.
+    /// The operator's override: go on with this start without hearing from these ledger nodes.
     pub fn without_voters(self, absent_voters: Vec<String>) -> Result<Self> {
         for name in &absent_voters {
             let roster = self.folder.roster()?;

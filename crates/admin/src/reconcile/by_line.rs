@@ -7,14 +7,14 @@ use std::path::{Path, PathBuf};
 use rayon::prelude::*;
 use rootbook_protocol::Amount;
 
-use super::tape::{Lined, Recorder};
+use super::spill::{LineEntry, SpillWriter};
 
 /// A span in which every line differs takes 64 MiB to sort.
 const LINES_IN_SPAN: u64 = 1 << 21;
 
 pub struct ByLine {
     scratch: PathBuf,
-    spans: BTreeMap<u64, Recorder>,
+    spans: BTreeMap<u64, SpillWriter>,
     /// The rest of the span that is being read, with its first line last.
     sorted: Vec<(u64, Amount)>,
 }
@@ -25,9 +25,9 @@ impl ByLine {
     }
 
     /// Every push comes before the first [`Self::take`].
-    pub fn push(&mut self, entry: Lined) -> io::Result<()> {
+    pub fn push(&mut self, entry: LineEntry) -> io::Result<()> {
         let span = self.spans.entry(entry.line / LINES_IN_SPAN);
-        span.or_insert_with(|| Recorder::new(&self.scratch)).push(entry)
+        span.or_insert_with(|| SpillWriter::new(&self.scratch)).push(entry)
     }
 
     /// The ledger's amount, if `line` differs. Lines must be asked for in order.
@@ -35,8 +35,8 @@ impl ByLine {
         if self.sorted.is_empty()
             && let Some((_, span)) = self.spans.pop_first()
         {
-            let mut entries = span.finish().play();
-            while let Some(Lined { record, line }) = entries.next()? {
+            let mut entries = span.finish().read();
+            while let Some(LineEntry { record, line }) = entries.next()? {
                 self.sorted.push((line, record.amount));
             }
             self.sorted.par_sort_unstable_by_key(|(line, _)| !line);
@@ -61,7 +61,7 @@ mod tests {
         let mut by_line = ByLine::new(&std::env::temp_dir());
         for line in lines {
             let record = OpenRecord { amount: Amount(line.into()), ..OpenRecord::default() };
-            by_line.push(Lined { record, line }).unwrap();
+            by_line.push(LineEntry { record, line }).unwrap();
         }
         for line in 1..=3 * LINES_IN_SPAN {
             assert!(!by_line.is_empty());

@@ -11,7 +11,7 @@ mod compare;
 mod difference;
 mod naming;
 mod source;
-mod tape;
+mod spill;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -31,7 +31,7 @@ use self::compare::Comparison;
 pub use self::difference::Difference;
 use self::naming::Findings;
 pub use self::source::DumpFile;
-use self::tape::{Lined, Recorder, Tape};
+use self::spill::{LineEntry, Spill, SpillWriter};
 use crate::Cluster;
 
 /// The batch that a dump is of.
@@ -50,7 +50,7 @@ pub struct Reconciled {
     secret: Secret,
     rebuild: Rebuild,
     /// The dump's side of each slice that differs.
-    differing: BTreeMap<usize, Tape>,
+    differing: BTreeMap<usize, Spill>,
     scratch: PathBuf,
 }
 
@@ -76,20 +76,22 @@ impl Reconciled {
         let assets = sorted.assets().clone();
         let slices: Vec<(Subtree, _)> = sorted.slices(header.slicing, |slice, runs| {
             let mut hasher = SubtreeHasher::new(header.slicing, slice);
-            let mut entries = Recorder::new(&loading.scratch);
+            let mut entries = SpillWriter::new(&loading.scratch);
             for run in runs.with_lines() {
                 let (run, lines) = run?;
                 let records: Vec<_> = run.into_iter().map(|(_, record)| record).collect();
                 hasher.push(&records, &assets).expect("runs rise, and their assets are listed");
                 for (record, line) in records.into_iter().zip(lines) {
-                    entries.push(Lined { record, line }).map_err(rootbook_books::Error::Write)?;
+                    entries
+                        .push(LineEntry { record, line })
+                        .map_err(rootbook_books::Error::Write)?;
                 }
             }
             let subtree = hasher.finish();
             Ok((subtree, (subtree != published.table[slice].subtree).then(|| entries.finish())))
         })?;
         let top_tree = TopTree::new(header.slicing, slices.iter().map(|(subtree, _)| *subtree));
-        let differing = (0..).zip(slices).filter_map(|(slice, (_, tape))| Some((slice, tape?)));
+        let differing = (0..).zip(slices).filter_map(|(slice, (_, spill))| Some((slice, spill?)));
         Ok(Self {
             header,
             dump_root: top_tree.root(),
@@ -125,7 +127,7 @@ impl Reconciled {
         }
         let slices = self.differing.keys().copied().collect();
         let (differing, scratch) = (Arc::new(self.differing), self.scratch.clone());
-        let start = move |slice| Comparison::new(differing[&slice].clone().play(), &scratch);
+        let start = move |slice| Comparison::new(differing[&slice].clone().read(), &scratch);
         let compared: Vec<_> = self.rebuild.slices(slices, start).try_collect().await?;
 
         let assets = self.rebuild.assets().clone();

@@ -15,7 +15,7 @@ use rootbook_protocol::{Account, Amount, Asset, AssetList, OpenRecord, Secret};
 
 use super::by_line::ByLine;
 use super::compare::NO_LINE;
-use super::tape::{Recorder, Tape};
+use super::spill::{Spill, SpillWriter};
 use super::{Difference, DumpFile};
 
 /// Accounts are sought for this many entries, which bounds the memory.
@@ -31,7 +31,7 @@ pub struct Findings {
     sought: HashMap<rootbook_protocol::Path, OpenRecord>,
     sought_assets: BTreeSet<Asset>,
     /// Missing from the dump, and past the limits of the search.
-    unsought: Recorder,
+    unsought: SpillWriter,
     assets: Arc<AssetList>,
 }
 
@@ -41,13 +41,13 @@ impl Findings {
             by_line: ByLine::new(scratch),
             sought: HashMap::new(),
             sought_assets: BTreeSet::new(),
-            unsought: Recorder::new(scratch),
+            unsought: SpillWriter::new(scratch),
             assets,
         }
     }
 
-    pub fn add(&mut self, found: Tape) -> io::Result<()> {
-        let mut found = found.play();
+    pub fn add(&mut self, found: Spill) -> io::Result<()> {
+        let mut found = found.read();
         while let Some(entry) = found.next()? {
             if entry.line != NO_LINE {
                 self.by_line.push(entry)?;
@@ -88,7 +88,7 @@ impl Findings {
         for (_, record) in nameless {
             take(missing_from_dump(None, &record, &self.assets))?;
         }
-        let mut unsought = self.unsought.finish().play();
+        let mut unsought = self.unsought.finish().read();
         while let Some(entry) = unsought.next()? {
             take(missing_from_dump(None, &entry.record, &self.assets))?;
         }

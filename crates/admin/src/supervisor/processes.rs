@@ -14,7 +14,7 @@ use rootbook_protocol::BatchNumber;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{Instant, sleep};
 
-use crate::supervisor::readiness::{Probe, Readiness};
+use crate::supervisor::readiness::{Readiness, ReadinessCheck};
 use crate::{Cluster, folder};
 
 /// Set for a supervised node. Its standard input is then a pipe that only the supervisor holds
@@ -200,7 +200,7 @@ impl Supervisor {
     ) -> Result<BatchNumber> {
         let mut due = Instant::now() + period;
         let mut working_since = None;
-        let probe = Probe::new(&self.cluster)?;
+        let probe = ReadinessCheck::new(&self.cluster)?;
         loop {
             let seen = probe.look(&self.running()).await;
             // Looked at second: the answers may have come from processes that hold our ports.

@@ -23,14 +23,14 @@ pub enum Readiness {
     },
 }
 
-pub struct Probe {
+pub struct ReadinessCheck {
     transport: Transport,
     servers: Vec<(String, ProofServer)>,
     trust: Trust,
     slicing: Slicing,
 }
 
-impl Probe {
+impl ReadinessCheck {
     pub fn new(cluster: &Cluster) -> Result<Self> {
         let (transport, servers) = (cluster.transport()?, cluster.proof_servers()?);
         Ok(Self { transport, servers, trust: cluster.trust()?, slicing: cluster.slicing()? })

@@ -111,12 +111,12 @@ fn parent(path: &Path) -> &Path {
 }
 
 /// A folder that is built under another name, and either appears whole or not at all.
-pub struct Draft<'a> {
+pub struct DraftFolder<'a> {
     target: &'a Path,
     folder: TempDir,
 }
 
-impl<'a> Draft<'a> {
+impl<'a> DraftFolder<'a> {
     /// `target` must be missing or empty.
     pub fn of(target: &'a Path) -> Result<Self> {
         ensure!(is_free(target)?, "{} already exists and is not empty", target.display());

@@ -1,4 +1,7 @@
 //! One member's folder: a node's, or the exchange's.
+//!
+//! A running node writes only its data and the rosters that it fetches. [`Folder::with_data`] moves
+//! both elsewhere.
 
 use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};

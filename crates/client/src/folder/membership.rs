@@ -76,8 +76,8 @@ pub fn keep(
             platform.blocking(move || own.lock().take(&text)).map(Result::flatten).boxed()
         };
         let answering = async {
-            while let Some((text, verdict)) = offers.recv().await {
-                _ = verdict.send(take(text).await.map_err(|error| format!("{error:#}")));
+            while let Some((text, reply)) = offers.recv().await {
+                _ = reply.send(take(text).await.map_err(|error| format!("{error:#}")));
             }
         };
         let (reading, observed) = (own.clone(), transport.clone());

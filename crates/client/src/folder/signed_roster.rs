@@ -1,6 +1,6 @@
 //! A roster as a file: numbered, signed by the cluster's authority, and naming its ancestors.
 //!
-//! All that is in comments, so that programs of 0.3.0 read the file as ever.
+//! Its number is called its edition. All that is in comments, so that programs of 0.3.0 read the file as ever.
 
 use std::collections::BTreeSet;
 

@@ -45,7 +45,7 @@ impl Leader {
     }
 }
 
-pub(super) struct Finder {
+pub(super) struct LeaderFinder {
     transport: Transport,
     settings: SubmitterSettings,
     /// Forgotten when it fails to give a ticket.
@@ -56,7 +56,7 @@ pub(super) struct Finder {
     trouble: Mutex<Option<String>>,
 }
 
-impl Finder {
+impl LeaderFinder {
     pub fn new(transport: Transport, settings: SubmitterSettings) -> Self {
         let (known, newest_header, trouble) = Default::default();
         Self { transport, settings, known, newest_header, trouble }

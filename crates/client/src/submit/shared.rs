@@ -10,18 +10,18 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::api::{Answer, OutcomeQuery};
-use super::leader::{Finder, Leader, NO_ID};
+use super::leader::{Leader, LeaderFinder, NO_ID};
 use super::pipeline::Pipeline;
 use super::ticket::FENCE_MARGIN;
 use super::{Outcome, SubmitterSettings};
 
 pub(super) struct Shared {
-    pub finder: Arc<Finder>,
+    pub finder: Arc<LeaderFinder>,
     pub settings: SubmitterSettings,
     pub clock: Arc<dyn Clock>,
     pub entropy: Arc<dyn Entropy>,
     pub pipeline: Pipeline,
-    /// Runs [`Finder::watch`]. Started by the first batch, since making a submitter needs no runtime.
+    /// Runs [`LeaderFinder::watch`]. Started by the first batch, since making a submitter needs no runtime.
     pub watcher: OnceLock<AbortOnDropHandle<()>>,
     /// Fences from before this may be lost.
     pub restored_by: Mutex<Option<Instant>>,

@@ -12,7 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::api::KeyChange;
 use super::attempts::Submit;
 use super::frames::SubmitName;
-use super::leader::{Finder, NO_ID};
+use super::leader::{LeaderFinder, NO_ID};
 use super::outbox::{Chunks, Outbox};
 use super::shared::Shared;
 use super::{Dated, Kind, OpenBatch, Outcome, Pending, SubmitterSettings};
@@ -43,7 +43,7 @@ impl Submitter {
         clock: Arc<dyn Clock>,
         entropy: Arc<dyn Entropy>,
     ) -> Self {
-        let finder = Arc::new(Finder::new(transport, settings));
+        let finder = Arc::new(LeaderFinder::new(transport, settings));
         let (pipeline, watcher, restored_by) = Default::default();
         Self(Arc::new(Shared { finder, settings, clock, entropy, pipeline, watcher, restored_by }))
     }

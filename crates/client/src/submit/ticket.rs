@@ -9,7 +9,7 @@ use std::time::Duration;
 use rootbook_protocol::BatchId;
 use tokio::time::Instant;
 
-use super::leader::Finder;
+use super::leader::LeaderFinder;
 
 /// How long `outcome` waits between a rejection and returning.
 pub(super) const FENCE_MARGIN: RangeInclusive<Duration> =
@@ -27,7 +27,7 @@ enum Began {
 }
 
 /// `None` if nobody can tell whether `outcome` has ended a submit that `began` then.
-pub(super) async fn take_ticket(finder: &Finder, id: BatchId, began: Instant) -> Option<u64> {
+pub(super) async fn take_ticket(finder: &LeaderFinder, id: BatchId, began: Instant) -> Option<u64> {
     let mut first = None;
     for _ in 0..MOST_CALLS {
         let leader = finder.find(id).await;

@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 /// Small enough that parsing one does not hold up an outcome.
-const PIECE_BYTES: usize = 64 << 10;
+const BLOCK_BYTES: usize = 64 << 10;
 /// A file's room is given back only once all of it has been read.
 const FILE_BYTES: u64 = 64 << 20;
 /// The disk is left with this much, or with a twentieth of its size if that is less.
@@ -24,7 +24,7 @@ const SPARE_DISK_BYTES: u64 = 1 << 30;
 const FULL_POLL: Duration = Duration::from_millis(5);
 
 /// What one read of the input gave, and when. No bytes mean its end.
-pub struct Piece {
+pub struct InputBlock {
     pub bytes: Vec<u8>,
     pub read_at: Instant,
     pub read_on: SystemTime,
@@ -39,16 +39,16 @@ struct Shared {
 
 /// In order: `memory`, then `files`, then `end`.
 struct Queue {
-    memory: VecDeque<Piece>,
+    memory: VecDeque<InputBlock>,
     memory_bytes: usize,
     most_memory_bytes: usize,
     files: VecDeque<SpillFile>,
     folders: Vec<PathBuf>,
     epoch: Instant,
-    end: Option<io::Result<Piece>>,
+    end: Option<io::Result<InputBlock>>,
 }
 
-/// Pieces, each after three numbers: its length, and its two times in nanoseconds.
+/// Blocks, each after three numbers: its length, and its two times in nanoseconds.
 struct SpillFile {
     file: File,
     read: u64,
@@ -71,10 +71,10 @@ impl Backlog {
     }
 
     /// Safe to cancel.
-    pub async fn next(&self) -> io::Result<Piece> {
+    pub async fn next(&self) -> io::Result<InputBlock> {
         loop {
-            if let Some(piece) = self.0.queue.lock().pop() {
-                return piece;
+            if let Some(block) = self.0.queue.lock().pop() {
+                return block;
             }
             self.0.filled.notified().await;
         }
@@ -83,15 +83,15 @@ impl Backlog {
 
 /// Ends with the input, or once the backlog has been dropped.
 fn fill(backlog: &Weak<Shared>, mut input: impl Read) -> Option<()> {
-    let (mut buffer, mut has_warned) = (vec![0; PIECE_BYTES], false);
+    let (mut buffer, mut has_warned) = (vec![0; BLOCK_BYTES], false);
     loop {
-        let read = input.read(&mut buffer).map(|length| Piece {
+        let read = input.read(&mut buffer).map(|length| InputBlock {
             bytes: buffer[..length].to_vec(),
             read_at: Instant::now(),
             read_on: SystemTime::now(),
         });
-        let mut piece = match read {
-            Ok(piece) if !piece.bytes.is_empty() => piece,
+        let mut block = match read {
+            Ok(block) if !block.bytes.is_empty() => block,
             Err(error) if error.kind() == ErrorKind::Interrupted => continue,
             // Some runtimes hand a child a pipe that does not block.
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
@@ -107,39 +107,39 @@ fn fill(backlog: &Weak<Shared>, mut input: impl Read) -> Option<()> {
         };
         loop {
             let shared = backlog.upgrade()?;
-            let pushed = shared.queue.lock().push(piece);
+            let pushed = shared.queue.lock().push(block);
             shared.filled.notify_one();
             let Err((unqueued, error)) = pushed else { break };
             if !std::mem::replace(&mut has_warned, true) {
                 tracing::warn!("cannot spill to disk, so the writer is held up: {error}");
             }
-            piece = unqueued;
+            block = unqueued;
             std::thread::sleep(FULL_POLL);
         }
     }
 }
 
-impl Piece {
+impl InputBlock {
     fn memory_bytes(&self) -> usize {
         size_of::<Self>() + self.bytes.len()
     }
 }
 
 impl Queue {
-    fn push(&mut self, piece: Piece) -> Result<(), (Piece, io::Error)> {
+    fn push(&mut self, block: InputBlock) -> Result<(), (InputBlock, io::Error)> {
         if self.files.is_empty() && self.memory_bytes < self.most_memory_bytes {
-            self.memory_bytes += piece.memory_bytes();
-            self.memory.push_back(piece);
+            self.memory_bytes += block.memory_bytes();
+            self.memory.push_back(block);
             return Ok(());
         }
-        self.spill(&piece).map_err(|error| (piece, error))
+        self.spill(&block).map_err(|error| (block, error))
     }
 
-    fn spill(&mut self, piece: &Piece) -> io::Result<()> {
-        let since_1970 = piece.read_on.duration_since(UNIX_EPOCH).unwrap_or_default();
-        let times = [piece.read_at - self.epoch, since_1970].map(|time| time.as_nanos() as u64);
-        let head = [piece.bytes.len() as u64, times[0], times[1]].map(u64::to_ne_bytes);
-        let record = [head.as_flattened(), &piece.bytes].concat();
+    fn spill(&mut self, block: &InputBlock) -> io::Result<()> {
+        let since_1970 = block.read_on.duration_since(UNIX_EPOCH).unwrap_or_default();
+        let times = [block.read_at - self.epoch, since_1970].map(|time| time.as_nanos() as u64);
+        let head = [block.bytes.len() as u64, times[0], times[1]].map(u64::to_ne_bytes);
+        let record = [head.as_flattened(), &block.bytes].concat();
         let last = self.files.back_mut().filter(|last| last.written < FILE_BYTES);
         let mut appended = last.map_or(Err(ErrorKind::NotFound.into()), |it| it.append(&record));
         for folder in &self.folders {
@@ -152,15 +152,15 @@ impl Queue {
         appended
     }
 
-    fn pop(&mut self) -> Option<io::Result<Piece>> {
-        if let Some(piece) = self.memory.pop_front() {
-            self.memory_bytes -= piece.memory_bytes();
-            return Some(Ok(piece));
+    fn pop(&mut self) -> Option<io::Result<InputBlock>> {
+        if let Some(block) = self.memory.pop_front() {
+            self.memory_bytes -= block.memory_bytes();
+            return Some(Ok(block));
         }
         let Some(first) = self.files.front_mut() else { return self.end.take() };
-        let piece = first.take(self.epoch);
+        let block = first.take(self.epoch);
         self.files.pop_front_if(|first| first.read == first.written);
-        Some(piece)
+        Some(block)
     }
 }
 
@@ -176,7 +176,7 @@ impl SpillFile {
         Ok(())
     }
 
-    fn take(&mut self, epoch: Instant) -> io::Result<Piece> {
+    fn take(&mut self, epoch: Instant) -> io::Result<InputBlock> {
         let mut head = [[0; 8]; 3];
         self.file.read_exact_at(head.as_flattened_mut(), self.read)?;
         let [length, since_epoch, since_1970] = head.map(u64::from_ne_bytes);
@@ -184,7 +184,7 @@ impl SpillFile {
         self.file.read_exact_at(&mut bytes, start)?;
         self.read = start + length;
         let read_on = UNIX_EPOCH + Duration::from_nanos(since_1970);
-        Ok(Piece { bytes, read_at: epoch + Duration::from_nanos(since_epoch), read_on })
+        Ok(InputBlock { bytes, read_at: epoch + Duration::from_nanos(since_epoch), read_on })
     }
 }
 
@@ -194,7 +194,7 @@ mod tests {
 
     use super::*;
 
-    async fn assert_gives(backlog: &Backlog, expected: &[u8]) -> Piece {
+    async fn assert_gives(backlog: &Backlog, expected: &[u8]) -> InputBlock {
         let (mut read, mut last) = (Vec::new(), None);
         while read.len() < expected.len() {
             read.extend_from_slice(&last.insert(backlog.next().await.unwrap()).bytes);

@@ -129,7 +129,7 @@ impl Stream {
                     tell(Event::Outage { cause: &pipeline.exchange.submitter().trouble() });
                     report_at = Instant::now() + OUTAGE_PERIOD;
                 }
-                piece = backlog.next(), if wants_input => pipeline.take(piece)?,
+                block = backlog.next(), if wants_input => pipeline.take(block)?,
             }
         }
     }
@@ -171,11 +171,11 @@ enum Parsed {
 }
 
 impl Pipeline {
-    fn take(&mut self, piece: std::io::Result<backlog::Piece>) -> Result<()> {
-        let piece = piece.context("cannot read the input")?;
-        self.reader.push(&piece.bytes);
+    fn take(&mut self, block: std::io::Result<backlog::InputBlock>) -> Result<()> {
+        let block = block.context("cannot read the input")?;
+        self.reader.push(&block.bytes);
         (self.read, self.has_input_ended) =
-            ((piece.read_at, piece.read_on), piece.bytes.is_empty());
+            ((block.read_at, block.read_on), block.bytes.is_empty());
         Ok(())
     }
 

@@ -77,7 +77,7 @@ pub struct Node {
     path: PathBuf,
     #[command(flatten)]
     data: DataFlag,
-    /// Finish this start's roll call without these ledger nodes. If this node's disk is old, batches
+    /// Start without hearing from these ledger nodes. If this node's disk is old, batches
     /// that only they hold are lost
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     absent: Vec<String>,

@@ -13,31 +13,31 @@ const PAGE_BYTES: usize = 2048 * ENTRY_BYTES;
 
 /// An entry, and its line in the dump.
 #[derive(Clone, Copy)]
-pub struct Lined {
+pub struct LineEntry {
     pub record: OpenRecord,
     pub line: u64,
 }
 
-pub struct Recorder {
+pub struct SpillWriter {
     scratch: PathBuf,
-    tape: Tape,
+    spill: Spill,
 }
 
 /// Clones share the file.
 #[derive(Clone, Default)]
-pub struct Tape {
+pub struct Spill {
     file: Option<Arc<File>>,
     pages: u64,
     last_page: Vec<u8>,
 }
 
-impl Recorder {
+impl SpillWriter {
     pub fn new(scratch: &Path) -> Self {
-        Self { scratch: scratch.to_owned(), tape: Tape::default() }
+        Self { scratch: scratch.to_owned(), spill: Spill::default() }
     }
 
-    pub fn push(&mut self, entry: Lined) -> io::Result<()> {
-        let Tape { file, pages, last_page } = &mut self.tape;
+    pub fn push(&mut self, entry: LineEntry) -> io::Result<()> {
+        let Spill { file, pages, last_page } = &mut self.spill;
         if last_page.len() == PAGE_BYTES {
             let file = match file {
                 Some(file) => file,
@@ -52,27 +52,30 @@ impl Recorder {
         Ok(())
     }
 
-    pub fn finish(self) -> Tape {
-        self.tape
+    pub fn finish(self) -> Spill {
+        self.spill
     }
 }
 
-impl Tape {
-    pub fn play(self) -> Player {
-        Player { tape: self, pages_read: 0, page: Vec::new(), at: 0 }
+impl Spill {
+    pub fn read(self) -> SpillReader {
+        SpillReader { spill: self, pages_read: 0, page: Vec::new(), at: 0 }
     }
 }
 
-pub struct Player {
-    tape: Tape,
+pub struct SpillReader {
+    spill: Spill,
     pages_read: u64,
     page: Vec<u8>,
     at: usize,
 }
 
-impl Player {
+impl SpillReader {
     /// Takes the next entry, if there is one and it is `wanted`.
-    pub fn next_if(&mut self, wanted: impl FnOnce(&Lined) -> bool) -> io::Result<Option<Lined>> {
+    pub fn next_if(
+        &mut self,
+        wanted: impl FnOnce(&LineEntry) -> bool,
+    ) -> io::Result<Option<LineEntry>> {
         if self.at == self.page.len() {
             self.turn_page()?;
         }
@@ -80,25 +83,25 @@ impl Player {
             return Ok(None);
         };
         let (record, line) = bytes.split_last_chunk().expect("an entry ends with its line");
-        let entry = Lined { record: OpenRecord::read(record), line: u64::from_le_bytes(*line) };
+        let entry = LineEntry { record: OpenRecord::read(record), line: u64::from_le_bytes(*line) };
         Ok(wanted(&entry).then(|| {
             self.at += ENTRY_BYTES;
             entry
         }))
     }
 
-    pub fn next(&mut self) -> io::Result<Option<Lined>> {
+    pub fn next(&mut self) -> io::Result<Option<LineEntry>> {
         self.next_if(|_| true)
     }
 
     fn turn_page(&mut self) -> io::Result<()> {
-        match &self.tape.file {
-            Some(file) if self.pages_read < self.tape.pages => {
+        match &self.spill.file {
+            Some(file) if self.pages_read < self.spill.pages => {
                 self.page.resize(PAGE_BYTES, 0);
                 file.read_exact_at(&mut self.page, self.pages_read * PAGE_BYTES as u64)?;
                 self.pages_read += 1;
             }
-            _ => self.page = std::mem::take(&mut self.tape.last_page),
+            _ => self.page = std::mem::take(&mut self.spill.last_page),
         }
         self.at = 0;
         Ok(())
