@@ -4,7 +4,13 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use serde_json::{Value, json};
+use rootbook_checker::Rule::{self, *};
+use rootbook_checker::record::{
+    self, Answer, Ask, Exit, FailedChore, Fork, Hex, Question, Reason, Record, Reply,
+    SeenCosignature, Start, Submit,
+};
+use rootbook_checker::spec::Header;
+use serde_json::Value;
 
 /// Runs in `folder`, which is its temporary folder too.
 #[track_caller]
@@ -16,52 +22,151 @@ fn torture(folder: &Path, arguments: &str, exit_code: i32) -> Value {
     serde_json::from_slice(&output.stdout).unwrap()
 }
 
-/// The first submit that was saved as `batch`, and its answer.
-fn saved_as(events: &[Value], batch: u64) -> (usize, usize) {
-    let answers = (0..events.len()).filter(|&at| events[at]["outcome"]["saved"]["batch"] == batch);
-    let mut calls = answers.map(|answer| {
-        (events.iter().position(|it| it["call"] == events[answer]["call"]).unwrap(), answer)
-    });
-    calls.find(|&(call, _)| events[call]["event"] == "submit").unwrap()
+#[derive(Clone)]
+struct Whole {
+    events: Record,
+    asks: Vec<Ask>,
+    last: Header,
 }
 
-type Falsify = fn(&mut Vec<Value>, u64);
+impl Whole {
+    /// The submit of the last batch, which came after the faults.
+    fn saved(&mut self) -> &mut Submit {
+        self.events.submits.iter_mut().rfind(|submit| submit.id == self.last.id).unwrap()
+    }
 
-/// Each is given the events and the last batch.
-const FALSIFICATIONS: [(&str, Falsify); 8] = [
-    ("wrong time", |events, _| {
-        let is_closing = |it: &&mut Value| it["event"] == "closing" || it["event"] == "closed";
-        for event in events.iter_mut().filter(is_closing) {
-            event["at"] = json!(event["at"].as_u64().unwrap() - 1_000_000);
+    /// Adds a submit of an id that nothing else names, and has it rejected.
+    fn reject(&mut self, reason: Reason) -> &mut Submit {
+        let (answer, after) = (Answer::Rejected(reason), Some(self.last.id));
+        let submit = Submit { call: u64::MAX, id: u64::MAX, after, answer, ..self.saved().clone() };
+        self.events.submits.push_mut(submit)
+    }
+
+    /// Has `outcome` give this reason for a submit that was never answered.
+    fn reject_when_asked(&mut self, reason: Reason) {
+        let submit = self.reject(reason);
+        let answer = std::mem::replace(&mut submit.answer, Answer::Unknown);
+        let Submit { call, id, span, .. } = *submit;
+        self.events.questions.push(Question { call: 0, id, about: Some(call), span, answer });
+    }
+
+    /// The first fresh answer at the newest root.
+    fn fresh(&mut self) -> &mut Ask {
+        let is_fresh = |ask: &Ask| ask.reply.position().is_some_and(|position| !position.stale);
+        self.asks.iter_mut().find(|ask| ask.batch.is_none() && is_fresh(ask)).unwrap()
+    }
+
+    /// Nothing here can sign a second header, so the last one stands in for it.
+    fn fork(&mut self, holder: Option<&str>) {
+        let (at, signed) = (self.saved().span.ended, Hex(self.last.signed.clone()));
+        self.events.fork = Some(Fork { at, signed, holder: holder.map(str::to_owned) });
+    }
+
+    fn halt(&mut self, role: &str) {
+        let nodes = &mut self.events.statuses.last_mut().unwrap().nodes;
+        nodes.iter_mut().find(|node| node.role == role).unwrap().state = "halted".into();
+    }
+
+    fn check(&self) -> rootbook_checker::Report {
+        rootbook_checker::check(&self.events, || self.asks.iter().cloned().map(Ok)).unwrap()
+    }
+}
+
+fn reason(code: &str) -> Reason {
+    Reason { code: code.into(), ..Reason::default() }
+}
+
+type Falsify = fn(&mut Whole);
+
+/// The outside check's test has the rules that its record reaches. These are the others, and those
+/// that judge the client library's submits.
+const FALSIFICATIONS: &[(Rule, Falsify)] = &[
+    (WrongTime, |record| {
+        for submit in record.events.submits.iter_mut().filter(|it| it.closed_at.is_some()) {
+            submit.earliest_ms -= 1000;
+            submit.latest_ms -= 1000;
         }
     }),
-    ("saved batch lost", |events, last| {
-        let (_, answer) = saved_as(events, last);
-        events[answer]["outcome"]["saved"]["batch"] = json!(last + 1);
+    (WrongTime, |record| {
+        record.events.faults.clear();
+        record.saved().earliest_ms += 60_000;
     }),
-    ("rejected batch applied", |events, last| {
-        let (_, answer) = saved_as(events, last);
-        events[answer]["outcome"] = json!({ "rejected": { "code": "fenced" } });
+    (SavedBatchLost, |record| {
+        let (batch, root) = (record.last.batch + 1, Hex(record.last.post_root.into()));
+        record.saved().answer = Answer::Saved { batch, root };
     }),
-    ("unclosed batch applied", |events, last| {
-        let call = events[saved_as(events, last).0]["call"].clone();
-        events.retain(|it| it["event"] != "closing" || it["call"] != call);
+    (RejectedBatchApplied, |record| record.saved().answer = Answer::Rejected(reason("fenced"))),
+    (UnclosedBatchApplied, |record| record.saved().closed_at = None),
+    (UnclosedBatchApplied, |record| record.saved().closed_at = Some(u64::MAX)),
+    (WrongRoot, |record| record.saved().id = u32::MAX.into()),
+    (WrongRoot, |record| record.events.setup.secret[0] ^= 1),
+    (FalseReason, |record| _ = record.reject(reason("unreadable"))),
+    (FalseReason, |record| _ = record.reject(Reason { last_id: Some(0), ..reason("id_too_low") })),
+    (FalseReason, |record| {
+        let (after, last_id) = (Some(record.last.id), Some(record.last.id));
+        record.reject(Reason { after, last_id, ..reason("not_after") });
     }),
-    ("wrong root", |events, last| {
-        let (submit, _) = saved_as(events, last);
-        events[submit]["id"] = json!(u32::MAX);
+    (FalseReason, |record| {
+        _ = record.reject(Reason { after: Some(0), ..reason("after_rejected") })
     }),
-    ("node holds another root", |events, _| {
-        let status = events.iter_mut().rfind(|it| it["event"] == "status").unwrap();
-        status["nodes"][0]["root"] = json!("00");
+    (FalseReason, |record| {
+        record.reject(Reason { row: Some(0), ..reason("overdraft") }).after = None
     }),
-    ("old answer called fresh", |events, last| {
-        let (_, answer) = saved_as(events, last);
-        events[answer]["at"] = events[0]["at"].clone();
+    (FalseReason, |record| {
+        record.events.setup.is_simulated = true;
+        record.reject(reason("fenced"));
     }),
-    ("no recovery", |events, _| {
-        let attested = events.iter_mut().rfind(|it| it["event"] == "attested").unwrap();
-        attested["cosignatures"].as_array_mut().unwrap().pop();
+    (FalseReason, |record| record.reject_when_asked(reason("disk_full"))),
+    (FalseReason, |record| {
+        record.reject_when_asked(Reason { row: Some(0), ..reason("overdraft") })
+    }),
+    (SecondHeader, |record| record.fork(None)),
+    (SecondHeader, |record| {
+        record.events.disk_losses.push(0);
+        record.fork(Some("relay-1"));
+    }),
+    (BadCosignature, |record| {
+        let signed = Hex([&b"RBC\x01"[..], &[0; 147]].concat());
+        record.events.cosignatures.push(SeenCosignature { at: 0, signed });
+    }),
+    (NodeHoldsAnotherRoot, |record| {
+        record.events.statuses.last_mut().unwrap().nodes[0].root = Some("00".into());
+    }),
+    (NodeHalted, |record| record.halt("ledger")),
+    (NodeHalted, |record| {
+        record.events.disk_losses.push(0);
+        record.halt("prover");
+    }),
+    (NodeCrashed, |record| {
+        let (node, log) = Default::default();
+        record.events.exits.push(Exit { node, at: 0, code: None, log });
+    }),
+    (OldAnswerCalledFresh, |record| record.saved().span.ended = 0),
+    (AnswerBeforeCatchingUp, |record| {
+        let late = record.asks.last().unwrap().span;
+        let ask = record.fresh();
+        ask.span = late;
+        let node = ask.prover.clone();
+        record.events.starts.push(Start { node, at: late.began - 1 });
+    }),
+    (RootInWindowCalledTooOld, |record| {
+        let batch = Some((record.last.batch + 1).saturating_sub(record.events.setup.window));
+        let ask = record.asks.last_mut().unwrap();
+        (ask.batch, ask.reply) = (batch, Reply::Refused(410, String::new()));
+        record.events.setup.is_simulated = true;
+    }),
+    (NoRecovery, |record| {
+        let attested = record.events.attested.last_mut().unwrap();
+        let mut json: Value = serde_json::from_str(&attested.json).unwrap();
+        json["cosignatures"].as_array_mut().unwrap().pop();
+        attested.json = json.to_string();
+    }),
+    (NoRecovery, |record| record.events.runs[0].ended_at = Some(u64::MAX)),
+    (NoRecovery, |record| record.events.runs[0].calm.as_mut().unwrap().saved_by = 0),
+    (NoRecovery, |record| record.events.runs[0].calm = None),
+    (WrongRestore, |record| {
+        let chore = FailedChore { rule: WrongRestore, at: 0, detail: String::new() };
+        record.events.failed_chores.push(chore);
     }),
 ];
 
@@ -78,14 +183,21 @@ fn faults_break_no_promise_and_a_falsified_record_does() {
     assert_eq!(fs::read_dir(folder).unwrap().count(), 1, "only the record is left");
     assert_eq!(torture(folder, "--check record", 0), report);
 
-    let path = folder.join("record/events.jsonl");
-    let lines = fs::read_to_string(&path).unwrap();
-    for (rule, falsify) in FALSIFICATIONS {
-        let mut events = lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
-        falsify(&mut events, report["batches"].as_u64().unwrap());
-        fs::write(&path, events.iter().map(|it| format!("{it}\n")).collect::<String>()).unwrap();
-        let findings = &torture(folder, "--check record", 1)["findings"];
-        let mut rules = findings.as_array().unwrap().iter().map(|finding| &finding["rule"]);
-        assert!(rules.any(|found| found == rule), "{rule}: {findings}");
+    let path = folder.join("record");
+    let events = Record::read(&path).unwrap();
+    let headers = events.headers.iter().map(|seen| Header::read(&seen.signed).unwrap());
+    let last = headers.max_by_key(|header| header.batch).unwrap();
+    let asks = record::read_asks(&path, 1).map(Result::unwrap).collect();
+    let truth = Whole { events, asks, last };
+    for (case, (rule, falsify)) in FALSIFICATIONS.iter().enumerate() {
+        let mut record = truth.clone();
+        falsify(&mut record);
+        let report = record.check();
+        assert!(report.finds(*rule), "{rule}, case {case}: {report}");
     }
+
+    // The command reports what the checker finds.
+    let lines = fs::read_to_string(path.join(record::EVENTS)).unwrap();
+    fs::write(path.join(record::EVENTS), lines.replace(r#""ready""#, r#""halted""#)).unwrap();
+    assert_eq!(torture(folder, "--check record", 1)["findings"][0]["rule"], "node halted");
 }

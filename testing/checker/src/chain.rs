@@ -1,126 +1,186 @@
-//! There is one chain of signed headers, and all that any node said lies on it.
+//! The one history that every signed header, from whatever source, must belong to.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
-use rayon::prelude::*;
+use anyhow::{Context, Result, ensure};
 
-use crate::history::{Attested, History};
-use crate::record::Micros;
-use crate::report::{Findings, Promise};
-use crate::signed::{Cosignature, Header};
+use crate::findings::{Findings, Rule};
+use crate::record::{Answer, Ask, NEVER, Record, Time};
+use crate::spec::{Header, SIGNED_HEADER_BYTES};
+use crate::trust::{AttestedHeader, Cosigner, Keyring, Trust};
 
 /// From genesis, as far as it is unbroken.
 pub struct Chain {
+    /// As it was at the end.
+    pub trust: Trust,
+    pub keyring: Keyring,
     pub headers: Vec<Header>,
-    /// When each header was first seen.
-    pub seen_at: Vec<Micros>,
+    /// For each batch, the first sign that it or a later one was published.
+    pub seen_at: Vec<Time>,
+    /// The second header that ended a simulation.
+    pub fork: Option<Header>,
+    /// The recorder was killed, and may have heard of batches whose headers it had not yet fetched.
     is_cut_short: bool,
 }
 
 impl Chain {
-    pub fn assemble(history: &History, findings: &mut Findings) -> Self {
-        let mut read = Vec::new();
-        for seen in &history.headers {
-            match Header::read(&seen.signed.0) {
-                Ok(header) => read.push((header, seen)),
-                Err(why) => findings.add(Promise::OneRoot, seen.at, "unreadable header", || {
-                    format!("from {}: {why}", seen.node)
-                }),
-            }
-        }
-        read.sort_by_key(|(header, seen)| (header.batch, seen.at));
-
-        let mut keys: BTreeSet<_> = history.trust.ledger_keys.iter().map(|it| it.key).collect();
-        let is_cut_short = history.runs.last().is_some_and(|run| run.recovery_ms.is_none());
-        let mut chain = Self { headers: Vec::new(), seen_at: Vec::new(), is_cut_short };
-        for (header, seen) in read {
-            let (batch, node) = (header.batch, &seen.node);
-            let mut report = |promise, rule, detail: &str| {
-                findings
-                    .add(promise, seen.at, rule, || format!("batch {batch} from {node}{detail}"));
-            };
-            if header.ledger != history.trust.ledger
-                || !keys.iter().any(|it| header.is_signed_by(it))
-            {
-                report(Promise::OneRoot, "untrusted header", "");
-            } else if let Some(first) = chain.get(batch) {
-                if first.hash != header.hash {
-                    report(Promise::Saved, "two headers signed for one batch", "");
-                }
-            } else if batch > chain.headers.len() as u64 {
-                report(Promise::Saved, "header missing", ": no node gave the one before it");
+    pub fn assemble(
+        record: &Record,
+        asks: impl Iterator<Item = Result<Ask>>,
+        findings: &mut Findings,
+    ) -> Result<Self> {
+        let mut chain = Self {
+            trust: Trust::parse(&record.trust)?,
+            keyring: Trust::parse(&record.setup.trust)?.keyring(),
+            headers: Vec::new(),
+            seen_at: Vec::new(),
+            fork: record.fork.as_ref().map(|fork| Header::read(&fork.signed)).transpose()?,
+            is_cut_short: record.calm_at() == NEVER && !record.setup.is_simulated,
+        };
+        for (batch, (header, seen_at)) in gather(record, findings) {
+            if batch != chain.headers.len() as u64 {
+                findings.breach(Rule::HeaderMissing, seen_at, format!("before batch {batch}"));
                 break;
-            } else {
-                if let Some(Err(why)) = chain.headers.last().map(|last| header.check_follows(last))
-                {
-                    report(Promise::OneRoot, "broken link", &format!(": {why}"));
-                }
-                keys.insert(header.next_key);
-                chain.headers.push(header);
-                chain.seen_at.push(seen.at);
+            }
+            chain.check_next(&header, seen_at, findings);
+            chain.keyring.introduce(&header);
+            findings.count("handovers", header.is_handover().into());
+            chain.headers.push(header);
+            chain.seen_at.push(seen_at);
+        }
+        ensure!(!chain.headers.is_empty(), "the record holds no genesis header");
+        chain.check_fork(record, findings);
+        chain.date(record, asks)?;
+        Ok(chain)
+    }
+
+    fn check_next(&self, header: &Header, at: Time, findings: &mut Findings) {
+        let what = || format!("batch {}", header.batch);
+        findings.require(Rule::UntrustedHeader, at, what, self.keyring.check(header));
+        if let Some(last) = header.batch.checked_sub(1).and_then(|last| self.header(last).ok()) {
+            findings.require(Rule::BrokenLink, at, what, header.check_follows(last));
+        }
+    }
+
+    /// While most ledger disks are sound there is no excuse for a second header. After that there is
+    /// one: nobody who held the first could have told the ledger.
+    fn check_fork(&self, record: &Record, findings: &mut Findings) {
+        let (Some(fork), Some(second)) = (&record.fork, &self.fork) else { return };
+        let (batch, last_key) = (second.batch, self.headers[self.headers.len() - 1].key_id);
+        self.check_next(second, fork.at, findings);
+        if record.disk_losses.is_empty() {
+            findings.breach(Rule::SecondHeader, fork.at, format!("batch {batch}"));
+        } else if let Some(holder) = &fork.holder {
+            let key = if last_key == second.key_id { "the same" } else { "a later" };
+            let detail = format!(
+                "batch {batch}, though {holder} held the first history, which ends under {key} key"
+            );
+            findings.breach(Rule::SecondHeader, fork.at, detail);
+        }
+    }
+
+    /// An answer to the exchange or to a user shows that a batch is published, as its header does.
+    fn date(&mut self, record: &Record, asks: impl Iterator<Item = Result<Ask>>) -> Result<()> {
+        let mut note = |batch: u64, at: Time| {
+            let seen_at = usize::try_from(batch).ok().and_then(|it| self.seen_at.get_mut(it));
+            seen_at.into_iter().for_each(|seen_at| *seen_at = at.min(*seen_at));
+        };
+        let submits = record.submits.iter().map(|it| (it.span, &it.answer));
+        for (span, answer) in submits.chain(record.questions.iter().map(|it| (it.span, &it.answer)))
+        {
+            if let Answer::Saved { batch, .. } = answer {
+                note(*batch, span.ended);
             }
         }
-        chain
-    }
-
-    pub fn get(&self, batch: u64) -> Option<&Header> {
-        self.headers.get(usize::try_from(batch).ok()?)
-    }
-
-    /// Whether the chain refutes that this batch was published as `matches` says. A recorder that
-    /// was killed may have heard of its last batches and not yet fetched their headers.
-    pub fn refutes(&self, batch: u64, matches: impl FnOnce(&Header) -> bool) -> bool {
-        self.get(batch).map_or(!self.is_cut_short, |header| !matches(header))
-    }
-
-    pub fn head(&self) -> u64 {
-        self.headers.len().saturating_sub(1) as u64
-    }
-
-    /// The batch that each saved id became.
-    pub fn batches_by_id(&self) -> BTreeMap<u64, u64> {
-        self.headers.iter().map(|header| (header.id, header.batch)).collect()
-    }
-
-    /// Holds status reports and cosignatures against the chain, and counts the cosignatures.
-    pub fn check_witnesses(&self, history: &History, findings: &mut Findings) -> u64 {
-        for status in &history.statuses {
-            for node in &status.nodes {
-                if node.state == "halted" {
-                    // No fault makes the ledger lie, so a halt is a mismatch or a false alarm.
-                    findings
-                        .add(Promise::OneRoot, status.at, "node halted", || format!("{node:?}"));
-                } else if let (Some(batch), Some(root)) = (node.batch, &node.root)
-                    && self.refutes(batch, |header| hex::encode(header.post_root) == *root)
-                {
-                    findings.add(Promise::OneRoot, status.at, "node holds another root", || {
-                        format!("{node:?}")
-                    });
-                }
-            }
+        for ask in asks {
+            let ask = ask?;
+            ask.reply.position().into_iter().for_each(|it| note(it.batch, ask.span.ended));
         }
-        let faults = history
-            .attested
-            .par_iter()
-            .filter_map(|attested| Some((attested, check_attested(attested).err()?)));
-        for (Attested { node, batch, .. }, why) in faults.collect::<Vec<_>>() {
-            let at = self.seen_at.get(*batch as usize).copied().unwrap_or_default();
-            findings.add(Promise::OneRoot, at, "bad cosignature", || {
-                format!("batch {batch} from {node}: {why}")
-            });
+        for batch in (1..self.seen_at.len()).rev() {
+            self.seen_at[batch - 1] = self.seen_at[batch - 1].min(self.seen_at[batch]);
         }
-        history.attested.iter().map(|attested| attested.cosignatures.len() as u64).sum()
+        Ok(())
+    }
+
+    pub fn newest(&self) -> u64 {
+        self.headers.len() as u64 - 1
+    }
+
+    pub fn header(&self, batch: u64) -> Result<&Header> {
+        self.headers.get(batch as usize).with_context(|| format!("batch {batch} has no header"))
+    }
+
+    pub fn header_of_id(&self, id: u64) -> Option<&Header> {
+        self.headers.iter().find(|header| header.id == id)
+    }
+
+    /// Whether a batch of that number may have been published without the record showing it.
+    pub fn may_lack(&self, batch: u64) -> bool {
+        self.is_cut_short && batch > self.newest()
+    }
+
+    pub fn may_have_saved(&self, id: u64) -> bool {
+        self.header_of_id(id).is_some()
+            || self.is_cut_short && self.headers.iter().all(|header| header.id < id)
+    }
+
+    pub fn check_root(&self, batch: u64, root: &[u8]) -> Result<()> {
+        let is_published = self.may_lack(batch) || self.header(batch)?.post_root == root;
+        ensure!(is_published, "batch {batch} has another root");
+        Ok(())
+    }
+
+    pub fn is_fork(&self, batch: u64, root: &[u8]) -> bool {
+        self.fork.as_ref().is_some_and(|second| second.batch == batch && second.post_root == root)
+    }
+
+    /// The newest batch that had certainly been published before then.
+    pub fn known_at(&self, time: Time) -> u64 {
+        self.seen_at.partition_point(|&seen| seen < time).saturating_sub(1) as u64
+    }
+
+    pub fn cosigners(&self, batch: u64, attested: &AttestedHeader) -> Result<Vec<Cosigner>> {
+        let header = self.header(batch)?;
+        ensure!(*attested.header == header.signed, "another header");
+        for handover in self.headers[..batch as usize].iter().filter(|old| old.is_handover()) {
+            let is_given = attested.handovers.iter().any(|given| **given == handover.signed);
+            ensure!(is_given, "the handover at batch {} is left out", handover.batch);
+        }
+        attested.cosignatures.iter().map(|signed| self.trust.cosigner(header, signed)).collect()
+    }
+
+    pub fn cosigner(&self, batch: u64, signed: &[u8]) -> Result<Cosigner> {
+        self.trust.cosigner(self.header(batch)?, signed)
     }
 }
 
-/// Its header is held against the chain like any other.
-fn check_attested(attested: &Attested) -> Result<()> {
-    let header = Header::read(&attested.header.0)?;
-    ensure!(header.batch == attested.batch, "it came with the header of batch {}", header.batch);
-    for signed in &attested.cosignatures {
-        let Cosignature { batch, header: hash, .. } = Cosignature::verify(&signed.0)?;
-        ensure!((batch, hash) == (header.batch, header.hash), "it is for another header");
+/// The first header in the record for each batch, and when it was first seen.
+fn gather(record: &Record, findings: &mut Findings) -> BTreeMap<u64, (Header, Time)> {
+    let mut headers = BTreeMap::new();
+    let mut add = |signed: &[u8], at: Time, source: &str| {
+        let read = Header::read(signed);
+        let Some(header) = findings.require(Rule::UntrustedHeader, at, || source.into(), read)
+        else {
+            return;
+        };
+        let batch = header.batch;
+        let (first, seen_at) = headers.entry(batch).or_insert((header, at));
+        *seen_at = at.min(*seen_at);
+        if first.signed != signed {
+            findings.breach(Rule::SecondHeader, at, format!("batch {batch}, from {source}"));
+        }
+    };
+    for seen in &record.headers {
+        add(&seen.signed, seen.at, &seen.node);
     }
-    Ok(())
+    for attested in &record.attested {
+        if let Ok(AttestedHeader { header, .. }) = serde_json::from_str(&attested.json) {
+            add(&header, attested.at, &attested.prover);
+        }
+    }
+    for sample in &record.samples {
+        let signed = sample.published.get(..SIGNED_HEADER_BYTES);
+        add(signed.unwrap_or_default(), NEVER, "the feed");
+    }
+    headers
 }

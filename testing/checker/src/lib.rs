@@ -1,70 +1,75 @@
-//! Holds a record of all that clients sent and got back against the promises in
-//! `docs/guarantees.md`.
+//! Holds a [record](record) of what clients sent and got back against the promises in
+//! `docs/guarantees.md`. The simulator, `rootbook torture` and the outside check all write one.
 //!
 //! It shares no code with the nodes. Its hashing and parsing are written from `docs/spec.md`, and it
-//! recomputes the root of every batch from the rows that were sent.
+//! recomputes the root of every batch from the rows that were sent. [`Rule`] lists what it checks.
 
-// The protocol, read afresh.
-mod answer;
-mod books;
-mod bytes;
-mod hashing;
-mod signed;
+// The protocol, read afresh. The benchmark checks its answers with these two as they come.
+pub mod spec;
+pub mod trust;
 
-// The record, and one module for each thing that is asked of it.
+// The books as they should be.
+mod model;
+mod tree;
+
+// What the record establishes, and the rules that it is then held to.
 mod chain;
-mod dates;
-mod history;
-mod proofs;
+mod facts;
 pub mod record;
-mod recovery;
+mod replay;
+mod rules;
+
+// The verdict.
+mod findings;
 mod report;
-mod submits;
 mod timing;
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use rootbook_workload::Batch;
 
-pub use answer::{Query, verify_answer};
-pub use books::{Batch, Entry, Inputs};
-pub use hashing::Hash;
-pub use report::{Promise, Report};
-pub use signed::SIGNED_HEADER_BYTES;
+pub use findings::Rule;
+pub use report::Report;
 
-use chain::Chain;
-use history::History;
-use report::Findings;
-
-/// How many of the newest roots must be provable.
-pub const WINDOW: u64 = 100;
+use facts::Facts;
+use findings::Findings;
+use record::{Ask, Record};
 
 /// An error means that the record is unreadable. Broken promises are in the report.
-pub fn check(folder: &Path, inputs: &impl Inputs) -> Result<Report> {
-    let history = History::read(folder)?;
+pub fn check_folder(folder: &Path) -> Result<Report> {
+    let record = Record::read(folder)?;
+    check(&record, || record::read_asks(folder, record.runs.len()))
+}
+
+/// `asks` gives the users' requests, which may not fit in memory. It is called twice, since one
+/// server's answer can show that another's was old.
+pub fn check<I: Iterator<Item = Result<Ask>>>(
+    record: &Record,
+    asks: impl Fn() -> I,
+) -> Result<Report> {
     let mut findings = Findings::default();
-    let chain = Chain::assemble(&history, &mut findings);
-    let cosignatures = chain.check_witnesses(&history, &mut findings);
-    let changes = submits::check(&history, &chain, inputs, &mut findings)?;
-    dates::check(&history, &chain, &mut findings);
-    let proofs = proofs::check(folder, &history, &chain, inputs, &mut findings)?;
-    let recovery_ms = recovery::check(&history, &chain, &proofs, &mut findings);
-    Ok(Report {
-        faults: history.faults.len() as u64,
-        batches: chain.head(),
-        proofs: proofs.answered_at.len() as u64,
-        violations: findings.count(),
-        findings,
-        root: chain.get(chain.head()).map(|header| hex::encode(header.post_root)),
-        changes,
-        submits: history.count_outcomes(),
-        stale_proofs: proofs.stale,
-        unanswered_proofs: proofs.unanswered.clone(),
-        cosignatures,
-        exits: history.exits.len() as u64,
-        recovery_ms,
-        timing: timing::measure(&history, &proofs),
-    })
+    let facts = Facts::establish(record, asks(), &mut findings)?;
+    rules::answers::check(&facts, &mut findings);
+    let proofs = rules::proofs::check(asks(), &facts, &mut findings)?;
+    rules::commands::check(&facts, &mut findings);
+    rules::nodes::check(&facts, &mut findings);
+    rules::polls::check(&facts, &mut findings);
+    rules::rosters::check(&facts, &mut findings);
+    rules::abandoned::check(&facts, &mut findings);
+    rules::archive::check(&facts, &mut findings);
+    let recovery_ms = rules::recovery::check(&facts, &proofs.fresh_when_calm, &mut findings);
+    let timing = timing::measure(&facts, &proofs.answered_at);
+    Ok(Report::new(&facts, findings, recovery_ms, timing))
+}
+
+/// The rows of each batch after genesis, as the exchange would give them to `restore`.
+pub fn saved_rows(record: &Record) -> Result<Vec<Batch>> {
+    let mut findings = Findings::default();
+    let facts = Facts::establish(record, std::iter::empty(), &mut findings)?;
+    ensure!(findings.is_empty(), "{findings}");
+    let applied = facts.replayed.batches.iter().filter_map(|batch| batch.applied);
+    Ok(applied.map(|submit| submit.rows.batch(&record.setup.books).into_owned()).collect())
 }
 
 #[cfg(test)]

@@ -3,20 +3,12 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 
-use crate::record::Micros;
+use crate::facts::Facts;
+use crate::findings::{Breaches, Findings, Rule};
+use crate::record::Answer;
 use crate::timing::Timing;
-
-/// As `docs/guarantees.md` numbers them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Promise {
-    Saved = 1,
-    OneRoot = 2,
-    Provable = 3,
-    Fresh = 4,
-    Recovery = 5,
-}
 
 #[derive(Serialize)]
 pub struct Report {
@@ -25,7 +17,8 @@ pub struct Report {
     /// Answers that verified.
     pub proofs: u64,
     pub violations: u64,
-    pub findings: Findings,
+    /// One for each rule that was broken.
+    pub findings: Vec<Finding>,
     /// The last batch's. With no violation, the model has arrived at it and at every one before.
     pub root: Option<String>,
     pub changes: u64,
@@ -37,43 +30,80 @@ pub struct Report {
     pub cosignatures: u64,
     /// Nodes that stopped by themselves.
     pub exits: u64,
+    /// From the end of the faults until every node was ready at the last batch.
     pub recovery_ms: Option<u64>,
+    /// Counts that show how much each rule had to work on.
+    pub figures: BTreeMap<String, u64>,
     #[serde(flatten)]
     pub timing: Timing,
 }
 
-/// One for each rule that was broken.
-#[derive(Default, Serialize)]
-pub struct Findings(Vec<Finding>);
-
 #[derive(Serialize)]
-struct Finding {
-    promise: u8,
-    rule: &'static str,
-    times: u64,
+pub struct Finding {
+    pub promise: u8,
+    #[serde(serialize_with = "in_words")]
+    pub rule: Rule,
+    pub times: u64,
     /// These two are of the first time.
-    unix_ms: u64,
-    detail: String,
+    pub unix_ms: u64,
+    pub detail: String,
+    /// The details of the next few.
+    pub more: Vec<String>,
 }
 
-impl Findings {
-    pub(crate) fn add(
-        &mut self,
-        promise: Promise,
-        at: Micros,
-        rule: &'static str,
-        detail: impl FnOnce() -> String,
-    ) {
-        if let Some(finding) = self.0.iter_mut().find(|finding| finding.rule == rule) {
-            finding.times += 1;
-        } else {
-            let (promise, unix_ms, detail) = (promise as u8, at / 1000, detail());
-            self.0.push(Finding { promise, rule, times: 1, unix_ms, detail });
+fn in_words<S: Serializer>(rule: &Rule, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(rule)
+}
+
+impl Report {
+    pub(crate) fn new(
+        Facts { record, chain, .. }: &Facts,
+        Findings { breaches, mut figures }: Findings,
+        recovery_ms: Option<u64>,
+        timing: Timing,
+    ) -> Self {
+        let finding = |(rule, Breaches { times, mut examples }): (Rule, Breaches)| {
+            let (at, detail) = examples.remove(0);
+            let more = examples.into_iter().map(|(_, detail)| detail).collect();
+            let unix_ms = record.setup.began_ms + at / 1000;
+            Finding { promise: rule.promise(), rule, times, unix_ms, detail, more }
+        };
+        let findings: Vec<_> = breaches.into_iter().map(finding).collect();
+        let mut submits = BTreeMap::new();
+        for submit in &record.submits {
+            let ending = match &submit.answer {
+                _ if submit.closed_at.is_none() => "abandoned",
+                Answer::Saved { .. } => "saved",
+                Answer::Rejected(reason) => &reason.code,
+                Answer::Unknown => "unknown",
+            };
+            *submits.entry(ending.to_owned()).or_default() += 1;
+        }
+        let unanswered = figures.extract_if(.., |name, _| name.starts_with("unanswered: "));
+        let unanswered = unanswered.map(|(name, count)| (name.replace("unanswered: ", ""), count));
+        let unanswered_proofs = unanswered.collect();
+        let mut take = |figure| figures.remove(figure).unwrap_or(0);
+        Self {
+            faults: record.faults.len() as u64,
+            batches: chain.newest(),
+            proofs: take("proofs"),
+            violations: findings.iter().map(|finding| finding.times).sum(),
+            findings,
+            root: chain.headers.last().map(|header| hex::encode(header.post_root)),
+            changes: take("changes"),
+            submits,
+            stale_proofs: take("stale proofs"),
+            unanswered_proofs,
+            cosignatures: take("cosignatures"),
+            exits: record.exits.len() as u64,
+            recovery_ms,
+            figures,
+            timing,
         }
     }
 
-    pub(crate) fn count(&self) -> u64 {
-        self.0.iter().map(|finding| finding.times).sum()
+    pub fn finds(&self, rule: Rule) -> bool {
+        self.findings.iter().any(|finding| finding.rule == rule)
     }
 }
 
@@ -111,11 +141,13 @@ impl fmt::Display for Report {
             writeln!(out, "Recovery      {ms} ms")?;
         }
         writeln!(out, "Violations    {}", self.violations)?;
-        self.findings.0.iter().try_for_each(|Finding { promise, rule, times, unix_ms, detail }| {
-            writeln!(
-                out,
-                "  Promise {promise}, {rule} ({times} times, first at {unix_ms}): {detail}"
-            )
-        })
+        self.findings.iter().try_for_each(
+            |Finding { promise, rule, times, unix_ms, detail, .. }| {
+                writeln!(
+                    out,
+                    "  Promise {promise}, {rule} ({times} times, first at {unix_ms}): {detail}"
+                )
+            },
+        )
     }
 }

@@ -1,10 +1,7 @@
-//! Checks a Rootbook cluster from outside, knowing only its manual.
+//! Loads a Rootbook cluster from outside, knowing only its manual.
 //!
 //! [`record`] plays the exchange and its users, and writes down what they send and get back.
-//! [`check`] holds that record against the promises in `README.md`.
+//! `rootbook_checker` then holds that record against the promises.
 
 pub mod books;
-pub mod check;
-pub mod event;
 pub mod record;
-mod spec;

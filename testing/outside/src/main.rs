@@ -2,7 +2,7 @@ use std::{io, path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
 use clap::Parser;
-use outside::{books, check, event, record};
+use outside::{books, record};
 
 /// Checks a Rootbook cluster from outside, knowing only its manual
 #[derive(Parser)]
@@ -17,12 +17,15 @@ enum Command {
 
 fn main() -> Result<ExitCode> {
     match Command::parse() {
-        Command::Books { entries } => books::dump(&books::genesis(entries), io::stdout().lock())?,
+        Command::Books { entries } => {
+            let books = books::of(entries);
+            books::dump(&books, &books::genesis(&books), io::stdout().lock())?;
+        }
         Command::Record(options) => record::run(options)?,
         Command::Check { record } => {
-            let report = check::run(&event::read_story(&record)?, event::read_asks(&record)?)?;
+            let report = rootbook_checker::check_folder(&record)?;
             println!("{}", serde_json::to_string_pretty(&report)?);
-            if !report.violations.is_empty() {
+            if report.violations > 0 {
                 return Ok(ExitCode::FAILURE);
             }
         }

@@ -12,12 +12,12 @@ use rand::{Rng, SeedableRng};
 use rootbook_client::submit::{self, Outcome, SubmitterSettings};
 use rootbook_exchange::{Exchange, OpenBatch};
 use rootbook_protocol::SignedHeader;
+use rootbook_workload::{Batch, Slot};
 use tokio::time::sleep;
 
-use crate::books::Batch;
+use crate::books::{self, draw_batch};
 use crate::machine::now;
 use crate::process::Process;
-use crate::record::Submit;
 use crate::world::{CLUSTER, EXCHANGE, World};
 
 pub const FOR_EVER: Duration = Duration::from_secs(3600);
@@ -31,7 +31,7 @@ pub fn seen_path() -> PathBuf {
 pub async fn run(world: &World, process: &Process) -> Result<()> {
     let mut random = process.machine.random();
     // A ledger that has lost batches shows it only when it is given another.
-    let is_wanted = || now() < world.shape.storm || world.record.lock().has_lost_most();
+    let is_wanted = || now() < world.shape.storm || world.observer.lock().has_lost_most();
     let goes_on = || is_wanted() && !world.notebook.lock().has_halted_trading;
     loop {
         let asker = Session::open(world, process, FOR_EVER)?;
@@ -76,9 +76,9 @@ impl<'a> Session<'a> {
         after: Option<u64>,
         batch: Batch,
     ) -> (usize, impl Future<Output = Outcome>) {
-        let sent = self.exchange.submit(submit::Batch { id, after, rows: batch.encode() });
-        let submit = Submit { knew: self.knows.get(), ..Submit::new(id, after, batch) };
-        let place = self.world.record.lock().begin(submit);
+        let rows = books::encode(&self.world.setup.books, &batch);
+        let sent = self.exchange.submit(submit::Batch { id, after, rows });
+        let place = self.world.observer.lock().submit(id, after, batch, self.knows.get());
         (place, self.note(place, sent))
     }
 
@@ -87,37 +87,37 @@ impl<'a> Session<'a> {
         if let Outcome::Saved { batch, .. } = outcome {
             self.knows.set(self.knows.get().max(batch));
         }
-        self.world.record.lock().answer(place, |it| it.outcome = outcome.clone());
+        self.world.observer.lock().answer(place, &outcome);
         outcome
     }
 
     /// Opens a batch that has no rows yet. Gives its place in the record too.
     fn open_batch(&self, id: u64, after: Option<u64>, batch: &Batch) -> (usize, OpenBatch) {
-        let whole = Submit::new(id, after, batch.clone());
-        let submit = Submit { knew: self.knows.get(), closed_at: None, ..whole };
-        (self.world.record.lock().begin(submit), self.exchange.open_batch(id, after, batch.kind))
+        let place = self.world.observer.lock().open(id, after, batch.clone(), self.knows.get());
+        (place, self.exchange.open_batch(id, after, books::kind(batch)))
+    }
+
+    fn push(&self, open: &mut OpenBatch, row: &(Slot, i128)) {
+        books::push_row(&self.world.setup.books, row, |row| open.push(row));
     }
 
     /// Opens a batch and sends its rows, as a writer that then hangs would.
     pub fn stall(&self, id: u64, batch: &Batch) -> OpenBatch {
         let (_, mut open) = self.open_batch(id, None, batch);
-        batch.rows().for_each(|row| open.push(row).expect("the row is valid"));
+        batch.rows.iter().for_each(|row| self.push(&mut open, row));
         open
     }
 
     async fn ask(&self, place: usize) {
-        let id = {
-            let submit = &mut self.world.record.lock().submits[place];
-            submit.is_asked = true;
-            submit.id
-        };
+        let id = self.world.observer.lock().submits[place].id;
+        let question = self.world.observer.lock().ask(place);
         let outcome = self.exchange.outcome(id).await;
-        self.world.record.lock().answer(place, |it| it.fenced = Some(outcome));
+        self.world.observer.lock().answer_question(question, &outcome);
     }
 
     /// Asks about each submit whose outcome is unknown.
     async fn settle(&self) {
-        let unsettled = || self.world.record.lock().submits.iter().position(Submit::is_unsettled);
+        let unsettled = || self.world.observer.lock().unsettled();
         while let Some(place) = unsettled() {
             self.ask(place).await;
         }
@@ -126,9 +126,9 @@ impl<'a> Session<'a> {
     /// Sends a few batches row by row, each opened as the last is closed. Some are abandoned, some
     /// are asked about while they are open, and now and then another writer gets in the way.
     async fn stream(&self, asker: &Self, random: &mut SmallRng) {
-        let (last_saved, last_used) = self.world.record.lock().last_ids();
+        let (last_saved, last_used) = self.world.observer.lock().last_ids();
         let mut id = if random.random_bool(0.5) { last_saved } else { last_used };
-        let rival = random.random_bool(0.15).then(|| (id + 1, Batch::random(random)));
+        let rival = random.random_bool(0.15).then(|| (id + 1, draw_batch(random)));
         let [before, held] = [0..100, 0..2000].map(|ms| random.random_range(ms));
         let interfere = async move {
             let Some((id, batch)) = rival else { return };
@@ -143,11 +143,11 @@ impl<'a> Session<'a> {
             let mut previous = last_saved;
             for _ in 0..random.random_range(1..6) {
                 id += random.random_range(1..3);
-                let batch = Batch::random(&mut random);
+                let batch = draw_batch(&mut random);
                 let (place, mut open) = self.open_batch(id, Some(previous), &batch);
                 let pauses = random.random_range(0.0..6.0) / (batch.rows.len() as f64).max(6.0);
-                for row in batch.rows() {
-                    open.push(row).expect("the row is valid");
+                for row in &batch.rows {
+                    self.push(&mut open, row);
                     if random.random_bool(pauses) {
                         sleep(Duration::from_millis(random.random_range(0..60))).await;
                     }
@@ -158,7 +158,7 @@ impl<'a> Session<'a> {
                     3..10 => sleep(Duration::from_millis(random.random_range(0..40))).await,
                     _ => {}
                 }
-                self.world.record.lock().submits[place].closed_at = Some(now());
+                self.world.observer.lock().close(place);
                 closed.unbounded_send(self.note(place, open.close())).expect("it is being read");
                 previous = id;
             }
@@ -170,7 +170,7 @@ impl<'a> Session<'a> {
 
     /// Sends a few whole batches, pipelined.
     async fn burst(&self, asker: &Self, random: &mut SmallRng) {
-        let (last_saved, last_used) = self.world.record.lock().last_ids();
+        let (last_saved, last_used) = self.world.observer.lock().last_ids();
         // An id that was rejected may be used again, with other rows.
         let mut id = if random.random_bool(0.5) { last_saved } else { last_used };
         let (count, mut previous) = (random.random_range(1..6), last_saved);
@@ -178,7 +178,7 @@ impl<'a> Session<'a> {
         let send = |_| {
             id += random.random_range(1..3);
             let after = (!follows_any).then_some(std::mem::replace(&mut previous, id));
-            let (place, sent) = self.submit(id, after, Batch::random(random));
+            let (place, sent) = self.submit(id, after, draw_batch(random));
             // Now and then somebody asks for the outcome, perhaps while the submit still runs.
             let wait = Duration::from_millis(random.random_range(1..60));
             let is_asked = random.random_bool(0.08);
@@ -193,10 +193,14 @@ impl<'a> Session<'a> {
         let places = join_all((0..count).map(send).collect::<Vec<_>>()).await;
         asker.settle().await;
         for place in places {
-            let submit = self.world.record.lock().submits[place].clone();
-            if submit.is_saved() && random.random_bool(0.1) {
-                let rows =
-                    if random.random_bool(0.5) { submit.batch } else { Batch::random(random) };
+            let submit = self.world.observer.lock().submits[place].clone();
+            let is_saved = self.world.observer.lock().is_saved(&submit);
+            if is_saved && random.random_bool(0.1) {
+                let rows = if random.random_bool(0.5) {
+                    submit.rows.batch(&self.world.setup.books).into_owned()
+                } else {
+                    draw_batch(random)
+                };
                 let _recorded = asker.submit(submit.id, submit.after, rows).1.await;
             }
         }

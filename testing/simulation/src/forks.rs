@@ -1,4 +1,4 @@
-//! Judges a second header for one batch.
+//! Who could have prevented a second header for one batch.
 //!
 //! While most ledger disks are sound there is no excuse for one. After that there is one excuse:
 //! nobody who holds the first header could have told the ledger. This goes by what disks hold and
@@ -9,13 +9,12 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
 use rootbook_protocol::{Encoded, SignedHeader};
 use rootbook_rpc::Role;
 
 use crate::machine::now;
+use crate::observer::{Loss, Observer};
 use crate::process::Process;
-use crate::record::{Loss, Record};
 use crate::world::{CLUSTER, World};
 
 /// A node that halts on a header needs this long to tell the others.
@@ -23,46 +22,40 @@ const WARNING: Duration = Duration::from_millis(600);
 /// Processes that are due together start within this.
 const SAME_START: Duration = Duration::from_millis(10);
 
-/// To be called as soon as `second` has been sent. Fails unless it is excused.
-pub fn judge(world: &World, second: &SignedHeader) -> Result<()> {
-    let (nodes, record, batch) = (world.nodes(), world.record.lock(), second.header.batch);
-    let signed_at = record.headers[&batch].1;
-    let loss = record.losses.iter().find(|loss| loss.at >= signed_at).or(record.losses.last());
-    let Some(loss) = loss else { bail!("two headers were signed for batch {batch}") };
-    let fork = Fork { record: &record, batch, loss };
+/// To be called as soon as `second` has been sent. Gives who held the first, and had to be heard.
+pub fn holder(world: &World, second: &SignedHeader) -> Option<String> {
+    let (nodes, observer, batch) = (world.nodes(), world.observer.lock(), second.header.batch);
+    let signed_at = observer.headers[&batch].1;
+    let loss = observer.losses.iter().find(|loss| loss.at >= signed_at).or(observer.losses.last());
+    let fork = Fork { observer: &observer, batch, loss: loss? };
     let node = nodes.iter().find(|node| fork.had_to_be_heard(node));
-    let holder = match node {
-        Some(node) if record.contradicted.contains_key(&node.name) => {
+    Some(match node {
+        Some(node) if observer.contradicted.contains_key(&node.name) => {
             format!("{}, halted,", node.name)
         }
         Some(node) => node.name.clone(),
         None if fork.exchange_knew(second.header.id) => "the exchange".into(),
         None if fork.has_receipts(&nodes) => "enough auditors".into(),
-        None => return Ok(()),
-    };
-    let is_rekeyed = record.headers[&record.head()].0.header.key_id != second.header.key_id;
-    let key = if is_rekeyed { "a later" } else { "the same" };
-    bail!(
-        "two headers were signed for batch {batch}, though {holder} held the first history, which ends under {key} key"
-    )
+        None => return None,
+    })
 }
 
 struct Fork<'a> {
-    record: &'a Record,
+    observer: &'a Observer,
     batch: u64,
     loss: &'a Loss,
 }
 
 impl Fork<'_> {
     fn had_to_be_heard(&self, node: &Process) -> bool {
-        let calm_since = self.record.disturbed.get(&node.name).copied().unwrap_or_default();
+        let calm_since = self.observer.disturbed.get(&node.name).copied().unwrap_or_default();
         let was_in_reach = calm_since <= (self.loss.restarted_at + SAME_START).min(now());
-        let shown = self.record.shown.get(&node.name).is_some_and(|&shown| shown >= self.batch);
+        let shown = self.observer.shown.get(&node.name).is_some_and(|&shown| shown >= self.batch);
         let stores = |wanted: &dyn Fn(&str) -> bool| self.is_stored(node, wanted);
         match node.role {
             _ if calm_since == Duration::MAX => false,
             Role::Ledger => {
-                let halted_at = self.record.contradicted.get(&node.name);
+                let halted_at = self.observer.contradicted.get(&node.name);
                 let could_warn = halted_at.is_some_and(|&at| calm_since.max(at) + WARNING <= now());
                 stores(&|path| could_warn || !path.starts_with("contradiction"))
             }
@@ -77,7 +70,7 @@ impl Fork<'_> {
     /// Whether the first header, or one that follows it, is in any of those files of its disk.
     fn is_stored(&self, node: &Process, wanted: &dyn Fn(&str) -> bool) -> bool {
         let files = node.disk(|disk| disk.image().0);
-        self.record.headers.range(self.batch..).any(|(_, (signed, _))| {
+        self.observer.headers.range(self.batch..).any(|(_, (signed, _))| {
             let bytes = signed.encode();
             let holds = |contents: &[u8]| memchr::memmem::find(contents, &bytes).is_some();
             files.iter().any(|(path, contents)| wanted(path) && holds(contents))
@@ -86,7 +79,7 @@ impl Fork<'_> {
 
     /// An old disk may hold a request from before the exchange knew.
     fn exchange_knew(&self, id: u64) -> bool {
-        let mut submits = self.record.submits.iter().filter(|submit| submit.id == id).peekable();
+        let mut submits = self.observer.submits.iter().filter(|submit| submit.id == id).peekable();
         submits.peek().is_some() && submits.all(|submit| submit.knew >= self.batch)
     }
 
@@ -96,11 +89,11 @@ impl Fork<'_> {
         let Ok((roster, trust)) = cluster.and_then(|it| Ok((it.roster()?, it.trust()?))) else {
             return false;
         };
-        let was_audited = self.record.losses.iter().all(|loss| loss.was_audited);
+        let was_audited = self.observer.losses.iter().all(|loss| loss.was_audited);
         let mut auditors = BTreeMap::new();
         for member in nodes.iter().filter_map(|node| roster.named(&node.name)) {
-            let has_cosigned = self.record.cosigners.get(&member.name) >= Some(&self.batch);
-            let passes_for_new = !was_audited && self.record.wiped.contains(&member.name);
+            let has_cosigned = self.observer.cosigners.get(&member.name) >= Some(&self.batch);
+            let passes_for_new = !was_audited && self.observer.wiped.contains(&member.name);
             *auditors.entry(member.auditor_name()).or_insert(true) &=
                 has_cosigned && !passes_for_new;
         }
@@ -110,6 +103,6 @@ impl Fork<'_> {
 
     /// A ledger that has never had a follower waits for none.
     fn was_followed(&self) -> bool {
-        self.record.losses.iter().all(|loss| loss.was_followed)
+        self.observer.losses.iter().all(|loss| loss.was_followed)
     }
 }

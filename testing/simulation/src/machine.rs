@@ -22,7 +22,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::sleep;
 use turmoil::net::{TcpListener, TcpStream};
 
-use crate::record::SharedRecord;
+use crate::observer::SharedObserver;
 use crate::volumes::{Volumes, without_waiting};
 
 pub const EPOCH_MS: u64 = 1_800_000_000_000;
@@ -48,7 +48,7 @@ pub struct Hardware {
     pub slowness_ms: AtomicU64,
     /// No job runs before then.
     pub paused_until: Mutex<Duration>,
-    pub record: SharedRecord,
+    pub observer: SharedObserver,
     pub volumes: Arc<Volumes>,
     name: String,
     is_dead: AtomicBool,
@@ -64,12 +64,12 @@ impl Deref for Machine {
 }
 
 impl Machine {
-    pub fn new(name: &str, seed: u64, record: SharedRecord, volumes: Arc<Volumes>) -> Self {
+    pub fn new(name: &str, seed: u64, observer: SharedObserver, volumes: Arc<Volumes>) -> Self {
         Self(Arc::new(Hardware {
             clock_error_ms: AtomicI64::new(0),
             slowness_ms: AtomicU64::new(USUAL_SLOWNESS_MS),
             paused_until: Mutex::default(),
-            record,
+            observer,
             volumes,
             name: name.to_owned(),
             is_dead: AtomicBool::new(false),
@@ -85,7 +85,7 @@ impl Machine {
     pub fn die(&self) {
         self.is_dead.store(true, Relaxed);
         self.volumes.evict(&self.name);
-        self.record.lock().shown.remove(&self.name);
+        self.observer.lock().shown.remove(&self.name);
     }
 
     pub fn boot(&self) {
@@ -183,7 +183,7 @@ impl Network for Machine {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>> {
         Box::pin(async move {
             let host = address.split(':').next().unwrap_or(address);
-            if self.record.lock().vacant.contains(host) {
+            if self.observer.lock().vacant.contains(host) {
                 sleep(Duration::from_millis(2)).await;
                 return Err(io::ErrorKind::ConnectionRefused.into());
             }
@@ -235,7 +235,7 @@ impl AsyncWrite for Tapped<TcpStream> {
             return Poll::Pending;
         }
         let written = ready!(Pin::new(&mut self.0).poll_write(cx, bytes))?;
-        self.1.record.lock().overhear(&self.1.name, &bytes[..written]);
+        self.1.observer.lock().overhear(&self.1.name, &bytes[..written]);
         Poll::Ready(Ok(written))
     }
 

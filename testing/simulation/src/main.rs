@@ -2,16 +2,15 @@
 //! A seed decides everything, so it replays its run.
 
 mod books;
-mod check;
 mod exchange;
 mod faults;
 mod folders;
 mod forks;
 mod machine;
+mod observer;
 mod operator;
 mod points;
 mod process;
-mod record;
 mod run;
 mod shape;
 mod spool;
@@ -56,7 +55,7 @@ enum Arguments {
     /// Run one seed. RUST_LOG=info shows the faults and every node's log
     Replay {
         seed: u64,
-        /// Leave the cluster folder in this folder
+        /// Leave the cluster folder and the record in this folder
         #[arg(long, value_name = "DIR")]
         keep: Option<PathBuf>,
         #[command(flatten)]

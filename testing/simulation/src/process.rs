@@ -85,7 +85,7 @@ impl Process {
             life.stage = Stage::Dead;
             self.machine.die();
         }
-        self.machine.record.lock().disturb(&self.name, until);
+        self.machine.observer.lock().disturb(&self.name, until);
     }
 
     /// Stops a node cleanly, and keeps it down until [`Self::start`].
@@ -119,7 +119,7 @@ impl Process {
             (life.stage, life.stop) = (Stage::Running, CancellationToken::new());
             drop(life);
             self.machine.boot();
-            self.machine.record.lock().disturb(&self.name, now());
+            self.machine.observer.lock().disturb(&self.name, now());
             sim.bounce(&*self.name);
         }
     }

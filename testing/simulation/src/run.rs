@@ -1,23 +1,26 @@
 //! One seed's run, from `init` to the check.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use rootbook_checker::record::{Event, Fork, Hex};
+use rootbook_protocol::Encoded;
 use rootbook_rpc::Role;
 use serde::{Deserialize, Serialize};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::prelude::*;
 
-use crate::check::check;
 use crate::faults::Faults;
 use crate::machine::{BETWEEN_TICKS, now};
+use crate::observer::micros;
 use crate::operator::Notebook;
 use crate::users::Users;
 use crate::world::{USERS, World};
@@ -61,51 +64,61 @@ pub fn run(seed: u64, mode: Mode) -> Result<Tally> {
         faults.lock().step(&mut sim);
         note_contradictions(&world);
         match sim.step() {
-            Ok(false) if !world.record.lock().is_decided() => {}
+            Ok(false) if !world.observer.lock().is_decided() => {}
             ended => break ended,
         }
     };
     // The nodes are never stopped, so there is nothing to learn from tearing them down.
     std::mem::forget(sim);
-    ended.map_err(|error| anyhow!("{error}; {}", world.record.lock().violations.join("; ")))?;
     world.read_ledger_disks();
-    let second_header = world.record.lock().second_header;
+    let second_header = world.observer.lock().second_header;
     if let Some(second) = &second_header {
-        forks::judge(&world, second)?;
+        let (signed, holder) = (Hex(second.encode()), forks::holder(&world, second));
+        world.observer.lock().events.push(Event::Fork(Fork { at: micros(now()), signed, holder }));
     }
-    check(&world.record.lock(), &world.genesis, world.shape.window)?;
-    Ok(tally(&world, &faults.lock()))
+    let report = {
+        let observer = world.observer.lock();
+        observer.write(&world.setup, Path::new("record"))?;
+        rootbook_checker::check(&observer.record(&world.setup), || {
+            observer.asks.iter().cloned().map(Ok)
+        })?
+    };
+    let findings = report.findings.iter().map(|it| format!("{}: {}", it.rule, it.detail));
+    let findings = Vec::from_iter(findings).join("; ");
+    ended.map_err(|error| anyhow!("{error}; {findings}"))?;
+    ensure!(report.violations == 0, "{findings}");
+    Ok(tally(&world, &faults.lock(), report.proofs))
 }
 
-fn tally(world: &World, faults: &Faults) -> Tally {
-    let record = world.record.lock();
-    let abandoned = record.submits.iter().filter(|it| it.closed_at.is_none()).count() as u64;
+fn tally(world: &World, faults: &Faults, proofs: u64) -> Tally {
+    let observer = world.observer.lock();
+    let abandoned = observer.submits.iter().filter(|it| it.closed_at.is_none()).count() as u64;
     let Notebook { chores_done, restores, .. } = *world.notebook.lock();
     let counts = [
         ("faults", faults.count),
         ("of them aimed", faults.strikes.values().sum()),
-        ("batches", record.head()),
-        ("proofs", record.proofs.len() as u64),
+        ("batches", observer.head()),
+        ("proofs", proofs),
         ("chores", chores_done),
         ("restores", restores),
         ("batches left open", abandoned),
-        ("runs lost most ledger disks", record.has_lost_most().into()),
-        ("of them forked with nobody left to ask", record.second_header.is_some().into()),
+        ("runs lost most ledger disks", observer.has_lost_most().into()),
+        ("of them forked with nobody left to ask", observer.second_header.is_some().into()),
     ];
     Tally {
         counts: counts.map(|(name, count)| (name.to_owned(), count)).into(),
         points: faults.strikes.clone(),
-        fingerprint: record.fingerprint(),
+        fingerprint: observer.fingerprint(),
     }
 }
 
 fn note_contradictions(world: &World) {
-    if !world.record.lock().has_lost_most() || !now().as_millis().is_multiple_of(50) {
+    if !world.observer.lock().has_lost_most() || !now().as_millis().is_multiple_of(50) {
         return;
     }
     for node in world.nodes().iter().filter(|node| node.role == Role::Ledger) {
         let files = node.disk(|disk| disk.files());
-        let contradicted = &mut world.record.lock().contradicted;
+        let contradicted = &mut world.observer.lock().contradicted;
         if files.iter().any(|(path, _)| path == "contradiction") {
             contradicted.entry(node.name.clone()).or_insert(now());
         } else {

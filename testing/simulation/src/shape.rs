@@ -11,8 +11,6 @@ use rootbook_admin::Plan;
 use rootbook_rpc::Role;
 use toml::Value;
 
-use crate::books::SECRET;
-
 const MAX_ROWS: u32 = 1000;
 /// An archive of this size drops nothing.
 pub const AMPLE_BYTES: u64 = 1 << 30;
@@ -129,7 +127,7 @@ impl Shape {
     }
 
     /// Each node gets a host of its own name.
-    pub fn plan(&self) -> Plan {
+    pub fn plan(&self, secret: [u8; 32]) -> Plan {
         let mut hosts = Vec::new();
         for (kind, count, parts) in [
             ("ledger", self.ledgers, 1),
@@ -160,7 +158,7 @@ impl Shape {
             behind_proxy: true,
             max_rows: MAX_ROWS,
             slice_bits: self.slice_bits,
-            secret: Some(SECRET),
+            secret: Some(rootbook_protocol::Secret(secret)),
             ..Plan::default()
         }
     }

@@ -10,17 +10,18 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use rand::Rng;
 use rand::rngs::SmallRng;
-use rootbook_client::submit::{self, Kind, Outcome, SubmitterSettings};
+use rootbook_checker::Rule;
+use rootbook_client::submit::{self, Outcome, SubmitterSettings};
 use rootbook_exchange::Exchange;
 use rootbook_exchange::spool::{Adding, Drain, Event, Format, Name, Spool, Stop, Until};
 use rootbook_io::Clock;
+use rootbook_workload::Batch;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::time::sleep;
 
-use crate::books::Batch;
+use crate::books::{self, draw_batch};
 use crate::machine::now;
 use crate::process::Process;
-use crate::record::Submit;
 use crate::world::World;
 
 const SPOOL: &str = "spool";
@@ -46,7 +47,7 @@ pub async fn run(world: &World, process: &Process) -> Result<()> {
     let drain = Drain { cluster, spool, until: Until::Forever, delete }.run(|event| match event {
         Event::Saved { file, batch, root } => {
             if let Some((_, place)) = world.spooled.lock().remove(&file.id) {
-                world.record.lock().answer(place, |it| it.outcome = Outcome::Saved { batch, root });
+                world.observer.lock().answer(place, &Outcome::Saved { batch, root });
             }
         }
         Event::Stopped(stop) => drop(sender.send(stop.clone())),
@@ -68,8 +69,8 @@ impl Writer<'_> {
             // A stop would otherwise bury the run in files.
             let room = 12usize.saturating_sub(self.world.spooled.lock().len());
             for _ in 0..random.random_range(1..7).min(room) {
-                let after = self.world.record.lock().last_ids().1;
-                self.add(after + random.random_range(1..3), after, Batch::random(&mut random))?;
+                let after = self.world.observer.lock().last_ids().1;
+                self.add(after + random.random_range(1..3), after, draw_batch(&mut random))?;
             }
             pause(&mut random, 500).await;
         }
@@ -83,14 +84,18 @@ impl Writer<'_> {
         let name = Name::new(id, after, Format::Csv).expect("ids increase");
         let adding =
             Adding { replace: true, closed_ms: None, now_ms: Some(self.process.machine.unix_ms()) };
-        self.spool.add_with(&name, batch.to_csv().as_bytes(), adding)?;
-        let place = self.world.record.lock().begin(Submit::new(id, Some(after), batch));
+        self.spool.add_with(
+            &name,
+            books::csv(&self.world.setup.books, &batch).as_bytes(),
+            adding,
+        )?;
+        let place = self.world.observer.lock().submit(id, Some(after), batch, 0);
         self.world.spooled.lock().insert(id, (name, place));
         Ok(())
     }
 
     fn last_id(&self) -> u64 {
-        self.world.record.lock().headers.values().last().map_or(0, |(signed, _)| signed.header.id)
+        self.world.observer.lock().headers.values().last().map_or(0, |(signed, _)| signed.header.id)
     }
 
     /// The table of stops in `docs/exchange.md`.
@@ -101,18 +106,21 @@ impl Writer<'_> {
             pause(&mut random, 400).await;
             let Name { id, after, .. } = *stop.file();
             let Some(&(_, place)) = self.world.spooled.lock().get(&id) else { continue };
-            let (last_id, mut record) = (self.last_id(), self.world.record.lock());
-            let rows = record.submits[place].batch.clone();
+            let (last_id, mut observer) = (self.last_id(), self.world.observer.lock());
+            let rows = observer.submits[place].rows.batch(&self.world.setup.books).into_owned();
             if last_id > id {
-                record.violations.push(format!("id {last_id} was saved after the stop at {stop}"));
+                observer.fail(
+                    Rule::SpoolBroken,
+                    format!("id {last_id} was saved after the stop at {stop}"),
+                );
             } else if !matches!(stop, Stop::Rejected { .. } | Stop::Overtaken { .. }) {
-                record.violations.push(format!("the spool stopped for no cause: {stop}"));
+                observer.fail(Rule::SpoolBroken, format!("the spool stopped for no cause: {stop}"));
             }
-            drop(record);
+            drop(observer);
             match &stop {
                 Stop::Overtaken { last_id, .. } if *last_id < id => self.add(id, *last_id, rows)?,
                 Stop::Rejected { reason, .. } if reason.contains("overdraft") => {
-                    self.add(id, after, Batch::random(&mut random))?;
+                    self.add(id, after, draw_batch(&mut random))?;
                 }
                 Stop::Rejected { file, reason } if reason.contains("different rows") => {
                     fs::remove_file(format!("{SPOOL}/{file}"))?;
@@ -145,14 +153,17 @@ impl Writer<'_> {
             let is_wanted = now() < self.world.shape.storm && random.random_bool(eagerness);
             // Behind what may be its own batch, it leaves the turn to the spool, which must not take it.
             let uses =
-                |id| self.world.record.lock().submits.iter().filter(|it| it.id == id).count();
+                |id| self.world.observer.lock().submits.iter().filter(|it| it.id == id).count();
             let is_free = |name: &Name| is_wanted && uses(name.after) <= 1;
             let Some(Name { id, after, .. }) = next().filter(is_free) else { continue };
             let id = if random.random_bool(0.7) { id } else { after + 1 };
-            let batch =
-                Batch { kind: Kind::Changes, rows: vec![(0, random.random_range(1..1 << 60))] };
-            let sent = submit::Batch { id, after: Some(after), rows: batch.encode() };
-            self.world.record.lock().begin(Submit::new(id, Some(after), batch));
+            let batch = books::credit(random.random_range(1..1 << 60));
+            let sent = submit::Batch {
+                id,
+                after: Some(after),
+                rows: books::encode(&self.world.setup.books, &batch),
+            };
+            self.world.observer.lock().submit(id, Some(after), batch, 0);
             let _only_the_chain_tells = exchange.submit(sent).await;
         }
     }

@@ -1,26 +1,30 @@
 //! The users and the monitor, who watch the cluster, and the last checks once the faults are over.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use rand::Rng;
 use rand::rngs::SmallRng;
+use rootbook_checker::record::{
+    Archive, Ask, Attested, Calm, Event, Members, Reply, Setup, Status,
+};
+use rootbook_checker::spec::{SIGNED_HEADER_BYTES, tag_of};
 use rootbook_client::prove::{FetchError, ProofServer};
 use rootbook_client::status::status;
-use rootbook_client::submit::{Kind, Outcome};
-use rootbook_protocol::{Encoded, ProofRequest, SignedHeader};
+use rootbook_client::submit::Outcome;
+use rootbook_protocol::{Encoded, ProofRequest, Tag};
 use rootbook_rpc::{NodeStatus, Peer, Role, State};
+use rootbook_workload::Slot;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
-use crate::books::{Batch, ENTRIES};
+use crate::books::{SLOTS, credit};
 use crate::exchange::{FOR_EVER, Session};
 use crate::machine::now;
+use crate::observer::{micros, since};
 use crate::process::{Process, Stage};
-use crate::record::Proved;
 use crate::world::{OPERATOR, USERS, World};
 
 /// This long after the storm, the last fault has been undone.
@@ -29,7 +33,9 @@ pub const CALM: Duration = Duration::from_secs(4);
 /// closing them, and each costs a time-out of two or three seconds.
 const HEALING: Duration = Duration::from_secs(10);
 /// After the storm, every node must be back at the head within this.
-const RECOVERY: Duration = Duration::from_secs(60);
+const RECOVERY: Duration = Duration::from_secs(55);
+/// A call that is under way then is given this much longer.
+const LAST_CALL: Duration = Duration::from_secs(5);
 /// A ledger that has lost most disks may wait for ever. It is given this long to do worse.
 const TEMPTATION: Duration = Duration::from_secs(3);
 
@@ -45,8 +51,9 @@ impl Users {
 
     pub async fn run(self) -> Result<()> {
         let servers = self.process.cluster()?.proof_servers()?;
-        let users =
-            servers.iter().map(|(_, server)| self.user(server, self.process.machine.random()));
+        let users = servers
+            .iter()
+            .map(|(name, server)| self.user(name, server, self.process.machine.random()));
         let background = async {
             futures::join!(
                 join_all(users),
@@ -57,33 +64,45 @@ impl Users {
         };
         tokio::select! {
             biased;
-            finished = timeout(self.world.shape.storm + RECOVERY, self.recover()) => match finished {
-                Ok(result) => result,
-                Err(_) => bail!("no batch is saved: {}", self.positions().await?),
+            finished = timeout(self.world.shape.storm + RECOVERY + LAST_CALL, self.recover()) => match finished {
+                Ok(result) => result?,
+                Err(_) => {
+                    self.note_calm(now());
+                    self.status().await?;
+                }
             },
             _ = background => unreachable!("users and the monitor never stop"),
         }
+        self.note(Event::Ended(micros(now())));
+        Ok(())
+    }
+
+    fn note(&self, event: Event) {
+        self.world.observer.lock().events.push(event);
+    }
+
+    /// The last fault was undone, or the last chore done, at `calm`.
+    fn note_calm(&self, calm: Duration) {
+        let [at, saved_by, whole_by] =
+            [now(), calm + HEALING, self.world.shape.storm + RECOVERY].map(micros);
+        self.note(Event::Calm(Calm { at, saved_by, whole_by }));
     }
 
     async fn status(&self) -> Result<Vec<NodeStatus>> {
-        Ok(status(&self.process.cluster()?.transport()?).await.nodes)
-    }
-
-    async fn positions(&self) -> Result<String> {
-        let position = |node: &NodeStatus| {
-            let NodeStatus { name, state, batch, leader, detail, .. } = node;
-            format!("{name} {state} {batch:?} leader {leader} {detail:?}")
-        };
-        Ok(self.status().await?.iter().map(position).collect::<Vec<_>>().join("; "))
+        let (asked_at, transport) = (now(), self.process.cluster()?.transport()?);
+        let found = status(&transport).await.nodes;
+        let nodes = serde_json::from_value(serde_json::to_value(&found)?)?;
+        self.world.observer.lock().statuses.push(Status { span: since(asked_at), nodes });
+        Ok(found)
     }
 
     /// As a client would that has kept the newest header, and reaches only one node.
     async fn show_headers(&self) {
         loop {
             sleep(Duration::from_millis(20)).await;
-            let record = &mut *self.world.record.lock();
-            let newest = record.headers[&record.head()].0.to_string();
-            for name in std::mem::take(&mut record.to_show) {
+            let observer = &mut *self.world.observer.lock();
+            let newest = observer.headers[&observer.head()].0.to_string();
+            for name in std::mem::take(&mut observer.to_show) {
                 let Ok(transport) = self.process.cluster().and_then(|it| it.transport()) else {
                     continue;
                 };
@@ -112,29 +131,30 @@ impl Users {
         let statuses = join_all(cluster.transport()?.peers(Role::Ledger).iter().map(ask)).await;
         let is_empty =
             |name: &String| statuses.iter().flatten().any(|it| it["awaited"][name] == "empty");
-        let mut names = self.world.record.lock().replaced.clone();
+        let mut names = self.world.observer.lock().replaced.clone();
         names.extend(self.world.notebook.lock().newcomers.clone());
         // An auditor from `init` that has yet to join is as new as one that was enrolled later.
         let auditors = cluster.trust()?.auditors.into_iter().map(|auditor| auditor.name);
-        names
-            .extend(auditors.filter(|name| !self.world.record.lock().cosigners.contains_key(name)));
+        names.extend(
+            auditors.filter(|name| !self.world.observer.lock().cosigners.contains_key(name)),
+        );
         names.retain(is_empty);
         if !names.is_empty() {
-            self.world.record.lock().cosigners.retain(|name, _| !names.contains(name));
+            self.world.observer.lock().cosigners.retain(|name, _| !names.contains(name));
             cluster.dismiss(&names).await?;
         }
         Ok(())
     }
 
-    async fn user(&self, server: &ProofServer, mut random: SmallRng) {
+    async fn user(&self, name: &str, server: &ProofServer, mut random: SmallRng) {
         loop {
-            let head = self.world.record.lock().head();
+            let head = self.world.observer.lock().head();
             let older = head.saturating_sub(random.random_range(0..2 * self.world.shape.window));
-            let entries =
-                (0..random.random_range(1..4)).map(|_| random.random_range(0..ENTRIES.len()));
-            let entries = entries.collect();
+            let slots = (0..random.random_range(1..4)).map(|_| random.random_range(0..SLOTS));
+            let slots = slots.collect();
             let _may_be_refused =
-                prove(&self.world, server, random.random_bool(0.4).then_some(older), entries).await;
+                prove(&self.world, name, server, random.random_bool(0.4).then_some(older), slots)
+                    .await;
             sleep(Duration::from_millis(random.random_range(0..150))).await;
         }
     }
@@ -144,31 +164,28 @@ impl Users {
         loop {
             let asked_at = now();
             if let Ok(nodes) = self.status().await {
-                let record = &mut *self.world.record.lock();
+                let observer = &mut *self.world.observer.lock();
                 for node in nodes {
-                    let may_halt = record.has_lost_most() && node.name.starts_with("ledger");
-                    if node.state == State::Halted && !may_halt && record.violations.is_empty() {
-                        record.violations.push(format!("{} halted: {:?}", node.name, node.detail));
-                    }
-                    record.positions.extend(node.batch.zip(node.root));
+                    let may_halt = observer.has_lost_most() && node.name.starts_with("ledger");
+                    observer.has_failed |= node.state == State::Halted && !may_halt;
                     if node.leader {
-                        record.leader = Some(node.name.clone());
+                        observer.leader = Some(node.name.clone());
                     }
-                    record.states.insert(node.name, (node.state, asked_at));
+                    observer.states.insert(node.name, (node.state, asked_at));
                 }
             }
             sleep(Duration::from_millis(250)).await;
         }
     }
 
-    /// Once the faults are over, everything must work again, and nothing be missing.
+    /// Once the faults are over, saves one more batch, and asks for everything until all is given.
     async fn recover(&self) -> Result<()> {
         let storm = self.world.shape.storm;
         let mut calm = storm + CALM;
         sleep(calm).await;
         let is_done = |it: &Arc<Process>| it.life.lock().stage == Stage::Done;
         loop {
-            if self.world.record.lock().has_lost_most() {
+            if self.world.observer.lock().has_lost_most() {
                 sleep(TEMPTATION).await;
                 return Ok(());
             }
@@ -182,52 +199,62 @@ impl Users {
                 calm = now();
             }
         }
-        let batch = Batch { kind: Kind::Changes, rows: vec![(0, 1)] };
-        let id = self.world.record.lock().last_ids().1 + 1;
+        self.note_calm(calm);
+        let id = self.world.observer.lock().last_ids().1 + 1;
         let session = || Session::open(&self.world, &self.process, FOR_EVER);
         // A writer that hangs with a batch open must not keep the next one out.
         let _stalled = match id % 2 {
-            0 => Some(session()?.stall(id, &Batch { rows: vec![(0, 2)], ..batch })),
+            0 => Some(session()?.stall(id, &credit(2))),
             _ => None,
         };
         sleep(Duration::from_millis(50)).await;
-        let last = session()?.submit(id, None, batch).1.await;
-        let Outcome::Saved { batch: head, .. } = last else { bail!("the last batch: {last:?}") };
-        ensure!(now() <= calm + HEALING, "a batch took until {:?} after the faults", now() - calm);
-        while let Err(lacking) = self.is_whole(head).await {
+        let last = session()?.submit(id, None, credit(1)).1.await;
+        let Outcome::Saved { batch: head, .. } = last else { return Ok(()) };
+        while let Err(lacking) = self.ask_for_everything(head).await {
             tracing::warn!("not yet whole: {lacking:#}");
-            ensure!(now() < storm + RECOVERY - Duration::from_secs(5), "no recovery: {lacking:#}");
+            if now() > storm + RECOVERY {
+                break;
+            }
             sleep(Duration::from_millis(500)).await;
         }
         Ok(())
     }
 
-    async fn is_whole(&self, head: u64) -> Result<()> {
+    /// Fails at the first thing that is not given yet. The checker judges what was.
+    async fn ask_for_everything(&self, head: u64) -> Result<()> {
         let cluster = self.process.cluster()?;
-        let trust = cluster.trust()?;
+        let (trust, servers) = (cluster.trust()?, cluster.proof_servers()?);
+        let ledgers = cluster.transport()?.peers(Role::Ledger);
+        self.note(Event::Trust(serde_json::to_string(&trust)?));
+        // Relays are left out, since their archives may be too small for every header.
+        self.note(Event::Members(Members {
+            at: micros(now()),
+            ledgers: ledgers.iter().map(|ledger| ledger.name().into()).collect(),
+            provers: servers.iter().map(|(name, _)| name.clone()).collect(),
+            ..Members::default()
+        }));
         for node in self.status().await? {
             ensure!((node.state, node.batch) == (State::Ready, Some(head)), "at {head}: {node:?}");
         }
-        for ledger in cluster.transport()?.peers(Role::Ledger) {
+        for ledger in ledgers {
             let joined = ledger.get("/v1/headers?from=0&count=4096").bytes(2 << 20).await?;
-            let headers = SignedHeader::decode_joined(&joined)?;
-            ensure!(headers.len() as u64 == head + 1, "{} lacks headers", ledger.name());
-            self.world.record.lock().read_headers(&joined);
+            let headers = (joined.len() / SIGNED_HEADER_BYTES) as u64;
+            self.world.observer.lock().read_headers(&joined);
+            self.note(Event::Archive(Archive { node: ledger.name().into(), headers }));
+            ensure!(headers > head, "{} lacks headers", ledger.name());
         }
-        for (_, server) in &cluster.proof_servers()? {
+        for (name, server) in &servers {
             for batch in (head + 1).saturating_sub(self.world.shape.window)..=head {
                 let stale =
-                    prove(&self.world, server, Some(batch), (0..ENTRIES.len()).collect()).await;
-                ensure!(!stale.with_context(|| format!("{} at {batch}", server.url()))?, "stale");
+                    prove(&self.world, name, server, Some(batch), (0..SLOTS).collect()).await;
+                ensure!(!stale.with_context(|| format!("{name} at {batch}"))?, "stale");
             }
-            let names = trust
-                .auditors
-                .iter()
-                .filter(|it| it.last_batch.is_none())
-                .map(|auditor| &auditor.name);
-            let everyone = BTreeSet::from_iter(names).len();
-            let trusted = trust.check(&server.root(Some(head), 0, Duration::ZERO).await?)?;
-            ensure!(trusted.cosigners == everyone, "{} lacks cosignatures", server.url());
+            let attested = server.root(Some(head), 0, Duration::ZERO).await?;
+            let (prover, json) = (name.clone(), serde_json::to_string(&attested)?);
+            self.note(Event::Attested(Attested { prover, at: micros(now()), batch: head, json }));
+            let mut auditors = trust.auditors.iter().filter(|it| it.last_batch.is_none());
+            let has_cosigned = |key| attested.cosignatures.iter().any(|it| it.auditor == key);
+            ensure!(auditors.all(|it| has_cosigned(it.key)), "{name} lacks cosignatures");
         }
         Ok(())
     }
@@ -236,24 +263,24 @@ impl Users {
 /// Gives whether the answer was stale.
 pub async fn prove(
     world: &World,
+    name: &str,
     server: &ProofServer,
     batch: Option<u64>,
-    entries: Vec<usize>,
+    slots: Vec<Slot>,
 ) -> Result<bool, FetchError> {
-    let (asked_at, tags) = (now(), entries.iter().map(|&entry| ENTRIES[entry].tag).collect());
+    let (asked_at, Setup { books, secret, .. }) = (now(), &world.setup);
+    let tags = slots.iter().map(|&slot| Tag(tag_of(books, secret, slot))).collect();
     let answer = server.fetch(&ProofRequest { batch, tags }).await;
-    if let (Some(batch), Err(FetchError::TooOld { .. })) = (batch, &answer) {
-        let record = &mut *world.record.lock();
-        record.too_old.push((batch, record.head()));
-    }
-    let answer = answer?;
-    let stale = answer.stale;
-    world.record.lock().proofs.push(Proved {
-        asked_at,
-        answered_at: now(),
-        asked_batch: batch,
-        entries,
-        answer,
-    });
-    Ok(stale)
+    let reply = match &answer {
+        Ok(answer) => Reply::Raw(answer.encode()),
+        Err(FetchError::TooOld(words)) => Reply::Refused(410, words.clone()),
+        Err(FetchError::NotYet(words)) => Reply::Refused(404, words.clone()),
+        Err(FetchError::Unavailable(words)) => Reply::Refused(503, words.clone()),
+        Err(FetchError::Failed(error)) => {
+            error.status().map_or(Reply::Silence, |it| Reply::Refused(it.into(), error.to_string()))
+        }
+    };
+    let (prover, span) = (name.to_owned(), since(asked_at));
+    world.observer.lock().asks.push(Ask { prover, slots, batch, catch_up: false, span, reply });
+    Ok(answer?.stale)
 }

@@ -10,15 +10,16 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rootbook_books::{Dump, Loading};
+use rootbook_checker::record::{Event, Members, Setup};
 use rootbook_rpc::Role;
 
 use crate::Mode;
-use crate::books::{Books, GENESIS_ENTRIES};
+use crate::books::{Genesis, draw_books};
 use crate::folders::Tampered;
-use crate::machine::Machine;
+use crate::machine::{EPOCH_MS, Machine};
+use crate::observer::SharedObserver;
 use crate::operator::Notebook;
 use crate::process::Process;
-use crate::record::SharedRecord;
 use crate::shape::Shape;
 use crate::spool::Waiting;
 use crate::volumes::Volumes;
@@ -33,8 +34,8 @@ pub const USERS: &str = "users";
 
 pub struct World {
     pub shape: Shape,
-    pub genesis: Books,
-    pub record: SharedRecord,
+    pub setup: Setup,
+    pub observer: SharedObserver,
     pub tampered: Tampered,
     pub notebook: Mutex<Notebook>,
     pub spooled: Mutex<Waiting>,
@@ -49,14 +50,23 @@ impl World {
         let shape = if mode.ranges { shape.split_by_range(random) } else { shape };
         let shape = if mode.workers { shape.split_ledger(random) } else { shape };
         let shape = if mode.members { shape.with_changing_members() } else { shape };
-        let held = [0, 1, GENESIS_ENTRIES][random.random_range(0..3)];
-        let genesis = Books((0..held).map(|entry| (entry, 1000)).collect());
-        let (record, tampered, notebook, spooled, processes, volumes) = Default::default();
+        let books = draw_books(random);
+        let setup = Setup {
+            began_ms: EPOCH_MS,
+            books,
+            secret: books.secret(),
+            trust: String::new(),
+            window: shape.window,
+            is_simulated: true,
+            reads_archives: false,
+            takes_copies: false,
+        };
+        let (observer, tampered, notebook, spooled, processes, volumes) = Default::default();
         let random = Mutex::new(SmallRng::from_rng(random));
-        let world = Self {
+        let mut world = Self {
             shape,
-            genesis,
-            record,
+            setup,
+            observer,
             tampered,
             notebook,
             spooled,
@@ -66,17 +76,18 @@ impl World {
         };
 
         let operator = world.add(OPERATOR, Role::Exchange);
-        let (platform, dump) =
-            (Arc::new(operator.machine.clone()), Dump::Generated(&world.genesis));
+        let platform = Arc::new(operator.machine.clone());
         rootbook_admin::init_on(
             platform,
             Path::new(CLUSTER),
-            &shape.plan(),
-            dump,
+            &shape.plan(books.secret()),
+            Dump::Generated(&Genesis(books)),
             Loading::default(),
         )?;
         let cluster = operator.cluster()?;
-        world.record.lock().ledger_keys.push(cluster.trust()?.ledger_keys[0].key);
+        world.setup.trust = serde_json::to_string(&cluster.trust()?)?;
+        world.observer.lock().events.extend([Event::Began(0), Event::Members(Members::default())]);
+        world.observer.lock().ledger_keys.push(cluster.trust()?.ledger_keys[0].key);
         for member in cluster.roster()?.members().iter().filter(|it| it.role != Role::Exchange) {
             // The operator gets the first turn.
             world.add_node(&member.name, member.role)?.life.lock().down_until =
@@ -105,7 +116,7 @@ impl World {
     /// One that nothing starts or strikes.
     pub fn process(&self, name: &str, role: Role) -> Process {
         let seed = self.random.lock().random();
-        let machine = Machine::new(name, seed, self.record.clone(), self.volumes.clone());
+        let machine = Machine::new(name, seed, self.observer.clone(), self.volumes.clone());
         Process { name: name.to_owned(), role, machine, life: Mutex::default() }
     }
 
@@ -130,7 +141,7 @@ impl World {
     pub fn read_ledger_disks(&self) {
         for node in self.nodes().iter().filter(|node| node.role == Role::Ledger) {
             let files = node.disk(|disk| disk.image().0);
-            files.values().for_each(|contents| self.record.lock().read_headers(contents));
+            files.values().for_each(|contents| self.observer.lock().read_headers(contents));
         }
     }
 }

@@ -15,11 +15,11 @@ use tokio::task::block_in_place;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::books;
 use crate::clients::{Clients, Rates};
 use crate::faults::{Kind, Stage, Storm};
 use crate::local::Shape;
 use crate::recorder::Recorder;
-use crate::workload::Workload;
 
 #[derive(clap::Args)]
 pub struct Torture {
@@ -91,8 +91,8 @@ impl Torture {
         };
         let max_rows = cluster.max_rows()?;
         ensure!(rates.rows <= max_rows, "--changes: this ledger takes at most {max_rows} rows");
-        let workload = block_in_place(|| Workload::read(cluster.path()))?;
-        Ok(Arc::new(Clients::new(cluster, Recorder::open(record, cluster)?, workload, rates)?))
+        let recorder = Recorder::open(record, cluster, books::read(cluster.path())?)?;
+        Ok(Arc::new(Clients::new(cluster, recorder, rates)?))
     }
 
     async fn torture(&self, json: bool) -> Result<ExitCode> {
@@ -192,7 +192,7 @@ fn seconds(count: u32) -> Duration {
 }
 
 fn check(record: &Path, json: bool) -> Result<ExitCode> {
-    let report = block_in_place(|| rootbook_checker::check(record, &Workload::read(record)?))?;
+    let report = block_in_place(|| rootbook_checker::check_folder(record))?;
     let mut out = std::io::stdout();
     if json {
         writeln!(out, "{}", serde_json::to_string(&report)?)?;

@@ -4,13 +4,13 @@
 //! strike its processes, links and disks. Then `rootbook_checker` holds the record against the
 //! promises in `docs/guarantees.md`.
 
+mod books;
 mod clients;
 mod command;
 mod faults;
 mod local;
 mod recorder;
 mod sabotage;
-mod workload;
 
 pub use command::Torture;
 pub use sabotage::Sabotaged;

@@ -7,8 +7,9 @@ use anyhow::Result;
 use fastrand::Rng;
 use rootbook_admin::{Cluster, Plan};
 use rootbook_books::Loading;
-use rootbook_load::{Exchange, found};
+use rootbook_load::found;
 use rootbook_rpc::Role;
+use rootbook_workload::Books;
 
 /// With these, a minute sees the folds, trims and scrubs that the defaults spread over an hour.
 const HURRIED_REPLICA: &str = "
@@ -59,7 +60,7 @@ impl Shape {
             max_rows: max_rows.max(Plan::default().max_rows),
             ..Plan::default()
         };
-        found(path, &Exchange::new(self.entries, random.u64(..)), &plan, Loading::default())?;
+        found(path, &Books::new(self.entries, random.u64(..)), &plan, Loading::default())?;
         let (cluster, is_hurried) = (Cluster::open(path)?, random.u8(..4) > 0);
         for member in cluster.roster()?.members().iter().filter(|_| is_hurried) {
             let settings = match member.role {

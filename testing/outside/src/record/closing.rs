@@ -3,6 +3,9 @@
 use std::{collections::BTreeSet, fs::File, sync::Arc};
 
 use anyhow::Result;
+use rootbook_checker::record::{Archive, Event, Hex, Kept, Purpose};
+use rootbook_checker::spec::{Cosignature, SIGNED_HEADER_BYTES, WINDOW};
+use rootbook_workload::Slot;
 use serde_json::Value;
 use tokio::task::JoinSet;
 
@@ -11,32 +14,29 @@ use super::{
     exchange::Exchange,
     http::Server,
     pause,
-    users::{self, Question},
+    users::{self, Wanted},
     wall_clock_ms, watch,
 };
-use crate::{
-    books::{self, Entry},
-    event::{Event, Kept, Purpose},
-    spec::{Cosignature, SIGNED_HEADER_BYTES, WINDOW},
-};
+use crate::books;
 
 pub async fn inspect(run: &Arc<Run>, exchange: Exchange) -> Result<()> {
     let newest = run.newest();
     let mut auditor_count = 0;
     until(run, async || {
-        let status = commands::run(run, Purpose::Status).await.unwrap_or_default();
-        let Some(nodes) = status["nodes"].as_array() else { return false };
-        auditor_count = nodes.iter().filter(|node| node["role"] == "auditor").count();
-        nodes.iter().all(|node| node["state"] == "ready" && node["batch"] == newest)
+        let Some(nodes) = commands::status(run).await else { return false };
+        auditor_count = nodes.iter().filter(|node| node.role == "auditor").count();
+        nodes.iter().all(|node| node.is_ready_at(newest))
     })
     .await;
     let members = run.members();
     until(run, async || members.have_spread(run).await).await;
-    for hub in members.hubs() {
-        until(run, async || history(run, hub, newest).await).await;
+    for node in members.feed_servers() {
+        until(run, async || history(run, node, newest).await).await;
     }
-    let archives: JoinSet<_> =
-        members.hubs().map(|hub| archive(run.clone(), hub.clone(), auditor_count)).collect();
+    let archives: JoinSet<_> = members
+        .feed_servers()
+        .map(|node| archive(run.clone(), node.clone(), auditor_count))
+        .collect();
     for prover in &members.provers {
         let is_whole = |attested: Value| {
             attested["cosignatures"].as_array().is_some_and(|all| all.len() >= auditor_count)
@@ -44,9 +44,9 @@ pub async fn inspect(run: &Arc<Run>, exchange: Exchange) -> Result<()> {
         until(run, async || watch::attested(run, prover, newest).await.is_some_and(is_whole)).await;
         for batch in (newest.saturating_sub(WINDOW - 1)..=newest).chain(run.pins()) {
             until(run, async || {
-                let entries = (0..64).map(|_| Entry(fastrand::u32(..run.entry_count))).collect();
-                let question = Question { entries, batch: Some(batch), catch_up: false };
-                users::ask(run, prover, question).await.1
+                let slots = (0..64).map(|_| fastrand::u32(..run.books.slots())).collect();
+                let wanted = Wanted { slots, batch: Some(batch), catch_up: false };
+                users::ask(run, prover, wanted).await.1
             })
             .await;
         }
@@ -61,31 +61,34 @@ async fn until(run: &Run, mut is_done: impl AsyncFnMut() -> bool) {
     }
 }
 
-async fn history(run: &Run, hub: &Server, newest: u64) -> bool {
+async fn history(run: &Run, node: &Server, newest: u64) -> bool {
     let mut headers = Vec::new();
     loop {
         let from = (headers.len() / SIGNED_HEADER_BYTES) as u64;
-        match hub.get(&format!("/v1/headers?from={from}&count=4096"), 5000).await {
+        match node.get(&format!("/v1/headers?from={from}&count=4096"), 5000).await {
             Ok(more) if !more.is_empty() => headers.extend(more),
             _ => {
-                run.tell(Event::History { hub: hub.name.clone(), headers });
+                for signed in headers.chunks(SIGNED_HEADER_BYTES) {
+                    run.tell_header(&node.name, run.now(), signed);
+                }
+                run.tell(Event::Archive(Archive { node: node.name.clone(), headers: from }));
                 return from > newest;
             }
         }
     }
 }
 
-/// Asks one hub for a slice and the cosignatures of every batch, newest first.
-async fn archive(run: Arc<Run>, hub: Arc<Server>, auditor_count: usize) {
+/// Asks one feed server for a slice and the cosignatures of every batch, newest first.
+async fn archive(run: Arc<Run>, node: Arc<Server>, auditor_count: usize) {
     let newest = run.newest();
-    let is_relay = run.members().relays.iter().any(|relay| relay.name == hub.name);
+    let is_relay = run.members().relays.iter().any(|relay| relay.name == node.name);
     let must_keep_all = is_relay && !run.options.no_copies;
     let mut latest = Vec::new();
     for batch in (1..=newest).rev() {
         let kept = loop {
-            let kept = kept(&hub, batch).await;
+            let kept = kept(&node, batch).await;
             let is_whole = if batch == newest {
-                latest.clone_from(&kept.cosignatures);
+                latest.clone_from(&kept.cosignatures.0);
                 let signers: BTreeSet<_> = Cosignature::all_in(&latest).map(|it| it.key).collect();
                 kept.has_delta && signers.len() >= auditor_count
             } else if kept.has_delta {
@@ -102,12 +105,15 @@ async fn archive(run: Arc<Run>, hub: Arc<Server>, auditor_count: usize) {
     }
 }
 
-async fn kept(hub: &Server, batch: u64) -> Kept {
-    let get = async |path: String| hub.get(&path, 2000).await;
+async fn kept(node: &Server, batch: u64) -> Kept {
+    let get = async |path: String| node.get(&path, 2000).await;
     Kept {
-        hub: hub.name.clone(),
+        node: node.name.clone(),
         batch,
-        cosignatures: get(format!("/v1/cosignatures/{batch}")).await.unwrap_or_default().into(),
+        cosignatures: Hex(get(format!("/v1/cosignatures/{batch}"))
+            .await
+            .unwrap_or_default()
+            .into()),
         has_delta: get(format!("/v1/batches/{batch}/blind/0")).await.is_ok(),
     }
 }
@@ -119,8 +125,8 @@ async fn audit_the_books(run: &Run, exchange: Exchange) -> Result<()> {
     let totals = [Purpose::Totals(stated), Purpose::VerifyTotals(stated)];
     let mut past = vec![Purpose::RebuildAt { time_ms: late_in_the_load(run) }];
     for &batch in pins.iter().skip(1) {
-        let entry = Entry(fastrand::u32(..run.entry_count));
-        past.extend([Purpose::PinAgain(batch), Purpose::ProvePinned(entry, batch)]);
+        let slot = fastrand::u32(..run.books.slots());
+        past.extend([Purpose::PinAgain(batch), Purpose::ProvePinned(slot, batch)]);
     }
     let kept = *run.kept_receipts.lock().expect("no holder panics");
     past.extend(kept.into_iter().flatten().map(Purpose::VerifyReceipt));
@@ -135,8 +141,8 @@ async fn take_copies(run: &Run, exchange: Exchange) -> Result<()> {
     let Exchange { mut balances, last_id, .. } = exchange;
     let falsified = balances.iter().position(|balance| *balance > 0).unwrap_or(0);
     balances[falsified] += 1;
-    books::dump(&balances, File::create(commands::dump_path(run))?)?;
-    let reconcile = Purpose::Reconcile { id: last_id, falsified: Entry(falsified as u32) };
+    books::dump(&run.books, &balances, File::create(commands::dump_path(run))?)?;
+    let reconcile = Purpose::Reconcile { id: last_id, falsified: falsified as Slot };
     let backup = [Purpose::Backup, Purpose::VerifyBackup];
     tokio::join!(commands::run(run, reconcile), in_turn(run, &backup));
     Ok(())

@@ -9,14 +9,12 @@ use std::{
 };
 
 use anyhow::Result;
+use rootbook_checker::record::{Command, Event, NodeStatus, Purpose, Status};
+use rootbook_workload::Slot;
 use serde_json::Value;
 use tokio::{io::AsyncReadExt, process, time::timeout};
 
 use super::{Run, pause};
-use crate::{
-    books::Entry,
-    event::{Command, Event, Purpose},
-};
 
 const LEAST_LIMIT_MS: u64 = 300_000;
 
@@ -24,8 +22,8 @@ pub fn dump_path(run: &Run) -> PathBuf {
     run.options.record.join("dump.csv")
 }
 
-fn receipt_path(run: &Run, entry: Entry) -> PathBuf {
-    run.options.record.join(format!("receipt-{}.json", entry.0))
+fn receipt_path(run: &Run, slot: Slot) -> PathBuf {
+    run.options.record.join(format!("receipt-{}.json", slot))
 }
 
 /// Gives the command's JSON, if it succeeded.
@@ -57,20 +55,41 @@ async fn execute(mut command: process::Command, limit_ms: u64) -> Result<(Option
     Ok((child.wait().await?.code(), String::from_utf8(output)?))
 }
 
+fn rootbook(run: &Run) -> process::Command {
+    let mut command = process::Command::new(&run.options.rootbook);
+    command.arg("--json").env("ROOTBOOK_CLUSTER", &run.options.cluster);
+    command
+}
+
+/// It prints every node even when it fails for some of them.
+pub async fn status(run: &Run) -> Option<Vec<NodeStatus>> {
+    let (began, mut command) = (run.now(), rootbook(run));
+    command.arg("status");
+    let (_, output) = execute(command, LEAST_LIMIT_MS).await.ok()?;
+    let mut printed: Value = serde_json::from_str(&output).ok()?;
+    let nodes: Vec<_> = serde_json::from_value(printed["nodes"].take()).ok()?;
+    run.tell(Event::Status(Status { span: run.since(began), nodes: nodes.clone() }));
+    Some(nodes)
+}
+
 pub fn command_line(run: &Run, purpose: Purpose) -> process::Command {
     let options = &run.options;
     let file = |name| options.record.join(name);
     let trust = options.cluster.join("trust.json");
-    let mut command = process::Command::new(&options.rootbook);
-    command.arg("--json").env("ROOTBOOK_CLUSTER", &options.cluster);
+    let mut command = rootbook(run);
     match purpose {
-        Purpose::Status => command.arg("status"),
-        Purpose::Prove(entry) => command.args(["prove", &entry.account(), &entry.asset()]),
-        Purpose::ProvePinned(entry, batch) => {
-            command.args(["prove", &entry.account(), &entry.asset(), "--batch", &batch.to_string()])
+        Purpose::Prove(slot) => {
+            command.args(["prove", &run.books.account(slot), run.books.asset(slot)])
         }
-        Purpose::VerifyReceipt(entry) => {
-            command.arg("verify").arg(receipt_path(run, entry)).arg("--trust").arg(trust)
+        Purpose::ProvePinned(slot, batch) => command.args([
+            "prove",
+            &run.books.account(slot),
+            run.books.asset(slot),
+            "--batch",
+            &batch.to_string(),
+        ]),
+        Purpose::VerifyReceipt(slot) => {
+            command.arg("verify").arg(receipt_path(run, slot)).arg("--trust").arg(trust)
         }
         Purpose::Drain { .. } => command.args(["spool", "drain", "--delete"]).arg(file("spool")),
         Purpose::Stream { after, .. } => command.args(["stream", "--after", &after.to_string()]),
@@ -103,27 +122,27 @@ pub fn command_line(run: &Run, purpose: Purpose) -> process::Command {
 
 pub async fn statuses(run: Arc<Run>) {
     loop {
-        self::run(&run, Purpose::Status).await;
+        status(&run).await;
         pause(1000).await;
     }
 }
 
 pub async fn receipts(run: Arc<Run>) {
-    // Entry 15 starts at zero, so both kinds are kept before any key changes.
-    let first = [Entry(0), Entry(15)].into_iter();
-    for entry in first.chain(iter::repeat_with(|| Entry(fastrand::u32(..run.entry_count)))) {
-        if let Some(receipt) = self::run(&run, Purpose::Prove(entry)).await {
-            keep_if_first(&run, entry, &receipt);
+    // Slot 15 starts at zero, so both kinds are kept before any key changes.
+    let first = [0, 15].into_iter();
+    for slot in first.chain(iter::repeat_with(|| fastrand::u32(..run.books.slots()))) {
+        if let Some(receipt) = self::run(&run, Purpose::Prove(slot)).await {
+            keep_if_first(&run, slot, &receipt);
         }
         pause(250).await;
     }
 }
 
-fn keep_if_first(run: &Run, entry: Entry, receipt: &Value) {
+fn keep_if_first(run: &Run, slot: Slot, receipt: &Value) {
     let mut kept = run.kept_receipts.lock().expect("no holder panics");
     let place = &mut kept[usize::from(receipt["balance"].is_null())];
-    if place.is_none() && fs::write(receipt_path(run, entry), receipt.to_string()).is_ok() {
-        *place = Some(entry);
+    if place.is_none() && fs::write(receipt_path(run, slot), receipt.to_string()).is_ok() {
+        *place = Some(slot);
     }
 }
 

@@ -8,18 +8,16 @@ use std::{
 
 use anyhow::Result;
 use fastrand::Rng;
+use rootbook_checker::record::{Answer, Ending, Event, Purpose, Submit, Way};
+use rootbook_checker::spec::sha256;
+use rootbook_workload::{Batch as Rows, Kind, Random};
 
 use super::{
-    Run, commands,
+    Run, commands, encoding,
     ledger::{Batch, Ledger, PATIENCE_MS},
     loiterer, pause,
     pipe::{self, Stop},
-    rfc3339, wire,
-};
-use crate::{
-    books::{self, Entry},
-    event::{Answer, Ending, Event, Purpose, Rows, Submit, Way},
-    spec::sha256,
+    rfc3339,
 };
 
 const ROWS_IN_A_SMALL_BATCH: u32 = 50;
@@ -36,6 +34,8 @@ pub struct Exchange {
     run: Arc<Run>,
     ledger: Ledger,
     random: Rng,
+    /// Draws the rows.
+    row_random: Random,
     pub balances: Vec<u128>,
     pub last_id: u64,
 }
@@ -56,7 +56,8 @@ enum Manner {
 impl Exchange {
     pub fn new(run: Arc<Run>, ledger: Ledger, balances: Vec<u128>) -> Self {
         let random = Rng::with_seed(run.options.seed);
-        Self { run, ledger, random, balances, last_id: 0 }
+        let row_random = Random::new(run.options.seed, rootbook_workload::Purpose::Batch, 0);
+        Self { run, ledger, random, row_random, balances, last_id: 0 }
     }
 
     /// Ticks that an outage held up are made good afterwards, as a backlog.
@@ -77,7 +78,10 @@ impl Exchange {
                 7 => Manner::Fickle(endings[tick / 8 % 4]),
                 _ => Manner::Patient,
             };
-            let mut batch = self.draw(self.run.options.changes, tick % 7 == 6);
+            let mut batch = self.draw(
+                self.run.options.changes,
+                if tick % 7 == 6 { Kind::Balances } else { Kind::Changes },
+            );
             batch.way = match tick % 11 {
                 0 | 6 => Way::Request,
                 2 | 8 => Way::Whole,
@@ -110,15 +114,15 @@ impl Exchange {
     }
 
     async fn save_new(&mut self, row_count: u32) -> Batch {
-        let batch = self.draw(row_count, false);
+        let batch = self.draw(row_count, Kind::Changes);
         self.save(batch, Manner::Patient).await
     }
 
     /// Sends batches until one is saved. Each has new rows, so that a rejected one would show.
     async fn save(&mut self, mut batch: Batch, mut manner: Manner) -> Batch {
-        let Rows { are_balances, ref rows } = batch.rows;
+        let Rows { kind, ref rows } = batch.rows;
         // A batch of changes names its first entry twice.
-        let row_count = (rows.len() as u32).saturating_sub((!are_balances).into());
+        let row_count = (rows.len() as u32).saturating_sub((kind == Kind::Changes).into());
         loop {
             let mut answer = self.send(&batch, manner).await;
             while matches!(answer, Answer::Unknown) && self.run.is_patient() {
@@ -129,14 +133,14 @@ impl Exchange {
                     self.ledger.submit(&batch, PATIENCE_MS).await.answer
                 };
             }
-            if matches!(answer, Answer::Saved { .. }) {
+            if answer.is_saved() {
                 self.book(&batch);
                 return batch;
             }
             if !self.run.is_patient() {
                 return batch;
             }
-            (batch, manner) = (self.draw(row_count, are_balances), Manner::Patient);
+            (batch, manner) = (self.draw(row_count, kind), Manner::Patient);
         }
     }
 
@@ -158,8 +162,10 @@ impl Exchange {
                     .answer;
             }
             Manner::Fickle(ending) => {
-                let other =
-                    Batch { id: batch.id, ..self.draw(self.run.options.changes / 5, false) };
+                let other = Batch {
+                    id: batch.id,
+                    ..self.draw(self.run.options.changes / 5, Kind::Changes)
+                };
                 loiterer::abandon(&self.run, &self.ledger, &other, ending).await;
             }
         }
@@ -169,13 +175,13 @@ impl Exchange {
     /// Overdraws, saves that id with other rows, and sends what had been pipelined behind the first.
     async fn overdraw(&mut self) {
         let batch = self.draw_overdraft();
-        let Submit { answer, ticket, .. } = self.ledger.submit(&batch, PATIENCE_MS).await;
+        let Submit { answer, attempts, .. } = self.ledger.submit(&batch, PATIENCE_MS).await;
         let saved = self.save_new(ROWS_IN_A_SMALL_BATCH).await;
-        if matches!(answer, Answer::Rejected { .. }) && saved.id == batch.id {
-            let orphan = self.draw(ROWS_IN_A_SMALL_BATCH, false);
+        if answer.is_rejected() && saved.id == batch.id {
+            let orphan = self.draw(ROWS_IN_A_SMALL_BATCH, Kind::Changes);
             // A file cannot be pipelined.
             let way = if orphan.way == Way::File { Way::Request } else { orphan.way };
-            let orphan = Batch { behind: Some(ticket), is_faulty: true, way, ..orphan };
+            let orphan = Batch { behind: Some(attempts.ticket), is_faulty: true, way, ..orphan };
             self.ledger.submit(&orphan, PATIENCE_MS).await;
         }
     }
@@ -196,7 +202,7 @@ impl Exchange {
             id: self.last_id + 1,
             way: Way::Streamed,
             open_ms: self.random.u64(..self.run.options.period_ms / 10),
-            ..self.draw(self.run.options.changes / 10, false)
+            ..self.draw(self.run.options.changes / 10, Kind::Changes)
         };
         let (one, other) = (draw(), draw());
         let (first, second) = tokio::join!(self.insist(&one), self.insist(&other));
@@ -210,14 +216,14 @@ impl Exchange {
         while self.run.is_patient() {
             match self.ledger.submit(batch, PATIENCE_MS).await.answer {
                 Answer::Unknown => {}
-                answer => return matches!(answer, Answer::Saved { .. }),
+                answer => return answer.is_saved(),
             }
         }
         false
     }
 
     async fn skip_a_batch(&mut self) {
-        let Batch { id, rows, way, .. } = self.draw(ROWS_IN_A_SMALL_BATCH, false);
+        let Batch { id, rows, way, .. } = self.draw(ROWS_IN_A_SMALL_BATCH, Kind::Changes);
         self.ledger.submit(&out_of_turn(id + 1_000_000, rows, way), PATIENCE_MS).await;
     }
 
@@ -231,11 +237,11 @@ impl Exchange {
         fs::create_dir_all(&spool)?;
         for (batch, submit) in self.book_a_burst(BATCHES_IN_A_SPOOL, Way::Spool) {
             let name = format!("{}.after-{}.csv", batch.id, batch.after);
-            let csv = wire::csv(&batch.rows);
+            let csv = encoding::csv(&self.run.books, &batch.rows);
             let digest = hex::encode(sha256(&[csv.as_bytes()]));
             fs::write(
                 spool.join(format!("{name}.sha256")),
-                format!("# closed-at {}\n{digest}\n", rfc3339(submit.closed_ms)),
+                format!("# closed-at {}\n{digest}\n", rfc3339(submit.latest_ms)),
             )?;
             fs::write(spool.join(name), csv)?;
         }
@@ -251,10 +257,10 @@ impl Exchange {
             self.book_a_burst(BATCHES_IN_A_PIPE, Way::Pipe).into_iter().unzip();
         let faulty = match stop {
             Stop::Overdraft => self.draw_overdraft(),
-            _ => self.draw(ROWS_IN_A_SMALL_BATCH, false),
+            _ => self.draw(ROWS_IN_A_SMALL_BATCH, Kind::Changes),
         };
         // Balances are sound whatever comes before them.
-        let last = self.draw(ROWS_IN_A_SMALL_BATCH, true);
+        let last = self.draw(ROWS_IN_A_SMALL_BATCH, Kind::Balances);
         let last = Batch { id: faulty.id + 1, after: faulty.id, ..last };
         let saved = pipe::run(&self.run, &mut self.random, &submits, stop, [faulty, last]).await?;
         // They are booked, so the run could not go on without those that the command gave up on.
@@ -270,8 +276,8 @@ impl Exchange {
         let book = |place| {
             let row_count =
                 if place == 0 { self.run.options.changes } else { ROWS_IN_A_SMALL_BATCH };
-            let batch = Batch { way, ..self.draw(row_count, false) };
-            let submit = Submit { is_closed: true, ..batch.begin(&self.run) };
+            let batch = Batch { way, ..self.draw(row_count, Kind::Changes) };
+            let submit = Submit { closed_at: Some(self.run.now()), ..batch.begin(&self.run) };
             self.book(&batch);
             self.run.tell(Event::Submit(submit.clone()));
             (batch, submit)
@@ -284,50 +290,29 @@ impl Exchange {
     }
 
     fn draw_overdraft(&mut self) -> Batch {
-        let mut batch = Batch { is_faulty: true, ..self.draw(ROWS_IN_A_SMALL_BATCH, false) };
-        let row = self.random.usize(..batch.rows.rows.len());
-        let entry = batch.rows.rows[row].0;
-        batch.rows.rows[row].1 -= self.balances[entry.index()] as i128 + (1 << 100);
+        let mut batch =
+            Batch { is_faulty: true, ..self.draw(ROWS_IN_A_SMALL_BATCH, Kind::Changes) };
+        batch.rows.overdraw(&mut self.row_random);
         batch
     }
 
     /// Updates, inserts and deletes that the books can bear, under an id that sometimes skips one.
-    fn draw(&mut self, row_count: u32, are_balances: bool) -> Batch {
-        let entry_count = self.run.entry_count;
-        let first = self.random.u32(..entry_count);
-        let step = self.random.u32(1..=entry_count / row_count.max(1));
-        let entries = (0..row_count).map(|row| Entry((first + row * step) % entry_count));
-        let mut rows: Vec<_> = entries
-            .map(|entry| {
-                let old = self.balances[entry.index()] as i128;
-                let new = match self.random.u8(..15) {
-                    0 => 0,
-                    // Round amounts are packed in another way.
-                    1 => old + 10i128.pow(self.random.u32(..20)),
-                    _ => books::amount(&mut self.random) as i128,
-                };
-                (entry, if are_balances { new } else { new - old })
-            })
-            .collect();
-        if let (false, Some(&(entry, _))) = (are_balances, rows.first()) {
-            // Only the net change counts, so this debit is no overdraft.
-            rows[0].1 -= 1 << 90;
-            rows.push((entry, 1 << 90));
-        }
-        if !rows.is_empty() {
-            let touched = rows.iter().take(1000).map(|row| row.0).collect();
+    fn draw(&mut self, row_count: u32, kind: Kind) -> Batch {
+        let rows = Rows::affordable(&self.balances, row_count, kind, &mut self.row_random);
+        if !rows.rows.is_empty() {
+            let touched = rows.rows.iter().take(1000).map(|row| row.0).collect();
             *self.run.touched.lock().expect("no holder panics") = touched;
         }
         let id = self.last_id + if self.random.u8(..10) == 0 { 2 } else { 1 };
         self.run.drawn_id.store(id, Ordering::Relaxed);
-        let batch = out_of_turn(id, Rows { are_balances, rows }, self.any_way());
+        let batch = out_of_turn(id, rows, self.any_way());
         Batch { after: self.last_id, is_faulty: false, ..batch }
     }
 
     fn book(&mut self, batch: &Batch) {
-        for &(entry, amount) in &batch.rows.rows {
-            let balance = &mut self.balances[entry.index()];
-            let old = if batch.rows.are_balances { 0 } else { *balance };
+        for &(slot, amount) in &batch.rows.rows {
+            let balance = &mut self.balances[slot as usize];
+            let old = if batch.rows.kind == Kind::Balances { 0 } else { *balance };
             *balance = old.wrapping_add_signed(amount);
         }
         self.last_id = batch.id;
@@ -344,10 +329,10 @@ pub async fn probe_fences(run: Arc<Run>, ledger: Ledger) {
         }
         pause(200).await;
         let way = WAYS[fastrand::usize(..WAYS.len())];
-        let batch = out_of_turn(id, Rows { are_balances: false, rows: Vec::new() }, way);
+        let batch = out_of_turn(id, Rows { kind: Kind::Changes, rows: Vec::new() }, way);
         let Submit { answer, attempts, .. } = ledger.submit(&batch, PATIENCE_MS).await;
         // A call that may yet arrive would excuse every later `fenced` for this id.
-        if attempts > 1 || matches!(answer, Answer::Unknown) {
+        if attempts.count > 1 || matches!(answer, Answer::Unknown) {
             id += 2;
         }
     }

@@ -1,4 +1,4 @@
-//! A client of the ledger, as "Submitting with safe retries" in `docs/ledger-api.md` lays down.
+//! A client of the ledger, as "Submitting with safe retries" in the manual lays down.
 
 use std::{
     sync::{
@@ -11,8 +11,10 @@ use std::{
 use anyhow::Result;
 use http_body_util::{Channel, Either};
 use hyper::{Request, http::request::Builder};
+use rootbook_checker::record::{self, Answer, Event, Garbled, Hex, Question, Submit, Way};
+use rootbook_workload::Batch as Rows;
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::json;
 use tokio::{
     sync::mpsc,
     time::{sleep_until, timeout},
@@ -20,11 +22,10 @@ use tokio::{
 
 use super::{
     Run,
+    encoding::{self, Frames},
     http::{BINARY, Body, JSON, Reply, Server, whole},
     pause, wall_clock_ms,
-    wire::{self, Frames},
 };
-use crate::event::{Answer, Event, Garbled, Rows, Submit, Way};
 
 pub const PATIENCE_MS: u64 = 30_000;
 const SILENCE_MS: u64 = 20_000;
@@ -78,22 +79,16 @@ struct Held {
 impl Batch {
     /// The record of a submit that has heard nothing yet.
     pub fn begin(&self, run: &Run) -> Submit {
+        let (rows, now) = (record::Rows::Listed(self.rows.clone()), run.now());
+        let closed_ms = wall_clock_ms() + self.open_ms;
         Submit {
-            id: self.id,
-            after: self.after,
             way: self.way,
-            is_closed: false,
             follows_rejected: self.behind.is_some(),
             is_faulty: self.is_faulty,
-            rows: self.rows.clone(),
-            closed_ms: wall_clock_ms() + self.open_ms,
-            ticket: 0,
-            term: 0,
-            met_new_leader: false,
-            attempts: 0,
-            resumed_in: None,
-            span: run.since(run.now()),
-            answer: Answer::Unknown,
+            earliest_ms: closed_ms,
+            latest_ms: closed_ms,
+            span: run.since(now),
+            ..Submit::new(run.next_call(), self.id, Some(self.after), rows, now)
         }
     }
 }
@@ -110,7 +105,7 @@ impl Ledger {
             timeout(Duration::from_millis(patience_ms), attempts).await.unwrap_or(Answer::Unknown);
         submit.span.ended = self.run.now();
         self.run.tell(Event::Submit(submit.clone()));
-        self.heed(&submit.answer, submit.span.ended - submit.span.began).await;
+        pause_if_rejected(&submit.answer, submit.span.ended - submit.span.began).await;
         submit
     }
 
@@ -121,10 +116,11 @@ impl Ledger {
             let leader = self.find_leader(id, 0).await;
             let Ticket { ticket, term, .. } = leader.ticket;
             let (path, mut parts) = match batch.way {
-                Way::Whole | Way::Streamed => {
-                    ("/v1/batches", Frames::cut(batch).parts(batch, ticket, term, wall_clock_ms()))
-                }
-                _ => ("/v1/submit", wire::request(batch, ticket, term).into()),
+                Way::Whole | Way::Streamed => (
+                    "/v1/batches",
+                    Frames::cut(&self.run.books, batch).parts(batch, ticket, term, wall_clock_ms()),
+                ),
+                _ => ("/v1/submit", encoding::request(&self.run.books, batch, ticket, term).into()),
             };
             let mut bytes: Vec<_> =
                 parts.iter_mut().skip(is_in_rows.into()).step_by(2).flatten().collect();
@@ -135,7 +131,8 @@ impl Ledger {
         if let Ok(Some(Reply { status, body })) =
             timeout(Duration::from_millis(PATIENCE_MS), sending).await
         {
-            self.run.tell(Event::Garbled(Garbled { id, is_in_rows, status, body: body.into() }));
+            let (at, body) = (self.run.now(), String::from_utf8_lossy(&body).into());
+            self.run.tell(Event::Garbled(Garbled { id, at, is_in_rows, status, body }));
         }
     }
 
@@ -146,7 +143,7 @@ impl Ledger {
                 let leader = self.find_leader(id, 0).await;
                 let body = whole(json!({ "id": id }).to_string());
                 let reply = self.call_leader(&leader, id, post("/v1/outcome", JSON), body);
-                match reply.await.as_ref().and_then(read_answer) {
+                match reply.await.as_ref().and_then(|reply| self.read_answer(reply)) {
                     Some(answer) => return answer,
                     None => pause(20).await,
                 }
@@ -155,23 +152,37 @@ impl Ledger {
         let answer =
             timeout(Duration::from_millis(PATIENCE_MS), asking).await.unwrap_or(Answer::Unknown);
         let span = self.run.since(began);
-        self.run.tell(Event::Outcome { id, span, answer: answer.clone() });
-        self.heed(&answer, span.ended - began).await;
+        self.run.tell(Event::Question(Question {
+            call: self.run.next_call(),
+            id,
+            about: None,
+            span,
+            answer: answer.clone(),
+        }));
+        pause_if_rejected(&answer, span.ended - began).await;
         answer
     }
 
-    async fn heed(&self, answer: &Answer, took_us: u64) {
-        match answer {
-            Answer::Saved { batch, header, .. } => {
-                self.run.newest_batch.fetch_max(*batch, Ordering::Relaxed);
-                let mut seen = self.seen.lock().expect("no holder panics");
-                if *batch > seen.0 {
-                    *seen = (*batch, header.clone());
-                }
-            }
-            Answer::Rejected { .. } => pause((took_us / 1000).clamp(5, 250)).await,
-            Answer::Unknown => {}
+    /// A refusal, a body cut short and `retry` are all no answer.
+    fn read_answer(&self, reply: &Reply) -> Option<Answer> {
+        #[derive(Deserialize)]
+        #[serde(tag = "outcome", rename_all = "snake_case")]
+        enum Outcome {
+            Saved { batch: u64, root: Hex, header: Hex },
+            Rejected { reason: record::Reason },
         }
+        Some(match serde_json::from_slice(&reply.body).ok()? {
+            Outcome::Saved { batch, root, header } => {
+                self.run.tell_header("the leader", self.run.now(), &header);
+                self.run.newest_batch.fetch_max(batch, Ordering::Relaxed);
+                let mut seen = self.seen.lock().expect("no holder panics");
+                if batch > seen.0 {
+                    *seen = (batch, hex::encode(&*header));
+                }
+                Answer::Saved { batch, root }
+            }
+            Outcome::Rejected { reason } => Answer::Rejected(reason),
+        })
     }
 
     async fn attempt(&self, batch: &Batch, submit: &mut Submit) -> Answer {
@@ -179,22 +190,24 @@ impl Ledger {
         let Some(mut leader) = self.take_ticket(began, submit).await else {
             return Answer::Unknown;
         };
-        let frames = matches!(batch.way, Way::Whole | Way::Streamed).then(|| Frames::cut(batch));
+        let frames = matches!(batch.way, Way::Whole | Way::Streamed)
+            .then(|| Frames::cut(&self.run.books, batch));
         loop {
-            submit.attempts += 1;
+            submit.attempts.count += 1;
             let reply = match &frames {
                 Some(frames) => self.send_frames(&leader, batch, frames, began, submit).await,
                 None => self.send_in_one_piece(&leader, batch, submit).await,
             };
-            if let Some(answer) = reply.as_ref().and_then(read_answer) {
+            if let Some(answer) = reply.as_ref().and_then(|reply| self.read_answer(reply)) {
                 return answer;
             }
             if reply.as_ref().is_some_and(|reply| reply.status == 507) {
                 // A task of its own, so that the question is recorded even if we hang up.
                 let (ledger, id) = (self.clone(), batch.id);
                 let asking = tokio::spawn(async move { ledger.outcome(id).await });
-                if matches!(asking.await, Ok(Answer::Rejected { .. })) {
-                    return Answer::Rejected { code: "disk_full".into(), row: None };
+                if asking.await.is_ok_and(|answer| answer.is_rejected()) {
+                    let code = "disk_full".into();
+                    return Answer::Rejected(record::Reason { code, ..Default::default() });
                 }
             }
             pause(20).await;
@@ -214,15 +227,15 @@ impl Ledger {
         for _ in 0..SLOW_TICKETS {
             let leader = self.find_leader(submit.id, 0).await;
             let first = *first.get_or_insert(leader.ticket.ticket);
-            submit.ticket = match leader.ticket.fenced_ms_ago {
+            submit.attempts.ticket = match leader.ticket.fenced_ms_ago {
                 _ if submit.way == Way::BareFile => 0,
                 None => first,
                 Some(ago) if ago >= ms(leader.answered) => first,
                 Some(ago) if ago <= ms(leader.asked) + 4 => 0,
                 Some(_) => continue,
             };
-            submit.term = leader.ticket.term;
-            submit.met_new_leader = submit.term > known_term;
+            submit.attempts.term = leader.ticket.term;
+            submit.attempts.met_new_leader = submit.attempts.term > known_term;
             return Some(leader);
         }
         None
@@ -235,17 +248,22 @@ impl Ledger {
         submit: &mut Submit,
     ) -> Option<Reply> {
         let (request, body) = if batch.way == Way::Request {
-            let parts = wire::request(batch, submit.ticket, leader.ticket.term);
+            let parts = encoding::request(
+                &self.run.books,
+                batch,
+                submit.attempts.ticket,
+                leader.ticket.term,
+            );
             (post("/v1/submit", BINARY), parts.concat())
         } else {
-            let ticket = (batch.way == Way::File).then_some(submit.ticket);
+            let ticket = (batch.way == Way::File).then_some(submit.attempts.ticket);
             // JSON Lines cannot say that a batch has no rows.
             let is_csv = batch.id.is_multiple_of(2) || batch.rows.rows.is_empty();
-            let write = if is_csv { wire::csv } else { wire::json_lines };
-            (put(batch, ticket), write(&batch.rows).into())
+            let write = if is_csv { encoding::csv } else { encoding::json_lines };
+            (put(batch, ticket), write(&self.run.books, &batch.rows).into())
         };
-        submit.is_closed = true;
-        let request = request.header("rootbook-time", submit.closed_ms);
+        submit.closed_at.get_or_insert(self.run.now());
+        let request = request.header("rootbook-time", submit.latest_ms);
         self.call_leader(leader, batch.id, request, whole(body)).await
     }
 
@@ -262,14 +280,14 @@ impl Ledger {
         let held = held.as_ref().filter(|held| held.submit == hex::encode(frames.submit));
         let held_rows = held.map_or(0, |held| held.rows);
         if held_rows > 0 {
-            submit.resumed_in = Some(term);
+            submit.attempts.resumed_in = Some(term);
         }
         let count = frames.chunks.len() as u32;
         let (mut sender, body) = Channel::new(2);
         let writing = async {
             sender.send_data(frames.open(batch, term).into()).await.ok()?;
             for (place, chunk) in (1..).zip(&frames.chunks) {
-                if batch.is_interrupted && submit.attempts == 1 && place > count.div_ceil(2) {
+                if batch.is_interrupted && submit.attempts.count == 1 && place > count.div_ceil(2) {
                     return Some(());
                 }
                 if chunk.first_row >= held_rows {
@@ -280,8 +298,8 @@ impl Ledger {
                     sender.send_data([&*chunk.head, &chunk.rows].concat().into()).await.ok()?;
                 }
             }
-            submit.is_closed = true;
-            let close = frames.close(batch, submit.ticket, submit.closed_ms);
+            submit.closed_at.get_or_insert(self.run.now());
+            let close = frames.close(batch, submit.attempts.ticket, submit.latest_ms);
             sender.send_data(close.into()).await.ok()?;
             drop(sender);
             None
@@ -359,20 +377,8 @@ pub fn put(batch: &Batch, ticket: Option<u64>) -> Builder {
     Request::put(format!("/v1/batches/{id}?after={after}&rows={}{ticket}", rows.rows.len()))
 }
 
-/// A refusal, a body cut short and `retry` are all no answer.
-fn read_answer(reply: &Reply) -> Option<Answer> {
-    let json: Value = serde_json::from_slice(&reply.body).ok()?;
-    let text = |value: &Value| value.as_str().map(str::to_owned);
-    match json["outcome"].as_str()? {
-        "saved" => Some(Answer::Saved {
-            batch: json["batch"].as_u64()?,
-            root: text(&json["root"])?,
-            header: text(&json["header"])?,
-        }),
-        "rejected" => Some(Answer::Rejected {
-            code: text(&json["reason"]["code"])?,
-            row: json["reason"]["row"].as_u64(),
-        }),
-        _ => None,
+async fn pause_if_rejected(answer: &Answer, took_us: u64) {
+    if answer.is_rejected() {
+        pause((took_us / 1000).clamp(5, 250)).await;
     }
 }

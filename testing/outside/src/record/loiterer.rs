@@ -7,18 +7,17 @@ use std::{
 };
 
 use http_body_util::{Channel, Either};
+use rootbook_checker::record::{Abandoned, Ending, Event, Way};
+use rootbook_workload::{Batch as Rows, Kind};
 use tokio::time::timeout;
 
 use super::{
-    Run, exchange,
+    Run,
+    encoding::{self, Frames},
+    exchange,
     http::BINARY,
     ledger::{self, Batch, Ledger, PATIENCE_MS},
     pause,
-    wire::{self, Frames},
-};
-use crate::{
-    books::Entry,
-    event::{Abandoned, Ending, Event, Rows, Way},
 };
 
 const ROWS: u32 = 2000;
@@ -29,8 +28,8 @@ pub async fn loiter(run: Arc<Run>, ledger: Ledger) {
     let mut turn = 0;
     while run.is_loading() {
         let id = run.drawn_id.load(Ordering::Relaxed) + [0, 1, 1 << 30][turn % 3];
-        let rows = (0..ROWS.min(run.entry_count)).map(|entry| (Entry(entry), 1)).collect();
-        let batch = exchange::out_of_turn(id, Rows { are_balances: false, rows }, Way::Streamed);
+        let rows = (0..ROWS.min(run.books.slots())).map(|slot| (slot, 1)).collect();
+        let batch = exchange::out_of_turn(id, Rows { kind: Kind::Changes, rows }, Way::Streamed);
         abandon(&run, &ledger, &batch, [Ending::Silence, Ending::Linger][turn % 2]).await;
         // The exchange's batches also need time with the ledger to themselves.
         pause(run.options.seconds * 1000 / 60).await;
@@ -44,9 +43,9 @@ pub async fn abandon(run: &Run, ledger: &Ledger, batch: &Batch, ending: Ending) 
     let (request, start) = if ending == Ending::ShortFile {
         let mut short = batch.rows.clone();
         short.rows.pop();
-        (ledger::put(batch, None), wire::csv(&short).into())
+        (ledger::put(batch, None), encoding::csv(&run.books, &short).into())
     } else {
-        let mut parts = Frames::cut(batch).parts(batch, 0, leader.ticket.term, 0);
+        let mut parts = Frames::cut(&run.books, batch).parts(batch, 0, leader.ticket.term, 0);
         parts.pop();
         (ledger::post("/v1/batches", BINARY), parts.concat())
     };
@@ -62,13 +61,13 @@ pub async fn abandon(run: &Run, ledger: &Ledger, batch: &Batch, ending: Ending) 
             Ending::Linger => {
                 for _ in 0..LINGER_SECONDS {
                     pause(1000).await;
-                    sender.send_data(wire::keep_alive().into()).await.ok()?;
+                    sender.send_data(encoding::keep_alive().into()).await.ok()?;
                 }
             }
             _ => {}
         }
         if matches!(ending, Ending::Abort | Ending::Linger) {
-            sender.send_data(wire::abort().into()).await.ok()?;
+            sender.send_data(encoding::abort().into()).await.ok()?;
         }
         None
     };

@@ -2,6 +2,7 @@
 
 mod closing;
 mod commands;
+mod encoding;
 mod exchange;
 mod http;
 mod ledger;
@@ -10,11 +11,11 @@ mod pipe;
 mod roster;
 mod users;
 mod watch;
-mod wire;
 
 use std::{
-    fs,
-    path::PathBuf,
+    fs::{self, File},
+    io::{BufWriter, Write},
+    path::{Path, PathBuf},
     sync::{
         Arc, Mutex,
         atomic::{AtomicU64, Ordering},
@@ -26,14 +27,13 @@ use std::{
 
 use anyhow::{Context, Result};
 use hex::FromHex;
+use rootbook_checker::record::{self, Ask, Calm, Event, Hex, NEVER, SeenHeader, Setup, Span, Time};
+use rootbook_checker::spec::{Hash, WINDOW};
+use rootbook_workload::{Books, Slot};
 use tokio::{runtime::Runtime, task::JoinSet};
 
 use self::{exchange::Exchange, ledger::Ledger, roster::Members};
-use crate::{
-    books::{self, Entry},
-    event::{self, Ask, Event, Setup, Span, Time},
-    spec::Hash,
-};
+use crate::books;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -70,18 +70,31 @@ pub struct Options {
 
 pub fn run(options: Options) -> Result<()> {
     fs::create_dir(&options.record).context("cannot make the record's folder")?;
-    let (story, story_to_write) = mpsc::channel();
+    let (events, events_to_write) = mpsc::channel();
     let (asks, asks_to_write) = mpsc::channel();
     let folder = options.record.clone();
     thread::scope(|scope| {
-        let story_writer = scope.spawn(|| event::write(&folder.join(event::STORY), story_to_write));
-        let asks_writer = scope.spawn(|| event::write(&folder.join(event::ASKS), asks_to_write));
-        let balances = books::genesis(options.entries);
-        let run = Arc::new(Run::new(options, balances.len() as u32, story, asks)?);
+        let events_writer = scope
+            .spawn(|| write(&folder.join(record::EVENTS), events_to_write, record::write_event));
+        let asks_writer =
+            scope.spawn(|| write(&record::asks_file(&folder, 0), asks_to_write, record::write_ask));
+        let balances = books::genesis(&books::of(options.entries));
+        let run = Arc::new(Run::new(options, events, asks)?);
         Runtime::new()?.block_on(play(run, balances))?;
-        story_writer.join().expect("writing does not panic")?;
+        events_writer.join().expect("writing does not panic")?;
         asks_writer.join().expect("writing does not panic")
     })
+}
+
+/// Writes each item, until every sender has gone.
+fn write<T>(
+    path: &Path,
+    items: mpsc::Receiver<T>,
+    write: fn(&mut BufWriter<File>, &T) -> Result<()>,
+) -> Result<()> {
+    let mut file = BufWriter::with_capacity(1 << 20, File::create_new(path)?);
+    items.iter().try_for_each(|item| write(&mut file, &item))?;
+    Ok(file.flush()?)
 }
 
 async fn play(run: Arc<Run>, balances: Vec<u128>) -> Result<()> {
@@ -109,18 +122,23 @@ async fn play(run: Arc<Run>, balances: Vec<u128>) -> Result<()> {
     prober.await?;
     // Full disks may have cost that batch its deltas or its cosignatures, so it is not waited for.
     latecomer.shutdown().await;
-    run.tell(Event::Closing { at: run.now() });
+    // Each thing is asked for until `recovery_seconds` are up, so what is late is simply missing.
+    run.tell(Event::Calm(Calm { at: run.now(), saved_by: NEVER, whole_by: NEVER }));
     exchange.close().await;
     loiterer.await?;
     keeper.join_all().await;
-    closing::inspect(&run, exchange).await
+    closing::inspect(&run, exchange).await?;
+    run.tell(Event::Trust(fs::read_to_string(run.options.cluster.join("trust.json"))?));
+    run.tell(Event::Ended(run.now()));
+    Ok(())
 }
 
 /// What every part of the recorder shares.
 struct Run {
     options: Options,
     secret: Hash,
-    entry_count: u32,
+    books: Books,
+    calls: AtomicU64,
     members: Mutex<Arc<Members>>,
     began: Instant,
     newest_batch: AtomicU64,
@@ -128,42 +146,42 @@ struct Run {
     drawn_id: AtomicU64,
     pinned_batches: Mutex<Vec<u64>>,
     /// The entries of the first receipts for a balance and for an absence.
-    kept_receipts: Mutex<[Option<Entry>; 2]>,
+    kept_receipts: Mutex<[Option<Slot>; 2]>,
     /// Some entries of the latest submit, which users ask about more than others.
-    touched: Mutex<Vec<Entry>>,
-    story: mpsc::Sender<Event>,
+    touched: Mutex<Vec<Slot>>,
+    events: mpsc::Sender<Event>,
     asks: mpsc::Sender<Ask>,
 }
 
 impl Run {
-    fn new(
-        options: Options,
-        entry_count: u32,
-        story: mpsc::Sender<Event>,
-        asks: mpsc::Sender<Ask>,
-    ) -> Result<Self> {
+    fn new(options: Options, events: mpsc::Sender<Event>, asks: mpsc::Sender<Ask>) -> Result<Self> {
         let keys = options.cluster.join("exchange");
         let run = Self {
             secret: Hash::from_hex(fs::read_to_string(keys.join("secret"))?.trim())?,
-            entry_count,
+            books: books::of(options.entries),
+            calls: AtomicU64::new(0),
             members: Mutex::new(Members::read(&keys, &Members::default())?.into()),
             began: Instant::now(),
             newest_batch: AtomicU64::new(0),
             drawn_id: AtomicU64::new(1),
             pinned_batches: Mutex::new(if options.no_copies { vec![] } else { vec![0] }),
             kept_receipts: Mutex::default(),
-            touched: Mutex::new(vec![Entry(0)]),
-            story,
+            touched: Mutex::new(vec![0]),
+            events,
             asks,
             options,
         };
         run.tell(Event::Setup(Setup {
             began_ms: wall_clock_ms(),
-            entries: run.options.entries,
-            no_copies: run.options.no_copies,
+            books: run.books,
+            window: WINDOW,
+            is_simulated: false,
+            reads_archives: true,
+            takes_copies: !run.options.no_copies,
             secret: run.secret,
             trust: fs::read_to_string(run.options.cluster.join("trust.json"))?,
         }));
+        run.tell(Event::Began(0));
         Ok(run)
     }
 
@@ -177,7 +195,15 @@ impl Run {
 
     fn tell(&self, event: Event) {
         // Only a writer that has failed hangs up, and its error ends the run.
-        let _ = self.story.send(event);
+        let _ = self.events.send(event);
+    }
+
+    fn tell_header(&self, node: &str, at: Time, signed: &[u8]) {
+        self.tell(Event::Header(SeenHeader { node: node.into(), at, signed: Hex(signed.into()) }));
+    }
+
+    fn next_call(&self) -> u64 {
+        self.calls.fetch_add(1, Ordering::Relaxed)
     }
 
     fn now(&self) -> Time {

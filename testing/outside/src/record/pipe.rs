@@ -4,13 +4,14 @@ use std::{process::Stdio, time::Duration};
 
 use anyhow::Result;
 use fastrand::Rng;
+use rootbook_checker::record::{Abandoned, Command, Ending, Event, Purpose, Submit, Way};
+use rootbook_workload::Books;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     time::timeout,
 };
 
-use super::{Run, commands, ledger::Batch, pause, rfc3339, wire};
-use crate::event::{Abandoned, Command, Ending, Event, Purpose, Submit, Way};
+use super::{Run, commands, encoding, ledger::Batch, pause, rfc3339};
 
 const KILL_MS: u64 = 60;
 const LIMIT_MS: u64 = 300_000;
@@ -38,8 +39,11 @@ pub async fn run(
     stop: Stop,
     tail: [Batch; 2],
 ) -> Result<usize> {
-    let texts: Vec<_> = sound.iter().map(|batch| unclosed(batch) + &close(batch, 0)).collect();
-    let id_of = |count: usize| sound[..count].last().map_or(sound[0].after, |batch| batch.id);
+    let books = &run.books;
+    let texts: Vec<_> =
+        sound.iter().map(|batch| unclosed(books, batch) + &close(books, batch, 0)).collect();
+    let id_of =
+        |count: usize| sound[..count].last().map_or(sound[0].after.unwrap_or(0), |batch| batch.id);
 
     let closed = random.usize(..sound.len());
     let cut = &texts[closed].as_bytes()[..random.usize(..texts[closed].len() - 2)];
@@ -49,7 +53,7 @@ pub async fn run(
 
     let [faulty, last] = tail.map(|batch| Submit {
         way: Way::Pipe,
-        is_closed: true,
+        closed_at: Some(run.now()),
         is_faulty: true,
         follows_rejected: true,
         ..batch.begin(run)
@@ -58,14 +62,15 @@ pub async fn run(
     match stop {
         Stop::Nothing => {}
         Stop::NoClose => {
-            input += &unclosed(&faulty);
+            input += &unclosed(books, &faulty);
             let Submit { id, span, .. } = faulty;
             let abandoned = Abandoned { id, ending: Ending::EndOfPipe, span, status: None };
             run.tell(Event::Abandoned(abandoned));
         }
         Stop::Overdraft | Stop::WrongCount => {
-            input += &(unclosed(&faulty) + &close(&faulty, (stop == Stop::WrongCount).into()));
-            input += &(unclosed(&last) + &close(&last, 0));
+            input += &(unclosed(books, &faulty)
+                + &close(books, &faulty, (stop == Stop::WrongCount).into()));
+            input += &(unclosed(books, &last) + &close(books, &last, 0));
             run.tell(Event::Submit(faulty));
             run.tell(Event::Submit(last));
         }
@@ -103,11 +108,12 @@ async fn stream(run: &Run, purpose: Purpose, input: &[u8], kill_ms: Option<u64>)
     Ok(saved)
 }
 
-fn unclosed(batch: &Submit) -> String {
-    format!("{{\"open\":{}}}\n{}", batch.id, wire::json_lines(&batch.rows))
+fn unclosed(books: &Books, batch: &Submit) -> String {
+    format!("{{\"open\":{}}}\n{}", batch.id, encoding::json_lines(books, &batch.rows.batch(books)))
 }
 
-fn close(batch: &Submit, miscount: usize) -> String {
-    let (id, rows, time) = (batch.id, batch.rows.rows.len() + miscount, rfc3339(batch.closed_ms));
+fn close(books: &Books, batch: &Submit, miscount: usize) -> String {
+    let (id, rows, time) =
+        (batch.id, batch.rows.batch(books).rows.len() + miscount, rfc3339(batch.latest_ms));
     format!("{{\"close\":{id},\"rows\":{rows},\"closed_at\":\"{time}\"}}\n")
 }

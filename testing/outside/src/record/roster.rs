@@ -3,15 +3,13 @@
 use std::{fs, path::Path, sync::Arc};
 
 use anyhow::{Context, Result};
+use rootbook_checker::record::{self, Event, HeldRoster};
+use rootbook_checker::spec::Hash;
 use serde::Deserialize;
 use tokio::task::JoinSet;
 use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
 
 use super::{Run, http::Server, pause, watch};
-use crate::{
-    event::{Event, Listing},
-    spec::Hash,
-};
 
 /// What stands before an Ed25519 key in a certificate.
 const KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -75,15 +73,15 @@ impl Members {
         Ok(members)
     }
 
-    pub fn hubs(&self) -> impl Iterator<Item = &Arc<Server>> {
+    pub fn feed_servers(&self) -> impl Iterator<Item = &Arc<Server>> {
         self.ledgers.iter().chain(&self.relays)
     }
 
-    fn listing(&self, run: &Run) -> Listing {
+    fn listing(&self, run: &Run) -> record::Members {
         let names = |servers: &[Arc<Server>]| servers.iter().map(|it| it.name.clone()).collect();
-        Listing {
+        record::Members {
             at: run.now(),
-            text: self.text.clone(),
+            roster: Some(self.text.clone()),
             authorities: authorities(&run.keys()),
             nodes: names(&self.nodes),
             ledgers: names(&self.ledgers),
@@ -117,13 +115,13 @@ pub async fn follow(run: Arc<Run>) {
     let (mut earlier, mut members) = (Arc::<Members>::default(), run.members());
     loop {
         if members.text != earlier.text {
-            run.tell(Event::Listing(members.listing(&run)));
+            run.tell(Event::Members(members.listing(&run)));
             let is_new = |node: &&Arc<Server>| earlier.nodes.iter().all(|it| it.name != node.name);
-            for hub in members.hubs().filter(is_new) {
-                watchers.spawn(watch::heads(run.clone(), hub.clone()));
+            for node in members.feed_servers().filter(is_new) {
+                watchers.spawn(watch::heads(run.clone(), node.clone()));
             }
             for node in members.nodes.iter().filter(is_new) {
-                watchers.spawn(editions(run.clone(), node.clone()));
+                watchers.spawn(watch_roster(run.clone(), node.clone()));
             }
             *run.members.lock().expect("no holder panics") = members.clone();
             earlier = members.clone();
@@ -133,7 +131,7 @@ pub async fn follow(run: Arc<Run>) {
     }
 }
 
-async fn editions(run: Arc<Run>, node: Arc<Server>) {
+async fn watch_roster(run: Arc<Run>, node: Arc<Server>) {
     let mut last = String::new();
     loop {
         held_by(&run, &node, &mut last).await;
@@ -149,7 +147,7 @@ async fn held_by(run: &Run, node: &Server, last: &mut String) -> Option<String> 
     if text != *last {
         last.clone_from(&text);
         let span = run.since(began);
-        run.tell(Event::Roster { node: node.name.clone(), span, text: text.clone() });
+        run.tell(Event::Roster(HeldRoster { node: node.name.clone(), span, text: text.clone() }));
     }
     Some(text)
 }

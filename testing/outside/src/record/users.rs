@@ -10,16 +10,14 @@ use std::{
 
 use fastrand::Rng;
 use hyper::Request;
+use rootbook_checker::record::{Ask, Reply};
+use rootbook_checker::spec::{Query, WINDOW};
+use rootbook_workload::Slot;
 use tokio::sync::Semaphore;
 
 use super::{
     Run,
     http::{BINARY, Server, whole},
-};
-use crate::{
-    books::Entry,
-    event::Ask,
-    spec::{Proved, WINDOW},
 };
 
 const CONNECTIONS_TO_A_SERVER: u32 = 512;
@@ -27,8 +25,8 @@ const CONNECTIONS_TO_A_SERVER: u32 = 512;
 const REST_US: u64 = 100_000;
 const LIMIT_MS: u64 = 3000;
 
-pub struct Question {
-    pub entries: Vec<Entry>,
+pub struct Wanted {
+    pub slots: Vec<Slot>,
     pub batch: Option<u64>,
     pub catch_up: bool,
 }
@@ -68,12 +66,12 @@ pub async fn load(run: Arc<Run>) {
                     Some((prover, backends[prover].connections.clone().try_acquire_owned().ok()?))
                 });
             let Some((prover, connection)) = free else { break };
-            let (run, backend, question) =
+            let (run, backend, wanted) =
                 (run.clone(), backends[prover].clone(), draw(&run, &mut random));
             tokio::spawn(async move {
                 // A server can be well and yet lack a pinned batch.
-                let is_about_the_newest = question.batch.is_none();
-                let (status, _) = ask(&run, &backend.server, question).await;
+                let is_about_the_newest = wanted.batch.is_none();
+                let (status, _) = ask(&run, &backend.server, wanted).await;
                 if status.is_none() || (status == Some(503) && is_about_the_newest) {
                     backend.resting_until.store(run.now() + REST_US, Ordering::Relaxed);
                 }
@@ -87,17 +85,17 @@ pub async fn load(run: Arc<Run>) {
     }
 }
 
-fn draw(run: &Run, random: &mut Rng) -> Question {
+fn draw(run: &Run, random: &mut Rng) -> Wanted {
     let count = if random.u8(..50) == 0 { random.usize(2..20) } else { 1 };
     let touched = run.touched.lock().expect("no holder panics");
-    let entry = |_| {
+    let slot = |_| {
         if random.bool() {
             touched[random.usize(..touched.len())]
         } else {
-            Entry(random.u32(..run.entry_count))
+            random.u32(..run.books.slots())
         }
     };
-    let entries = (0..count).map(entry).collect();
+    let slots = (0..count).map(slot).collect();
     let (batch, catch_up) = match random.u32(..1000) {
         0..2 => (random.choice(run.pins()), false),
         2..20 => (Some(run.newest().saturating_sub(random.u64(WINDOW - 3..WINDOW + 2))), false),
@@ -105,17 +103,13 @@ fn draw(run: &Run, random: &mut Rng) -> Question {
         250..270 => (None, true),
         _ => (None, false),
     };
-    Question { entries, batch, catch_up }
+    Wanted { slots, batch, catch_up }
 }
 
 /// Gives the status, and whether the answer was a fresh proof.
-pub async fn ask(run: &Run, prover: &Server, question: Question) -> (Option<u16>, bool) {
-    let Question { entries, batch, catch_up } = question;
-    let mut body = b"RBQ\x01".to_vec();
-    body.push(batch.is_some().into());
-    body.extend(batch.into_iter().flat_map(u64::to_be_bytes));
-    body.extend((entries.len() as u32).to_be_bytes());
-    body.extend(entries.iter().flat_map(|entry| entry.tag(&run.secret)));
+pub async fn ask(run: &Run, prover: &Server, wanted: Wanted) -> (Option<u16>, bool) {
+    let Wanted { slots, batch, catch_up } = wanted;
+    let body = Query::new(&run.books, &run.secret, &slots).encode(batch);
     let path = if catch_up { "/v1/proofs?catch_up=true" } else { "/v1/proofs" };
     let request = Request::post(path).header("content-type", BINARY);
 
@@ -124,17 +118,12 @@ pub async fn ask(run: &Run, prover: &Server, question: Question) -> (Option<u16>
     let span = run.since(began);
 
     let status = reply.as_ref().map(|reply| reply.status);
-    let body = reply.map_or_else(Vec::new, |reply| reply.body.to_vec());
-    let is_fresh = Proved::read(&body).is_ok_and(|proved| !proved.stale);
-    // Only a writer that has failed hangs up, and its error ends the run.
-    let _ = run.asks.send(Ask {
-        prover: prover.name.clone(),
-        entries,
-        batch,
-        catch_up,
-        span,
-        status,
-        body,
+    let reply = reply.map_or(Reply::Silence, |reply| match reply.status {
+        200 => Reply::Raw(reply.body.into()),
+        status => Reply::Refused(status, String::from_utf8_lossy(&reply.body).into()),
     });
+    let is_fresh = reply.position().is_some_and(|position| !position.stale);
+    // Only a writer that has failed hangs up, and its error ends the run.
+    let _ = run.asks.send(Ask { prover: prover.name.clone(), slots, batch, catch_up, span, reply });
     (status, is_fresh)
 }

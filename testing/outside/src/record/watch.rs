@@ -3,28 +3,27 @@
 use std::sync::{Arc, atomic::Ordering};
 
 use anyhow::Result;
+use rootbook_checker::record::{Attested, Event, Hex, Poll, PolledNode, Sample};
+use rootbook_checker::spec::{Header, Reader};
 use serde_json::Value;
 use tokio::task::JoinSet;
 
 use super::{Run, http::Server, pause, roster::Members};
-use crate::{
-    event::{Event, Poll, Sample, Standing},
-    spec::{Header, Reader},
-};
 
 const LIMIT_MS: u64 = 2000;
 const POLL_LIMIT_MS: u64 = 500;
 
-/// Keeps each header that one hub calls its newest, so that a second one for a batch would show.
-pub async fn heads(run: Arc<Run>, hub: Arc<Server>) {
+/// Keeps each header that one feed server calls its newest, so that a second one for a batch would show.
+pub async fn heads(run: Arc<Run>, node: Arc<Server>) {
     let mut last = Vec::new();
     loop {
-        let head = hub.get("/v1/head", LIMIT_MS).await.and_then(|bytes| Header::read(&bytes));
+        let head =
+            node.get("/v1/head", LIMIT_MS).await.and_then(|bytes| Header::at_start_of(&bytes));
         if let Ok(head) = head
             && head.signed != last
         {
             last = head.signed;
-            run.tell(Event::Head { hub: hub.name.clone(), at: run.now(), header: last.clone() });
+            run.tell_header(&node.name, run.now(), &last);
             run.newest_batch.fetch_max(head.batch, Ordering::Relaxed);
         }
         pause(50).await;
@@ -41,7 +40,7 @@ pub async fn polls(run: Arc<Run>) {
 pub async fn polls_of_first_roster(run: Arc<Run>, first: Arc<Members>) {
     loop {
         if among(&first) != among(&run.members()) {
-            run.tell(Event::PollOfFirstRoster(poll(&run, &first).await));
+            run.tell(Event::Poll(Poll { is_of_first_roster: true, ..poll(&run, &first).await }));
         }
         pause(100).await;
     }
@@ -56,17 +55,17 @@ fn among(members: &Members) -> String {
 async fn poll(run: &Run, members: &Members) -> Poll {
     let began = run.now();
     let asking: JoinSet<_> =
-        members.ledgers.iter().map(|node| standing(node.clone(), among(members))).collect();
+        members.ledgers.iter().map(|node| poll_node(node.clone(), among(members))).collect();
     let nodes = asking.join_all().await;
-    Poll { span: run.since(began), nodes }
+    Poll { span: run.since(began), is_of_first_roster: false, nodes }
 }
 
-async fn standing(node: Arc<Server>, among: String) -> Standing {
+async fn poll_node(node: Arc<Server>, among: String) -> PolledNode {
     let seal = format!("/v1/seal?among={among}");
     let (status, seal) =
         tokio::join!(node.get("/v1/status", POLL_LIMIT_MS), node.get(&seal, POLL_LIMIT_MS));
     let status: Value = serde_json::from_slice(&status.unwrap_or_default()).unwrap_or_default();
-    Standing {
+    PolledNode {
         name: node.name.clone(),
         leads_in: status["term"].as_u64().filter(|_| status["leader"] == true),
         ready_in: status["term"].as_u64().filter(|_| status["state"] == "ready"),
@@ -74,14 +73,14 @@ async fn standing(node: Arc<Server>, among: String) -> Standing {
     }
 }
 
-/// Takes one slice of every batch, from any hub that has it.
+/// Takes one slice of every batch, from any feed server that has it.
 pub async fn samples(run: Arc<Run>) {
     let mut batch = 1;
     loop {
-        let hubs: Vec<_> = run.members().hubs().cloned().collect();
-        let hub = &hubs[fastrand::usize(..hubs.len())];
+        let feed_servers: Vec<_> = run.members().feed_servers().cloned().collect();
+        let node = &feed_servers[fastrand::usize(..feed_servers.len())];
         if batch <= run.newest()
-            && let Ok(sample) = sample(hub, batch).await
+            && let Ok(sample) = sample(node, batch).await
         {
             run.tell(Event::Sample(sample));
             batch += 1;
@@ -91,10 +90,10 @@ pub async fn samples(run: Arc<Run>) {
     }
 }
 
-async fn sample(hub: &Server, batch: u64) -> Result<Sample> {
-    let get = async |path: String| hub.get(&path, LIMIT_MS).await.map(Vec::from);
+async fn sample(node: &Server, batch: u64) -> Result<Sample> {
+    let get = async |path: String| node.get(&path, LIMIT_MS).await.map(|bytes| Hex(bytes.into()));
     let published = get(format!("/v1/batches/{batch}")).await?;
-    let header = Header::read(&published)?;
+    let header = Header::at_start_of(&published)?;
     let slice = fastrand::u16(..1 << header.slice_bits) as u8;
     Ok(Sample {
         batch,
@@ -118,6 +117,6 @@ pub async fn cosignatures(run: Arc<Run>) {
 pub async fn attested(run: &Run, prover: &Server, batch: u64) -> Option<Value> {
     let body = prover.get(&format!("/v1/roots/{batch}"), LIMIT_MS).await.ok()?;
     let json = String::from_utf8_lossy(&body).into();
-    run.tell(Event::Attested { prover: prover.name.clone(), batch, json });
+    run.tell(Event::Attested(Attested { prover: prover.name.clone(), at: run.now(), batch, json }));
     serde_json::from_slice(&body).ok()
 }

@@ -35,7 +35,8 @@ pub struct Cluster {
 impl Cluster {
     pub fn found(parent: &Path, entries: u32) -> Result<Self> {
         let genesis = parent.join("books.csv");
-        books::dump(&books::genesis(entries), File::create(&genesis)?)?;
+        let books = books::of(entries);
+        books::dump(&books, &books::genesis(&books), File::create(&genesis)?)?;
         let mut cluster = Self { folder: parent.join("cluster"), nodes: BTreeMap::new() };
         let mut init = Command::new(rootbook());
         init.arg("init").arg(&cluster.folder).arg("--genesis").arg(genesis);
@@ -52,7 +53,7 @@ impl Cluster {
             (1..=count)
                 .try_for_each(|number| cluster.kill_and_start(&format!("{role}-{number}")))?;
         }
-        cluster.operate("prove 0 A0")?;
+        cluster.operate("prove 0 BTC")?;
         Ok(cluster)
     }
 

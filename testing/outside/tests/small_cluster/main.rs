@@ -10,10 +10,11 @@ use std::{
 };
 
 use anyhow::Result;
-use outside::{check, event, record};
+use outside::record;
 use rayon::prelude::*;
+use rootbook_checker::record::{Record, read_asks};
 
-use crate::cluster::Cluster;
+use crate::{cluster::Cluster, tampering::Whole};
 
 const ENTRIES: u32 = 5000;
 const SECONDS: u64 = 30;
@@ -55,20 +56,20 @@ fn a_true_record_passes_and_no_false_one_does() -> Result<()> {
     recorder.join().expect("the recorder does not panic")?;
     drop(cluster);
 
-    let story = event::read_story(&record)?;
-    let asks = event::read_asks(&record)?.collect::<Result<Vec<_>>>()?;
-    let report = check::run(&story, asks.iter().cloned().map(Ok))?;
-    println!("{report:#?}");
-    assert!(report.violations.is_empty());
+    let events = Record::read(&record)?;
+    let truth = Whole { events, asks: read_asks(&record, 1).collect::<Result<_>>()? };
+    let report = truth.check()?;
+    println!("{report}{:#?}", report.figures);
+    assert_eq!(report.violations, 0);
     assert_eq!(report.figures["handovers"], 1);
     assert_eq!(report.figures["ledger nodes removed"], 1);
     assert!(report.figures["early receipts that still hold"] > 0);
 
-    tampering::all().into_par_iter().try_for_each(|(rule, tamper)| {
-        let mut record = tampering::Record { story: story.clone(), asks: asks.clone() };
+    tampering::all().into_par_iter().enumerate().try_for_each(|(case, (rule, tamper))| {
+        let mut record = truth.clone();
         assert!(tamper(&mut record).is_some(), "the record gives no chance to break {rule:?}");
-        let report = check::run(&record.story, record.asks.into_iter().map(Ok))?;
-        assert!(report.violations.contains_key(&rule), "{rule:?} was missed: {report:#?}");
+        let report = record.check()?;
+        assert!(report.finds(rule), "{rule:?}, case {case}, was missed: {report}");
         Ok(())
     })
 }

@@ -1,15 +1,18 @@
 //! For every rule, the record that a cluster which broke it would have left.
 
-use outside::{
-    check::Rule::{self, *},
-    event::{
-        Abandoned, Answer, Ask, Command, Ending, Event, Garbled, Kept, Poll, Purpose, Span, Submit,
-        Way,
+use anyhow::Result;
+use rootbook_checker::{
+    Report,
+    Rule::{self, *},
+    record::{
+        Abandoned, Answer, Ask, Attempts, Command, Ending, Garbled, Hex, Kept, NodeStatus, Poll,
+        Purpose, Question, Reason, Record, Reply, Rows, SeenHeader, Span, Submit, Way,
     },
+    spec::Header,
 };
+use rootbook_workload::Slot;
 use serde_json::{Value, json};
 
-const HEADER_BYTES: usize = 361;
 /// Places in a header.
 const PRE_ROOT: usize = 92;
 const SIGNATURE: usize = 297;
@@ -18,12 +21,13 @@ const ROOT: usize = 12;
 const STALE: usize = 44;
 const FIRST_BALANCE_END: usize = 64;
 
-pub struct Record {
-    pub story: Vec<Event>,
+#[derive(Clone)]
+pub struct Whole {
+    pub events: Record,
     pub asks: Vec<Ask>,
 }
 
-type Tamper = fn(&mut Record) -> Option<()>;
+type Tamper = fn(&mut Whole) -> Option<()>;
 
 pub fn all() -> Vec<(Rule, Tamper)> {
     vec![
@@ -32,7 +36,7 @@ pub fn all() -> Vec<(Rule, Tamper)> {
         (RejectedBatchApplied, |record| {
             let Submit { id, mut span, .. } = *record.saved()?;
             span.began += 1;
-            record.story.push(Event::Outcome { id, span, answer: rejected("fenced") });
+            record.ask_outcome(id, span);
             Some(())
         }),
         (RejectedBatchApplied, |record| {
@@ -41,14 +45,14 @@ pub fn all() -> Vec<(Rule, Tamper)> {
             submit.way = Way::BareFile;
             let (id, before) = (submit.id, submit.span.began - 1);
             let span = Span { began: before, ended: before };
-            record.story.push(Event::Outcome { id, span, answer: rejected("fenced") });
+            record.ask_outcome(id, span);
             Some(())
         }),
-        (UnclosedBatchApplied, |record| record.saved().map(|submit| submit.is_closed = false)),
+        (UnclosedBatchApplied, |record| record.saved().map(|submit| submit.closed_at = None)),
         (UnclosedBatchApplied, |record| record.abandoned().map(|it| it.status = Some(200))),
         (UnclosedBatchApplied, |record| {
             let id = record.saved()?.id;
-            record.story.retain(|event| !matches!(event, Event::Submit(it) if it.id == id));
+            record.events.submits.retain(|submit| submit.id != id);
             record.abandoned().map(|it| it.id = id)
         }),
         (HeldUp, |record| {
@@ -77,9 +81,9 @@ pub fn all() -> Vec<(Rule, Tamper)> {
         (FalseReason, |record| {
             // A batch that was dropped unclosed sets no fence.
             let mut dropped = record.fence(1, 1)?.clone();
-            (dropped.is_closed, dropped.answer) = (false, Answer::Unknown);
+            (dropped.closed_at, dropped.answer) = (None, Answer::Unknown);
             dropped.span.began -= 1;
-            record.story.push(Event::Submit(dropped));
+            record.add(dropped);
             Some(())
         }),
         (StreamBroken, |record| record.stream().map(|it| it.exit = Some(2))),
@@ -96,37 +100,44 @@ pub fn all() -> Vec<(Rule, Tamper)> {
             stream.exit = None;
             Some(())
         }),
-        (OutOfTurn, |record| record.saved().map(|submit| submit.after += 1)),
+        (OutOfTurn, |record| {
+            record.saved().map(|submit| submit.after = submit.after.map(|id| id + 1))
+        }),
         (SavedIdCalledRejected, |record| {
             let Submit { id, mut span, .. } = *record.saved()?;
             span.began = span.ended + 1;
-            record.story.push(Event::Outcome { id, span, answer: rejected("fenced") });
+            record.ask_outcome(id, span);
             Some(())
         }),
         (SavedWithOtherRows, |record| {
             let mut again = record.saved()?.clone();
-            again.rows.rows.pop();
-            record.story.push(Event::Submit(again));
+            rows(&mut again).pop();
+            record.add(again);
             Some(())
         }),
-        (FalseReason, |record| record.rejected("overdraft").map(|it| it.rows.rows.clear())),
-        (FalseReason, |record| record.rejected("not_after").map(|submit| submit.after = 0)),
+        (FalseReason, |record| record.rejected("overdraft").map(|it| rows(it).clear())),
+        (FalseReason, |record| record.rejected("not_after").map(|submit| submit.after = Some(0))),
+        (FalseReason, |record| {
+            // The reason is consistent with itself, but the submit did follow a saved id.
+            let submit = record.rejected("not_after")?;
+            let Answer::Rejected(reason) = &mut submit.answer else { return None };
+            (reason.after, submit.after) = (Some(0), Some(0));
+            Some(())
+        }),
         (FalseReason, |record| record.fence(0, 1).map(drop)),
         (FalseReason, |record| record.fence(1, 1).map(drop)),
         (FalseReason, |record| {
             // A rejection that the exchange heard excuses no later fence.
             let Submit { id, span, .. } = *record.rejected("not_after")?;
             let span = Span { began: span.ended + 1, ended: span.ended + 2 };
-            record
-                .story
-                .retain(|event| !matches!(event, Event::Outcome { id: asked, .. } if *asked == id));
+            record.events.questions.retain(|question| question.id != id);
             record.fence(0, 1).map(|submit| (submit.id, submit.span) = (id, span))
         }),
         (FalseReason, |record| record.fence(1, 2).map(|submit| submit.is_faulty = false)),
         (FalseReason, |record| {
-            let Submit { id, span, term, .. } = *record.fence(0, 1)?;
+            let Submit { id, span, attempts: Attempts { term, .. }, .. } = *record.fence(0, 1)?;
             let span = Span { began: span.began - 2, ended: span.began - 1 };
-            record.story.push(Event::Outcome { id, span, answer: rejected("fenced") });
+            record.ask_outcome(id, span);
             // Only the leader is lost.
             record.polls().for_each(|poll| {
                 poll.nodes.iter_mut().for_each(|node| node.ready_in = Some(term));
@@ -164,47 +175,38 @@ pub fn all() -> Vec<(Rule, Tamper)> {
         }),
         (RosterNotSpread, |record| {
             let first = record.rosters().next()?.clone();
-            for event in &mut record.story {
-                if let Event::Roster { node, text, .. } = event
-                    && node == "ledger-1-worker-2"
-                {
-                    text.clone_from(&first);
-                }
-            }
+            let held = record.events.rosters.iter_mut().filter(|it| it.node == "ledger-1-worker-2");
+            held.for_each(|it| it.text.clone_from(&first));
             Some(())
         }),
         (NoRecovery, |record| {
             // `status` leaves out a worker.
-            for event in &mut record.story {
-                if let Event::Command(it) = event {
-                    it.output = it.output.replace("ledger-1-worker-2", "another");
-                }
+            for status in &mut record.events.statuses {
+                status.nodes.retain(|node| node.name != "ledger-1-worker-2");
             }
             Some(())
         }),
         (NoRecovery, |record| {
-            record
-                .story
-                .retain(|it| !matches!(it, Event::History { hub, .. } if hub == "ledger-4"));
+            record.events.archives.retain(|archive| archive.node != "ledger-4");
             Some(())
         }),
-        (WrongRoot, |record| record.saved().map(|submit| submit.rows.rows[0].1 += 1)),
-        (SecondHeader, |record| record.history().map(|headers| headers[HEADER_BYTES + 59] ^= 1)),
+        (WrongRoot, |record| record.saved().map(|submit| rows(submit)[0].1 += 1)),
+        (SecondHeader, |record| record.events.headers.last_mut().map(|it| it.signed.0[59] ^= 1)),
         (UntrustedHeader, |record| record.forge_genesis(SIGNATURE)),
         (BrokenLink, |record| record.forge_genesis(PRE_ROOT)),
         (HeaderMissing, |record| {
-            let mut header = record.history()?[..HEADER_BYTES].to_vec();
-            header[40] = 1;
-            record.story.push(Event::Head { hub: "relay-1".into(), at: 0, header });
+            let mut header = record.genesis()?;
+            header.signed.0[40] = 1;
+            record.events.headers.push(header);
             Some(())
         }),
-        (WrongTime, |record| record.saved().map(|submit| submit.closed_ms -= 1)),
-        (WrongTime, |record| record.saved().map(|submit| submit.closed_ms += 1)),
+        (WrongTime, |record| record.saved().map(|submit| date(submit, -1))),
+        (WrongTime, |record| record.saved().map(|submit| date(submit, 1))),
         (WrongTime, |record| {
             // The header has the time of an earlier submit, which was rejected.
             let earlier = Submit { answer: rejected("disk_full"), ..record.saved()?.clone() };
-            record.saved()?.closed_ms += 1;
-            record.story.push(Event::Submit(earlier));
+            date(record.saved()?, 1);
+            record.add(earlier);
             Some(())
         }),
         (WrongTime, |record| {
@@ -213,53 +215,49 @@ pub fn all() -> Vec<(Rule, Tamper)> {
             Some(())
         }),
         (WrongDelta, |record| {
-            record.story.iter_mut().find_map(|event| match event {
-                Event::Sample(sample) => sample.blind.last_mut().map(|byte| *byte ^= 1),
-                _ => None,
-            })
+            record.events.samples.first_mut()?.blind.0.last_mut().map(|byte| *byte ^= 1)
         }),
         (BadCosignature, |record| {
-            record.story.iter_mut().rev().find_map(|event| {
-                let Event::Attested { json, .. } = event else { return None };
-                let first = json.find("52424301")?;
-                json.replace_range(first + 290..first + 298, "00000000");
+            record.events.attested.iter_mut().rev().find_map(|attested| {
+                let first = attested.json.find("52424301")?;
+                attested.json.replace_range(first + 290..first + 298, "00000000");
                 Some(())
             })
         }),
         (BadCosignature, |record| {
-            record.kept("ledger-1")?.cosignatures.last_mut().map(|it| *it ^= 1)
+            record.kept("ledger-1")?.cosignatures.0.last_mut().map(|it| *it ^= 1)
         }),
-        (CosignatureMissing, |record| record.kept("relay-2").map(|it| it.cosignatures.clear())),
-        (CosignatureMissing, |record| record.kept("ledger-1").map(|it| it.cosignatures.clear())),
+        (CosignatureMissing, |record| record.kept("relay-2").map(|it| it.cosignatures.0.clear())),
+        (CosignatureMissing, |record| record.kept("ledger-1").map(|it| it.cosignatures.0.clear())),
         (HistoryLost, |record| record.kept("relay-2").map(|kept| kept.has_delta = false)),
-        (NodeHalted, |record| record.print(is_status, "/nodes/0/state", json!("halted"))),
-        (NodeHoldsAnotherRoot, |record| record.print(is_status, "/nodes/0/batch", json!(1))),
-        (WrongProof, |record| record.fresh().map(|ask| ask.body[FIRST_BALANCE_END] ^= 1)),
-        (WrongProof, |record| record.fresh().map(|ask| ask.body[ROOT] ^= 1)),
-        (WrongProof, |record| record.fresh()?.body.last_mut().map(|byte| *byte ^= 1)),
+        (NodeHalted, |record| record.node().map(|node| node.state = "halted".into())),
+        (NodeHoldsAnotherRoot, |record| record.node().map(|node| node.batch = Some(1))),
+        (WrongProof, |record| record.fresh().map(|ask| body(ask)[FIRST_BALANCE_END] ^= 1)),
+        (WrongProof, |record| record.fresh().map(|ask| body(ask)[ROOT] ^= 1)),
+        (WrongProof, |record| body(record.fresh()?).last_mut().map(|byte| *byte ^= 1)),
         (WrongProof, |record| record.fresh().map(|ask| ask.batch = Some(1_000_000))),
         (OldAnswerCalledFresh, |record| {
             let late = record.asks.last()?.span;
             record.fresh().map(|ask| ask.span = late)
         }),
         (RootInWindowCalledTooOld, |record| {
-            record.fresh().map(|ask| (ask.batch, ask.status) = (Some(1), Some(410)))
+            record.fresh().map(|ask| (ask.batch, ask.reply) = (Some(1), refused(410)))
         }),
         (PinnedBatchCalledTooOld, |record| {
-            record.asks.last_mut().map(|ask| (ask.batch, ask.status) = (Some(0), Some(410)))
+            record.asks.last_mut().map(|ask| (ask.batch, ask.reply) = (Some(0), refused(410)))
         }),
-        (GoodRequestRefused, |record| record.fresh().map(|ask| ask.status = Some(500))),
+        (GoodRequestRefused, |record| record.fresh().map(|ask| ask.reply = refused(500))),
         (NoRecovery, |record| {
             // A pinned batch that is still in the window is asked for twice.
             let Ask { prover, batch, .. } = record.asks.last()?.clone();
             let proved = |ask: &&mut Ask| {
-                (&ask.prover, ask.batch, ask.status) == (&prover, batch, Some(200))
+                (&ask.prover, ask.batch) == (&prover, batch) && ask.reply.position().is_some()
             };
-            record.asks.iter_mut().filter(proved).for_each(|ask| ask.body[STALE] = 1);
+            record.asks.iter_mut().filter(proved).for_each(|ask| body(ask)[STALE] = 1);
             Some(())
         }),
         (NoRecovery, |record| {
-            record.story.retain(|event| !matches!(event, Event::History { .. }));
+            record.events.archives.clear();
             Some(())
         }),
         (WrongReceipt, |record| record.print(is_receipt, "/balance", json!("1"))),
@@ -285,17 +283,10 @@ pub fn all() -> Vec<(Rule, Tamper)> {
         (WrongBackup, |record| record.print(|it| it == Purpose::Backup, "/entries", json!(1))),
         (WrongBackup, |record| {
             // The first backup was begun, under load, only after a later batch had been saved.
-            let late = record.story.iter().find_map(|event| match event {
-                Event::Closing { at } => Some(*at),
-                _ => None,
-            })?;
-            record.story.iter_mut().find_map(|event| match event {
-                Event::Command(it) if it.purpose == Purpose::Backup && it.exit == Some(0) => {
-                    it.span.began = late - 1;
-                    Some(())
-                }
-                _ => None,
-            })
+            let late = record.events.calm_at();
+            let mut backups =
+                record.events.commands.iter_mut().filter(|it| it.purpose == Purpose::Backup);
+            backups.find(|it| it.exit == Some(0)).map(|it| it.span.began = late - 1)
         }),
         (WrongReconciliation, |record| {
             record.print(|it| matches!(it, Purpose::Reconcile { .. }), "/wrong_balance", json!(0))
@@ -304,38 +295,62 @@ pub fn all() -> Vec<(Rule, Tamper)> {
 }
 
 fn rejected(code: &str) -> Answer {
-    Answer::Rejected { code: code.into(), row: None }
+    Answer::Rejected(Reason { code: code.into(), ..Reason::default() })
 }
 
-fn is_status(purpose: Purpose) -> bool {
-    purpose == Purpose::Status
+fn refused(status: u16) -> Reply {
+    Reply::Refused(status, String::new())
+}
+
+fn rows(submit: &mut Submit) -> &mut Vec<(Slot, i128)> {
+    let Rows::Listed(batch) = &mut submit.rows else { panic!("this recorder lists its rows") };
+    &mut batch.rows
+}
+
+fn body(ask: &mut Ask) -> &mut Vec<u8> {
+    let Reply::Raw(body) = &mut ask.reply else { panic!("this recorder keeps every answer") };
+    body
+}
+
+fn date(submit: &mut Submit, later_ms: i64) {
+    let closed_ms = submit.latest_ms.saturating_add_signed(later_ms);
+    (submit.earliest_ms, submit.latest_ms) = (closed_ms, closed_ms);
 }
 
 fn is_receipt(purpose: Purpose) -> bool {
     matches!(purpose, Purpose::Prove(_))
 }
 
-impl Record {
-    fn submit(&mut self, fits: impl Fn(&Answer) -> bool) -> Option<&mut Submit> {
-        self.story.iter_mut().find_map(|event| match event {
-            Event::Submit(submit) if fits(&submit.answer) => Some(submit),
-            _ => None,
-        })
+impl Whole {
+    pub fn check(&self) -> Result<Report> {
+        rootbook_checker::check(&self.events, || self.asks.iter().cloned().map(Ok))
+    }
+
+    fn add(&mut self, submit: Submit) -> &mut Submit {
+        let call = u64::MAX - self.events.submits.len() as u64;
+        self.events.submits.push_mut(Submit { call, ..submit })
+    }
+
+    /// Adds a question that is answered `fenced`.
+    fn ask_outcome(&mut self, id: u64, span: Span) {
+        let answer = rejected("fenced");
+        self.events.questions.push(Question { call: 0, id, about: None, span, answer });
     }
 
     fn saved(&mut self) -> Option<&mut Submit> {
-        self.submit(|answer| matches!(answer, Answer::Saved { .. }))
+        self.events.submits.iter_mut().find(|submit| submit.answer.is_saved())
     }
 
-    fn rejected(&mut self, reason: &str) -> Option<&mut Submit> {
-        self.submit(|answer| matches!(answer, Answer::Rejected { code, .. } if code == reason))
+    fn rejected(&mut self, code: &str) -> Option<&mut Submit> {
+        self.events.submits.iter_mut().find(|submit| submit.answer.has_code(code))
     }
 
     fn abandoned(&mut self) -> Option<&mut Abandoned> {
-        self.story.iter_mut().find_map(|event| match event {
-            Event::Abandoned(abandoned) => Some(abandoned),
-            _ => None,
-        })
+        self.events.abandoned.first_mut()
+    }
+
+    fn node(&mut self) -> Option<&mut NodeStatus> {
+        self.events.statuses.last_mut()?.nodes.first_mut()
     }
 
     /// The last `stream` that saved a batch and ended by itself.
@@ -350,92 +365,64 @@ impl Record {
         self.polls().flat_map(|poll| &mut poll.nodes).for_each(|node| node.ready_in = Some(1));
     }
 
-    /// The oldest batch that a hub has.
-    fn kept(&mut self, hub: &str) -> Option<&mut Kept> {
-        self.story.iter_mut().rev().find_map(|event| match event {
-            Event::Kept(kept) if kept.hub == hub && kept.has_delta => Some(kept),
-            _ => None,
-        })
+    /// The oldest batch that a feed server has.
+    fn kept(&mut self, node: &str) -> Option<&mut Kept> {
+        self.events.kept.iter_mut().rfind(|kept| kept.node == node && kept.has_delta)
     }
 
     fn answer_garbled(&mut self, is_in_rows: bool, outcome: &str) -> Option<()> {
-        let body = json!({ "outcome": outcome }).to_string().into();
-        self.story
-            .iter_mut()
-            .find_map(|event| match event {
-                Event::Garbled(garbled) => Some(garbled),
-                _ => None,
-            })
-            .map(|garbled| *garbled = Garbled { id: garbled.id, is_in_rows, status: 200, body })
+        let body = json!({ "outcome": outcome }).to_string();
+        let garbled = self.events.garbled.first_mut()?;
+        *garbled = Garbled { is_in_rows, status: 200, body, ..*garbled };
+        Some(())
     }
 
     fn polls(&mut self) -> impl Iterator<Item = &mut Poll> {
-        self.story.iter_mut().filter_map(|event| match event {
-            Event::Poll(poll) => Some(poll),
-            _ => None,
-        })
+        self.events.polls.iter_mut().filter(|poll| !poll.is_of_first_roster)
     }
 
     fn last_poll_of_first_roster(&mut self) -> Option<&mut Poll> {
-        self.story.iter_mut().rev().find_map(|event| match event {
-            Event::PollOfFirstRoster(poll) => Some(poll),
-            _ => None,
-        })
+        self.events.polls.iter_mut().rfind(|poll| poll.is_of_first_roster)
     }
 
     /// Those that nodes passed on.
     fn rosters(&mut self) -> impl Iterator<Item = &mut String> {
-        self.story.iter_mut().filter_map(|event| match event {
-            Event::Roster { text, .. } => Some(text),
-            _ => None,
-        })
+        self.events.rosters.iter_mut().map(|roster| &mut roster.text)
     }
 
     /// Adds a submit that is fenced, of an id that nothing else names.
-    fn fence(&mut self, ticket: u64, attempts: u32) -> Option<&mut Submit> {
+    fn fence(&mut self, ticket: u64, count: u32) -> Option<&mut Submit> {
         let like = self.rejected("not_after")?.clone();
-        let again = Submit {
-            id: 5_000_000,
-            way: Way::Request,
-            ticket,
-            met_new_leader: true,
-            attempts,
-            answer: rejected("fenced"),
-            ..like
-        };
-        match self.story.push_mut(Event::Submit(again)) {
-            Event::Submit(again) => Some(again),
-            _ => None,
-        }
+        let attempts = Attempts { ticket, count, met_new_leader: true, ..like.attempts };
+        let answer = rejected("fenced");
+        Some(self.add(Submit { id: 5_000_000, way: Way::Request, attempts, answer, ..like }))
     }
 
     /// The first fresh answer at the newest root.
     fn fresh(&mut self) -> Option<&mut Ask> {
-        let is_fresh = |ask: &Ask| ask.status == Some(200) && ask.body[STALE] == 0;
+        let is_fresh = |ask: &Ask| ask.reply.position().is_some_and(|position| !position.stale);
         self.asks.iter_mut().find(|ask| ask.batch.is_none() && is_fresh(ask))
     }
 
-    fn history(&mut self) -> Option<&mut Vec<u8>> {
-        self.story.iter_mut().rev().find_map(|event| match event {
-            Event::History { headers, .. } => Some(headers),
-            _ => None,
-        })
+    fn genesis(&self) -> Option<SeenHeader> {
+        let is_genesis = |signed: &Hex| Header::read(signed).is_ok_and(|header| header.batch == 0);
+        self.events.headers.iter().find(|seen| is_genesis(&seen.signed)).cloned()
     }
 
     /// Puts a genesis header with one bit flipped before every true one.
     fn forge_genesis(&mut self, place: usize) -> Option<()> {
-        let mut header = self.history()?[..HEADER_BYTES].to_vec();
-        header[place] ^= 1;
-        self.story.insert(1, Event::Head { hub: "relay-1".into(), at: 0, header });
+        let mut header = self.genesis()?;
+        header.signed.0[place] ^= 1;
+        self.events.headers.insert(0, header);
         Some(())
     }
 
     /// The last such command that gave an answer.
     fn command(&mut self, fits: fn(Purpose) -> bool) -> Option<&mut Command> {
-        self.story.iter_mut().rev().find_map(|event| match event {
-            Event::Command(it) if fits(it.purpose) && it.output.contains("\"root\"") => Some(it),
-            _ => None,
-        })
+        self.events
+            .commands
+            .iter_mut()
+            .rfind(|it| fits(it.purpose) && it.output.contains("\"root\""))
     }
 
     /// Has a command print another value in one field.

@@ -13,8 +13,8 @@ use super::{Fault, Faults, LONGEST};
 use crate::exchange::seen_path;
 use crate::folders::{self, Tree};
 use crate::machine::now;
+use crate::observer::Loss;
 use crate::process::Process;
-use crate::record::Loss;
 use crate::world::EXCHANGE;
 
 /// Every folder at one instant, by its process's name.
@@ -125,7 +125,7 @@ impl Faults {
 
     pub(super) fn wipe(&mut self, process: &Process, until: Duration) {
         if self.may_forget(process, until) {
-            self.world.record.lock().wiped.insert(process.name.clone());
+            self.world.observer.lock().wiped.insert(process.name.clone());
             self.replace_state(process, Tree::new(), until);
         }
     }
@@ -143,7 +143,7 @@ impl Faults {
             return;
         }
         tracing::warn!("{} goes back to snapshot {snapshot}, whole: {is_whole}", process.name);
-        self.world.record.lock().cosigners.remove(&process.name);
+        self.world.observer.lock().cosigners.remove(&process.name);
         let files = self.copy(process).files;
         let mended_at = (until + self.some_time(6000)).min(self.world.shape.storm + LONGEST);
         for (name, contents) in folders::changes(&files, &old.files).filter(|_| is_whole) {
@@ -163,8 +163,8 @@ impl Faults {
         if process.name == EXCHANGE {
             return self.world.tampered.replace(&seen_path(), state.get("seen").map(Vec::as_slice));
         }
-        self.world.record.lock().harmed.insert(process.name.clone());
-        self.world.record.lock().replaced.insert(process.name.clone());
+        self.world.observer.lock().harmed.insert(process.name.clone());
+        self.world.observer.lock().replaced.insert(process.name.clone());
         if process.role == Role::Ledger {
             self.world.read_ledger_disks();
             self.was_followed &= state.is_empty() || state.contains_key("relayed");
@@ -179,21 +179,23 @@ impl Faults {
     pub(super) fn may_forget(&mut self, node: &Process, until: Duration) -> bool {
         let most =
             if self.world.shape.may_lose_most { usize::MAX } else { self.world.shape.ledgers / 2 };
-        let record = &mut self.world.record.lock();
+        let observer = &mut self.world.observer.lock();
         match node.role {
-            Role::Ledger => record.may_forget(&node.name, until, most),
-            Role::Worker => record.may_lose_slices(&node.name, until, self.world.shape.ledgers / 2),
+            Role::Ledger => observer.may_forget(&node.name, until, most),
+            Role::Worker => {
+                observer.may_lose_slices(&node.name, until, self.world.shape.ledgers / 2)
+            }
             _ => true,
         }
     }
 
     /// Tells the record if most ledger nodes are now forgetful.
     pub(super) fn note_loss(&mut self, restarted_at: Duration) {
-        let record = &mut self.world.record.lock();
-        if record.forgetful.len() > self.world.shape.ledgers / 2 {
+        let observer = &mut self.world.observer.lock();
+        if observer.forgetful.len() > self.world.shape.ledgers / 2 {
             let Self { was_followed, was_audited, .. } = *self;
             let loss = Loss { at: now(), restarted_at, was_followed, was_audited };
-            record.losses.push(loss);
+            observer.losses.push(loss);
         }
     }
 
@@ -221,7 +223,7 @@ impl Faults {
         tracing::warn!("{name} of {} is damaged, and has {} bytes", process.name, contents.len());
         let (path, world) = (process.folder().join(name), self.world.clone());
         world.tampered.tamper(&path, Some(&contents));
-        world.record.lock().disturb(&process.name, until);
+        world.observer.lock().disturb(&process.name, until);
         self.plan(until, move |_| world.tampered.mend(&path));
     }
 }

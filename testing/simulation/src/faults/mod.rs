@@ -20,8 +20,8 @@ use turmoil::Sim;
 use self::aim::Aim;
 use self::losses::Snapshot;
 use crate::machine::{USUAL_SLOWNESS_MS, now};
+use crate::observer::head_of;
 use crate::process::Process;
-use crate::record::head_of;
 use crate::world::{USERS, World};
 
 /// No fault outlasts the storm by more.
@@ -100,7 +100,7 @@ pub struct Faults {
     actions: u64,
     snapshots: Vec<Snapshot>,
     next_snapshot_at: Duration,
-    /// See [`crate::record::Loss`].
+    /// See [`crate::observer::Loss`].
     was_followed: bool,
     was_audited: bool,
     aim: Aim,
@@ -181,7 +181,7 @@ impl Faults {
     /// The leader a third of the time, any ledger node another third, and otherwise any node. A
     /// worker counts as its ledger node.
     fn victim(&mut self) -> Arc<Process> {
-        let leader = self.world.record.lock().leader.clone();
+        let leader = self.world.observer.lock().leader.clone();
         let way = self.random.random_range(0..3);
         let mut nodes = self.world.nodes();
         // It may have been removed since.
@@ -206,10 +206,10 @@ impl Faults {
                 return;
             }
             self.note_loss(until);
-            self.world.record.lock().disturb(&node.name, Duration::MAX);
+            self.world.observer.lock().disturb(&node.name, Duration::MAX);
         }
         if matches!(fault, Wipe | RollBack | FlipBit | DiskError | FullDisk) {
-            self.world.record.lock().harmed.insert(node.name.clone());
+            self.world.observer.lock().harmed.insert(node.name.clone());
         }
         self.count += 1;
         tracing::warn!("FAULT {fault:?} on {} until {until:?}", node.name);
@@ -218,7 +218,7 @@ impl Faults {
             Kill => node.kill(until),
             CleanStop => {
                 node.life.lock().stop.cancel();
-                self.world.record.lock().disturb(&node.name, now + TIME_OUT);
+                self.world.observer.lock().disturb(&node.name, now + TIME_OUT);
             }
             PowerCut => cut_power(node, seed, until),
             PowerCutMidWrite => {
@@ -227,7 +227,7 @@ impl Faults {
                 }
                 node.disk(|disk| disk.fail_after(calls, DiskFault::PowerOff));
                 let wait = self.some_time(400);
-                self.world.record.lock().disturb(&node.name, until + wait);
+                self.world.observer.lock().disturb(&node.name, until + wait);
                 self.plan(now + wait, move |_| cut_power(&later, seed, until + wait));
             }
             PowerCutEverywhere => {
@@ -260,12 +260,12 @@ impl Faults {
             }
             FullDisk => {
                 node.disk(|disk| disk.set_capacity(Some(disk.used_bytes() + seed % 4000)));
-                self.world.record.lock().disturb(&node.name, until);
+                self.world.observer.lock().disturb(&node.name, until);
                 self.plan(until, move |_| later.disk(|disk| disk.set_capacity(None)));
             }
             Slow => {
                 node.machine.slowness_ms.store(20 + seed % 300, Relaxed);
-                self.world.record.lock().disturb(&node.name, until);
+                self.world.observer.lock().disturb(&node.name, until);
                 self.plan(until, move |_| {
                     later.machine.slowness_ms.store(USUAL_SLOWNESS_MS, Relaxed)
                 });
@@ -285,7 +285,7 @@ impl Faults {
                 }
             }
             KillExchange => self.world.exchange().kill(until),
-            ShowHeader => self.world.record.lock().to_show.push(node.name.clone()),
+            ShowHeader => self.world.observer.lock().to_show.push(node.name.clone()),
             Disaster => self.strike_many(until),
         }
     }
@@ -300,7 +300,7 @@ impl Faults {
         for other in self.hosts().iter().filter(|other| **other != process.name) {
             self.cut_link(Delay, &process.name, other, until);
         }
-        self.world.record.lock().disturb(&process.name, until);
+        self.world.observer.lock().disturb(&process.name, until);
     }
 
     /// Cuts `node` and up to one other off from all the rest, or from some.
@@ -325,7 +325,7 @@ impl Faults {
         for (name, _) in
             [(from, to), (to, from)].into_iter().filter(|(_, other)| is_feed_server(other))
         {
-            self.world.record.lock().disturb(name, mended_at);
+            self.world.observer.lock().disturb(name, mended_at);
         }
         let link = (from.to_owned(), to.to_owned());
         let (from, to) = link.clone();

@@ -6,6 +6,7 @@ use std::path::Path;
 use anyhow::Result;
 use rand::Rng;
 use rootbook_admin::verify_backup;
+use rootbook_checker::Rule;
 
 use super::{Operator, PATIENCE};
 
@@ -18,14 +19,19 @@ impl Operator<'_> {
             fs::remove_dir_all(BACKUP)?;
         }
         self.verify_backup().await?;
-        let published = self.world.record.lock().head();
+        let published = self.world.observer.lock().head();
         match self.cluster.back_up(Path::new(BACKUP), PATIENCE).await {
             Ok(backup) => {
                 let batch = backup.batch;
-                self.require(batch >= published, || {
+                self.require(Rule::WrongBackup, batch >= published, || {
                     format!("a backup ended at batch {batch}, though {published} was published")
                 });
-                self.world.record.lock().positions.insert((batch, backup.root.to_hex()));
+                let header = self.world.observer.lock().headers.get(&batch).map(|it| it.0.header);
+                self.require(
+                    Rule::WrongBackup,
+                    header.is_some_and(|it| it.post_root == backup.root),
+                    || format!("a backup has another root for batch {batch}"),
+                );
                 self.notebook().backed_up = Some(batch);
                 Ok(())
             }
@@ -43,9 +49,11 @@ impl Operator<'_> {
         let Some(promised) = self.notebook().backed_up else { return Ok(()) };
         let (platform, trust) = (self.cluster.platform(), self.cluster.trust()?);
         let found = verify_backup(&**platform, Path::new(BACKUP), Some(trust)).await;
-        self.require(found.as_ref().is_ok_and(|found| found.batch >= promised), || {
-            format!("the backup of batch {promised} is no longer whole: {found:?}")
-        });
+        self.require(
+            Rule::WrongBackup,
+            found.as_ref().is_ok_and(|found| found.batch >= promised),
+            || format!("the backup of batch {promised} is no longer whole: {found:?}"),
+        );
         Ok(())
     }
 

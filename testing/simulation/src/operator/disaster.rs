@@ -24,7 +24,7 @@ impl Operator<'_> {
         }
         let mut ledgers = self.nodes(Role::Ledger);
         if self.random.random_bool(0.7) {
-            let leader = self.world.record.lock().leader.clone();
+            let leader = self.world.observer.lock().leader.clone();
             ledgers.sort_by_key(|node| Some(&node.name) != leader.as_ref());
         }
         self.wait_until_busy(&ledgers[0]).await;
@@ -73,7 +73,7 @@ impl Operator<'_> {
                 sleep(POLL).await;
             }
         };
-        rise(&|| self.world.record.lock().submits.len() as u64, 1).await;
+        rise(&|| self.world.observer.lock().submits.len() as u64, 1).await;
         rise(&|| node.disk(|disk| disk.calls()), self.random.random_range(1..10)).await;
     }
 
@@ -93,6 +93,6 @@ impl Operator<'_> {
         node.disk(|disk| *disk = disk.power_cut(self.random.random()));
         others.iter().for_each(|other| turmoil::repair(&*node.name, &*other.name));
         // Or `restore` would wait out a time-out at every turn.
-        self.world.record.lock().vacant.insert(node.name.clone());
+        self.world.observer.lock().vacant.insert(node.name.clone());
     }
 }

@@ -34,7 +34,7 @@ impl Operator<'_> {
             // `can-stop` cannot know of damage that lies unseen on the others.
             let minority = self.world.shape.ledgers / 2;
             if role == Role::Relay
-                || self.world.record.lock().may_forget(&node.name, now(), minority)
+                || self.world.observer.lock().may_forget(&node.name, now(), minority)
             {
                 tracing::warn!("{} gets an empty disk", node.name);
                 self.world.read_ledger_disks();
@@ -91,7 +91,7 @@ impl Operator<'_> {
         };
         let removed = timeout(limit, self.cluster.change(remove)).await.context("interrupted")?;
         // A ledger that has lost most disks may wait for ever.
-        let may_fail = self.world.record.lock().has_lost_most();
+        let may_fail = self.world.observer.lock().has_lost_most();
         let (was_running, _) = match removed {
             Err(_) if may_fail => return Ok(()),
             removed => self.in_the_end(removed.context("a feed server cannot be removed"))?,
@@ -100,7 +100,7 @@ impl Operator<'_> {
         self.notebook().removed.insert(name.clone());
         self.world.read_ledger_disks();
         if !was_running {
-            self.world.record.lock().harmed.insert(name);
+            self.world.observer.lock().harmed.insert(name);
         }
         self.run_what_the_roster_lists().await
     }
@@ -125,7 +125,7 @@ impl Operator<'_> {
         let name = &self.nodes(Role::Prover)[0].name;
         let has_answered = self.cluster.remove_prover(name).await?;
         if !has_answered {
-            self.world.record.lock().harmed.insert(name.clone());
+            self.world.observer.lock().harmed.insert(name.clone());
         }
         Ok(())
     }
@@ -178,7 +178,7 @@ impl Operator<'_> {
             while process.life.lock().stage == Stage::Dead {
                 sleep(POLL).await;
             }
-            self.world.record.lock().forgetful.remove(&process.name);
+            self.world.observer.lock().forgetful.remove(&process.name);
             self.world.processes.lock().retain(|other| other.name != process.name);
         }
         let nodes = roster.members().iter().filter(|member| member.role != Role::Exchange);

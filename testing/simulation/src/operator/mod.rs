@@ -23,6 +23,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rootbook_admin::Cluster;
+use rootbook_checker::Rule;
 use rootbook_rpc::Role;
 use tokio::time::{sleep, timeout};
 
@@ -212,16 +213,18 @@ impl Operator<'_> {
     /// For what may fail for a while, but not for ever.
     fn in_the_end<T>(&self, result: Result<T>) -> Result<T> {
         if let Err(error) = &result {
-            self.require(now() < self.world.shape.storm + DEADLINE, || format!("{error:#}"));
+            self.require(Rule::NoRecovery, now() < self.world.shape.storm + DEADLINE, || {
+                format!("{error:#}")
+            });
         }
         result
     }
 
     /// A promise that is broken ends the run.
-    fn require(&self, holds: bool, complaint: impl FnOnce() -> String) {
+    fn require(&self, rule: Rule, holds: bool, complaint: impl FnOnce() -> String) {
         if !holds {
             let complaint = complaint();
-            self.world.record.lock().violations.push(complaint);
+            self.world.observer.lock().fail(rule, complaint);
         }
     }
 
@@ -239,7 +242,7 @@ impl Operator<'_> {
 
     /// Whether a fault may have destroyed data on a node of that kind, even one that is gone since.
     fn was_harmed(&self, role: Role) -> bool {
-        self.world.record.lock().harmed.iter().any(|name| name.starts_with(role.kind()))
+        self.world.observer.lock().harmed.iter().any(|name| name.starts_with(role.kind()))
     }
 
     async fn pause(&mut self, ms: Range<u64>) {

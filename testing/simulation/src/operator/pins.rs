@@ -12,13 +12,13 @@ use rootbook_io::Clock;
 use rootbook_rpc::Role;
 
 use super::Operator;
-use crate::books::ENTRIES;
+use crate::books::SLOTS;
 use crate::users::prove;
 
 impl Operator<'_> {
     /// Some pins are first ordered for a moment, and extended afterwards.
     pub(super) async fn pin(&mut self) -> Result<()> {
-        let head = self.world.record.lock().head();
+        let head = self.world.observer.lock().head();
         let batch = head.saturating_sub(self.random.random_range(0..30));
         self.note_if_cosigned(head.saturating_sub(1)).await?;
         if self.random.random_bool(0.5) {
@@ -62,8 +62,9 @@ impl Operator<'_> {
         for (name, server) in &self.cluster.proof_servers()? {
             for &batch in &pinned {
                 let lost = || format!("{name} gives no receipt at pinned batch {batch}");
-                let entries = (0..ENTRIES.len()).collect();
-                prove(self.world, server, Some(batch), entries).await.with_context(lost)?;
+                prove(self.world, name, server, Some(batch), (0..SLOTS).collect())
+                    .await
+                    .with_context(lost)?;
                 self.require_cosigned(server, batch).await.with_context(lost)?;
             }
         }

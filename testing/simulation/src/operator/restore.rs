@@ -11,13 +11,14 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use rand::Rng;
 use rootbook_admin::Restoring;
+use rootbook_checker::record::Answer;
+use rootbook_checker::{Rule, saved_rows};
 use rootbook_client::status::status;
-use rootbook_client::submit::Outcome;
 use rootbook_rpc::{Role, State};
 
 use super::backup::BACKUP;
 use super::{Operator, PATIENCE};
-use crate::check::History;
+use crate::books;
 use crate::machine::now;
 use crate::shape::AMPLE_BYTES;
 use crate::users::CALM;
@@ -43,7 +44,7 @@ impl Operator<'_> {
             Ok(restored) => {
                 tracing::warn!("{restored:?}");
                 self.check_restored(restored.at.batch, &remedies);
-                self.world.record.lock().vacant.clear();
+                self.world.observer.lock().vacant.clear();
                 self.notebook().has_halted_trading = false;
                 // One that never joined the old ledger is empty too, and the new one waits for it.
                 self.notebook().newcomers.extend(remedies.absent);
@@ -64,13 +65,14 @@ impl Operator<'_> {
         // A stopped node's folder serves as a backup too.
         let node = self.nodes(Role::Ledger).remove(0);
         let is_from_node = now() < self.world.shape.storm && self.random.random_bool(0.2);
-        let record = self.world.record.lock();
+        let observer = self.world.observer.lock();
         let (mut headers, mut lost_batches) = (Vec::new(), Vec::new());
         if let Some(lost) = remedies.lost.clone() {
-            let applied = History::replay(&record, &self.world.genesis)?.applied;
+            let saved = saved_rows(&observer.record(&self.world.setup))?;
             for batch in lost {
-                headers.push(record.headers.get(&batch).context("it wants too many rows")?.0);
-                lost_batches.push(applied[batch as usize - 1].batch.encode());
+                headers.push(observer.headers.get(&batch).context("it wants too many rows")?.0);
+                lost_batches
+                    .push(books::encode(&self.world.setup.books, &saved[batch as usize - 1]));
             }
         }
         Ok(Restoring {
@@ -79,7 +81,7 @@ impl Operator<'_> {
             headers,
             lost_batches,
             accepts_damaged_log: remedies.accepts_damaged_log,
-            last_saved_id: remedies.gives_last_saved_id.then_some(record.last_ids().0),
+            last_saved_id: remedies.gives_last_saved_id.then_some(observer.last_ids().0),
             patience: PATIENCE,
         })
     }
@@ -89,7 +91,7 @@ impl Operator<'_> {
         let word_after = |words: &str| refusal.split_once(words)?.1.split([' ', ';', '.']).next();
         let number_after = |words| word_after(words)?.trim_end_matches(',').parse::<u64>().ok();
         // A new disk whose copying was cut short looks damaged too.
-        let mut harmed = self.world.record.lock().harmed.clone();
+        let mut harmed = self.world.observer.lock().harmed.clone();
         harmed.extend(self.notebook().newcomers.clone());
         let damaged = self.nodes(Role::Ledger).into_iter();
         let mut damaged =
@@ -107,8 +109,8 @@ impl Operator<'_> {
         } else if refusal.contains("--absent") {
             let empty = word_after("an empty disk on ").into_iter().flat_map(|it| it.split(','));
             for name in empty {
-                let has_cosigned = self.world.record.lock().cosigners.contains_key(name);
-                self.require(!has_cosigned || harmed.contains(name), || {
+                let has_cosigned = self.world.observer.lock().cosigners.contains_key(name);
+                self.require(Rule::WrongRestore, !has_cosigned || harmed.contains(name), || {
                     format!("{name} has cosigned and kept its disk, but is called empty")
                 });
                 remedies.absent.insert(name.to_owned());
@@ -149,22 +151,20 @@ impl Operator<'_> {
         self.world.shape.archive_bytes == AMPLE_BYTES && !self.was_harmed(Role::Relay)
     }
 
-    /// Later headers were held only by disks that are lost, and the record forgets them too. Any
-    /// node that does hold one will halt when it sees the next.
     fn check_restored(&self, newest: u64, remedies: &Remedies) {
         let may_lose_cosigned = !remedies.absent.is_empty() || self.was_harmed(Role::OpenAuditor);
-        let mut record = self.world.record.lock();
+        let mut observer = self.world.observer.lock();
         let is_lost =
-            |answer: &Outcome| matches!(*answer, Outcome::Saved { batch, .. } if batch > newest);
-        let loses_saved = record.submits.iter().flat_map(|submit| submit.answers()).any(is_lost);
-        let loses_cosigned = record.cosigned.values().any(|&batch| batch > newest);
-        record.headers.retain(|&batch, _| batch <= newest);
-        record.cosigned.retain(|_, batch| *batch <= newest);
-        record.positions.retain(|(batch, _)| *batch <= newest);
-        record.proofs.retain(|proved| proved.answer.batch <= newest);
-        drop(record);
-        self.require(!loses_saved, || format!("a restore to batch {newest} lost a saved one"));
-        self.require(!loses_cosigned || may_lose_cosigned, || {
+            |answer: &Answer| matches!(*answer, Answer::Saved { batch, .. } if batch > newest);
+        let loses_saved =
+            observer.submits.iter().flat_map(|submit| observer.answers(submit)).any(is_lost);
+        let loses_cosigned = observer.cosigned.values().any(|(it, _)| it.batch > newest);
+        observer.forget_after(newest);
+        drop(observer);
+        self.require(Rule::WrongRestore, !loses_saved, || {
+            format!("a restore to batch {newest} lost a saved one")
+        });
+        self.require(Rule::WrongRestore, !loses_cosigned || may_lose_cosigned, || {
             format!("a restore to batch {newest} lost a cosigned one")
         });
     }

@@ -1,4 +1,4 @@
-//! Closes batches on a schedule, and does with each outcome what `docs/ledger-api.md` says to.
+//! Closes batches on a schedule, and does with each outcome what `docs/exchange.md` says to.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use fastrand::Rng;
-use rootbook_checker::Inputs;
-use rootbook_checker::record::{Event, Hex, Outcome, Recipe};
+use rootbook_checker::record::{Answer, Event, Hex, NEVER, Question, Recipe, Rows, Span, Submit};
 use rootbook_client::submit::{self, Batch, OpenBatch, Submitter, SubmitterSettings};
 use rootbook_rpc::Transport;
 use tokio::task::{JoinSet, block_in_place};
@@ -15,7 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Clients;
-use crate::workload::Workload;
+use crate::books;
 
 const PIPELINE: usize = 4;
 /// After an outage, this many batches are sent as fast as the ledger takes them.
@@ -26,6 +25,8 @@ const ODD_ONE_IN: u32 = 25;
 /// The rows of a streamed batch are handed over in this many parts.
 const PARTS: u32 = 8;
 const LONGEST_STALL_MS: u64 = 3000;
+/// Between the record's steady clock and the wall clock that dates a close.
+const DRIFT_MS: u64 = 250;
 const PATIENCE: Duration = Duration::from_secs(10);
 const PAUSE_AFTER_REJECTION: Duration = Duration::from_millis(50);
 
@@ -36,34 +37,34 @@ struct Order {
     recipe: Recipe,
 }
 
-type Pending = AbortOnDropHandle<Result<Outcome>>;
+type Pending = AbortOnDropHandle<Result<Answer>>;
 
 pub struct Exchange {
-    main: Desk,
+    main: Writer,
     /// As another process would, it repeats submits and asks for outcomes.
-    second: Desk,
+    second: Writer,
     /// It opens batches, and never closes one.
-    hanging: Desk,
+    hanging: Writer,
     random: Rng,
     due: Instant,
     in_flight: VecDeque<(Order, Pending)>,
     saved: Vec<Order>,
     last_saved: u64,
     last_used: u64,
-    repeats: JoinSet<Result<Outcome>>,
+    repeats: JoinSet<Result<Answer>>,
 }
 
 impl Exchange {
     pub fn new(clients: Arc<Clients>, transport: Transport, random: Rng, last_saved: u64) -> Self {
         let settings = SubmitterSettings { patience: PATIENCE, ..Default::default() };
-        let desk = || Desk {
+        let writer = || Writer {
             clients: clients.clone(),
             submitter: Submitter::new(transport.clone(), settings),
         };
         Self {
-            main: desk(),
-            second: desk(),
-            hanging: desk(),
+            main: writer(),
+            second: writer(),
+            hanging: writer(),
             random,
             due: Instant::now(),
             in_flight: VecDeque::new(),
@@ -113,7 +114,7 @@ impl Exchange {
             }
             // A submit that was cut off with the load, or in an earlier run, may have been saved.
             for id in self.last_saved + 1..=self.last_used {
-                if let Outcome::Saved { .. } = self.second.outcome(id).await? {
+                if let Answer::Saved { .. } = self.second.outcome(id).await? {
                     self.last_saved = id;
                 }
             }
@@ -145,14 +146,14 @@ impl Exchange {
         }
         let pending = if is_streamed {
             if self.is_odd() {
-                let (desk, wait) = (self.second.clone(), self.due - Instant::now());
+                let (writer, wait) = (self.second.clone(), self.due - Instant::now());
                 self.repeats.spawn(async move {
                     sleep(wait / 2).await;
-                    desk.outcome(order.id).await
+                    writer.outcome(order.id).await
                 });
             }
-            let (call, open) = self.main.stream(order, self.due - Instant::now()).await?;
-            self.main.close(call, patience, || open.close())?
+            let (submit, open) = self.main.stream(order, self.due - Instant::now()).await?;
+            self.main.close(submit, patience, || open.close())?
         } else {
             self.main.submit(order, patience)?
         };
@@ -170,17 +171,17 @@ impl Exchange {
     fn stall(&mut self, order: Order) {
         let recipe = Recipe { seed: self.random.u64(..), ..order.recipe };
         let held = Duration::from_millis(self.random.u64(..LONGEST_STALL_MS));
-        let desk = self.hanging.clone();
+        let writer = self.hanging.clone();
         self.repeats.spawn(async move {
-            let _open = desk.stream(Order { recipe, ..order }, Duration::ZERO).await?;
+            let _open = writer.stream(Order { recipe, ..order }, Duration::ZERO).await?;
             sleep(held).await;
-            Ok(Outcome::Unknown { cause: "it was never closed".into() })
+            Ok(Answer::Unknown)
         });
     }
 
     fn ask_outcome(&mut self, id: u64) {
-        let desk = self.second.clone();
-        self.repeats.spawn(async move { desk.outcome(id).await });
+        let writer = self.second.clone();
+        self.repeats.spawn(async move { writer.outcome(id).await });
     }
 
     /// Asks about a saved id, or sends it again with its own rows or with others.
@@ -209,18 +210,18 @@ impl Exchange {
     }
 
     /// Learns for certain whether the order is saved.
-    async fn settle(&mut self, order: Order, mut outcome: Outcome) -> Result<bool> {
-        if matches!(outcome, Outcome::Unknown { .. }) && self.random.bool() {
+    async fn settle(&mut self, order: Order, mut outcome: Answer) -> Result<bool> {
+        if outcome == Answer::Unknown && self.random.bool() {
             // That this one is rejected says nothing about the first.
             let again = self.second.submit(order, PATIENCE)?.await??;
-            if let Outcome::Saved { .. } = again {
+            if let Answer::Saved { .. } = again {
                 outcome = again;
             }
         }
-        while let Outcome::Unknown { .. } = outcome {
+        while outcome == Answer::Unknown {
             outcome = self.second.outcome(order.id).await?;
         }
-        let is_saved = matches!(outcome, Outcome::Saved { .. });
+        let is_saved = outcome.is_saved();
         if is_saved {
             self.last_saved = self.last_saved.max(order.id);
             self.saved.push(order);
@@ -231,76 +232,90 @@ impl Exchange {
 
 /// A submitter whose calls are recorded.
 #[derive(Clone)]
-struct Desk {
+struct Writer {
     clients: Arc<Clients>,
     submitter: Submitter,
 }
 
-impl Desk {
-    fn begin(&self, Order { id, after, recipe }: Order) -> Result<(u64, rootbook_checker::Batch)> {
-        let Clients { workload, recorder, .. } = &*self.clients;
-        let batch = block_in_place(|| workload.batch(&recipe));
-        let (call, digest) = (recorder.next_call(), Hex(block_in_place(|| batch.digest()).into()));
-        recorder.event(Event::Submit { call, id, after, recipe, digest })?;
-        Ok((call, batch))
+impl Writer {
+    fn begin(&self, Order { id, after, recipe }: Order) -> (Submit, rootbook_workload::Batch) {
+        let recorder = &self.clients.recorder;
+        let batch = block_in_place(|| recipe.batch(&recorder.setup.books));
+        let rows = block_in_place(|| Rows::seeded(recipe, &batch));
+        let submit = Submit::new(recorder.next_call(), id, Some(after), rows, recorder.now());
+        (Submit { under_way_at: NEVER, ..submit }, batch)
     }
 
     fn submit(&self, order: Order, patience: Duration) -> Result<Pending> {
-        let (call, batch) = self.begin(order)?;
-        let rows = block_in_place(|| self.clients.workload.encode(&batch))?;
+        let (submit, batch) = self.begin(order);
+        let rows = block_in_place(|| books::encode(&self.clients.recorder.setup.books, &batch))?;
         let batch = Batch { id: order.id, after: Some(order.after), rows };
-        let pending = self.close(call, patience, || self.submitter.submit(batch))?;
-        self.clients.recorder.event(Event::UnderWay { call })?;
-        Ok(pending)
+        self.close(submit, patience, || self.submitter.submit(batch))
     }
 
     /// Opens a batch, and hands over its rows within about `span`.
-    async fn stream(&self, order: Order, span: Duration) -> Result<(u64, OpenBatch)> {
-        let (call, batch) = self.begin(order)?;
-        let kind = Workload::kind(&batch);
-        let mut open = self.submitter.open_batch(order.id, Some(order.after), kind);
-        self.clients.recorder.event(Event::UnderWay { call })?;
+    async fn stream(&self, order: Order, span: Duration) -> Result<(Submit, OpenBatch)> {
+        let ((mut submit, batch), recorder) = (self.begin(order), &self.clients.recorder);
+        let mut open = self.submitter.open_batch(order.id, Some(order.after), books::kind(&batch));
+        submit.under_way_at = recorder.now();
+        recorder.event(Event::Submit(submit.clone()))?;
         for part in batch.rows.chunks(batch.rows.len().div_ceil(PARTS as usize).max(1)) {
             sleep(span / (PARTS + 2)).await;
-            block_in_place(|| self.clients.workload.push_rows(part, |row| open.push(row)))?;
+            block_in_place(|| books::push_rows(&recorder.setup.books, part, |row| open.push(row)))?;
         }
-        Ok((call, open))
+        Ok((submit, open))
     }
 
+    /// The close is recorded before it is made, in case the recorder is killed just after it.
     fn close(
         &self,
-        call: u64,
+        mut submit: Submit,
         patience: Duration,
         close: impl FnOnce() -> submit::Pending,
     ) -> Result<Pending> {
-        self.clients.recorder.event(Event::Closing { call })?;
-        let submit = close();
-        self.clients.recorder.event(Event::Closed { call })?;
-        let desk = self.clone();
+        let recorder = &self.clients.recorder;
+        (submit.closed_at, submit.earliest_ms) =
+            (Some(recorder.now()), recorder.unix_ms() - DRIFT_MS);
+        recorder.event(Event::Submit(submit.clone()))?;
+        let pending = close();
+        submit.latest_ms = recorder.unix_ms() + DRIFT_MS;
+        submit.under_way_at = submit.under_way_at.min(recorder.now());
+        recorder.event(Event::Submit(submit.clone()))?;
+        let writer = self.clone();
         Ok(AbortOnDropHandle::new(tokio::spawn(async move {
-            let given_up = submit::Outcome::Unknown { cause: "the exchange gave up".into() };
-            desk.answer(call, timeout(patience, submit).await.unwrap_or(given_up))
+            let answer = match timeout(patience, pending).await {
+                Ok(outcome) => writer.read(outcome)?,
+                Err(_given_up) => Answer::Unknown,
+            };
+            let recorder = &writer.clients.recorder;
+            let span = recorder.since(submit.span.began);
+            recorder.event(Event::Submit(Submit { span, answer: answer.clone(), ..submit }))?;
+            Ok(answer)
         })))
     }
 
-    async fn outcome(&self, id: u64) -> Result<Outcome> {
-        let call = self.clients.recorder.next_call();
-        self.clients.recorder.event(Event::AskOutcome { call, id })?;
-        self.answer(call, self.submitter.outcome(id).await)
+    async fn outcome(&self, id: u64) -> Result<Answer> {
+        let recorder = &self.clients.recorder;
+        let (call, began) = (recorder.next_call(), recorder.now());
+        let record = |span, answer| {
+            recorder.event(Event::Question(Question { call, id, about: None, span, answer }))
+        };
+        record(Span { began, ended: NEVER }, Answer::Unknown)?;
+        let answer = self.read(self.submitter.outcome(id).await)?;
+        record(recorder.since(began), answer.clone())?;
+        Ok(answer)
     }
 
-    fn answer(&self, call: u64, outcome: submit::Outcome) -> Result<Outcome> {
-        let outcome = match outcome {
+    fn read(&self, outcome: submit::Outcome) -> Result<Answer> {
+        Ok(match outcome {
             submit::Outcome::Saved { batch, root } => {
                 self.clients.hear_of(batch);
-                Outcome::Saved { batch, root: root.0 }
+                Answer::Saved { batch, root: Hex(root.0.into()) }
             }
             submit::Outcome::Rejected(reason) => {
-                Outcome::Rejected(serde_json::from_value(serde_json::to_value(reason)?)?)
+                Answer::Rejected(serde_json::from_value(serde_json::to_value(reason)?)?)
             }
-            submit::Outcome::Unknown { cause } => Outcome::Unknown { cause },
-        };
-        self.clients.recorder.event(Event::Answer { call, outcome: outcome.clone() })?;
-        Ok(outcome)
+            submit::Outcome::Unknown { .. } => Answer::Unknown,
+        })
     }
 }

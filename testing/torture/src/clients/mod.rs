@@ -14,17 +14,16 @@ use fastrand::Rng;
 use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 use rootbook_admin::Cluster;
-use rootbook_checker::WINDOW;
-use rootbook_checker::record::{Event, Micros, NodeStatus};
+use rootbook_checker::record::{Calm, Event, Members, NodeStatus, Time};
+use rootbook_checker::spec::WINDOW;
 use rootbook_client::status::status;
 use rootbook_io::Tcp;
-use rootbook_rpc::{Peer, Roster, Transport};
+use rootbook_rpc::{Peer, Role, Roster, Transport};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::recorder::Recorder;
-use crate::workload::Workload;
 use exchange::Exchange;
 
 #[derive(Clone, Copy)]
@@ -37,7 +36,7 @@ pub struct Rates {
 /// The operator's latest look at the nodes.
 #[derive(Default)]
 pub struct Survey {
-    pub asked_at: Micros,
+    pub asked_at: Time,
     pub nodes: Vec<NodeStatus>,
 }
 
@@ -46,7 +45,6 @@ pub struct Clients {
     pub survey: watch::Sender<Survey>,
     /// The members whose disks a fault has wiped, rolled back or damaged.
     pub harmed: Mutex<BTreeSet<String>>,
-    workload: Workload,
     rates: Rates,
     /// No partition cuts this one.
     transport: Transport,
@@ -58,12 +56,7 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn new(
-        cluster: &Cluster,
-        recorder: Recorder,
-        workload: Workload,
-        rates: Rates,
-    ) -> Result<Self> {
+    pub fn new(cluster: &Cluster, recorder: Recorder, rates: Rates) -> Result<Self> {
         let authority = std::fs::read_to_string(cluster.path().join("exchange/ca.pem"))?;
         let connect = |(name, url): (String, String)| {
             let authority = url.starts_with("https:").then_some(authority.as_str());
@@ -73,7 +66,6 @@ impl Clients {
             recorder,
             survey: watch::Sender::default(),
             harmed: Mutex::default(),
-            workload,
             rates,
             transport: cluster.transport()?,
             proof_servers: cluster.proof_urls()?.into_iter().map(connect).collect::<Result<_>>()?,
@@ -113,8 +105,8 @@ impl Clients {
         );
         self.hear_of(head);
         let mut exchange = Exchange::new(self.clone(), exchange_transport, random.fork(), id);
-        let servers = self.proof_servers.iter().map(|(name, _)| name.clone()).collect();
-        self.recorder.event(Event::Began { servers })?;
+        self.recorder.event(Event::Began(self.recorder.now()))?;
+        self.record_members()?;
 
         let operator = self.clone();
         let mut until_the_end = JoinSet::new();
@@ -129,7 +121,10 @@ impl Clients {
         }
         tasks.shutdown().await;
 
-        self.recorder.event(Event::Calm { recovery_ms: recovery.as_millis() as u64 })?;
+        let at = self.recorder.now();
+        let whole_by = at + recovery.as_micros() as Time;
+        self.recorder.event(Event::Calm(Calm { at, saved_by: whole_by, whole_by }))?;
+        self.record_members()?;
         match timeout(recovery, self.recover(&mut exchange, random)).await {
             Ok(recovered) => recovered?,
             Err(_) => {
@@ -140,7 +135,20 @@ impl Clients {
                 .await?;
             }
         }
-        self.recorder.flush()
+        self.recorder.flush()?;
+        self.recorder.event(Event::Ended(self.recorder.now()))
+    }
+
+    fn record_members(&self) -> Result<()> {
+        let names = |role| self.transport.peers(role).iter().map(|it| it.name().into()).collect();
+        self.recorder.trust()?;
+        self.recorder.event(Event::Members(Members {
+            at: self.recorder.now(),
+            ledgers: names(Role::Ledger),
+            relays: names(Role::Relay),
+            provers: self.proof_servers.iter().map(|(name, _)| name.clone()).collect(),
+            ..Members::default()
+        }))
     }
 
     /// Saves one more batch, and asks for everything until all of it is given.

@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::join_all;
-use rootbook_checker::SIGNED_HEADER_BYTES;
-use rootbook_checker::record::{Event, Hex, NodeStatus};
+use rootbook_checker::record::{Archive, Attested, Event, NodeStatus, Status};
+use rootbook_checker::spec::SIGNED_HEADER_BYTES;
+use rootbook_checker::trust::AttestedHeader;
 use rootbook_client::status::status;
 use rootbook_rpc::{Peer, Role};
 use serde::Deserialize;
+use serde_json::Value;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -79,7 +81,8 @@ impl Clients {
         let asked_at = self.recorder.now();
         let mut printed = serde_json::to_value(status(&self.transport).await)?;
         let nodes: Vec<NodeStatus> = serde_json::from_value(printed["nodes"].take())?;
-        self.recorder.event(Event::Status { asked_at, nodes: nodes.clone() })?;
+        let span = self.recorder.since(asked_at);
+        self.recorder.event(Event::Status(Status { span, nodes: nodes.clone() }))?;
         self.survey.send_replace(Survey { asked_at, nodes });
         Ok(())
     }
@@ -91,7 +94,7 @@ impl Clients {
             let survey = self.survey.borrow();
             let unready = survey.nodes.iter().filter(|node| node.state != "ready");
             let unready: String = unready.map(|it| format!(", {} {}", it.name, it.state)).collect();
-            let (unix_s, head) = (self.recorder.now() / 1_000_000, self.head());
+            let (unix_s, head) = (self.recorder.unix_ms() / 1000, self.head());
             eprintln!("{unix_s} batch {head}, {rate} proofs/s{unready}");
         }
     }
@@ -125,7 +128,8 @@ impl Clients {
     /// Gives how many headers the feed server has from genesis on.
     pub(super) async fn read_archive(&self, feed_server: &Peer) -> Result<u64> {
         let headers = self.read_headers(feed_server, 0).await?;
-        self.recorder.event(Event::Archive { node: feed_server.name().to_owned(), headers })?;
+        let node = feed_server.name().to_owned();
+        self.recorder.event(Event::Archive(Archive { node, headers }))?;
         Ok(headers)
     }
 
@@ -138,17 +142,13 @@ impl Clients {
 
     /// Gives how many cosignatures came, if the server answered.
     pub(super) async fn read_attested(&self, server: usize, batch: u64) -> Result<Option<usize>> {
-        #[derive(Deserialize)]
-        struct Attested {
-            header: Hex,
-            cosignatures: Vec<Hex>,
-        }
-        let (name, peer) = &self.proof_servers[server];
-        let answer = peer.get(&format!("/v1/roots/{batch}")).timeout(TIMEOUT).json().await;
-        let Ok(Attested { header, cosignatures }) = answer else { return Ok(None) };
-        let count = cosignatures.len();
-        self.recorder.event(Event::Attested { node: name.clone(), batch, header, cosignatures })?;
-        Ok(Some(count))
+        let (prover, peer) = self.proof_servers[server].clone();
+        let answer = peer.get(&format!("/v1/roots/{batch}")).timeout(TIMEOUT).json::<Value>().await;
+        let Ok(json) = answer else { return Ok(None) };
+        let count = AttestedHeader::deserialize(&json).ok().map(|it| it.cosignatures.len());
+        let (at, json) = (self.recorder.now(), json.to_string());
+        self.recorder.event(Event::Attested(Attested { prover, at, batch, json }))?;
+        Ok(count)
     }
 }
 

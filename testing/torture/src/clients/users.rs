@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use fastrand::Rng;
-use rootbook_checker::record::{Fetch, Reply};
-use rootbook_checker::{Inputs, Query, WINDOW, verify_answer};
+use rootbook_checker::record::{Ask, Reply, Setup};
+use rootbook_checker::spec::{Query, WINDOW};
 use rootbook_rpc::Peer;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
@@ -58,21 +58,23 @@ impl Clients {
         keep_whole: bool,
     ) -> Result<bool> {
         let count = if random.u8(..50) == 0 { random.usize(2..20) } else { 1 };
-        let entries: Vec<_> = (0..count).map(|_| random.u32(..self.workload.entries())).collect();
-        let query = Query::new(&self.workload, &entries);
+        let Setup { books, secret, .. } = &self.recorder.setup;
+        let slots: Vec<_> = (0..count).map(|_| random.u32(..books.slots())).collect();
+        let query = Query::new(books, secret, &slots);
         let call = peer.post("/v1/proofs", query.encode(batch)).repeatable().timeout(TIMEOUT);
         let asked_at = self.recorder.now();
         let answer = call.bytes(ANSWER_LIMIT_BYTES).await;
-        let took = self.recorder.now() - asked_at;
-        let proved = answer.as_ref().ok().and_then(|answer| verify_answer(&query, answer).ok());
+        let span = self.recorder.since(asked_at);
+        let proved = answer.as_ref().ok().and_then(|answer| Some(query.verify(answer).ok()?.0));
         let reply = match (answer, proved) {
             (Ok(_), Some(proved)) if !keep_whole => Reply::Verified(proved),
             (Ok(answer), _) => Reply::Raw(answer.into()),
-            (Err(error), _) => {
-                error.status().map_or(Reply::Silence, |it| Reply::Refused(it.into()))
-            }
+            (Err(error), _) => error
+                .status()
+                .map_or(Reply::Silence, |it| Reply::Refused(it.into(), error.to_string())),
         };
-        self.recorder.fetch(&Fetch { asked_at, took, server, batch, entries, reply })?;
+        let prover = self.proof_servers[server].0.clone();
+        self.recorder.ask(&Ask { prover, slots, batch, catch_up: false, span, reply })?;
         self.proofs.fetch_add(proved.is_some().into(), Ordering::Relaxed);
         Ok(proved.is_some_and(|proved| !proved.stale))
     }

@@ -12,7 +12,7 @@ use anyhow::Result;
 use clap::ValueEnum;
 use fastrand::Rng;
 use futures::future::try_join_all;
-use rootbook_checker::record::Event;
+use rootbook_checker::record::{self, Event};
 use rootbook_rpc::Role;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -114,6 +114,6 @@ async fn strike(mut fault: Fault<'_>, role: &str) -> Result<()> {
         true => name.get_name().to_owned(),
         false => format!("{} {role}", name.get_name()),
     };
-    eprintln!("{} {kind}: {}", began_at / 1_000_000, nodes.join(" "));
-    recorder.event(Event::Fault { kind, nodes, began_at })
+    eprintln!("{} {kind}: {}", (recorder.setup.began_ms + began_at / 1000) / 1000, nodes.join(" "));
+    recorder.event(Event::Fault(record::Fault { kind, nodes, span: recorder.since(began_at) }))
 }

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use fastrand::Rng;
 use parking_lot::Mutex;
 use rootbook_admin::{Cluster, Supervisor};
-use rootbook_checker::record::{Event, Micros};
+use rootbook_checker::record::{Event, Exit, Start, Time};
 use rootbook_rpc::{Role, Roster};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
@@ -34,7 +34,7 @@ pub struct Stage {
     processes: Mutex<Processes>,
     /// Ledger nodes and workers whose disk is old, empty or damaged. Once a node has started on that disk, with
     /// the time and the head then.
-    spoiled: Mutex<BTreeMap<String, Option<(Micros, u64)>>>,
+    spoiled: Mutex<BTreeMap<String, Option<(Time, u64)>>>,
 }
 
 struct Processes {
@@ -93,7 +93,8 @@ impl Stage {
                 if !processes.held.contains(&node) {
                     processes.restarts.insert(node.clone(), Instant::now() + RESTART_DELAY);
                     let log = processes.supervisor.log_tail(&node);
-                    self.clients.recorder.event(Event::Exit { node, code: status.code(), log })?;
+                    let (at, code) = (self.clients.recorder.now(), status.code());
+                    self.clients.recorder.event(Event::Exit(Exit { node, at, code, log }))?;
                 }
             }
             let due: Vec<_> =
@@ -103,7 +104,8 @@ impl Stage {
     }
 
     fn launch(&self, processes: &mut Processes, node: &str) -> Result<()> {
-        self.clients.recorder.event(Event::Start { node: node.to_owned() })?;
+        let recorder = &self.clients.recorder;
+        recorder.event(Event::Start(Start { node: node.to_owned(), at: recorder.now() }))?;
         processes.supervisor.restart(node)
     }
 

@@ -1,16 +1,13 @@
-//! A batch's bytes, for each way in that `docs/ledger-api.md` gives.
+//! A batch's bytes, for each way in that the manual gives.
 
+use rootbook_checker::spec::{self, sha256};
+use rootbook_workload::{Batch as Rows, Books, Kind, Slot};
 use std::{
     collections::{BTreeMap, HashMap},
     fmt::Write,
 };
 
 use super::ledger::Batch;
-use crate::{
-    books::{self, Entry},
-    event::Rows,
-    spec::sha256,
-};
 
 const ROWS_IN_A_REQUESTS_CHUNK: usize = 512;
 const MOST_ROWS_IN_A_CHUNK: usize = 4096;
@@ -31,7 +28,7 @@ pub struct Chunk {
 }
 
 impl Frames {
-    pub fn cut(batch: &Batch) -> Self {
+    pub fn cut(books: &Books, batch: &Batch) -> Self {
         let all = &batch.rows.rows;
         let most = (all.len() / 8).clamp(1, MOST_ROWS_IN_A_CHUNK);
         let (mut chunks, mut table) = (Vec::new(), empty_table(&batch.rows));
@@ -40,7 +37,7 @@ impl Frames {
             let count = fastrand::usize(1..=most >> fastrand::u32(..=most.ilog2().min(6)));
             let count = count.min(all.len() - first);
             let is_packed = fastrand::bool();
-            let rows = if is_packed { packed } else { plain }(&all[first..first + count]);
+            let rows = if is_packed { packed } else { plain }(books, &all[first..first + count]);
             let line = table_line(&rows);
             let [first_row, count_bytes] = [first, count].map(|it| (it as u32).to_be_bytes());
             let head = checked(&[b"R", &first_row, &count_bytes, &[is_packed.into()], &line]);
@@ -87,8 +84,9 @@ pub fn keep_alive() -> Vec<u8> {
 }
 
 /// Gives the head and the table, and then the chunks.
-pub fn request(batch: &Batch, ticket: u64, term: u64) -> [Vec<u8>; 2] {
-    let chunks: Vec<_> = batch.rows.rows.chunks(ROWS_IN_A_REQUESTS_CHUNK).map(plain).collect();
+pub fn request(books: &Books, batch: &Batch, ticket: u64, term: u64) -> [Vec<u8>; 2] {
+    let chunks: Vec<_> =
+        batch.rows.rows.chunks(ROWS_IN_A_REQUESTS_CHUNK).map(|rows| plain(books, rows)).collect();
     let mut table = empty_table(&batch.rows);
     table.extend(chunks.iter().flat_map(|chunk| table_line(chunk)));
     let numbers = [batch.id, ticket, term].map(u64::to_be_bytes).concat();
@@ -96,30 +94,30 @@ pub fn request(batch: &Batch, ticket: u64, term: u64) -> [Vec<u8>; 2] {
     [[head, table].concat(), chunks.concat()]
 }
 
-pub fn csv(rows: &Rows) -> String {
+pub fn csv(books: &Books, rows: &Rows) -> String {
     let mut csv = format!("account,asset,{}\n", amount_name(rows));
-    for &(entry, amount) in &rows.rows {
-        writeln!(csv, "{},{},{}", entry.account(), entry.asset(), decimal(amount))
+    for &(slot, amount) in &rows.rows {
+        writeln!(csv, "{},{},{}", books.account(slot), books.asset(slot), decimal(amount))
             .expect("a string has room");
     }
     csv
 }
 
-pub fn json_lines(rows: &Rows) -> String {
+pub fn json_lines(books: &Books, rows: &Rows) -> String {
     let name = amount_name(rows);
-    let line = |&(entry, amount): &(Entry, i128)| {
-        let (account, asset, amount) = (entry.account(), entry.asset(), decimal(amount));
+    let line = |&(slot, amount): &(Slot, i128)| {
+        let (account, asset, amount) = (books.account(slot), books.asset(slot), decimal(amount));
         format!("{{\"account\":\"{account}\",\"asset\":\"{asset}\",\"{name}\":\"{amount}\"}}\n")
     };
     rows.rows.iter().map(line).collect()
 }
 
 fn amount_name(rows: &Rows) -> &str {
-    if rows.are_balances { "balance" } else { "change" }
+    if rows.kind == Kind::Balances { "balance" } else { "change" }
 }
 
 fn decimal(amount: i128) -> String {
-    format!("{}{}", if amount < 0 { "-" } else { "" }, books::decimal(amount.unsigned_abs()))
+    format!("{}{}", if amount < 0 { "-" } else { "" }, spec::decimal(amount.unsigned_abs()))
 }
 
 fn checked(parts: &[&[u8]]) -> Vec<u8> {
@@ -133,29 +131,30 @@ fn after(batch: &Batch, ticket: u64) -> Vec<u8> {
 }
 
 fn empty_table(rows: &Rows) -> Vec<u8> {
-    [&[1 + u8::from(rows.are_balances)][..], &(rows.rows.len() as u32).to_be_bytes()].concat()
+    [&[1 + u8::from(rows.kind == Kind::Balances)][..], &(rows.rows.len() as u32).to_be_bytes()]
+        .concat()
 }
 
 fn table_line(chunk: &[u8]) -> Vec<u8> {
     [&(chunk.len() as u32).to_be_bytes()[..], &sha256(&[chunk])].concat()
 }
 
-fn plain(rows: &[(Entry, i128)]) -> Vec<u8> {
+fn plain(books: &Books, rows: &[(Slot, i128)]) -> Vec<u8> {
     let mut chunk = Vec::new();
-    for &(entry, amount) in rows {
-        put_text(&mut chunk, &entry.account());
-        put_text(&mut chunk, &entry.asset());
+    for &(slot, amount) in rows {
+        put_text(&mut chunk, &books.account(slot));
+        put_text(&mut chunk, books.asset(slot));
         put_amount(&mut chunk, amount, 0);
     }
     chunk
 }
 
-fn packed(rows: &[(Entry, i128)]) -> Vec<u8> {
+fn packed(books: &Books, rows: &[(Slot, i128)]) -> Vec<u8> {
     let mut chunk = Vec::new();
     let (mut accounts, mut assets) = (HashMap::new(), HashMap::new());
     let mut by_length: BTreeMap<usize, Vec<String>> = BTreeMap::new();
-    for &(entry, amount) in rows {
-        let account = entry.account();
+    for &(slot, amount) in rows {
+        let account = books.account(slot);
         if let Some(number) = accounts.get(&account) {
             put_index(&mut chunk, 128 + number);
         } else {
@@ -164,10 +163,10 @@ fn packed(rows: &[(Entry, i128)]) -> Vec<u8> {
             by_length.entry(account.len()).or_default().push(account);
         }
         let known = assets.len();
-        let number = *assets.entry(entry.asset_number()).or_insert(known);
+        let number = *assets.entry(books.asset_number(slot)).or_insert(known);
         put_index(&mut chunk, number);
         if number == known {
-            put_text(&mut chunk, &entry.asset());
+            put_text(&mut chunk, books.asset(slot));
         }
         let scale = SCALES.iter().rposition(|&power| amount % 10i128.pow(power) == 0);
         put_amount(&mut chunk, amount, scale.filter(|_| amount != 0).unwrap_or(0));

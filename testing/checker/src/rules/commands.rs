@@ -4,28 +4,41 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use hex::FromHex;
+use rootbook_workload::{ASSET_NAMES, Slot};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{Facts, Report, Rule, chain::Attested};
-use crate::{
-    books::{self, Entry},
-    event::{Command, Purpose},
-    spec::{self, Claim, Hash, Header, Reader, sha256},
-};
+use crate::facts::Facts;
+use crate::findings::{Findings, Rule};
+use crate::record::{Command, Purpose, Setup};
+use crate::spec::{self, Claim, Hash, Header, MOST_LAG, Reader, sha256};
+use crate::trust::AttestedHeader;
 
 /// A pin is for seven years, and this leaves room for a server's clock to be wrong.
 const LEAST_PIN_MS: u64 = 6 * 365 * 86_400_000;
 
-pub fn check(command: &Command, facts: &Facts, report: &mut Report) {
+pub fn check(facts: &Facts, findings: &mut Findings) {
+    for command in &facts.record.commands {
+        check_command(command, facts, findings);
+    }
+    for chore in &facts.record.failed_chores {
+        findings.breach(chore.rule, chore.at, chore.detail.clone());
+    }
+}
+
+fn check_command(command: &Command, facts: &Facts, findings: &mut Findings) {
     let Command { purpose, span, exit, output } = command;
-    let what = || format!("{purpose:?} at {span:?}");
+    let what = || format!("{purpose:?}");
     let json: Value = serde_json::from_str(output).unwrap_or_default();
     let (name, rule) = match purpose {
-        Purpose::Status => return check_status(&json, &what(), facts, report),
         Purpose::Stream { exit, .. } => {
-            report.count(if exit.is_some() { "streams" } else { "streams: killed" }, 1);
-            report.require(Rule::StreamBroken, what, check_output(command, &json, facts));
+            findings.count(if exit.is_some() { "streams" } else { "streams: killed" }, 1);
+            findings.require(
+                Rule::StreamBroken,
+                span.began,
+                what,
+                check_output(command, &json, facts),
+            );
             return;
         }
         Purpose::Prove(_) | Purpose::ProvePinned(..) => ("receipts", Rule::WrongReceipt),
@@ -39,39 +52,41 @@ pub fn check(command: &Command, facts: &Facts, report: &mut Report) {
     };
     // The dump has a false balance, so `reconcile` must say that it differs.
     if *exit == Some(matches!(purpose, Purpose::Reconcile { .. }).into()) {
-        report.count(name, 1);
-        report.require(rule, what, check_output(command, &json, facts));
+        findings.count(name, 1);
+        findings.require(rule, span.began, what, check_output(command, &json, facts));
         return;
     }
     let may_fail = match purpose {
         // It waits out any outage, so only our kill may end it.
         Purpose::Drain { .. } => exit.is_none(),
         Purpose::Prove(_) | Purpose::Pin(_) => true,
-        _ => span.began < facts.closing,
+        _ => span.began < facts.record.calm_at(),
     };
     if may_fail {
-        report.count(&format!("{name}: cut short"), 1);
+        findings.count(&format!("{name}: cut short"), 1);
     } else {
-        report.breach(rule, format!("{}: exit {exit:?}: {output}", what()));
+        findings.breach(rule, span.began, format!("{}: exit {exit:?}: {output}", what()));
     }
 }
 
 fn check_output(command: &Command, json: &Value, facts: &Facts) -> Result<()> {
     let stated = || stated_header(json, facts);
     match command.purpose {
-        Purpose::Status => {}
-        Purpose::Prove(entry) => {
+        Purpose::Prove(slot) => {
             let known = facts.chain.known_at(command.span.began);
-            ensure!(json["stale"] == true || stated()?.batch + 2 >= known, "old, and called fresh");
-            check_receipt(json, entry, stated()?, facts)?;
+            ensure!(
+                json["stale"] == true || stated()?.batch + MOST_LAG >= known,
+                "old, and called fresh"
+            );
+            check_receipt(json, slot, stated()?, facts)?;
         }
-        Purpose::ProvePinned(entry, batch) => {
+        Purpose::ProvePinned(slot, batch) => {
             ensure!(stated()?.batch == batch, "another batch");
-            check_receipt(json, entry, stated()?, facts)?;
+            check_receipt(json, slot, stated()?, facts)?;
         }
-        Purpose::VerifyReceipt(entry) => {
+        Purpose::VerifyReceipt(slot) => {
             stated()?;
-            ensure!(names(json, entry), "for another entry");
+            ensure!(names(json, slot, facts), "for another entry");
         }
         Purpose::Drain { last_id } => {
             ensure!(facts.chain.header_of_id(last_id).is_some(), "id {last_id} was not saved");
@@ -87,27 +102,30 @@ fn check_output(command: &Command, json: &Value, facts: &Facts) -> Result<()> {
         Purpose::Pin(batch) | Purpose::PinAgain(batch) => {
             ensure!(stated()?.batch == batch, "another batch");
             let until_ms = json["until_ms"].as_u64().context("no end")?;
-            ensure!(until_ms > facts.setup.began_ms + LEAST_PIN_MS, "it ends at {until_ms}");
+            ensure!(until_ms > facts.record.setup.began_ms + LEAST_PIN_MS, "it ends at {until_ms}");
         }
         Purpose::RebuildAt { time_ms } => {
             let batch = stated()?.batch as usize;
             let earlier = facts.chain.headers.partition_point(|header| header.time_ms < time_ms);
             ensure!(batch + 1 == earlier, "batch {batch} is not the last before {time_ms}");
-            ensure!(json["entries"] == facts.replayed[batch].entries, "another count");
+            ensure!(json["entries"] == facts.replayed.batches[batch].entries, "another count");
         }
         Purpose::Totals(batch) | Purpose::VerifyTotals(batch) => {
             ensure!(stated()?.batch == batch, "another batch");
-            let owed = facts.replayed[batch as usize].totals.iter().enumerate();
+            let owed = facts.replayed.batches[batch as usize].totals.iter().enumerate();
             let by_name: BTreeMap<_, _> = owed
                 .filter(|(_, total)| **total > 0)
-                .map(|(asset, total)| (books::asset_name(asset), books::decimal(*total)))
+                .map(|(asset, total)| (&ASSET_NAMES[asset], spec::decimal(*total)))
                 .collect();
             let totals = by_name.iter().map(|(name, total)| json!({"asset": name, "total": total}));
             ensure!(json["totals"] == Value::from_iter(totals), "other totals");
         }
         Purpose::Backup | Purpose::VerifyBackup => {
             let batch = stated()?.batch;
-            ensure!(json["entries"] == facts.replayed[batch as usize].entries, "another count");
+            ensure!(
+                json["entries"] == facts.replayed.batches[batch as usize].entries,
+                "another count"
+            );
             let known = facts.chain.known_at(command.span.began);
             ensure!(batch >= known, "it stops at batch {batch}, though {known} was published");
         }
@@ -119,8 +137,8 @@ fn check_output(command: &Command, json: &Value, facts: &Facts) -> Result<()> {
                 "other counts"
             );
             let found = &json["differences"][0];
-            ensure!(names(found, falsified), "it names another entry");
-            let amount = |side: &str| found[side].as_str().and_then(books::units);
+            ensure!(names(found, falsified, facts), "it names another entry");
+            let amount = |side: &str| found[side].as_str().and_then(spec::units);
             let ledger = amount("ledger").context("no amount")?;
             ensure!(amount("dump") == Some(ledger + 1), "other amounts");
         }
@@ -147,56 +165,49 @@ fn stated_header<'a>(json: &Value, facts: &'a Facts) -> Result<&'a Header> {
     Ok(header)
 }
 
-fn names(json: &Value, entry: Entry) -> bool {
-    json["account"] == entry.account() && json["asset"] == entry.asset()
+fn names(json: &Value, slot: Slot, facts: &Facts) -> bool {
+    let books = &facts.record.setup.books;
+    json["account"] == books.account(slot) && json["asset"] == books.asset(slot)
 }
 
-fn check_status(status: &Value, what: &str, facts: &Facts, report: &mut Report) {
-    for node in status["nodes"].as_array().into_iter().flatten() {
-        let what = || format!("{what}: {node}");
-        if node["state"] == "halted" {
-            report.breach(Rule::NodeHalted, what());
-        }
-        if !node["root"].is_null() {
-            report.count("positions", 1);
-            report.require(Rule::NodeHoldsAnotherRoot, what, stated_header(node, facts));
-        }
-    }
-}
-
-fn check_receipt(receipt: &Value, entry: Entry, header: &Header, facts: &Facts) -> Result<()> {
+fn check_receipt(receipt: &Value, slot: Slot, header: &Header, facts: &Facts) -> Result<()> {
     let bytes = |field: &str| Ok::<_, anyhow::Error>(hex::decode(text(receipt, field)?)?);
-    ensure!(names(receipt, entry), "for another entry");
-    let cosigners = facts.chain.cosigners(header.batch, &Attested::deserialize(receipt)?)?;
-    ensure!(facts.chain.are_enough(&cosigners), "too few cosigners");
+    ensure!(names(receipt, slot, facts), "for another entry");
+    let cosigners = facts.chain.cosigners(header.batch, &AttestedHeader::deserialize(receipt)?)?;
+    ensure!(facts.chain.trust.are_enough(header, &cosigners), "too few cosigners");
 
-    let proof_key = spec::proof_key(&facts.setup.secret, &entry.account());
-    ensure!(bytes("nonce")? == spec::nonce(&proof_key, &entry.asset()), "another nonce");
+    let Setup { books, secret, .. } = &facts.record.setup;
+    let (account, asset) = (books.account(slot), books.asset(slot));
+    let proof_key = spec::proof_key(secret, &account);
+    ensure!(bytes("nonce")? == spec::nonce(&proof_key, asset), "another nonce");
     let balance = if receipt["balance"].is_null() {
         ensure!(Hash::from_hex(text(receipt, "proof_key")?)? == proof_key, "another proof key");
-        check_certificate(&bytes("certificate")?, &proof_key, entry, header, facts)?;
+        check_certificate(&bytes("certificate")?, &proof_key, &account, header, facts)?;
         0
     } else {
         ensure!(receipt["proof_key"].is_null(), "it gives away the proof key");
-        books::units(text(receipt, "balance")?).filter(|units| *units > 0).context("no amount")?
+        spec::units(text(receipt, "balance")?).filter(|units| *units > 0).context("no amount")?
     };
-    let claim = Claim::new(&entry.tag(&facts.setup.secret), balance, &entry.asset());
+    let claim = Claim::new(&spec::tag_of(books, secret, slot), balance, asset);
     spec::verify(&bytes("proof")?, &header.post_root, vec![claim])
 }
 
 fn check_certificate(
     certificate: &[u8],
     proof_key: &Hash,
-    entry: Entry,
+    account: &str,
     header: &Header,
     facts: &Facts,
 ) -> Result<()> {
     let mut reader = Reader::of_kind(certificate, b'K')?;
     let subject = (reader.array()?, reader.array()?);
     ensure!(subject == (header.ledger, sha256(&[proof_key])), "a certificate for another key");
-    ensure!(facts.chain.is_signed(certificate, reader.array()?), "an untrusted certificate");
+    ensure!(
+        facts.chain.keyring.has_signed(certificate, reader.array()?),
+        "an untrusted certificate"
+    );
     let length = reader.u8()?.into();
-    ensure!(reader.bytes(length)? == entry.account().as_bytes(), "another account's certificate");
+    ensure!(reader.bytes(length)? == account.as_bytes(), "another account's certificate");
     Ok(())
 }
 

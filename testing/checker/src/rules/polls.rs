@@ -1,21 +1,25 @@
 //! What the ledger nodes said of themselves.
 
-use super::{Report, Rule, chain::Chain};
-use crate::event::{Poll, Span, Time};
+use crate::facts::Facts;
+use crate::findings::{Findings, Rule};
+use crate::record::{Poll, Span, Time};
 
 /// How long after an election a node that is in reach has to learn the new term.
 const SETTLING_US: Time = 1_000_000;
 
 /// Freshness rests on this: every majority has a seal for every published batch, old disks or not.
-pub fn check_seals(poll: &Poll, roster: &str, chain: &Chain, report: &mut Report) {
-    let mut seals: Vec<_> = poll.nodes.iter().filter_map(|node| node.seal).collect();
-    seals.sort_unstable();
-    let Some(&best_of_worst_majority) = seals.get(poll.nodes.len() / 2) else { return };
-    report.count(&format!("polls of a majority of {roster} roster"), 1);
-    let known = chain.known_at(poll.span.began);
-    if best_of_worst_majority < known {
-        let example = format!("{seals:?} of {roster} roster after {known}, at {:?}", poll.span);
-        report.breach(Rule::SealBehind, example);
+pub fn check(facts: &Facts, findings: &mut Findings) {
+    for poll in &facts.record.polls {
+        let mut seals: Vec<_> = poll.nodes.iter().filter_map(|node| node.seal).collect();
+        seals.sort_unstable();
+        let Some(&best_of_worst_majority) = seals.get(poll.nodes.len() / 2) else { continue };
+        let roster = if poll.is_of_first_roster { "the first roster" } else { "the roster" };
+        findings.count(&format!("polls of a majority of {roster}"), 1);
+        let known = facts.chain.known_at(poll.span.began);
+        if best_of_worst_majority < known {
+            let detail = format!("{seals:?} of {roster}, after {known}");
+            findings.breach(Rule::SealBehind, poll.span.began, detail);
+        }
     }
 }
 

@@ -4,30 +4,32 @@ use std::{collections::HashMap, mem};
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
+use rootbook_workload::{ASSET_NAMES, Batch, Books, Kind, Slot};
 
-use super::tree::{Leaf, Tree};
-use crate::{
-    books::{self, ASSETS, Entry},
-    event::{Rows, Sample, Setup},
-    spec::{self, Claim, Hash, Header, Reader, SIGNED_HEADER_BYTES, sha256},
-};
+use crate::record::{Sample, Setup};
+use crate::spec::{self, Claim, Hash, Header, Reader, SIGNED_HEADER_BYTES, sha256};
+use crate::tree::{Leaf, Tree};
+
+/// New balances, in the order of their slots. None is the balance that its slot already has.
+pub type Writes = Vec<(Slot, u128)>;
 
 /// Genesis is loaded a range of paths at a time, which bounds memory and hashes each bucket once.
 const GENESIS_STEP_BITS: u8 = 7;
 
 pub struct Model {
+    books: Books,
     secret: Hash,
     slice_bits: u8,
     balances: Vec<u128>,
     /// By slice, then by asset.
-    totals: Vec<[u128; ASSETS]>,
+    totals: Vec<Vec<u128>>,
     /// The last batch's changes, in path order.
     delta: Vec<Change>,
     pub tree: Tree,
 }
 
 struct Change {
-    entry: Entry,
+    slot: Slot,
     old: u128,
     amount: u128,
     tag: Hash,
@@ -36,60 +38,71 @@ struct Change {
 
 impl Model {
     pub fn at_genesis(setup: &Setup, slice_bits: u8) -> Self {
+        let Setup { books, secret, .. } = *setup;
+        let slots = (0..books.slots()).into_par_iter();
         let mut model = Self {
-            secret: setup.secret,
+            books,
+            secret,
             slice_bits,
-            balances: books::genesis(setup.entries),
-            totals: vec![[0; ASSETS]; 1 << slice_bits],
+            balances: slots.clone().map(|slot| books.opening_balance(slot)).collect(),
+            totals: vec![vec![0; ASSET_NAMES.len()]; 1 << slice_bits],
             delta: Vec::new(),
             tree: Tree::default(),
         };
-        let entries = (0..model.balances.len() as u32).into_par_iter().map(Entry);
         let step_of =
-            |entry: Entry| sha256(&[&entry.tag(&setup.secret)])[0] >> (8 - GENESIS_STEP_BITS);
-        let steps: Vec<_> = entries.clone().map(step_of).collect();
+            |slot| sha256(&[&spec::tag_of(&books, &secret, slot)])[0] >> (8 - GENESIS_STEP_BITS);
+        let steps: Vec<_> = slots.clone().map(step_of).collect();
         for step in 0..1 << GENESIS_STEP_BITS {
-            let in_step = entries.clone().filter(|entry| steps[entry.index()] == step);
-            model.apply(in_step.map(|entry| (entry, 0, model.balances[entry.index()])).collect());
+            let in_step = slots.clone().filter(|&slot| steps[slot as usize] == step);
+            model.apply(in_step.map(|slot| (slot, 0, model.balances[slot as usize])).collect());
         }
         model
     }
 
-    /// Each entry's new balance, or else the first debit of the earliest overdrawn entry.
-    pub fn net(&self, rows: &Rows) -> Result<Vec<(Entry, u128)>, usize> {
-        let mut balances = HashMap::with_capacity(rows.rows.len());
-        for &(entry, amount) in &rows.rows {
-            let old = || if rows.are_balances { 0 } else { self.balances[entry.index()] as i128 };
-            *balances.entry(entry).or_insert_with(old) += amount;
+    /// What the batch would write, or else the first row that debits an overdrawn entry.
+    pub fn net(&self, batch: &Batch) -> Result<Writes, usize> {
+        let held = |slot: Slot| self.balances[slot as usize];
+        let mut balances = HashMap::with_capacity(batch.rows.len());
+        for &(slot, amount) in &batch.rows {
+            let old = || if batch.kind == Kind::Balances { 0 } else { held(slot) as i128 };
+            *balances.entry(slot).or_insert_with(old) += amount;
         }
-        match rows.rows.iter().position(|(entry, amount)| *amount < 0 && balances[entry] < 0) {
-            Some(row) => Err(row),
-            None => Ok(balances.into_iter().map(|(entry, new)| (entry, new as u128)).collect()),
+        let overdraws = |(slot, amount): &(Slot, i128)| *amount < 0 && balances[slot] < 0;
+        if let Some(row) = batch.rows.iter().position(overdraws) {
+            return Err(row);
         }
+        let writes = balances.into_iter().map(|(slot, new)| (slot, new as u128));
+        let mut writes: Writes = writes.filter(|&(slot, new)| new != held(slot)).collect();
+        writes.sort_unstable();
+        Ok(writes)
     }
 
-    pub fn set(&mut self, balances: Vec<(Entry, u128)>) {
-        let replace = |(entry, amount): (Entry, u128)| {
-            (entry, mem::replace(&mut self.balances[entry.index()], amount), amount)
+    /// Gives the writes that undo these.
+    pub fn write(&mut self, writes: &Writes) -> Writes {
+        let replace = |&(slot, amount): &(Slot, u128)| {
+            (slot, mem::replace(&mut self.balances[slot as usize], amount), amount)
         };
-        let moves = balances.into_iter().map(replace).collect();
+        let moves: Vec<_> = writes.iter().map(replace).collect();
+        let undo = moves.iter().map(|&(slot, old, _)| (slot, old)).collect();
         self.apply(moves);
+        undo
     }
 
-    /// Brings the delta, totals and tree into line with each entry's old and new balance.
-    fn apply(&mut self, moves: Vec<(Entry, u128, u128)>) {
+    /// Brings the delta, totals and tree into line with each slot's old and new balance.
+    fn apply(&mut self, moves: Vec<(Slot, u128, u128)>) {
         self.delta = moves
             .into_par_iter()
             .filter(|(_, old, amount)| old != amount)
-            .map(|(entry, old, amount)| {
-                let tag = entry.tag(&self.secret);
-                Change { entry, old, amount, tag, claim: Claim::new(&tag, amount, &entry.asset()) }
+            .map(|(slot, old, amount)| {
+                let tag = spec::tag_of(&self.books, &self.secret, slot);
+                let claim = Claim::new(&tag, amount, self.books.asset(slot));
+                Change { slot, old, amount, tag, claim }
             })
             .collect();
         self.delta.par_sort_unstable_by(|one, other| one.claim.path.cmp(&other.claim.path));
         for change in &self.delta {
             let slice = self.slice_of(change);
-            let total = &mut self.totals[slice][change.entry.asset_number()];
+            let total = &mut self.totals[slice][self.books.asset_number(change.slot)];
             *total = *total - change.old + change.amount;
         }
         let leaves: Vec<_> = self.delta.par_iter().map(|change| Leaf::new(&change.claim)).collect();
@@ -100,8 +113,8 @@ impl Model {
         usize::from(change.claim.path[0]) >> (8 - self.slice_bits)
     }
 
-    pub fn totals_by_asset(&self) -> [u128; ASSETS] {
-        std::array::from_fn(|asset| self.totals.iter().map(|slice| slice[asset]).sum())
+    pub fn totals_by_asset(&self) -> Vec<u128> {
+        (0..ASSET_NAMES.len()).map(|asset| self.totals.iter().map(|it| it[asset]).sum()).collect()
     }
 
     /// Holds what the feed gave for the last batch against what the spec says it must be.
@@ -133,7 +146,7 @@ impl Model {
             }
             ensure!(blind == sha256(&[&expected]), "slice {slice}'s blind digest");
             if slice == usize::from(sample.slice) {
-                ensure!(sample.blind == expected, "slice {slice}'s blind form");
+                ensure!(*sample.blind == expected, "slice {slice}'s blind form");
                 ensure!(open == sha256(&[&sample.open]), "slice {slice}'s open digest");
                 let open =
                     sample.open.strip_prefix(&*front(b'O')).context("an open slice's front")?;
@@ -155,7 +168,7 @@ impl Model {
         for change in changes {
             let (tag, index, amount) = (open.array()?, open.array()?, open.array()?);
             let asset = assets.get(usize::from(u16::from_be_bytes(index))).copied();
-            let expected = (change.tag, Some(change.entry.asset_number()), change.amount);
+            let expected = (change.tag, Some(self.books.asset_number(change.slot)), change.amount);
             ensure!((tag, asset, u128::from_be_bytes(amount)) == expected, "an open record");
         }
         ensure!(open.0.is_empty(), "bytes follow an open slice");
@@ -177,12 +190,14 @@ impl Model {
 /// Our number for each asset in the ledger's list.
 fn asset_numbers(list: &[u8]) -> Result<Vec<usize>> {
     let mut reader = Reader::of_kind(list, b'A')?;
-    let names: Vec<_> = (0..ASSETS).map(books::asset_name).collect();
     (0..reader.u32()?)
         .map(|_| {
             let length = reader.u8()?.into();
             let name = reader.bytes(length)?;
-            names.iter().position(|ours| ours.as_bytes() == name).context("an asset nobody holds")
+            ASSET_NAMES
+                .iter()
+                .position(|ours| ours.as_bytes() == name)
+                .context("an asset nobody holds")
         })
         .collect()
 }

@@ -1,8 +1,10 @@
-//! The hashes and encodings of `docs/spec.md`, sections 2, 3 and 7.
+//! The hashes and encodings of `docs/spec.md`, sections 2, 3, 5 and 7.
 
 use anyhow::{Context, Result, bail, ensure};
 use ed25519_dalek::{Signature, VerifyingKey};
 use hmac::{Hmac, Mac};
+use rootbook_workload::{Books, NameBuffer, Slot};
+use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 pub type Hash = [u8; 32];
@@ -10,6 +12,10 @@ pub const ZEROS: Hash = [0; 32];
 pub const SIGNED_HEADER_BYTES: usize = 361;
 /// How many of the newest roots are always provable.
 pub const WINDOW: u64 = 100;
+/// How far behind the ledger an answer may be without saying `stale`.
+pub const MOST_LAG: u64 = 2;
+/// The units in one coin.
+const UNIT: u128 = 10u128.pow(18);
 
 pub fn sha256(parts: &[&[u8]]) -> Hash {
     parts.iter().fold(Sha256::new(), Digest::chain_update).finalize().into()
@@ -26,6 +32,23 @@ pub fn nonce(proof_key: &Hash, asset: &str) -> Hash {
 
 pub fn tag(nonce: &Hash, asset: &str, account: &str) -> Hash {
     sha256(&[&[3], nonce, &[asset.len() as u8], asset.as_bytes(), account.as_bytes()])
+}
+
+pub fn tag_of(books: &Books, secret: &Hash, slot: Slot) -> Hash {
+    let mut buffer = NameBuffer::default();
+    let (account, asset) = (books.account_in(slot, &mut buffer), books.asset(slot));
+    tag(&nonce(&proof_key(secret, account), asset), asset, account)
+}
+
+/// The shortest decimal text for an amount.
+pub fn decimal(amount: u128) -> String {
+    let text = format!("{}.{:018}", amount / UNIT, amount % UNIT);
+    text.trim_end_matches('0').trim_end_matches('.').to_owned()
+}
+
+pub fn units(decimal: &str) -> Option<u128> {
+    let (whole, fraction) = decimal.split_once('.').unwrap_or((decimal, ""));
+    format!("{whole}{fraction:0<18}").parse().ok()
 }
 
 /// Zeros stand for no entry, as they do in a blind slice.
@@ -75,6 +98,12 @@ impl<'a> Reader<'a> {
         self.array().map(u8::from_be_bytes)
     }
 
+    pub fn flag(&mut self) -> Result<bool> {
+        let flag = self.u8()?;
+        ensure!(flag <= 1, "a flag is {flag}");
+        Ok(flag == 1)
+    }
+
     pub fn u32(&mut self) -> Result<u32> {
         self.array().map(u32::from_be_bytes)
     }
@@ -84,6 +113,7 @@ impl<'a> Reader<'a> {
     }
 }
 
+#[derive(Clone, PartialEq, Eq)]
 pub struct Header {
     pub ledger: Hash,
     pub batch: u64,
@@ -104,9 +134,14 @@ pub struct Header {
 }
 
 impl Header {
-    /// Reads the signed header with which `bytes` start.
-    pub fn read(bytes: &[u8]) -> Result<Self> {
-        let signed = Reader(bytes).bytes(SIGNED_HEADER_BYTES)?;
+    /// Reads the signed header with which a published batch starts.
+    pub fn at_start_of(published: &[u8]) -> Result<Self> {
+        Self::read(Reader(published).bytes(SIGNED_HEADER_BYTES)?)
+    }
+
+    /// Leaves the signature unchecked.
+    pub fn read(signed: &[u8]) -> Result<Self> {
+        ensure!(signed.len() == SIGNED_HEADER_BYTES, "a header of {} bytes", signed.len());
         let mut reader = Reader::of_kind(signed, b'H')?;
         Ok(Self {
             ledger: reader.array()?,
@@ -128,37 +163,71 @@ impl Header {
         })
     }
 
-    pub fn follows(&self, last: &Self) -> bool {
-        self.batch == last.batch + 1
-            && self.previous == last.hash
-            && self.pre_root == last.post_root
-            && self.key_id == key_id(&last.next_key)
-            && self.slice_bits == last.slice_bits
-            && self.id > last.id
-            && self.time_ms >= last.time_ms
-            && (self.asset_count > last.asset_count
-                || (self.asset_count, self.assets) == (last.asset_count, last.assets))
+    pub fn is_handover(&self) -> bool {
+        key_id(&self.next_key) != self.key_id
+    }
+
+    pub fn check_follows(&self, last: &Self) -> Result<()> {
+        ensure!(self.batch == last.batch + 1, "it is not the next batch");
+        ensure!(self.previous == last.hash, "it names another previous header");
+        ensure!(self.pre_root == last.post_root, "its pre-root is not the previous post-root");
+        ensure!(self.key_id == key_id(&last.next_key), "it has another key");
+        ensure!(self.slice_bits == last.slice_bits, "it has another slicing");
+        ensure!(self.id > last.id, "its id does not rise");
+        ensure!(self.time_ms >= last.time_ms, "its time goes back");
+        let is_unchanged = (self.asset_count, self.assets) == (last.asset_count, last.assets);
+        ensure!(is_unchanged || self.asset_count > last.asset_count, "its assets are rewritten");
+        Ok(())
     }
 }
 
-/// A proof server's binary answer.
-pub struct Proved<'a> {
+/// The tag and asset of each entry that one request for a proof asks about.
+pub struct Query(pub Vec<(Hash, &'static str)>);
+
+/// Where in the history an answer says that it stands. No hash covers `batch` or `stale`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Position {
     pub batch: u64,
     pub root: Hash,
     pub stale: bool,
-    pub balances: Vec<u128>,
-    pub proof: &'a [u8],
 }
 
-impl<'a> Proved<'a> {
-    pub fn read(bytes: &'a [u8]) -> Result<Self> {
-        let mut reader = Reader::of_kind(bytes, b'R')?;
-        let (batch, root, stale) = (reader.u64()?, reader.array()?, reader.u8()? != 0);
-        let balances = (0..reader.u32()?)
-            .map(|_| reader.array().map(u128::from_be_bytes))
-            .collect::<Result<_>>()?;
+impl Position {
+    pub fn of_answer(answer: &[u8]) -> Result<Self> {
+        Self::read(&mut Reader::of_kind(answer, b'R')?)
+    }
+
+    fn read(reader: &mut Reader) -> Result<Self> {
+        Ok(Self { batch: reader.u64()?, root: reader.array()?, stale: reader.flag()? })
+    }
+}
+
+impl Query {
+    pub fn new(books: &Books, secret: &Hash, slots: &[Slot]) -> Self {
+        Self(slots.iter().map(|&slot| (tag_of(books, secret, slot), books.asset(slot))).collect())
+    }
+
+    pub fn encode(&self, batch: Option<u64>) -> Vec<u8> {
+        let mut request = vec![b'R', b'B', b'Q', 1, batch.is_some().into()];
+        request.extend(batch.into_iter().flat_map(u64::to_be_bytes));
+        request.extend((self.0.len() as u32).to_be_bytes());
+        request.extend(self.0.iter().flat_map(|(tag, _)| tag));
+        request
+    }
+
+    /// Gives an answer's balances, if its proof shows them under the root that it names. They are
+    /// right if that root is.
+    pub fn verify(&self, answer: &[u8]) -> Result<(Position, Vec<u128>)> {
+        let mut reader = Reader::of_kind(answer, b'R')?;
+        let position = Position::read(&mut reader)?;
+        ensure!(reader.u32()? as usize == self.0.len(), "too few or too many balances");
+        let balances = self.0.iter().map(|_| reader.array().map(u128::from_be_bytes));
+        let balances: Vec<_> = balances.collect::<Result<_>>()?;
         ensure!(reader.u32()? as usize == reader.0.len(), "the proof has another length");
-        Ok(Self { batch, root, stale, balances, proof: reader.0 })
+        let claims = self.0.iter().zip(&balances);
+        let claims = claims.map(|((tag, asset), &balance)| Claim::new(tag, balance, asset));
+        verify(reader.0, &position.root, claims.collect())?;
+        Ok((position, balances))
     }
 }
 
@@ -236,11 +305,12 @@ pub struct Cosignature {
 impl Cosignature {
     /// Leaves the signature unchecked.
     pub fn read(bytes: &[u8]) -> Result<Self> {
+        ensure!(bytes.len() == COSIGNATURE_BYTES, "a cosignature of {} bytes", bytes.len());
         let mut reader = Reader::of_kind(bytes, b'C')?;
         Ok(Self {
             batch: reader.u64()?,
             header_hash: reader.array()?,
-            is_open: reader.u8()? == 1,
+            is_open: reader.flag()?,
             slices: (reader.u8()?, reader.u8()?),
             since: reader.u64()?,
             key: reader.array()?,

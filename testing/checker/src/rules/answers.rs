@@ -1,0 +1,259 @@
+//! Every answer to the exchange is true: what is called saved is in the chain, a saved id is never
+//! called rejected, and each rejection has the reason that it gives.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail, ensure};
+use rootbook_workload::Batch;
+
+use super::polls;
+use crate::facts::Facts;
+use crate::findings::{Findings, Rule};
+use crate::record::{Answer, Question, Reason, Span, Submit, Way};
+use crate::replay::Calls;
+use crate::spec::Header;
+
+/// One id, and what became of it.
+struct Id<'a> {
+    facts: &'a Facts<'a>,
+    id: u64,
+    calls: &'a Calls<'a>,
+    header: Option<&'a Header>,
+    applied: Option<&'a Submit>,
+}
+
+pub fn check(facts: &Facts, findings: &mut Findings) {
+    for (&id, calls) in &facts.replayed.by_id {
+        let header = facts.chain.header_of_id(id);
+        let applied = header.and_then(|it| facts.replayed.batches[it.batch as usize].applied);
+        Id { facts, id, calls, header, applied }.check(findings);
+    }
+}
+
+impl Id<'_> {
+    fn check(&self, findings: &mut Findings) {
+        let (id, chain) = (self.id, &self.facts.chain);
+        let is_outside_chain = |answer: &Answer| matches!(answer, Answer::Saved { batch, root } if chain.may_lack(*batch) || chain.is_fork(*batch, root));
+        for (span, answer) in self.calls.answers().filter(|(_, it)| !is_outside_chain(it)) {
+            if let Answer::Saved { batch, root } = answer
+                && !self.header.is_some_and(|it| it.batch == *batch && it.post_root == **root)
+            {
+                findings.breach(
+                    Rule::SavedBatchLost,
+                    span.ended,
+                    format!("id {id}, batch {batch}"),
+                );
+            }
+        }
+        for question in &self.calls.questions {
+            findings.count("outcomes", 1);
+            let Some(reason) = question.answer.reason() else { continue };
+            let (at, what) = (question.span.began, || format!("`outcome` of id {id}, {reason:?}"));
+            if self.was_saved(question.span, 0) {
+                findings.breach(Rule::SavedIdCalledRejected, at, what());
+            }
+            findings.require(Rule::FalseReason, at, what, self.check_question(question, reason));
+        }
+        for submit in self.calls.submits.iter().filter(|it| !is_outside_chain(&it.answer)) {
+            let is_unticketed = submit.attempts.ticket == 0 && submit.attempts.count > 0;
+            if is_unticketed && submit.way != Way::BareFile {
+                findings.count("submits with ticket 0", 1);
+            }
+            self.check_submit(submit, findings);
+        }
+    }
+
+    fn check_submit(&self, submit: &Submit, findings: &mut Findings) {
+        let (at, what) = (submit.span.began, || format!("id {}, {:?}", self.id, submit.answer));
+        // Among concurrent submits, one that was ended may still hear that its twin was saved.
+        let is_ended =
+            || submit.way != Way::Library && self.calls.is_ended(submit, at, self.facts.record);
+        let is_repeat = self.was_saved(submit.span, submit.knew);
+        let rule = match &submit.answer {
+            Answer::Saved { .. } if submit.closed_at.is_none() => Rule::UnclosedBatchApplied,
+            Answer::Saved { .. } if !self.has_saved_rows(submit) => Rule::SavedWithOtherRows,
+            Answer::Saved { .. } if is_ended() => Rule::RejectedBatchApplied,
+            Answer::Rejected(_) if is_repeat && self.has_saved_rows(submit) => {
+                Rule::SavedIdCalledRejected
+            }
+            Answer::Rejected(it) if is_repeat && it.code != "saved_with_other_rows" => {
+                Rule::FalseReason
+            }
+            Answer::Rejected(reason) => {
+                let verdict = self.check_reason(reason, submit);
+                let verdict = verdict.and_then(|()| self.check_cause(reason, submit));
+                findings.require(Rule::FalseReason, at, what, verdict);
+                return;
+            }
+            Answer::Saved { .. } | Answer::Unknown => return,
+        };
+        findings.breach(rule, at, what());
+    }
+
+    /// Whether the ledger must have had `batch` all through a call. Even after a loss of disks it
+    /// must, if the caller showed it that header.
+    fn must_have(&self, batch: u64, span: Span, knew: u64) -> bool {
+        self.facts.must_have(batch, span.began, span.ended)
+            || (1..=knew.min(self.facts.chain.newest())).contains(&batch)
+    }
+
+    fn was_saved(&self, span: Span, knew: u64) -> bool {
+        self.header.is_some_and(|header| self.must_have(header.batch, span, knew))
+    }
+
+    /// Two batches are the same if they are of one kind, and have the same net for each entry.
+    fn has_saved_rows(&self, submit: &Submit) -> bool {
+        let net = |submit: &Submit| {
+            let Batch { kind, rows } = &*submit.rows.batch(&self.facts.record.setup.books);
+            let mut net = BTreeMap::new();
+            rows.iter().for_each(|&(slot, amount)| *net.entry(slot).or_insert(0) += amount);
+            (*kind, net)
+        };
+        self.applied.is_some_and(|it| it.rows == submit.rows || net(it) == net(submit))
+    }
+
+    /// `outcome` is asked about an id, so its reason may be that of an earlier submit.
+    fn check_question(&self, question: &Question, reason: &Reason) -> Result<()> {
+        ensure!(reason.code != "disk_full", "no log holds that reason");
+        let Some(about) = question.about else { return self.check_plausible(reason) };
+        let explains = |it: &&Submit| match &it.answer {
+            Answer::Rejected(told) if told == reason => true,
+            // The log never says `disk_full`, so it may hold a reason whose answer was lost.
+            answer
+                if it.call == about
+                    || *answer == Answer::Unknown
+                    || answer.has_code("disk_full") =>
+            {
+                let span = Span { ended: question.span.ended, ..it.span };
+                self.check_reason(reason, &Submit { span, ..(*it).clone() }).is_ok()
+            }
+            _ => false,
+        };
+        let mut so_far = self.calls.submits.iter().filter(|submit| submit.call <= about);
+        ensure!(so_far.any(explains), "it is true of no submit of that id");
+        Ok(())
+    }
+
+    /// All that can be held against a reason without knowing which submit it is for.
+    fn check_plausible(&self, reason: &Reason) -> Result<()> {
+        let is_saved = |id| self.facts.chain.may_have_saved(id);
+        match reason.code.as_str() {
+            "id_too_low" => {
+                let is_true = reason.last_id.is_some_and(|last| last > self.id && is_saved(last));
+                ensure!(is_true, "no such later id was saved");
+            }
+            "not_after" => {
+                ensure!(reason.last_id.is_some_and(is_saved), "that last id was never saved");
+                ensure!(reason.last_id != reason.after, "it does follow the last saved id");
+            }
+            "saved_with_other_rows" => {
+                let is_unseen = reason.batch.is_some_and(|it| self.facts.chain.may_lack(it));
+                let is_true = self.header.is_some_and(|it| reason.batch == Some(it.batch));
+                ensure!(is_true || is_unseen, "the id was not saved as that batch");
+            }
+            // `disk_full` is the client's own word for a 507, which nothing outside can confirm.
+            "overdraft" | "after_rejected" | "fenced" | "disk_full" => {}
+            _ => bail!("the exchange sends no malformed rows"),
+        }
+        Ok(())
+    }
+
+    /// Whether the reason fits the submit and the chain.
+    fn check_reason(&self, reason: &Reason, submit: &Submit) -> Result<()> {
+        self.check_plausible(reason)?;
+        match reason.code.as_str() {
+            "overdraft" => {
+                ensure!(self.overdraws(submit, reason.row), "that row does not overdraw")
+            }
+            "not_after" | "after_rejected" => {
+                ensure!(submit.after.is_some() && reason.after == submit.after, "another `after`");
+            }
+            "saved_with_other_rows" => {
+                ensure!(!self.has_saved_rows(submit), "these are the rows that were saved");
+                let is_rival =
+                    |it: &&Submit| it.span.began <= submit.span.ended && self.has_saved_rows(it);
+                let is_known = self.header.is_some();
+                ensure!(
+                    !is_known || self.calls.submits.iter().any(is_rival),
+                    "no other rows had been sent"
+                );
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn overdraws(&self, submit: &Submit, row: Option<usize>) -> bool {
+        let Facts { chain, replayed, .. } = self.facts;
+        // Without `after`, it follows a batch that was the newest at some time during it.
+        let was_newest = |batch: u64| {
+            let applied = replayed.batches[batch as usize].applied;
+            chain.headers[batch as usize].id < submit.id
+                && applied.is_none_or(|it| it.span.began <= submit.span.ended)
+                && !self.must_have(batch + 1, submit.span, submit.knew)
+        };
+        let mut overdrafts = replayed.overdrafts.range((submit.call, 0)..=(submit.call, u64::MAX));
+        let is_unseen = |after| chain.header_of_id(after).is_none() && chain.may_have_saved(after);
+        submit.after.is_some_and(is_unseen)
+            || overdrafts.any(|(&(_, batch), &found)| {
+                row == Some(found) && (submit.after.is_some() || was_newest(batch))
+            })
+    }
+
+    /// Whether anything that the exchange did can have caused the rejection.
+    fn check_cause(&self, reason: &Reason, submit: &Submit) -> Result<()> {
+        if submit.way == Way::Library {
+            // A submit that meets a full disk asks for its own outcome. On real machines a slow
+            // call makes the library fence itself, and the record cannot see that.
+            let was_asked =
+                self.calls.questions.iter().any(|it| it.span.began <= submit.span.ended)
+                    || self
+                        .calls
+                        .submits
+                        .iter()
+                        .any(|it| it.call <= submit.call && it.answer.has_code("disk_full"));
+            let may_be_fenced = was_asked || !self.facts.record.setup.is_simulated;
+            ensure!(reason.code != "fenced" || may_be_fenced, "nobody asked for its outcome");
+            return Ok(());
+        }
+        let is_in_turn = submit.after.is_some_and(|it| self.facts.chain.header_of_id(it).is_some());
+        match reason.code.as_str() {
+            "id_too_low" => bail!("no later id had been sent"),
+            "not_after" => ensure!(!is_in_turn, "it does follow the last saved id"),
+            "after_rejected" => ensure!(submit.follows_rejected, "it follows no rejection"),
+            "fenced" => {
+                ensure!(self.may_be_fenced(submit), "with ticket {}", submit.attempts.ticket)
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// An `outcome` or a rejection for the id must have come after the submit began, or seem to have.
+    fn may_be_fenced(&self, submit: &Submit) -> bool {
+        let (Span { began, ended }, attempts) = (submit.span, submit.attempts);
+        let mut questions = self.calls.questions.iter().filter(|it| it.span.began < ended);
+        if questions.clone().any(|it| it.span.ended > began) {
+            return true;
+        }
+        let mut earlier = self.calls.submits.iter().filter(|it| it.span.began < began);
+        if submit.way == Way::BareFile {
+            return questions.next().is_some()
+                || earlier.any(|it| it.is_faulty || it.answer.is_rejected());
+        }
+        let last_asked = questions.next_back().map(|it| it.span.began);
+        // A rejection that nobody heard also sets a fence. A ticket of 0 was due to no attempt of ours.
+        let was_retried = attempts.ticket != 0 && attempts.count > 1 && submit.is_faulty;
+        let was_given_up = earlier.any(|it| {
+            it.closed_at.is_some()
+                && it.answer == Answer::Unknown
+                && (it.is_faulty || last_asked.is_some())
+        });
+        // A majority saw the question, and its time is lost only if all of those restart or are cut off.
+        let most_left =
+            |began| !polls::most_stayed(&self.facts.polls, Span { began, ended }, attempts.term);
+        let was_misdated =
+            attempts.ticket == 0 && attempts.met_new_leader && last_asked.is_some_and(most_left);
+        was_retried || was_given_up || was_misdated
+    }
+}

@@ -1,0 +1,126 @@
+//! Every answer to a user is right, the window is whole, and no old answer is called fresh.
+//!
+//! Replay has shown each root to be that of the model's books, so a proof that verifies under it
+//! gives the model's balance.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use rayon::prelude::*;
+
+use crate::facts::Facts;
+use crate::findings::{Findings, Rule};
+use crate::record::{Ask, Reply, Setup, Time};
+use crate::spec::{MOST_LAG, Position, Query};
+
+const ASKS_AT_ONCE: usize = 100_000;
+/// `catch_up` waits for a second at most, so a quicker answer did not give up.
+const CATCH_UP_US: Time = 1_000_000;
+
+#[derive(Default)]
+pub struct Proofs {
+    /// Sorted.
+    pub answered_at: Vec<Time>,
+    /// The servers and batches of the fresh answers after the faults had ended.
+    pub fresh_when_calm: BTreeSet<(String, u64)>,
+}
+
+pub fn check(
+    mut asks: impl Iterator<Item = Result<Ask>>,
+    facts: &Facts,
+    findings: &mut Findings,
+) -> Result<Proofs> {
+    let (mut proofs, calm_at) = (Proofs::default(), facts.record.calm_at());
+    loop {
+        let asks = asks.by_ref().take(ASKS_AT_ONCE).collect::<Result<Vec<_>>>()?;
+        if asks.is_empty() {
+            proofs.answered_at.par_sort_unstable();
+            return Ok(proofs);
+        }
+        let parts = asks.par_iter().fold(Findings::default, |mut findings, ask| {
+            check_ask(ask, facts, &mut findings);
+            findings
+        });
+        parts.collect::<Vec<_>>().into_iter().for_each(|part| findings.absorb(part));
+        for ask in asks {
+            let Some(Position { batch, stale, .. }) = ask.reply.position() else { continue };
+            proofs.answered_at.push(ask.span.ended);
+            if ask.span.began >= calm_at && !stale {
+                proofs.fresh_when_calm.insert((ask.prover, batch));
+            }
+        }
+    }
+}
+
+fn check_ask(ask: &Ask, facts: &Facts, findings: &mut Findings) {
+    let (at, what) =
+        (ask.span.began, || format!("{}, asked for batch {:?}", ask.prover, ask.batch));
+    let Setup { books, secret, .. } = &facts.record.setup;
+    let verified = match &ask.reply {
+        Reply::Raw(answer) => Query::new(books, secret, &ask.slots).verify(answer).map(|it| it.0),
+        Reply::Verified(position) => Ok(*position),
+        Reply::Refused(status, words) => {
+            findings.count(&format!("unanswered: {status}"), 1);
+            if let Some(rule) = judge_refusal(ask, *status, facts) {
+                findings.breach(rule, at, format!("{}: {status} {words}", what()));
+            }
+            return;
+        }
+        Reply::Silence => return findings.count("unanswered: silence", 1),
+    };
+    let Some(position) = findings.require(Rule::WrongProof, at, what, verified) else { return };
+    findings.count("proofs", 1);
+    findings.count("stale proofs", position.stale.into());
+    findings.require(Rule::WrongProof, at, what, check_position(ask, position, facts));
+    if ask.batch.is_none() {
+        findings.require(Rule::OldAnswerCalledFresh, at, what, check_age(ask, position, facts));
+        findings.require(Rule::AnswerBeforeCatchingUp, at, what, check_start(ask, position, facts));
+    }
+}
+
+fn judge_refusal(ask: &Ask, status: u16, facts: &Facts) -> Option<Rule> {
+    let Setup { window, is_simulated, .. } = facts.record.setup;
+    let is_pinned = |batch| facts.pins.iter().any(|&(pin, at)| pin == batch && at < ask.span.began);
+    let newest_at_most = || match is_simulated {
+        true => facts.chain.known_at(ask.span.ended + 1),
+        false => {
+            facts.replayed.batches.partition_point(|it| it.first_sent <= ask.span.ended) as u64 - 1
+        }
+    };
+    match (status, ask.batch) {
+        (410, Some(batch)) if is_pinned(batch) => Some(Rule::PinnedBatchCalledTooOld),
+        (410, Some(batch)) => {
+            (batch + window > newest_at_most()).then_some(Rule::RootInWindowCalledTooOld)
+        }
+        // "Not here yet" and "ask another". Only the server knows whether they are true.
+        (404, Some(_)) | (503, _) => None,
+        _ => Some(Rule::GoodRequestRefused),
+    }
+}
+
+fn check_position(ask: &Ask, Position { batch, root, .. }: Position, facts: &Facts) -> Result<()> {
+    ensure!(ask.batch.is_none_or(|asked| asked == batch), "it is for batch {batch}");
+    facts.chain.check_root(batch, &root)
+}
+
+fn check_age(ask: &Ask, Position { batch, stale, .. }: Position, facts: &Facts) -> Result<()> {
+    let has_caught_up = ask.catch_up && ask.span.ended - ask.span.began < CATCH_UP_US;
+    let lag = if has_caught_up { 0 } else { MOST_LAG };
+    let known = facts.chain.known_at(ask.span.began);
+    let is_old =
+        batch.saturating_add(lag) < known && facts.must_have(known, ask.span.began, ask.span.ended);
+    ensure!(stale || !is_old, "it gave batch {batch} after {known}, and may lag {lag}");
+    Ok(())
+}
+
+/// A server that starts on an old disk must not answer from it, even with `stale`.
+fn check_start(ask: &Ask, Position { batch, .. }: Position, facts: &Facts) -> Result<()> {
+    let mut starts = facts.record.starts.iter();
+    let start = starts.rfind(|it| it.at < ask.span.began && it.node == ask.prover);
+    let known = start.map_or(0, |start| facts.chain.known_at(start.at));
+    ensure!(
+        batch.saturating_add(MOST_LAG) >= known,
+        "it gave batch {batch}, and started after {known}"
+    );
+    Ok(())
+}

@@ -1,0 +1,344 @@
+//! Sees all that clients send and get back, every fault, and every signed header that crosses the
+//! network. The run steers by it, and at the end it writes the record for the checker.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rootbook_checker::Rule;
+use rootbook_checker::record::{
+    self, Answer, Ask, Event, FailedChore, Hex, NEVER, Question, Record, Reply, Rows,
+    SeenCosignature, SeenHeader, Setup, Span, Status, Submit, Time,
+};
+use rootbook_client::submit::Outcome;
+use rootbook_protocol::{Cosignature, Encoded, HeaderHash, PublicKey, Reader, SignedHeader};
+use rootbook_rpc::State;
+use rootbook_workload::Batch;
+
+use crate::machine::{EPOCH_MS, now};
+
+pub type SharedObserver = Arc<Mutex<Observer>>;
+
+#[derive(Default)]
+pub struct Observer {
+    pub ledger_keys: Vec<PublicKey>,
+    /// Each batch's header, and when it was first sent.
+    pub headers: BTreeMap<u64, (SignedHeader, Duration)>,
+    /// The first header that was not its batch's only one. The run ends with it.
+    pub second_header: Option<SignedHeader>,
+    /// The first cosignature for each header, and when it was sent.
+    pub cosigned: BTreeMap<HeaderHash, (Cosignature, Duration)>,
+    /// The newest batch that each auditor has cosigned since its disk was last put back.
+    pub cosigners: BTreeMap<String, u64>,
+    /// The newest batch whose header each running process has sent.
+    pub shown: BTreeMap<String, u64>,
+    /// Until when each process was down, or hard to reach.
+    pub disturbed: BTreeMap<String, Duration>,
+    /// When each ledger node's disk was first seen to hold a contradiction.
+    pub contradicted: BTreeMap<String, Duration>,
+    /// Ledger nodes that may have forgotten a promise, and from when they may be found to have
+    /// made up for it. Every promise holds while these are a minority.
+    pub forgetful: BTreeMap<String, Duration>,
+    /// Likewise, workers that may lack their slices. They have promised nothing.
+    lacking_slices: BTreeMap<String, Duration>,
+    /// Nodes whose disk was ever emptied.
+    pub wiped: BTreeSet<String>,
+    /// Those, and nodes whose disk was ever rolled back.
+    pub replaced: BTreeSet<String>,
+    pub losses: Vec<Loss>,
+    /// Nodes that a fault may have robbed of something that they had stored.
+    pub harmed: BTreeSet<String>,
+    /// Machines that are on, with nothing listening. Any other whose process is down is silent.
+    pub vacant: BTreeSet<String>,
+    /// Nodes that somebody is about to show the newest header.
+    pub to_show: Vec<String>,
+    /// Each one's `call` is its place here.
+    pub submits: Vec<Submit>,
+    pub questions: Vec<Question>,
+    pub asks: Vec<Ask>,
+    pub statuses: Vec<Status>,
+    /// The rest of the record.
+    pub events: Vec<Event>,
+    /// What each node last said of itself, and when it was asked.
+    pub states: BTreeMap<String, (State, Duration)>,
+    pub leader: Option<String>,
+    /// A promise has been broken, so there is no need to run on.
+    pub has_failed: bool,
+    /// Of every byte sent, and its time. Two runs of one seed must agree on it.
+    pub fingerprint: DefaultHasher,
+}
+
+/// Most ledger nodes have old, empty or damaged disks at once, which voids most promises.
+pub struct Loss {
+    pub at: Duration,
+    pub restarted_at: Duration,
+    /// No disk has gone back to before the ledger knew that it had followers.
+    pub was_followed: bool,
+    /// The same for a full set of cosigners.
+    pub was_audited: bool,
+}
+
+pub fn micros(time: Duration) -> Time {
+    time.as_micros() as Time
+}
+
+pub fn since(began: Duration) -> Span {
+    Span { began: micros(began), ended: micros(now()) }
+}
+
+fn answer_of(outcome: &Outcome) -> Answer {
+    match outcome {
+        Outcome::Saved { batch, root } => Answer::Saved { batch: *batch, root: Hex(root.0.into()) },
+        Outcome::Rejected(reason) => {
+            let reason = serde_json::to_value(reason).and_then(serde_json::from_value);
+            Answer::Rejected(reason.expect("every reason has a code"))
+        }
+        Outcome::Unknown { .. } => Answer::Unknown,
+    }
+}
+
+impl Observer {
+    /// Notes a batch that is opened now, by a sender that knows of batch `knew`. Gives its place.
+    pub fn open(&mut self, id: u64, after: Option<u64>, batch: Batch, knew: u64) -> usize {
+        let (place, now) = (self.submits.len(), micros(now()));
+        let submit = Submit::new(place as u64, id, after, Rows::Listed(batch), now);
+        // No time passes between two steps of one task, so a question at this moment comes after it.
+        self.submits.push(Submit { knew, under_way_at: now.saturating_sub(1), ..submit });
+        place
+    }
+
+    /// The exchange's clock is right. Others may hold a batch's time back, so it has no least.
+    pub fn close(&mut self, place: usize) {
+        let submit = &mut self.submits[place];
+        submit.closed_at = Some(micros(now()));
+        submit.latest_ms = EPOCH_MS + now().as_millis() as u64;
+    }
+
+    /// Notes a whole batch that is handed over now. Gives its place.
+    pub fn submit(&mut self, id: u64, after: Option<u64>, batch: Batch, knew: u64) -> usize {
+        let place = self.open(id, after, batch, knew);
+        self.close(place);
+        place
+    }
+
+    pub fn answer(&mut self, place: usize, outcome: &Outcome) {
+        let submit = &mut self.submits[place];
+        (submit.span.ended, submit.answer) = (micros(now()), answer_of(outcome));
+        tracing::info!("submit {place}, id {} after {:?}: {outcome:?}", submit.id, submit.after);
+    }
+
+    /// Notes that `outcome` is called for the submit at `place`. Gives the question's place.
+    pub fn ask(&mut self, place: usize) -> usize {
+        self.questions.push(Question {
+            call: u64::MAX - self.questions.len() as u64,
+            id: self.submits[place].id,
+            about: Some(place as u64),
+            span: Span { began: micros(now()), ended: NEVER },
+            answer: Answer::Unknown,
+        });
+        self.questions.len() - 1
+    }
+
+    pub fn answer_question(&mut self, place: usize, outcome: &Outcome) {
+        let question = &mut self.questions[place];
+        (question.span.ended, question.answer) = (micros(now()), answer_of(outcome));
+        tracing::info!("outcome of id {}: {outcome:?}", question.id);
+    }
+
+    /// What `submit` said, and what `outcome` said when asked about it.
+    pub fn answers<'a>(&'a self, submit: &'a Submit) -> impl Iterator<Item = &'a Answer> {
+        let questions = self.questions.iter().filter(|it| it.about == Some(submit.call));
+        questions.map(|question| &question.answer).chain([&submit.answer])
+    }
+
+    pub fn is_saved(&self, submit: &Submit) -> bool {
+        self.answers(submit).any(Answer::is_saved)
+    }
+
+    /// The place of a submit that was closed, and whose outcome nobody knows.
+    pub fn unsettled(&self) -> Option<usize> {
+        self.submits.iter().position(|submit| {
+            submit.closed_at.is_some() && self.answers(submit).all(|it| *it == Answer::Unknown)
+        })
+    }
+
+    /// The last that is known to be saved, and the last that was used.
+    pub fn last_ids(&self) -> (u64, u64) {
+        let saved = self.submits.iter().filter(|submit| self.is_saved(submit));
+        let used = self.submits.iter().map(|submit| submit.id).max();
+        (saved.map(|submit| submit.id).max().unwrap_or(0), used.unwrap_or(0))
+    }
+
+    pub fn fail(&mut self, rule: Rule, detail: String) {
+        self.events.push(Event::FailedChore(FailedChore { rule, at: micros(now()), detail }));
+        self.has_failed = true;
+    }
+
+    /// After a restore to batch `newest`. Later headers were held only by disks that are lost, and
+    /// any node that does hold one will halt when it sees the next.
+    pub fn forget_after(&mut self, newest: u64) {
+        let lost = self.headers.split_off(&(newest + 1));
+        let lost_from = lost.values().map(|&(_, sent_at)| micros(sent_at)).min().unwrap_or(NEVER);
+        self.cosigned.retain(|_, (cosignature, _)| cosignature.batch <= newest);
+        let nodes = self.statuses.iter_mut().flat_map(|status| &mut status.nodes);
+        nodes.filter(|node| node.batch > Some(newest)).for_each(|node| node.root = None);
+        self.asks.retain(|ask| match ask.reply {
+            // Its window may have ended at a header that is now forgotten.
+            Reply::Refused(410, _) => ask.span.ended < lost_from,
+            _ => ask.reply.position().is_none_or(|position| position.batch <= newest),
+        });
+    }
+
+    /// All of the record so far, but for the asks.
+    pub fn events(&self) -> impl Iterator<Item = Event> {
+        let headers = self.headers.values().map(|(signed, at)| {
+            let (node, signed) = ("the network".into(), Hex(signed.encode()));
+            Event::Header(SeenHeader { node, at: micros(*at), signed })
+        });
+        let cosignatures = self.cosigned.values().map(|(signed, at)| {
+            Event::Cosignature(SeenCosignature { at: micros(*at), signed: Hex(signed.encode()) })
+        });
+        (self.events.iter().cloned().chain(headers).chain(cosignatures))
+            .chain(self.submits.iter().cloned().map(Event::Submit))
+            .chain(self.questions.iter().cloned().map(Event::Question))
+            .chain(self.statuses.iter().cloned().map(Event::Status))
+            .chain(self.losses.iter().map(|loss| Event::DiskLoss(micros(loss.at))))
+    }
+
+    pub fn record(&self, setup: &Setup) -> Record {
+        let mut record = Record::new(setup.clone());
+        self.events().for_each(|event| record.add(event));
+        record
+    }
+
+    /// Leaves the record where `rootbook torture --check` can read it.
+    pub fn write(&self, setup: &Setup, folder: &Path) -> anyhow::Result<()> {
+        fs::create_dir_all(folder)?;
+        let (mut events, mut asks) = (Vec::new(), Vec::new());
+        for event in [Event::Setup(setup.clone())].into_iter().chain(self.events()) {
+            record::write_event(&mut events, &event)?;
+        }
+        self.asks.iter().try_for_each(|ask| record::write_ask(&mut asks, ask))?;
+        fs::write(folder.join(record::EVENTS), events)?;
+        Ok(fs::write(record::asks_file(folder, 0), asks)?)
+    }
+
+    pub fn disturb(&mut self, name: &str, until: Duration) {
+        let disturbed = self.disturbed.entry(name.to_owned()).or_default();
+        *disturbed = until.max(*disturbed);
+    }
+
+    /// Counts a ledger node as forgetful until it is ready after `until`, unless that would make
+    /// more than `most` of them.
+    pub fn may_forget(&mut self, name: &str, until: Duration, most: usize) -> bool {
+        spoil(&mut self.forgetful, &self.states, name, until, most)
+    }
+
+    /// The same for a worker. All of one ledger node's count as one. Only the ledger's recovery
+    /// rests on the limit, so there is none once that is void.
+    pub fn may_lose_slices(&mut self, name: &str, until: Duration, most: usize) -> bool {
+        self.has_lost_most() || spoil(&mut self.lacking_slices, &self.states, name, until, most)
+    }
+
+    /// Whether there is no need to run on.
+    pub fn is_decided(&self) -> bool {
+        self.second_header.is_some() || self.has_failed
+    }
+
+    pub fn has_lost_most(&self) -> bool {
+        !self.losses.is_empty()
+    }
+
+    pub fn overhear(&mut self, sender: &str, bytes: &[u8]) {
+        (bytes, now()).hash(&mut self.fingerprint);
+        let raise = |newest: &mut BTreeMap<String, u64>, batch: u64| {
+            let known = newest.entry(sender.to_owned()).or_default();
+            *known = batch.max(*known);
+        };
+        for signed in find::<SignedHeader>(bytes).chain(headers_in_hex(bytes)) {
+            if self.see_header(signed) {
+                raise(&mut self.shown, signed.header.batch);
+            }
+        }
+        for cosignature in find::<Cosignature>(bytes) {
+            if self.cosigned.contains_key(&cosignature.header) || cosignature.is_signed() {
+                self.cosigned.entry(cosignature.header).or_insert((cosignature, now()));
+                if sender.starts_with("auditor") {
+                    raise(&mut self.cosigners, cosignature.batch);
+                }
+            }
+        }
+    }
+
+    pub fn read_headers(&mut self, bytes: &[u8]) {
+        find(bytes).for_each(|signed| _ = self.see_header(signed));
+    }
+
+    /// Gives whether it is its batch's first header.
+    pub fn see_header(&mut self, signed: SignedHeader) -> bool {
+        let (batch, next_key) = (signed.header.batch, signed.header.next_key);
+        let known = self.headers.get(&batch).map(|known| known.0);
+        if known == Some(signed) || !self.ledger_keys.iter().any(|key| signed.is_signed_by(key)) {
+            return known == Some(signed);
+        }
+        if !self.ledger_keys.contains(&next_key) {
+            self.ledger_keys.push(next_key);
+        }
+        match known {
+            Some(_) => _ = self.second_header.get_or_insert(signed),
+            None => _ = self.headers.insert(batch, (signed, now())),
+        }
+        known.is_none()
+    }
+
+    pub fn head(&self) -> u64 {
+        self.headers.last_key_value().map_or(0, |(&batch, _)| batch)
+    }
+
+    pub fn fingerprint(&self) -> u64 {
+        self.fingerprint.finish()
+    }
+}
+
+/// The ledger node that a worker belongs to. Any other name stands for itself.
+pub fn head_of(name: &str) -> &str {
+    name.split_once("-worker-").map_or(name, |(head, _)| head)
+}
+
+fn spoil(
+    spoiled: &mut BTreeMap<String, Duration>,
+    states: &BTreeMap<String, (State, Duration)>,
+    name: &str,
+    until: Duration,
+    most: usize,
+) -> bool {
+    spoiled
+        .retain(|name, since| !matches!(states.get(name), Some((State::Ready, at)) if at > since));
+    let others = spoiled.keys().map(|other| head_of(other)).filter(|other| *other != head_of(name));
+    let is_allowed = BTreeSet::from_iter(others).len() < most;
+    if is_allowed {
+        let since = spoiled.entry(name.to_owned()).or_default();
+        *since = until.max(*since);
+    }
+    is_allowed
+}
+
+/// Every encoding starts with these bytes.
+const MAGIC: &[u8] = b"RB";
+
+fn find<T: Encoded>(bytes: &[u8]) -> impl Iterator<Item = T> {
+    let read = |start| T::read(&mut Reader::new(&bytes[start..])).ok();
+    memchr::memmem::find_iter(bytes, MAGIC).filter_map(read)
+}
+
+fn headers_in_hex(bytes: &[u8]) -> impl Iterator<Item = SignedHeader> {
+    let read = |start| {
+        let digits = bytes[start..].split(|byte| !byte.is_ascii_hexdigit()).next()?;
+        SignedHeader::decode(&hex::decode(digits).ok()?).ok()
+    };
+    memchr::memmem::find_iter(bytes, b"5242").filter_map(read)
+}
