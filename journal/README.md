@@ -70,6 +70,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [A restore that cannot fork](backup.md)
 - [Changing keys under a running cluster](rotation.md)
 - [A key for each job, and one name for each auditor](separate-keys.md)
+- [A node's keys apart from its data](keys-and-data.md)
 - [Monitoring](monitoring.md)
 - [The units under systemd](systemd.md)
 - [Overload and bad input](overload.md)
@@ -79,6 +80,7 @@ These notes record each design decision: the problem, what was tried, and what f
 
 ## Testing
 
+- [The test tools](test-tools.md)
 - [Seeded simulation](simulation.md)
 - [Torture](torture.md)
 - [The check from outside](outside-check.md)
@@ -105,6 +107,7 @@ These notes record each design decision: the problem, what was tried, and what f
 
 ## The code and the manual
 
+- [One table of routes, and one retry schedule](routes-and-retries.md)
 - [The shape of the code](layout.md)
 - [A manual of nine pages](manual.md)
 
@@ -121,6 +124,8 @@ Older notes use names that the code has since dropped. They also cite pages of t
 | canvass, witnesses; testimony | rollback check; rollback answer |
 | roll call | recovery |
 | fold; leap | compaction; merged replay |
+| crowd; logbook | overflow cell; accepted log |
+| seat, in Raft | member state |
 | motion, docket, judge, enact | command, pending entries, execute, apply |
 | verdict, tally | result, quorum |
 | reign, throne; heir | leader; transfer target |

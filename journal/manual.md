@@ -21,7 +21,7 @@ The last three moved nearly whole, so they are not in the manual's count. The sp
 ## The reference
 
 The generator is a test, which reads what the built command prints for `-h` and `--settings`, and the route table. Reading clap's tree
-directly would need a hidden subcommand or a library target in each binary. It lists each flag's name and default but not its help, which would
-have been longer than all four guides.
+directly would need a hidden subcommand or a library target in each binary. It lists each flag's name and default but not its help, which comes to
+about 7,000 words.
 
 Metrics are listed by hand. A scrape omits those with no sample yet, and some exist only with HTTPS or a split node, so a generated list would depend on timing.

@@ -150,15 +150,23 @@ fn the_operators_guide_says_what_to_do_about_every_alert() {
 }
 
 #[test]
-fn the_design_page_names_files_that_exist() {
+fn the_design_page_names_files_and_functions_that_exist() {
     let design = page("design.md");
     let (_, walks) = design.split_once("## The way of one batch").unwrap();
-    let quoted = walks.split('`').skip(1).step_by(2);
-    let paths = Vec::from_iter(quoted.filter(|text| text.contains("/src/")));
-    assert!(!paths.is_empty());
-    for path in paths {
-        assert!(fs::metadata(repository().join("crates").join(path)).is_ok(), "no {path}");
+    let parts = Vec::from_iter(walks.split('`'));
+    let mut functions = 0;
+    for mention in parts[1..].windows(3).step_by(2).filter(|it| it[2].contains("/src/")) {
+        let path = repository().join("crates").join(mention[2]);
+        assert!(fs::metadata(&path).is_ok(), "there is no {}", mention[2]);
+        if mention[1] == " in " {
+            let (name, code) =
+                (mention[0].rsplit(':').next().unwrap(), fs::read_to_string(path).unwrap());
+            let is_there = ['(', '<'].iter().any(|next| code.contains(&format!("fn {name}{next}")));
+            assert!(is_there, "there is no {}", mention.concat());
+            functions += 1;
+        }
     }
+    assert!(functions > 0);
 }
 
 #[test]
