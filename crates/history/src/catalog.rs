@@ -15,12 +15,11 @@ use rootbook_protocol::{
     AssetList, BatchId, BatchNumber, Cosignature, DecodeError, Encoded, Published, Reader,
 };
 use rootbook_protocol::{Root, SliceRange};
-use rootbook_rpc::{CallError, Peer, Role, StatusCode, Transport};
+use rootbook_rpc::{CallError, Peer, Role, Route, StatusCode, Transport};
 use serde::{Deserialize, Serialize};
 
 use crate::PastError;
 
-pub(crate) const PATH: &str = "/v1/pins";
 const TIMEOUT: Duration = Duration::from_secs(3);
 /// Above the longest table and asset list, with a cosignature for every part of 500 auditors.
 const FRONT_LIMIT_BYTES: usize = 8 << 20;
@@ -113,7 +112,13 @@ impl Order {
 
     /// Once this returns, the order is on the server's disk.
     pub async fn give(&self, server: &Peer) -> Result<(), CallError> {
-        server.post_json(PATH, self).repeatable().timeout(TIMEOUT).send().await.map(drop)
+        server
+            .post_json(Route::OrderPin.path(), self)
+            .repeatable()
+            .timeout(TIMEOUT)
+            .send()
+            .await
+            .map(drop)
     }
 }
 
@@ -126,7 +131,7 @@ impl Catalog {
         let mut servers = transport.peers(role);
         servers.retain(|server| server.name() != transport.name());
         let ask = |server: Peer| async move {
-            let catalog = server.get(PATH).timeout(TIMEOUT).json().await;
+            let catalog = server.get(Route::Pins.path()).timeout(TIMEOUT).json().await;
             (server, catalog)
         };
         join_all(servers.into_iter().map(ask)).await
@@ -227,7 +232,7 @@ pub struct Front {
 impl Front {
     /// Its table and assets are the ones that its header names. No signature has been checked.
     pub(crate) async fn fetch(server: &Peer, batch: BatchNumber) -> Result<Self, CallError> {
-        let call = server.get(&format!("{PATH}/{batch}")).timeout(TIMEOUT);
+        let call = server.get(&Route::Pin.with(&[&batch])).timeout(TIMEOUT);
         let front = Self::decode(&call.bytes(FRONT_LIMIT_BYTES).await?);
         front.map_err(|error| CallError::Malformed(error.to_string()))
     }
@@ -250,8 +255,4 @@ impl Encoded for Front {
             (0..reader.u32()?).map(|_| Cosignature::read(reader)).collect::<Result<_, _>>()?;
         Ok(Self { published: Arc::new(published), assets: Arc::new(assets), cosignatures })
     }
-}
-
-pub(crate) fn slice_path(batch: BatchNumber, slice: usize) -> String {
-    format!("{PATH}/{batch}/{slice}")
 }

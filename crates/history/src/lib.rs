@@ -4,9 +4,11 @@
 //! [`Rebuild`] does that merge without a tree, and checks the result against the batch's header.
 //! [`Pins`] are such rebuilds kept on disk, and are the bases for later ones. Proof servers prove from
 //! theirs. Ledger nodes keep those that the archive needs as bases, if proof servers do not.
+//! An open auditor's [`Recorder`] keeps its own pins and archive, which [`Past::offline`] reads.
 
 mod archived;
 mod catalog;
+mod error;
 mod offline;
 mod past;
 mod pins;
@@ -16,7 +18,8 @@ mod vouching;
 
 pub use archived::Archived;
 pub use catalog::{Catalog, Front, Listed, Order, ScheduleTime};
-pub use past::{Past, PastError};
-pub use pins::{Duty, Keeper, Pin, PinSettings, Pins, Standing, answer_for_workers, check};
+pub use error::PastError;
+pub use past::Past;
+pub use pins::{Duty, Keeper, Pin, PinSettings, PinStatus, Pins, answer_for_workers, check};
 pub use rebuild::{Entry, Rebuild, Sink};
 pub use recorder::Recorder;

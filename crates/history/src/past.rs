@@ -1,6 +1,5 @@
 //! Finding a past batch: its header, its slice table and its assets.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,61 +15,13 @@ use rootbook_rpc::Transport;
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::Catalogs;
-use crate::{Front, Rebuild};
+use crate::{Front, PastError};
 
 /// Time enough for a batch that has closed to be published, even across a change of leader.
 const PUBLISHING: Duration = Duration::from_secs(2);
 const BACKLOG_PATIENCE: Duration = Duration::from_secs(60);
 /// How far a header's time may be ahead of the caller's clock.
 const MOST_SKEW_MS: u64 = 60_000;
-
-#[derive(Debug, thiserror::Error)]
-pub enum PastError {
-    /// Wait, or ask for another.
-    #[error("batch {batch} has not been published")]
-    NotYet { batch: BatchNumber },
-    /// Ask for another.
-    #[error("no batch {0}")]
-    NoSuchBatch(String),
-    /// Name the batch by its number or id, unless the caller's own clock is slow.
-    #[error(
-        "batch {batch} is dated in the future, so times cannot tell which batch came last: check this machine's clock, or name the batch"
-    )]
-    Misdated { batch: BatchNumber },
-    /// Final, unless a relay that is down holds more.
-    #[error("batch {batch} is not pinned, and the archive no longer reaches it")]
-    Gone { batch: BatchNumber },
-    /// Final.
-    #[error("no server has slice {slice} as of batch {batch} or earlier, to replay from")]
-    NoBase { batch: BatchNumber, slice: usize },
-    /// Try again if auditors were down. Those that began after the batch can never vouch for it.
-    #[error("too few auditors vouch for the totals of batch {batch}: {cause}")]
-    NotVouched { batch: BatchNumber, cause: String },
-    /// Ask the exchange's servers, or name an earlier batch.
-    #[error("the auditor's own history ends at batch {last}, so it cannot tell what came later")]
-    BeyondOwnHistory { last: BatchNumber },
-    /// Try again later.
-    #[error("{0}")]
-    Unavailable(String),
-    /// Keep what the auditors report, and stop believing the ledger.
-    #[error("the ledger has signed a contradiction")]
-    Contradicted,
-    /// The caller's own [`Sink`](crate::Sink) failed.
-    #[error(transparent)]
-    Sink(#[from] io::Error),
-}
-
-impl PastError {
-    /// What `error` means to somebody who wants `batch`.
-    pub(crate) fn of(batch: BatchNumber, error: FeedError) -> Self {
-        match error {
-            FeedError::NotYet => Self::NotYet { batch },
-            FeedError::Gone => Self::Gone { batch },
-            FeedError::Unavailable(_) => Self::Unavailable(error.to_string()),
-            FeedError::Contradiction(_) => Self::Contradicted,
-        }
-    }
-}
 
 /// A member's way to the archive and the pinned batches. It needs the right to read open deltas.
 #[derive(Clone)]
@@ -211,13 +162,6 @@ impl Past {
             }
         }
         Ok(found)
-    }
-
-    /// Gets ready to rebuild a recent, pinned or archived batch.
-    pub async fn rebuild(&self, batch: BatchNumber) -> Result<Rebuild, PastError> {
-        let catalogs = self.catalogs().await;
-        let front = self.front(batch, &catalogs).await?;
-        Ok(Rebuild::new(self.clone(), front, catalogs, Vec::new()))
     }
 
     /// Whether the archive still has the delta after `batch`, so that a replay can start there.

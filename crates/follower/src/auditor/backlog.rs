@@ -2,7 +2,7 @@
 //!
 //! None is stored. The feed server says which batches it keeps without one, the hash chain from an
 //! accepted header shows that its headers for them are the ones that were replayed, and signing a
-//! header again gives the very same bytes. `journal/owed-cosignatures.md` has the other designs.
+//! header again gives the very same bytes.
 
 use std::ops::RangeInclusive;
 
@@ -10,9 +10,9 @@ use rootbook_feed::feed_server::{Cosigner, MAX_COSIGNATURES, post_cosignatures, 
 use rootbook_io::{Lane, reached};
 use rootbook_protocol::{BatchNumber, Cosignature, Encoded, HeaderHash, SignedHeader};
 use rootbook_replica::{Accepted, ended_stretches};
-use rootbook_rpc::{CallError, Peer};
+use rootbook_rpc::{CallError, Peer, Route};
 
-use crate::auditor::uploader::Outbox;
+use crate::auditor::outbox::Outbox;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -76,7 +76,7 @@ async fn headers_up_to(
     let (mut run, (mut from, last)) = (Vec::new(), batches.into_inner());
     while from <= last {
         let count = (last - from + 1) as usize;
-        let call = feed_server.get(&format!("/v1/headers?from={from}&count={count}"));
+        let call = feed_server.get(&format!("{}?from={from}&count={count}", Route::Headers.path()));
         let more = SignedHeader::decode_joined(&call.bytes(count * SignedHeader::BYTES).await?);
         let more = more.ok().filter(|more| !more.is_empty()).ok_or(Failure::OtherHeader(from))?;
         from += more.len() as u64;

@@ -1,9 +1,10 @@
 //! Replays every batch, then cosigns it or halts with evidence.
 //!
-//! Replay, repair and the halt are the [`Follower`]'s. This crate signs what it accepts, and keeps
+//! Replay, repair and the halt are the [`Follower`]'s. This module signs what it accepts, and keeps
 //! every feed server told. An auditor only dials out, and no feed server can hold it up.
 
 mod backlog;
+mod outbox;
 mod settings;
 mod totals_file;
 mod uploader;
@@ -23,9 +24,9 @@ use rootbook_rpc::Transport;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+use outbox::{MOST_UNSENT, Outbox};
 pub use settings::Settings;
 pub use totals_file::TOTALS_FILE;
-use uploader::{MOST_UNSENT, Outbox};
 
 pub struct Identity {
     pub key: SigningKey,

@@ -1,48 +1,24 @@
 //! Keeping each feed server told: cosignatures, reports and evidence.
 //!
-//! Nothing is queued. Each feed server's uploader sends whatever its feed server lacks of the
-//! present state, so a dead or slow feed server costs no memory and delays no other.
+//! Nothing is queued. Each feed server has an uploader, which sends whatever it lacks of the present
+//! state. So a dead or slow one costs no memory and delays no other.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
-use std::time::Duration;
 
-use rootbook_feed::FeedClient;
-use rootbook_feed::feed_server::{Report, post_cosignatures, post_evidence, post_report};
-use rootbook_io::Host;
-use rootbook_protocol::{BatchNumber, Cosignature, PROVABLE_ROOTS, SigningKey};
+use rootbook_feed::feed_server::{post_cosignatures, post_evidence, post_report};
+use rootbook_protocol::{BatchNumber, Cosignature, PROVABLE_ROOTS};
 use rootbook_replica::{Accepted, Phase, Progress};
-use rootbook_rpc::{CallError, NodeStatus, Peer, Role, State, StatusCode, Transport};
-use tokio::sync::{Notify, watch};
+use rootbook_rpc::{CallError, Peer, StatusCode};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::auditor::Settings;
 use crate::auditor::backlog::Failure;
-
-/// An auditor that has seen a header further ahead than this calls itself stale.
-const FRESH_WITHIN_BATCHES: u64 = 2;
-/// A backlog of small batches can be replayed at thousands a second, while a distant feed server
-/// answers one post. A feed server of release 0.3.0 cannot say later what it lacks, so it must get
-/// them all now.
-pub const MOST_UNSENT: usize = 8192;
-
-/// All that the feed servers should know.
-#[derive(Clone)]
-pub struct Outbox {
-    pub host: Host,
-    pub transport: Transport,
-    pub feed: FeedClient,
-    pub key: SigningKey,
-    pub progress: watch::Receiver<Progress>,
-    /// The last [`MOST_UNSENT`], oldest first. Older ones are made again when a feed server lacks
-    /// them.
-    pub recent: watch::Receiver<VecDeque<(Accepted, Cosignature)>>,
-    pub settings: Settings,
-}
+use crate::auditor::outbox::Outbox;
 
 impl Outbox {
-    /// Runs a uploader for each feed server, as the roster changes.
+    /// Runs an uploader for each feed server, as the roster changes.
     pub async fn serve_feed_servers(self) -> Infallible {
         let mut uploaders = BTreeMap::new();
         loop {
@@ -60,54 +36,6 @@ impl Outbox {
             }
             sleep(self.report_period()).await;
         }
-    }
-
-    fn report_period(&self) -> Duration {
-        Duration::from_millis(self.settings.report_ms.max(1))
-    }
-
-    fn repost_period(&self) -> Duration {
-        Duration::from_millis(self.settings.repost_ms.max(1))
-    }
-
-    fn retry_pause(&self) -> Duration {
-        Duration::from_millis(self.settings.feed.retry_ms.max(1))
-    }
-
-    pub fn status(&self) -> NodeStatus {
-        let Report { state, batch, root, header, detail } = self.report();
-        let name = self.transport.name();
-        let role = self.transport.roster().named(name).map_or(Role::BlindAuditor, |own| own.role);
-        NodeStatus {
-            batch,
-            root: root.map(|root| root.to_hex()),
-            id: header.map(|signed| signed.header.id),
-            time_ms: header.map(|signed| signed.header.time_ms),
-            detail,
-            ..NodeStatus::new(name, role, state)
-        }
-    }
-
-    fn report(&self) -> Report {
-        let Progress { phase, accepted, detail, .. } = self.progress.borrow().clone();
-        let batch = accepted.map(|signed| signed.header.batch);
-        let seen = self.feed.newest_seen().map_or(0, |signed| signed.header.batch);
-        let behind = seen.saturating_sub(batch.unwrap_or(0));
-        let (state, detail) = match phase {
-            Phase::Joining => (State::Joining, detail),
-            Phase::Repairing => {
-                let step = detail.map_or(String::new(), |detail| format!(": {detail}"));
-                (State::Joining, Some(format!("repairing its own damage{step}")))
-            }
-            Phase::Following if behind > FRESH_WITHIN_BATCHES => {
-                // It reads only a few batches ahead, so only `status` can say by how many.
-                (State::Stale, detail.or_else(|| Some("catching up".into())))
-            }
-            Phase::Following => (State::Ready, detail),
-            Phase::Halted => (State::Halted, detail),
-        };
-        let root = accepted.map(|signed| signed.header.post_root);
-        Report { state, batch, root, header: accepted, detail }
     }
 }
 
@@ -177,7 +105,7 @@ impl Uploader {
                 timeout(self.outbox.repost_period(), self.has_gap.notified()).await;
             match self.outbox.fill_gaps(&self.feed_server).await {
                 Ok(()) => {}
-                // The reports log a lost feed server, and one of release 0.3.0 cannot be asked.
+                // Not a warning: `send_reports` logs an outage, and release 0.3.0 lacks the route.
                 Err(Failure::Call(error)) => {
                     tracing::debug!(%error, "older cosignatures must wait")
                 }
@@ -191,7 +119,7 @@ impl Uploader {
     async fn send_reports(&self) -> Infallible {
         let mut progress = self.outbox.progress.clone();
         let position = |progress: &Progress| (progress.phase, progress.accepted);
-        // Any sooner, a ledger on old disks would take it for a witness that holds no header.
+        // A report before its accepted headers are read would tell a rollback check that it has none.
         let may_speak = |now: &Progress| now.has_read_logbook || now.phase == Phase::Halted;
         if progress.wait_for(may_speak).await.is_err() {
             return std::future::pending().await;

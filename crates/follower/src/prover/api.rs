@@ -1,4 +1,4 @@
-//! The users' port, as `docs/proof-api.md` describes it.
+//! The users' port, whose routes are in `docs/spec.md`. [`proofs`] is where a proof begins.
 
 use std::time::Duration;
 
@@ -29,7 +29,7 @@ pub async fn handle(prover: &Prover, request: Request) -> Result<Response, Refus
         (&Method::POST, "/v1/proofs") => proofs(prover, request).await,
         (&Method::GET, "/") => Ok(crate::prover::page::response()),
         (&Method::GET, "/v1/trust") => Ok(reply::json(&**prover.trust.borrow())),
-        (&Method::GET, "/v1/pins") => Ok(reply::json(&prover.pinned.pins.shown())),
+        (&Method::GET, "/v1/pins") => Ok(reply::json(&prover.pins.shown())),
         (&Method::GET, "/healthz") => Ok(reply::typed("text/plain", "alive\n")),
         (&Method::GET, "/readyz") => {
             prover.readiness().map(|()| reply::typed("text/plain", "ready\n"))
@@ -52,6 +52,7 @@ pub async fn handle(prover: &Prover, request: Request) -> Result<Response, Refus
     Ok(response)
 }
 
+/// Admits a request or refuses it at once, so that overload makes no queue.
 async fn proofs(prover: &Prover, request: Request) -> Result<Response, Refusal> {
     let arrived = Instant::now();
     prover.require_caught_up()?;
@@ -81,22 +82,24 @@ async fn answer(
     Ok(answer)
 }
 
+/// At the batch that the user named: a pinned one, or one of the latest roots.
 async fn prove_at(
     prover: &Prover,
     batch: BatchNumber,
     tags: Vec<Tag>,
 ) -> Result<ProofAnswer, Refusal> {
-    if let Some(pin) = prover.pinned.pins.get(batch) {
+    if let Some(pin) = prover.pins.get(batch) {
         return Box::pin(routing::prove_pinned(prover, pin, tags)).await;
     }
     let pinned = match prover.reader.pin(batch) {
         Ok(pinned) => pinned,
         // Boxed, like every rare wait here, so that the usual request does not carry its state.
-        Err(_) => Box::pin(prover.pin_by(batch, Instant::now() + prover.batch_wait)).await?,
+        Err(_) => Box::pin(prover.recent_by(batch, Instant::now() + prover.batch_wait)).await?,
     };
     routing::prove(prover, pinned, tags, Leeway::None).await
 }
 
+/// At this server's newest batch, picked after the freshness round so that it is as new as can be.
 async fn prove_newest(
     prover: &Prover,
     tags: Vec<Tag>,
@@ -119,6 +122,7 @@ async fn prove_newest(
     Ok((answer, verdict))
 }
 
+/// A batch's signed header, with the cosignatures and changes of key that a receipt needs.
 async fn root(prover: &Prover, batch: &str, request: &Request) -> Result<Response, Refusal> {
     prover.require_caught_up()?;
     let cosigners = query(request.uri(), "cosigners")?.unwrap_or(0);
@@ -126,10 +130,10 @@ async fn root(prover: &Prover, batch: &str, request: &Request) -> Result<Respons
     let _waiting = if wait_ms == 0 { None } else { Some(prover.root_waits.enter()?) };
     let deadline = Instant::now() + Duration::from_millis(wait_ms);
     let batch = (batch != "latest").then(|| parse(batch, "the batch")).transpose()?;
-    let pin = batch.and_then(|batch| prover.pinned.pins.get(batch));
+    let pin = batch.and_then(|batch| prover.pins.get(batch));
     let signed = match (batch, &pin) {
         (_, Some(pin)) => pin.published().signed,
-        (Some(batch), _) => prover.pin_by(batch, deadline).await?.published().signed,
+        (Some(batch), _) => prover.recent_by(batch, deadline).await?.published().signed,
         (None, _) => prover.newest()?.published().signed,
     };
     let header = &signed.header;

@@ -6,6 +6,7 @@
 //! timers here only decide when to give up and say `stale`, which is always safe.
 
 mod rounds;
+mod verdict;
 
 use std::mem::take;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -22,38 +23,12 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, timeout_at};
 
 use self::rounds::Rounds;
+pub use self::verdict::{ALLOWED_LAG, Verdict};
 use crate::prover::RoundSettings;
-
-/// How many batches behind a fresh answer may be.
-pub const ALLOWED_LAG: u64 = 2;
 
 /// After this many failed rounds in a row, requests stop waiting to be told `stale`.
 const FAILURES_BEFORE_GIVING_UP: u64 = 2;
 const TIMER_TICK: Duration = Duration::from_millis(1);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
-    /// Nothing past this batch was published when the request arrived, and the server now holds a
-    /// batch within [`ALLOWED_LAG`] of it.
-    Fresh {
-        ledger_at_most: BatchNumber,
-    },
-    Stale,
-}
-
-impl Verdict {
-    /// The verdict on a server whose newest batch is `held`.
-    pub fn holding(self, held: BatchNumber) -> Self {
-        match self {
-            Self::Fresh { ledger_at_most }
-                if ledger_at_most.saturating_sub(held) <= ALLOWED_LAG =>
-            {
-                self
-            }
-            _ => Self::Stale,
-        }
-    }
-}
 
 /// Where requests wait for the next round.
 #[derive(Default)]
@@ -175,7 +150,7 @@ impl Freshness {
                     let requests = self.threads.iter().map(|it| it.requests.swap(0, Relaxed));
                     period = settings.period(servers, requests.fold(0, u32::saturating_add));
                     due = (due + period).max(Instant::now());
-                    rounds.begin(self.close_door(due));
+                    rounds.begin(self.take_waiting(due));
                 }
             }
         }
@@ -183,7 +158,7 @@ impl Freshness {
 
     /// Whoever arrives after this waits for the next round: answers to this one may be older than
     /// their request.
-    fn close_door(&self, next_due: Instant) -> Vec<oneshot::Sender<Verdict>> {
+    fn take_waiting(&self, next_due: Instant) -> Vec<oneshot::Sender<Verdict>> {
         let mut waiting = self.waiting.lock();
         self.begun.fetch_add(1, SeqCst);
         waiting.due = Some(next_due);

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use rootbook_rpc::{Caller, Method, Refusal, Request, Response, Role, Transport, reply};
+use rootbook_rpc::{Caller, Refusal, Request, Response, Route, Transport, reply};
 
-use crate::prover::routing::{serve_shares, share};
+use crate::prover::routing::serve_shares;
 use crate::prover::server::Prover;
 
 pub async fn handle(
@@ -13,12 +13,9 @@ pub async fn handle(
     caller: Caller,
     request: Request,
 ) -> Result<Response, Refusal> {
-    match (request.method(), request.uri().path()) {
-        (&Method::GET, "/v1/status") => Ok(reply::json(&prover.status(transport.name()).await)),
-        (&Method::GET, share::PATH) => {
-            caller.require(&[Role::Prover])?;
-            serve_shares(prover, request)
-        }
-        _ => prover.pinned.pins.handle(caller, request).await,
+    match Route::find(request.method(), request.uri().path())?.0 {
+        Route::Status => Ok(reply::json(&prover.status(transport.name()).await)),
+        Route::Shares => serve_shares(prover, request),
+        _ => prover.pins.handle(caller, request).await,
     }
 }

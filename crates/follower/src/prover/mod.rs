@@ -2,8 +2,21 @@
 //!
 //! A proof server is a follower with a port for users. It answers once it has caught up, checks
 //! each proof before sending it, and asks the ledger nodes whether it may call the answer fresh.
+//!
+//! The way of one proof:
+//!
+//! 1. `api::proofs` admits the request, on one of the port's event loops.
+//! 2. `freshness` asks the ledger nodes, in a round that all waiting requests share, whether this
+//!    server is up to date. That decides the answer's `stale` flag.
+//! 3. `routing` sends on the tags whose slices other servers hold, if there are any.
+//! 4. `Prover::prove` walks this server's own slices in memory, on the same thread unless the list
+//!    of tags is long. For a pinned batch, `disk_proofs` reads files instead.
+//! 5. `proving::checked` joins the walks, and verifies the proof as its user will.
+//!
+//! The user then fetches the root's header and cosignatures from `api::root`.
 
 mod api;
+mod disk_proofs;
 mod freshness;
 mod gate;
 mod handovers;
@@ -106,8 +119,7 @@ pub async fn run(
                 () = prover.catch_up(&feed) => {}
                 never = copying() => match never {},
             }
-            // Over again, since only now does the cosignature store know which batches it must not
-            // let go.
+            // Copy again from the start: only now is the oldest provable batch known.
             copying().await
         };
         tokio::join!(catching_up, prover.handovers.keep_current(&prover.reader, &feed))
@@ -124,7 +136,7 @@ pub async fn run(
         let (prover, transport) = (prover.clone(), transport.clone());
         let (feed, progress) = (feed.clone(), follower.progress());
         move |caller, request| {
-            // Any sooner, a ledger on old disks would take it for a witness that holds no header.
+            // Until its accepted headers are read, it would answer wrongly that it has none.
             let may_answer_rollback_check = progress.borrow().has_read_logbook;
             match answer_rollback_check(&request, || feed.newest_seen()) {
                 Some(answer) => Either::Left(ready(

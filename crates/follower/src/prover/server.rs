@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use rootbook_feed::{CosignatureStore, FeedClient, LiveTrust};
-use rootbook_history::{Pins, Standing};
+use rootbook_history::{PinStatus, Pins};
 use rootbook_io::{Host, Lane, Turns, reached};
 use rootbook_protocol::{BatchNumber, SliceRange, Tag};
 use rootbook_replica::{Follower, Phase, PinError, Pinned, Progress, ProveError, Reader};
@@ -14,12 +14,13 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::prover::Settings;
+use crate::prover::disk_proofs::DiskProofs;
 use crate::prover::freshness::{ALLOWED_LAG, Freshness, Verdict};
 use crate::prover::gate::Gate;
 use crate::prover::handovers::Handovers;
 use crate::prover::meters::Meters;
 use crate::prover::proving::{Proved, prove, prove_slowly};
-use crate::prover::routing::{Holders, PinnedProofs};
+use crate::prover::routing::Holders;
 
 /// A batch further ahead than this is refused without a wait.
 const JUST_AHEAD: u64 = 10;
@@ -35,7 +36,8 @@ pub struct Prover {
     pub handovers: Handovers,
     pub freshness: Freshness,
     pub holders: Holders,
-    pub pinned: PinnedProofs,
+    pub pins: Pins,
+    pub disk_proofs: DiskProofs,
     pub trust: LiveTrust,
     pub requests: Gate,
     pub large_requests: Arc<Gate>,
@@ -64,7 +66,8 @@ impl Prover {
             handovers: Handovers::default(),
             freshness: Freshness::default(),
             holders: Holders::new(transport.clone(), settings.routing),
-            pinned: PinnedProofs::new(host, pins, settings.pinned_requests_at_once),
+            pins,
+            disk_proofs: DiskProofs::new(host, settings.pinned_requests_at_once),
             trust,
             slices: settings.replica.slices,
             long_proofs: Turns::new(host.workers.clone(), Lane::Disk, LONG_PROOFS_AT_ONCE),
@@ -132,17 +135,22 @@ impl Prover {
         self.reader.newest().ok_or_else(catching_up)
     }
 
-    /// Pins `batch`, waiting until `deadline` if it is just ahead, or to learn why it cannot be
-    /// had.
-    pub async fn pin_by(&self, batch: BatchNumber, deadline: Instant) -> Result<Pinned, Refusal> {
+    /// [`Self::recent`], but it waits until `deadline` for a batch that is just ahead, or to learn
+    /// whether an old one is pinned.
+    pub async fn recent_by(
+        &self,
+        batch: BatchNumber,
+        deadline: Instant,
+    ) -> Result<Pinned, Refusal> {
         self.wait_if_just_ahead(batch, deadline).await;
         if let Err(PinError::TooOld { .. }) = self.reader.pin(batch) {
-            let _ = timeout_at(deadline, self.pinned.pins.until_asked()).await;
+            let _ = timeout_at(deadline, self.pins.until_asked()).await;
         }
-        self.pin(batch)
+        self.recent(batch)
     }
 
-    pub fn pin(&self, batch: BatchNumber) -> Result<Pinned, Refusal> {
+    /// One of the latest roots, or why it cannot be had.
+    pub fn recent(&self, batch: BatchNumber) -> Result<Pinned, Refusal> {
         self.reader.pin(batch).map_err(|error| self.refuse(batch, error))
     }
 
@@ -164,14 +172,14 @@ impl Prover {
                 Refusal::not_found(format!("batch {batch} is not here yet: {error}"))
             }
             PinError::TooOld { .. } if self.reader.holds_full_window() => {
-                match self.pinned.pins.standing(batch) {
-                    Standing::Unpinned => Refusal::gone(format!(
+                match self.pins.status(batch) {
+                    PinStatus::Unpinned => Refusal::gone(format!(
                         "batch {batch} is too old to prove, and not pinned: {error}"
                     )),
-                    Standing::Pinned => Refusal::unavailable(format!(
+                    PinStatus::Pinned => Refusal::unavailable(format!(
                         "this server has no copy of pinned batch {batch} yet"
                     )),
-                    Standing::Unknown => Refusal::unavailable(format!(
+                    PinStatus::Unknown => Refusal::unavailable(format!(
                         "batch {batch} is too old for the latest roots, and until every proof server answers, this one cannot tell whether it is pinned"
                     )),
                 }
@@ -198,7 +206,8 @@ impl Prover {
         let (mut proved, pinned, tags) = self.work(count, from_memory).await;
         if let Err(ProveError::Slow) = proved {
             reached!("prover: a recent root is proved from its records");
-            proved = Box::pin(self.pinned.in_turn(move || prove_slowly(&pinned, &tags))).await?;
+            proved =
+                Box::pin(self.disk_proofs.in_turn(move || prove_slowly(&pinned, &tags))).await?;
         }
         proved.map_err(|error| match (error, self.reader.pin(batch)) {
             (ProveError::Pruned, Err(unheld)) => self.refuse(batch, unheld),
@@ -229,7 +238,7 @@ impl Prover {
                 .detail
                 .clone()
                 .or_else(|| self.shortage())
-                .or_else(|| self.pinned.pins.trouble()),
+                .or_else(|| self.pins.trouble()),
             ..NodeStatus::new(name, Role::Prover, state)
         }
     }

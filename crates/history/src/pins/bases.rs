@@ -3,23 +3,12 @@
 //! The oldest whose deltas are left serves for every later batch, and the next must be ready when
 //! those deltas go. Proof servers normally have both, and then a ledger node writes nothing.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
-use futures::future::join_all;
 use rootbook_io::Knowledge;
-use rootbook_protocol::BatchNumber;
-use tokio::time::Instant;
-
-use super::Keeper;
-use crate::catalog::Catalogs;
 
 /// One to replay from, and its successor.
 const BASES: usize = 2;
 /// The runbook lets any one proof server lose its disk.
-const SAFE_COPIES: usize = 2;
-/// An hour of a day: longer than a proof server takes to write a pin, or to restart.
-const PATIENCES_IN_A_PERIOD: u64 = 24;
+pub const SAFE_COPIES: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Need {
@@ -32,20 +21,20 @@ pub enum Need {
 
 /// What is known of one scheduled batch.
 #[derive(Clone, Copy, Debug)]
-struct Mark {
+pub struct Mark {
     /// All of them as far as the next mark, each at some feed server.
-    deltas: Knowledge<()>,
+    pub deltas: Knowledge<()>,
     /// How many proof servers have said that they hold the slice that fewest hold.
-    copies: usize,
+    pub copies: usize,
     /// Whether they have had too few for longer than they should need.
-    is_overdue: bool,
-    here: Here,
+    pub is_overdue: bool,
+    pub here: Here,
     /// Whether it is the oldest that stays once the schedule's clock catches up with the headers.
-    is_first_to_stay: bool,
+    pub is_first_to_stay: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Here {
+pub enum Here {
     Whole,
     Unwritten,
     /// The last try to write it failed.
@@ -53,7 +42,7 @@ enum Here {
 }
 
 /// `marks` come oldest first.
-fn decide(marks: &[Mark]) -> Vec<Need> {
+pub fn decide(marks: &[Mark]) -> Vec<Need> {
     // Of the marks so far from which a replay leads here: those that are safe, those that may yet
     // be, and whether a proof server has any.
     let (mut safe, mut hoped_for, mut is_in_reach) = (0, 0, false);
@@ -82,48 +71,6 @@ fn decide(marks: &[Mark]) -> Vec<Need> {
         need
     };
     marks.iter().map(need).collect()
-}
-
-impl Keeper {
-    /// `short_since` is the caller's memory of when each batch was first seen with too few copies.
-    pub(super) async fn bases_needed(
-        &self,
-        catalogs: &Catalogs,
-        short_since: &mut BTreeMap<BatchNumber, Instant>,
-    ) -> BTreeMap<BatchNumber, Need> {
-        let scheduled = self.pins.0.outlook.borrow().marks.clone();
-        let (Some(scheduled), Some(newest)) = (scheduled, self.reader.newest()) else {
-            return BTreeMap::new();
-        };
-        let newest = *{ newest }.published().header();
-        let slices = self.range.unwrap_or(newest.slicing.all());
-        let first_to_stay = scheduled.keys().find(|batch| scheduled[batch] > newest.time_ms);
-        let patience = Duration::from_millis(self.settings.every_ms / PATIENCES_IN_A_PERIOD);
-        let archived = self.past.archived().await;
-        let days = scheduled.keys().zip(scheduled.keys().skip(1).chain([&BatchNumber::MAX]));
-        let days = Vec::from_iter(days.map(|(&base, &last)| archived.replays(base, last)));
-        let replays = join_all(days).await;
-
-        let (earlier, troubles) = (std::mem::take(short_since), self.pins.troubles());
-        let mark = |((&batch, &until_ms), deltas)| {
-            let pins = || catalogs.of_provers().filter_map(|catalog| catalog.pin(batch));
-            let lasting = || pins().filter(|pin| pin.until_ms >= until_ms);
-            let copies_of = |slice| lasting().filter(|pin| pin.holds(slice)).count();
-            let copies = slices.slices().map(copies_of).min().expect("there is a slice");
-            let since = earlier.get(&batch).copied().unwrap_or_else(Instant::now);
-            short_since.extend((copies < SAFE_COPIES).then_some((batch, since)));
-            let here = match self.pins.get(batch) {
-                Some(pin) if pin.missing(self.range).is_empty() => Here::Whole,
-                _ if troubles.contains_key(&batch) => Here::Stuck,
-                _ => Here::Unwritten,
-            };
-            let is_overdue = since.elapsed() >= patience;
-            let is_first_to_stay = first_to_stay == Some(&batch);
-            Mark { deltas, copies, is_overdue, here, is_first_to_stay }
-        };
-        let marks = Vec::from_iter(scheduled.iter().zip(replays).map(mark));
-        scheduled.into_keys().zip(decide(&marks)).collect()
-    }
 }
 
 #[cfg(test)]

@@ -1,4 +1,11 @@
 //! The folder `data/pins/` as a whole: reading it at the start, sweeping it, and checking it.
+//!
+//! - `N.SSS.slice` is a [slice](super::slice_file) of batch N.
+//! - `N.front` is a [small file](super::small_file) with a `u64`, the time that the schedule promised,
+//!   then the published batch, its asset list, a `u32` count and the cosignatures.
+//! - `orders` is a small file with a JSON list of orders. If it is lost, every pin is kept.
+//!
+//! A name that ends in `.writing` or `.draft` is unfinished, and nothing reads it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -9,9 +16,9 @@ use rootbook_io::Disk;
 use rootbook_protocol::BatchNumber;
 use tokio::sync::Notify;
 
-use super::note::{self, Found};
 use super::pin::Pin;
-use super::slice_file::{Check, Draft, SliceFile};
+use super::slice_file::{Check, SliceFile, SliceWriter};
+use super::small_file::{self, Found};
 use crate::Order;
 
 pub const FOLDER: &str = "pins";
@@ -28,11 +35,11 @@ fn front_name(batch: BatchNumber) -> String {
 }
 
 pub fn save_front(disk: &dyn Disk, batch: BatchNumber, contents: &[u8]) -> io::Result<()> {
-    note::write(disk, &front_name(batch), contents)
+    small_file::write(disk, &front_name(batch), contents)
 }
 
 pub fn save_orders(disk: &dyn Disk, orders: &Orders) -> io::Result<()> {
-    note::write(disk, ORDERS, &serde_json::to_vec(&Vec::from_iter(orders.values()))?)
+    small_file::write(disk, ORDERS, &serde_json::to_vec(&Vec::from_iter(orders.values()))?)
 }
 
 /// It reads only the small files, so a start takes no longer for large pins.
@@ -48,8 +55,8 @@ pub fn recover(
     let mut pins = BTreeMap::new();
     for &batch in &batches {
         // Without its front, a pin's slices wait to be found again when the front is fetched.
-        if let Found::Sound { contents, is_twice } = note::read(&**disk, &front_name(batch))?
-            && let Ok((promised_ms, front)) = Pin::decode_note(&contents)
+        if let Found::Sound { contents, is_twice } = small_file::read(&**disk, &front_name(batch))?
+            && let Ok((promised_ms, front)) = Pin::decode_front_file(&contents)
         {
             let pin = Pin::new(disk.clone(), to_write.clone(), front);
             pin.promise(promised_ms);
@@ -62,7 +69,7 @@ pub fn recover(
 }
 
 fn recover_orders(disk: &dyn Disk, on_disk: BTreeSet<BatchNumber>) -> io::Result<Orders> {
-    let (read, is_twice) = match note::read(disk, ORDERS)? {
+    let (read, is_twice) = match small_file::read(disk, ORDERS)? {
         // The first start saves an empty list, so that later a missing one is known to be lost.
         Found::Missing if on_disk.is_empty() => (Some(Vec::new()), false),
         Found::Sound { contents, is_twice } => (serde_json::from_slice(&contents).ok(), is_twice),
@@ -97,7 +104,7 @@ pub fn find_slices(disk: &dyn Disk, pin: &Pin) {
 
 /// No draft may be under way.
 pub fn remove_drafts(disk: &dyn Disk) -> io::Result<()> {
-    remove_where(disk, |name| name.ends_with(Draft::SUFFIX))
+    remove_where(disk, |name| name.ends_with(SliceWriter::SUFFIX))
 }
 
 /// Removes the files of each stray batch that has ended. Says whether that left no stray.
@@ -124,9 +131,11 @@ pub fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
             while let Some(unfinished) = check {
                 check = unfinished.step()?;
             }
-        } else if note::name_of(name) == ORDERS || note::name_of(name).ends_with(Pin::SUFFIX) {
+        } else if small_file::name_of(name) == ORDERS
+            || small_file::name_of(name).ends_with(Pin::SUFFIX)
+        {
             let bytes = disk.read(name)?.unwrap_or_default();
-            note::contents(&bytes).ok_or(io::Error::other("it fails its checksum"))?;
+            small_file::contents(&bytes).ok_or(io::Error::other("it fails its checksum"))?;
         }
         io::Result::Ok(())
     };

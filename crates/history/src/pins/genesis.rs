@@ -8,7 +8,7 @@ use rootbook_io::{Host, Lane, reached};
 use rootbook_protocol::{OpenRecord, Record, Slicing};
 use rootbook_replica::{genesis_segments, release_genesis};
 
-use super::writer::SLICES_LEFT_FREE;
+use super::settings::SLICES_LEFT_FREE;
 use crate::rebuild::Stored;
 
 pub struct Genesis {

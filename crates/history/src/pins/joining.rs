@@ -1,5 +1,5 @@
-//! A new node takes the schedule's time from the others. The newest header's may have leapt, as it
-//! does after a backlog, and they still keep the pins from before.
+//! A new node takes the schedule's time from the other nodes, not from the newest header. Headers'
+//! times jump ahead after a backlog, and the others still keep the pins from before the jump.
 
 use std::collections::BTreeSet;
 
@@ -57,6 +57,6 @@ impl Keeper {
         self.schedule_clock.set(earliest_ms).await;
         *schedule = Schedule::default();
         // Until it is worked out again, no batch is known to be unpinned.
-        self.pins.0.outlook.send_modify(|outlook| outlook.marks = None);
+        self.pins.0.findings.send_modify(|findings| findings.marks = None);
     }
 }

@@ -1,4 +1,8 @@
-//! A node's pinned batches. `docs/regulators.md` has the rules and costs.
+//! A node's pinned batches: past batches kept whole on disk, at 52 bytes an entry.
+//!
+//! The schedule pins the last batch of each day, and the exchange can order any other pinned. A proof
+//! server ends a pin only when its time has passed both by its own clock and by the headers, and the
+//! other nodes have said since then that they know of no later order.
 //!
 //! A pin is written by an ordinary [`Rebuild`](crate::Rebuild), from whichever base is nearest: the
 //! live store's segments, another server's copy, or an earlier pin. So pinning on time, catching up
@@ -9,17 +13,18 @@ mod folder;
 mod genesis;
 mod joining;
 mod keeper;
-mod note;
 mod of_workers;
-mod passing;
 mod pin;
 mod schedule;
 mod serve;
 mod settings;
 mod slice_file;
-mod standing;
+mod small_file;
+mod status;
 #[cfg(test)]
 mod tests;
+mod unpinned_proof;
+mod upkeep;
 mod writer;
 
 use std::collections::BTreeMap;
@@ -40,8 +45,8 @@ pub use self::of_workers::answer_for_workers;
 pub use self::pin::Pin;
 pub use self::settings::PinSettings;
 pub(crate) use self::settings::time_for;
-use self::standing::Round;
-pub use self::standing::Standing;
+pub use self::status::PinStatus;
+use self::status::Round;
 use crate::{Catalog, Order, ScheduleTime};
 
 /// Cheap to clone. Nothing changes unless a [`Keeper`] is running.
@@ -53,9 +58,9 @@ struct Shared {
     workers: Arc<dyn Workers>,
     trust: LiveTrust,
     pins: Mutex<BTreeMap<BatchNumber, Arc<Pin>>>,
-    outlook: watch::Sender<Outlook>,
+    findings: watch::Sender<Findings>,
     /// Why each batch that should be pinned has not even its front here.
-    unmade: Mutex<BTreeMap<BatchNumber, String>>,
+    unfetched: Mutex<BTreeMap<BatchNumber, String>>,
     /// As they are on disk.
     orders: Mutex<Orders>,
     /// Held while they are written.
@@ -66,7 +71,7 @@ struct Shared {
 
 /// What the keeper has found out so far.
 #[derive(Default)]
-struct Outlook {
+struct Findings {
     /// Each batch that the schedule pins, and until when.
     marks: Option<BTreeMap<BatchNumber, u64>>,
     round: Option<Round>,
@@ -82,14 +87,14 @@ impl Pins {
             let (disk, to_write) = (data.folder(folder::FOLDER)?, Arc::default());
             let (pins, orders) = folder::recover(&disk, &to_write)?;
             let (pins, orders) = (Mutex::new(pins), Mutex::new(orders));
-            let (outlook, unmade, ordering, to_sync) = Default::default();
+            let (findings, unfetched, ordering, to_sync) = Default::default();
             Ok(Shared {
                 disk,
                 workers,
                 trust,
                 pins,
-                outlook,
-                unmade,
+                findings,
+                unfetched,
                 orders,
                 ordering,
                 to_sync,
@@ -104,21 +109,21 @@ impl Pins {
     }
 
     /// It may be pinned though [`Self::get`] does not have it yet, as on a new server.
-    pub fn standing(&self, batch: BatchNumber) -> Standing {
+    pub fn status(&self, batch: BatchNumber) -> PinStatus {
         let promised_ms = self.get(batch).map_or(0, |pin| pin.state().promised_ms);
         let own = self.0.orders.lock().get(&batch).copied();
-        let Outlook { marks: Some(marks), round: Some(round), .. } = &*self.0.outlook.borrow()
+        let Findings { marks: Some(marks), round: Some(round), .. } = &*self.0.findings.borrow()
         else {
-            return Standing::Unknown;
+            return PinStatus::Unknown;
         };
-        // The schedule ends its own marks, by a clock that may be behind the round's.
-        round.standing(batch, if marks.contains_key(&batch) { u64::MAX } else { promised_ms }, own)
+        // A scheduled pin lasts until the schedule drops it, whose clock may be behind the round's.
+        round.status(batch, if marks.contains_key(&batch) { u64::MAX } else { promised_ms }, own)
     }
 
     /// Returns once the keeper knows the schedule, and has asked the others.
     pub async fn until_asked(&self) {
-        let has_asked = |outlook: &Outlook| outlook.marks.is_some() && outlook.round.is_some();
-        let _ = self.0.outlook.subscribe().wait_for(has_asked).await;
+        let has_asked = |findings: &Findings| findings.marks.is_some() && findings.round.is_some();
+        let _ = self.0.findings.subscribe().wait_for(has_asked).await;
     }
 
     pub fn catalog(&self) -> Catalog {
@@ -126,8 +131,8 @@ impl Pins {
         let pins =
             self.all().iter().map(|pin| pin.listed(&trust, self.ordered_ms(pin.batch()))).collect();
         let orders = self.0.orders.lock().values().copied().collect();
-        let outlook = self.0.outlook.borrow();
-        Catalog { pins, orders, genesis: outlook.genesis.clone(), schedule: outlook.schedule }
+        let findings = self.0.findings.borrow();
+        Catalog { pins, orders, genesis: findings.genesis.clone(), schedule: findings.schedule }
     }
 
     /// For users: which batches they can name, and nothing about this server.
@@ -151,7 +156,7 @@ impl Pins {
     }
 
     fn troubles(&self) -> BTreeMap<BatchNumber, String> {
-        let mut troubles = self.0.unmade.lock().clone();
+        let mut troubles = self.0.unfetched.lock().clone();
         let of_pin = |pin: &Arc<Pin>| Some((pin.batch(), pin.state().trouble.clone()?));
         troubles.extend(self.all().iter().filter_map(of_pin));
         troubles
@@ -177,7 +182,7 @@ impl Pins {
             return Ok(());
         }
         let shared = self.0.clone();
-        // The job keeps the turn, since it runs on if the caller hangs up.
+        // The job holds the lock, since it runs on if the caller hangs up.
         let save = move || {
             let _turn = turn;
             folder::save_orders(&*shared.disk, &orders)?;
@@ -199,9 +204,9 @@ impl Pins {
 }
 
 /// Runs every job on the background lane, one slice at a time, so that no batch or proof waits.
-struct Unhurried(Arc<dyn Workers>);
+struct BackgroundWorkers(Arc<dyn Workers>);
 
-impl Workers for Unhurried {
+impl Workers for BackgroundWorkers {
     fn spawn(&self, _lane: Lane, job: Job) {
         self.0.spawn(Lane::Background, job);
     }

@@ -6,11 +6,10 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use rootbook_protocol::BatchNumber;
-use rootbook_rpc::{CallError, Caller, Method, Peer, Refusal, Request, Response, Role, Transport};
-use rootbook_rpc::{parse, read_json, reply, segments};
+use rootbook_rpc::{CallError, Caller, Peer, Refusal, Request, Response, Route, Transport};
+use rootbook_rpc::{parse, read_json, reply};
 
-use super::serve::{ORDER_LIMIT_BYTES, READERS};
-use crate::catalog::PATH;
+use super::serve::ORDER_LIMIT_BYTES;
 use crate::{Catalog, Listed, Order};
 
 /// Less than the head's own callers wait.
@@ -20,31 +19,28 @@ const SILENCE: Duration = Duration::from_secs(10);
 /// [`Pins::handle`](super::Pins::handle), for the head that has `transport`.
 pub async fn answer_for_workers(
     transport: &Transport,
-    caller: Caller,
+    _: Caller,
     request: Request,
 ) -> Result<Response, Refusal> {
     let (method, uri, roster) =
         (request.method().clone(), request.uri().clone(), transport.roster());
     let workers = roster.workers_of(transport.name()).map(|worker| transport.peer(&worker.name));
     let workers = Vec::from_iter(workers);
-    let holder = match (method, &segments(&uri)[..]) {
+    let holder = match Route::find(&method, uri.path())? {
         _ if workers.is_empty() => return Err(Refusal::unavailable("the roster lists no workers")),
-        (Method::GET, ["v1", "pins"]) => return Ok(reply::json(&join(catalogs(&workers).await?))),
-        (Method::POST, ["v1", "pins"]) => {
-            caller.require(&[Role::Exchange])?;
+        (Route::Pins, _) => return Ok(reply::json(&join(catalogs(&workers).await?))),
+        (Route::OrderPin, _) => {
             let order: Order = read_json(request, ORDER_LIMIT_BYTES).await?;
             let give = async |worker| order.give(worker).await.map_err(failed(worker));
             return try_join_all(workers.iter().map(give)).await.map(|_| reply::empty());
         }
-        (Method::GET, ["v1", "pins", batch]) => {
-            caller.require(READERS)?;
+        (Route::Pin, [batch, ..]) => {
             let (batch, catalogs) = (parse(batch, "the batch")?, catalogs(&workers).await?);
             let holders =
                 workers.iter().zip(&catalogs).filter_map(|(it, has)| Some((it, has.pin(batch)?)));
             holders.max_by_key(|(_, pin)| cosigning(pin)).map(|(worker, _)| worker.clone())
         }
-        (Method::GET, ["v1", "pins", _, slice]) => {
-            caller.require(READERS)?;
+        (Route::PinSlice, [_, slice, _]) => {
             let worker = roster.worker_holding(transport.name(), parse(slice, "the slice")?);
             worker.map(|worker| transport.peer(&worker.name))
         }
@@ -58,7 +54,7 @@ pub async fn answer_for_workers(
 /// A worker that is silent may have anything, so the head then says nothing.
 async fn catalogs(workers: &[Peer]) -> Result<Vec<Catalog>, Refusal> {
     let ask = async |worker: &Peer| {
-        worker.get(PATH).timeout(TIMEOUT).json().await.map_err(failed(worker))
+        worker.get(Route::Pins.path()).timeout(TIMEOUT).json().await.map_err(failed(worker))
     };
     try_join_all(workers.iter().map(ask)).await
 }

@@ -168,14 +168,14 @@ impl Pin {
         }
     }
 
-    /// What the note `N.front` holds: the promise, then the front.
-    pub(super) fn encode_note(&self) -> Vec<u8> {
+    /// What the file `N.front` holds: the promise, then the front.
+    pub(super) fn encode_front_file(&self) -> Vec<u8> {
         let mut out = self.state().promised_ms.to_be_bytes().to_vec();
         self.front().write(&mut out);
         out
     }
 
-    pub(super) fn decode_note(bytes: &[u8]) -> Result<(u64, Front), DecodeError> {
+    pub(super) fn decode_front_file(bytes: &[u8]) -> Result<(u64, Front), DecodeError> {
         let mut reader = Reader::new(bytes);
         Ok((reader.u64()?, Front::decode(reader.rest())?))
     }

@@ -1,5 +1,5 @@
 //! Which batches are pinned without an order. It follows from the headers' times alone, so servers
-//! agree on it without a word, and one that was down works it out afterwards.
+//! agree without asking each other, and one that was down works it out afterwards.
 
 use std::collections::BTreeMap;
 

@@ -6,44 +6,38 @@ use bytes::Bytes;
 use futures::future::ready;
 use futures::{StreamExt, TryFutureExt, stream};
 use rootbook_protocol::{Blinder, Encoded, SliceHead};
-use rootbook_rpc::{Caller, Method, Refusal, Request, Response, Role};
-use rootbook_rpc::{parse, read_json, reply, segments};
+use rootbook_rpc::{Caller, Refusal, Request, Response, Route};
+use rootbook_rpc::{parse, read_json, reply};
 
 use super::{Pin, Pins};
 use crate::Order;
-use crate::catalog::PATH;
 use crate::rebuild::{STRETCH_RECORDS, Stored};
 
 pub(super) const ORDER_LIMIT_BYTES: usize = 1024;
-/// A pin holds tags, assets and amounts.
-pub(super) const READERS: &[Role] =
-    &[Role::Ledger, Role::Worker, Role::Prover, Role::OpenAuditor, Role::Exchange];
 
 impl Pins {
     /// Whether `path` is one of these routes.
     pub fn serves(path: &str) -> bool {
-        path.strip_prefix(PATH).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+        path.strip_prefix(Route::Pins.path())
+            .is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
     }
 
     /// Answers any request, with 404 for a path that is not about pins. So mount it last.
-    pub async fn handle(&self, caller: Caller, request: Request) -> Result<Response, Refusal> {
+    pub async fn handle(&self, _: Caller, request: Request) -> Result<Response, Refusal> {
         let (method, uri) = (request.method().clone(), request.uri().clone());
         let pin = |batch| {
-            caller.require(READERS)?;
             let pin = self.get(parse(batch, "the batch")?);
             pin.ok_or_else(|| Refusal::not_found("that batch is not pinned here"))
         };
-        match (method, &segments(&uri)[..]) {
-            (Method::GET, ["v1", "pins"]) => Ok(reply::json(&self.catalog())),
-            (Method::POST, ["v1", "pins"]) => {
-                // A head passes the exchange's orders on to its workers.
-                caller.require(&[Role::Exchange, Role::Ledger])?;
+        match Route::find(&method, uri.path())? {
+            (Route::Pins, _) => Ok(reply::json(&self.catalog())),
+            (Route::OrderPin, _) => {
                 let order: Order = read_json(request, ORDER_LIMIT_BYTES).await?;
                 let unsaved = |error| Refusal::unavailable(format!("cannot save it: {error}"));
                 self.take_orders(vec![order]).await.map(|()| reply::empty()).map_err(unsaved)
             }
-            (Method::GET, ["v1", "pins", batch]) => Ok(reply::bytes(pin(batch)?.front().encode())),
-            (Method::GET, ["v1", "pins", batch, slice]) => {
+            (Route::Pin, [batch, ..]) => Ok(reply::bytes(pin(batch)?.front().encode())),
+            (Route::PinSlice, [batch, slice, _]) => {
                 self.piece(pin(batch)?, parse(slice, "the slice")?)
             }
             _ => Err(Refusal::no_route()),

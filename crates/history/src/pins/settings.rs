@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+/// The live store folds only while the disk has room for two slices.
+pub(super) const SLICES_LEFT_FREE: u64 = 4;
 const MIB: u64 = 1 << 20;
 const HOUR_MS: u64 = 3_600_000;
 const DAY_MS: u64 = 24 * HOUR_MS;

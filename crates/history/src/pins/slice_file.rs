@@ -137,9 +137,9 @@ impl SliceFile {
         self.read_encoded(&*self.disk.open(&self.name())?, first, limit as u64)
     }
 
-    pub fn draft(self, assets: Arc<AssetList>) -> Draft {
+    pub fn draft(self, assets: Arc<AssetList>) -> SliceWriter {
         let nodes = vec![Subtree::EMPTY; 2 << self.levels()];
-        Draft { of: self, assets, output: None, bucket: Vec::new(), nodes }
+        SliceWriter { of: self, assets, output: None, bucket: Vec::new(), nodes }
     }
 }
 
@@ -176,7 +176,7 @@ fn decode_node(bytes: &[u8; NODE_BYTES as usize]) -> Subtree {
 }
 
 /// A slice's file while it is written. Nothing reads it, and the keeper sweeps up one that is left.
-pub struct Draft {
+pub struct SliceWriter {
     of: SliceFile,
     assets: Arc<AssetList>,
     /// Made at the first write, which is on a thread that may block.
@@ -202,7 +202,7 @@ impl Output {
     }
 }
 
-impl Sink for Draft {
+impl Sink for SliceWriter {
     fn push(&mut self, entries: &[Entry]) -> io::Result<()> {
         let records: Vec<_> = entries.iter().map(|(_, record)| *record).collect();
         let bucket_depth = self.of.depth + self.of.levels();
@@ -222,7 +222,7 @@ impl Sink for Draft {
     }
 }
 
-impl Draft {
+impl SliceWriter {
     pub const SUFFIX: &str = ".writing";
 
     fn name(&self) -> String {

@@ -62,7 +62,7 @@ impl Books {
     fn write(&self, data: &dyn Disk) -> std::io::Result<()> {
         let disk = data.folder(folder::FOLDER)?;
         let pin = Pin::new(disk.clone(), Arc::default(), self.front.clone());
-        folder::save_front(&*disk, 7, &pin.encode_note())?;
+        folder::save_front(&*disk, 7, &pin.encode_front_file())?;
         for (slice, summary) in pin.published().table.iter().enumerate() {
             let inside =
                 self.entries.iter().filter(|it| pin.header().slicing.slice_of(&it.0) == slice);

@@ -9,14 +9,12 @@ use futures::TryStreamExt;
 use rootbook_protocol::BatchNumber;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::settings::{pause, time_for};
+use super::settings::{SLICES_LEFT_FREE, pause, time_for};
 use super::slice_file::Check;
 use super::{Keeper, Pin, folder};
 use crate::rebuild::Stored;
 use crate::{PastError, Rebuild};
 
-/// The live store folds only while the disk has room for two slices.
-pub(super) const SLICES_LEFT_FREE: u64 = 4;
 const MOST_DOUBLINGS: u32 = 6;
 
 impl Keeper {

@@ -8,10 +8,9 @@ use rootbook_feed::{FeedError, Piece};
 use rootbook_io::Lane;
 use rootbook_protocol::{BatchNumber, Form, OpenRecord, Record};
 use rootbook_replica::PieceReader;
-use rootbook_rpc::Peer;
+use rootbook_rpc::{Peer, Route};
 
 use crate::Past;
-use crate::catalog::slice_path;
 
 /// About a MiB.
 pub const STRETCH_RECORDS: usize = 16_384;
@@ -76,7 +75,8 @@ impl Base {
             Self::Stored(stored) => return Ok(Reading::Stored { stored: stored.clone(), next: 0 }),
             Self::Snapshot { attempt, .. } => past.feed.piece(Form::Open, slice, *attempt).await?,
             Self::Pinned { server, batch } => {
-                let reply = server.get(&slice_path(*batch, slice)).send().await;
+                let path = Route::PinSlice.with(&[batch, &slice]);
+                let reply = server.get(&path).send().await;
                 let failed = |error| FeedError::Unavailable(format!("{}: {error}", server.name()));
                 let chunks = reply.map_err(failed)?.into_stream(SILENCE);
                 Piece { source: server.name().into(), chunks }

@@ -1,8 +1,16 @@
 //! The entries of a past batch, slice by slice, each checked against the batch's header.
+//!
+//! For each slice: find the newest *base* (`base.rs`), net the deltas since then (`changes.rs`), and
+//! merge the two in path order while hashing (`merge.rs`). No source is believed. If the hash or the
+//! count is not the signed one, the next base is tried.
+//!
+//! A slice costs one read of its base, and one of its part of every delta since. Other slices are not
+//! read, except that small neighbours share a pass over the deltas.
 
 mod base;
 mod changes;
 mod merge;
+mod sink;
 
 use std::cmp::Reverse;
 use std::io;
@@ -12,14 +20,15 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use rootbook_feed::FeedError;
 use rootbook_io::Lane;
-use rootbook_protocol::{AssetList, BatchNumber, OpenRecord, Path, Published, Record, SliceRange};
+use rootbook_protocol::{AssetList, BatchNumber, OpenRecord, Published, Record};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::base::{Base, Reading};
 pub(crate) use self::base::{STRETCH_RECORDS, Stored, decode_records};
-use self::changes::Changes;
+use self::changes::{Changes, range_of};
 use self::merge::{Merge, MergeError};
+pub use self::sink::{Entry, Sink};
 use crate::catalog::Catalogs;
 use crate::pins::time_for;
 use crate::{Front, Past, PastError};
@@ -38,29 +47,7 @@ const ASKS_FOR_AN_EARLIER_PIECE: usize = 10;
 /// With a base this near, the ledger's nodes are not troubled for a piece, which is about as old.
 const NEAR_BATCHES: u64 = 1_000;
 
-pub type Entry = (Path, OpenRecord);
-
-/// Where one slice's entries go. They are known to be right only once the sink is handed back.
-pub trait Sink: Send + 'static {
-    /// Takes the next entries, in path order. It may block.
-    fn push(&mut self, entries: &[Entry]) -> io::Result<()>;
-}
-
-impl Sink for Vec<Entry> {
-    fn push(&mut self, entries: &[Entry]) -> io::Result<()> {
-        self.extend_from_slice(entries);
-        Ok(())
-    }
-}
-
-/// Keeps nothing, for a rebuild that is only a check.
-impl Sink for () {
-    fn push(&mut self, _: &[Entry]) -> io::Result<()> {
-        Ok(())
-    }
-}
-
-/// Cheap to clone.
+/// One past batch, ready to have its slices rebuilt. Cheap to clone.
 #[derive(Clone)]
 pub struct Rebuild {
     past: Past,
@@ -77,6 +64,15 @@ struct Plan {
     /// The best first.
     bases: Vec<Base>,
     changes: Changes,
+}
+
+impl Past {
+    /// Gets ready to rebuild a recent, pinned or archived batch.
+    pub async fn rebuild(&self, batch: BatchNumber) -> Result<Rebuild, PastError> {
+        let catalogs = self.catalogs().await;
+        let front = self.front(batch, &catalogs).await?;
+        Ok(Rebuild::new(self.clone(), front, catalogs, Vec::new()))
+    }
 }
 
 impl Rebuild {
@@ -132,7 +128,7 @@ impl Rebuild {
             .buffered(planned_at_once)
             .map_ok(|plans| stream::iter(plans).map(Ok::<_, PastError>))
             .try_flatten()
-            .map_ok(move |plan| in_a_task(worker.clone().carry_out(plan, start.clone())))
+            .map_ok(move |plan| in_a_task(worker.clone().rebuild_slice(plan, start.clone())))
             .try_buffered(at_once)
             .map_err(move |error| catalogs.qualify(error))
             .boxed()
@@ -216,7 +212,7 @@ impl Rebuild {
         Ok(None)
     }
 
-    async fn carry_out<S: Sink>(
+    async fn rebuild_slice<S: Sink>(
         self,
         Plan { slice, bases, mut changes }: Plan,
         start: impl Fn(usize) -> S,
@@ -256,12 +252,12 @@ impl Rebuild {
         while reading.batch() < changes.after {
             // A download that is left unread for this long would be cut off.
             let after = { reading }.batch();
-            *changes = changes.reach_back(&self.past, slice, after).await?;
+            *changes = changes.extend_back(&self.past, slice, after).await?;
             reading = open().await?;
         }
         let from = reading.batch();
         let merge = Merge::new(&self.front, slice, changes.entries.clone(), sink);
-        match self.pour(reading, merge).await.map_err(|error| unusable(&error))? {
+        match self.merge_base(reading, merge).await.map_err(|error| unusable(&error))? {
             Ok(sink) => Ok(sink),
             Err(MergeError::Sink(error)) => Err(PastError::Sink(error)),
             Err(MergeError::Differs) => Err(unusable(&format_args!(
@@ -271,7 +267,7 @@ impl Rebuild {
     }
 
     /// The outer error is the base's.
-    async fn pour<S: Sink>(
+    async fn merge_base<S: Sink>(
         &self,
         mut reading: Reading,
         mut merge: Merge<S>,
@@ -294,15 +290,11 @@ impl Rebuild {
     }
 }
 
-/// Otherwise its download would stand still, and be cut off, for as long as our caller takes over an
-/// earlier slice.
+/// Spawns `work`, so that its download goes on while the caller is busy with an earlier slice. The
+/// server would cut off one that is left unread.
 fn in_a_task<T: Send + 'static>(
     work: impl Future<Output = Result<T, PastError>> + Send + 'static,
 ) -> impl Future<Output = Result<T, PastError>> {
     AbortOnDropHandle::new(tokio::spawn(work))
         .map(|ended| ended.map_err(|stop| PastError::Unavailable(stop.to_string()))?)
-}
-
-fn range_of(first: usize, last: usize) -> SliceRange {
-    SliceRange::new(first as u8, last as u8).expect("slices rise")
 }

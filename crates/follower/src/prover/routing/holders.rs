@@ -78,7 +78,7 @@ struct Health {
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Standing {
+enum PinStatus {
     /// One request in each period of shunning finds out whether it is back.
     OnTrial,
     Sound,
@@ -120,13 +120,13 @@ impl Holder {
         }
     }
 
-    fn standing(&self, now: Instant) -> Standing {
+    fn standing(&self, now: Instant) -> PinStatus {
         match &mut self.health.lock().shunned_until {
-            None => Standing::Sound,
-            Some(until) if now < *until => Standing::Shunned,
+            None => PinStatus::Sound,
+            Some(until) if now < *until => PinStatus::Shunned,
             Some(until) => {
                 *until = now + self.shun;
-                Standing::OnTrial
+                PinStatus::OnTrial
             }
         }
     }

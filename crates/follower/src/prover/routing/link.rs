@@ -10,12 +10,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
 use parking_lot::Mutex;
-use rootbook_rpc::{Peer, Refusal};
+use rootbook_rpc::{Peer, Refusal, Route};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::share::{PATH, Question, frames, split_id};
+use super::share::{Question, frames, split_id};
 
 /// How many fit in the time that a holder may be silent.
 const HEARTBEATS: u32 = 4;
@@ -98,7 +98,8 @@ impl Shared {
     }
 
     async fn converse(&self, peer: &Peer, silence: Duration) -> Result<Infallible, Refusal> {
-        let path = format!("{PATH}?heartbeat_ms={}", (silence / HEARTBEATS).as_millis());
+        let path =
+            format!("{}?heartbeat_ms={}", Route::Shares.path(), (silence / HEARTBEATS).as_millis());
         let stream = peer.upgrade(&path, silence).await.map_err(Refusal::unavailable)?;
         // Reading goes on while a write waits, or both sides could wait on full buffers.
         let (mut questions, mut answers) = frames(stream).split();

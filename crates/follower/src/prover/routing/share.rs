@@ -18,7 +18,6 @@ use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
 use crate::prover::proving::Proved;
 
-pub const PATH: &str = "/v1/shares";
 pub const QUESTION_LIMIT_BYTES: usize = 64 * 1024;
 /// The most tags, each 256 levels down, come to about half of this.
 pub const ANSWER_LIMIT_BYTES: usize = 16 << 20;

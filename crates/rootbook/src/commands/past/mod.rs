@@ -1,4 +1,4 @@
-//! Questions about past batches, and the arguments that they share. `docs/regulators.md` is the guide.
+//! Questions about past batches, and the arguments that they share.
 
 mod calendar;
 mod pins;

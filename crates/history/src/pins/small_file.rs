@@ -1,4 +1,6 @@
 //! Small files that may exist nowhere else, and so are checksummed and written twice.
+//!
+//! Each is `"RBn" 0x01 ‖ contents ‖ CRC-32`, and its second copy has `.copy` after its name.
 
 use std::io;
 
@@ -9,7 +11,7 @@ const COPY: &str = ".copy";
 
 pub enum Found {
     Missing,
-    /// `is_twice` unless one copy is damaged or out of date, and the note should be written again.
+    /// `is_twice` unless one copy is damaged or out of date, and the file should be written again.
     Sound {
         contents: Vec<u8>,
         is_twice: bool,
@@ -42,7 +44,7 @@ pub fn contents(bytes: &[u8]) -> Option<&[u8]> {
     summed.strip_prefix(PREAMBLE).filter(|_| crc32fast::hash(summed).to_be_bytes() == *sum)
 }
 
-/// The name of the note that a file is a copy of, or else the file's own.
+/// The name of the file that this is a copy of, or else its own.
 pub fn name_of(file: &str) -> &str {
     file.strip_suffix(COPY).unwrap_or(file)
 }

@@ -14,7 +14,7 @@ use crate::Order;
 use crate::catalog::Catalogs;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum PinStatus {
     Pinned,
     /// A node that did not answer may have an order for it.
     Unknown,
@@ -23,7 +23,7 @@ pub enum Standing {
 
 /// `promised_ms` is the schedule's end for the batch, or 0. `orders` has what each server knew of it
 /// at `asked_ms` or later, this one included.
-fn decide(promised_ms: u64, orders: &[Knowledge<Order>], asked_ms: u64) -> Standing {
+fn decide(promised_ms: u64, orders: &[Knowledge<Order>], asked_ms: u64) -> PinStatus {
     let mut is_anyone_silent = false;
     let mut known = Vec::new();
     for order in orders {
@@ -37,11 +37,11 @@ fn decide(promised_ms: u64, orders: &[Knowledge<Order>], asked_ms: u64) -> Stand
     known.sort();
     let ordered_ms = known.into_iter().reduce(Order::merged).map_or(0, |order| order.until_ms);
     if promised_ms.max(ordered_ms) > asked_ms {
-        Standing::Pinned
+        PinStatus::Pinned
     } else if is_anyone_silent {
-        Standing::Unknown
+        PinStatus::Unknown
     } else {
-        Standing::Unpinned
+        PinStatus::Unpinned
     }
 }
 
@@ -80,7 +80,7 @@ impl Round {
         self.orders.iter().all(Option::is_some)
     }
 
-    pub fn standing(&self, batch: BatchNumber, promised_ms: u64, own: Option<Order>) -> Standing {
+    pub fn status(&self, batch: BatchNumber, promised_ms: u64, own: Option<Order>) -> PinStatus {
         let said = |order: Option<Order>| order.map_or(Knowledge::HasNone, Knowledge::Has);
         let theirs = self.orders.iter().map(|orders| match orders {
             Some(orders) => said(orders.get(&batch).copied()),
@@ -118,8 +118,8 @@ mod tests {
             for answers @ [first, second, third] in every_round() {
                 let decide = |answers: [_; 3]| decide(promised_ms, &answers, ASKED_MS);
                 assert_eq!(decide([second, third, first]), decide(answers), "{answers:?}");
-                assert_ne!(decide([Knowledge::Unknown, second, third]), Standing::Unpinned);
-                assert!(promised_ms <= ASKED_MS || decide(answers) == Standing::Pinned);
+                assert_ne!(decide([Knowledge::Unknown, second, third]), PinStatus::Unpinned);
+                assert!(promised_ms <= ASKED_MS || decide(answers) == PinStatus::Pinned);
             }
         }
     }
@@ -139,9 +139,9 @@ mod tests {
                 order.until_ms > ASKED_MS && !orders.iter().any(|later| ends(later, order))
             };
             let expected = match (orders.iter().any(holds), answers.contains(&Knowledge::Unknown)) {
-                (true, _) => Standing::Pinned,
-                (false, true) => Standing::Unknown,
-                (false, false) => Standing::Unpinned,
+                (true, _) => PinStatus::Pinned,
+                (false, true) => PinStatus::Unknown,
+                (false, false) => PinStatus::Unpinned,
             };
             assert_eq!(decide(0, &answers, ASKED_MS), expected, "{answers:?}");
         }

@@ -1,0 +1,85 @@
+//! What an auditor has to tell the feed servers: its recent cosignatures and its state.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rootbook_feed::FeedClient;
+use rootbook_feed::feed_server::Report;
+use rootbook_io::Host;
+use rootbook_protocol::{Cosignature, SigningKey};
+use rootbook_replica::{Accepted, Phase, Progress};
+use rootbook_rpc::{NodeStatus, Role, State, Transport};
+use tokio::sync::watch;
+
+use crate::auditor::Settings;
+
+/// An auditor that has seen a header further ahead than this calls itself stale.
+const FRESH_WITHIN_BATCHES: u64 = 2;
+/// A backlog of small batches can be replayed at thousands a second, while a distant feed server
+/// answers one post. A feed server of release 0.3.0 cannot say later what it lacks, so it must get
+/// them all now.
+pub const MOST_UNSENT: usize = 8192;
+
+/// All that the feed servers should know.
+#[derive(Clone)]
+pub struct Outbox {
+    pub host: Host,
+    pub transport: Transport,
+    pub feed: FeedClient,
+    pub key: SigningKey,
+    pub progress: watch::Receiver<Progress>,
+    /// The last [`MOST_UNSENT`], oldest first. Older ones are made again when a feed server lacks
+    /// them.
+    pub recent: watch::Receiver<VecDeque<(Accepted, Cosignature)>>,
+    pub settings: Settings,
+}
+
+impl Outbox {
+    pub fn report_period(&self) -> Duration {
+        Duration::from_millis(self.settings.report_ms.max(1))
+    }
+
+    pub fn repost_period(&self) -> Duration {
+        Duration::from_millis(self.settings.repost_ms.max(1))
+    }
+
+    pub fn retry_pause(&self) -> Duration {
+        Duration::from_millis(self.settings.feed.retry_ms.max(1))
+    }
+
+    pub fn status(&self) -> NodeStatus {
+        let Report { state, batch, root, header, detail } = self.report();
+        let name = self.transport.name();
+        let role = self.transport.roster().named(name).map_or(Role::BlindAuditor, |own| own.role);
+        NodeStatus {
+            batch,
+            root: root.map(|root| root.to_hex()),
+            id: header.map(|signed| signed.header.id),
+            time_ms: header.map(|signed| signed.header.time_ms),
+            detail,
+            ..NodeStatus::new(name, role, state)
+        }
+    }
+
+    pub fn report(&self) -> Report {
+        let Progress { phase, accepted, detail, .. } = self.progress.borrow().clone();
+        let batch = accepted.map(|signed| signed.header.batch);
+        let seen = self.feed.newest_seen().map_or(0, |signed| signed.header.batch);
+        let behind = seen.saturating_sub(batch.unwrap_or(0));
+        let (state, detail) = match phase {
+            Phase::Joining => (State::Joining, detail),
+            Phase::Repairing => {
+                let step = detail.map_or(String::new(), |detail| format!(": {detail}"));
+                (State::Joining, Some(format!("repairing its own damage{step}")))
+            }
+            Phase::Following if behind > FRESH_WITHIN_BATCHES => {
+                // It reads only a few batches ahead, so only `status` can say by how many.
+                (State::Stale, detail.or_else(|| Some("catching up".into())))
+            }
+            Phase::Following => (State::Ready, detail),
+            Phase::Halted => (State::Halted, detail),
+        };
+        let root = accepted.map(|signed| signed.header.post_root);
+        Report { state, batch, root, header: accepted, detail }
+    }
+}
