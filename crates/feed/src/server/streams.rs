@@ -64,11 +64,15 @@ pub(super) async fn batches(
     };
     // Read before the status is sent, so that a batch that is gone gets its 410.
     let first = if from <= head.batch() { Some(cursor.advance().await?) } else { None };
-    let rest = stream::try_unfold(cursor, |mut cursor| async move {
-        io::Result::Ok(Some((cursor.advance().await.map_err(io::Error::other)?, cursor)))
-    });
+    // A later batch that is missing ends the stream, and the reader learns why when it asks again.
+    // An error would drop the connection, and with it the unsent end of the batch before.
+    let rest =
+        stream::unfold(
+            cursor,
+            |mut cursor| async move { Some((cursor.advance().await.ok()?, cursor)) },
+        );
     let opening = ready(head_frame(head.batch())).chain(stream::iter(first).flatten());
-    Ok(opening.chain(rest.try_flatten()).boxed())
+    Ok(opening.chain(rest.flatten()).boxed())
 }
 
 impl Cursor {
