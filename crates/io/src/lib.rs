@@ -11,6 +11,7 @@ mod knowledge;
 mod linux;
 #[allow(unsafe_code)]
 mod mapping;
+#[cfg(feature = "in-memory")]
 mod memory_disk;
 mod metrics;
 mod named;
@@ -41,6 +42,7 @@ pub use damage::Damage;
 pub use disk::{Disk, File};
 pub use knowledge::{Knowledge, is_there};
 pub use linux::{close_sockets_first_at_death, writer_of};
+#[cfg(feature = "in-memory")]
 pub use memory_disk::{Aftermath, DiskFault, DiskImage, MemoryDisk};
 pub use metrics::{Counter, Gauge, Histogram, Labelled, Metrics};
 pub use network::{Listener, Network, Placed, Stream, Tcp};

@@ -58,7 +58,7 @@ pub use public::{Exposure, PublicCertificate, PublicServer};
 pub use refusal::Refusal;
 pub use request::{BodyReader, declared_bytes, parse, query, read_body, read_json, segments};
 pub use roster::{Member, Part, Role, Roster, RosterError};
-pub use roster_sync::{MAX_ROSTER_BYTES, ROSTER_PATH, RosterOffer, RosterSync};
+pub use roster_sync::{MAX_ROSTER_BYTES, RosterOffer, RosterSync};
 pub use routes::{BACKUP, MONITOR, Params, PortKind, Route};
 pub use server::{Caller, Server};
 pub use status::{NodeStatus, State};

@@ -1,5 +1,8 @@
 //! `/v1/roster`, by which signed rosters pass from member to member. Every port answers it.
 //!
+//! `GET ?after=EDITION` gives a later roster, or 204. `POST` offers one, and is answered once that
+//! or a later one is saved and in force.
+//!
 //! A roster is only text here. Whoever keeps the member's folder checks and saves it.
 
 use bytes::Bytes;
@@ -7,11 +10,8 @@ use http::Method;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{Refusal, Request, Response, Route, query, read_body, reply};
+use crate::{Refusal, Request, Response, query, read_body, reply};
 
-/// `GET ?after=EDITION` gives a later roster, or 204. `POST` offers one, and is answered once that
-/// or a later one is saved and in force.
-pub const ROSTER_PATH: &str = Route::Roster.path();
 /// Room for some 4,000 members.
 pub const MAX_ROSTER_BYTES: usize = 1 << 20;
 

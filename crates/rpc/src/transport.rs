@@ -80,8 +80,8 @@ impl Transport {
         Ok(Self::new(network, name, Security::stated(credentials)?, roster))
     }
 
-    /// No security at all: a caller states its name and is believed. For tests. No configuration
-    /// leads here.
+    /// No security at all: a caller states its name and is believed. For tests, and for pipes
+    /// within one process. No configuration leads here.
     pub fn plain(network: Arc<dyn Network>, name: &str, roster: Roster) -> Self {
         Self::new(network, name, Security::Plain, roster)
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rootbook_admin::Cluster;
-use rootbook_rpc::ROSTER_PATH;
+use rootbook_rpc::Route;
 use rustix::process::Signal;
 
 use crate::shell::{Shell, eventually, own_ports};
@@ -61,7 +61,9 @@ async fn no_older_altered_or_foreign_roster_is_taken() {
     let newest = shell.read(NEWEST);
     let cluster = Cluster::open(&shell.path("c")).unwrap();
     let relay = cluster.transport().unwrap().peer("relay-1");
-    let offer = async |text: &str| relay.post(ROSTER_PATH, text.to_owned()).send().await.map(drop);
+    let offer = async |text: &str| {
+        relay.post(Route::OfferRoster.path(), text.to_owned()).send().await.map(drop)
+    };
 
     offer(&older).await.unwrap();
     let foreign = Shell::with_cluster(SMALL).read(NEWEST);
@@ -71,12 +73,13 @@ async fn no_older_altered_or_foreign_roster_is_taken() {
         assert!(refusal.contains("not signed"), "{refusal}");
     }
     let monitor = cluster.transport_of("monitor").unwrap().peer("relay-1");
-    assert!(monitor.post(ROSTER_PATH, newest.clone()).send().await.is_err());
+    assert!(monitor.post(Route::OfferRoster.path(), newest.clone()).send().await.is_err());
     assert_eq!(shell.read("c/relay-1/roster.toml"), newest);
 
     shell.write("c/relay-1/roster.toml", &older);
     eventually("the file is put right", || shell.read("c/relay-1/roster.toml") == newest);
-    let shown = relay.get(ROSTER_PATH).timeout(Duration::from_secs(60)).bytes(1 << 20).await;
+    let shown =
+        relay.get(Route::Roster.path()).timeout(Duration::from_secs(60)).bytes(1 << 20).await;
     assert_eq!(shown.unwrap(), newest);
 }
 
