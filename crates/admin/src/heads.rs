@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use crate::RealPlatform;
 use crate::config::Config;
 use crate::files::{self, Readers};
-use crate::folder::{self, Folder};
+use crate::folder::Folder;
 
 pub struct Heads {
     folder: Folder,
@@ -36,11 +36,11 @@ pub struct Compared {
 }
 
 impl Heads {
-    pub fn open(path: &Path) -> Result<Self> {
-        let folder = Folder(path.to_owned());
+    pub fn open(path: &Path, data: Option<&Path>) -> Result<Self> {
+        let folder = Folder::at(path.to_owned()).with_data(data);
         let Config { name, role, .. } = Config::read(&folder)?;
         ensure!(role.is_auditor(), "{name} is not an auditor");
-        let file = folder.file(folder::DATA).join(ACCEPTED_FILE);
+        let file = folder.data().join(ACCEPTED_FILE);
         let held = match fs::read(&file) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Held::read(&[]),
             read => Held::read(&read.with_context(|| format!("cannot read {}", file.display()))?),
@@ -140,7 +140,7 @@ impl Heads {
     /// Earlier evidence is never replaced, so the new goes beside it.
     fn halt(&self, so_far: Compared, evidence: &Evidence, keyring: &Keyring) -> Result<Compared> {
         let finding = evidence.check(keyring).context("the contradiction does not hold")?;
-        let mut file = self.folder.file(folder::DATA).join(EVIDENCE_FILE);
+        let mut file = self.folder.data().join(EVIDENCE_FILE);
         if files::is_there(&file)? {
             file.set_extension(finding.batch.unwrap_or_default().to_string());
         }

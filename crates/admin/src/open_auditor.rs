@@ -31,8 +31,8 @@ pub struct SavedTotals {
 }
 
 impl OpenAuditor {
-    pub fn open(path: &Path) -> Result<Self> {
-        let folder = Folder(path.to_owned());
+    pub fn open(path: &Path, data: Option<&Path>) -> Result<Self> {
+        let folder = Folder::at(path.to_owned()).with_data(data);
         let Config { name, role, .. } = Config::read(&folder)?;
         ensure!(
             role == Role::OpenAuditor,
@@ -40,7 +40,7 @@ impl OpenAuditor {
         );
         let key = SigningKey::from_seed(folder.key(folder::KEY)?.seed());
         let (transport, trust) = (folder.transport(&RealPlatform, &name)?, folder.trust()?);
-        let data = Arc::new(ReadOnlyDisk::unlocked(&folder.file(folder::DATA)));
+        let data = Arc::new(ReadOnlyDisk::unlocked(&folder.data()));
         Ok(Self { transport, trust, key, data, folder })
     }
 
@@ -52,7 +52,8 @@ impl OpenAuditor {
         let damaged =
             || format!("data/{TOTALS_FILE} is damaged: start the auditor to write it again");
         let opening: Opening = serde_json::from_slice(&bytes).with_context(damaged)?;
-        let (heads, signed) = (Heads::open(&self.folder.path)?, opening.published.signed);
+        let (heads, signed) =
+            (Heads::open(&self.folder.path, Some(&self.folder.data()))?, opening.published.signed);
         heads.require_own(&signed).with_context(damaged)?;
         let totals = opening.sums(&signed.header).with_context(damaged)?;
         Ok(SavedTotals { header: signed.header, totals, newest_accepted: heads.newest().batch })

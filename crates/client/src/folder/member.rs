@@ -59,12 +59,6 @@ pub struct Folder {
     data_elsewhere: Option<PathBuf>,
 }
 
-#[doc(hidden)]
-#[allow(non_snake_case)]
-pub fn Folder(path: PathBuf) -> Folder {
-    Folder::at(path)
-}
-
 impl Folder {
     pub fn at(path: PathBuf) -> Self {
         Self { path, data_elsewhere: None }

@@ -12,6 +12,7 @@ use serde_json::json;
 
 use crate::input::{MOST_HEADERS_MIB, headers_in, name_of, read_whole};
 use crate::output::{Output, counted};
+use crate::paths::DataFlag;
 
 /// As from `submit`: ask again.
 const NOT_KNOWN: u8 = 2;
@@ -20,11 +21,13 @@ const NOT_KNOWN: u8 = 2;
 pub struct Show {
     /// The auditor's folder. It may be running
     folder: PathBuf,
+    #[command(flatten)]
+    data: DataFlag,
 }
 
 impl Show {
     pub fn run(self, output: Output) -> Result<ExitCode> {
-        let heads = Heads::open(&self.folder)?;
+        let heads = Heads::open(&self.folder, self.data.path())?;
         let (headers, newest) = (heads.recent(), heads.newest());
         let lines = headers.iter().map(|signed| format!("{} {signed}", signed.header.batch));
         output.print(
@@ -38,6 +41,8 @@ impl Show {
 pub struct Compare {
     /// The auditor's folder. It may be running
     folder: PathBuf,
+    #[command(flatten)]
+    data: DataFlag,
     /// What `auditor heads` printed for another, a receipt, or any text with signed headers in hex
     file: PathBuf,
 }
@@ -47,8 +52,9 @@ impl Compare {
         let bytes = read_whole(&self.file, MOST_HEADERS_MIB)?;
         let shown = headers_in(&bytes);
         ensure!(!shown.is_empty(), "{} holds no signed header", name_of(&self.file));
-        let Compared { agreed, ahead, doubt, fault } =
-            Heads::open(&self.folder)?.compare(&shown, &mere_handovers(&bytes)).await?;
+        let Compared { agreed, ahead, doubt, fault } = Heads::open(&self.folder, self.data.path())?
+            .compare(&shown, &mere_handovers(&bytes))
+            .await?;
 
         let mut lines = Vec::from_iter(agreed.map(|batch| format!("Agreed up to batch {batch}.")));
         let (outcome, code) = match (&fault, &doubt, agreed) {

@@ -77,6 +77,9 @@ fn every_role_runs_through_a_change_of_roster_and_a_restart_and_writes_nothing_b
         let checked = shell.run(&format!("check keys/{name} --data volumes/{name} --json"));
         assert_eq!(checked.json(0)["damage"], json!([]));
     }
+    let auditor = "keys/auditor-1 --data volumes/auditor-1 --json";
+    assert_eq!(shell.run(&format!("auditor heads {auditor}")).json(0)["batch"], 2);
+    assert_eq!(shell.run(&format!("totals --offline --auditor {auditor}")).json(0)["batch"], 2);
     shell.run("check keys/ledger-1 --data nowhere").fails_with("nowhere is missing");
     shell.run("check c --data volumes").fails_with("one node's folder");
     assert_eq!(stamps(&shell.path("keys")), before);

@@ -41,6 +41,9 @@ pub struct AuditorFlags {
     /// Ask as the open auditor that has this node folder, and not as the exchange
     #[arg(long, value_name = "FOLDER")]
     auditor: Option<PathBuf>,
+    /// That auditor's data folder, if it runs with `node --data`
+    #[arg(long, value_name = "PATH", requires = "auditor")]
+    data: Option<PathBuf>,
     /// Answer from that folder alone. All but the newest totals need `settings.history_days`
     #[arg(long, requires = "auditor")]
     offline: bool,
@@ -66,7 +69,10 @@ impl AskerFlags {
 
 impl AuditorFlags {
     pub fn open(&self) -> Result<Option<OpenAuditor>> {
-        self.auditor.as_deref().map(OpenAuditor::open).transpose()
+        self.auditor
+            .as_deref()
+            .map(|path| OpenAuditor::open(path, self.data.as_deref()))
+            .transpose()
     }
 
     /// The auditor if these flags name one, or else the exchange.
