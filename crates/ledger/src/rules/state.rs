@@ -59,11 +59,9 @@ impl State {
 
     /// The state after `command`, which is at `index` of the log.
     pub fn after(&self, index: u64, command: &Command, result: CommandResult) -> Arc<Self> {
-        assert!(Ticket(index) > self.ticket, "commands take effect in the order of the log");
         let mut next = Self { ticket: Ticket(index), ..self.clone() };
         match result {
             CommandResult::Publish { id, batch, .. } => {
-                assert!(id > self.last_id, "saved ids increase");
                 (next.batch, next.last_id, next.last_digests) = (batch, id, Vec::new());
                 next.fences.drop_below(id);
             }

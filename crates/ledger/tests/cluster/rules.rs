@@ -10,7 +10,7 @@ use rootbook_client::submit::api::{Answer, OUTCOME_PATH, SUBMIT_PATH, TICKET_PAT
 use rootbook_client::submit::{Batch, Kind, Outcome, Reason, Rows, Sign};
 use rootbook_ledger::{Stage, Status};
 use rootbook_protocol::{AssetList, Digest, sha256};
-use rootbook_rpc::{Body, StatusCode};
+use rootbook_rpc::{Body, Method, StatusCode};
 use tokio::time::sleep;
 
 use crate::books::{Line, SECRET, asset, changes, rows, tag, wide_rows};
@@ -348,8 +348,17 @@ async fn an_id_that_would_leave_too_few_to_follow_is_rejected_for_good() {
         assert_eq!(cluster.submit(id, changes(deposit)).await, too_high);
         assert_eq!(cluster.submitter.outcome(id).await, too_high);
     }
-    let call = cluster.peer(cluster.leader().await).get("/v1/status");
-    assert_eq!(call.json::<Status>().await.unwrap().node.rejected, None);
+    let leader = cluster.peer(cluster.leader().await);
+    let whole = cluster.request(u64::MAX - 2, changes(deposit)).await;
+    let answer = cluster.deliver(&whole).await.unwrap();
+    assert!(matches!(answer, Answer::Rejected { reason } if Outcome::Rejected(reason) == too_high));
+    let (path, file) =
+        (format!("/v1/batches/{}?after=any", u64::MAX - 3), "account,asset,change\n1,BTC,5\n");
+    let refused = leader.request(Method::PUT, &path, file).json::<Answer>().await.unwrap_err();
+    assert_eq!(refused.status(), Some(StatusCode::UNPROCESSABLE_ENTITY));
+    assert_eq!(cluster.submitter.outcome(u64::MAX - 3).await, too_high);
+    // No later batch gets past such an id, so the status page would show it for ever.
+    assert_eq!(leader.get("/v1/status").json::<Status>().await.unwrap().node.rejected, None);
 
     // A time in nanoseconds. The limit has now moved past the late copy, but its fence stands.
     let _ = cluster.save(1_800_000_000_000_000_000, deposit).await;

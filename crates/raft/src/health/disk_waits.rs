@@ -10,6 +10,7 @@ use super::recent::RecentMax;
 
 /// A wait counts against a disk for one or two of these after it has ended.
 pub const MEMORY: Duration = Duration::from_secs(15);
+
 /// What this node waits for from its disk, and the longest that it has waited of late.
 pub struct DiskWaits(Mutex<Waits>);
 

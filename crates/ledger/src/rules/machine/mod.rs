@@ -349,7 +349,9 @@ impl Machine {
             None if std::mem::take(&mut self.is_borrowed) || self.is_tree_ahead() => None,
             None => return Ok(None),
         };
-        if let CommandResult::Publish { batch, .. } = result {
+        assert!(position > self.progress.applied, "commands take effect in the order of the log");
+        if let CommandResult::Publish { id, batch, .. } = result {
+            assert!(id > self.progress.state.last_id, "saved ids increase");
             assert_eq!(batch, self.progress.state.batch + 1, "batches are sealed in order");
         }
         if let Some(Candidate { header, .. }) = candidate.as_deref() {
