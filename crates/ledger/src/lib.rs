@@ -31,10 +31,11 @@ mod status;
 
 pub use node::Keys;
 pub use node::timings::{BatchTimings, Stage};
-pub use offline::genesis::{Genesis, MAX_ROWS, found};
+pub use offline::genesis::{Genesis, found};
 pub use offline::old_log::{OldLog, Sealed};
 pub use offline::restore::{DeltaRebuilder, DeltaRebuilder as Reenactor, start_log};
 pub use rollback::{Answers, Awaited, Memory, Reach, Rule, Survey, Why};
+pub use rules::command::highest_id_after;
 pub use run::{Error, run, run_on};
 pub use settings::Settings;
 pub use split::{run_worker, run_worker_on};

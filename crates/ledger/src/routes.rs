@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use rootbook_client::submit::api::MIN_TERM_HEADER;
 use rootbook_feed::newest::{VOTERS_HEADER, seal_path};
 use rootbook_feed::{FeedServer, seen_header};
 use rootbook_io::reached;
 use rootbook_raft::Term;
 use rootbook_rpc::{Caller, Method, Refusal, Request, Response, Role, Route, read_json, reply};
+use rootbook_submit::api::MIN_TERM_HEADER;
 
 use crate::commit::reports;
 use crate::leader::{fence_dating, files, requests};

@@ -219,6 +219,11 @@ impl Plan {
         ensure!(self.relays <= 64, "--relays must be at most 64");
         ensure!(self.auditors <= 500, "--auditors must be at most 500");
         ensure!((1..=MAX_ROWS).contains(&self.max_rows), "--max-rows must be 1 to {MAX_ROWS}");
+        let highest_id = rootbook_ledger::highest_id_after(0);
+        ensure!(
+            self.genesis_id <= highest_id,
+            "--genesis-id must be at most {highest_id}, to leave room for later ids"
+        );
         ensure!(
             self.prover_ranges <= self.provers.max(1),
             "--prover-ranges must be at most --provers, or some range would have no proof server"

@@ -21,14 +21,3 @@ pub use outcome::Outcome;
 pub use rootbook_submit::*;
 pub use settings::SubmitterSettings;
 pub use submitter::Submitter;
-
-pub mod api {
-    use rootbook_rpc::Route;
-    pub use rootbook_submit::api::*;
-
-    pub const TICKET_PATH: &str = Route::Ticket.path();
-    pub const BATCHES_PATH: &str = Route::SubmitFrames.path();
-    pub const SUBMIT_PATH: &str = Route::Submit.path();
-    pub const OUTCOME_PATH: &str = Route::Outcome.path();
-    pub const SIGNING_KEY_PATH: &str = Route::SigningKey.path();
-}

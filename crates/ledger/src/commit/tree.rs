@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use rootbook_client::submit::{Kind, RowsChunk};
 use rootbook_io::Lane;
 use rootbook_protocol::{BatchId, BatchNumber, Published, SignedHeader};
 use rootbook_raft::LogId;
 use rootbook_replica::Replica;
+use rootbook_submit::{Kind, RowsChunk};
 
 use crate::halt::Halt;
 use crate::node::Node;

@@ -7,14 +7,14 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use rootbook_books::{ArrivingFile, Cause, DecimalMark, Ending, Error, RowLines};
-use rootbook_client::submit::api::{Answer, TIME_HEADER};
-use rootbook_client::submit::frames::Close;
-use rootbook_client::submit::request::After;
-use rootbook_client::submit::{ChunkBuilder, ChunkTable, Kind, Reason, RowsChunk};
 use rootbook_io::{Lane, Workers};
 use rootbook_protocol::BatchId;
 use rootbook_rpc::header::{CONTENT_TYPE, EXPECT, LOCATION};
 use rootbook_rpc::{self as rpc, BodyReader, Refusal, Response, StatusCode, reply};
+use rootbook_submit::api::{Answer, TIME_HEADER};
+use rootbook_submit::frames::Close;
+use rootbook_submit::request::After;
+use rootbook_submit::{ChunkBuilder, ChunkTable, Kind, Reason, RowsChunk};
 use serde::Serialize;
 
 use crate::leader::requests::{header, whole_milliseconds};

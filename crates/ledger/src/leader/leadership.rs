@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_client::submit::api::LONGEST_WAIT;
 use rootbook_raft::{Consensus, Term};
 use rootbook_rpc::Refusal;
+use rootbook_submit::api::LONGEST_WAIT;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 

@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use rootbook_client::submit::api::{
-    AFTER_ROWS_HEADER, KeyChange, OutcomeQuery, TIME_HEADER, Ticket, TicketQuery,
-};
-use rootbook_client::submit::frames::{Close, Frame, FrameReader, Open};
-use rootbook_client::submit::request::{Request, RequestReader};
 use rootbook_protocol::Digest;
 use rootbook_raft::Term;
 use rootbook_rpc::{self as rpc, BodyReader, Refusal, Response, Route, StatusCode, reply};
+use rootbook_submit::api::{
+    AFTER_ROWS_HEADER, KeyChange, OutcomeQuery, TIME_HEADER, Ticket, TicketQuery,
+};
+use rootbook_submit::frames::{Close, Frame, FrameReader, Open};
+use rootbook_submit::request::{Request, RequestReader};
 
 use super::fence_dating;
 use crate::leader::term::{busy, deposed};

@@ -9,13 +9,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{self, BoxFuture, Either};
 use futures::{FutureExt, stream};
-use rootbook_client::submit::api::{Answer, NEXT_TICKET_HEADER};
-use rootbook_client::submit::frames::{self, SubmitName};
-use rootbook_client::submit::{ChunkTable, Kind, Reason, RowsChunk};
 use rootbook_io::{Lane, reached};
 use rootbook_protocol::{BatchId, Digest};
 use rootbook_raft::{LogId, Refused, Term};
 use rootbook_rpc::{Body, BodyReader, Refusal, Response, StatusCode, reply};
+use rootbook_submit::api::{Answer, NEXT_TICKET_HEADER};
+use rootbook_submit::frames::{self, SubmitName};
+use rootbook_submit::{ChunkTable, Kind, Reason, RowsChunk};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 

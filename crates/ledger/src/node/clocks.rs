@@ -10,10 +10,10 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use rootbook_client::submit::api::is_in_future;
 use rootbook_io::{Host, Knowledge, reached};
 use rootbook_raft::Consensus;
 use rootbook_rpc::{Refusal, Route, Transport};
+use rootbook_submit::api::is_in_future;
 use tokio::time::{Instant, sleep};
 
 const ASK_EVERY: Duration = Duration::from_secs(1);

@@ -9,12 +9,10 @@ use rootbook_protocol::{
     AssetList, BatchId, Digest, Header, HeaderHash, LedgerId, Published, TopTree,
 };
 use rootbook_protocol::{Root, SigningKey, SliceSummary, Slicing};
+use rootbook_submit::MAX_ROWS;
 
 use crate::rules::command::highest_id_after;
 use crate::rules::state::State;
-
-/// The most that [`Genesis::max_rows`] may be.
-pub const MAX_ROWS: u32 = 1_000_000;
 
 /// All that is fixed when a ledger begins.
 pub struct Genesis {

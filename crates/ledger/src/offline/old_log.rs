@@ -3,10 +3,10 @@
 
 use std::io;
 
-use rootbook_client::submit::RowsChunk;
 use rootbook_io::Disk;
 use rootbook_protocol::{BatchId, BatchNumber, Header, HeaderHash, PublicKey};
 use rootbook_raft::{Entry, LogId, StoredLog};
+use rootbook_submit::RowsChunk;
 
 use crate::rules::command::Command;
 use crate::rules::pending::Pending;

@@ -3,18 +3,18 @@
 use std::io;
 use std::sync::Arc;
 
-use rootbook_client::submit::request::{Attempt, Request};
-use rootbook_client::submit::{Rows, RowsChunk};
 use rootbook_feed::Batch;
 use rootbook_io::{Disk, Workers};
 use rootbook_protocol::{Header, PublicKey, Published, Secret, SignedHeader, SigningKey};
 use rootbook_replica::Replica;
+use rootbook_submit::request::{Attempt, Request};
+use rootbook_submit::{MAX_ROWS, Rows, RowsChunk};
 
+use crate::Sealed;
 use crate::rollback::{Reach, mark};
 use crate::rules::command::{Command, Submit};
 use crate::rules::execute::{Execution, Executor};
 use crate::rules::state::State;
-use crate::{MAX_ROWS, Sealed};
 
 /// Completes a data folder whose segments and archive reach `newest`. Blocks.
 ///

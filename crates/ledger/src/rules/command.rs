@@ -1,9 +1,9 @@
 //! What the exchange asks of the ledger.
 
-use rootbook_client::submit::frames::SubmitName;
-use rootbook_client::submit::request::{After, Request};
-use rootbook_client::submit::{ChunkTable, Kind, RowsChunk};
 use rootbook_protocol::{BatchId, Digest, PublicKey};
+use rootbook_submit::frames::SubmitName;
+use rootbook_submit::request::{After, Request};
+use rootbook_submit::{ChunkTable, Kind, RowsChunk};
 use serde::{Deserialize, Serialize};
 
 /// Every node works out a result, which counts once it is sealed.
@@ -111,7 +111,7 @@ impl Submit {
 
 #[cfg(test)]
 pub mod examples {
-    use rootbook_client::submit::Encoding;
+    use rootbook_submit::Encoding;
 
     use super::*;
 

@@ -4,10 +4,10 @@
 
 use std::sync::Arc;
 
-use rootbook_client::submit::{ChunkTable, Kind, Malformed, Reason, RowsChunk};
 use rootbook_io::{Workers, reached};
 use rootbook_protocol::{BatchId, Header, Secret};
 use rootbook_replica::{Replica, RowsDigest, StageError, Staged, Tagger};
+use rootbook_submit::{ChunkTable, Kind, Malformed, Reason, RowsChunk};
 
 use crate::rules::command::{Command, Open, Submit, highest_id_after};
 use crate::rules::fences::Rejection;

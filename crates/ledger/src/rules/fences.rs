@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use rootbook_client::submit::Reason;
 use rootbook_protocol::{BatchId, Digest, sha256};
+use rootbook_submit::Reason;
 use serde::{Deserialize, Serialize};
 
 use crate::rules::command::{Submit, Ticket};

@@ -5,8 +5,8 @@
 
 use std::collections::VecDeque;
 
-use rootbook_client::submit::RowsChunk;
 use rootbook_raft::LogId;
+use rootbook_submit::RowsChunk;
 
 use crate::rules::command::{Command, Open, Submit};
 use crate::rules::record::{Record, Seal};

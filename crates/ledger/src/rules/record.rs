@@ -4,11 +4,11 @@
 //! frames. This release writes version 2, and also reads the version 1 of 0.3.0.
 
 use bytes::Bytes;
-use rootbook_client::submit::RowsChunk;
-use rootbook_client::submit::frames::{Frame, ROWS_HEAD_BYTES};
-use rootbook_client::submit::request::Request;
 use rootbook_protocol::{BatchId, BatchNumber, Digest, PublicKey};
 use rootbook_raft::{self as raft, LogId};
+use rootbook_submit::RowsChunk;
+use rootbook_submit::frames::{Frame, ROWS_HEAD_BYTES};
+use rootbook_submit::request::Request;
 use serde::{Deserialize, Serialize};
 
 use crate::rules::command::{Close, Open, Submit};

@@ -1,7 +1,7 @@
 //! What a node concludes about a command.
 
-use rootbook_client::submit::Reason;
 use rootbook_protocol::{BatchId, BatchNumber, HeaderHash, PublicKey};
+use rootbook_submit::Reason;
 use serde::{Deserialize, Serialize};
 
 use crate::rules::fences::Rejection;

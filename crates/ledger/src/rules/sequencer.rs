@@ -5,10 +5,10 @@
 //! close if it must. So no two writers can keep each other from finishing, and a request's rows are
 //! logged at most twice.
 
-use rootbook_client::submit::api::Held;
-use rootbook_client::submit::{ChunkTable, RowsChunk};
 use rootbook_io::reached;
 use rootbook_raft::LogId;
+use rootbook_submit::api::Held;
+use rootbook_submit::{ChunkTable, RowsChunk};
 
 use crate::rules::command::{Close, Command, Open, Submit};
 use crate::rules::machine::Inherited;

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rootbook_client::submit::Reason;
 use rootbook_io::reached;
 use rootbook_protocol::{BatchId, BatchNumber, Digest, Header, PublicKey};
 use rootbook_raft::Checkpoint;
+use rootbook_submit::Reason;
 use serde::{Deserialize, Serialize};
 
 use crate::rules::command::{Command, Submit, Ticket};

@@ -1,12 +1,12 @@
 //! What a head and a worker say to each other. Integers are big-endian.
 
 use bytes::Bytes;
-use rootbook_client::submit::{Kind, Reason};
 use rootbook_feed::Inserts;
 use rootbook_protocol::{
     AssetList, BatchNumber, Blinder, DecodeError, Digest, Encoded, Hash, Published, Reader,
 };
 use rootbook_protocol::{SignedHeader, SliceSummary, Subtree};
+use rootbook_submit::{Kind, Reason};
 
 pub trait Message: Sized + Send + 'static {
     fn write(&self, out: &mut Vec<u8>);

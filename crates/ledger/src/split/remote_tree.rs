@@ -8,12 +8,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{select_all, try_join_all};
-use rootbook_client::submit::{Kind, Reason, RowsChunk};
 use rootbook_feed::Inserts;
 use rootbook_io::{Lane, reached};
 use rootbook_protocol::{AssetList, BatchNumber, Header, LedgerId, Published, SliceRange, Slicing};
 use rootbook_raft::LogId;
 use rootbook_replica::{Dealer, Dealt, Part, RowKeys, StageError, Staged};
+use rootbook_submit::{Kind, Reason, RowsChunk};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio_util::task::AbortOnDropHandle;
 

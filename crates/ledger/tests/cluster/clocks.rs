@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
-use rootbook_client::submit::api::{Answer, SUBMIT_PATH, TIME_HEADER};
+use rootbook_client::submit::api::{Answer, TIME_HEADER};
 use rootbook_client::submit::{Batch, Dated, Outcome, Submitter};
 use rootbook_io::Clock;
-use rootbook_rpc::{Body, StatusCode};
+use rootbook_rpc::{Body, Route, StatusCode};
 use tokio::time::{Instant, sleep};
 
 use crate::books::changes;
@@ -145,7 +145,7 @@ async fn a_client_may_send_no_time_but_not_one_that_is_unreadable() {
     let (cluster, wall, _) = start_with_errors([0; 3]).await;
     let send = async |id, time: Option<&str>| {
         let body = Body::joined(cluster.request(id, changes(&[])).await.encode());
-        let call = cluster.peer(cluster.leader().await).post(SUBMIT_PATH, body);
+        let call = cluster.peer(cluster.leader().await).post(Route::Submit.path(), body);
         time.into_iter().fold(call, |call, time| call.header(TIME_HEADER, time)).json().await
     };
     let refused = send(1, Some("2027-01-01T00:00:00Z")).await.unwrap_err();

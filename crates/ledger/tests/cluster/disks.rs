@@ -4,11 +4,11 @@ use std::io::ErrorKind;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use rootbook_client::submit::api::{TICKET_PATH, TicketQuery};
+use rootbook_client::submit::api::TicketQuery;
 use rootbook_client::submit::{Batch, Outcome, Reason};
 use rootbook_io::{Aftermath, DiskFault, DiskImage, Host, MemoryDisk};
 use rootbook_protocol::{Encoded, PROVABLE_ROOTS};
-use rootbook_rpc::{NodeStatus, State, reply};
+use rootbook_rpc::{NodeStatus, Route, State, reply};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -274,7 +274,7 @@ async fn a_node_that_has_lost_its_mark_does_not_take_slow_peers_for_unfollowed()
     sleep(Duration::from_secs(10)).await;
     assert!(!cluster.status(0).await.unwrap().witnessed);
 
-    let call = cluster.peer(0).post_json(TICKET_PATH, &TicketQuery { id: 3, term: None });
+    let call = cluster.peer(0).post_json(Route::Ticket.path(), &TicketQuery { id: 3, term: None });
     let _may_not_lead = call.header("rootbook-seen", newest.to_string()).send().await;
     cluster.until(0, "vouched for", |status| status.witnessed).await;
 }
@@ -288,7 +288,8 @@ async fn a_header_that_is_shown_to_the_leader_alone_ends_the_wait_after_a_restar
     sleep(Duration::from_secs(5)).await;
     let leader = cluster.leader().await;
     assert!(!cluster.status(leader).await.unwrap().witnessed);
-    let call = cluster.peer(leader).post_json(TICKET_PATH, &TicketQuery { id: 3, term: None });
+    let call =
+        cluster.peer(leader).post_json(Route::Ticket.path(), &TicketQuery { id: 3, term: None });
     call.header("rootbook-seen", newest.to_string()).send().await.unwrap();
     for node in cluster.nodes() {
         cluster.until(node, "vouched for", |status| status.witnessed).await;

@@ -3,13 +3,11 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use rootbook_client::submit::api::{
-    AFTER_ROWS_HEADER, Answer, SUBMIT_PATH, TICKET_PATH, Ticket, TicketQuery,
-};
+use rootbook_client::submit::api::{AFTER_ROWS_HEADER, Answer, Ticket, TicketQuery};
 use rootbook_client::submit::request::After;
 use rootbook_client::submit::{Batch, Outcome, Reason};
 use rootbook_protocol::Digest;
-use rootbook_rpc::Body;
+use rootbook_rpc::{Body, Route};
 use tokio::time::sleep;
 
 use crate::books::{Line, changes};
@@ -248,8 +246,9 @@ async fn a_batch_follows_only_the_rows_that_it_names_even_after_a_restart() {
     let behind = async |lines| {
         let mut request = cluster.request(2, changes(DEPOSIT)).await;
         request.after = Some(After { id: 1, ticket: request.attempt.ticket });
-        let call =
-            cluster.peer(cluster.leader().await).post(SUBMIT_PATH, Body::joined(request.encode()));
+        let call = cluster
+            .peer(cluster.leader().await)
+            .post(Route::Submit.path(), Body::joined(request.encode()));
         let named = Digest(changes(lines).digest()).to_string();
         call.header(AFTER_ROWS_HEADER, named).json::<Answer>().await.unwrap()
     };
@@ -350,7 +349,7 @@ async fn a_leader_that_may_have_been_deposed_gives_no_ticket() {
     let consensus = &cluster.machines[old].settings.consensus;
     sleep(Duration::from_millis(consensus.election_max_ms + consensus.heartbeat_ms)).await;
     assert!(cluster.status(old).await.unwrap().node.leader);
-    let asked = cluster.peer(old).post_json(TICKET_PATH, &TicketQuery { id: 1, term });
+    let asked = cluster.peer(old).post_json(Route::Ticket.path(), &TicketQuery { id: 1, term });
     assert!(asked.json::<Ticket>().await.is_err());
 }
 

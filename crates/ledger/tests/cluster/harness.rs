@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use rootbook_client::submit::api::{Answer, SUBMIT_PATH, TICKET_PATH, Ticket, TicketQuery};
+use rootbook_client::submit::api::{Answer, Ticket, TicketQuery};
 use rootbook_client::submit::request::{Attempt, Request};
 use rootbook_client::submit::{Batch, Outcome, Rows, Submitter, SubmitterSettings};
 use rootbook_io::{Clock, Disk, Host, MemoryDisk};
@@ -14,7 +14,7 @@ use rootbook_protocol::{
 };
 use rootbook_protocol::{SigningKey, SliceRange, SliceSummary, Slicing, Trust};
 use rootbook_replica::{GenesisSlice, Reader, Replica};
-use rootbook_rpc::{Body, CallError, Member, Part, Peer, Role, Roster, State, Transport};
+use rootbook_rpc::{Body, CallError, Member, Part, Peer, Role, Roster, Route, State, Transport};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -407,15 +407,16 @@ impl Cluster {
 
     /// A request as a submit that starts now would send it, to be delivered later.
     pub async fn request(&self, id: BatchId, rows: Rows) -> Request {
-        let call =
-            self.peer(self.leader().await).post_json(TICKET_PATH, &TicketQuery { id, term: None });
+        let call = self
+            .peer(self.leader().await)
+            .post_json(Route::Ticket.path(), &TicketQuery { id, term: None });
         let Ticket { ticket, term, .. } = call.json().await.unwrap();
         Request { id, attempt: Attempt { ticket, term }, after: None, rows }
     }
 
     pub async fn deliver(&self, request: &Request) -> Result<Answer, CallError> {
         self.peer(self.leader().await)
-            .post(SUBMIT_PATH, Body::joined(request.encode()))
+            .post(Route::Submit.path(), Body::joined(request.encode()))
             .json()
             .await
     }

@@ -7,15 +7,13 @@ use futures::channel::mpsc::{UnboundedSender, unbounded};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
-use rootbook_client::submit::api::{
-    Answer, BATCHES_PATH, Held, MIN_TERM_HEADER, TICKET_PATH, Ticket, TicketQuery,
-};
+use rootbook_client::submit::api::{Answer, Held, MIN_TERM_HEADER, Ticket, TicketQuery};
 use rootbook_client::submit::frames::{Close, Frame, Open, SubmitName};
 use rootbook_client::submit::{
     Batch, ChunkBuilder, ChunkTable, Kind, Outcome, Reason, Row, RowsChunk, Sign,
 };
 use rootbook_protocol::BatchId;
-use rootbook_rpc::{Body, CallError, StatusCode};
+use rootbook_rpc::{Body, CallError, Route, StatusCode};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
@@ -39,7 +37,7 @@ struct Attempt {
 
 async fn ticket(cluster: &Cluster, id: BatchId) -> Ticket {
     let leader = cluster.peer(cluster.leader().await);
-    leader.post_json(TICKET_PATH, &TicketQuery { id, term: None }).json().await.unwrap()
+    leader.post_json(Route::Ticket.path(), &TicketQuery { id, term: None }).json().await.unwrap()
 }
 
 fn deposits(count: u64, amount: i128) -> Vec<Line> {
@@ -97,7 +95,7 @@ impl Submit {
     async fn begin(&self, cluster: &Cluster, chunks: std::ops::Range<usize>) -> Attempt {
         let (frames, sent) = unbounded::<Frame>();
         let body = Body::stream(sent.map(|frame| Ok(frame.encode())));
-        let call = cluster.peer(cluster.leader().await).post(BATCHES_PATH, body);
+        let call = cluster.peer(cluster.leader().await).post(Route::SubmitFrames.path(), body);
         let answer = tokio::spawn(call.timeout(Duration::from_secs(600)).json());
         let attempt = Attempt { frames, answer };
         attempt.send(Frame::Open(self.open));
@@ -297,7 +295,8 @@ async fn a_held_call_for_a_ticket_is_answered_by_whoever_leads_next() {
     let mut cluster = Cluster::start(3).await;
     let (old, term) = (cluster.leader().await, ticket(&cluster, 1).await.term);
     let hold = |node| {
-        let call = cluster.peer(node).post_json(TICKET_PATH, &TicketQuery { id: 1, term: None });
+        let call =
+            cluster.peer(node).post_json(Route::Ticket.path(), &TicketQuery { id: 1, term: None });
         let call = call.header(MIN_TERM_HEADER, term + 1).timeout(Duration::from_secs(60));
         tokio::spawn(call.json::<Ticket>())
     };

@@ -6,11 +6,11 @@ use futures::future::join_all;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
-use rootbook_client::submit::api::{Answer, OUTCOME_PATH, SUBMIT_PATH, TICKET_PATH};
+use rootbook_client::submit::api::Answer;
 use rootbook_client::submit::{Batch, Kind, Outcome, Reason, Rows, Sign};
 use rootbook_ledger::{Stage, Status};
 use rootbook_protocol::{AssetList, Digest, sha256};
-use rootbook_rpc::{Body, Method, StatusCode};
+use rootbook_rpc::{Body, Method, Route, StatusCode};
 use tokio::time::sleep;
 
 use crate::books::{Line, SECRET, asset, changes, rows, tag, wide_rows};
@@ -168,8 +168,12 @@ async fn a_flood_of_requests_is_refused_at_once_and_the_rest_are_decided() {
     let cluster = Cluster::start(3).await;
     let (leader, request) = (cluster.leader().await, cluster.request(1, changes(&[])).await);
     cluster.others(leader).into_iter().for_each(|follower| cluster.cut_off(follower));
-    let send =
-        |_| cluster.peer(leader).post(SUBMIT_PATH, Body::joined(request.encode())).json::<Answer>();
+    let send = |_| {
+        cluster
+            .peer(leader)
+            .post(Route::Submit.path(), Body::joined(request.encode()))
+            .json::<Answer>()
+    };
     let heal = async {
         sleep(Duration::from_millis(50)).await;
         cluster.wires.heal();
@@ -284,7 +288,13 @@ async fn a_retired_signing_key_never_comes_back() {
 async fn only_the_exchange_may_submit() {
     let cluster = Cluster::start(1).await;
     let ledger = cluster.transport("auditor").peer("ledger-0");
-    for path in [TICKET_PATH, SUBMIT_PATH, OUTCOME_PATH, "/v1/signing-key", "/v1/batches"] {
+    for path in [
+        Route::Ticket.path(),
+        Route::Submit.path(),
+        Route::Outcome.path(),
+        "/v1/signing-key",
+        "/v1/batches",
+    ] {
         let refused = ledger.post(path, "{}").bytes(1024).await.unwrap_err();
         assert_eq!(refused.status(), Some(StatusCode::FORBIDDEN), "{path}");
     }

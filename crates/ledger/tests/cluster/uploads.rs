@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use rootbook_client::submit::api::{Answer, SUBMIT_PATH, TICKET_PATH, Ticket, TicketQuery};
+use rootbook_client::submit::api::{Answer, Ticket, TicketQuery};
 use rootbook_client::submit::request::Request;
 use rootbook_client::submit::{Outcome, Reason};
 use rootbook_protocol::BatchId;
-use rootbook_rpc::{Body, CallError};
+use rootbook_rpc::{Body, CallError, Route};
 use tokio::time::sleep;
 
 use crate::books::{Line, changes};
@@ -34,7 +34,7 @@ async fn trickle(
     };
     let parts = stream::iter([front]).chain(stream::once(after_a_pause));
     let body = Body::stream(parts.map(|part| Ok(part.into())));
-    cluster.peer(cluster.leader().await).post(SUBMIT_PATH, body).json().await
+    cluster.peer(cluster.leader().await).post(Route::Submit.path(), body).json().await
 }
 
 async fn save_slowly(cluster: &mut Cluster, id: BatchId, lines: &[Line]) {
@@ -42,8 +42,9 @@ async fn save_slowly(cluster: &mut Cluster, id: BatchId, lines: &[Line]) {
     let rows_logged_early = async {
         sleep(PAUSE / 2).await;
         let leader = cluster.peer(cluster.leader().await);
-        let ticket =
-            leader.post_json(TICKET_PATH, &TicketQuery { id, term: None }).json::<Ticket>();
+        let ticket = leader
+            .post_json(Route::Ticket.path(), &TicketQuery { id, term: None })
+            .json::<Ticket>();
         ticket.await.unwrap().held.map(|held| held.rows)
     };
     let (answer, early) = tokio::join!(trickle(cluster, &request, Some), rows_logged_early);

@@ -4,10 +4,11 @@ use std::os::unix::net::UnixDatagram;
 use std::time::Duration;
 
 use rootbook_admin::Cluster;
-use rootbook_client::submit::api::{SUBMIT_PATH, TICKET_PATH, Ticket, TicketQuery};
+use rootbook_client::submit::api::{Ticket, TicketQuery};
 use rootbook_client::submit::request::{Attempt, Request};
 use rootbook_client::submit::{Kind, RowsBuilder};
 use rootbook_protocol::BatchId;
+use rootbook_rpc::Route;
 use rustix::process::Signal;
 use serde_json::Value;
 use tokio::runtime::Runtime;
@@ -74,12 +75,12 @@ fn a_batch_that_the_release_voided_at_a_change_of_leader_stays_void() {
     let leader = leader["name"].as_str().unwrap();
     Runtime::new().unwrap().block_on(async {
         let peer = Cluster::open(&site.shell.path("c")).unwrap().transport().unwrap().peer(leader);
-        let call = peer.post_json(TICKET_PATH, &TicketQuery { id: 2, term: None });
+        let call = peer.post_json(Route::Ticket.path(), &TicketQuery { id: 2, term: None });
         let Ticket { ticket, term, .. } = call.json().await.unwrap();
         LEDGERS.iter().filter(|it| **it != leader).for_each(|it| _ = site.stop(it, Signal::KILL));
         let (attempt, rows) = (Attempt { ticket, term }, RowsBuilder::new(Kind::Changes).finish());
         let request = Request { id: 2, attempt, after: None, rows }.encode().concat();
-        let _logged = peer.post(SUBMIT_PATH, request).send().await.unwrap();
+        let _logged = peer.post(Route::Submit.path(), request).send().await.unwrap();
     });
     site.stop(leader, Signal::TERM);
     LEDGERS.iter().for_each(|name| site.start_with(released::command(), name, |_| {}));

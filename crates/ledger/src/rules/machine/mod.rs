@@ -11,10 +11,10 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use rootbook_client::submit::{Kind, RowsChunk};
 use rootbook_io::reached;
 use rootbook_protocol::{BatchId, BatchNumber, Header};
 use rootbook_raft::{LogId, Term};
+use rootbook_submit::{Kind, RowsChunk};
 
 use crate::halt::Halt;
 use crate::rules::command::{Command, Open};
