@@ -125,11 +125,10 @@ fn a_voter_that_the_roster_has_lost_is_not_called_removed_until_it_is() {
     site.start("ledger-4");
     shell.wait_for_node("ledger-4", "ready", None);
     site.stop("ledger-4", Signal::KILL);
-    // An operator takes it off by hand.
+    // An operator takes it off by hand, and leaves no note that it ever was a ledger node.
     let newest = shell.read(NEWEST);
-    let comments = String::from_iter(newest.split_inclusive('\n').filter(|it| it.starts_with('#')));
-    let body = of_three.split_once('\n').unwrap().1;
-    shell.write(NEWEST, format!("{comments}# former ledger node: ledger-4\n{body}"));
+    let (first_line, body) = (newest.lines().next().unwrap(), of_three.split_once('\n').unwrap().1);
+    shell.write(NEWEST, format!("{first_line}\n{body}"));
     add_prover(shell, "c");
 
     shell.run("ledger remove -c c ledger-4").succeeds();
