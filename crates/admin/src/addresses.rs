@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 
 use anyhow::{Result, bail, ensure};
+pub use rootbook_client::prove::is_loopback;
 
 pub const LOOPBACK: &str = "127.0.0.1";
 
@@ -20,10 +21,6 @@ pub fn check_host(host: &str) -> Result<()> {
     let is_host = host.parse::<IpAddr>().is_ok() || host.split('.').all(is_label);
     ensure!(is_host, "{host:?} is not a host name or an IP address");
     Ok(())
-}
-
-pub fn is_loopback(host: &str) -> bool {
-    host == "localhost" || host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback())
 }
 
 pub fn address(host: &str, port: u16) -> String {

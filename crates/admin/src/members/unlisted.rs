@@ -13,8 +13,8 @@ use rootbook_rpc::Roster;
 use crate::files::{self, DraftFolder};
 use crate::{Cluster, folder};
 
-/// Where such a folder goes to be deleted, so that none is ever half there under a member's name.
-const DISCARDED: &str = ".discarded";
+/// Begins the name of a member's folder while it is being written or deleted.
+const UNFINISHED: &str = ".unfinished-";
 
 impl Cluster {
     pub(crate) fn is_name_free(&self, name: &str, roster: &Roster) -> Result<bool> {
@@ -28,18 +28,21 @@ impl Cluster {
 
     /// `path` is the folder of a [free name](Self::is_name_free), and the cluster folder is locked.
     pub(crate) fn draft_of_member<'a>(&self, path: &'a Path) -> Result<DraftFolder<'a>> {
-        let discarded = self.path().join(DISCARDED);
         let discard = || {
-            if files::is_there(&discarded)? {
-                fs::remove_dir_all(&discarded)?;
+            for entry in fs::read_dir(self.path())? {
+                let entry = entry?;
+                if entry.file_name().as_encoded_bytes().starts_with(UNFINISHED.as_bytes()) {
+                    fs::remove_dir_all(entry.path())?;
+                }
             }
             if files::is_there(path)? {
-                fs::rename(path, &discarded)?;
-                fs::remove_dir_all(&discarded)?;
+                // Renamed first, so that no folder is ever half there under a member's name.
+                let old = self.path().join(format!("{UNFINISHED}old"));
+                fs::rename(path, &old).and_then(|()| fs::remove_dir_all(&old))?;
             }
             anyhow::Ok(())
         };
         discard().with_context(|| format!("cannot replace {}", path.display()))?;
-        DraftFolder::of(path)?.private()
+        DraftFolder::with_prefix(path, UNFINISHED)?.private()
     }
 }

@@ -125,11 +125,16 @@ impl<'a> DraftFolder<'a> {
 
     /// Its contents join whatever `target` holds, and must have other names.
     pub fn joining(target: &'a Path) -> Result<Self> {
+        Self::with_prefix(target, ".draft-")
+    }
+
+    /// Like [`Self::joining`], for a caller that later looks for what a killed run has left.
+    pub fn with_prefix(target: &'a Path, prefix: &str) -> Result<Self> {
         // An existing folder may be a mount point or somebody's working directory, which a rename
         // cannot replace. Then the draft is made inside it.
         let place = if is_there(target)? { target } else { parent(target) };
         let folder = fs::create_dir_all(place)
-            .and_then(|()| Builder::new().prefix(".draft-").tempdir_in(place));
+            .and_then(|()| Builder::new().prefix(prefix).tempdir_in(place));
         let folder = folder.and_then(|folder| {
             if place == target {
                 inherit_owner(&File::open(folder.path())?, folder.path())?;

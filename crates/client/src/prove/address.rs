@@ -12,10 +12,9 @@ pub fn require_private(url: &str) -> io::Result<()> {
     let url = url.split_once('#').map_or(url, |(server, _)| server);
     let uri = url.parse::<Uri>().unwrap_or_default();
     let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
-    let is_local = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
     let problem = match uri.scheme_str() {
         Some("https") => return Ok(()),
-        Some("http") if is_local => return Ok(()),
+        Some("http") if is_loopback(host) => return Ok(()),
         Some("http") => format!(
             "{url} is plain HTTP, which would show balances to others on the network: \
              give an https URL"
@@ -23,6 +22,10 @@ pub fn require_private(url: &str) -> io::Result<()> {
         _ => format!("{url:?} is not an http:// or https:// URL"),
     };
     Err(io::Error::new(io::ErrorKind::InvalidInput, problem))
+}
+
+pub fn is_loopback(host: &str) -> bool {
+    host == "localhost" || host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback())
 }
 
 #[cfg(test)]

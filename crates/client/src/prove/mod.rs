@@ -12,7 +12,7 @@ use rootbook_protocol::{
 use rootbook_rpc::CallError;
 use tokio::time::{Instant, sleep};
 
-pub use address::require_private;
+pub use address::{is_loopback, require_private};
 pub use server::{FetchError, ProofServer};
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(5);

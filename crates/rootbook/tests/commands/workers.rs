@@ -165,6 +165,7 @@ fn a_command_that_was_killed_gives_the_same_workers_when_it_is_run_again() {
     };
     let command = &format!("ledger add -c c --at 127.0.0.1:{port} --workers {}", at(1));
     let before = rosters();
+    fs::create_dir_all(shell.path("c/.unfinished-x/data")).unwrap();
     shell.run(command).succeeds();
     for is_listed in [false, true] {
         for (text, file) in rosters() {
