@@ -27,7 +27,7 @@ So a newer mounted roster wins, and so does a rival, which is how an operator ov
 The library read its folder through `admin`, and so linked every role. Three things moved: the
 folder's reading to `client`, reconciling to `admin`, and the format of a submit to its own crate.
 Sorting a dump stayed in `books`, since it shares the readers' internals. Only working out a dump's
-root needs the store, and that is a feature of `books` which the library leaves off.
+root needs the store, and that moved to `admin`.
 
 # Running an add again
 

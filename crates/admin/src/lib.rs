@@ -29,6 +29,7 @@ mod node;
 mod open_auditor;
 mod pins;
 pub mod reconcile;
+mod summary;
 mod supervisor;
 
 use rootbook_client::folder::{fields, files, member as folder, membership, x509};
@@ -51,4 +52,5 @@ pub use node::vitals::plain_port;
 pub use open_auditor::{OpenAuditor, SavedTotals};
 pub use pins::{Pinned, Survey};
 pub use rootbook_client::folder::{Platform, RealPlatform, SeenKeeper};
+pub use summary::{Commitment, Summary, SummedSlice, root, summarize};
 pub use supervisor::processes::Supervisor;

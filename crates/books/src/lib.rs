@@ -1,7 +1,7 @@
 //! Reads the exchange's books: batches and dumps, as CSV or JSON Lines.
 //!
 //! [`read_batch`] turns a file into rows to submit. [`Sorted`] takes a [`Dump`] of any size to the
-//! tree's path order in bounded memory, for genesis and for [`root`]. `docs/exchange.md` has the rules.
+//! tree's path order in bounded memory, for genesis and for reconciling. `docs/exchange.md` has the rules.
 
 mod accounts;
 mod arriving;
@@ -16,9 +16,7 @@ mod sort;
 pub use accounts::{Accounts, Holder};
 pub use arriving::ArrivingFile;
 pub use batch::{BatchFile, BatchReader, RowLines, read_batch};
-#[cfg(feature = "summary")]
-pub use bulk::{Commitment, Summary, SummedSlice, root, summarize};
-pub use bulk::{Dump, Generator, Loading, Run, Runs, Sorted};
+pub use bulk::{Dump, Generator, Loading, Run, Runs, Sorted, finest_slicing};
 pub use error::{Cause, Error};
 pub use find::{account_on_line, scan};
 pub use gather::Gathered;

@@ -8,8 +8,10 @@ use std::time::Duration;
 use std::{env, fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
-use rootbook_admin::{Cluster, Founded, Plan, Supervisor, init_with, stop_signal};
-use rootbook_books::{Dump, Loading, Summary, summarize};
+use rootbook_admin::{
+    Cluster, Founded, Plan, Summary, Supervisor, init_with, stop_signal, summarize,
+};
+use rootbook_books::{Dump, Loading};
 use rootbook_client::status::status;
 use rootbook_protocol::{Secret, Slicing};
 use rootbook_rpc::{Role, State};

@@ -58,7 +58,7 @@ fn genesis_has_exactly_the_entries_asked_for_and_the_root_of_a_dump() {
         let books = Books::new(entries, entries);
         assert_eq!(genesis(&books).len() as u64, entries);
         let tree = recompute(&BalanceModel::new(books).at(0).unwrap());
-        let dump = rootbook_books::root(
+        let dump = rootbook_admin::root(
             Dump::Generated(&OpeningDump(books)),
             &Secret(books.secret()),
             &Loading::default(),

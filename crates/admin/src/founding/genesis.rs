@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use rootbook_books::{Commitment, Dump, Error, Loading, Sorted, Summary, SummedSlice};
+use rootbook_books::{Dump, Error, Loading, Sorted};
 use rootbook_io::{Disk, OsDisk};
 use rootbook_ledger::Genesis;
 use rootbook_protocol::{
@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout};
 use crate::config::Config;
 use crate::files::{self, DraftFolder, Readers};
 use crate::folder::Folder;
+use crate::summary::{Commitment, Summary, SummedSlice};
 
 const PENDING: &str = "genesis.json";
 /// In the data folder of a node that gave up its genesis, and cannot remove [`PENDING`].

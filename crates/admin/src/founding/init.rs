@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use rayon::prelude::*;
-use rootbook_books::{Commitment, Dump, Loading, summarize};
+use rootbook_books::{Dump, Loading};
 use rootbook_protocol::{BatchNumber, LedgerId, Root, Secret, SigningKey, Slicing, Trust};
 use rootbook_rpc::{Authority, NodeKey, Role, Roster};
 
@@ -17,6 +17,7 @@ use crate::founding::placement::Placement;
 use crate::founding::plan::Plan;
 use crate::identity::{dialling_member, trusted_auditor};
 use crate::node::vitals;
+use crate::summary::{Commitment, summarize};
 use crate::{Cluster, Platform, RealPlatform};
 use rootbook_client::folder::SignedRoster;
 

@@ -4,7 +4,6 @@ use std::net::{Ipv4Addr, TcpListener};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, value_parser};
-use rootbook_books::Summary;
 use rootbook_client::submit::MAX_ROWS;
 use rootbook_io::{Entropy, SystemEntropy};
 use rootbook_protocol::{BatchId, Secret, SliceRange, Slicing};
@@ -12,6 +11,7 @@ use rootbook_rpc::{Part, Role};
 
 use crate::addresses::{LOOPBACK, check_host};
 use crate::founding::placement::Placement;
+use crate::summary::Summary;
 
 /// Below the ports that any common system hands to outgoing connections.
 const DEFAULT_PORTS: std::ops::Range<u16> = 10_000..20_000;

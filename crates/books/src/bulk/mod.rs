@@ -10,8 +10,6 @@ mod loading;
 mod progress;
 mod runs;
 mod spill;
-#[cfg(feature = "summary")]
-mod summary;
 
 use rayon::prelude::*;
 use rootbook_protocol::{AssetIndex, AssetList, OpenRecord, Secret, SliceRange, Slicing};
@@ -21,8 +19,6 @@ use loading::earliest_fault;
 pub use loading::{Dump, Generator, Loading};
 pub use runs::{Run, Runs};
 use spill::Pile;
-#[cfg(feature = "summary")]
-pub use summary::{Commitment, Summary, SummedSlice, root, summarize};
 
 /// A dump after the first pass.
 pub struct Sorted {
@@ -105,6 +101,6 @@ impl Sorted {
 }
 
 /// A slice for each pile.
-fn finest_slicing() -> Slicing {
+pub fn finest_slicing() -> Slicing {
     Slicing::new(8).expect("8 bits are allowed")
 }

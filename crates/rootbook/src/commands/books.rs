@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use clap::Args;
-use rootbook_admin::{Cluster, Founded, Plan, read_secret, stop_signal};
-use rootbook_books::{Commitment, Dump, Loading};
+use rootbook_admin::{Cluster, Commitment, Founded, Plan, read_secret, stop_signal};
+use rootbook_books::{Dump, Loading};
 use serde_json::json;
 
 use super::NotationFlag;
@@ -129,7 +129,7 @@ impl Root {
         let mut loading = Loading { show_progress: true, ..Loading::default() };
         loading.scratch = self.scratch.unwrap_or(loading.scratch);
         let found =
-            rootbook_books::root(Dump::File(self.notation.open(&self.file)?), &secret, &loading);
+            rootbook_admin::root(Dump::File(self.notation.open(&self.file)?), &secret, &loading);
         print(found.map_err(|error| in_file(error.into(), &self.file))?, output)
     }
 }

@@ -1,11 +1,9 @@
 //! What the first header says of a dump, worked out with no store and no tree.
 
+use rootbook_books::{Dump, Error, Loading, Sorted, finest_slicing};
 use rootbook_protocol::{Asset, Digest, Hash, Root, Secret, Slicing, Subtree, TopTree, Totals};
 use rootbook_store::SubtreeHasher;
 use serde::{Deserialize, Serialize};
-
-use super::{Dump, Loading, Sorted, finest_slicing};
-use crate::Error;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Commitment {

@@ -2,7 +2,8 @@
 
 use std::time::Instant;
 
-use rootbook_books::{Dump, Input, Loading, root};
+use rootbook_admin::root;
+use rootbook_books::{Dump, Input, Loading};
 use rootbook_protocol::Secret;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {

@@ -2,7 +2,8 @@
 
 use std::io::Cursor;
 
-use rootbook_books::{Commitment, Dump, Error, Generator, Input, Loading, Sorted, root, summarize};
+use rootbook_admin::{Commitment, root, summarize};
+use rootbook_books::{Dump, Error, Generator, Input, Loading, Sorted};
 use rootbook_protocol::{Amount, Asset, Leaf, Secret, Slicing, Subtree, value_hash};
 
 fn secret() -> Secret {
