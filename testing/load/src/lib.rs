@@ -34,6 +34,6 @@ pub use local::found;
 pub use naming::OpeningDump;
 pub use product::product;
 pub use report::{Backlog, Latency, Percentiles, Report, Second};
-pub use rootbook_workload::{Accounts, Books, Books as Exchange, Spread, Traffic};
+pub use rootbook_workload::{Accounts, Books, Spread, Traffic};
 pub use run::{Form, Load, Run};
 pub use tally::Counts;

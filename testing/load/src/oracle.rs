@@ -1,24 +1,28 @@
 //! Holds whatever the cluster says against the model, the signed headers and its earlier answers.
+//!
+//! Proofs, headers, links and cosignatures are judged by `rootbook_checker`, which shares no code
+//! with the nodes. A run has too many answers to record and check afterwards, so this applies those
+//! rules to each as it comes, and remembers only what is known of each batch.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::RwLock;
+use rootbook_checker::spec::{self, Header, Position, Query};
+use rootbook_checker::trust::{self, Cosigner};
 use rootbook_client::prove::{FetchError, ProofServer};
-use rootbook_protocol::{
-    Amount, Asset, Attested, BatchNumber, Header, Holding, ProofAnswer, ProofRequest,
-};
-use rootbook_protocol::{Cosignature, Root, Secret, SignedHeader, Tag, Trust, TrustError};
+use rootbook_protocol::{Amount, Attested, BatchNumber, Cosignature, Encoded, ProofRequest};
+use rootbook_protocol::{Root, SignedHeader, Tag, Trust};
 use rootbook_workload::{BalanceModel, Slot};
 use tokio::sync::OnceCell;
-
-use crate::naming::Entry;
 
 pub struct Oracle {
     pub model: BalanceModel,
     pub trust: Trust,
-    secret: Secret,
+    /// The same trust file, as the checker reads it.
+    rules: trust::Trust,
+    secret: [u8; 32],
     /// Whether no batch can be published that the model lacks.
     knows_every_batch: bool,
     batches: RwLock<BTreeMap<BatchNumber, Arc<Seen>>>,
@@ -33,7 +37,8 @@ struct Seen {
     header: OnceCell<Header>,
     /// Likewise, since a whole check's signatures would cost the generator a millisecond.
     signed: OnceLock<SignedHeader>,
-    cosignatures: RwLock<Vec<Cosignature>>,
+    /// Those that have been verified. One by a key that the trust file lacks counts for nothing.
+    cosignatures: RwLock<Vec<(Cosignature, Option<Cosigner>)>>,
 }
 
 /// Why a question got no good answer.
@@ -53,22 +58,30 @@ pub enum Failure {
 
 /// A request, and what its answer is checked against.
 pub struct Asked<'a> {
-    pub request: ProofRequest,
+    batch: Option<BatchNumber>,
     slots: &'a [Slot],
-    entries: Vec<(Tag, Asset)>,
+    query: Query,
+}
+
+impl Asked<'_> {
+    pub fn request(&self) -> Vec<u8> {
+        self.query.encode(self.batch)
+    }
 }
 
 /// An answer that verified and matched the model.
 pub struct Checked {
     pub batch: BatchNumber,
     pub stale: bool,
-    pub holdings: Vec<Holding>,
+    pub has_absent_entry: bool,
 }
 
 impl Oracle {
     pub fn new(model: BalanceModel, trust: Trust) -> Self {
-        let (secret, batches) = (Secret(model.books().secret()), RwLock::default());
-        Self { secret, model, trust, knows_every_batch: true, batches }
+        let json = serde_json::to_string(&trust).expect("a trust file is JSON");
+        let rules = trust::Trust::parse(&json).expect("the checker reads every valid trust file");
+        let (secret, batches) = (model.books().secret(), RwLock::default());
+        Self { secret, model, trust, rules, knows_every_batch: true, batches }
     }
 
     /// For batches that somebody else submits, who may get ahead of the model.
@@ -84,50 +97,44 @@ impl Oracle {
         slots: &[Slot],
     ) -> Result<Checked, Failure> {
         let asked = self.ask(batch, slots);
-        self.check(server, &asked, &server.fetch(&asked.request).await?).await
+        let tags = asked.query.0.iter().map(|&(tag, _)| Tag(tag)).collect();
+        let answer = server.fetch(&ProofRequest { batch, tags }).await?;
+        self.check(server, &asked, &answer.encode()).await
     }
 
     pub fn ask<'a>(&self, batch: Option<BatchNumber>, slots: &'a [Slot]) -> Asked<'a> {
-        let name = |&slot| {
-            let entry = Entry::of(self.model.books(), slot);
-            (entry.tag(&self.secret), entry.asset)
-        };
-        let entries: Vec<(Tag, Asset)> = slots.iter().map(name).collect();
-        let request = ProofRequest { batch, tags: entries.iter().map(|&(tag, _)| tag).collect() };
-        Asked { request, slots, entries }
+        Asked { batch, slots, query: Query::new(self.model.books(), &self.secret, slots) }
     }
 
     /// `server` is asked for the signed header, unless that has been seen.
     pub async fn check(
         &self,
         server: &ProofServer,
-        Asked { request, slots, entries }: &Asked<'_>,
-        answer: &ProofAnswer,
+        asked: &Asked<'_>,
+        answer: &[u8],
     ) -> Result<Checked, Failure> {
-        let wrong =
-            |what| Failure::Wrong(format!("{} at batch {}: {what}", server.url(), answer.batch));
-        if let Some(asked) = request.batch.filter(|&asked| asked != answer.batch) {
-            return Err(wrong(format!("it was asked for batch {asked}")));
+        let wrong = |what| Failure::Wrong(format!("{}: {what}", server.url()));
+        let (position, balances) =
+            asked.query.verify(answer).map_err(|error| wrong(format!("a bad proof: {error}")))?;
+        let Position { batch, root, stale } = position;
+        if let Some(asked) = asked.batch.filter(|&asked| asked != batch) {
+            return Err(wrong(format!("it was asked for batch {asked}, and gave {batch}")));
         }
-        let root = self.signed_root(server, answer.batch).await?;
-        let holdings = answer.verify(&root, entries).map_err(|error| wrong(error.to_string()))?;
-        self.compare(answer, slots, &holdings)?;
-        Ok(Checked { batch: answer.batch, stale: answer.stale, holdings })
+        if Root(root) != self.signed_root(server, batch).await? {
+            return Err(wrong(format!("a proof at batch {batch} is not under its signed root")));
+        }
+        self.compare(position, asked.slots, &balances)?;
+        Ok(Checked { batch, stale, has_absent_entry: balances.contains(&0) })
     }
 
-    fn compare(
-        &self,
-        answer: &ProofAnswer,
-        slots: &[Slot],
-        found: &[Holding],
-    ) -> Result<(), Failure> {
-        let batch = answer.batch;
+    fn compare(&self, position: Position, slots: &[Slot], found: &[u128]) -> Result<(), Failure> {
+        let Position { batch, stale, .. } = position;
         // Read first, or the model could reach the batch between the two looks.
         let modelled = self.model.newest_batch();
         let Some(books) = self.model.at(batch) else {
             if batch > modelled && !self.knows_every_batch {
                 return Err(Failure::Unmodelled(batch));
-            } else if answer.stale && batch < modelled {
+            } else if stale && batch < modelled {
                 return Err(Failure::Forgotten(batch));
             }
             return Err(Failure::Wrong(format!(
@@ -135,8 +142,7 @@ impl Oracle {
             )));
         };
         for (&slot, &found) in slots.iter().zip(found) {
-            let (expected, found) =
-                (Amount(books.balance(slot)), found.balance().unwrap_or_default());
+            let (expected, found) = (Amount(books.balance(slot)), Amount(found));
             if found != expected {
                 let what = format!("batch {batch} proves {found} in slot {slot}, not {expected}");
                 return Err(Failure::Wrong(what));
@@ -152,14 +158,14 @@ impl Oracle {
                 self.check_signature(batch, &attested).map_err(Failure::Wrong)
             })
         };
-        Ok(self.seen(batch).header.get_or_try_init(fetch).await?.post_root)
+        Ok(Root(self.seen(batch).header.get_or_try_init(fetch).await?.post_root))
     }
 
     /// Checks that the ledger signed this header for `batch`, and has shown no other.
     pub fn observe_header(&self, batch: BatchNumber, attested: &Attested) -> Result<(), String> {
         let header = self.check_signature(batch, attested)?;
         let seen = self.seen(batch);
-        let _already_known = seen.header.set(header);
+        let _already_known = seen.header.set(header.clone());
         match seen.header.get() {
             Some(known) if *known != header => Err(format!("batch {batch} has two signed headers")),
             _ => Ok(()),
@@ -168,34 +174,51 @@ impl Oracle {
 
     /// Checks every signature, and says whether the trust file demands more of them.
     pub fn is_cosigned(&self, batch: BatchNumber, attested: &Attested) -> Result<bool, String> {
-        let (seen, header) = (self.seen(batch), &attested.header.header);
+        let seen = self.seen(batch);
         if seen.signed.get() != Some(&attested.header) {
             self.observe_header(batch, attested)?;
             let _already_known = seen.signed.set(attested.header);
         }
-        let known = seen.cosignatures.read();
-        let new = Vec::from_iter(attested.cosignatures.iter().filter(|one| !known.contains(one)));
-        drop(known);
-        for one in new {
-            if !one.is_about(header) || !one.is_signed() {
-                return Err(format!("batch {batch}: {}", TrustError::BadCosignature));
-            }
-            let mut known = seen.cosignatures.write();
-            if !known.contains(one) {
-                known.push(*one);
-            }
+        let header = Header::read(&attested.header.encode()).expect("it has been checked");
+        let mut cosigners = Vec::with_capacity(attested.cosignatures.len());
+        for one in &attested.cosignatures {
+            let known = seen.cosignatures.read().iter().find(|(known, _)| known == one).cloned();
+            cosigners.extend(match known {
+                Some((_, cosigner)) => cosigner,
+                None => {
+                    let cosigner = self.cosigner(&header, one);
+                    let cosigner = cosigner.map_err(|error| format!("batch {batch}: {error}"))?;
+                    let mut known = seen.cosignatures.write();
+                    if known.iter().all(|(known, _)| known != one) {
+                        known.push((*one, cosigner.clone()));
+                    }
+                    cosigner
+                }
+            });
         }
-        Ok(self.trust.count_cosigners(header, &attested.cosignatures).is_ok())
+        Ok(self.rules.are_enough(&header, &cosigners))
+    }
+
+    /// An auditor may have been enrolled since the run read the trust file.
+    fn cosigner(&self, header: &Header, one: &Cosignature) -> anyhow::Result<Option<Cosigner>> {
+        let bytes = one.encode();
+        if self.trust.auditors.iter().any(|auditor| auditor.key == one.auditor) {
+            return self.rules.cosigner(header, &bytes).map(Some);
+        }
+        let read = spec::Cosignature::read(&bytes)?;
+        let is_about = (read.batch, read.header_hash) == (header.batch, header.hash);
+        anyhow::ensure!(is_about && spec::is_signed(&bytes, &read.key), "a bad cosignature");
+        Ok(None)
     }
 
     fn check_signature(&self, batch: BatchNumber, attested: &Attested) -> Result<Header, String> {
-        let keyring = self.trust.keyring().after(&attested.handovers);
-        let header = keyring.and_then(|keyring| keyring.check(&attested.header).copied());
-        let header = header.map_err(|error| error.to_string())?;
+        let handovers = Vec::from_iter(attested.handovers.iter().map(Encoded::encode));
+        let header = self.rules.header(&attested.header.encode(), &handovers);
+        let header = header.map_err(|error| format!("the header of batch {batch}: {error}"))?;
         if header.batch != batch {
             return Err(format!("the header of batch {} was given for {batch}", header.batch));
         }
-        self.observe_root(batch, header.post_root, "its signed header")?;
+        self.observe_root(batch, Root(header.post_root), "its signed header")?;
         Ok(header)
     }
 

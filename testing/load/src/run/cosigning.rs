@@ -54,7 +54,13 @@ impl Watch<'_> {
             if self.cosigned && missing == 0 {
                 shared.record(|tally| tally.audited.record(close.elapsed()));
                 shared.waiting.lock().audited.remove(&batch);
-                return Ok(true);
+                // The checker's turn comes after the times are taken, which are a user's.
+                return match shared.oracle.is_cosigned(batch, &attested).map_err(Failure::Wrong)? {
+                    false if is_trusted => Err(Failure::Wrong(format!(
+                        "batch {batch} was trusted with too few cosigners"
+                    ))),
+                    _ => Ok(true),
+                };
             }
             let held =
                 shared.oracle.trust.cosigners(&attested.header.header, &attested.cosignatures);
@@ -71,7 +77,7 @@ impl Watch<'_> {
         }
     }
 
-    /// Checks every signature, and says whether there are enough.
+    /// Checks every signature as a user's client does, and says whether there are enough.
     fn check(&self, attested: &Attested) -> Result<bool, String> {
         self.shared.oracle.observe_header(self.batch, attested)?;
         match self.shared.oracle.trust.check(attested) {

@@ -12,8 +12,9 @@ use std::{io, iter, thread};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use rootbook_checker::spec::{MOST_LAG, Position};
 use rootbook_client::prove::{FetchError, ProofServer};
-use rootbook_protocol::{Attested, BatchNumber, Encoded, Holding, ProofAnswer};
+use rootbook_protocol::{Attested, BatchNumber, Encoded};
 use rootbook_rpc::CallError;
 use rootbook_workload::{Purpose, Random, SLOTS_AN_ACCOUNT, Slot};
 use tokio::sync::{Semaphore, mpsc};
@@ -37,8 +38,6 @@ const PROOFS_A_THREAD: u32 = 10_000;
 const CONNECTIONS_A_THREAD: u32 = 500;
 /// The oldest root is not asked for when its end is nearer than this.
 const WINDOW_MARGIN: Duration = Duration::from_millis(100);
-/// A fresh answer is at most this many batches behind.
-const FRESH_LAG: u64 = 2;
 
 /// Requests that are due at one instant.
 struct Burst {
@@ -231,8 +230,7 @@ impl Users {
         match ending {
             Ending::Answered(checked) => {
                 tally.counts.proofs += 1;
-                tally.counts.absent_proofs +=
-                    u64::from(checked.holdings.contains(&Holding::Absent));
+                tally.counts.absent_proofs += u64::from(checked.has_absent_entry);
                 tally.counts.old_root_proofs += u64::from(question.batch.is_some());
                 tally.counts.stale_proofs += u64::from(checked.stale);
             }
@@ -253,9 +251,9 @@ impl Users {
         };
         let batch = random.chance(load.old_roots).then(|| {
             let pool = &self.pools[first_pool];
-            let newest = pool.newest.get().max(self.shared.published().saturating_sub(FRESH_LAG));
+            let newest = pool.newest.get().max(self.shared.published().saturating_sub(MOST_LAG));
             let expected = match load.proofs_only {
-                true => newest + 1 + FRESH_LAG,
+                true => newest + 1 + MOST_LAG,
                 false => schedule.closed_by(now + WINDOW_MARGIN),
             };
             let oldest = oldest_provable(expected).min(newest);
@@ -319,7 +317,7 @@ impl Users {
         let url = pool.server.url();
         match self.prove(pool, connection, question).await {
             Ok(Checked { batch, stale: false, .. })
-                if question.batch.is_none() && batch + FRESH_LAG < published =>
+                if question.batch.is_none() && batch + MOST_LAG < published =>
             {
                 Ok(Ending::Wrong(format!(
                     "{url} called batch {batch} fresh after batch {published}"
@@ -356,10 +354,16 @@ impl Users {
         let asked = oracle.ask(question.batch, &question.slots);
         // As `rootbook prove` and the user's page do.
         let path = if load.whole_checks { "/v1/proofs?catch_up=true" } else { "/v1/proofs" };
-        let answer: ProofAnswer = decoded(connection.call(path, &asked.request.encode()).await)?;
-        if load.whole_checks {
-            Box::pin(self.fetch_cosignatures(connection, answer.batch)).await?;
+        let answer = connection.call(path, &asked.request()).await.map_err(FetchError::from)?;
+        if !load.whole_checks {
+            return oracle.check(&pool.server, &asked, answer).await;
         }
+        // The next call reuses the connection's buffer.
+        let answer = answer.to_vec();
+        let position = Position::of_answer(&answer).map_err(|error| {
+            Failure::Wrong(format!("{}: a bad proof: {error}", pool.server.url()))
+        })?;
+        Box::pin(self.fetch_cosignatures(connection, position.batch)).await?;
         oracle.check(&pool.server, &asked, &answer).await
     }
 
@@ -400,7 +404,7 @@ impl Users {
         question: &Question,
     ) -> Result<(), CallError> {
         let asked = self.shared.oracle.ask(question.batch, &question.slots);
-        connection.call("/v1/proofs", &asked.request.encode()).await?;
+        connection.call("/v1/proofs", &asked.request()).await?;
         if self.shared.load.whole_checks {
             connection.call("/v1/roots/latest", &[]).await?;
         }

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rootbook_checker::spec::WINDOW;
 use rootbook_client::prove::ProofServer;
 use rootbook_client::status::auditors;
-use rootbook_protocol::{BatchNumber, PROVABLE_ROOTS};
+use rootbook_protocol::BatchNumber;
 use rootbook_rpc::NodeStatus;
 use rootbook_workload::Slot;
 use tokio::sync::watch;
@@ -66,7 +67,7 @@ impl Shared {
     /// How far back from the newest published batch the model must reach.
     pub fn remembered_batches(&self) -> u64 {
         let while_waiting = PROOF_PATIENCE.div_duration_f64(self.schedule.interval) as u64;
-        (PROVABLE_ROOTS + UNDER_WAY as u64 + while_waiting)
+        (WINDOW + UNDER_WAY as u64 + while_waiting)
             .max(REMEMBERED_CHANGES / u64::from(self.load.traffic.changes).max(1))
     }
 
@@ -123,5 +124,5 @@ impl Shared {
 }
 
 pub fn oldest_provable(newest: BatchNumber) -> BatchNumber {
-    (newest + 1).saturating_sub(PROVABLE_ROOTS)
+    (newest + 1).saturating_sub(WINDOW)
 }
