@@ -9,13 +9,13 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use bench_harness::traffic::{Mix, scramble};
-use rootbook_client::submit::{ChunkBuilder, Kind, Row, RowsChunk, Sign};
 use rootbook_feed::Archive;
 use rootbook_hash::Lanes;
 use rootbook_io::{Host, Workers};
 use rootbook_model::{LEDGER, Model, SECRET};
 use rootbook_protocol::{Amount, Asset, AssetIndex, AssetList, OpenRecord, Path, Slicing};
 use rootbook_replica::GenesisSlice;
+use rootbook_submit::{ChunkBuilder, Kind, Row, RowsChunk, Sign};
 
 const SLICING: Slicing = Slicing::DEFAULT;
 const ASSETS: u64 = 200;

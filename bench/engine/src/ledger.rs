@@ -7,13 +7,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use bench_harness::measure::bytes_handed_to_files;
-use rootbook_client::submit::{Kind, Malformed, RowsChunk};
 use rootbook_feed::{Archive, ArchiveSettings, FeedClient, Sources};
 use rootbook_io::{Host, Lane, Pipes, Threads, Workers};
 use rootbook_model::{LEDGER, LEDGER_SEEDS, SECRET};
 use rootbook_protocol::{BatchNumber, Header, SignedHeader, SigningKey};
 use rootbook_replica::{Reader, Replica, SEGMENTS_FOLDER, Settings, Staged, Tagger};
 use rootbook_rpc::{Member, Role, Roster, Transport};
+use rootbook_submit::{Kind, Malformed, RowsChunk};
 use tokio::runtime::Runtime;
 use tokio::sync::{Mutex, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};

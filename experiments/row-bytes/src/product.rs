@@ -3,7 +3,7 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use rootbook_client::submit::{ChunkBuilder, Kind, Row, RowsBuilder, RowsChunk, Sign};
+use rootbook_submit::{ChunkBuilder, Kind, Row, RowsBuilder, RowsChunk, Sign};
 
 use crate::{PASSES, ROWS, traffic};
 

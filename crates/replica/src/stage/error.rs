@@ -1,6 +1,6 @@
 //! Why a batch fails, by what the caller must do next.
 
-use rootbook_client::submit::{Malformed, Reason};
+use rootbook_submit::{Malformed, Reason};
 
 /// Why the open batch cannot be staged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -31,12 +31,12 @@ mod write_reports;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rootbook_client::submit::{Kind, Malformed};
 use rootbook_feed::Inserts;
 use rootbook_protocol::{
     AssetList, BatchNumber, Blinder, DecodeError, Digest, Header, OpenRecord, Root, TopTree,
 };
 use rootbook_protocol::{Secret, SliceSummary, Slicing};
+use rootbook_submit::{Kind, Malformed};
 
 pub use self::error::StageError;
 pub(crate) use self::open_batch::Open;

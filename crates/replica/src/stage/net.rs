@@ -1,6 +1,6 @@
 //! The net result of all the rows for one entry, whatever their order.
 
-use rootbook_client::submit::Sign;
+use rootbook_submit::Sign;
 
 /// A signed sum, `high` × 2^128 + `low`. Each row moves `high` by at most one, so no order of up
 /// to 2^63 rows overflows on the way.

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
-use rootbook_client::submit::Reason;
 use rootbook_feed::Inserts;
 use rootbook_hash::Lanes;
 use rootbook_io::Workers;
 use rootbook_protocol::{AssetList, Digest, OpenRecord, SliceSummary};
 use rootbook_store::Error;
+use rootbook_submit::Reason;
 
 use super::share::{Encoded, Share};
 use super::tagging::Run;

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use rootbook_client::submit::{Kind, Malformed};
 use rootbook_io::Workers;
 use rootbook_protocol::{AssetList, Secret, SliceRange, Slicing};
+use rootbook_submit::{Kind, Malformed};
 
 use super::StageError;
 use super::tagging::{Run, Tagger, Tagging};

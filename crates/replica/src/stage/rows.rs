@@ -1,7 +1,7 @@
 //! Rows kept as they came, and read entry by entry in path order.
 
-use rootbook_client::submit::{Kind, Reason, Sign};
 use rootbook_protocol::{Digest, sha256};
+use rootbook_submit::{Kind, Reason, Sign};
 
 use super::net::{Net, OutOfRange};
 use super::tagging::TaggedRow;

@@ -1,9 +1,9 @@
 //! The digest of a batch's rows without a tree, to recognise a retry of a batch that is published.
 
-use rootbook_client::submit::{Kind, Malformed};
 use rootbook_hash::Lanes;
 use rootbook_io::Workers;
 use rootbook_protocol::{Digest, Secret, Slicing};
+use rootbook_submit::{Kind, Malformed};
 
 use super::rows::{Rows, join_digests};
 use super::tagging::{Tagger, Tagging};

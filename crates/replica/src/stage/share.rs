@@ -6,11 +6,11 @@
 
 use std::collections::BTreeMap;
 
-use rootbook_client::submit::{Kind, Reason};
 use rootbook_feed::Inserts;
 use rootbook_protocol::encode_slice;
 use rootbook_protocol::{Amount, AssetList, Blinder, Leaf, OpenRecord, Path, ValueHash};
 use rootbook_store::Error;
+use rootbook_submit::{Kind, Reason};
 
 use super::net::{Net, OutOfRange};
 use super::rows::Rows;

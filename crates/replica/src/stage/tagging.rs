@@ -1,10 +1,10 @@
 //! Giving rows their tags and paths, and partitioning them by slice.
 
-use rootbook_client::submit::{Malformed, Row, Sign};
 use rootbook_hash::Lanes;
 use rootbook_io::Workers;
 use rootbook_protocol::{Asset, AssetIndex, AssetList, DecodeError, Path, Reader, Secret};
 use rootbook_protocol::{SliceRange, Slicing, Tag};
+use rootbook_submit::{Malformed, Row, Sign};
 
 /// Rows tagged together: enough to fill the lanes, few enough to stay in the cache.
 const RUN_ROWS: usize = 512;

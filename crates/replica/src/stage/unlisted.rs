@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rootbook_client::submit::{Kind, Reason};
 use rootbook_protocol::{Asset, AssetList, Slicing};
+use rootbook_submit::{Kind, Reason};
 
 use super::net::Net;
 use super::rows::Rows;

@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
-use rootbook_client::submit::{Kind, Malformed, Reason, Row, Sign};
 use rootbook_io::Inline;
 use rootbook_model::{Draft, Model, Write};
 use rootbook_protocol::{Amount, Asset, Digest, Form, Path, Slicing, Total};
 use rootbook_replica::{Replica, RowsDigest, StageError, Staged, Tagger};
+use rootbook_submit::{Kind, Malformed, Reason, Row, Sign};
 
 use crate::ledger::{Node, found, lone_world};
 use crate::support::{Chain, SECRET, World};

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use rootbook_client::submit::{Kind, Reason, Row, Sign};
 use rootbook_feed::{Archive, Batch, Pieces as _, shorten};
 use rootbook_io::{Host, Job, Lane, MemoryDisk, Threads, Workers};
 use rootbook_protocol::{BatchNumber, Form, OpenRecord, decode_slice};
 use rootbook_replica::{GenesisSlice, Pieces, PinError, Replica, StageError, Staged};
+use rootbook_submit::{Kind, Reason, Row, Sign};
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
