@@ -19,7 +19,8 @@ An unlisted route now gets 404 from every node, where the monitor got 403 and a 
 ## Retries
 
 `backon` and its kin wrap a closure. Most loops here keep state between tries, or choose by the error, so `Retry` is a schedule
-that a loop holds. It has no jitter because no loop had any, and adding it would have changed every simulated seed.
+that a loop holds. Pauses that double, and loops with a plain deadline, use it. A loop that pauses for a fixed time and never gives up
+mostly keeps its one `sleep`. `Retry` has no jitter because no loop had any, and adding it would have changed every simulated seed.
 
 ## Locks and futures that are not polled
 

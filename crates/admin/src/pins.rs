@@ -7,12 +7,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join, join_all};
 use rootbook_history::{Catalog, Listed, Order, Past};
-use rootbook_io::reached;
+use rootbook_io::{Retry, reached};
 use rootbook_protocol::{BatchId, BatchNumber, Root, Slicing};
 use rootbook_rpc::{Peer, Role, Roster, Transport};
 use serde::Serialize;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
 
 use crate::Cluster;
 
@@ -139,7 +138,7 @@ impl Cluster {
         survey.order(batch, until_ms.max(standing_ms), self.platform().clock().unix_ms()).await?;
         reached!("pin: the order is given");
 
-        let mut last_hope = Instant::now();
+        let mut retry = Retry::every(POLL).within(PATIENCE);
         loop {
             let survey = Survey::take(&transport).await?;
             let obstacle = match survey.pins(slicing).into_iter().find(|pin| pin.batch == batch) {
@@ -151,17 +150,16 @@ impl Cluster {
                 }
                 Some(Pinned { trouble: Some(trouble), .. }) => trouble,
                 Some(_) if survey.covers(&transport.roster(), slicing) => {
-                    last_hope = Instant::now();
+                    retry = retry.within(PATIENCE);
                     "it is being written".into()
                 }
                 Some(_) => "no proof server answers for some key range".into(),
                 None => "no proof server has found it".into(),
             };
             ensure!(
-                last_hope.elapsed() < PATIENCE,
+                retry.again().await,
                 "batch {batch} is not provable yet: {obstacle}. The order stands until `rootbook unpin`"
             );
-            sleep(POLL).await;
         }
     }
 

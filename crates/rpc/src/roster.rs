@@ -6,8 +6,6 @@ use std::fmt;
 use rootbook_protocol::SliceRange;
 use serde::{Deserialize, Serialize};
 
-use crate::Refusal;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Role {
@@ -96,14 +94,6 @@ impl Member {
     /// The ledger node that it works for, if it is a worker.
     pub fn head(&self) -> Option<&str> {
         self.part.as_ref().filter(|_| self.role == Role::Worker)?.of.as_deref()
-    }
-
-    /// Refuses with 403 unless the member has one of `roles`.
-    pub fn require(&self, roles: &[Role]) -> Result<(), Refusal> {
-        if roles.contains(&self.role) {
-            return Ok(());
-        }
-        Err(Refusal::forbidden(format!("the role {} may not do this", self.role)))
     }
 }
 

@@ -9,13 +9,12 @@ use rootbook_client::submit::Rows;
 use rootbook_feed::{
     Archive, ArchiveSettings, Batch, FeedClient, MAX_HEADERS, Sources, WriteError,
 };
-use rootbook_io::{Disk, Host};
+use rootbook_io::{Disk, Host, Retry};
 use rootbook_ledger::{Reenactor, Sealed};
 use rootbook_protocol::{BatchNumber, Published, Secret, SignedHeader, SigningKey, Trust};
 use rootbook_replica::{Replica, Stuck};
 use rootbook_rpc::{Role, Roster, Transport};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -143,15 +142,12 @@ impl Mirror {
     /// Each header names the one before, so the newest one's signature vouches for them all.
     async fn check_headers(&self, patience: Duration) -> Result<Arc<Published>> {
         let newest = self.newest().context("it holds no batch")?;
-        let (mut before, mut since) = (None::<SignedHeader>, Instant::now());
+        let (mut before, mut retry) = (None::<SignedHeader>, Retry::every(POLL).within(patience));
         while before.map(|signed| signed.header.batch) != Some(newest.batch()) {
             let next = before.map_or(0, |signed| signed.header.batch + 1);
             let run = match self.archive.headers(next, MAX_HEADERS).await {
                 Ok(run) => run,
-                Err(_being_fetched) if since.elapsed() < patience => {
-                    sleep(POLL).await;
-                    continue;
-                }
+                Err(_being_fetched) if retry.again().await => continue,
                 Err(error) => return Err(error).context("a header is missing"),
             };
             for signed in run {
@@ -160,7 +156,7 @@ impl Mirror {
                     link.with_context(|| format!("at batch {}", signed.header.batch))?;
                 }
             }
-            since = Instant::now();
+            retry = retry.within(patience);
         }
         ensure!(before == Some(newest.signed), "the newest batch has two headers");
         self.trust.keyring().after(&self.archive.handovers().await?)?.check(&newest.signed)?;

@@ -9,7 +9,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use rootbook_io::OsDisk;
+use rootbook_io::{OsDisk, Retry};
 use rootbook_protocol::BatchNumber;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{Instant, sleep};
@@ -228,9 +228,8 @@ impl Supervisor {
     pub async fn stop(&mut self) {
         self.signal_all(Signal::TERM);
         self.signal_all(Signal::CONT);
-        let deadline = Instant::now() + STOP_GRACE;
-        while !self.children.is_empty() && Instant::now() < deadline {
-            sleep(POLL).await;
+        let mut retry = Retry::every(POLL).within(STOP_GRACE);
+        while !self.children.is_empty() && retry.again().await {
             self.ended();
         }
         self.kill_all();

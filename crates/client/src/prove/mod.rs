@@ -5,12 +5,13 @@ mod server;
 
 use std::time::Duration;
 
+use rootbook_io::Retry;
 use rootbook_protocol::{
     Asset, BatchNumber, Credential, JointReceipt, ProofAnswer, ProofRequest, Receipt, ReceiptError,
     Statement, Trust, TrustError,
 };
 use rootbook_rpc::CallError;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 pub use address::{is_loopback, require_private};
 pub use server::{FetchError, ProofServer};
@@ -169,11 +170,12 @@ impl ProofClient {
             let fresh_is_due = answers.iter().flatten().any(|answer| !answer.stale);
             let is_worth_waiting =
                 fresh_is_due || (stale.is_none() && failures.iter().any(ProveError::may_pass));
-            if !is_worth_waiting || Instant::now() >= question.deadline {
+            if !is_worth_waiting
+                || !Retry::every(RETRY_PAUSE).until(question.deadline).again().await
+            {
                 let failure = failures.into_iter().max_by_key(ProveError::weight);
                 return stale.ok_or(failure.unwrap_or(ProveError::NoServers));
             }
-            sleep(RETRY_PAUSE).await;
         }
     }
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use rootbook_feed::{Archive, FeedClient};
+use rootbook_io::Retry;
 use rootbook_protocol::BatchNumber;
-use tokio::time::{Instant, sleep};
 
 use super::{AttemptError, Goal, Restore, RestoreError, Sources};
 use crate::{Pinned, Replica};
@@ -48,7 +48,8 @@ impl Replica {
             is_outdated: false,
             failed_merge: 0,
         };
-        let (mut reached, mut since) = (0, Instant::now());
+        let mut retry = Retry::every(restore.replica.settings.retry()).within(patience);
+        let mut reached = 0;
         loop {
             let cause = match restore.attempt().await {
                 Ok(()) => return Ok(self.show()),
@@ -58,12 +59,11 @@ impl Replica {
             };
             let now: u64 = restore.replica.slices.values().map(|slice| slice.batch() + 1).sum();
             if now > reached {
-                (reached, since) = (now, Instant::now());
+                (reached, retry) = (now, retry.within(patience));
             }
-            if since.elapsed() >= patience {
+            if !retry.again().await {
                 return Err(Stuck::Unavailable(cause));
             }
-            sleep(restore.replica.settings.retry()).await;
         }
     }
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
+use rootbook_io::Retry;
 use serde_json::json;
-use tokio::time::{Instant, sleep};
 
 use super::ClusterFlag;
 use crate::output::Output;
@@ -27,15 +27,15 @@ pub struct CanStop {
 impl CanStop {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let (cluster, name) = (self.cluster.open()?, &self.name);
-        let deadline = Instant::now() + Duration::from_secs(self.wait.into());
+        let mut retry = Retry::every(RETRY_PAUSE).within(Duration::from_secs(self.wait.into()));
         let reason = loop {
             match cluster.can_stop(name).await? {
                 Ok(()) => {
                     let text = format!("The cluster can do without {name}.");
                     return output.print(json!({ "can_stop": true, "reason": null }), text);
                 }
-                Err(reason) if Instant::now() >= deadline => break reason.to_string(),
-                Err(_) => sleep(RETRY_PAUSE).await,
+                Err(_) if retry.again().await => {}
+                Err(reason) => break reason.to_string(),
             }
         };
         let text = format!("Do not stop {name}: {reason}.");
