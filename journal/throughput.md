@@ -7,7 +7,7 @@ keeping up. **It is missed.** [The manual](runs/cluster.md#throughput) has what 
 
 All runs are of `bench/cluster/throughput.sh`: three ledger nodes, a proof server, an auditor and the generator share the 32 virtual cores and
 one disk of an otherwise idle AMD EPYC without AVX-512. There are 20 million entries and uniform keys, and 20,000 proofs a second are offered.
-Separate machines were not measured, for want of machines, so what limits them is not known.
+[Separate machines](#separate-machines) had two short runs.
 
 ## Short runs, past the limit
 
@@ -67,6 +67,26 @@ So hashing alone allows over 7 million a second, and does not rule the target ou
 
 A profile of a ledger node, on a busy Zen 5 at 100,000 rows, was flat: hashing kernels 30%, fetching buckets 9%, the step 6%, the bookkeeping
 of rehashing 4%, and no other function over 2.5%. No one fix would nearly halve the cost, and none was tried.
+
+## Separate machines
+
+Six Zen 5 virtual machines of 8 cores, about 3 ms apart, at `7193b1c`: three ledger nodes, a proof server, an open auditor and the generator.
+20 million entries, whole batches of 500,000 changes and 20,000 proofs a second over plain HTTP, one run each, with `--skip-final-root`.
+
+| Millions offered a second | 3, for 12 s | 1.56, for 180 s |
+|---|---|---|
+| Published; cosigned | 1.95; 1.70 | 1.56; 1.55 |
+| Root | Up to 6.6 s | 296 / 376 / 470 ms. 82 of 563 came after the next close |
+| Batches not yet cosigned, worst | 37, and rising | 4, and not growing |
+| Proofs | 86% stale, and 26,278 never answered | 3.6 million, none stale or failed, in 6.7 / 452 / 639 ms |
+| Wrong answers | None | None |
+| Cores busy: the leader; the other ledger nodes | 84 to 87%; 90 to 94% | 67 to 75%; 71 to 82% |
+| The proof server; the auditor; the generator | 83 to 93%; 59 to 63%; 36% | 71 to 85%; 40 to 48%; 32% |
+| The leader sends; a ledger node writes, in MB a second | 91 to 106; 158 to 174 | 105; 173 to 196 |
+
+**The ledger nodes' cores are the limit**, at about 1.95 million, and the proof server's are next. No disk was waited for. The guess beforehand was the leader's link,
+which carries 67 bytes a change. But it carried as much in the slower run, when it also fed both followers, so it may be close behind. The second run is 80% of
+the first's 1.95. Nothing between the two was tried, and three minutes are not ten, as the next section shows.
 
 ## A wrong guess
 

@@ -96,6 +96,8 @@ Three nodes of 4 cores, with 20 million entries. All that a node sent was delaye
 | 60 ms | 150 | 164 / 177 | 264 / 400 | 406 to 488 |
 | 400 ms | 1,000 | 1,213 / 4,325 | 3,873 / 5,034 | Not measured |
 
+On one machine, `bench/cluster/failover.py --round-trip-ms 400 --count 5` gave worst roots of 2,652 after a kill, 4,266 after a pause and 4,217 after a cut, with one term for each fault.
+
 Every batch was saved. The sudden step from 60 to 400 ms cost two elections, and there were none in the 23 minutes after it, most of them idle.
 
 ### On one machine
@@ -199,6 +201,21 @@ rootbook bench cluster -c c --proofs-only --traffic skewed --flat-out   # on oth
 rootbook bench cluster -c c --proofs-only --traffic skewed --whole-checks --old-roots 0 --proof-rate 2000
 ```
 
+### On one machine, in turn with 0.3.0
+
+`bench/cluster/proofs.sh` with its defaults, three times in turn at `7193b1c`, on an idle Zen 3 with 32 virtual cores. Today's generator asked both. No answer was wrong, stale, refused or failed.
+
+| One server of 8 cores | 0.3.0 | `7193b1c` |
+|---|---|---|
+| Flat out, thousands a second | 137, 154, 141 | 126, 120, 134 |
+| Bare in the same run | 302, 342, 273 | 289, 267, 287 |
+| Of bare | 45, 45, 52% | 43, 45, 47% |
+| Cores at 20,000 a second | 2.99, 3.02, 3.07 | 2.14, 2.23, 1.99 |
+| A proof then, p50 / p99 | 1.0 / 4.5, 1.0 / 4.9, 1.0 / 5.1 | 1.5 / 5.9, 1.5 / 6.0, 1.4 / 5.0 |
+| A root meanwhile, p50, with three ledger nodes on 8 shared cores | 58, 57, 56 | 56, 57, 52 |
+
+So the usual rate takes 30% fewer cores, and half a millisecond longer. Flat out, the median is 11% lower than 0.3.0's, in runs where bare's was 5% lower.
+
 ## A split ledger
 
 Three ledger nodes, each [a head and its workers](../../docs/operator.md#key-ranges), with 50,000 changes every 500 ms, uniform keys and 20,000 proofs a second over plain HTTP. Every process had an AMD EPYC (Zen 5) virtual machine
@@ -262,7 +279,7 @@ Three ledger nodes, a proof server, an auditor and the generator share one AMD E
 The cores are the limit. A change costs the six processes 19 to 20 µs in all, where the target leaves 10.7. The floor, which is the hashing of five trees, is under 4.5.
 The disk takes about 400 bytes a change. [The journal](../throughput.md) has each process's cost, and short runs against 0.3.0.
 
-Throughput on separate machines was not measured, for want of machines.
+[Separate machines](../throughput.md#separate-machines) were measured later.
 
 ## Sizing
 

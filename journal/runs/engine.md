@@ -153,3 +153,26 @@ So Rootbook is 5.1 to 5.5 times sooner to a root than the fastest peer that prov
 | Firewood | contents | 101 | yes | One sync that the harness adds. |
 
 The peers store values of any kind, here 24 bytes, with caches that hold everything. Background work counts in CPU and bytes. Proofs are of live keys under the newest root, and this harness does not verify them.
+
+## Sustained changes and proofs, in turn with 0.3.0
+
+Three runs in turn on an idle Zen 3 virtual machine, on 8 cores, at `7193b1c`, with 300 million entries and 32,000 MiB. Both engines ended on the same root.
+
+```sh
+bench-engine --entries 300000000 --memory-mib 32000 --serves-proofs --runs back-to-back:600,sustained:600
+bench-engine --entries 300000000 --memory-mib 32000 --layer ledger --serves-proofs --proof-core 8 --warm-up 300 --runs proofs:300
+MIMALLOC_PURGE_DELAY=300000 bench-engine --entries 300000000 --memory-mib 32000 --batches 600      # 0.3.0
+```
+
+| | 0.3.0 | `7193b1c` |
+|---|---|---|
+| 600 batches, each followed by its step of compaction, in seconds | 49.1, 48.2, 48.2, of which under 1 is proofs | 35.2, 34.8, 35.2 |
+| To root, p50 in ms | 30.0, 28.4, 29.2 | 19.8, 19.1, 20.4 |
+| CPU a batch, in ms | 262, 252, 257 | 178, 175, 177 |
+| Millions of changes a second, drawing the traffic left out | 0.71, 0.73, 0.72, from the medians of its root and its step | 0.90, 0.91, 0.90 |
+| The same, with compaction beside the batches | No such run | 0.97, 0.93, 0.98 |
+| A proof at any of the 100 roots, in µs | 6.8, 7.6, 6.9, **with nothing being committed** | 10.1, 8.8, 10.3 of CPU, during commits |
+| The longest of about 440,000 proofs, in ms | | 0.28, 0.10, 0.19 |
+
+The tree layer takes a step of compaction after every batch, and this processor has no AVX-512. So it sustains less than the ledger layer did on Zen 5, above.
+With a ninth core for the thread that proves, no proof waited a millisecond. The long delays on Zen 5 B were the wait for a core.
