@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use rootbook_feed::{Archive, ArchiveSettings, ClientSettings, CosignatureStore};
 use rootbook_feed::{FeedClient, FeedError, LiveTrust};
-use rootbook_io::Host;
+use rootbook_io::{Host, Retry};
 use rootbook_protocol::{BatchNumber, Form, PROVABLE_ROOTS, SignedHeader};
 use rootbook_replica::Reader;
 use rootbook_rpc::Transport;
@@ -24,7 +24,8 @@ use crate::past::cosignatures_at;
 use crate::pins::{Duty, Keeper, PinSettings, Pins};
 
 const DAY_MS: u64 = 24 * 3_600_000;
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 type Failure = Box<dyn Error + Send + Sync>;
 
@@ -47,7 +48,7 @@ impl Recorder {
     pub async fn run(self, shutdown: CancellationToken) {
         while let Err(error) = self.open_and_record(shutdown.child_token()).await {
             tracing::error!(%error, "cannot keep this auditor's own history; will try again");
-            if shutdown.run_until_cancelled(sleep(10 * RETRY_PAUSE)).await.is_none() {
+            if shutdown.run_until_cancelled(sleep(LONGEST_PAUSE)).await.is_none() {
                 return;
             }
         }
@@ -105,16 +106,20 @@ impl Recorder {
         pins: &Pins,
     ) -> Infallible {
         let mut must_start = archive.head().is_none();
+        let mut retry = Retry::doubling(FIRST_PAUSE, LONGEST_PAUSE);
         loop {
             let outcome = match archive.head().filter(|_| !must_start) {
                 Some(head) => self.follow(head.signed, archive, cosignatures).await,
                 None => self.start(archive, cosignatures, pins).await,
             };
             match outcome {
-                Ok(()) => must_start = !must_start,
+                Ok(()) => {
+                    must_start = !must_start;
+                    retry.reset();
+                }
                 Err(error) => {
                     tracing::warn!(%error, "cannot add to this auditor's own history yet");
-                    sleep(RETRY_PAUSE).await;
+                    retry.pause().await;
                 }
             }
         }

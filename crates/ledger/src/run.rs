@@ -115,8 +115,12 @@ pub async fn run_on(
     if let Some(keeper) = keeper {
         tasks.spawn(stop.clone().run_until_cancelled_owned(keeper.run()).map(drop));
     }
-    let handler =
-        pins::serve(pins, node.transport.clone(), routes::handler(node.clone(), feed.clone()));
+    let handler = pins::serve(
+        pins,
+        node.transport.clone(),
+        node.settings.workers.clone(),
+        routes::handler(node.clone(), feed.clone()),
+    );
     tasks.spawn(port.serve(handler, stop.clone()));
     let backfill = backfill_until_halted(node.clone(), feed, trust);
     tasks.spawn(stop.clone().run_until_cancelled_owned(backfill).map(drop));

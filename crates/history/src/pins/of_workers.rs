@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use rootbook_protocol::BatchNumber;
-use rootbook_rpc::{CallError, Caller, Peer, Refusal, Request, Response, Route, Transport};
+use rootbook_rpc::{CallError, Peer, Refusal, Request, Response, Route, Transport};
 use rootbook_rpc::{parse, read_json, reply};
 
 use super::serve::ORDER_LIMIT_BYTES;
@@ -16,16 +16,21 @@ use crate::{Catalog, Listed, Order};
 const TIMEOUT: Duration = Duration::from_secs(2);
 const SILENCE: Duration = Duration::from_secs(10);
 
-/// [`Pins::handle`](super::Pins::handle), for the head that has `transport`.
+/// [`Pins::handle`](super::Pins::handle), for the head that has `transport` and started with the
+/// workers `in_use`.
 pub async fn answer_for_workers(
     transport: &Transport,
-    _: Caller,
+    in_use: &[String],
     request: Request,
 ) -> Result<Response, Refusal> {
     let (method, uri, roster) =
         (request.method().clone(), request.uri().clone(), transport.roster());
     let workers = roster.workers_of(transport.name()).map(|worker| transport.peer(&worker.name));
-    let workers = Vec::from_iter(workers);
+    let mut workers = Vec::from_iter(workers);
+    // Earlier workers may still have pins. Later ones have none yet, and need not be running.
+    if let Some(last) = workers.iter().rposition(|it| in_use.iter().any(|name| name == it.name())) {
+        workers.truncate(last + 1);
+    }
     let holder = match Route::find(&method, uri.path())? {
         _ if workers.is_empty() => return Err(Refusal::unavailable("the roster lists no workers")),
         (Route::Pins, _) => return Ok(reply::json(&join(catalogs(&workers).await?))),

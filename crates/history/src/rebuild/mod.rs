@@ -58,6 +58,13 @@ pub struct Rebuild {
     bytes_per_s: Option<u64>,
 }
 
+/// How hard to look for a base.
+#[derive(Clone, Copy, PartialEq)]
+enum Search {
+    StopAtANearBase,
+    Everywhere,
+}
+
 /// One slice, and what to make it from.
 struct Plan {
     slice: usize,
@@ -153,18 +160,26 @@ impl Rebuild {
     }
 
     async fn plan(self, group: Vec<usize>) -> Result<Vec<Plan>, PastError> {
+        match self.plan_from(&group, Search::StopAtANearBase).await {
+            // The archive has a gap after that base, which a snapshot piece may be past.
+            Err(PastError::Gone { .. }) => self.plan_from(&group, Search::Everywhere).await,
+            planned => planned,
+        }
+    }
+
+    async fn plan_from(&self, group: &[usize], search: Search) -> Result<Vec<Plan>, PastError> {
         let range = range_of(group[0], group[group.len() - 1]);
-        let found = stream::iter(group.clone()).map(|slice| self.bases(slice));
+        let found = stream::iter(group.to_vec()).map(|slice| self.bases(slice, search));
         let bases: Vec<_> = found.buffered(self.at_once).try_collect().await?;
         let after = bases.iter().map(|bases| bases[0].batch()).min().expect("it has a slice");
         let changes = changes::fetch(&self.past, range, after, self.batch()).await?;
         let plan =
             |(slice, bases)| Plan { slice, bases, changes: changes[slice - range.first()].clone() };
-        Ok(group.into_iter().zip(bases).map(plan).collect())
+        Ok(group.iter().copied().zip(bases).map(plan).collect())
     }
 
     /// At least one. The newest comes first, since it leaves the least to replay.
-    async fn bases(&self, slice: usize) -> Result<Vec<Base>, PastError> {
+    async fn bases(&self, slice: usize, search: Search) -> Result<Vec<Base>, PastError> {
         let stored = self.stored.iter().filter(|stored| stored.slice() == slice);
         let mut bases: Vec<_> = stored.cloned().map(Base::Stored).collect();
         for (server, catalog) in self.catalogs.iter() {
@@ -172,7 +187,8 @@ impl Rebuild {
             bases.extend(pins.map(|pin| Base::Pinned { server: server.clone(), batch: pin.batch }));
         }
         bases.retain(|base| base.batch() <= self.batch());
-        if !self.is_near(bases.iter().map(Base::batch).max()).await {
+        if search == Search::Everywhere || !self.is_near(bases.iter().map(Base::batch).max()).await
+        {
             match self.snapshots(slice).await {
                 Ok(snapshots) => bases.extend(snapshots),
                 Err(error) if bases.is_empty() => return Err(error),

@@ -52,17 +52,18 @@ pub async fn open(
 pub fn serve(
     pins: Option<Pins>,
     transport: Transport,
+    workers: Vec<String>,
     others: impl Fn(Caller, Request) -> Answering,
 ) -> impl Fn(Caller, Request) -> Answering {
     move |caller, request| {
         if !Pins::serves(request.uri().path()) {
             return others(caller, request);
         }
-        let (pins, transport) = (pins.clone(), transport.clone());
+        let (pins, transport, workers) = (pins.clone(), transport.clone(), workers.clone());
         Box::pin(async move {
             match pins {
                 Some(pins) => pins.handle(caller, request).await,
-                None => answer_for_workers(&transport, caller, request).await,
+                None => answer_for_workers(&transport, &workers, request).await,
             }
         })
     }

@@ -103,7 +103,7 @@ pub async fn run_worker_on(
     tokio::join!(
         biased;
         shutdown.run_until_cancelled(worker.work(Box::new(replica), new_links)),
-        port.serve(pins::serve(Some(pins), transport, others), shutdown.clone()),
+        port.serve(pins::serve(Some(pins), transport, Vec::new(), others), shutdown.clone()),
         shutdown.run_until_cancelled(keeper.run()),
         upkeep,
     );

@@ -132,6 +132,7 @@ fn an_outage_longer_than_the_feed_keeps_leaves_a_gap_that_is_listed_and_refused(
         let runs = &shell.run(&format!("pins {OFFLINE} --json")).json(0)["rebuildable"];
         runs[0] == json!([0, 2]) && runs[1][1] == last + 1
     });
+    // This once failed too: the pin of genesis was near, so no piece past the gap was asked for.
     let expected = shell.run("totals -c c --json").json(0);
     drop((ledger, auditor));
 

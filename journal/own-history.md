@@ -1,0 +1,50 @@
+# An auditor's own history
+
+An open auditor held the whole tree, but with the exchange's servers down it could not state even the newest totals.
+Its segments are up to 700 batches old, and the rest was in memory only. A regulator needs answers most when the exchange is gone.
+
+## The newest totals
+
+| Option | Cost at 50,000 changes every 500 ms | |
+|---|---|---|
+| Keep the deltas since the oldest segment, as a backup does | 5 MB/s more writes and 1.75 GB. The auditor reads short slices, which an archive cannot take, so also a second stream. | no |
+| Ask the running auditor | It has no port, and may be stopped. | no |
+| Save each slice's totals and blinder | One small file a second: 38 KB with three assets. | chosen |
+
+The file is the opening that the exchange's statements already use, so it is checked against the signed header and the disk is not believed.
+It is written behind the cosignature, not before it. After a crash it can be a second behind, and the command says so.
+
+## History
+
+With `history_days`, the auditor runs a relay's archive and cosignature store and a proof server's daily pins, in its own data folder.
+
+- **A second stream.** Feeding the archive from the replay would save 50 bytes a change, but the replay would lose its short slices and wait for the archive's disk.
+  A batch is appended only once the auditor has accepted it.
+- **Its own orders.** A proof server copies every pin that others promised, and ends none while one of them is silent. Neither suits a regulator, whose disk must not be the exchange's to fill.
+- **Gaps.** Each run of deltas starts with a pin, ordered before the first delta is written. `pins` lists the runs. `--at` and `--id` past the last kept header are refused, since a later batch may exist.
+- **Reading.** `--offline` serves the folder to itself over pipes in memory. A second kind of source inside `Past` would have needed its own checks of signatures, links and digests.
+  It is a flag and not a fallback, so that an old answer never passes for the ledger's newest.
+
+Measured once, in a debug build on a busy machine: 2 million entries, 70 batches of 50,000 rows, one `kill -9` of the auditor, then every node stopped.
+
+| | |
+|---|---|
+| Newest totals | 0.03 s |
+| A statement of totals, by `--id` | 1.2 s |
+| `rebuild` to CSV | 1.8 s |
+| One receipt | 0.2 s |
+| Archive, pin, tree | 166, 99 and 96 MiB |
+
+Not measured: any larger size, and what the second stream does to that auditor's time to cosign. No test waits out `history_days`: expiry is the archive's and the pins' own, with their own tests.
+
+## What the test of a gap found
+
+It removes one delta from the only feed server, and both faults were older than this work.
+
+- The server failed a stream at the gap, which dropped the connection with the batch before still unsent. The auditor asked for that batch again and again, and never learnt that the next was gone. The stream now ends cleanly.
+- A rebuild with a pin less than 1,000 batches back asked for no snapshot piece, so a gap after that pin made the newest batch "gone". It now looks again.
+
+## One account at any time
+
+`prove --at` reads one slice of the nearest base and that slice of every delta since, and nothing else that grows with the ledger. At 2 million entries and 50 batches from the base it took 0.14 s.
+The second part grows with the time since midnight: at full load a whole day is 172,800 deltas, and 6.7 GB for one slice.
