@@ -196,6 +196,9 @@ fn a_split_can_be_repeated_and_an_unsplit_head_says_that_it_must_be_restarted() 
     crate::shell::eventually("a node can stop", can_stop);
     let split = format!("ledger split -c c ledger-1 --at 127.0.0.1:{port} --json");
     assert_eq!(shell.run(&split).json(0), shell.run(&split).json(0));
+    // Once it had read the new roster, the head used to wait for the new worker to list its pins.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    crate::shell::eventually("a node can stop before its new worker runs", can_stop);
     let _new = start(&shell, "ledger-1-worker-3");
     crate::shell::eventually("a node can stop", can_stop);
 
