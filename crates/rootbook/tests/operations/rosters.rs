@@ -189,6 +189,10 @@ async fn an_old_copy_that_signed_while_out_of_touch_undoes_nothing_and_is_told_h
     ] {
         let site = Site::running(WITH_SPARES);
         let (shell, copy) = (&site.shell, copy_without_nodes(&site));
+        // A proof server that alone has a pin cannot be removed.
+        eventually("both proof servers have pinned genesis", || {
+            shell.run("pins -c c --json").stdout.contains(r#""copies":2"#)
+        });
         shell.run(&format!("{} -c c", change.replace("PORT", &own_ports().to_string()))).succeeds();
         let newest = shell.read(NEWEST);
         copy.add_relay(&format!("127.0.0.1:{}", own_ports())).unwrap();
