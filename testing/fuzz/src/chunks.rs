@@ -2,7 +2,7 @@
 
 use rootbook_client::submit::{ChunkBuilder, Encoding, Kind, Row, RowsChunk, Sign};
 
-use crate::Target;
+use crate::target::Target;
 
 fn pack(kind: Kind, rows: &[Row]) -> RowsChunk {
     let mut builder = ChunkBuilder::new(kind);

@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 use crate::chain::{CHAIN, live_trust};
 use crate::files::archived;
 use crate::protocol::accusations;
-use crate::{Target, block_on, tagged};
+use crate::target::{Target, block_on, tagged};
 
 /// A network with one connection, for whoever dials or accepts first. It opens no socket.
 #[derive(Clone)]

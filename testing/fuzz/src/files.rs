@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::chain::{CHAIN, live_trust};
 use crate::messages::manifest;
-use crate::{Target, block_on, tagged};
+use crate::target::{Target, block_on, tagged};
 
 fn number(bytes: &[u8], at: usize) -> Option<usize> {
     Some(u32::from_be_bytes(*bytes.get(at..)?.first_chunk()?) as usize)

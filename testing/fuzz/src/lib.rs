@@ -7,15 +7,10 @@ mod feed;
 mod files;
 mod messages;
 mod protocol;
+mod target;
 mod text;
 
-pub struct Target {
-    pub name: &'static str,
-    /// Real encodings, made by the code under test.
-    pub seeds: fn() -> Vec<Vec<u8>>,
-    /// Whether the input was accepted. It panics if a rule is broken.
-    check: fn(&[u8]) -> bool,
-}
+pub use target::Target;
 
 pub const TARGETS: &[Target] = &[
     protocol::ENCODINGS,
@@ -61,15 +56,4 @@ impl Target {
         let reserves = [feed::FRAMES.name, files::SEGMENTS.name].contains(&self.name);
         FIXED_BYTES + if reserves { rootbook_protocol::FrameKind::MAX_PAYLOAD_BYTES } else { 0 }
     }
-}
-
-/// An input whose first byte chooses what the rest is taken for.
-fn tagged(choice: u8, rest: impl AsRef<[u8]>) -> Vec<u8> {
-    [&[choice], rest.as_ref()].concat()
-}
-
-/// Runs with a clock that jumps to each time-out.
-fn block_on<T>(work: impl Future<Output = T>) -> T {
-    let mut builder = tokio::runtime::Builder::new_current_thread();
-    builder.enable_time().start_paused(true).build().unwrap().block_on(work)
 }

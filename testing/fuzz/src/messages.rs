@@ -13,7 +13,7 @@ use rootbook_raft::{Checkpoint, Command, LogId, Term};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::Target;
+use crate::target::Target;
 
 fn request(kind: Kind, count: u32) -> Request {
     let mut rows = RowsBuilder::new(kind);

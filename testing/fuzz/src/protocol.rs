@@ -6,7 +6,7 @@ use rootbook_model::SECRET;
 use rootbook_protocol::*;
 
 use crate::chain::{CHAIN, TRUST, UNSLICED, credential, dispute, entry};
-use crate::{Target, tagged};
+use crate::target::{Target, tagged};
 
 /// Whatever decodes has those very bytes as its one encoding.
 pub const ENCODINGS: Target = Target {

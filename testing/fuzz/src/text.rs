@@ -14,7 +14,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::chain::{CHAIN, TRUST, credential, entry};
-use crate::{Target, tagged};
+use crate::target::{Target, tagged};
 
 fn parses<T: FromStr + Display + PartialEq + Debug>(text: &str) -> bool {
     let Ok(value) = text.parse::<T>() else { return false };

@@ -16,9 +16,9 @@ use rootbook_workload::{Batch, Slot};
 use tokio::time::sleep;
 
 use crate::books::{self, draw_batch};
-use crate::machine::now;
-use crate::process::Process;
-use crate::world::{CLUSTER, EXCHANGE, World};
+use crate::clock::now;
+use crate::process::{CLUSTER, EXCHANGE, Process};
+use crate::world::World;
 
 pub const FOR_EVER: Duration = Duration::from_secs(3600);
 const PATIENCES: [Duration; 3] = [Duration::from_millis(15), Duration::from_millis(400), FOR_EVER];

@@ -12,10 +12,10 @@ use std::time::Duration;
 use rootbook_protocol::{Encoded, SignedHeader};
 use rootbook_rpc::Role;
 
-use crate::machine::now;
+use crate::clock::now;
 use crate::observer::{Loss, Observer};
-use crate::process::Process;
-use crate::world::{CLUSTER, World};
+use crate::process::{CLUSTER, Process};
+use crate::world::World;
 
 /// A node that halts on a header needs this long to tell the others.
 const WARNING: Duration = Duration::from_millis(600);

@@ -1,6 +1,5 @@
 //! A process's network, clock, threads, randomness and disks, all driven by the seed.
 
-use std::cell::Cell;
 use std::io;
 use std::ops::Deref;
 use std::path::Path;
@@ -22,21 +21,11 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::sleep;
 use turmoil::net::{TcpListener, TcpStream};
 
+use crate::clock::{EPOCH_MS, now};
 use crate::observer::SharedObserver;
 use crate::volumes::{Volumes, without_waiting};
 
-pub const EPOCH_MS: u64 = 1_800_000_000_000;
 pub const USUAL_SLOWNESS_MS: u64 = 2;
-
-thread_local! {
-    /// When the last tick ended.
-    pub static BETWEEN_TICKS: Cell<Duration> = Cell::default();
-}
-
-/// The simulation's own time, which no fault touches.
-pub fn now() -> Duration {
-    turmoil::sim_elapsed().unwrap_or(BETWEEN_TICKS.get())
-}
 
 /// What outlives a process. Clones are the same machine.
 #[derive(Clone)]

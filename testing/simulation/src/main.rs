@@ -2,11 +2,13 @@
 //! A seed decides everything, so it replays its run.
 
 mod books;
+mod clock;
 mod exchange;
 mod faults;
 mod folders;
 mod forks;
 mod machine;
+mod notebook;
 mod observer;
 mod operator;
 mod points;
@@ -14,6 +16,7 @@ mod process;
 mod run;
 mod shape;
 mod spool;
+mod supervisor;
 mod users;
 mod volumes;
 mod world;
@@ -25,12 +28,12 @@ use std::process::{Command, ExitCode};
 use std::{env, fs, io, thread};
 
 use anyhow::{Result, bail, ensure};
-use clap::{Args, Parser};
+use clap::Parser;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use crate::run::Tally;
-use crate::shape::Theme;
+use crate::shape::{Mode, Theme};
 
 #[derive(Parser)]
 #[command(about)]
@@ -61,19 +64,6 @@ enum Arguments {
         #[command(flatten)]
         mode: Mode,
     },
-}
-
-#[derive(Args, Clone, Copy)]
-struct Mode {
-    /// Split the proof servers and auditors by key range
-    #[arg(long)]
-    ranges: bool,
-    /// Split the ledger nodes over workers, from the start or by the operator
-    #[arg(long)]
-    workers: bool,
-    /// Have the operator add and remove ledger nodes and relays, under every theme
-    #[arg(long)]
-    members: bool,
 }
 
 /// One seed in this many is run twice, to see that it replays.

@@ -19,7 +19,7 @@ use rootbook_protocol::{Cosignature, Encoded, HeaderHash, PublicKey, Reader, Sig
 use rootbook_rpc::State;
 use rootbook_workload::Batch;
 
-use crate::machine::{EPOCH_MS, now};
+use crate::clock::{EPOCH_MS, now};
 
 pub type SharedObserver = Arc<Mutex<Observer>>;
 

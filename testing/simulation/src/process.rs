@@ -1,4 +1,4 @@
-//! The simulation's processes, and the service manager that keeps them running.
+//! The simulation's processes.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -6,19 +6,22 @@ use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use rootbook_admin::{Cluster, Node};
-use rootbook_io::{Entropy, MemoryDisk};
+use rootbook_admin::Cluster;
+use rootbook_io::MemoryDisk;
 use rootbook_rpc::Role;
-use tokio::runtime::{self, Handle};
+use tokio::runtime::{self};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
-use turmoil::Sim;
 
-use crate::machine::{Machine, now};
-use crate::world::{CLUSTER, EXCHANGE, OPERATOR, World};
-use crate::{exchange, operator, spool};
+use crate::machine::Machine;
 
-const MOST_RESTART_MS: u64 = 300;
+/// In the working directory. A path that differed between two runs could reach the network in an
+/// error, and so spoil the replay.
+pub const CLUSTER: &str = "cluster";
+pub const EXCHANGE: &str = "exchange";
+pub const OPERATOR: &str = "operator";
+/// The host of the users and of the checks. No fault ends it.
+pub const USERS: &str = "users";
 
 /// A node, the exchange's back end or the operator's shell. Each has a host of its name.
 pub struct Process {
@@ -99,58 +102,5 @@ impl Process {
 
     pub fn start(&self) {
         self.life.lock().is_held = false;
-    }
-
-    /// To be called between ticks.
-    pub fn supervise(self: &Arc<Self>, world: &Arc<World>, sim: &mut Sim<'_>) {
-        if self.life.lock().stage == Stage::Dead {
-            sim.crash(&*self.name);
-            self.life.lock().stage = Stage::Down;
-        }
-        let Life { stage, down_until, is_held, .. } = *self.life.lock();
-        let is_due = !is_held && down_until <= now();
-        if stage == Stage::New {
-            let (process, world) = (self.clone(), world.clone());
-            sim.host(&*self.name, move || process.clone().live(world.clone()));
-            sim.crash(&*self.name);
-            self.life.lock().stage = Stage::Down;
-        } else if stage == Stage::Down && is_due {
-            let mut life = self.life.lock();
-            (life.stage, life.stop) = (Stage::Running, CancellationToken::new());
-            drop(life);
-            self.machine.boot();
-            self.machine.observer.lock().disturb(&self.name, now());
-            sim.bounce(&*self.name);
-        }
-    }
-
-    async fn live(self: Arc<Self>, world: Arc<World>) -> turmoil::Result {
-        self.life.lock().runtime = Some(Handle::current().id());
-        let ended = match &*self.name {
-            EXCHANGE if world.shape.is_spooled => spool::run(&world, &self).await,
-            EXCHANGE => exchange::run(&world, &self).await,
-            OPERATOR => operator::run(&world, &self).await,
-            _ => self.run_node().await,
-        };
-        tracing::warn!(
-            "the process ended: {:?}",
-            ended.as_ref().map_err(|error| format!("{error:#}"))
-        );
-        if self.is_node() || ended.is_err() {
-            let pause_ms = 1 + self.machine.next_u64() % MOST_RESTART_MS;
-            self.kill(now() + Duration::from_millis(pause_ms));
-        } else if let stage @ Stage::Running = &mut self.life.lock().stage {
-            *stage = Stage::Done;
-        }
-        std::future::pending().await
-    }
-
-    async fn run_node(&self) -> Result<()> {
-        let (absent, stop) = {
-            let mut life = self.life.lock();
-            (std::mem::take(&mut life.absent), life.stop.clone())
-        };
-        let node = Node::open(&self.folder())?.on(Arc::new(self.machine.clone()));
-        node.without_voters(absent)?.run_until(stop.cancelled_owned()).await
     }
 }

@@ -18,13 +18,15 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::prelude::*;
 
+use crate::clock::{BETWEEN_TICKS, now};
 use crate::faults::Faults;
-use crate::machine::{BETWEEN_TICKS, now};
+use crate::notebook::Notebook;
 use crate::observer::micros;
-use crate::operator::Notebook;
+use crate::process::USERS;
+use crate::shape::Mode;
 use crate::users::Users;
-use crate::world::{USERS, World};
-use crate::{Mode, forks, points};
+use crate::world::World;
+use crate::{forks, points};
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Tally {

@@ -229,3 +229,16 @@ impl Shape {
         settings
     }
 }
+
+#[derive(clap::Args, Clone, Copy)]
+pub struct Mode {
+    /// Split the proof servers and auditors by key range
+    #[arg(long)]
+    pub ranges: bool,
+    /// Split the ledger nodes over workers, from the start or by the operator
+    #[arg(long)]
+    pub workers: bool,
+    /// Have the operator add and remove ledger nodes and relays, under every theme
+    #[arg(long)]
+    pub members: bool,
+}

@@ -2,7 +2,6 @@
 //!
 //! Every file must be saved in the end, and none while the spool is stopped at an earlier one.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -20,14 +19,11 @@ use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::time::sleep;
 
 use crate::books::{self, draw_batch};
-use crate::machine::now;
+use crate::clock::now;
 use crate::process::Process;
 use crate::world::World;
 
 const SPOOL: &str = "spool";
-
-/// Each file that is not saved yet, by id, with its submit's place in the record.
-pub type Waiting = BTreeMap<u64, (Name, usize)>;
 
 struct Writer<'a> {
     world: &'a World,

@@ -21,11 +21,11 @@ use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use crate::books::{SLOTS, credit};
+use crate::clock::now;
 use crate::exchange::{FOR_EVER, Session};
-use crate::machine::now;
 use crate::observer::{micros, since};
-use crate::process::{Process, Stage};
-use crate::world::{OPERATOR, USERS, World};
+use crate::process::{OPERATOR, Process, Stage, USERS};
+use crate::world::World;
 
 /// This long after the storm, the last fault has been undone.
 pub const CALM: Duration = Duration::from_secs(4);

@@ -1,5 +1,6 @@
 //! All that a run is made of: a cluster folder from the real `init`, its processes, and the record.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
@@ -11,26 +12,18 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rootbook_books::{Dump, Loading};
 use rootbook_checker::record::{Event, Members, Setup};
+use rootbook_exchange::spool::Name;
 use rootbook_rpc::Role;
 
-use crate::Mode;
 use crate::books::{Genesis, draw_books};
+use crate::clock::EPOCH_MS;
 use crate::folders::Tampered;
-use crate::machine::{EPOCH_MS, Machine};
+use crate::machine::Machine;
+use crate::notebook::Notebook;
 use crate::observer::SharedObserver;
-use crate::operator::Notebook;
-use crate::process::Process;
-use crate::shape::Shape;
-use crate::spool::Waiting;
+use crate::process::{CLUSTER, EXCHANGE, OPERATOR, Process};
+use crate::shape::{Mode, Shape};
 use crate::volumes::Volumes;
-
-/// In the working directory. A path that differed between two runs could reach the network in an
-/// error, and so spoil the replay.
-pub const CLUSTER: &str = "cluster";
-pub const EXCHANGE: &str = "exchange";
-pub const OPERATOR: &str = "operator";
-/// The host of the users and of the checks. No fault ends it.
-pub const USERS: &str = "users";
 
 pub struct World {
     pub shape: Shape,
@@ -38,7 +31,8 @@ pub struct World {
     pub observer: SharedObserver,
     pub tampered: Tampered,
     pub notebook: Mutex<Notebook>,
-    pub spooled: Mutex<Waiting>,
+    /// Each file of the spool that is not saved yet, by id, with its submit's place in the record.
+    pub spooled: Mutex<BTreeMap<u64, (Name, usize)>>,
     pub processes: Mutex<Vec<Arc<Process>>>,
     volumes: Arc<Volumes>,
     random: Mutex<SmallRng>,

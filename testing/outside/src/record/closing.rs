@@ -10,12 +10,12 @@ use serde_json::Value;
 use tokio::task::JoinSet;
 
 use super::{
-    Run, commands,
+    commands,
     exchange::Exchange,
     http::Server,
-    pause,
+    run::{Run, pause, wall_clock_ms},
     users::{self, Wanted},
-    wall_clock_ms, watch,
+    watch,
 };
 use crate::books;
 

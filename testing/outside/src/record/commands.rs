@@ -14,7 +14,7 @@ use rootbook_workload::Slot;
 use serde_json::Value;
 use tokio::{io::AsyncReadExt, process, time::timeout};
 
-use super::{Run, pause};
+use super::run::{Run, pause};
 
 const LEAST_LIMIT_MS: u64 = 300_000;
 

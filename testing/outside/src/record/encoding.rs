@@ -7,7 +7,7 @@ use std::{
     fmt::Write,
 };
 
-use super::ledger::Batch;
+use super::batch::Batch;
 
 const ROWS_IN_A_REQUESTS_CHUNK: usize = 512;
 const MOST_ROWS_IN_A_CHUNK: usize = 4096;

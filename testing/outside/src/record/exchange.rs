@@ -13,11 +13,12 @@ use rootbook_checker::spec::sha256;
 use rootbook_workload::{Batch as Rows, Kind, Random};
 
 use super::{
-    Run, commands, encoding,
-    ledger::{Batch, Ledger, PATIENCE_MS},
-    loiterer, pause,
+    batch::{Batch, out_of_turn},
+    commands, encoding,
+    ledger::{Ledger, PATIENCE_MS},
+    loiterer,
     pipe::{self, Stop},
-    rfc3339,
+    run::{Run, pause, rfc3339},
 };
 
 const ROWS_IN_A_SMALL_BATCH: u32 = 50;
@@ -335,19 +336,5 @@ pub async fn probe_fences(run: Arc<Run>, ledger: Ledger) {
         if attempts.count > 1 || matches!(answer, Answer::Unknown) {
             id += 2;
         }
-    }
-}
-
-/// A batch that must follow one which was never sent.
-pub fn out_of_turn(id: u64, rows: Rows, way: Way) -> Batch {
-    Batch {
-        id,
-        after: id - 1,
-        behind: None,
-        is_faulty: true,
-        rows,
-        way,
-        open_ms: 0,
-        is_interrupted: false,
     }
 }

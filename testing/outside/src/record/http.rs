@@ -26,7 +26,7 @@ use tokio_rustls::{
     },
 };
 
-use super::roster;
+use super::roster_file;
 
 pub const JSON: &str = "application/json";
 pub const BINARY: &str = "application/octet-stream";
@@ -118,7 +118,7 @@ impl Server {
             Route::Plain(address) => return speak_http(dial(address).await?).await,
             Route::Public(address, name, config) => (dial(address).await?, name, config.clone()),
             Route::Member(first, name, keys) => {
-                let listed = roster::address_of(&self.name, keys)?;
+                let listed = roster_file::address_of(&self.name, keys)?;
                 let stream = dial(listed.as_ref().unwrap_or(first)).await?;
                 let config = trusting_the_authority(keys)?.with_client_auth_cert(
                     vec![CertificateDer::from_pem_file(keys.join("cert.pem"))?],

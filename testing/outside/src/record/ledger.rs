@@ -12,7 +12,6 @@ use anyhow::Result;
 use http_body_util::{Channel, Either};
 use hyper::{Request, http::request::Builder};
 use rootbook_checker::record::{self, Answer, Event, Garbled, Hex, Question, Submit, Way};
-use rootbook_workload::Batch as Rows;
 use serde::Deserialize;
 use serde_json::json;
 use tokio::{
@@ -21,10 +20,10 @@ use tokio::{
 };
 
 use super::{
-    Run,
+    batch::Batch,
     encoding::{self, Frames},
     http::{BINARY, Body, JSON, Reply, Server, whole},
-    pause, wall_clock_ms,
+    run::{Run, pause, wall_clock_ms},
 };
 
 pub const PATIENCE_MS: u64 = 30_000;
@@ -37,21 +36,6 @@ pub struct Ledger {
     newest_term: Arc<AtomicU64>,
     /// The newest saved batch that we were told of, and its header.
     seen: Arc<Mutex<(u64, String)>>,
-}
-
-#[derive(Clone)]
-pub struct Batch {
-    pub id: u64,
-    pub after: u64,
-    /// The ticket of a rejected submit of `after`, behind which this one is pipelined.
-    pub behind: Option<u64>,
-    pub is_faulty: bool,
-    pub rows: Rows,
-    pub way: Way,
-    /// How long a streamed batch stays open.
-    pub open_ms: u64,
-    /// Its first connection is broken halfway, so that it carries on over another.
-    pub is_interrupted: bool,
 }
 
 /// A ticket, and who gave it when.
@@ -74,23 +58,6 @@ pub struct Ticket {
 struct Held {
     submit: String,
     rows: u32,
-}
-
-impl Batch {
-    /// The record of a submit that has heard nothing yet.
-    pub fn begin(&self, run: &Run) -> Submit {
-        let (rows, now) = (record::Rows::Listed(self.rows.clone()), run.now());
-        let closed_ms = wall_clock_ms() + self.open_ms;
-        Submit {
-            way: self.way,
-            follows_rejected: self.behind.is_some(),
-            is_faulty: self.is_faulty,
-            earliest_ms: closed_ms,
-            latest_ms: closed_ms,
-            span: run.since(now),
-            ..Submit::new(run.next_call(), self.id, Some(self.after), rows, now)
-        }
-    }
 }
 
 impl Ledger {

@@ -12,12 +12,11 @@ use rootbook_workload::{Batch as Rows, Kind};
 use tokio::time::timeout;
 
 use super::{
-    Run,
+    batch::{Batch, out_of_turn},
     encoding::{self, Frames},
-    exchange,
     http::BINARY,
-    ledger::{self, Batch, Ledger, PATIENCE_MS},
-    pause,
+    ledger::{self, Ledger, PATIENCE_MS},
+    run::{Run, pause},
 };
 
 const ROWS: u32 = 2000;
@@ -29,7 +28,7 @@ pub async fn loiter(run: Arc<Run>, ledger: Ledger) {
     while run.is_loading() {
         let id = run.drawn_id.load(Ordering::Relaxed) + [0, 1, 1 << 30][turn % 3];
         let rows = (0..ROWS.min(run.books.slots())).map(|slot| (slot, 1)).collect();
-        let batch = exchange::out_of_turn(id, Rows { kind: Kind::Changes, rows }, Way::Streamed);
+        let batch = out_of_turn(id, Rows { kind: Kind::Changes, rows }, Way::Streamed);
         abandon(&run, &ledger, &batch, [Ending::Silence, Ending::Linger][turn % 2]).await;
         // The exchange's batches also need time with the ledger to themselves.
         pause(run.options.seconds * 1000 / 60).await;

@@ -11,7 +11,11 @@ use tokio::{
     time::timeout,
 };
 
-use super::{Run, commands, encoding, ledger::Batch, pause, rfc3339};
+use super::{
+    batch::Batch,
+    commands, encoding,
+    run::{Run, pause, rfc3339},
+};
 
 const KILL_MS: u64 = 60;
 const LIMIT_MS: u64 = 300_000;

@@ -16,8 +16,8 @@ use rootbook_workload::Slot;
 use tokio::sync::Semaphore;
 
 use super::{
-    Run,
     http::{BINARY, Server, whole},
+    run::Run,
 };
 
 const CONNECTIONS_TO_A_SERVER: u32 = 512;

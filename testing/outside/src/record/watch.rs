@@ -1,14 +1,19 @@
-//! An onlooker who reads the feed and the cosignatures, as an auditor could.
+//! Reads the feed, the cosignatures and the rosters, as an auditor could.
 
 use std::sync::{Arc, atomic::Ordering};
 
 use anyhow::Result;
-use rootbook_checker::record::{Attested, Event, Hex, Poll, PolledNode, Sample};
+use rootbook_checker::record::{self, Attested, Event, HeldRoster, Hex, Poll, PolledNode, Sample};
 use rootbook_checker::spec::{Header, Reader};
 use serde_json::Value;
 use tokio::task::JoinSet;
 
-use super::{Run, http::Server, pause, roster::Members};
+use super::{
+    http::Server,
+    roster::Members,
+    roster_file::authorities,
+    run::{Run, pause},
+};
 
 const LIMIT_MS: u64 = 2000;
 const POLL_LIMIT_MS: u64 = 500;
@@ -119,4 +124,71 @@ pub async fn attested(run: &Run, prover: &Server, batch: u64) -> Option<Value> {
     let json = String::from_utf8_lossy(&body).into();
     run.tell(Event::Attested(Attested { prover: prover.name.clone(), at: run.now(), batch, json }));
     serde_json::from_slice(&body).ok()
+}
+
+impl Members {
+    fn listing(&self, run: &Run) -> record::Members {
+        let names = |servers: &[Arc<Server>]| servers.iter().map(|it| it.name.clone()).collect();
+        record::Members {
+            at: run.now(),
+            roster: Some(self.text.clone()),
+            authorities: authorities(&run.keys()),
+            nodes: names(&self.nodes),
+            ledgers: names(&self.ledgers),
+            relays: names(&self.relays),
+            provers: names(&self.provers),
+        }
+    }
+
+    pub async fn have_spread(&self, run: &Run) -> bool {
+        for node in &self.nodes {
+            if held_by(run, node, &mut String::new()).await.is_none_or(|text| text != self.text) {
+                return false;
+            }
+        }
+        true
+    }
+}
+
+/// Watches each node from when it is first listed. That goes on after its removal, since it may still run.
+pub async fn rosters(run: Arc<Run>) {
+    let mut watchers = JoinSet::new();
+    let (mut earlier, mut members) = (Arc::<Members>::default(), run.members());
+    loop {
+        if members.text != earlier.text {
+            run.tell(Event::Members(members.listing(&run)));
+            let is_new = |node: &&Arc<Server>| earlier.nodes.iter().all(|it| it.name != node.name);
+            for node in members.feed_servers().filter(is_new) {
+                watchers.spawn(heads(run.clone(), node.clone()));
+            }
+            for node in members.nodes.iter().filter(is_new) {
+                watchers.spawn(watch_roster(run.clone(), node.clone()));
+            }
+            *run.members.lock().expect("no holder panics") = members.clone();
+            earlier = members.clone();
+        }
+        pause(100).await;
+        members = Members::read(&run.keys(), &earlier).map_or(members, Arc::new);
+    }
+}
+
+async fn watch_roster(run: Arc<Run>, node: Arc<Server>) {
+    let mut last = String::new();
+    loop {
+        held_by(&run, &node, &mut last).await;
+        pause(250).await;
+    }
+}
+
+/// Records a node's roster, unless it is the same as the `last`.
+async fn held_by(run: &Run, node: &Server, last: &mut String) -> Option<String> {
+    let began = run.now();
+    let body = node.get("/v1/roster?after=0", 2000).await.ok()?;
+    let text = String::from_utf8_lossy(&body).into_owned();
+    if text != *last {
+        last.clone_from(&text);
+        let span = run.since(began);
+        run.tell(Event::Roster(HeldRoster { node: node.name.clone(), span, text: text.clone() }));
+    }
+    Some(text)
 }

@@ -6,20 +6,14 @@ use std::sync::Arc;
 use rand::Rng;
 use tokio::runtime::Handle;
 
-use super::Fault::{self, *};
-use super::Faults;
-use crate::machine::now;
+use super::state::Fault::{self, *};
+use super::state::{Aim, Faults};
+use crate::clock::now;
 use crate::process::{Process, Stage};
 
 const AIMED: [Fault; 6] = [Kill, PowerCut, PowerCutMidWrite, Pause, Partition, DiskError];
 /// Or a point that is passed for every batch would leave no time for anything else.
 const MOST_STRIKES_AT_A_POINT: u64 = 3;
-
-/// Which points a seed aims at.
-pub struct Aim {
-    pub salt: u64,
-    pub one_in: u64,
-}
 
 impl Aim {
     /// It goes by the name alone, so it needs no list and covers a point at its first passing.

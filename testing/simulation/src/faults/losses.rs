@@ -9,24 +9,12 @@ use rand::seq::IndexedRandom;
 use rootbook_io::DiskImage;
 use rootbook_rpc::Role;
 
-use super::{Fault, Faults, LONGEST};
+use super::state::{Fault, Faults, FolderCopy, LONGEST, Snapshot};
+use crate::clock::now;
 use crate::exchange::seen_path;
 use crate::folders::{self, Tree};
-use crate::machine::now;
 use crate::observer::Loss;
-use crate::process::Process;
-use crate::world::EXCHANGE;
-
-/// Every folder at one instant, by its process's name.
-pub type Snapshot = BTreeMap<String, Copy>;
-
-#[derive(Clone, Default)]
-pub struct Copy {
-    /// Keys and configuration.
-    files: Tree,
-    /// A node's `data/`, or the exchange's `seen`.
-    state: Tree,
-}
+use crate::process::{EXCHANGE, Process};
 
 /// What becomes of one process when a fault strikes many.
 #[derive(Clone, Copy, Debug)]
@@ -57,7 +45,7 @@ impl Faults {
         self.snapshots.push(self.world.members().iter().map(copy).collect());
     }
 
-    fn copy(&self, process: &Process) -> Copy {
+    fn copy(&self, process: &Process) -> FolderCopy {
         let mut files = self.world.tampered.proper_tree(&process.folder());
         let state = if process.is_node() {
             files.retain(|path, _| !path.starts_with("data/"));
@@ -65,7 +53,7 @@ impl Faults {
         } else {
             files.remove_entry("seen").into_iter().collect()
         };
-        Copy { files, state }
+        FolderCopy { files, state }
     }
 
     /// Most roles share one fate, as when a snapshot of all machines is restored, and a few have their
@@ -201,7 +189,7 @@ impl Faults {
 
     /// Cuts a small file short. The exchange's `seen` may have a bit flipped instead.
     pub(super) fn damage_file(&mut self, process: &Process, until: Duration) {
-        let Copy { mut files, state } = self.copy(process);
+        let FolderCopy { mut files, state } = self.copy(process);
         // A cut there changes settings, which the checks go by.
         files.remove("node.toml");
         if !process.is_node() && self.random.random_bool(0.7) {

@@ -2,6 +2,7 @@
 
 mod aim;
 mod losses;
+mod state;
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
@@ -17,47 +18,16 @@ use rootbook_io::{Aftermath, DiskFault};
 use rootbook_rpc::Role;
 use turmoil::Sim;
 
-use self::aim::Aim;
-use self::losses::Snapshot;
-use crate::machine::{USUAL_SLOWNESS_MS, now};
+pub use self::state::Faults;
+use self::state::{Aim, Fault, LONGEST};
+use crate::clock::now;
+use crate::machine::USUAL_SLOWNESS_MS;
 use crate::observer::head_of;
-use crate::process::Process;
-use crate::world::{USERS, World};
+use crate::process::{Process, USERS};
+use crate::world::World;
 
-/// No fault outlasts the storm by more.
-const LONGEST: Duration = Duration::from_secs(3);
 /// A connection that has lost packets hangs until a time-out.
 const TIME_OUT: Duration = Duration::from_secs(3);
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Fault {
-    Kill,
-    CleanStop,
-    PowerCut,
-    /// The power fails at one of the next few disk calls, which may be a part of recovery.
-    PowerCutMidWrite,
-    PowerCutEverywhere,
-    Wipe,
-    RollBack,
-    FlipBit,
-    DiskError,
-    FullDisk,
-    Slow,
-    ClockJump,
-    /// Packets are lost both ways, for good.
-    Partition,
-    OneWayPartition,
-    /// Packets arrive, but only afterwards.
-    Delay,
-    /// Its packets and its jobs wait, though its timers run.
-    Pause,
-    DamageFile,
-    KillExchange,
-    /// One node is shown the newest header that was ever signed.
-    ShowHeader,
-    /// Any set of folders goes back or is emptied, while other processes are killed or paused.
-    Disaster,
-}
 
 use Fault::*;
 
@@ -83,31 +53,6 @@ const FAULTS: [Fault; 20] = [
     ShowHeader,
     Disaster,
 ];
-
-type Action = Box<dyn FnOnce(&mut Sim<'_>) + Send>;
-
-pub struct Faults {
-    world: Arc<World>,
-    random: SmallRng,
-    /// Each run has only some kinds, so that rare pairs meet often in some run.
-    kinds: Vec<Fault>,
-    mean_gap_ms: u64,
-    next_at: Duration,
-    /// Faults that come on top of those at random gaps.
-    extra: Vec<(Duration, Fault)>,
-    /// By when they are due, then by when they were planned.
-    planned: BTreeMap<(Duration, u64), Action>,
-    actions: u64,
-    snapshots: Vec<Snapshot>,
-    next_snapshot_at: Duration,
-    /// See [`crate::observer::Loss`].
-    was_followed: bool,
-    was_audited: bool,
-    aim: Aim,
-    /// Each named point that was reached, and how often a fault struck there.
-    pub strikes: BTreeMap<String, u64>,
-    pub count: u64,
-}
 
 impl Faults {
     pub fn new(world: Arc<World>, mut random: SmallRng) -> Self {

@@ -8,7 +8,7 @@ use rand::Rng;
 use rootbook_admin::verify_backup;
 use rootbook_checker::Rule;
 
-use super::{Operator, PATIENCE};
+use super::shell::{Operator, PATIENCE};
 
 pub const BACKUP: &str = "backup";
 

@@ -9,8 +9,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rootbook_rpc::Role;
 use tokio::time::sleep;
 
-use super::Operator;
-use crate::machine::now;
+use super::shell::Operator;
+use crate::clock::now;
 use crate::process::{Process, Stage};
 
 const POLL: Duration = Duration::from_millis(2);

@@ -11,11 +11,10 @@ use rand::Rng;
 use rootbook_rpc::Role;
 use tokio::time::sleep;
 
-use super::Operator;
+use super::shell::Operator;
+use crate::clock::now;
 use crate::folders::read_tree;
-use crate::machine::now;
-use crate::process::Process;
-use crate::world::CLUSTER;
+use crate::process::{CLUSTER, Process};
 
 /// Two of a running member's looks at its files.
 const RELOADING: Duration = Duration::from_millis(1100);

@@ -14,11 +14,10 @@ use rootbook_protocol::{Auditor, Form};
 use rootbook_rpc::{Role, State};
 use tokio::time::{sleep, timeout};
 
-use super::{Operator, PATIENCE};
-use crate::machine::now;
-use crate::process::Stage;
+use super::shell::{Operator, PATIENCE};
+use crate::clock::now;
+use crate::process::{CLUSTER, Stage};
 use crate::users::CALM;
-use crate::world::CLUSTER;
 
 /// More would only slow the run down.
 const MOST_NODES: usize = 18;

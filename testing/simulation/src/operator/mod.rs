@@ -1,8 +1,5 @@
 //! The operator, who runs commands by the runbook while the faults go on, and holds each to what
 //! the documents promise of it.
-//!
-//! The shell's process ends whenever a command fails or is interrupted, as a real command's does.
-//! So all that the operator remembers is in the [`Notebook`].
 
 mod backup;
 mod disaster;
@@ -10,55 +7,23 @@ mod keys;
 mod members;
 mod pins;
 mod restore;
+mod shell;
 mod workers;
 
-use std::collections::BTreeSet;
-use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use parking_lot::MutexGuard;
 use rand::Rng;
-use rand::rngs::SmallRng;
-use rand::seq::{IndexedRandom, SliceRandom};
-use rootbook_admin::Cluster;
-use rootbook_checker::Rule;
+use rand::seq::IndexedRandom;
 use rootbook_rpc::Role;
 use tokio::time::{sleep, timeout};
 
-use self::restore::Remedies;
-use crate::machine::now;
+use self::shell::Operator;
+use crate::clock::now;
+use crate::notebook::Chore::{self, *};
 use crate::process::Process;
 use crate::users::CALM;
 use crate::world::World;
-
-/// What a command is given for `--timeout`.
-const PATIENCE: Duration = Duration::from_secs(2);
-/// No chore is left to run for longer.
-const LONGEST_CHORE: Duration = Duration::from_secs(10);
-/// What is promised must have come about this long after the storm.
-const DEADLINE: Duration = Duration::from_secs(40);
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Chore {
-    BackUp,
-    LoseLedger,
-    ReplaceDisks(Role),
-    Pin,
-    Unpin,
-    ChangeSigningKey,
-    ChangeCertificates,
-    AddProver,
-    RemoveProver,
-    EnrolAuditor,
-    RevokeAuditor,
-    Split,
-    AddFeedServer(Role),
-    RemoveFeedServer(Role),
-}
-
-use Chore::*;
 
 /// The loss of the ledger is what shows whether the other chores did harm, so it comes up most.
 const CHORES: [Chore; 15] = [
@@ -87,43 +52,6 @@ const CHANGES_OF_MEMBERS: [Chore; 6] = [
     RemoveFeedServer(Role::Ledger),
     RemoveFeedServer(Role::Relay),
 ];
-
-#[derive(Default)]
-pub struct Notebook {
-    /// Each run has only some, so that rare sequences come up in some run.
-    chores: Vec<Chore>,
-    /// The batch of the last backup that succeeded.
-    backed_up: Option<u64>,
-    /// The next backup must start in an empty folder.
-    is_backup_outdated: bool,
-    /// The exchange sends no new batch, and only asks what became of those that it sent.
-    pub has_halted_trading: bool,
-    /// There from the loss of the ledger until its restore.
-    remedies: Option<Remedies>,
-    /// Granted for ever, and not unpinned since.
-    pinned: BTreeSet<u64>,
-    /// Batches for which a proof server has had enough cosignatures.
-    cosigned: BTreeSet<u64>,
-    /// A revocation that was begun must be finished.
-    revoking: Option<String>,
-    /// A ledger node that has yet to be restarted onto its new workers.
-    splitting: Option<String>,
-    /// A feed server whose removal was begun, and must be finished.
-    removing: Option<(Role, String)>,
-    /// The feed servers that it has removed, which a roster that was put back may list again.
-    removed: BTreeSet<String>,
-    /// Nodes that the operator has started with no data.
-    pub newcomers: BTreeSet<String>,
-    pub restores: u64,
-    pub chores_done: u64,
-}
-
-struct Operator<'a> {
-    world: &'a World,
-    shell: &'a Process,
-    cluster: Cluster,
-    random: SmallRng,
-}
 
 /// It is started again if it fails, or is killed. The last checks wait for its end.
 pub async fn run(world: &World, shell: &Process) -> Result<()> {
@@ -176,12 +104,6 @@ impl Operator<'_> {
         *chores.choose(&mut self.random).expect("there is a chore")
     }
 
-    /// Now and then somebody presses Ctrl-C.
-    fn until_interrupted(&mut self) -> Duration {
-        let early = Duration::from_millis(self.random.random_range(1..400));
-        if self.random.random_bool(0.1) { early } else { LONGEST_CHORE }
-    }
-
     async fn carry_out(&mut self, chore: Chore) -> Result<()> {
         match chore {
             BackUp => self.back_up().await,
@@ -208,44 +130,5 @@ impl Operator<'_> {
         self.in_the_end(backed_up.context("no backup can be taken"))?;
         let checked = self.check_pins().await;
         self.in_the_end(checked)
-    }
-
-    /// For what may fail for a while, but not for ever.
-    fn in_the_end<T>(&self, result: Result<T>) -> Result<T> {
-        if let Err(error) = &result {
-            self.require(Rule::NoRecovery, now() < self.world.shape.storm + DEADLINE, || {
-                format!("{error:#}")
-            });
-        }
-        result
-    }
-
-    /// A promise that is broken ends the run.
-    fn require(&self, rule: Rule, holds: bool, complaint: impl FnOnce() -> String) {
-        if !holds {
-            let complaint = complaint();
-            self.world.observer.lock().fail(rule, complaint);
-        }
-    }
-
-    fn notebook(&self) -> MutexGuard<'_, Notebook> {
-        self.world.notebook.lock()
-    }
-
-    /// In random order.
-    fn nodes(&mut self, role: Role) -> Vec<Arc<Process>> {
-        let mut nodes = self.world.nodes();
-        nodes.retain(|node| node.role == role);
-        nodes.shuffle(&mut self.random);
-        nodes
-    }
-
-    /// Whether a fault may have destroyed data on a node of that kind, even one that is gone since.
-    fn was_harmed(&self, role: Role) -> bool {
-        self.world.observer.lock().harmed.iter().any(|name| name.starts_with(role.kind()))
-    }
-
-    async fn pause(&mut self, ms: Range<u64>) {
-        sleep(Duration::from_millis(self.random.random_range(ms))).await;
     }
 }

@@ -11,7 +11,7 @@ use rootbook_history::Order;
 use rootbook_io::Clock;
 use rootbook_rpc::Role;
 
-use super::Operator;
+use super::shell::Operator;
 use crate::books::SLOTS;
 use crate::users::prove;
 

@@ -3,9 +3,7 @@
 //! It must succeed in the end, and lose no batch that anybody was told of. That it applies no
 //! rejected batch and signs no second header is checked for every run alike.
 
-use std::collections::BTreeSet;
 use std::fs;
-use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -17,21 +15,12 @@ use rootbook_client::status::status;
 use rootbook_rpc::{Role, State};
 
 use super::backup::BACKUP;
-use super::{Operator, PATIENCE};
+use super::shell::{Operator, PATIENCE};
 use crate::books;
-use crate::machine::now;
+use crate::clock::now;
+use crate::notebook::Remedies;
 use crate::shape::AMPLE_BYTES;
 use crate::users::CALM;
-
-/// The flags that earlier refusals have asked for.
-#[derive(Clone, Default)]
-pub struct Remedies {
-    absent: BTreeSet<String>,
-    gives_last_saved_id: bool,
-    accepts_damaged_log: bool,
-    /// The batches whose rows are given.
-    lost: Option<RangeInclusive<u64>>,
-}
 
 impl Operator<'_> {
     pub(super) async fn restore_if_lost(&mut self) -> Result<()> {

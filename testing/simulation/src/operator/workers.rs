@@ -6,8 +6,8 @@ use anyhow::{Context, Result};
 use rand::Rng;
 use rootbook_rpc::Role;
 
-use super::Operator;
-use crate::world::CLUSTER;
+use super::shell::Operator;
+use crate::process::CLUSTER;
 
 impl Operator<'_> {
     pub(super) async fn split(&mut self) -> Result<()> {

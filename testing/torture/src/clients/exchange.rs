@@ -13,7 +13,7 @@ use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Clients;
+use super::shared::Clients;
 use crate::books;
 
 const PIPELINE: usize = 4;

@@ -2,92 +2,26 @@
 
 mod exchange;
 mod operator;
+mod shared;
 mod users;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use futures::future::{try_join, try_join_all};
-use parking_lot::Mutex;
-use rootbook_admin::Cluster;
-use rootbook_checker::record::{Calm, Event, Members, NodeStatus, Time};
+use rootbook_checker::record::{Calm, Event, Members, Time};
 use rootbook_checker::spec::WINDOW;
 use rootbook_client::status::status;
-use rootbook_io::Tcp;
-use rootbook_rpc::{Peer, Role, Roster, Transport};
-use tokio::sync::watch;
+use rootbook_rpc::{Role, Transport};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::recorder::Recorder;
 use exchange::Exchange;
-
-#[derive(Clone, Copy)]
-pub struct Rates {
-    pub rows: u32,
-    pub period: Duration,
-    pub proofs_a_second: u32,
-}
-
-/// The operator's latest look at the nodes.
-#[derive(Default)]
-pub struct Survey {
-    pub asked_at: Time,
-    pub nodes: Vec<NodeStatus>,
-}
-
-pub struct Clients {
-    pub recorder: Recorder,
-    pub survey: watch::Sender<Survey>,
-    /// The members whose disks a fault has wiped, rolled back or damaged.
-    pub harmed: Mutex<BTreeSet<String>>,
-    rates: Rates,
-    /// No partition cuts this one.
-    transport: Transport,
-    proof_servers: Vec<(String, Peer)>,
-    auditors: usize,
-    /// The newest batch that any of them has heard of.
-    head: AtomicU64,
-    proofs: AtomicU64,
-}
+pub use shared::{Clients, Rates};
 
 impl Clients {
-    pub fn new(cluster: &Cluster, recorder: Recorder, rates: Rates) -> Result<Self> {
-        let authority = std::fs::read_to_string(cluster.path().join("exchange/ca.pem"))?;
-        let connect = |(name, url): (String, String)| {
-            let authority = url.starts_with("https:").then_some(authority.as_str());
-            anyhow::Ok((name, Peer::public(Arc::new(Tcp), &url, authority)?))
-        };
-        Ok(Self {
-            recorder,
-            survey: watch::Sender::default(),
-            harmed: Mutex::default(),
-            rates,
-            transport: cluster.transport()?,
-            proof_servers: cluster.proof_urls()?.into_iter().map(connect).collect::<Result<_>>()?,
-            auditors: cluster.trust()?.auditors.iter().filter(|it| it.last_batch.is_none()).count(),
-            head: AtomicU64::new(0),
-            proofs: AtomicU64::new(0),
-        })
-    }
-
-    pub fn head(&self) -> u64 {
-        self.head.load(Ordering::Relaxed)
-    }
-
-    /// For the operator, who dials every member at its true address.
-    pub fn set_roster(&self, roster: Roster) {
-        self.transport.set_roster(roster);
-    }
-
-    fn hear_of(&self, batch: u64) {
-        self.head.fetch_max(batch, Ordering::Relaxed);
-    }
-
     /// Keeps up the load until `faults` is over, then gives the cluster `recovery` to be whole.
     pub async fn run(
         self: &Arc<Self>,

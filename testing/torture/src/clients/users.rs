@@ -12,7 +12,7 @@ use rootbook_rpc::Peer;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
-use super::Clients;
+use super::shared::Clients;
 
 /// Each user has a connection, and asks about this often.
 const REQUESTS_A_SECOND: u32 = 25;

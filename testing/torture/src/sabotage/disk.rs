@@ -13,7 +13,7 @@ use futures::future::BoxFuture;
 use rootbook_io::{Disk, File};
 use rustix::io::Errno;
 
-use super::Saboteur;
+use super::orders::Saboteur;
 use super::unsynced::{NameChange, Write};
 
 pub struct FaultyDisk {

@@ -1,0 +1,65 @@
+//! All that the operator remembers. Its shell's process ends whenever a command fails or is
+//! interrupted, as a real command's does.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use rootbook_rpc::Role;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Chore {
+    BackUp,
+    LoseLedger,
+    ReplaceDisks(Role),
+    Pin,
+    Unpin,
+    ChangeSigningKey,
+    ChangeCertificates,
+    AddProver,
+    RemoveProver,
+    EnrolAuditor,
+    RevokeAuditor,
+    Split,
+    AddFeedServer(Role),
+    RemoveFeedServer(Role),
+}
+
+#[derive(Default)]
+pub struct Notebook {
+    /// Each run has only some, so that rare sequences come up in some run.
+    pub chores: Vec<Chore>,
+    /// The batch of the last backup that succeeded.
+    pub backed_up: Option<u64>,
+    /// The next backup must start in an empty folder.
+    pub is_backup_outdated: bool,
+    /// The exchange sends no new batch, and only asks what became of those that it sent.
+    pub has_halted_trading: bool,
+    /// There from the loss of the ledger until its restore.
+    pub remedies: Option<Remedies>,
+    /// Granted for ever, and not unpinned since.
+    pub pinned: BTreeSet<u64>,
+    /// Batches for which a proof server has had enough cosignatures.
+    pub cosigned: BTreeSet<u64>,
+    /// A revocation that was begun must be finished.
+    pub revoking: Option<String>,
+    /// A ledger node that has yet to be restarted onto its new workers.
+    pub splitting: Option<String>,
+    /// A feed server whose removal was begun, and must be finished.
+    pub removing: Option<(Role, String)>,
+    /// The feed servers that it has removed, which a roster that was put back may list again.
+    pub removed: BTreeSet<String>,
+    /// Nodes that the operator has started with no data.
+    pub newcomers: BTreeSet<String>,
+    pub restores: u64,
+    pub chores_done: u64,
+}
+
+/// The flags that earlier refusals have asked for.
+#[derive(Clone, Default)]
+pub struct Remedies {
+    pub absent: BTreeSet<String>,
+    pub gives_last_saved_id: bool,
+    pub accepts_damaged_log: bool,
+    /// The batches whose rows are given.
+    pub lost: Option<RangeInclusive<u64>>,
+}

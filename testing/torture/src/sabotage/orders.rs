@@ -1,0 +1,103 @@
+//! How the torture tells a node to misbehave, and the thread in the node that obeys.
+
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Result;
+use fastrand::Rng;
+use parking_lot::Mutex;
+use rustix::process::{Signal, getpid, kill_process};
+use serde::{Deserialize, Serialize};
+
+use super::unsynced::Unsynced;
+
+pub(super) const POLL: Duration = Duration::from_millis(5);
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Orders {
+    pub disk_is_full: bool,
+    /// Each sync takes this much longer, and each write a tenth of it.
+    pub sync_delay_ms: u64,
+    /// The share of reads, writes and syncs that fail.
+    pub failing_percent: u8,
+    pub clock_offset_ms: i64,
+    /// Leave a list of all that is not synced, and die.
+    pub cut_power: bool,
+}
+
+/// The folder, beside a node's `data/`, through which the torture and the node talk.
+pub struct Mailbox(PathBuf);
+
+impl Mailbox {
+    pub fn of(node: &Path) -> Self {
+        Self(node.join("torture"))
+    }
+
+    pub(super) fn orders(&self) -> PathBuf {
+        self.0.join("orders.json")
+    }
+
+    pub(super) fn last_words(&self) -> PathBuf {
+        self.0.join("unsynced")
+    }
+
+    /// Holds the files whose removal is not yet durable.
+    pub(super) fn limbo(&self) -> PathBuf {
+        self.0.join("limbo")
+    }
+
+    pub fn send(&self, orders: Orders) -> Result<()> {
+        fs::create_dir_all(&self.0)?;
+        let draft = self.0.join("orders.draft");
+        fs::write(&draft, serde_json::to_vec(&orders)?)?;
+        Ok(fs::rename(draft, self.orders())?)
+    }
+
+    pub(super) fn receive(&self) -> Result<Orders> {
+        Ok(serde_json::from_slice(&fs::read(self.orders())?)?)
+    }
+
+    /// Once the node has died of a power cut, takes from its disk what it had not synced.
+    pub fn lose_unsynced(&self, data: &Path, random: &mut Rng) -> Result<()> {
+        // It may have ended for another reason, a moment before.
+        let Ok(words) = fs::read(self.last_words()) else { return Ok(()) };
+        fs::remove_file(self.last_words())?;
+        Ok(postcard::from_bytes::<Unsynced>(&words)?.lose(data, random)?)
+    }
+}
+
+pub(super) struct Saboteur {
+    pub(super) orders: Mutex<Orders>,
+    /// Held for the whole of every change to the disk.
+    pub(super) unsynced: Mutex<Unsynced>,
+    pub(super) mailbox: Mailbox,
+}
+
+impl Saboteur {
+    pub(super) fn listen(&self) -> Result<()> {
+        loop {
+            let orders = self.mailbox.receive()?;
+            *self.orders.lock() = orders;
+            if orders.cut_power {
+                // With the lock held, no write or sync can return to its caller any more.
+                let unsynced = self.unsynced.lock();
+                fs::write(self.mailbox.last_words(), postcard::to_stdvec(&*unsynced)?)?;
+                kill_process(getpid(), Signal::KILL)?;
+            }
+            std::thread::sleep(POLL);
+        }
+    }
+
+    pub(super) fn orders(&self) -> Orders {
+        *self.orders.lock()
+    }
+
+    pub(super) fn maybe_fail(&self) -> io::Result<()> {
+        if fastrand::u8(..100) < self.orders().failing_percent {
+            return Err(rustix::io::Errno::IO.into());
+        }
+        Ok(())
+    }
+}
