@@ -25,6 +25,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Splitting a ledger node](split-ledger.md)
 - [Files that a restart would not find](lost-files.md)
 - [A slow leader's disk, and a slow source](slow-disks-and-sources.md)
+- [The highest id](highest-id.md)
 - [Which batch is the newest](newest-batch.md)
 
 ## The engine
@@ -51,6 +52,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Key ranges, joint proofs, and every interface](key-ranges.md)
 - [Proofs a second](proof-speed.md)
 - [Pinned batches and the archive](pinned-batches.md)
+- [An auditor's own history](own-history.md)
 - [The user's page](user-page.md)
 
 ## The exchange
