@@ -48,3 +48,14 @@ It removes one delta from the only feed server, and both faults were older than 
 
 `prove --at` reads one slice of the nearest base and that slice of every delta since, and nothing else that grows with the ledger. At 2 million entries and 50 batches from the base it took 0.14 s.
 The second part grows with the time since midnight: at full load a whole day is 172,800 deltas, and 6.7 GB for one slice.
+
+Measured twice each, in a debug build over loopback, on 32 cores at a load of about 120, with 400,000 entries:
+
+| Each delta | Batches from the base | Time | For each batch | A day, extrapolated |
+|---|---|---|---|---|
+| 4 slices of 780 rows | 10; 1,446 | 0.21 to 0.27 s; 0.74 to 0.92 s | 0.37 to 0.45 ms | 64 to 77 s |
+| 64 slices of one row | 10; 1,859 | 0.12 to 0.15 s; 0.43 to 0.45 s | 0.16 ms | 28 s |
+
+The second row is what a batch costs whatever it holds: a signature, the table of every slice, and a hop to a worker. The first includes part of that.
+So a receipt from late in a day at full load would miss the minute, more so from a cold disk or with a large slice's changes to sort. The floor is 6.7 GB
+to move, 135 million tags to hash and 172,800 signatures. This was not profiled. Pinning more often (`pins.every_ms`) shortens it in proportion, at one pin's disk each.
