@@ -25,7 +25,7 @@ The benchmark's nodes are `rootbook`. Those of `torture` are `rootbook-tools tor
 disk and clock.
 
 A wrong guess: that moving the crates was enough. `nm` still showed 61 symbols of the tests' failing in-memory disk, which
-two commands used as a stand-in for no disk at all.
+two commands used as a stand-in for no disk at all. They now use `NoDisk`, and the test looks for that type too.
 
 ## One workload
 
@@ -37,6 +37,15 @@ one batch type and one source of random numbers, and a short function for each k
 The benchmark's rows did not change. The digests in `tests/frozen.rs` were made by the generator as it was before the move,
 and after 20 batches from one seed, 0.3.0 and this build reached the same root. The fault tests' seeds now give other rows
 than they did, of the same kinds, since they drew on two libraries' generators.
+
+## The benchmark's answers
+
+The benchmark verified proofs with the product's own code. It now calls the checker's rules for proofs, headers, links and
+cosignatures. It still judges each answer as it comes, since a run has too many to record. The time to a cosigned proof
+still includes the product's check of the signatures, as a user's would, and the checker's comes after the clock stops.
+
+At 20,000 proofs a second the generator used 0.60, 0.54 and 0.51 cores before, and 0.59, 0.45 and 0.58 after. Those were
+runs of 8 s in turn, with the same nodes, on a busy machine, so only a large change would have shown.
 
 ## CI in parts
 

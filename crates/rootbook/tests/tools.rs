@@ -30,6 +30,10 @@ fn the_program_that_holds_the_signing_key_links_no_test_tool() {
     for name in ["rootbook_load", "rootbook_torture", "rootbook_conformance"] {
         assert!(in_tools.iter().any(|it| it == name), "the search is blind to {name}");
     }
+    // The symbol of any method of the tests' failing disk.
+    let failing_disk = AhoCorasick::new(["10MemoryDisk"]).unwrap();
+    let has_it = |program| failing_disk.is_match(&fs::read(program).unwrap());
+    assert_eq!([ROOTBOOK, TOOLS].map(has_it), [false, true]);
     let refused = Command::new(ROOTBOOK).args(["tortured-node", "--help"]).output().unwrap();
     assert_eq!(refused.status.code(), Some(64));
 }
