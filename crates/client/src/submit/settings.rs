@@ -4,7 +4,7 @@ use std::time::Duration;
 
 #[derive(Clone, Copy, Debug)]
 pub struct SubmitterSettings {
-    /// How long after a batch's close, or a call's start, the answer is [`Outcome::Unknown`].
+    /// How long after a batch's close, or a call's start, the answer is `Outcome::Unknown`.
     pub patience: Duration,
     /// The longest that a row of an open batch waits for others to travel with.
     pub linger: Duration,
