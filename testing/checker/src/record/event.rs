@@ -235,6 +235,8 @@ pub struct Kept {
     pub batch: u64,
     /// It gave a slice of the delta.
     pub has_delta: bool,
+    /// It lists the delta as its own. A relay also gives those that it can fetch from a ledger node.
+    pub is_listed: bool,
     pub cosignatures: Hex,
 }
 

@@ -203,8 +203,8 @@ impl Id<'_> {
     /// Whether anything that the exchange did can have caused the rejection.
     fn check_cause(&self, reason: &Reason, submit: &Submit) -> Result<()> {
         if submit.way == Way::Library {
-            // A submit that meets a full disk asks for its own outcome. On real machines a slow
-            // call makes the library fence itself, and the record cannot see that.
+            // A submit that meets a full disk asks for its own outcome. Outside the simulator two
+            // writers send one id at once, and the rejection of either may fence the other.
             let was_asked =
                 self.calls.questions.iter().any(|it| it.span.began <= submit.span.ended)
                     || self

@@ -18,7 +18,7 @@ pub fn check(facts: &Facts, findings: &mut Findings) {
     check_signatures(kept.values().copied(), facts, findings);
 
     let (Members { ledgers, relays, .. }, newest) = (facts.members, facts.chain.newest());
-    // A relay can pass on what a ledger node has, so only these show that it holds them itself.
+    // For these, the record does not rest on a relay's word that it holds them itself.
     let gave =
         |node: &String, batch| kept.get(&(node.as_str(), batch)).is_some_and(|it| it.has_delta);
     let dropped = (1..=newest).filter(|&batch| !ledgers.iter().any(|node| gave(node, batch)));
@@ -33,18 +33,14 @@ pub fn check(facts: &Facts, findings: &mut Findings) {
         }
         let must_keep_all = relays.contains(node) && record.setup.takes_copies;
         for batch in 1..=newest {
-            match held(batch) {
-                Some(kept) => {
-                    findings.count(&format!("batches kept by {node}"), 1);
-                    for key in Cosignature::missing(batch, &kept.cosignatures, latest) {
-                        let example = format!("{node}, batch {batch}, by {}", hex::encode(key));
-                        findings.breach(Rule::CosignatureMissing, at, example);
-                    }
-                }
-                None if must_keep_all => {
-                    findings.breach(Rule::HistoryLost, at, format!("{node}, batch {batch}"));
-                }
-                None => {}
+            if must_keep_all && !held(batch).is_some_and(|kept| kept.is_listed) {
+                findings.breach(Rule::HistoryLost, at, format!("{node}, batch {batch}"));
+            }
+            let Some(kept) = held(batch) else { continue };
+            findings.count(&format!("batches kept by {node}"), kept.is_listed.into());
+            for key in Cosignature::missing(batch, &kept.cosignatures, latest) {
+                let detail = format!("{node}, batch {batch}, by {}", hex::encode(key));
+                findings.breach(Rule::CosignatureMissing, at, detail);
             }
         }
     }

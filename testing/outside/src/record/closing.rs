@@ -1,6 +1,6 @@
 //! After the faults: asks each node for all that it should have, until it does or time is up.
 
-use std::{collections::BTreeSet, fs::File, sync::Arc};
+use std::{collections::BTreeSet, fs::File, ops::Range, sync::Arc};
 
 use anyhow::Result;
 use rootbook_checker::record::{Archive, Event, Hex, Kept, Purpose};
@@ -87,7 +87,9 @@ async fn archive(run: Arc<Run>, node: Arc<Server>, auditor_count: usize) {
     for batch in (1..=newest).rev() {
         let kept = loop {
             let kept = kept(&node, batch).await;
-            let is_whole = if batch == newest {
+            let is_whole = if must_keep_all && !kept.is_listed {
+                false
+            } else if batch == newest {
                 latest.clone_from(&kept.cosignatures.0);
                 let signers: BTreeSet<_> = Cosignature::all_in(&latest).map(|it| it.key).collect();
                 kept.has_delta && signers.len() >= auditor_count
@@ -107,7 +109,10 @@ async fn archive(run: Arc<Run>, node: Arc<Server>, auditor_count: usize) {
 
 async fn kept(node: &Server, batch: u64) -> Kept {
     let get = async |path: String| node.get(&path, 2000).await;
+    let listed = get("/v1/deltas".into()).await.unwrap_or_default();
+    let listed: Vec<Range<u64>> = serde_json::from_slice(&listed).unwrap_or_default();
     Kept {
+        is_listed: listed.iter().any(|range| range.contains(&batch)),
         node: node.name.clone(),
         batch,
         cosignatures: Hex(get(format!("/v1/cosignatures/{batch}"))

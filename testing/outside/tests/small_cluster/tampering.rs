@@ -230,6 +230,7 @@ pub fn all() -> Vec<(Rule, Tamper)> {
         (CosignatureMissing, |record| record.kept("relay-2").map(|it| it.cosignatures.0.clear())),
         (CosignatureMissing, |record| record.kept("ledger-1").map(|it| it.cosignatures.0.clear())),
         (HistoryLost, |record| record.kept("relay-2").map(|kept| kept.has_delta = false)),
+        (HistoryLost, |record| record.kept("relay-2").map(|kept| kept.is_listed = false)),
         (NodeHalted, |record| record.node().map(|node| node.state = "halted".into())),
         (NodeHoldsAnotherRoot, |record| record.node().map(|node| node.batch = Some(1))),
         (WrongProof, |record| record.fresh().map(|ask| body(ask)[FIRST_BALANCE_END] ^= 1)),
