@@ -96,6 +96,13 @@ const FALSIFICATIONS: &[(Rule, Falsify)] = &[
         record.saved().answer = Answer::Saved { batch, root };
     }),
     (RejectedBatchApplied, |record| record.saved().answer = Answer::Rejected(reason("fenced"))),
+    (SavedIdCalledRejected, |record| {
+        // A second submit is rejected while the first is under way, and then the first is saved.
+        record.events.setup.is_simulated = true;
+        let Submit { id, span, .. } = *record.saved();
+        let second = record.reject(reason("disk_full"));
+        (second.id, second.span.ended) = (id, span.began + 1);
+    }),
     (UnclosedBatchApplied, |record| record.saved().closed_at = None),
     (UnclosedBatchApplied, |record| record.saved().closed_at = Some(u64::MAX)),
     (WrongRoot, |record| record.saved().id = u32::MAX.into()),

@@ -180,15 +180,19 @@ impl Observer {
 
     /// After a restore to batch `newest`. Later headers were held only by disks that are lost, and
     /// any node that does hold one will halt when it sees the next.
-    pub fn forget_after(&mut self, newest: u64) {
+    pub fn forget_after(&mut self, newest: u64, window: u64) {
         let lost = self.headers.split_off(&(newest + 1));
-        let lost_from = lost.values().map(|&(_, sent_at)| micros(sent_at)).min().unwrap_or(NEVER);
+        let lost_head_at =
+            |at: Time| lost.iter().rfind(|(_, it)| micros(it.1) <= at).map(|it| *it.0);
         self.cosigned.retain(|_, (cosignature, _)| cosignature.batch <= newest);
         let nodes = self.statuses.iter_mut().flat_map(|status| &mut status.nodes);
         nodes.filter(|node| node.batch > Some(newest)).for_each(|node| node.root = None);
         self.asks.retain(|ask| match ask.reply {
-            // Its window may have ended at a header that is now forgotten.
-            Reply::Refused(410, _) => ask.span.ended < lost_from,
+            // A refusal that was right for a header that is now forgotten would look wrong.
+            Reply::Refused(410, _) => {
+                let head = lost_head_at(ask.span.ended);
+                !ask.batch.zip(head).is_some_and(|(batch, head)| batch + window <= head)
+            }
             _ => ask.reply.position().is_none_or(|position| position.batch <= newest),
         });
     }

@@ -114,7 +114,9 @@ impl Books {
     /// the popular ones.
     pub fn asset_number(&self, slot: Slot) -> usize {
         if self.new_assets && u64::from(slot) >= self.genesis_slots() {
-            return (GENESIS_ASSETS + slot % NEW_ASSETS) as usize;
+            // Few enough that one batch can bring in the same asset through several slices.
+            let count = (self.room / 4).clamp(SLOTS_AN_ACCOUNT.into(), NEW_ASSETS.into()) as u32;
+            return (GENESIS_ASSETS + slot % count) as usize;
         }
         let mut random = Random::new(self.seed, Purpose::Assets, slot.into());
         let choices = 1 + random.below((GENESIS_ASSETS / SLOTS_AN_ACCOUNT).into());

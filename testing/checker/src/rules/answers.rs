@@ -68,7 +68,7 @@ impl Id<'_> {
         // Among concurrent submits, one that was ended may still hear that its twin was saved.
         let is_ended =
             || submit.way != Way::Library && self.calls.is_ended(submit, at, self.facts.record);
-        let is_repeat = self.was_saved(submit.span, submit.knew);
+        let is_repeat = self.was_saved(submit.span, submit.knew) || self.follows_saved(submit);
         let rule = match &submit.answer {
             Answer::Saved { .. } if submit.closed_at.is_none() => Rule::UnclosedBatchApplied,
             Answer::Saved { .. } if !self.has_saved_rows(submit) => Rule::SavedWithOtherRows,
@@ -99,6 +99,20 @@ impl Id<'_> {
 
     fn was_saved(&self, span: Span, knew: u64) -> bool {
         self.header.is_some_and(|header| self.must_have(header.batch, span, knew))
+    }
+
+    /// Whether an earlier submit of the id was ever called saved, even after this one was rejected.
+    /// Only the simulator's exchange waits for an id's outcome before it closes that id again.
+    fn follows_saved(&self, submit: &Submit) -> bool {
+        let record = self.facts.record;
+        let is_earlier = |call: u64| call < submit.call;
+        let told = self.calls.submits.iter().filter(|it| is_earlier(it.call)).map(|it| &it.answer);
+        let asked = self.calls.questions.iter().filter(|it| it.about.is_some_and(is_earlier));
+        let binds = |answer: &Answer| {
+            matches!(*answer, Answer::Saved { batch, .. }
+                if record.disk_losses.is_empty() || self.must_have(batch, submit.span, submit.knew))
+        };
+        record.setup.is_simulated && told.chain(asked.map(|it| &it.answer)).any(binds)
     }
 
     /// Two batches are the same if they are of one kind, and have the same net for each entry.

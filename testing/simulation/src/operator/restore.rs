@@ -148,7 +148,7 @@ impl Operator<'_> {
         let loses_saved =
             observer.submits.iter().flat_map(|submit| observer.answers(submit)).any(is_lost);
         let loses_cosigned = observer.cosigned.values().any(|(it, _)| it.batch > newest);
-        observer.forget_after(newest);
+        observer.forget_after(newest, self.world.shape.window);
         drop(observer);
         self.require(Rule::WrongRestore, !loses_saved, || {
             format!("a restore to batch {newest} lost a saved one")
