@@ -18,8 +18,8 @@ So a newer mounted roster wins, and so does a rival, which is how an operator ov
 ## Limits
 
 - A node that loses its volume starts on the mounted roster, until it fetches a later one.
-- `genesis.json` stays, so nothing stops `genesis` from running again on a lost volume. That gives
-  the node a very old disk. Starting it on the empty volume is the right step.
+- `genesis.json` stays, so `genesis` could run again on a lost volume, and give the node a very old disk.
+  It refuses if any server in reach has a later batch, and cannot know if none is in reach.
 - `restore` and `up` work on a writable cluster folder, and have no `--data`.
 
 # The exchange's library without the servers

@@ -160,3 +160,18 @@ records 1, beside crowds 3, after a fold 11, after a resize or discard 9; anothe
 
 Reading found no wrong answer in `prove --at`, whose receipt is verified before it is printed, and no other way round an unvouched head. Pins are served to
 followers before anybody has vouched, but a pin counts only if it matches a header from the feed, which is refused until then.
+
+## The merged checker, the table of routes, and `--data`
+
+| Finding | Shown by | Fix |
+|---|---|---|
+| With `--data`, `genesis` worked again on a lost volume. Most such disks date from before any follower, and wait for none. | Real processes: it succeeded while the ledger was at batch 1. | It first asks every server, and refuses if one has a later batch. With none in reach it still works, so remove `genesis.json` from the mounted files. |
+| The manual said to copy the first `data/` to the volume. One start without `--data` would run from the copy left behind, and a restored `data/` would be passed over. | Reading. | A node refuses `--data` while its own `data/` holds anything. |
+| The simulator no longer failed a submit that was rejected while an earlier one of its id went on to be saved. | Reading the old rules one by one. | The rule is back. |
+| Each new asset in the simulator had one entry, so no batch brought one in from two slices. Before, twelve accounts shared each. | Reading. | Accounts share them again. |
+| A restore dropped the simulator's last "too old" answers unjudged. | Reading. | They are judged. |
+
+A client of 0.3.0 cannot parse `id_too_high`. It takes only an absurd id to get one.
+
+Reading found no route that is open to more callers than before, no deadline that `Retry` moved, and no wrong answer from an auditor's own history.
+A comparison of every serialised type's field names, and of every one-word string, found no rename in anything that 0.3.0 stored, sent or was configured by.

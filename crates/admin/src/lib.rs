@@ -39,7 +39,7 @@ pub use check::{Checked, Damage, check};
 pub use cluster::Cluster;
 pub use folder::{read_secret, read_trust};
 pub use founding::follower_genesis::FollowerGenesis;
-pub use founding::genesis::make_genesis;
+pub use founding::genesis::{make_genesis, require_new_ledger};
 pub use founding::init::{Founded, init, init_on, init_with};
 pub use founding::plan::Plan;
 pub use heads::{Compared, Heads};

@@ -10,7 +10,7 @@ use rootbook_books::{Dump, Error, Loading, Sorted};
 use rootbook_io::{Disk, OsDisk};
 use rootbook_ledger::Genesis;
 use rootbook_protocol::{
-    AssetList, BatchId, LedgerId, Root, Secret, SliceRange, SliceSummary, Slicing,
+    AssetList, BatchId, BatchNumber, LedgerId, Root, Secret, SliceRange, SliceSummary, Slicing,
 };
 use rootbook_protocol::{Subtree, Totals};
 use rootbook_replica::GenesisSlice;
@@ -22,6 +22,7 @@ use crate::config::Config;
 use crate::files::{self, DraftFolder, Readers};
 use crate::folder::Folder;
 use crate::summary::{Commitment, Summary, SummedSlice};
+use crate::{RealPlatform, membership};
 
 const PENDING: &str = "genesis.json";
 /// In the data folder of a node that gave up its genesis, and cannot remove [`PENDING`].
@@ -96,11 +97,36 @@ fn end_pending(folder: &Folder) -> Result<()> {
 /// Most disks of a new cluster must be made by genesis, or the nodes wait for an operator as they start.
 async fn is_founded(transport: &Transport) -> bool {
     let peers = transport.peers(Role::Ledger);
+    let batches = batches_of(&peers).await;
+    batches.iter().any(|&batch| batch > 0) || batches.len() > peers.len().div_ceil(2)
+}
+
+/// The newest batch of each that answers, and has one.
+async fn batches_of(peers: &[Peer]) -> Vec<BatchNumber> {
     let ask =
         |peer: &Peer| peer.get(Route::Status.path()).timeout(ANSWER_PATIENCE).json::<NodeStatus>();
     let answers = join_all(peers.iter().map(ask)).await;
-    let batches: Vec<_> = answers.into_iter().flatten().filter_map(|peer| peer.batch).collect();
-    batches.iter().any(|&batch| batch > 0) || batches.len() > peers.len().div_ceil(2)
+    answers.into_iter().flatten().filter_map(|peer| peer.batch).collect()
+}
+
+/// Fails if any server in reach has a batch after genesis.
+///
+/// A read-only folder keeps its `genesis.json`, so [`make_genesis`] would work again on a new volume.
+/// That makes a disk from before there were followers, and most such disks wait for none.
+pub async fn require_new_ledger(node: &Path, data: &Path) -> Result<()> {
+    let folder = Folder::at(node.to_owned()).with_data(Some(data));
+    if !is_pending(&folder)? {
+        return Ok(());
+    }
+    let transport = folder.transport(&RealPlatform, &Config::read(&folder)?.name)?;
+    let newest = batches_of(&membership::servers(&transport)).await.into_iter().max();
+    match newest.filter(|&batch| batch > 0) {
+        Some(batch) => bail!(
+            "the ledger already has batch {batch}: start this node on its empty volume, or run \
+             `rootbook restore` if most ledger nodes have lost theirs"
+        ),
+        None => Ok(()),
+    }
 }
 
 /// Makes the `data/` folder that `init --no-data` left out, from the same books. A worker gets

@@ -19,7 +19,7 @@ use crate::node::retention::Retention;
 use crate::node::roles::Prepared;
 use crate::node::systemd;
 use crate::node::vitals;
-use crate::{Platform, RealPlatform, membership};
+use crate::{Platform, RealPlatform, files, membership};
 
 /// All that a node has promised is on disk already, so a slow stop is simply cut short.
 const STOP_LIMIT: Duration = Duration::from_secs(5);
@@ -48,6 +48,9 @@ impl Node {
             path.display(),
             folder::CONFIG
         );
+        if let Some(data) = data {
+            require_one_data_folder(&folder.file(folder::DATA), data)?;
+        }
         let (config, retention) = Config::read_to_run(&folder)?;
         Ok(Self {
             config,
@@ -193,4 +196,15 @@ impl Node {
             None => transport,
         })
     }
+}
+/// A start without `--data` would run from a copy that was left in `own`, which may be so old that
+/// it waits for no follower. And what `restore` has put there would be passed over.
+fn require_one_data_folder(own: &Path, data: &Path) -> Result<()> {
+    ensure!(
+        files::is_free(own)? || data.canonicalize().ok() == Some(own.canonicalize()?),
+        "this node has two data folders, {} and {}: keep the newer at the second path, and remove the first",
+        own.display(),
+        data.display()
+    );
+    Ok(())
 }

@@ -96,6 +96,9 @@ impl Genesis {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let input = self.notation.open(&self.file)?;
         let secret = self.secret_file.as_deref().map(read_secret).transpose()?;
+        if let Some(data) = self.data.path() {
+            rootbook_admin::require_new_ledger(&self.node, data).await?;
+        }
         let make = move |loading| {
             rootbook_admin::make_genesis(
                 &self.node,

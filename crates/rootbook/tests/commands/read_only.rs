@@ -101,8 +101,22 @@ fn genesis_goes_on_the_volume_and_a_node_whose_volume_is_lost_copies_its_peers()
 
     running.pop().unwrap().stop(Signal::KILL);
     fs::remove_dir_all(shell.path("volumes/ledger-3")).unwrap();
+    shell
+        .run("genesis keys/ledger-3 books.csv --data volumes/ledger-3")
+        .fails_with("already has batch 1");
     let _again = start(&shell, "ledger-3");
     shell.submit(2, "kim,BTC,1").json(0);
     shell.wait_for_node("ledger-3", "ready", Some(2));
     assert_eq!(stamps(&shell.path("keys")), before);
+}
+
+/// One start without `--data` would run from the copy that was left behind, as a new ledger.
+#[test]
+fn a_node_does_not_start_on_a_volume_while_its_own_folder_holds_data_too() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
+    fs::create_dir(shell.path("volume")).unwrap();
+    shell.run("node c/ledger-1 --data volume").fails_with("two data folders");
+
+    let _on_its_own = shell.start("node c/ledger-1 --data c/ledger-1/./data");
+    shell.submit(1, "kim,BTC,1").json(0);
 }
