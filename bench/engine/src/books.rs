@@ -13,7 +13,9 @@ use rootbook_feed::Archive;
 use rootbook_hash::Lanes;
 use rootbook_io::{Host, Workers};
 use rootbook_model::{LEDGER, Model, SECRET};
-use rootbook_protocol::{Amount, Asset, AssetIndex, AssetList, OpenRecord, Path, Slicing};
+use rootbook_protocol::{
+    Amount, Asset, AssetIndex, AssetList, BatchNumber, OpenRecord, Path, Slicing,
+};
 use rootbook_replica::GenesisSlice;
 use rootbook_submit::{ChunkBuilder, Kind, Row, RowsChunk, Sign};
 
@@ -96,7 +98,7 @@ impl Books {
             let mut writer =
                 GenesisSlice::create(&*host.disk, SLICING, slice, self.assets.clone())?;
             records.chunks(4096).try_for_each(|records| writer.push(records))?;
-            writer.finish(&SECRET.blinder(&LEDGER, 0, slice))
+            writer.finish(&SECRET.blinder(&LEDGER, BatchNumber::GENESIS, slice))
         });
         let assets = AssetList::clone(&self.assets);
         let mut draft = Model { assets: assets.clone(), ..Model::new(SLICING.into()) }.commit(&[]);

@@ -62,10 +62,11 @@ impl Ledger {
         // Only the deltas that a restart needs are kept.
         let kept = ArchiveSettings { keep_bytes: 1 << 28, ..Default::default() };
         let archive = runtime.block_on(Archive::open(&host, kept))?;
-        archive.set_floor(0);
+        archive.set_floor(BatchNumber::GENESIS);
         let writer = archive.clone();
         runtime.spawn(async move { writer.run(CancellationToken::new()).await });
-        let (node, newest) = runtime.block_on(Node::start(&host, &settings, &archive, 0))?;
+        let (node, newest) =
+            runtime.block_on(Node::start(&host, &settings, &archive, BatchNumber::GENESIS))?;
         Ok(Self {
             runtime,
             host,
@@ -142,7 +143,7 @@ impl Subject for Ledger {
         let published = self.node().replica.blocking_lock().publish(signed).published().clone();
         let delta = rootbook_feed::Batch::whole(published, staged.assets, staged.open);
         self.runtime.block_on(self.archive.append(delta))?;
-        self.archive.set_floor(self.node().reader.oldest_segment().unwrap_or(0));
+        self.archive.set_floor(self.node().reader.oldest_segment().unwrap_or(BatchNumber::GENESIS));
         self.newest = signed;
         Ok(Timing { first_stage, root, durable: None })
     }
@@ -166,7 +167,8 @@ impl Subject for Ledger {
         State {
             root,
             entries: self.books.entries(),
-            replay_batches: batch - self.node().reader.oldest_segment().unwrap_or(0),
+            replay_batches: batch
+                - self.node().reader.oldest_segment().unwrap_or(BatchNumber::GENESIS),
             disk_bytes: folder_bytes(&self.segments),
         }
     }
@@ -210,11 +212,11 @@ impl Node {
         let mut replica = Replica::new(own_host, settings.clone());
         let shutdown = CancellationToken::new();
         // A segment must not pass the deltas that are durable.
-        let (limit, compaction_limit) = watch::channel(0);
+        let (limit, compaction_limit) = watch::channel(BatchNumber::GENESIS);
         let mut durable = archive.durable();
         tokio::spawn(shutdown.clone().run_until_cancelled_owned(async move {
             loop {
-                limit.send_replace(durable.borrow_and_update().unwrap_or(0));
+                limit.send_replace(durable.borrow_and_update().unwrap_or(BatchNumber::GENESIS));
                 if durable.changed().await.is_err() {
                     break;
                 }
@@ -235,7 +237,7 @@ fn read_chunk(chunk: &RowsChunk, tagger: &mut Tagger<'_>) -> Result<(), Malforme
 }
 
 fn header_after(previous: &Header, staged: &Staged) -> Header {
-    let id = previous.id + 1;
+    let id = previous.id.next();
     Header {
         batch: staged.batch,
         id,

@@ -52,9 +52,9 @@ fn prove_until(
         for ((path, record), draw) in wanted.into_iter().zip(draws) {
             let start = Instant::now();
             let window = reader.window().context("the replica shows no batch")?;
-            let age = scramble(!draw) % (window.end() - window.start() + 1);
+            let age = scramble(!draw) % (*window.end() - *window.start() + 1);
             // The oldest root may leave the window at any moment.
-            let pinned = match reader.pin(window.end() - age) {
+            let pinned = match reader.pin(*window.end() - age) {
                 Err(PinError::TooOld { .. }) => continue,
                 pinned => pinned?,
             };

@@ -112,7 +112,7 @@ impl<R: FromUpdate> Rootbook<R> {
                 keyed.extend(paths.zip(entries).map(|(path, &entry)| path | u128::from(entry)));
             }
             keyed.sort_unstable();
-            let mut loader = store.load(slice, 0)?;
+            let mut loader = store.load(slice, BatchNumber::GENESIS)?;
             for run in keyed.chunks(4096) {
                 loader.push(&run.iter().map(|&key| record(key as u32)).collect::<Vec<_>>())?;
             }
@@ -222,7 +222,8 @@ impl<R: FromUpdate> Rootbook<R> {
 
     /// How many batches a restart would replay for the slice that is furthest behind.
     pub fn replay_batches(&self) -> u64 {
-        self.slices[0].batch() - self.readers.iter().map(Reader::segment_batch).min().unwrap_or(0)
+        self.slices[0].batch()
+            - self.readers.iter().map(Reader::segment_batch).min().unwrap_or(BatchNumber::GENESIS)
     }
 }
 

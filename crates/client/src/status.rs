@@ -82,7 +82,7 @@ pub async fn status(transport: &Transport) -> ClusterStatus {
 
 /// A node knows only of the batches that have reached it, so its own word on its lag falls short.
 fn note_lag(node: &mut NodeStatus, newest: Option<BatchNumber>) {
-    let lag = newest.zip(node.batch).map_or(0, |(newest, own)| newest.saturating_sub(own));
+    let lag = newest.zip(node.batch).map_or(0, |(newest, own)| newest.saturating_since(own));
     let is_behind = match node.state {
         // A proof server asks the ledger whether it is stale, and tells its users the same.
         State::Ready => lag > READY_WITHIN_BATCHES && node.role != Role::Prover,
@@ -160,8 +160,12 @@ mod tests {
             (BlindAuditor, 76, (Halted, Some("a fork")), (Halted, Some("a fork"))),
         ] {
             let (batch, detail) = (Some(batch), said.1.map(String::from));
-            let mut node = NodeStatus { batch, detail, ..NodeStatus::new("node", role, said.0) };
-            note_lag(&mut node, Some(800));
+            let mut node = NodeStatus {
+                batch: batch.map(BatchNumber),
+                detail,
+                ..NodeStatus::new("node", role, said.0)
+            };
+            note_lag(&mut node, Some(BatchNumber(800)));
             assert_eq!((node.state, node.detail.as_deref()), shown);
         }
     }

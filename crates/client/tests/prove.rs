@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use rootbook_client::prove::{FetchError, ProofClient, ProofServer, ProveError, Proven};
 use rootbook_io::Tcp;
-use rootbook_protocol::{BatchNumber, *};
+use rootbook_protocol::{BatchId, BatchNumber, *};
 use rootbook_rpc::{Exposure, Limits, PublicServer, Refusal, Request, query, read_body, reply};
 use tokio_util::sync::CancellationToken;
 
 const LEDGER: LedgerId = LedgerId([1; 32]);
 const SECRET: Secret = Secret([2; 32]);
-const BATCH: BatchNumber = 7;
+const BATCH: BatchNumber = BatchNumber(7);
 
 fn key(seed: u8) -> SigningKey {
     SigningKey::from_seed([seed; 32])
@@ -112,7 +112,7 @@ impl Mock {
         let header = Header {
             ledger: LEDGER,
             batch: BATCH,
-            id: BATCH,
+            id: BatchId(BATCH.0),
             time_ms: 0,
             previous: HeaderHash::ZERO,
             pre_root: Root::ZERO,
@@ -125,8 +125,15 @@ impl Mock {
             key_id: ledger_key.public().id(),
             next_key: ledger_key.public(),
         };
-        let cosign =
-            |seed| Cosignature::new(&header, form_of(seed), header.slicing.all(), 0, &key(seed));
+        let cosign = |seed| {
+            Cosignature::new(
+                &header,
+                form_of(seed),
+                header.slicing.all(),
+                BatchNumber(0),
+                &key(seed),
+            )
+        };
         let cosignatures = (1..=cosigners).map(cosign).collect();
         Attested { header: header.sign(&ledger_key), handovers: Vec::new(), cosignatures }
     }
@@ -222,6 +229,6 @@ async fn a_lie_is_never_a_receipt() {
 async fn a_batch_that_is_too_old_is_not_waited_for() {
     let client = client(&[Mock { refusal: Some(Refusal::gone), ..HONEST }]).await;
     let forever = client.with_patience(Duration::from_secs(86_400));
-    let error = prove(forever, "BTC", Some(1)).await;
+    let error = prove(forever, "BTC", Some(BatchNumber(1))).await;
     assert!(matches!(error, Err(ProveError::Fetch { error: FetchError::TooOld(_), .. })));
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use rootbook_client::status::status;
 use rootbook_io::Tcp;
+use rootbook_protocol::{BatchId, BatchNumber};
 use rootbook_rpc::{Member, NodeStatus, Request, Role, Roster, State, Transport, reply};
 use serde_json::json;
 use tokio::net::TcpListener;
@@ -39,9 +40,9 @@ async fn every_node_is_listed_whatever_became_of_it() {
     let answer = |_, request: Request| async move {
         let own = NodeStatus::new("ledger-1", Role::Ledger, State::Ready);
         let own = NodeStatus {
-            batch: Some(9),
+            batch: Some(BatchNumber(9)),
             root: Some("ab".into()),
-            id: Some(90),
+            id: Some(BatchId(90)),
             leader: true,
             ..own
         };

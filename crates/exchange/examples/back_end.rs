@@ -5,7 +5,6 @@
 
 use anyhow::{Context, Result, bail};
 use rootbook_exchange::{Batch, Changes, Exchange, Outcome};
-use rootbook_protocol::BatchId;
 
 #[tokio::main]
 async fn main() -> Result<()> {
@@ -15,7 +14,7 @@ async fn main() -> Result<()> {
     Ok(())
 }
 
-pub async fn pay(exchange: &Exchange, id: BatchId, after: BatchId) -> Result<String> {
+pub async fn pay(exchange: &Exchange, id: u64, after: u64) -> Result<String> {
     let (payer, payee, btc) = ("1001".parse()?, "1002".parse()?, "BTC".parse()?);
     let mut changes = Changes::new();
     changes.debit(&payer, btc, "0.25".parse()?);

@@ -95,8 +95,8 @@ impl Exchange {
     }
 
     /// Says for certain what became of `id`, after ending every submit of it that is under way.
-    pub async fn outcome(&self, id: BatchId) -> Outcome {
-        self.noted(self.submitter().outcome(id).await).await
+    pub async fn outcome(&self, id: u64) -> Outcome {
+        self.noted(self.submitter().outcome(BatchId(id)).await).await
     }
 
     /// Reads the secret and the certifying key. Get a new one after `signing-key retire --stolen`.

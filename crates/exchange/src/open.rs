@@ -22,17 +22,17 @@ pub struct OpenBatch<K = Kind> {
 impl Exchange {
     /// Opens batch `id` for credits and debits. It is saved only if `after` is then the last saved
     /// id. The batch before it need not be decided yet.
-    pub fn open_changes(&self, id: BatchId, after: Option<BatchId>) -> OpenBatch<Changes> {
+    pub fn open_changes(&self, id: u64, after: Option<u64>) -> OpenBatch<Changes> {
         OpenBatch::new(self, Instant::now(), id, after, Kind::Changes)
     }
 
     /// Like [`Self::open_changes`], for new balances.
-    pub fn open_balances(&self, id: BatchId, after: Option<BatchId>) -> OpenBatch<Balances> {
+    pub fn open_balances(&self, id: u64, after: Option<u64>) -> OpenBatch<Balances> {
         OpenBatch::new(self, Instant::now(), id, after, Kind::Balances)
     }
 
     /// Like [`Self::open_changes`], for rows of either kind that are still to be checked.
-    pub fn open_batch(&self, id: BatchId, after: Option<BatchId>, kind: Kind) -> OpenBatch {
+    pub fn open_batch(&self, id: u64, after: Option<u64>, kind: Kind) -> OpenBatch {
         OpenBatch::new(self, Instant::now(), id, after, kind)
     }
 
@@ -41,8 +41,8 @@ impl Exchange {
     pub fn open_batch_since(
         &self,
         began: Instant,
-        id: BatchId,
-        after: Option<BatchId>,
+        id: u64,
+        after: Option<u64>,
         kind: Kind,
     ) -> OpenBatch {
         OpenBatch::new(self, began, id, after, kind)
@@ -50,14 +50,9 @@ impl Exchange {
 }
 
 impl<K> OpenBatch<K> {
-    fn new(
-        exchange: &Exchange,
-        began: Instant,
-        id: BatchId,
-        after: Option<BatchId>,
-        kind: Kind,
-    ) -> Self {
-        let batch = exchange.submitter().open_batch_since(began, id, after, kind);
+    fn new(exchange: &Exchange, began: Instant, id: u64, after: Option<u64>, kind: Kind) -> Self {
+        let batch =
+            exchange.submitter().open_batch_since(began, BatchId(id), after.map(BatchId), kind);
         Self { exchange: exchange.clone(), batch, kind: PhantomData }
     }
 

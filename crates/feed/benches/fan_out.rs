@@ -20,7 +20,7 @@ use futures::{FutureExt, TryStreamExt};
 use http_body_util::BodyExt;
 use rootbook_feed::*;
 use rootbook_io::{Host, Tcp};
-use rootbook_protocol::{Form, Trust};
+use rootbook_protocol::{BatchNumber, Form, Trust};
 use rootbook_rpc::{Authority, Body, Member, NodeKey, Refusal, Role, Roster, Transport};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
@@ -46,7 +46,7 @@ fn main() -> Result<()> {
 
     let folder = tempfile::tempdir()?;
     let nodes = make_nodes(folder.path(), relays, auditors, number(3, 24_000))?;
-    let chain = Chain::sized(batches as u64, 6, 50_000 / 64);
+    let chain = Chain::sized(BatchNumber(batches as u64), 6, 50_000 / 64);
     let trust = watch::channel(Arc::new(Trust::new(LEDGER, key(0).public(), Vec::new()))).1;
     let sent_bytes = Arc::new(AtomicUsize::new(0));
 
@@ -62,7 +62,7 @@ fn main() -> Result<()> {
         let form = if *role == Role::OpenAuditor { Form::Open } else { Form::Blind };
         let client =
             FeedClient::new(&host, transport, trust, Sources::FeedServers, Default::default());
-        let genesis = chain.signed(0);
+        let genesis = chain.signed(BatchNumber::GENESIS);
         arrivals.push(runtime.spawn(async move {
             let (mut follower, mut times) = (client.follow(genesis, form, None), Vec::new());
             while times.len() < batches {

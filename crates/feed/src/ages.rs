@@ -26,7 +26,7 @@ impl Ages {
     pub fn reach(&self, stage: &str, header: &Header) {
         if header.time_ms >= self.started_ms {
             let age_ms = self.clock.unix_ms().saturating_sub(header.time_ms);
-            tracing::debug!(stage, batch = header.batch, age_ms, "reached");
+            tracing::debug!(stage, batch = header.batch.0, age_ms, "reached");
             self.stages.of([stage]).observe(age_ms as f64 / 1e3);
         }
     }

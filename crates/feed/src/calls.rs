@@ -107,7 +107,8 @@ pub async fn uncosigned(
     let path = Route::Uncosigned.with(&[&form, &auditor]);
     let path = format!("{path}?slices={slices}&from={from}&to={to}");
     let bytes = server.get(&path).timeout(TIMEOUT).bytes(MAX_GAPS * 16).await?;
-    let numbers = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_be_bytes));
+    let numbers =
+        Vec::from_iter(bytes.as_chunks().0.iter().copied().map(BatchNumber::from_be_bytes));
     Ok(numbers.as_chunks().0.iter().map(|&[first, last]| first..=last).collect())
 }
 

@@ -23,7 +23,7 @@ pub(crate) fn head_frame(batch: BatchNumber) -> [Bytes; 2] {
 }
 
 pub(crate) fn head_in(payload: &[u8]) -> Result<BatchNumber, CallError> {
-    payload.try_into().map(u64::from_be_bytes).map_err(malformed)
+    payload.try_into().map(BatchNumber::from_be_bytes).map_err(malformed)
 }
 
 pub(crate) struct Frames {

@@ -155,7 +155,7 @@ impl Relay {
     async fn join(&self) -> Result<SignedHeader, Interruption> {
         let head = self.ledgers.head().await?;
         self.archive.append(self.ledgers.batch(head.batch(), Form::Open, None).await?).await?;
-        tracing::info!(batch = head.batch(), "joined the feed");
+        tracing::info!(batch = head.batch().0, "joined the feed");
         Ok(head.signed)
     }
 
@@ -251,7 +251,8 @@ impl Relay {
 
     fn status(&self) -> NodeStatus {
         let head = self.archive.head().map(|head| head.signed.header);
-        let heard = self.ledgers.newest_seen().map_or(0, |signed| signed.header.batch);
+        let heard =
+            self.ledgers.newest_seen().map_or(BatchNumber::GENESIS, |signed| signed.header.batch);
         let (state, detail) = match (self.upstream.lock().clone(), head) {
             (Upstream::Halted, _) => {
                 (State::Halted, "the ledger signed a contradiction: see data/evidence".into())

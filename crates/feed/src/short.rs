@@ -185,7 +185,7 @@ mod tests {
     #[test]
     fn a_short_slice_expands_to_its_records_and_no_part_of_it_decodes() {
         let records = [record(1, 0), record(2, 7), record(3, 1 << 70), record(4, u128::MAX)];
-        let plain = encode_slice(5, 1, Blinder([9; 32]), records.into_iter());
+        let plain = encode_slice(BatchNumber(5), 1, Blinder([9; 32]), records.into_iter());
         let inserts = Inserts::of([false, true, false, false].into_iter());
         let short = shorten::<OpenRecord>(&plain, &inserts).unwrap();
         assert_eq!(short.len(), plain.len() - 4 * 50 + 9 + 51 + 18 + 25);
@@ -206,8 +206,8 @@ mod tests {
     #[test]
     fn the_oldest_inserts_are_forgotten_first() {
         let (mut recent, slices) = (RecentInserts::default(), [Inserts(vec![0; 10 << 20].into())]);
-        [1, 2, 2, 3, 4].into_iter().for_each(|batch| recent.add(batch, &slices));
-        assert_eq!([1, 2, 3, 4].map(|batch| recent.of(batch).len()), [0, 1, 1, 1]);
+        [1, 2, 2, 3, 4].into_iter().for_each(|batch| recent.add(BatchNumber(batch), &slices));
+        assert_eq!([1, 2, 3, 4].map(|batch| recent.of(BatchNumber(batch)).len()), [0, 1, 1, 1]);
     }
 
     #[test]

@@ -29,7 +29,7 @@ impl Past {
                 Ok(Some(theirs)) => runs.extend(theirs),
                 // A feed server of release 0.3.0 cannot list them, so the first delta has to speak
                 // for all.
-                Ok(None) => runs.push(0..u64::MAX),
+                Ok(None) => runs.push(BatchNumber::GENESIS..BatchNumber::MAX),
                 Err(_) => is_anyone_silent = true,
             }
         }
@@ -80,10 +80,16 @@ mod tests {
 
     #[test]
     fn one_feed_server_fills_the_gap_of_another_and_only_a_gap_in_all_stops_a_replay() {
-        let runs = [0..4, 2..3, 4..7, 8..10];
-        assert!(leads_on(&runs, 0, 6) && leads_on(&runs, 7, BatchNumber::MAX));
+        let runs =
+            [0..4, 2..3, 4..7, 8..10].map(|run| BatchNumber(run.start)..BatchNumber(run.end));
         assert!(
-            !leads_on(&runs, 0, 7) && !leads_on(&runs, 6, BatchNumber::MAX) && !leads_on(&[], 0, 1)
+            leads_on(&runs, BatchNumber(0), BatchNumber(6))
+                && leads_on(&runs, BatchNumber(7), BatchNumber::MAX)
+        );
+        assert!(
+            !leads_on(&runs, BatchNumber(0), BatchNumber(7))
+                && !leads_on(&runs, BatchNumber(6), BatchNumber::MAX)
+                && !leads_on(&[], BatchNumber(0), BatchNumber(1))
         );
     }
 }

@@ -140,10 +140,11 @@ impl Catalog {
     /// The oldest pin of which this has a slice, or enough cosignatures, and none of `others` has.
     pub fn only_copy(&self, others: &[&Self]) -> Option<BatchNumber> {
         let has_genesis = |other: &Self, slice| {
-            other.genesis.contains(&slice) || other.pin(0).is_some_and(|pin| pin.holds(slice))
+            other.genesis.contains(&slice)
+                || other.pin(BatchNumber::GENESIS).is_some_and(|pin| pin.holds(slice))
         };
         if self.genesis.iter().any(|&slice| !others.iter().any(|it| has_genesis(it, slice))) {
-            return Some(0);
+            return Some(BatchNumber::GENESIS);
         }
         let is_only_here = |pin: &&Listed| {
             let copies = || others.iter().filter_map(|catalog| catalog.pin(pin.batch));

@@ -86,7 +86,12 @@ impl Past {
         Ok(match status(&self.transport).await.batch {
             Some(batch) => self.header(batch).await?.header,
             // A halted node has no position, but may still serve its archive.
-            None => *self.feed.head().await.map_err(|error| PastError::of(0, error))?.header(),
+            None => *self
+                .feed
+                .head()
+                .await
+                .map_err(|error| PastError::of(BatchNumber::GENESIS, error))?
+                .header(),
         })
     }
 
@@ -104,7 +109,7 @@ impl Past {
         if last.id < id {
             last = self.newest_of_ledger().await?;
         }
-        let found = self.last_where(0, last, |header| header.id <= id).await?;
+        let found = self.last_where(BatchNumber::GENESIS, last, |header| header.id <= id).await?;
         let found = found.filter(|header| header.id == id);
         found.ok_or_else(|| PastError::NoSuchBatch(format!("has the id {id}")))
     }
@@ -129,7 +134,7 @@ impl Past {
                 break;
             }
         }
-        let found = self.last_where(0, newest, is_before).await?;
+        let found = self.last_where(BatchNumber::GENESIS, newest, is_before).await?;
         let found =
             found.ok_or_else(|| PastError::NoSuchBatch("closed before that time".into()))?;
         // Only the next header's time shows that it came too late, so that must be a possible one.

@@ -79,7 +79,9 @@ impl Recorder {
         );
         let head = archive.watch_head();
         let oldest_wanted = move || {
-            head.borrow().as_ref().map_or(0, |it| it.batch().saturating_sub(PROVABLE_ROOTS))
+            head.borrow()
+                .as_ref()
+                .map_or(BatchNumber::GENESIS, |it| it.batch().saturating_sub(PROVABLE_ROOTS))
         };
         let (written, ..) = tokio::join!(
             async {
@@ -143,8 +145,10 @@ impl Recorder {
         archive.learn_time(time_ms).await;
         self.fetch_cosignatures(batch, cosignatures).await;
         match last {
-            Some(last) => tracing::warn!(last, next = batch, "this auditor's history has a gap"),
-            None => tracing::info!(batch, "this auditor's own history begins"),
+            Some(last) => {
+                tracing::warn!(last = last.0, next = batch.0, "this auditor's history has a gap")
+            }
+            None => tracing::info!(batch = batch.0, "this auditor's own history begins"),
         }
         Ok(())
     }

@@ -31,17 +31,21 @@ async fn rebuilds(
 /// One that was older than the deltas fetched so far was once blamed for the wrong root.
 #[tokio::test(start_paused = true)]
 async fn each_piece_may_be_older_than_the_last() {
-    rebuilds(12, 0, &[11, 10, 8, 7, 5, 4, 2]).await.unwrap();
+    rebuilds(BatchNumber(12), BatchNumber(0), &[11, 10, 8, 7, 5, 4, 2].map(BatchNumber))
+        .await
+        .unwrap();
 }
 
 #[tokio::test(start_paused = true)]
 async fn pieces_that_are_later_than_the_batch_are_passed_over() {
-    rebuilds(10, 0, &[12, 12, 8, 12, 12, 8]).await.unwrap();
+    rebuilds(BatchNumber(10), BatchNumber(0), &[12, 12, 8, 12, 12, 8].map(BatchNumber))
+        .await
+        .unwrap();
 }
 
 #[tokio::test(start_paused = true)]
 async fn one_piece_from_before_the_archive_does_not_end_the_search() {
-    rebuilds(12, 7, &[8, 2, 9]).await.unwrap();
-    let hopeless = rebuilds(12, 7, &[8, 2, 2]).await;
-    assert!(matches!(hopeless, Err(PastError::Gone { batch: 12 })), "{hopeless:?}");
+    rebuilds(BatchNumber(12), BatchNumber(7), &[8, 2, 9].map(BatchNumber)).await.unwrap();
+    let hopeless = rebuilds(BatchNumber(12), BatchNumber(7), &[8, 2, 2].map(BatchNumber)).await;
+    assert!(matches!(hopeless, Err(PastError::Gone { batch: BatchNumber(12) })), "{hopeless:?}");
 }

@@ -110,7 +110,7 @@ pub async fn run_on(
     // Dropping the set ends every task, so a node that is dropped is a node that crashed.
     let (mut tasks, stop) = (JoinSet::new(), CancellationToken::new());
     let _stop_when_dropped = stop.clone().drop_guard();
-    let (fold_limit, fold_limits) = watch::channel(0);
+    let (fold_limit, fold_limits) = watch::channel(BatchNumber::GENESIS);
     tasks.spawn(replica.upkeep(Some(fold_limits), stop.clone()));
     if let Some(keeper) = keeper {
         tasks.spawn(stop.clone().run_until_cancelled_owned(keeper.run()).map(drop));

@@ -40,7 +40,7 @@ impl Encoded for ProofRequest {
 
     fn read(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         reader.preamble(REQUEST_KIND)?;
-        let batch = if reader.flag()? { Some(reader.u64()?) } else { None };
+        let batch = if reader.flag()? { Some(BatchNumber(reader.u64()?)) } else { None };
         let tags = (0..reader.u32()?).map(|_| reader.array().map(Tag)).collect::<Result<_, _>>()?;
         let request = Self { batch, tags };
         request.validate().map(|()| request)
@@ -146,7 +146,7 @@ impl Encoded for ProofAnswer {
     fn read(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         reader.preamble(ANSWER_KIND)?;
         Ok(Self {
-            batch: reader.u64()?,
+            batch: BatchNumber(reader.u64()?),
             root: Root(reader.array()?),
             stale: reader.flag()?,
             balances: (0..reader.u32()?)

@@ -71,11 +71,11 @@ impl Encoded for Cosignature {
     fn read(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         reader.preamble(KIND)?;
         let cosignature = Self {
-            batch: reader.u64()?,
+            batch: BatchNumber(reader.u64()?),
             header: HeaderHash(reader.array()?),
             form: if reader.flag()? { Form::Open } else { Form::Blind },
             slices: SliceRange::new(reader.u8()?, reader.u8()?)?,
-            since: reader.u64()?,
+            since: BatchNumber(reader.u64()?),
             auditor: PublicKey(reader.array()?),
             signature: Signature(reader.array()?),
         };

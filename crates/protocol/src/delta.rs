@@ -177,7 +177,7 @@ impl Encoded for SliceHead {
         let is_open = reader.rest().get(2) == Some(&Form::Open.kind());
         reader.preamble(if is_open { Form::Open } else { Form::Blind }.kind())?;
         Ok(Self {
-            batch: reader.u64()?,
+            batch: BatchNumber(reader.u64()?),
             slice: reader.u8()?.into(),
             count: reader.u64()?,
             blinder: if is_open { Some(Blinder(reader.array()?)) } else { None },

@@ -122,8 +122,8 @@ impl Encoded for Header {
         reader.preamble(KIND)?;
         Ok(Self {
             ledger: LedgerId(reader.array()?),
-            batch: reader.u64()?,
-            id: reader.u64()?,
+            batch: BatchNumber(reader.u64()?),
+            id: BatchId(reader.u64()?),
             time_ms: reader.u64()?,
             previous: HeaderHash(reader.array()?),
             pre_root: Root(reader.array()?),

@@ -30,11 +30,11 @@ impl LedgerKey {
 
     /// A key for users' certificates. To a verifier of 0.3.0 it is one that was retired at genesis.
     pub fn certifying(key: PublicKey) -> Self {
-        Self { key, last_batch: Some(0), certifies: true }
+        Self { key, last_batch: Some(BatchNumber::GENESIS), certifies: true }
     }
 
     pub fn only_certifies(&self) -> bool {
-        self.last_batch == Some(0)
+        self.last_batch == Some(BatchNumber::GENESIS)
     }
 }
 

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use rootbook_io::Disk;
-use rootbook_protocol::{AssetList, BlindRecord, Blinder, Form, OpenRecord, Path};
+use rootbook_protocol::{AssetList, BatchNumber, BlindRecord, Blinder, Form, OpenRecord, Path};
 use rootbook_protocol::{SliceSummary, Slicing, Totals};
 use rootbook_store::{Error, Hashable, Loader, Store};
 
@@ -81,7 +81,9 @@ impl FollowerSlice {
 
 fn loader<R: Hashable>(data: &dyn Disk, slicing: Slicing, slice: usize) -> io::Result<Loader<R>> {
     let segments = data.folder(SEGMENTS_FOLDER)?;
-    Store::new(segments, slicing, slicing.all(), Default::default()).load(slice, 0).map_err(as_io)
+    Store::new(segments, slicing, slicing.all(), Default::default())
+        .load(slice, BatchNumber::GENESIS)
+        .map_err(as_io)
 }
 
 fn as_io(error: Error) -> io::Error {

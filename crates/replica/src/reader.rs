@@ -75,7 +75,7 @@ impl<R: Kept> Reader<R> {
     pub fn pin(&self, batch: BatchNumber) -> Result<Pinned<R>, PinError> {
         let view = self.0.view.load_full().ok_or(PinError::Empty)?;
         let (oldest, newest) = view.window().into_inner();
-        let place = batch.checked_sub(oldest).ok_or(PinError::TooOld { oldest })?;
+        let place = batch.checked_since(oldest).ok_or(PinError::TooOld { oldest })?;
         if batch > newest {
             return Err(PinError::NotYet { newest });
         }

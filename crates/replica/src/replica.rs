@@ -149,8 +149,12 @@ impl<R: Kept> Replica<R> {
     /// Lets readers see the batches that every slice retains.
     pub(crate) fn show(&mut self) -> Pinned<R> {
         let slices: Vec<_> = self.slices.values().map(Slice::reader).collect();
-        let oldest = slices.iter().map(|slice| *slice.retained().start()).max().unwrap_or(0);
-        let window = (oldest..=self.info().batch()).rev();
+        let oldest = slices
+            .iter()
+            .map(|slice| *slice.retained().start())
+            .max()
+            .unwrap_or(BatchNumber::GENESIS);
+        let window = oldest.through(self.info().batch()).rev();
         let mut infos: Vec<_> = window.map_while(|batch| self.infos.get(&batch).cloned()).collect();
         infos.reverse();
         self.reader.show(Some(View { slices, infos }));

@@ -155,7 +155,7 @@ impl<R: Kept> Slice<R> {
 
     pub fn discard_after(&mut self, batch: BatchNumber) {
         self.tree.discard_after(batch);
-        self.slice_totals.truncate(batch.saturating_sub(self.batch()).saturating_add(1) as usize);
+        self.slice_totals.truncate(batch.saturating_since(self.batch()).saturating_add(1) as usize);
     }
 
     /// Publishes the oldest staged batch, which `info` describes.

@@ -12,7 +12,7 @@ use rootbook_admin::Cluster;
 use rootbook_client::prove::{FetchError, ProofClient};
 use rootbook_client::submit::{Batch, Kind, Outcome, Row, RowsBuilder, Sign};
 use rootbook_io::Tcp;
-use rootbook_protocol::{Asset, Encoded, ProofAnswer, ProofRequest, Root};
+use rootbook_protocol::{Asset, BatchNumber, Encoded, ProofAnswer, ProofRequest, Root};
 use rootbook_rpc::Peer;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -27,7 +27,7 @@ async fn main() -> Result<()> {
     let (batch, root) = submits(&cluster, next()?.parse()?).await?;
     // The newest root is the last one saved only once the proof server has caught up.
     let (_, server) = cluster.proof_servers()?.remove(0);
-    while let Err(error) = server.root(Some(batch), 0, Duration::from_secs(10)).await {
+    while let Err(error) = server.root(Some(BatchNumber(batch)), 0, Duration::from_secs(10)).await {
         ensure!(matches!(error, FetchError::NotYet(_)), error);
         tokio::time::sleep(Duration::from_millis(100)).await;
     }

@@ -33,7 +33,7 @@ async fn the_cluster_resumes_at_its_last_published_root_with_the_whole_window() 
 
     // The leader dies, and stays dead while the other two save the rest of the batches.
     let mut run = Run::start(&cluster, load(9)).await.unwrap();
-    until_published(&mut run, PROVABLE_ROOTS + 10).await;
+    until_published(&mut run, BatchNumber(PROVABLE_ROOTS + 10)).await;
     let leader = leader(&cluster).await;
     nodes.kill(&leader).unwrap();
     let report = checked(run.finish().await);

@@ -10,6 +10,7 @@ use std::time::Duration;
 use rootbook_admin::{Cluster, Plan, Supervisor, init_with};
 use rootbook_books::{Dump, Input, Loading, read_batch};
 use rootbook_client::submit::{Batch, Outcome};
+use rootbook_protocol::BatchNumber;
 use rootbook_protocol::*;
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -88,13 +89,16 @@ async fn guessing_finds_nothing_and_no_log_holds_a_secret() {
     let (secret, prover) =
         (cluster.secret().unwrap(), cluster.proof_servers().unwrap().remove(0).1);
     let tags: Vec<_> = (0..ACCOUNTS).map(|number| secret.tag(&account(number), &asset())).collect();
-    prover.root(Some(1), 2, PATIENCE).await.unwrap();
-    prover.fetch(&ProofRequest { batch: Some(1), tags: tags.clone() }).await.unwrap();
+    prover.root(Some(BatchNumber(1)), 2, PATIENCE).await.unwrap();
+    prover.fetch(&ProofRequest { batch: Some(BatchNumber(1)), tags: tags.clone() }).await.unwrap();
     let too_many = ProofRequest { batch: None, tags: tags.repeat(26) };
     prover.fetch(&too_many).await.unwrap_err();
     let made_up = (0..1000u32).map(|number| Tag(sha256(&[&number.to_be_bytes()]))).collect();
-    let proofs =
-        prover.fetch(&ProofRequest { batch: Some(1), tags: made_up }).await.unwrap().encode();
+    let proofs = prover
+        .fetch(&ProofRequest { batch: Some(BatchNumber(1)), tags: made_up })
+        .await
+        .unwrap()
+        .encode();
     let relay = cluster.transport().unwrap().peer("relay-1");
     let delta = relay.get("/v1/batches/1/blind/0").bytes(1 << 20).await.unwrap().to_vec();
     let piece = relay.get("/v1/pieces/blind/0").bytes(1 << 20).await.unwrap().to_vec();

@@ -91,7 +91,7 @@ impl Rig {
             submitter: cluster.submitter().unwrap(),
             prover: cluster.proof_servers().unwrap().remove(0).1,
             cluster,
-            batch: 0,
+            batch: BatchNumber(0),
             callers: env::var("OVERLOAD_CALLERS").map_or(100, |count| count.parse().unwrap()),
             _folder: folder,
         }
@@ -119,10 +119,10 @@ impl Rig {
         }
         self.batch += 1;
         let (began, batch) =
-            (Instant::now(), Batch { id: self.batch, after: None, rows: rows.finish() });
+            (Instant::now(), Batch { id: self.batch.0, after: None, rows: rows.finish() });
         let outcome = self.submitter.submit(batch).await;
         assert!(
-            matches!(outcome, Outcome::Saved { batch, .. } if batch == self.batch),
+            matches!(outcome, Outcome::Saved { batch, .. } if batch == self.batch.0),
             "{outcome:?}"
         );
         let saved = began.elapsed();
@@ -273,8 +273,10 @@ async fn auditors(rig: &mut Rig) {
     let ((auditor, key), size) = (rig.as_auditor(), rig.callers.min(600));
     let feed_servers = [auditor.peers(Role::Ledger), auditor.peers(Role::Relay)].concat();
     let header = rig.prover.root(None, 0, PATIENCE).await.unwrap().header.header;
-    let genuine = Cosignature::new(&header, Form::Blind, header.slicing.all(), 0, &key);
-    let forged = (1..=64).flat_map(|ahead| Cosignature { batch: ahead << 32, ..genuine }.encode());
+    let genuine =
+        Cosignature::new(&header, Form::Blind, header.slicing.all(), BatchNumber(0), &key);
+    let forged = (1..=64)
+        .flat_map(|ahead| Cosignature { batch: BatchNumber(ahead << 32), ..genuine }.encode());
     let (forged, targets): (Arc<[u8]>, _) = (forged.collect(), feed_servers.clone());
     let forgers = Crowd::of(size, move |caller| {
         let post = targets[caller % targets.len()].post("/v1/cosignatures", forged.to_vec());

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rootbook_admin::{Cluster, Plan, Supervisor};
 use rootbook_books::Loading;
 use rootbook_load::{Books, Load, Run, Traffic, found};
-use rootbook_protocol::PROVABLE_ROOTS;
+use rootbook_protocol::{BatchNumber, PROVABLE_ROOTS};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -81,6 +81,6 @@ async fn a_range_is_added_and_a_machine_is_lost_under_load() {
         (0, Some(PROVABLE_ROOTS)),
         "{report}"
     );
-    assert_eq!((report.batch, report.auditors), (240, 2), "{report}");
+    assert_eq!((report.batch, report.auditors), (BatchNumber(240), 2), "{report}");
     assert_eq!(nodes.ended(), []);
 }

@@ -139,8 +139,12 @@ mod tests {
     /// or is sealed too few times.
     fn worlds(count: u32) -> impl Iterator<Item = Vec<Knowledge<SealAnswer>>> {
         let published = [Knowledge::Unknown, Knowledge::Has(0), Knowledge::Has(1)];
-        let known =
-            (0..=2).flat_map(|sealed| published.map(|published| SealAnswer { sealed, published }));
+        let known = (0..=2).flat_map(|sealed| {
+            published.map(|published| SealAnswer {
+                sealed: BatchNumber(sealed),
+                published: published.map(BatchNumber),
+            })
+        });
         let known = Vec::from_iter(known);
         let world = move |number: usize| {
             let said = |place| known[number / known.len().pow(place) % known.len()];
@@ -166,7 +170,10 @@ mod tests {
                     places.for_each(|place| heard[place] = Knowledge::Unknown);
                     match decide(&heard) {
                         Knowledge::Unknown => {}
-                        answer => assert!(is_known && answer == Knowledge::Has(1), "{heard:?}"),
+                        answer => assert!(
+                            is_known && answer == Knowledge::Has(BatchNumber(1)),
+                            "{heard:?}"
+                        ),
                     }
                 }
             }
@@ -178,6 +185,13 @@ mod tests {
     fn a_deposed_leaders_seal_holds_nothing_up() {
         let said =
             |sealed, batch| Knowledge::Has(SealAnswer { sealed, published: Knowledge::Has(batch) });
-        assert_eq!(decide(&[said(9, 6), said(7, 7), said(7, 6)]), Knowledge::Has(7));
+        assert_eq!(
+            decide(&[
+                said(BatchNumber(9), BatchNumber(6)),
+                said(BatchNumber(7), BatchNumber(7)),
+                said(BatchNumber(7), BatchNumber(6))
+            ]),
+            Knowledge::Has(BatchNumber(7))
+        );
     }
 }

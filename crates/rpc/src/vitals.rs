@@ -128,7 +128,9 @@ fn position(status: &NodeStatus) -> Metrics {
     }
     metrics.gauge("leader", "1 on the ledger node that leads").set(status.leader.into());
     if let Some(batch) = status.batch {
-        metrics.gauge("batch", "The newest published batch that the node holds").set(batch as f64);
+        metrics
+            .gauge("batch", "The newest published batch that the node holds")
+            .set(batch.0 as f64);
     }
     if let Some(time_ms) = status.time_ms {
         let time = metrics.gauge("batch_time_seconds", "The time in that batch's header");

@@ -147,7 +147,7 @@ impl<R: Hashable> Compactor<R> {
 
     fn accrue(&mut self, slices: &[Reader<R>]) {
         let Some(first) = slices.first() else { return };
-        let (mut batch, mut changes, mut entries) = (0, 0, 0);
+        let (mut batch, mut changes, mut entries) = (BatchNumber::GENESIS, 0, 0);
         for newest in slices.iter().map(|slice| slice.shared.state().newest().version) {
             batch = batch.max(newest.batch);
             changes += newest.changes;
@@ -158,7 +158,7 @@ impl<R: Hashable> Compactor<R> {
         let (store, settings) = (&first.shared.store, &first.shared.store.settings);
         let cycle_changes = store.budget::<R>(entries / slices.len() as u64).changes_in_a_cycle;
         let share = f64::max(
-            batch.saturating_sub(last_batch).min(MAX_BATCHES_IN_A_STEP) as f64
+            batch.saturating_since(last_batch).min(MAX_BATCHES_IN_A_STEP) as f64
                 / settings.fold_cycle_batches.max(1) as f64,
             changes.saturating_sub(last_changes) as f64 / cycle_changes as f64,
         );

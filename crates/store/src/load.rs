@@ -214,7 +214,7 @@ pub fn open<R: Hashable>(
             undo_levels: 0,
         }]),
         staged: SharedQueue::from_iter([]),
-        slow_before: 0,
+        slow_before: BatchNumber::GENESIS,
     };
     Ok(Slice::new(Arc::new(Shared::new(store, slice, state)), budget))
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::{self, Acquire, Relaxed, Release};
 use loom::sync::atomic::AtomicU64;
 use parking_lot::Mutex;
 use rootbook_io::MemoryDisk;
-use rootbook_protocol::{AssetList, BlindRecord, Path, Slicing, ValueHash};
+use rootbook_protocol::{AssetList, BatchNumber, BlindRecord, Path, Slicing, ValueHash};
 
 use crate::loom_types::{IS_READER, MODEL, Model};
 use crate::{Settings, Slice, Store};
@@ -21,7 +21,7 @@ fn genesis() -> Slice<BlindRecord> {
     let (slicing, assets) = (Slicing::new(0).unwrap(), AssetList::default());
     let store =
         Store::new(Arc::new(MemoryDisk::new()), slicing, slicing.all(), Settings::default());
-    let mut loader = store.load(0, 0).unwrap();
+    let mut loader = store.load(0, BatchNumber(0)).unwrap();
     loader.push(&[0x00, 0x40, 0x80, 0xc0].map(|path| record(path, 1))).unwrap();
     let slice = loader.finish(&assets).unwrap().keep().unwrap();
     let tree = slice.shared.state().tree.clone();
@@ -48,7 +48,7 @@ fn always_holds(weakened: Option<Ordering>, write: fn(&mut Slice<BlindRecord>)) 
         MODEL.set(Some(Model { weakened, words: Vec::new() }));
         let is_right = spawn(move || {
             let mut slice = genesis();
-            let (pinned, wanted) = (slice.reader().pin(0).unwrap(), record(0x40, 1));
+            let (pinned, wanted) = (slice.reader().pin(BatchNumber(0)).unwrap(), record(0x40, 1));
             let writer = spawn(move || write(&mut slice));
             IS_READER.with(|is_reader| is_reader.set(true));
             let (proof, found) = pinned.prove(&wanted.path, &AssetList::default()).unwrap();
@@ -68,13 +68,13 @@ fn change(slice: &mut Slice<BlindRecord>, value: u8) {
 
 fn publish_and_stage(slice: &mut Slice<BlindRecord>) {
     change(slice, 2);
-    slice.publish(1).unwrap();
+    slice.publish(BatchNumber(1)).unwrap();
     change(slice, 3);
 }
 
 fn undo_and_stage(slice: &mut Slice<BlindRecord>) {
     change(slice, 2);
-    slice.discard_after(0);
+    slice.discard_after(BatchNumber(0));
     change(slice, 3);
 }
 

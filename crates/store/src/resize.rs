@@ -80,7 +80,7 @@ impl<R: Hashable> Slice<R> {
     fn repeat(
         &mut self,
         other: &State<R>,
-        after: BatchNumber,
+        after: u64,
         version: Version,
         assets: &AssetList,
     ) -> Result<(), Error> {
@@ -129,7 +129,7 @@ pub fn step<R: Hashable>(slices: &[Reader<R>]) -> Result<(), (usize, Error)> {
             let caught_up = slice.catch_up(&state, assets);
             let caught_up = caught_up.and_then(|_| slice.catch_up(&shared.state(), assets));
             if caught_up.is_err() {
-                slice.discard_after(0);
+                slice.discard_after(BatchNumber::GENESIS);
             }
             slice
         });

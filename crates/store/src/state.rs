@@ -82,7 +82,7 @@ impl<R: Hashable> State<R> {
     /// A version, and its place in the window.
     pub fn find(&self, batch: BatchNumber) -> Result<(usize, &Retained<R>), Error> {
         let (oldest, newest) = self.retained().into_inner();
-        let place = batch.wrapping_sub(oldest) as usize;
+        let place = batch.0.wrapping_sub(oldest.0) as usize;
         Ok((place, self.window.get(place).ok_or(Error::NotRetained { batch, oldest, newest })?))
     }
 

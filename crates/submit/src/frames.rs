@@ -74,7 +74,7 @@ impl Frame {
         match self {
             Self::Open(Open { id, term, kind, submit }) => {
                 out.put_slice(&[OPEN, VERSION]);
-                out.put_u64(*id);
+                out.put_u64(id.0);
                 out.put_u64(*term);
                 out.put_u8(*kind as u8);
                 out.put_slice(&submit.0);
@@ -94,7 +94,7 @@ impl Frame {
                 out.put_u32(close.rows);
                 out.put_slice(&close.digest);
                 put_optional(out, close.closed_ms.map(u64::to_be_bytes));
-                let joined = |after: After| u128::from(after.id) << 64 | u128::from(after.ticket);
+                let joined = |after: After| u128::from(after.id.0) << 64 | u128::from(after.ticket);
                 put_optional(out, close.after.map(|after| joined(after).to_be_bytes()));
                 put_optional(out, close.after_rows);
             }
@@ -122,7 +122,8 @@ impl Frame {
         let frame = &mut frame;
         Ok(match frame.get_u8() {
             OPEN => {
-                let (version, id, term) = (frame.get_u8(), frame.get_u64(), frame.get_u64());
+                let (version, id, term) =
+                    (frame.get_u8(), BatchId(frame.get_u64()), frame.get_u64());
                 let kind = Kind::from_byte(frame.get_u8()).filter(|_| version == VERSION);
                 let (kind, submit) = (kind.ok_or(Malformed::Format)?, SubmitName(array(frame)));
                 Self::Open(Open { id, term, kind, submit })
@@ -147,9 +148,10 @@ impl Frame {
                 rows: frame.get_u32(),
                 digest: array(frame),
                 closed_ms: optional(frame)?.map(u64::from_be_bytes),
-                after: optional(frame)?
-                    .map(u128::from_be_bytes)
-                    .map(|joined| After { id: (joined >> 64) as u64, ticket: joined as u64 }),
+                after: optional(frame)?.map(u128::from_be_bytes).map(|joined| After {
+                    id: BatchId((joined >> 64) as u64),
+                    ticket: joined as u64,
+                }),
                 after_rows: optional(frame)?,
             }),
             ABORT => Self::Abort,
@@ -233,13 +235,14 @@ mod tests {
         let (rows, mut table) = (builder.finish(), ChunkTable::default());
         rows.to_chunks().for_each(|chunk| table.push(&chunk));
         assert_eq!(table.digest(Kind::Changes), rows.digest(), "both calls name rows alike");
-        let open = Open { id: 7, term: 2, kind: Kind::Changes, submit: SubmitName([9; 16]) };
+        let open =
+            Open { id: BatchId(7), term: 2, kind: Kind::Changes, submit: SubmitName([9; 16]) };
         let close = Close {
             ticket: 5,
             rows: rows.count(),
             digest: rows.digest(),
             closed_ms: Some(0),
-            after: Some(After { id: 6, ticket: 4 }),
+            after: Some(After { id: BatchId(6), ticket: 4 }),
             after_rows: None,
         };
         let ends = [Frame::KeepAlive, Frame::Close(close), Frame::Abort];

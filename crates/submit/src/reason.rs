@@ -1,6 +1,5 @@
 //! Why the ledger rejects a batch.
 
-use rootbook_protocol::{BatchId, BatchNumber};
 use serde::{Deserialize, Serialize};
 
 /// Why a batch was rejected. Rows count from 0, and no reason repeats an account or an amount.
@@ -29,15 +28,15 @@ pub enum Reason {
     Unreadable,
     /// The id stays saved, with the rows that it had.
     #[error("this id is already saved, as batch {batch}, with different rows")]
-    SavedWithOtherRows { batch: BatchNumber },
+    SavedWithOtherRows { batch: u64 },
     #[error("ids must increase, and the last saved id is {last_id}")]
-    IdTooLow { last_id: BatchId },
+    IdTooLow { last_id: u64 },
     #[error("this id would leave too few for later batches: the highest allowed is {highest_id}")]
-    IdTooHigh { highest_id: BatchId },
+    IdTooHigh { highest_id: u64 },
     #[error("it must follow id {after}, but the last saved id is {last_id}")]
-    NotAfter { after: BatchId, last_id: BatchId },
+    NotAfter { after: u64, last_id: u64 },
     #[error("it must follow id {after}, which was rejected")]
-    AfterRejected { after: BatchId },
+    AfterRejected { after: u64 },
     #[error("not saved, and every attempt under way has been ended; it may be submitted again")]
     Fenced,
     #[error("the ledger's disk is full; submit it again once there is room")]

@@ -48,15 +48,15 @@ impl Request {
 
     /// The preamble and the rows.
     pub fn encode(&self) -> [Bytes; 2] {
-        let after = self.after.unwrap_or(After { id: 0, ticket: 0 });
+        let after = self.after.unwrap_or(After { id: BatchId(0), ticket: 0 });
         let mut preamble = Vec::with_capacity(PREAMBLE_BYTES);
         preamble.put_slice(MAGIC);
         preamble.put_u8(VERSION);
-        preamble.put_u64(self.id);
+        preamble.put_u64(self.id.0);
         preamble.put_u64(self.attempt.ticket);
         preamble.put_u64(self.attempt.term);
         preamble.put_u8(self.after.is_some().into());
-        preamble.put_u64(after.id);
+        preamble.put_u64(after.id.0);
         preamble.put_u64(after.ticket);
         preamble.put_slice(&self.rows.digest());
         preamble.put_u32(crc32fast::hash(&preamble));
@@ -155,7 +155,7 @@ impl Head {
         let (id, ticket, term) = (fields.get_u64(), fields.get_u64(), fields.get_u64());
         let after = match (fields.get_u8(), fields.get_u64(), fields.get_u64()) {
             (0, 0, 0) => None,
-            (1, id, ticket) => Some(After { id, ticket }),
+            (1, id, ticket) => Some(After { id: BatchId(id), ticket }),
             _ => return Err(Malformed::Format),
         };
         let (kind, rows) = read_head(&front[PREAMBLE_BYTES..])?;
@@ -165,7 +165,7 @@ impl Head {
             return Err(Malformed::Checksum);
         }
         let close = Close { ticket, rows, digest, closed_ms: None, after, after_rows: None };
-        Ok(Some(Self { id, term, kind, close }))
+        Ok(Some(Self { id: BatchId(id), term, kind, close }))
     }
 }
 
@@ -212,8 +212,9 @@ mod tests {
     fn request(rows: &[Row<'_>]) -> Request {
         let mut builder = RowsBuilder::new(Kind::Changes);
         rows.iter().for_each(|row| builder.push(*row).unwrap());
-        let (attempt, after) = (Attempt { ticket: 5, term: 2 }, Some(After { id: 6, ticket: 4 }));
-        Request { id: 7, attempt, after, rows: builder.finish() }
+        let (attempt, after) =
+            (Attempt { ticket: 5, term: 2 }, Some(After { id: BatchId(6), ticket: 4 }));
+        Request { id: BatchId(7), attempt, after, rows: builder.finish() }
     }
 
     fn row(account: &str, sign: Sign, amount: u128) -> Row<'_> {
@@ -237,7 +238,7 @@ mod tests {
             assert_eq!(decoded.rows.read().unwrap(), sent);
             assert_eq!(
                 (decoded.id, decoded.attempt, decoded.after),
-                (7, request(&[]).attempt, request(&[]).after)
+                (BatchId(7), request(&[]).attempt, request(&[]).after)
             );
         }
     }

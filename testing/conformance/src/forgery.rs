@@ -1,6 +1,7 @@
 //! Everything that can be wrong with a batch, and what an auditor must do about each.
 
 use rootbook_model::{Draft, Entry, LEDGER, LEDGER_SEEDS, Model, SECRET, Write};
+use rootbook_protocol::BatchNumber;
 use rootbook_protocol::*;
 
 use crate::delivery::{Delivery, accepted};
@@ -111,7 +112,10 @@ impl Scene<'_> {
         model.head = Some(forged);
         let mut later = model.commit(&[]);
         (later.header.asset_count, later.header.assets) = (forged.asset_count, forged.assets);
-        [self.draft, later].iter().map(|it| step(it, accepted(it, Form::Blind, 0))).collect()
+        [self.draft, later]
+            .iter()
+            .map(|it| step(it, accepted(it, Form::Blind, BatchNumber::GENESIS)))
+            .collect()
     }
 
     fn deliver(mut self, form: Form) -> Delivery {
@@ -254,7 +258,7 @@ impl Forgery {
         let slice = (0..draft.slices.len()).max_by_key(|&slice| draft.slices[slice].len())?;
         let mut scene = Scene { before, after, draft: draft.clone(), slice, rewrite: None };
         let honest = |expect| Delivery::of(draft, form).into_batch(expect);
-        let accept = honest(accepted(draft, form, 0));
+        let accept = honest(accepted(draft, form, BatchNumber::GENESIS));
         let halted =
             |fault: &str| Expected::Halted { batch: draft.header.batch, fault: fault.to_owned() };
         Some(match self.kind {
@@ -289,7 +293,7 @@ impl Forgery {
                 vec![delivery.into_batch(Expected::Refused), accept]
             }
             Fork { as_header: false } => {
-                scene.draft.header.id += 1;
+                scene.draft.header.id.0 += 1;
                 vec![accept, scene.deliver(form).into_batch(halted("fork"))]
             }
             Fork { as_header: true } => {
@@ -297,12 +301,16 @@ impl Forgery {
                     let header = Hex(draft.sign().signed.encode());
                     Step { request: Request::Header { header }, expect }
                 };
-                scene.draft.header.id += 1;
+                scene.draft.header.id.0 += 1;
                 let by_a_stranger = Draft { signer: 0x99, ..scene.draft.clone() };
                 let later = after.clone().commit(&[]);
                 vec![
                     accept,
-                    Delivery::of(&later, form).into_batch(accepted(&later, form, 0)),
+                    Delivery::of(&later, form).into_batch(accepted(
+                        &later,
+                        form,
+                        BatchNumber::GENESIS,
+                    )),
                     shown(draft, Expected::Ok(serde_json::json!({}))),
                     shown(&by_a_stranger, Expected::Refused),
                     shown(&scene.draft, halted("fork")),

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use rootbook_model::{LEDGER_SEEDS, Model, Write};
-use rootbook_protocol::{Form, Path, Root};
+use rootbook_protocol::{BatchNumber, Form, Path, Root};
 use serde_json::json;
 
 use crate::delivery::{Delivery, accepted};
@@ -41,7 +41,8 @@ impl Script {
             let forgery = self.forgery.filter(|_| batch > 0 && batch + 1 == self.batches.len());
             let before = forgery.map(|forgery| (forgery, model.clone()));
             let draft = model.commit(writes);
-            let (delivery, expect) = (Delivery::of(&draft, form), accepted(&draft, form, 0));
+            let (delivery, expect) =
+                (Delivery::of(&draft, form), accepted(&draft, form, BatchNumber::GENESIS));
             match before.and_then(|(forgery, before)| forgery.steps(form, &before, &model, &draft))
             {
                 Some(forged) => steps.extend(forged),

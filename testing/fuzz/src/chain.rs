@@ -4,6 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use rootbook_feed::{Batch, LiveTrust};
 use rootbook_model::{self as model, Draft, Model, Write};
+use rootbook_protocol::BatchNumber;
 use rootbook_protocol::*;
 
 pub struct Stage {
@@ -54,7 +55,13 @@ impl Stage {
 
     pub fn cosignature(&self, auditor: u8) -> Cosignature {
         let header = self.published.header();
-        Cosignature::new(header, Form::Open, header.slicing.all(), 0, &model::key(auditor))
+        Cosignature::new(
+            header,
+            Form::Open,
+            header.slicing.all(),
+            BatchNumber(0),
+            &model::key(auditor),
+        )
     }
 
     pub fn attested(&self) -> Attested {

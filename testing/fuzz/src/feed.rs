@@ -11,7 +11,7 @@ use rootbook_feed::{
     Archive, Chunks, CosignatureStore, FeedClient, FeedError, FeedServer, Pieces, Sources,
 };
 use rootbook_io::{Host, Listener, MemoryDisk, Network, Stream};
-use rootbook_protocol::{Encoded, Form, FrameKind};
+use rootbook_protocol::{BatchNumber, Encoded, Form, FrameKind};
 use rootbook_rpc::{Member, Refusal, Role, Roster, State, Transport};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::time::timeout;
@@ -141,7 +141,8 @@ pub const REQUESTS: Target = Target {
         let post =
             |path: &str, body: &[u8]| [format!("POST /v1/{path}\n").as_bytes(), body].concat();
         let (header, detail) = (Some(CHAIN[1].published.signed), Some("fine".into()));
-        let report = Report { state: State::Ready, batch: Some(1), root: None, header, detail };
+        let report =
+            Report { state: State::Ready, batch: Some(BatchNumber(1)), root: None, header, detail };
         let posts = [
             post("reports", &serde_json::to_vec(&report).unwrap()),
             post("cosignatures", &CHAIN[1].cosignature(2).encode()),

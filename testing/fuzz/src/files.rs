@@ -5,6 +5,7 @@ use std::sync::Arc;
 use rootbook_feed::{Archive, CosignatureStore};
 use rootbook_io::{Disk, Host, MemoryDisk};
 use rootbook_protocol::*;
+use rootbook_protocol::{BatchId, BatchNumber};
 use rootbook_raft::fuzzing::record::{HEADER_BYTES, Header as RecordHeader, Kind};
 use rootbook_raft::fuzzing::record::{Meaning, Stamp, checksum};
 use rootbook_raft::{LogId, Term};
@@ -108,7 +109,7 @@ fn store(disk: &MemoryDisk) -> Store {
 
 fn segment<R: Hashable>(records: Vec<R>) -> Vec<u8> {
     let disk = MemoryDisk::new();
-    let mut loader = store(&disk).load(0, 1).unwrap();
+    let mut loader = store(&disk).load(0, BatchNumber(1)).unwrap();
     loader.push(&records).unwrap();
     loader.finish_without_tree(&CHAIN[1].model.assets).unwrap();
     contents(&disk, SEGMENT)
@@ -199,8 +200,8 @@ pub const ARCHIVE: Target = Target {
             let is_whole = rootbook_feed::check(&disk).unwrap().is_empty();
             let archive = Archive::open(&Host::inline(disk), Default::default()).await.unwrap();
             let head = archive.head().unwrap().batch();
-            let _ = (archive.headers(head, 2).await, archive.headers(0, 9).await);
-            let _ = (archive.header_by_id(1003).await, archive.handovers().await);
+            let _ = (archive.headers(head, 2).await, archive.headers(BatchNumber(0), 9).await);
+            let _ = (archive.header_by_id(BatchId(1003)).await, archive.handovers().await);
             if let Ok(batch) = archive.batch(head, Form::Open, None).await {
                 let digests = batch.published.table.iter().map(|summary| summary.open);
                 assert!(
@@ -245,7 +246,7 @@ pub const LOGBOOK: Target = Target {
         let disk = Arc::new(MemoryDisk::new());
         let accepted = CHAIN.each_ref().map(|stage| {
             let (signed, slices) = (stage.published.signed, stage.model.slicing.all());
-            Accepted { signed, form: Form::Open, slices, since: 0 }
+            Accepted { signed, form: Form::Open, slices, since: BatchNumber(0) }
         });
         Logbook::open(disk.clone()).unwrap().add(&accepted).unwrap();
         vec![contents(&*disk, "accepted")[..3 * SLOT_BYTES].to_vec()]

@@ -6,7 +6,7 @@ use rootbook_client::submit::{Kind, Reason, Row, RowsBuilder, Sign};
 use rootbook_ledger::fuzzing::{
     self as ledger, CommandResult, Record, Rejection, Seal, State, Submit,
 };
-use rootbook_protocol::{HeaderHash, PublicKey, sha256};
+use rootbook_protocol::{BatchId, BatchNumber, HeaderHash, PublicKey, sha256};
 use rootbook_raft::fuzzing::messages::*;
 use rootbook_raft::fuzzing::{self as log, Logged, Manifest, frame};
 use rootbook_raft::{Checkpoint, Command, LogId, Term};
@@ -22,8 +22,9 @@ fn request(kind: Kind, count: u32) -> Request {
         let (asset, amount) = ("BTC".parse().unwrap(), u128::MAX >> (number * 60).min(127));
         rows.push(Row { account: "é1", asset, sign, amount }).unwrap();
     }
-    let (attempt, after) = (Attempt { ticket: 3, term: 1 }, Some(After { id: 6, ticket: 2 }));
-    Request { id: 7, attempt, after, rows: rows.finish() }
+    let (attempt, after) =
+        (Attempt { ticket: 3, term: 1 }, Some(After { id: BatchId(6), ticket: 2 }));
+    Request { id: BatchId(7), attempt, after, rows: rows.finish() }
 }
 
 /// Where a request's preamble keeps the rows' digest and its own checksum, and where rows start.
@@ -91,7 +92,7 @@ fn state() -> State {
     );
     let released = state_in(&[&[1][..], &3_u64.to_be_bytes(), json.as_bytes()].concat()).unwrap();
     let rejection = Rejection::of(&submit(), Reason::Overdraft { row: 0 });
-    let result = CommandResult::Reject { id: 8, rejection };
+    let result = CommandResult::Reject { id: BatchId(8), rejection };
     State::clone(&released.after(4, &ledger::Command::Submit(submit()), result))
 }
 
@@ -101,15 +102,19 @@ pub const LEDGER_RECORDS: Target = Target {
     seeds: || {
         let (reason, key) = (Reason::Duplicate { row: 2, first_row: 1 }, PublicKey([2; 32]));
         let results = [
-            CommandResult::Publish { id: 7, batch: 4, header: HeaderHash([3; 32]) },
-            CommandResult::Reject { id: 7, rejection: Rejection::of(&submit(), reason) },
-            CommandResult::Fence { id: 7, reason },
+            CommandResult::Publish {
+                id: BatchId(7),
+                batch: BatchNumber(4),
+                header: HeaderHash([3; 32]),
+            },
+            CommandResult::Reject { id: BatchId(7), rejection: Rejection::of(&submit(), reason) },
+            CommandResult::Fence { id: BatchId(7), reason },
             CommandResult::ChangeKey { key },
             CommandResult::Void,
         ];
         let Submit { open, close } = submit();
         let rows = [None, Some(close)].map(|close| Record::Rows { open, chunks: vec![], close });
-        let others = [Record::Abort, Record::Fence { id: 7 }, Record::ChangeKey { key }];
+        let others = [Record::Abort, Record::Fence { id: BatchId(7) }, Record::ChangeKey { key }];
         let seals = results.map(|result| Record::Seal(Seal { position: POSITION, result }));
         let heads = rows.into_iter().chain(others).chain(seals).map(|record| record.encode().head);
         heads.chain([state().encode()]).map(Vec::from).collect()

@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 
 use rootbook_model::SECRET;
+use rootbook_protocol::BatchNumber;
 use rootbook_protocol::*;
 
 use crate::chain::{CHAIN, TRUST, UNSLICED, credential, dispute, entry};
@@ -22,7 +23,7 @@ pub const ENCODINGS: Target = Target {
             stage.cosignature(1).encode(),
             stage.attested().encode(),
             stage.answer(&[entry(0), entry(1)]).encode(),
-            ProofRequest { batch: Some(1), tags: vec![entry(1).0] }.encode(),
+            ProofRequest { batch: Some(BatchNumber(1)), tags: vec![entry(1).0] }.encode(),
             credential(1).encode(),
             credential(1).certificate.encode(),
             FrameKind::Slice.prefix(100).to_vec(),
@@ -110,7 +111,7 @@ pub const RECEIPTS: Target = Target {
     check: |input| {
         let Ok(receipt) = serde_json::from_slice::<Receipt>(input) else { return false };
         let Ok(statement) = receipt.verify(&TRUST) else { return false };
-        let stage = &CHAIN[statement.header.batch as usize];
+        let stage = &CHAIN[statement.header.batch.0 as usize];
         let balance = stage.balance(&SECRET.tag(&statement.account, &statement.asset));
         assert_eq!(
             (&statement.header, statement.holding),

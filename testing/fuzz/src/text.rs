@@ -9,6 +9,7 @@ use rootbook_admin::Node;
 use rootbook_books::{DecimalMark, Input, read_batch};
 use rootbook_client::submit::api::{Answer, KeyChange, Ticket, TicketQuery};
 use rootbook_protocol::*;
+use rootbook_protocol::{BatchId, BatchNumber};
 use rootbook_rpc::{Member, NodeKey, Role, Roster};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -42,7 +43,7 @@ fn is_trust(text: &str) -> bool {
 pub const VALUES: Target = Target {
     name: "values",
     seeds: || {
-        let request = ProofRequest { batch: Some(1), tags: vec![entry(1).0] };
+        let request = ProofRequest { batch: Some(BatchNumber(1)), tags: vec![entry(1).0] };
         let seeds = [
             Amount::MAX.to_string(),
             "0.05".into(),
@@ -53,7 +54,7 @@ pub const VALUES: Target = Target {
             serde_json::to_string(&CHAIN[1].answer(&[entry(1)])).unwrap(),
             serde_json::to_string(&CHAIN[1].attested()).unwrap(),
             serde_json::to_string(&*TRUST).unwrap(),
-            serde_json::to_string(&TicketQuery { id: 1, term: Some(2) }).unwrap(),
+            serde_json::to_string(&TicketQuery { id: BatchId(1), term: Some(2) }).unwrap(),
             serde_json::to_string(&Answer::Retry).unwrap(),
             NodeKey::from_seed([1; 32]).to_pem(),
         ];

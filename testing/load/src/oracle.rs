@@ -65,7 +65,7 @@ pub struct Asked<'a> {
 
 impl Asked<'_> {
     pub fn request(&self) -> Vec<u8> {
-        self.query.encode(self.batch)
+        self.query.encode(self.batch.map(u64::from))
     }
 }
 
@@ -120,11 +120,11 @@ impl Oracle {
         if let Some(asked) = asked.batch.filter(|&asked| asked != batch) {
             return Err(wrong(format!("it was asked for batch {asked}, and gave {batch}")));
         }
-        if Root(root) != self.signed_root(server, batch).await? {
+        if Root(root) != self.signed_root(server, BatchNumber(batch)).await? {
             return Err(wrong(format!("a proof at batch {batch} is not under its signed root")));
         }
         self.compare(position, asked.slots, &balances)?;
-        Ok(Checked { batch, stale, has_absent_entry: balances.contains(&0) })
+        Ok(Checked { batch: BatchNumber(batch), stale, has_absent_entry: balances.contains(&0) })
     }
 
     fn compare(&self, position: Position, slots: &[Slot], found: &[u128]) -> Result<(), Failure> {
@@ -133,9 +133,9 @@ impl Oracle {
         let modelled = self.model.newest_batch();
         let Some(books) = self.model.at(batch) else {
             if batch > modelled && !self.knows_every_batch {
-                return Err(Failure::Unmodelled(batch));
+                return Err(Failure::Unmodelled(BatchNumber(batch)));
             } else if stale && batch < modelled {
-                return Err(Failure::Forgotten(batch));
+                return Err(Failure::Forgotten(BatchNumber(batch)));
             }
             return Err(Failure::Wrong(format!(
                 "a proof came from batch {batch}, out of the window"
@@ -215,7 +215,7 @@ impl Oracle {
         let handovers = Vec::from_iter(attested.handovers.iter().map(Encoded::encode));
         let header = self.rules.header(&attested.header.encode(), &handovers);
         let header = header.map_err(|error| format!("the header of batch {batch}: {error}"))?;
-        if header.batch != batch {
+        if header.batch != batch.0 {
             return Err(format!("the header of batch {} was given for {batch}", header.batch));
         }
         self.observe_root(batch, Root(header.post_root), "its signed header")?;

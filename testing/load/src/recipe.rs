@@ -68,7 +68,7 @@ impl Recipe {
     /// For a run that submits nothing: later batches are like the last, or else of `traffic`.
     pub fn expect(&mut self, traffic: Traffic) {
         if self.phases.is_empty() {
-            self.continue_with(0, traffic);
+            self.continue_with(BatchNumber(0), traffic);
         }
     }
 
@@ -84,9 +84,9 @@ impl Recipe {
     /// The model of a ledger whose newest batch is `head`, and of `ahead` batches more.
     pub fn replay(&self, head: BatchNumber, ahead: u64) -> Result<BalanceModel> {
         let model = BalanceModel::new(self.books);
-        for batch in 1..=head + ahead {
+        for batch in 1..=(head + ahead).0 {
             self.extend(&model)?;
-            model.forget_before(batch.min(head).saturating_sub(PROVABLE_ROOTS));
+            model.forget_before(batch.min(head.0).saturating_sub(PROVABLE_ROOTS));
         }
         Ok(model)
     }

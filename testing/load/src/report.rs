@@ -197,10 +197,10 @@ impl Report {
     /// Whether every answer was right and the whole job got done. Slowness alone does not fail.
     pub fn passed(&self) -> bool {
         let Counts { wrong, unpublished, uncosigned, proofs, failed_proofs, .. } = self.counts;
-        let window = (self.batch + 1).min(rootbook_protocol::PROVABLE_ROOTS);
+        let window = (self.batch + 1).min(BatchNumber(rootbook_protocol::PROVABLE_ROOTS));
         wrong + unpublished + uncosigned == 0
             && (proofs > 0 || failed_proofs == 0)
-            && self.provable_roots.is_none_or(|proved| proved == window)
+            && self.provable_roots.is_none_or(|proved| proved == window.0)
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rootbook_books::{Dump, Generator, Loading};
 use rootbook_client::submit::{Kind, Sign};
-use rootbook_protocol::{Amount, Asset, Leaf, Secret, Subtree, value_hash};
+use rootbook_protocol::{Amount, Asset, BatchId, BatchNumber, Leaf, Secret, Subtree, value_hash};
 use rootbook_workload::arrivals::{RUSH, before_close};
 use rootbook_workload::{Accounts, BalanceModel, Books, Purpose, Random, Spread, Traffic};
 
@@ -80,7 +80,7 @@ fn the_model_knows_every_balance_at_every_batch() {
         let mut history = vec![genesis(&books)];
         for _ in 0..20 {
             let mut held = history.last().unwrap().clone();
-            apply(&mut held, &NamedBatch::of(&books, &traffic.next_batch(&model), 1));
+            apply(&mut held, &NamedBatch::of(&books, &traffic.next_batch(&model), BatchId(1)));
             history.push(held);
         }
         model.forget_before(3);
@@ -141,13 +141,13 @@ fn a_recipe_makes_the_same_books_again_after_a_run_was_cut_short() {
         traffic.next_batch(&model);
     }
     let mut recipe = Recipe::new(books);
-    assert!(recipe.replay(1, 0).is_err());
+    assert!(recipe.replay(BatchNumber(1), 0).is_err());
     for (head, traffic) in [(0, first), (3, lost), (3, second)] {
-        recipe.continue_with(head, traffic);
+        recipe.continue_with(BatchNumber(head), traffic);
     }
     let folder = tempfile::tempdir().unwrap();
     recipe.write(folder.path()).unwrap();
-    let again = Recipe::read(folder.path()).unwrap().replay(5, 0).unwrap();
+    let again = Recipe::read(folder.path()).unwrap().replay(BatchNumber(5), 0).unwrap();
     assert_eq!(recompute(&again.at(5).unwrap()), recompute(&model.at(5).unwrap()));
 }
 

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use rootbook_protocol::*;
+use rootbook_protocol::{BatchId, BatchNumber};
 
 pub const LEDGER: LedgerId = LedgerId([0x11; 32]);
 pub const SECRET: Secret = Secret([0x5E; 32]);
@@ -129,13 +130,13 @@ pub struct Stamp {
 impl Stamp {
     /// Ids count up by one, and batches close twice a second.
     pub fn regular(batch: BatchNumber) -> Self {
-        Self { id: batch, time_ms: START_MS + 500 * batch, rows_mark: Digest::ZERO }
+        Self { id: BatchId(batch.0), time_ms: START_MS + 500 * batch.0, rows_mark: Digest::ZERO }
     }
 
     /// Ids skip, and time stands still for every other batch.
     fn irregular(batch: BatchNumber) -> Self {
         let rows_mark = Digest::of(&batch.to_be_bytes());
-        Self { id: 1000 + 3 * batch, time_ms: START_MS + 500 * (batch / 2), rows_mark }
+        Self { id: BatchId(1000 + 3 * batch.0), time_ms: START_MS + 500 * (batch.0 / 2), rows_mark }
     }
 }
 
@@ -212,7 +213,7 @@ impl Model {
     }
 
     fn next_header(&self) -> Header {
-        let batch = self.head.map_or(0, |head| head.batch + 1);
+        let batch = self.head.map_or(BatchNumber::GENESIS, |head| head.batch + 1);
         let Stamp { id, time_ms, rows_mark } = (self.stamp)(batch);
         Header {
             ledger: LEDGER,

@@ -11,7 +11,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rootbook_client::submit::{self, Outcome, SubmitterSettings};
 use rootbook_exchange::{Exchange, OpenBatch};
-use rootbook_protocol::SignedHeader;
+use rootbook_protocol::{BatchNumber, SignedHeader};
 use rootbook_workload::{Batch, Slot};
 use tokio::time::sleep;
 

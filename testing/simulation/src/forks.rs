@@ -25,16 +25,16 @@ const SAME_START: Duration = Duration::from_millis(10);
 /// To be called as soon as `second` has been sent. Gives who held the first, and had to be heard.
 pub fn holder(world: &World, second: &SignedHeader) -> Option<String> {
     let (nodes, observer, batch) = (world.nodes(), world.observer.lock(), second.header.batch);
-    let signed_at = observer.headers[&batch].1;
+    let signed_at = observer.headers[&batch.0].1;
     let loss = observer.losses.iter().find(|loss| loss.at >= signed_at).or(observer.losses.last());
-    let fork = Fork { observer: &observer, batch, loss: loss? };
+    let fork = Fork { observer: &observer, batch: batch.0, loss: loss? };
     let node = nodes.iter().find(|node| fork.had_to_be_heard(node));
     Some(match node {
         Some(node) if observer.contradicted.contains_key(&node.name) => {
             format!("{}, halted,", node.name)
         }
         Some(node) => node.name.clone(),
-        None if fork.exchange_knew(second.header.id) => "the exchange".into(),
+        None if fork.exchange_knew(second.header.id.0) => "the exchange".into(),
         None if fork.has_receipts(&nodes) => "enough auditors".into(),
         None => return None,
     })

@@ -265,14 +265,14 @@ impl Observer {
         };
         for signed in find::<SignedHeader>(bytes).chain(headers_in_hex(bytes)) {
             if self.see_header(signed) {
-                raise(&mut self.shown, signed.header.batch);
+                raise(&mut self.shown, signed.header.batch.0);
             }
         }
         for cosignature in find::<Cosignature>(bytes) {
             if self.cosigned.contains_key(&cosignature.header) || cosignature.is_signed() {
                 self.cosigned.entry(cosignature.header).or_insert((cosignature, now()));
                 if sender.starts_with("auditor") {
-                    raise(&mut self.cosigners, cosignature.batch);
+                    raise(&mut self.cosigners, cosignature.batch.0);
                 }
             }
         }
@@ -285,7 +285,7 @@ impl Observer {
     /// Gives whether it is its batch's first header.
     pub fn see_header(&mut self, signed: SignedHeader) -> bool {
         let (batch, next_key) = (signed.header.batch, signed.header.next_key);
-        let known = self.headers.get(&batch).map(|known| known.0);
+        let known = self.headers.get(&batch.0).map(|known| known.0);
         if known == Some(signed) || !self.ledger_keys.iter().any(|key| signed.is_signed_by(key)) {
             return known == Some(signed);
         }
@@ -294,7 +294,7 @@ impl Observer {
         }
         match known {
             Some(_) => _ = self.second_header.get_or_insert(signed),
-            None => _ = self.headers.insert(batch, (signed, now())),
+            None => _ = self.headers.insert(batch.0, (signed, now())),
         }
         known.is_none()
     }

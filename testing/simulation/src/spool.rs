@@ -91,7 +91,13 @@ impl Writer<'_> {
     }
 
     fn last_id(&self) -> u64 {
-        self.world.observer.lock().headers.values().last().map_or(0, |(signed, _)| signed.header.id)
+        self.world
+            .observer
+            .lock()
+            .headers
+            .values()
+            .last()
+            .map_or(0, |(signed, _)| signed.header.id.0)
     }
 
     /// The table of stops in `docs/exchange.md`.

@@ -14,7 +14,7 @@ use rootbook_checker::spec::{SIGNED_HEADER_BYTES, tag_of};
 use rootbook_client::prove::{FetchError, ProofServer};
 use rootbook_client::status::status;
 use rootbook_client::submit::Outcome;
-use rootbook_protocol::{Encoded, ProofRequest, Tag};
+use rootbook_protocol::{BatchNumber, Encoded, ProofRequest, Tag};
 use rootbook_rpc::{NodeStatus, Peer, Role, State};
 use rootbook_workload::Slot;
 use serde_json::{Value, json};
@@ -234,7 +234,10 @@ impl Users {
             ..Members::default()
         }));
         for node in self.status().await? {
-            ensure!((node.state, node.batch) == (State::Ready, Some(head)), "at {head}: {node:?}");
+            ensure!(
+                (node.state, node.batch) == (State::Ready, Some(BatchNumber(head))),
+                "at {head}: {node:?}"
+            );
         }
         for ledger in ledgers {
             let joined = ledger.get("/v1/headers?from=0&count=4096").bytes(2 << 20).await?;
@@ -249,7 +252,7 @@ impl Users {
                     prove(&self.world, name, server, Some(batch), (0..SLOTS).collect()).await;
                 ensure!(!stale.with_context(|| format!("{name} at {batch}"))?, "stale");
             }
-            let attested = server.root(Some(head), 0, Duration::ZERO).await?;
+            let attested = server.root(Some(BatchNumber(head)), 0, Duration::ZERO).await?;
             let (prover, json) = (name.clone(), serde_json::to_string(&attested)?);
             self.note(Event::Attested(Attested { prover, at: micros(now()), batch: head, json }));
             let mut auditors = trust.auditors.iter().filter(|it| it.last_batch.is_none());
@@ -270,7 +273,7 @@ pub async fn prove(
 ) -> Result<bool, FetchError> {
     let (asked_at, Setup { books, secret, .. }) = (now(), &world.setup);
     let tags = slots.iter().map(|&slot| Tag(tag_of(books, secret, slot))).collect();
-    let answer = server.fetch(&ProofRequest { batch, tags }).await;
+    let answer = server.fetch(&ProofRequest { batch: batch.map(BatchNumber), tags }).await;
     let reply = match &answer {
         Ok(answer) => Reply::Raw(answer.encode()),
         Err(FetchError::TooOld(words)) => Reply::Refused(410, words.clone()),

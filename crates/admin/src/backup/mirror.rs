@@ -91,13 +91,14 @@ impl Mirror {
         patience: Duration,
     ) -> Result<Arc<Published>> {
         let batch = self.newest().map_or(batch, |own| own.batch().max(batch));
-        let (fold_limit, fold_limits) = watch::channel(0);
+        let (fold_limit, fold_limits) = watch::channel(BatchNumber::GENESIS);
         let folding = self.replica.upkeep(Some(fold_limits), self.stop.clone());
         let mut durable = self.archive.durable();
         // A segment is checked against its batch, so that must be on disk first.
         let limiting = async {
             while durable.changed().await.is_ok() {
-                fold_limit.send_replace(durable.borrow_and_update().unwrap_or(0));
+                fold_limit
+                    .send_replace(durable.borrow_and_update().unwrap_or(BatchNumber::GENESIS));
             }
         };
         let reached = tokio::select! {
@@ -111,7 +112,8 @@ impl Mirror {
             );
         }
         reached?;
-        self.archive.set_floor(self.replica.reader().oldest_segment().unwrap_or(0));
+        self.archive
+            .set_floor(self.replica.reader().oldest_segment().unwrap_or(BatchNumber::GENESIS));
         tokio::select! {
             checked = self.check_headers(patience) => checked,
             never = self.archive.mend(feed) => match never {},
@@ -144,7 +146,7 @@ impl Mirror {
         let newest = self.newest().context("it holds no batch")?;
         let (mut before, mut retry) = (None::<SignedHeader>, Retry::every(POLL).within(patience));
         while before.map(|signed| signed.header.batch) != Some(newest.batch()) {
-            let next = before.map_or(0, |signed| signed.header.batch + 1);
+            let next = before.map_or(BatchNumber::GENESIS, |signed| signed.header.batch + 1);
             let run = match self.archive.headers(next, MAX_HEADERS).await {
                 Ok(run) => run,
                 Err(_being_fetched) if retry.again().await => continue,

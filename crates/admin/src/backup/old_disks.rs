@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use anyhow::{Context, Result, bail, ensure};
 use rootbook_io::Knowledge::{Has, HasNone, Unknown};
 use rootbook_ledger::{Memory, OldLog, Sealed};
-use rootbook_protocol::{BatchId, Form, Header, SignedHeader};
+use rootbook_protocol::{BatchId, BatchNumber, Form, Header, SignedHeader};
 
 use super::mirror::Mirror;
 use super::witnesses::Witnesses;
@@ -64,17 +64,17 @@ impl OldLogs {
     pub fn after(&self, newest: &Header, witnesses: &Witnesses) -> Option<(&str, &[Sealed])> {
         let logs = self.not_overruled(newest, witnesses).into_iter();
         let logs = logs.filter(|(_, log)| log.checkpoint_batch <= newest.batch);
-        let furthest = witnesses.furthest().map_or(0, |(batch, _)| batch);
+        let furthest = witnesses.furthest().map_or(BatchNumber::GENESIS, |(batch, _)| batch);
         // Among equals `min_by_key` takes the first, which is the latest.
         let (name, log) =
-            logs.min_by_key(|(_, log)| furthest.saturating_sub(log.newest_batch()))?;
+            logs.min_by_key(|(_, log)| furthest.saturating_since(log.newest_batch()))?;
         Some((name, &log.sealed[log.sealed.partition_point(|it| it.batch <= newest.batch)..]))
     }
 
     /// Fails if any log has seals after the last known header. A later log that lacks them is no
     /// proof that they were voided: each restore begins a new log, whose terms start again.
     pub fn require_none_unproven(&self, newest: &Header, witnesses: &Witnesses) -> Result<()> {
-        let shown = witnesses.furthest_header().unwrap_or(0).max(newest.batch);
+        let shown = witnesses.furthest_header().unwrap_or(BatchNumber::GENESIS).max(newest.batch);
         for (name, log) in self.not_overruled(newest, witnesses) {
             let unproven = log.sealed.iter().filter(|one| one.batch > shown);
             let ids = Vec::from_iter(unproven.map(|one| one.id.to_string()));

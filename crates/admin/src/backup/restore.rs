@@ -141,7 +141,7 @@ impl Restore<'_> {
     }
 
     async fn refuse_if_needless(&self) -> Result<()> {
-        let witnesses = self.gather(0).await?;
+        let witnesses = self.gather(BatchNumber::GENESIS).await?;
         if let Some(leader) = witnesses.positions.iter().find(|node| node.leader) {
             bail!(
                 "the ledger is running, led by {}: a node that is lost rejoins from its peers",
@@ -196,7 +196,7 @@ impl Restore<'_> {
         let fetched_up_to = batch.saturating_sub(lost_batches.len() as u64);
         let mut reached = mirror.advance(&feed, fetched_up_to, *patience).await.map(drop);
         let (name, sealed) = logs.after(newest(mirror)?.header(), &witnesses).unwrap_or_default();
-        let shown = witnesses.furthest_header().unwrap_or(0);
+        let shown = witnesses.furthest_header().unwrap_or(BatchNumber::GENESIS);
         if self.restoring.last_saved_id.is_none() {
             logs.require_none_unproven(newest(mirror)?.header(), &witnesses)?;
         }
@@ -218,8 +218,8 @@ impl Restore<'_> {
             if batch - own == 1 { "batch".to_owned() } else { format!("{} batches", batch - own) }
         );
         reached?;
-        let still_lost = &lost_batches[lost_batches.len() - batch.saturating_sub(own) as usize..];
-        for (rows, number) in still_lost.iter().zip(own + 1..) {
+        let still_lost = &lost_batches[lost_batches.len() - batch.saturating_since(own) as usize..];
+        for (rows, number) in still_lost.iter().zip(BatchNumber::each(own + 1..)) {
             let signed = witnesses.headers.iter().find(|(_, signed)| signed.header.batch == number);
             let signed = match signed {
                 Some((_, signed)) => *signed,

@@ -206,7 +206,9 @@ impl Books {
             for run in runs {
                 writer.push(&run?).map_err(Error::Write)?;
             }
-            writer.finish(&secret.blinder(&ledger, 0, slice)).map_err(Error::Write)
+            writer
+                .finish(&secret.blinder(&ledger, BatchNumber::GENESIS, slice))
+                .map_err(Error::Write)
         })?;
         Ok(Self { slicing, assets: Arc::unwrap_or_clone(assets), table })
     }
@@ -222,7 +224,10 @@ impl Books {
         summary.assets.iter().try_for_each(|&asset| assets.insert(asset).map(drop))?;
         let blinded = |(slice, summed): (usize, &SummedSlice)| SliceSummary {
             subtree: summed.subtree(),
-            totals: Totals::commitment(&summed.totals, &secret.blinder(&ledger, 0, slice)),
+            totals: Totals::commitment(
+                &summed.totals,
+                &secret.blinder(&ledger, BatchNumber::GENESIS, slice),
+            ),
             ..SliceSummary::default()
         };
         let table = summary.slices.iter().enumerate().map(blinded).collect();

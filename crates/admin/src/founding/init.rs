@@ -69,7 +69,7 @@ pub fn init_on(
     let loading = Loading { scratch: draft.path().to_owned(), ..loading };
     let Commitment { root, entries } = founding.write_genesis(dump, &loading)?;
     draft.finish()?;
-    Ok(Founded { batch: 0, root, entries })
+    Ok(Founded { batch: BatchNumber::GENESIS, root, entries })
 }
 
 /// A new cluster's keys and lists, on their way to disk.

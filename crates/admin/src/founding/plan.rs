@@ -59,7 +59,7 @@ pub struct Plan {
     #[arg(long, value_name = "N", default_value_t = Self::default().max_rows)]
     pub max_rows: u32,
     /// The exchange's id for the last batch that genesis includes
-    #[arg(long, value_name = "N", default_value_t = 0)]
+    #[arg(long, value_name = "N", default_value_t = BatchId(0))]
     pub genesis_id: BatchId,
     /// Cut the tree into 2^N slices
     #[arg(long, value_name = "N", default_value_t = Self::default().slice_bits)]
@@ -96,7 +96,7 @@ impl Default for Plan {
             hosts: Vec::new(),
             behind_proxy: false,
             max_rows: 100_000,
-            genesis_id: 0,
+            genesis_id: BatchId(0),
             slice_bits: 6,
             compute_threads: None,
             no_data: false,
@@ -219,7 +219,7 @@ impl Plan {
         ensure!(self.relays <= 64, "--relays must be at most 64");
         ensure!(self.auditors <= 500, "--auditors must be at most 500");
         ensure!((1..=MAX_ROWS).contains(&self.max_rows), "--max-rows must be 1 to {MAX_ROWS}");
-        let highest_id = rootbook_ledger::highest_id_after(0);
+        let highest_id = rootbook_ledger::highest_id_after(BatchId(0));
         ensure!(
             self.genesis_id <= highest_id,
             "--genesis-id must be at most {highest_id}, to leave room for later ids"

@@ -12,7 +12,7 @@ pub fn encode(survey: &Survey) -> String {
     let metrics = Metrics::default();
     let set = |name, help, value: Option<f64>| value.map(|it| metrics.gauge(name, help).set(it));
     let (status, roots) = (&survey.status, &survey.roots);
-    set("cluster_batch", "The newest published batch", status.batch.map(|batch| batch as f64));
+    set("cluster_batch", "The newest published batch", status.batch.map(|batch| batch.0 as f64));
     set(
         "cluster_root_age_seconds",
         "How long ago it was published",

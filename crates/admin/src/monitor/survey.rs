@@ -49,7 +49,7 @@ impl Survey {
     }
 
     pub fn batches_behind(&self, node: &NodeStatus) -> Option<u64> {
-        Some(self.status.batch?.saturating_sub(node.batch?))
+        Some(self.status.batch?.saturating_since(node.batch?))
     }
 }
 
@@ -83,7 +83,7 @@ fn latencies(
     times.sort_by_key(|time| (time.batch, std::cmp::Reverse(time.latency_ms)));
     // Feed servers time only recent batches, so an auditor that is further behind would keep a good
     // figure.
-    let oldest = newest.unwrap_or(0).saturating_sub(TIMED_BATCHES - 1);
+    let oldest = newest.unwrap_or(BatchNumber::GENESIS).saturating_sub(TIMED_BATCHES - 1);
     let times = times.into_iter().filter(|time| time.batch >= oldest);
     times.filter_map(|it| Some((roster.admit(&it.key.0)?.name, it.latency_ms))).collect()
 }
@@ -101,7 +101,7 @@ mod tests {
         let roster = Roster::new(vec![from_value(member).unwrap()]).unwrap();
         let time = from_value(json!({ "key": key, "batch": 76, "latency_ms": 20 })).unwrap();
         let feed_servers = [Recent { roots: Vec::new(), auditors: vec![time] }];
-        assert_eq!(latencies(&feed_servers, &roster, Some(175))["auditor-1"], 20);
-        assert!(latencies(&feed_servers, &roster, Some(800)).is_empty());
+        assert_eq!(latencies(&feed_servers, &roster, Some(BatchNumber(175)))["auditor-1"], 20);
+        assert!(latencies(&feed_servers, &roster, Some(BatchNumber(800))).is_empty());
     }
 }

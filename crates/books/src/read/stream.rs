@@ -130,14 +130,14 @@ fn read_mark(open: &mut Option<Open>, text: &str) -> Result<Mark, Cause> {
             if let Some(earlier) = open {
                 return Err(Cause::StillOpen { id: earlier.id });
             }
-            let id = whole_number("open", &id)?;
+            let id = BatchId(whole_number("open", &id)?);
             *open = Some(Open { id, kind: None, lines: RowLines::default() });
             Ok(Mark::Open { id })
         }
         Fields { open: None, close: Some(id), rows, closed_at } => {
             let batch = open.as_mut().ok_or(Cause::NothingOpen)?;
             let stated = whole_number("rows", &rows.ok_or(Cause::MissingValue("rows"))?)?;
-            if whole_number("close", &id)? != batch.id {
+            if BatchId(whole_number("close", &id)?) != batch.id {
                 return Err(Cause::StillOpen { id: batch.id });
             } else if stated != u64::from(batch.lines.count()) {
                 return Err(Cause::WrongCount { stated, found: batch.lines.count() });

@@ -131,7 +131,9 @@ impl Submit {
                 // A saved id can only be a repeat, and its rows are still to be compared.
                 Outcome::Saved { .. } => false,
                 too_low @ Outcome::Rejected(Reason::IdTooLow { .. }) => return Step::Done(too_low),
-                _ => return Step::Done(Outcome::Rejected(Reason::AfterRejected { after })),
+                _ => {
+                    return Step::Done(Outcome::Rejected(Reason::AfterRejected { after: after.0 }));
+                }
             },
             Turn::BehindUnknown => {
                 let cause = "an earlier batch in the pipeline has no outcome".into();

@@ -2,17 +2,16 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use rootbook_protocol::BatchId;
-
 use super::Rows;
 
+/// Ids are plain numbers here and in an [`Outcome`](super::Outcome), as an exchange's code has them.
 #[derive(Clone)]
 pub struct Batch {
     /// The exchange's own increasing number.
-    pub id: BatchId,
+    pub id: u64,
     /// Save the batch only if this is the last saved id. Without it, a batch follows the submit
     /// before it if that has a lower id and its outcome has not been taken yet.
-    pub after: Option<BatchId>,
+    pub after: Option<u64>,
     pub rows: Rows,
 }
 

@@ -66,7 +66,7 @@ impl Pipeline {
     pub fn join(
         &self,
         id: BatchId,
-        after: Option<u64>,
+        after: Option<BatchId>,
         closed: CancellationToken,
     ) -> (Place, Untaken) {
         let mut newest = self.newest.lock();

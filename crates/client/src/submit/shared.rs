@@ -67,7 +67,7 @@ impl Shared {
         match answer.inspect_err(|error| self.finder.note_trouble(&leader.peer, error)).ok()? {
             Answer::Saved { batch, root, header } => {
                 self.finder.note_saved(*header);
-                Some(Outcome::Saved { batch, root })
+                Some(Outcome::Saved { batch: batch.0, root })
             }
             Answer::Rejected { reason } => Some(Outcome::Rejected(reason)),
             Answer::Retry => None,

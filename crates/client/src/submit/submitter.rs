@@ -64,7 +64,8 @@ impl Submitter {
     /// then has ended it.
     pub fn submit_since(&self, began: Instant, batch: impl Into<Dated>) -> Pending {
         let Dated { batch, closed_ms } = batch.into();
-        self.start(began, batch.id, batch.after, Outbox::holding(&batch.rows)).close_ms(closed_ms)
+        self.start(began, BatchId(batch.id), batch.after.map(BatchId), Outbox::holding(&batch.rows))
+            .close_ms(closed_ms)
     }
 
     /// Opens batch `id`, to be saved only if `after` is then the last saved id. Its rows go to the

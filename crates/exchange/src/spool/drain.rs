@@ -11,7 +11,7 @@ use rootbook_books::{BatchReader, Input, RowLines};
 use rootbook_client::folder::ClusterFolder;
 use rootbook_client::status::status;
 use rootbook_client::submit::{Outcome, Reason, SubmitterSettings};
-use rootbook_protocol::{BatchId, BatchNumber, Root};
+use rootbook_protocol::{BatchNumber, Root};
 use rootbook_rpc::newest::newest;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -52,7 +52,7 @@ pub enum Until {
 #[derive(Debug)]
 pub enum Event<'a> {
     /// The ledger has it. After a crash this may be said twice of one batch.
-    Saved { file: &'a Name, batch: BatchNumber, root: Root },
+    Saved { file: &'a Name, batch: u64, root: Root },
     /// It was put away unsent, because the dump that the ledger began with includes it.
     InGenesis { file: &'a Name },
     /// The ledger is out of reach. Nobody need act on the spool.
@@ -147,7 +147,7 @@ enum Break {
 #[derive(Clone, Copy)]
 enum Genesis {
     Unknown,
-    IsNewest { id: BatchId },
+    IsNewest { id: u64 },
     Passed,
 }
 
@@ -176,7 +176,7 @@ struct Run<'a> {
     max_rows: u32,
     genesis: Genesis,
     /// The highest that the ledger was found to have, or has been sent since.
-    highest_id: BatchId,
+    highest_id: u64,
     /// Of the batches behind the one being sent, so that each is read once for a listing.
     later_times: BTreeMap<Name, Times>,
     ignored: BTreeSet<String>,
@@ -354,13 +354,18 @@ impl Run<'_> {
             let leaders = nodes.iter().filter(|node| node.leader);
             match leaders.filter_map(|leader| leader.batch.zip(leader.id)).max() {
                 // A deposed leader may not know of later batches, and this decides what goes unsent.
-                Some((0, id))
-                    if name.id > id
-                        || matches!(newest(&self.exchange.transport, PATIENCE).await, Ok(0)) =>
+                Some((BatchNumber::GENESIS, id))
+                    if name.id > id.0
+                        || matches!(
+                            newest(&self.exchange.transport, PATIENCE).await,
+                            Ok(BatchNumber::GENESIS)
+                        ) =>
                 {
-                    self.genesis = Genesis::IsNewest { id };
+                    self.genesis = Genesis::IsNewest { id: id.0 };
                 }
-                Some((1.., id)) => (self.genesis, self.highest_id) = (Genesis::Passed, id),
+                Some((BatchNumber(1..), id)) => {
+                    (self.genesis, self.highest_id) = (Genesis::Passed, id.0)
+                }
                 _ if since.elapsed() < PATIENCE => sleep(STOPPED_POLL).await,
                 _ => {
                     self.note_outage("no ledger node leads");

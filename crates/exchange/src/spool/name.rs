@@ -3,7 +3,6 @@
 use std::fmt;
 
 use rootbook_books::DecimalMark;
-use rootbook_protocol::BatchId;
 
 pub(super) const CHECKSUM_SUFFIX: &str = ".sha256";
 const MARKS: [(DecimalMark, &str); 2] =
@@ -19,15 +18,15 @@ pub enum Format {
 /// A batch's file name. Names sort by id.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Name {
-    pub id: BatchId,
+    pub id: u64,
     /// The id that it must come straight after.
-    pub after: BatchId,
+    pub after: u64,
     text: String,
 }
 
 impl Name {
     /// `None` unless `after` is below `id`.
-    pub fn new(id: BatchId, after: BatchId, format: Format) -> Option<Self> {
+    pub fn new(id: u64, after: u64, format: Format) -> Option<Self> {
         let extension = match format {
             Format::Csv => "csv",
             Format::JsonLines => "jsonl",
@@ -51,10 +50,7 @@ impl Name {
 
     pub(super) fn parse(text: &str) -> Option<Self> {
         let number = |digits: &str| {
-            digits
-                .bytes()
-                .all(|byte| byte.is_ascii_digit())
-                .then(|| digits.parse::<BatchId>().ok())?
+            digits.bytes().all(|byte| byte.is_ascii_digit()).then(|| digits.parse::<u64>().ok())?
         };
         let lower_case = text.to_ascii_lowercase();
         let stem = lower_case.strip_suffix(".csv").or(lower_case.strip_suffix(".jsonl"))?;

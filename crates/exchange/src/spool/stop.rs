@@ -1,7 +1,5 @@
 //! Why a spool's submitter cannot go on until somebody acts.
 
-use rootbook_protocol::BatchId;
-
 use super::Name;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -14,9 +12,9 @@ pub enum Stop {
         file.after,
         if file.names_predecessor() { "" } else { ". If ids skip, name each file ID.after-PREVIOUS" }
     )]
-    Missing { file: Name, last_id: BatchId },
+    Missing { file: Name, last_id: u64 },
     #[error("{file} follows id {}, but id {last_id} has been saved since", file.after)]
-    Overtaken { file: Name, last_id: BatchId },
+    Overtaken { file: Name, last_id: u64 },
     #[error("{file} and {other} have the same id. Remove one")]
     SameId { file: Name, other: Name },
     /// Nothing is known of its rows, nor whether they are saved.

@@ -15,7 +15,6 @@ use futures::future::BoxFuture;
 use rootbook_books::{Mark, RowLines, StreamReader};
 use rootbook_client::folder::ClusterFolder;
 use rootbook_client::submit::{Kind, Outcome, SubmitterSettings};
-use rootbook_protocol::BatchId;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{Exchange, OpenBatch};
@@ -33,14 +32,14 @@ const OUTAGE_PERIOD: Duration = Duration::from_secs(10);
 pub struct Stream {
     pub cluster: ClusterFolder,
     /// The id that the first batch must follow.
-    pub after: BatchId,
+    pub after: u64,
     /// Where input goes while the ledger is behind: the first of these that has room.
     pub spill_folders: Vec<PathBuf>,
 }
 
 pub enum Event<'a> {
     /// In the order of the input. `lines` explains a rejection.
-    Decided { id: BatchId, outcome: Outcome, lines: &'a RowLines },
+    Decided { id: u64, outcome: Outcome, lines: &'a RowLines },
     /// The ledger is out of reach. Nobody need act on the stream.
     Outage { cause: &'a str },
 }
@@ -54,11 +53,11 @@ pub enum End {
     Unknown,
     /// The input ended inside this batch.
     Unclosed {
-        id: BatchId,
+        id: u64,
     },
     /// `id` is the batch that the line is in, if it is in one.
     BadLine {
-        id: Option<BatchId>,
+        id: Option<u64>,
         fault: rootbook_books::Error,
     },
 }
@@ -138,7 +137,7 @@ impl Stream {
 struct Pipeline {
     exchange: Exchange,
     reader: StreamReader,
-    highest_id: BatchId,
+    highest_id: u64,
     filling: Option<Filling>,
     /// A batch is saved only behind the one before, as long as that one's outcome is untaken when it
     /// is opened. So taking outcomes and opening batches must stay in one task.
@@ -149,15 +148,15 @@ struct Pipeline {
 }
 
 struct Filling {
-    id: BatchId,
-    after: BatchId,
+    id: u64,
+    after: u64,
     began: Instant,
     /// Opened by the first row, which shows the kind.
     batch: Option<OpenBatch>,
 }
 
 struct Closed {
-    id: BatchId,
+    id: u64,
     is_out_of_order: bool,
     lines: RowLines,
     outcome: BoxFuture<'static, Outcome>,
@@ -189,8 +188,8 @@ impl Pipeline {
             match mark {
                 Ok(Some(Mark::Open { id })) => {
                     let (after, began) = (self.highest_id, self.read.0);
-                    self.filling = Some(Filling { id, after, began, batch: None });
-                    self.highest_id = after.max(id);
+                    self.filling = Some(Filling { id: id.0, after, began, batch: None });
+                    self.highest_id = after.max(id.0);
                 }
                 Ok(Some(Mark::Close { closed_at, lines })) => {
                     self.close(closed_at.unwrap_or(self.read.1), lines);

@@ -40,7 +40,7 @@ impl Archive {
             // First, since a batch leaves this queue only once it is stored.
             let mut batches =
                 Vec::from_iter(shared.state.lock().unwritten.iter().map(Batch::number));
-            let mut next = Some(0);
+            let mut next = Some(BatchNumber::GENESIS);
             while let Some(first) = next {
                 let state = shared.state.lock();
                 let mut stored = state.stored.range(first..).map(|(&batch, _)| batch);
@@ -49,7 +49,7 @@ impl Archive {
                 next = stored.next();
             }
             batches.sort();
-            let runs = batches.chunk_by(|one, next| next - one <= 1);
+            let runs = batches.chunk_by(|one, next| *next - *one <= 1);
             runs.map(|run| run[0]..run[run.len() - 1] + 1).collect()
         };
         self.0.workers.run(Lane::Background, list).await

@@ -35,7 +35,7 @@ impl Slot {
 }
 
 fn name(batch: BatchNumber) -> String {
-    format!("{:012}.headers", batch - batch % SLOTS_PER_FILE)
+    format!("{:012}.headers", batch.round_down(SLOTS_PER_FILE))
 }
 
 fn offset(batch: BatchNumber) -> u64 {
@@ -69,7 +69,9 @@ pub(super) fn read(disk: &dyn Disk, batches: Range<BatchNumber>) -> Vec<Slot> {
     while first < batches.end {
         let count = (batches.end - first).min(SLOTS_PER_FILE - first % SLOTS_PER_FILE) as usize;
         match read_bytes(disk, first, count) {
-            Ok(bytes) => slots.extend((first..).zip(bytes.chunks(SLOT_BYTES)).map(decode)),
+            Ok(bytes) => {
+                slots.extend(BatchNumber::each(first..).zip(bytes.chunks(SLOT_BYTES)).map(decode))
+            }
             Err(error) => slots.extend(vec![Slot::Damaged(damage(first, error)); count]),
         }
         first += count as u64;
@@ -105,7 +107,7 @@ fn decode((batch, slot): (BatchNumber, &[u8])) -> Slot {
 
 /// Writes headers that are in rising order, and gives the files that need a sync.
 pub(super) fn write(disk: &dyn Disk, headers: &[SignedHeader]) -> io::Result<Vec<Arc<dyn File>>> {
-    let file_of = |signed: &SignedHeader| signed.header.batch / SLOTS_PER_FILE;
+    let file_of = |signed: &SignedHeader| signed.header.batch.round_down(SLOTS_PER_FILE);
     let mut files = Vec::new();
     for together in headers.chunk_by(|one, next| file_of(one) == file_of(next)) {
         let name = name(together[0].header.batch);

@@ -19,7 +19,7 @@ pub(crate) fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
     let read = batches.iter().map(|&batch| batch_file::read(disk, batch, Wanted::Whole, &list));
     found.extend(read.filter_map(Result::err));
     if let Some(newest) = batches.last() {
-        check_headers(slots(disk, newest + 1)?, &mut found);
+        check_headers(slots(disk, newest.next())?, &mut found);
     }
     Ok(found)
 }
@@ -30,7 +30,7 @@ fn slots(
     disk: &dyn Disk,
     end: BatchNumber,
 ) -> io::Result<impl Iterator<Item = (BatchNumber, Slot)>> {
-    let (extents, mut first) = (header_file::extents(disk)?, 0);
+    let (extents, mut first) = (header_file::extents(disk)?, BatchNumber::GENESIS);
     let runs = std::iter::from_fn(move || {
         let batches =
             Some(first..end.min(first + MAX_HEADERS as u64)).filter(|it| !it.is_empty())?;
@@ -40,7 +40,7 @@ fn slots(
             let later = extents.iter().filter(|extent| extent.end > first);
             first = later.map(|extent| extent.start).min().unwrap_or(end).clamp(first, end);
         }
-        Some(batches.zip(run))
+        Some(BatchNumber::each(batches).zip(run))
     });
     Ok(runs.flatten())
 }

@@ -153,11 +153,11 @@ impl Archive {
     /// The header that has the exchange's `id`. `None` is certain as far as the head: if a header
     /// that would settle it is missing, that is an error.
     pub async fn header_by_id(&self, id: BatchId) -> Result<Option<SignedHeader>, ReadError> {
-        let head = self.head().ok_or(ReadError::NotYet(0))?;
+        let head = self.head().ok_or(ReadError::NotYet(BatchNumber::GENESIS))?;
         let mut high = head.signed;
         // Ids rise by at least one a batch, which bounds the search from below. Where they never
         // skip, the first guess is right.
-        let mut low = head.batch().saturating_sub(head.header().id.saturating_sub(id));
+        let mut low = head.batch().saturating_sub(head.header().id.0.saturating_sub(id.0));
         let mut guess = low;
         while high.header.id > id && low < high.header.batch {
             let signed = self.header(guess).await?;
@@ -176,12 +176,13 @@ impl Archive {
     /// Soon after a start the scrub has not yet come across them all, so wherever two known headers
     /// are under different keys, the change between them is found by bisection.
     pub async fn handovers(&self) -> Result<Vec<SignedHeader>, ReadError> {
-        let head = self.head().ok_or(ReadError::NotYet(0))?;
+        let head = self.head().ok_or(ReadError::NotYet(BatchNumber::GENESIS))?;
         let mut known = self.0.state.lock().handovers.clone();
         known.insert(head.batch(), head.signed);
 
         let mut handovers = Vec::new();
-        let (mut first, mut key) = (0, self.header(0).await?.header.key_id);
+        let (mut first, mut key) =
+            (BatchNumber::GENESIS, self.header(BatchNumber::GENESIS).await?.header.key_id);
         while let Some(mut last) = known.range(first..).next().map(|(_, signed)| *signed) {
             if last.header.key_id != key {
                 let mut changed = last.header.batch;

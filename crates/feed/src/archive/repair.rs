@@ -43,13 +43,15 @@ impl Archive {
         let mut unread_runs = 0;
         loop {
             let end = self.until(|state| state.newest()).await + 1;
-            let last = if unread_runs == 0 { end.div_ceil(RUN) } else { unread_runs };
+            let last = if unread_runs == 0 { end.0.div_ceil(RUN) } else { unread_runs };
             unread_runs = last.saturating_sub(runs_per_pass.max(1));
             // Newest first, since those are the ones asked for.
-            for first in (unread_runs..last).rev().map(|run| run * RUN) {
+            for first in (unread_runs..last).rev().map(|run| BatchNumber(run * RUN)) {
                 let slots = self.slots(Lane::Background, first..end.min(first + RUN)).await;
                 self.0.state.lock().note_handovers(slots.iter().filter_map(Slot::header));
-                let absent = (first..).zip(&slots).filter(|(_, slot)| slot.header().is_none());
+                let absent = BatchNumber::each(first..)
+                    .zip(&slots)
+                    .filter(|(_, slot)| slot.header().is_none());
                 if let Some((batch, _)) = absent.last() {
                     self.found_absent_header(batch, &slots);
                 }
@@ -125,7 +127,8 @@ impl Archive {
     /// Finds where a copy of the headers was cut short, far sooner than the scrub would. They are
     /// copied downwards a run at a time, so what is left ends with a run, or just behind a delta.
     pub(crate) async fn sample_headers(&self) {
-        let ends = (RUN..=self.until(|state| state.newest()).await).step_by(MAX_HEADERS);
+        let ends =
+            BatchNumber(RUN).through(self.until(|state| state.newest()).await).step_by(MAX_HEADERS);
         let starts = self.delta_ranges().await.into_iter().map(|stretch| stretch.start);
         for batch in ends.chain(starts).filter_map(|end| end.checked_sub(1)) {
             let slots = self.slots(Lane::Background, batch..batch + 1).await;
@@ -154,12 +157,13 @@ impl Archive {
     /// The batches to fetch, newest first.
     fn batches_due(&self) -> Vec<BatchNumber> {
         let state = self.0.state.lock();
-        let needed = state.floor.unwrap_or(BatchNumber::MAX)..state.newest().unwrap_or(0);
+        let needed =
+            state.floor.unwrap_or(BatchNumber::MAX)..state.newest().unwrap_or(BatchNumber::GENESIS);
         let is_missing =
             |batch: &BatchNumber| !state.stored.contains_key(batch) && !state.is_unwritten(*batch);
         // A suspect past the head waits for its owner to append it: the head is not ours to move.
         let suspects = state.suspects.iter().rev().filter(|&&batch| Some(batch) <= state.newest());
-        suspects.copied().chain(needed.rev().filter(is_missing)).collect()
+        suspects.copied().chain(BatchNumber::each(needed).rev().filter(is_missing)).collect()
     }
 
     async fn repair_batch(
@@ -180,7 +184,10 @@ impl Archive {
         }
         let whole = match peers.batch(batch, Form::Open, None).await {
             Err(FeedError::Gone) => {
-                tracing::error!(batch, "no peer keeps a batch that is damaged or missing here");
+                tracing::error!(
+                    batch = batch.0,
+                    "no peer keeps a batch that is damaged or missing here"
+                );
                 if self.0.state.lock().unrepaired.insert(batch) {
                     self.0.to_backfill.notify_one();
                 }
@@ -190,7 +197,7 @@ impl Archive {
         };
         self.append(whole).await?;
         self.flush().await?;
-        tracing::info!(batch, "repaired a batch in the archive");
+        tracing::info!(batch = batch.0, "repaired a batch in the archive");
         self.0.meters.repaired.inc();
         Ok(())
     }
@@ -202,7 +209,7 @@ impl Archive {
         batch: BatchNumber,
     ) -> Result<(), RepairError> {
         let newest = self.until(|state| state.newest()).await;
-        for first in (0..=batch / RUN).rev().map(|run| run * RUN) {
+        for first in (0..=batch.0 / RUN).rev().map(|run| BatchNumber(run * RUN)) {
             let slots = self.slots(Lane::Background, first..(first + RUN).min(newest + 1)).await;
             let mut start = first;
             for run in slots.chunk_by(|one, next| one.header().is_some() == next.header().is_some())
@@ -226,7 +233,7 @@ impl Archive {
         gap: Range<BatchNumber>,
     ) -> Result<(), RepairError> {
         let mut run: Vec<SignedHeader> = Vec::new();
-        while let Some(next) = gap.clone().nth(run.len()) {
+        while let Some(next) = BatchNumber::each(gap.clone()).nth(run.len()) {
             match self.read_file(Lane::Background, next, Wanted::Front).await {
                 Ok(own) => run.push(own.published.signed),
                 Err(_) => run.extend(peers.headers(next, (gap.end - next) as usize).await?),
@@ -243,10 +250,10 @@ impl Archive {
         }
 
         self.0.state.lock().note_handovers(&run);
-        self.0.state.lock().unwritten_headers.extend(gap.clone().zip(run));
+        self.0.state.lock().unwritten_headers.extend(BatchNumber::each(gap.clone()).zip(run));
         self.0.to_write.notify_one();
         self.until(|state| (!state.unwritten_headers.contains_key(&gap.start)).then_some(())).await;
-        tracing::info!(first = gap.start, last = gap.end - 1, "filled in headers");
+        tracing::info!(first = gap.start.0, last = (gap.end - 1).0, "filled in headers");
         Ok(())
     }
 }

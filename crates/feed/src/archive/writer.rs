@@ -278,7 +278,7 @@ impl Archive {
         let remove = move |disk: &dyn Disk| {
             for batch in &doomed {
                 if let Err(error) = disk.remove(&batch_file::name(*batch)) {
-                    tracing::warn!(batch, %error, "an old batch stays on disk until the next start");
+                    tracing::warn!(batch = batch.0, %error, "an old batch stays on disk until the next start");
                 }
             }
             !doomed.is_empty()

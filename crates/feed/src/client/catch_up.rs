@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::{pending, select_all};
 use rootbook_io::reached;
-use rootbook_protocol::SliceRange;
+use rootbook_protocol::{BatchNumber, SliceRange};
 use tokio::time::sleep;
 
 use super::probe::StreamState;
@@ -65,8 +65,8 @@ async fn until_far_behind(subscription: &Subscription, main: &StreamState) {
 }
 
 fn behind(Subscription { client, merger, .. }: &Subscription, main: &StreamState) -> u64 {
-    let seen = client.newest_seen().map_or(0, |signed| signed.header.batch);
-    seen.max(main.progress.lock().head).saturating_sub(merger.last().header.batch)
+    let seen = client.newest_seen().map_or(BatchNumber::GENESIS, |signed| signed.header.batch);
+    seen.max(main.progress.lock().head).saturating_since(merger.last().header.batch)
 }
 
 fn split(range: SliceRange, most: usize) -> Vec<SliceRange> {

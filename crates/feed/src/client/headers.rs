@@ -139,7 +139,7 @@ impl FeedClient {
         let bytes = call.bytes(count * SignedHeader::BYTES).await?;
         let run = SignedHeader::decode_joined(&bytes).map_err(malformed)?;
         let is_in_place = |(signed, index): (&SignedHeader, u64)| {
-            signed.header.batch.checked_sub(from) == Some(index)
+            signed.header.batch.checked_since(from) == Some(index)
         };
         expect(!run.is_empty() && run.iter().zip(0..).all(is_in_place), "they are other headers")?;
         Ok(run)

@@ -113,8 +113,8 @@ impl Progress {
             source: None,
             connections: 0,
             finished,
-            announced: 0,
-            head: 0,
+            announced: BatchNumber::GENESIS,
+            head: BatchNumber::GENESIS,
             received_bytes: 0,
             total_bytes: 0,
             last_batch_bytes: 0,
@@ -190,7 +190,7 @@ impl ProbeHistory {
         let is_own_delay = progress.take_own_delay();
         let is_level = self.elsewhere.is_some_and(|head| progress.finished >= head);
         let is_late = self.elsewhere.is_some() && !is_level && !is_own_delay;
-        let gap = elsewhere.saturating_sub(progress.finished);
+        let gap = elsewhere.saturating_since(progress.finished);
         self.level_probes = in_a_row(self.level_probes, is_level);
         self.slow_probes = in_a_row(self.slow_probes, is_late && gap >= self.gap);
         // A very large batch makes any source late, but its bytes do not come more slowly.
@@ -303,11 +303,12 @@ mod tests {
     #[test]
     fn a_source_is_not_blamed_while_our_own_threads_hold_up_its_slices() {
         for activity in [Activity::Receiving, Activity::Checking, Activity::WaitingForConsumer] {
-            let mut progress = Progress { announced: 6, ..Progress::at(5) };
+            let mut progress =
+                Progress { announced: BatchNumber(6), ..Progress::at(BatchNumber(5)) };
             progress.begin(activity);
             let mut history = ProbeHistory::default();
-            let blamed =
-                (10..30).any(|head| history.find_lag(&mut progress, head, false).is_some());
+            let blamed = (10..30)
+                .any(|head| history.find_lag(&mut progress, BatchNumber(head), false).is_some());
             assert_eq!(blamed, activity == Activity::Receiving);
         }
     }
@@ -316,11 +317,19 @@ mod tests {
     fn blamed_at(level_probes: u64, bytes: u64) -> (u64, Lag) {
         let mut history = ProbeHistory::default();
         let mut probe = |finished, elsewhere, received_bytes| {
-            let mut progress = Progress { announced: 99, received_bytes, ..Progress::at(finished) };
+            let mut progress =
+                Progress { announced: BatchNumber(99), received_bytes, ..Progress::at(finished) };
             history.find_lag(&mut progress, elsewhere, false)
         };
-        assert!((1..=level_probes).all(|batch| probe(batch, batch, 1000).is_none()));
-        (1..).find_map(|at| Some((at, probe(level_probes, level_probes + at, bytes)?))).unwrap()
+        assert!(
+            (1..=level_probes)
+                .all(|batch| probe(BatchNumber(batch), BatchNumber(batch), 1000).is_none())
+        );
+        (1..)
+            .find_map(|at| {
+                Some((at, probe(BatchNumber(level_probes), BatchNumber(level_probes + at), bytes)?))
+            })
+            .unwrap()
     }
 
     #[test]

@@ -150,7 +150,7 @@ impl<'a> Reading<'a> {
         let frames = Frames::new(reply, self.client.stall());
         self.progress.lock().connect(source, from - 1);
         self.state.connected.notify_one();
-        tracing::debug!(source = source.name(), from, "following");
+        tracing::debug!(source = source.name(), from = from.0, "following");
         self.read_on(Connection { source: source.clone(), frames, assets: None, inserts: vec![] })
             .await
     }
@@ -179,7 +179,11 @@ impl<'a> Reading<'a> {
                 }
                 FrameKind::Published => {
                     let published = self.client.accept(source, &payload).await?;
-                    tracing::debug!(source = source.name(), batch = published.batch(), "arriving");
+                    tracing::debug!(
+                        source = source.name(),
+                        batch = published.batch().0,
+                        "arriving"
+                    );
                     self.start(source, frames, &published, assets, mem::take(inserts)).await?;
                     if let Some(to) = self.read_slices(frames, &published).await? {
                         return Ok(Move { to, from: None });
@@ -297,7 +301,7 @@ impl<'a> Reading<'a> {
             }
         }
         self.last = published.signed;
-        tracing::debug!(batch = published.batch(), bytes = batch_bytes, "arrived");
+        tracing::debug!(batch = published.batch().0, bytes = batch_bytes, "arrived");
         self.state.finish(published.batch(), batch_bytes);
         Ok(None)
     }

@@ -53,7 +53,7 @@ impl Coverage {
     }
 
     pub(super) fn forget_before(&mut self, batch: BatchNumber) {
-        self.forget(0..batch);
+        self.forget(BatchNumber::GENESIS..batch);
     }
 
     pub(super) fn forget(&mut self, Range { start, end }: Range<BatchNumber>) {
@@ -94,7 +94,10 @@ impl Coverage {
         batch: BatchNumber,
     ) -> impl DoubleEndedIterator<Item = (BatchNumber, BatchNumber)> {
         let key = |first| (cosigner.form, cosigner.slices, first);
-        let runs = self.0.get(&cosigner.auditor).map(|runs| runs.range(key(0)..=key(batch)));
+        let runs = self
+            .0
+            .get(&cosigner.auditor)
+            .map(|runs| runs.range(key(BatchNumber::GENESIS)..=key(batch)));
         runs.into_iter().flatten().map(|(&(.., first), &last)| (first, last))
     }
 }
@@ -112,23 +115,33 @@ mod tests {
             header: HeaderHash([0; 32]),
             form: Form::Blind,
             slices: SliceRange::new(0, 3).unwrap(),
-            since: 0,
+            since: BatchNumber(0),
             auditor: PublicKey([1; 32]),
             signature: Signature::ZERO,
         };
         for (added, forgotten) in (0..1 << 9).flat_map(|added| (0..4).map(move |to| (added, to))) {
-            let is_added = |batch: &BatchNumber| added >> batch & 1 == 1;
+            let is_added = |batch: &u64| added >> batch & 1 == 1;
             let mut coverage = Coverage::default();
             for batch in [4, 0, 8, 2, 3, 7, 1, 6, 5, 4].into_iter().filter(is_added) {
-                coverage.insert(&of_batch(batch));
-                coverage.insert(&Cosignature { form: Form::Open, ..of_batch(8 - batch) });
+                coverage.insert(&of_batch(BatchNumber(batch)));
+                coverage
+                    .insert(&Cosignature { form: Form::Open, ..of_batch(BatchNumber(8 - batch)) });
             }
-            coverage.forget_before(forgotten);
-            let is_kept = |batch: &BatchNumber| is_added(batch) && *batch >= forgotten;
-            assert!((0..10).all(|batch| coverage.has(&of_batch(batch)) == is_kept(&batch)));
-            let gaps = coverage.gaps(Cosigner::of(&of_batch(0)), 1..=7, [5, 9].into_iter());
+            coverage.forget_before(BatchNumber(forgotten));
+            let is_kept = |batch: &u64| is_added(batch) && *batch >= forgotten;
+            assert!(
+                (0..10).all(|batch| coverage.has(&of_batch(BatchNumber(batch))) == is_kept(&batch))
+            );
+            let gaps = coverage.gaps(
+                Cosigner::of(&of_batch(BatchNumber(0))),
+                BatchNumber(1)..=BatchNumber(7),
+                [5, 9].map(BatchNumber).into_iter(),
+            );
             let lacking = (1..=7).filter(|batch| !is_kept(batch) && *batch != 5);
-            assert!(gaps.into_iter().flatten().eq(lacking), "{added:b} from {forgotten}");
+            assert!(
+                gaps.into_iter().flat_map(BatchNumber::each).eq(lacking),
+                "{added:b} from {forgotten}"
+            );
         }
     }
 }

@@ -15,7 +15,7 @@ const SUFFIX: &str = ".cosignatures";
 pub(crate) const GROUP_BATCHES: u64 = 64;
 
 pub(super) fn name(batch: BatchNumber) -> String {
-    format!("{:012}{SUFFIX}", batch - batch % GROUP_BATCHES)
+    format!("{:012}{SUFFIX}", batch.round_down(GROUP_BATCHES))
 }
 
 pub(super) fn first_batch_of(name: &str) -> Option<BatchNumber> {
@@ -33,7 +33,7 @@ pub(super) fn add(
     oldest: BatchNumber,
 ) -> io::Result<()> {
     cosignatures.sort_by_key(|one| one.batch);
-    let file_of = |one: &Cosignature| one.batch / GROUP_BATCHES;
+    let file_of = |one: &Cosignature| one.batch.round_down(GROUP_BATCHES);
     let mut has_new_file = false;
     for new in cosignatures.chunk_by(|one, next| file_of(one) == file_of(next)) {
         let name = name(new[0].batch);

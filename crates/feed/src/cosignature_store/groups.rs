@@ -56,10 +56,13 @@ impl CosignatureStore {
             for (first, before) in &known.files {
                 if filed.get(first).is_none_or(|now| now.0 <= before.0 && now != before) {
                     reached!("cosignatures: a file of old cosignatures has lost some");
-                    store.0.window.lock().filed.forget(*first..first + GROUP_BATCHES);
+                    store.0.window.lock().filed.forget(*first..*first + GROUP_BATCHES);
                 }
             }
-            *known = Sums { files: filed, scrub_from: scrubbed.last().map_or(0, |last| last + 1) };
+            *known = Sums {
+                files: filed,
+                scrub_from: scrubbed.last().map_or(BatchNumber::GENESIS, |last| last.next()),
+            };
             for (first, group) in in_memory {
                 sums.insert(first, sum(&with_filed(&*disk, first, group)?));
             }
@@ -73,7 +76,7 @@ impl CosignatureStore {
         let all = Vec::from_iter(self.0.window.lock().since(0).map(|(_, one)| *one));
         let mut groups = BTreeMap::<_, Group>::new();
         for one in all {
-            let first = one.batch - one.batch % GROUP_BATCHES;
+            let first = one.batch.round_down(GROUP_BATCHES);
             groups.entry(first).or_default().insert(one.signature.0, one);
         }
         groups

@@ -99,7 +99,8 @@ impl CosignatureStore {
         };
         let (disk, records) = host.workers.run(Lane::Disk, read).await?;
         let mut window = Window::new(settings.keep_batches, archive.is_some());
-        window.wanted_from = archive.as_ref().map_or(0, |it| oldest_wanted(it, &settings));
+        window.wanted_from =
+            archive.as_ref().map_or(BatchNumber::GENESIS, |it| oldest_wanted(it, &settings));
         let is_enrolled = |one: &Cosignature| trust.borrow().auditor_of(one).is_some();
         records.into_iter().flatten().filter(is_enrolled).for_each(|one| window.add(one));
         let (added, window) = (watch::Sender::new(window.end()), Mutex::new(window));
@@ -241,7 +242,7 @@ impl CosignatureStore {
         self.0.added.subscribe()
     }
 
-    pub(super) async fn grown_past(&self, end: BatchNumber) {
+    pub(super) async fn grown_past(&self, end: u64) {
         self.changes().wait_for(|&now| now > end).await.expect("the store holds the sender");
     }
 
@@ -262,5 +263,7 @@ impl CosignatureStore {
 
 /// A feed server's auditors may be behind it or ahead of it.
 fn oldest_wanted(archive: &Archive, settings: &CosignatureStoreSettings) -> BatchNumber {
-    archive.head().map_or(0, |head| head.batch().saturating_sub(settings.keep_batches as u64 / 2))
+    archive.head().map_or(BatchNumber::GENESIS, |head| {
+        head.batch().saturating_sub(settings.keep_batches as u64 / 2)
+    })
 }

@@ -8,7 +8,7 @@ use std::io;
 use std::time::Duration;
 
 use rootbook_io::{Lane, Retry, reached};
-use rootbook_protocol::Cosignature;
+use rootbook_protocol::{BatchNumber, Cosignature};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -129,7 +129,7 @@ impl CosignatureStore {
                 // Nobody can be given these, so their auditors are asked for them again.
                 Err(error) => {
                     reached!("cosignatures: a group file cannot be read");
-                    tracing::warn!(%error, first, "cannot read a file of cosignatures");
+                    tracing::warn!(%error, first = first.map(|first| first.0), "cannot read a file of cosignatures");
                     Vec::new()
                 }
             };
@@ -140,7 +140,7 @@ impl CosignatureStore {
             }
             sleep(SURVEY_PAUSE).await;
         }
-        self.0.window.lock().surveyed_from = Some(0);
+        self.0.window.lock().surveyed_from = Some(BatchNumber::GENESIS);
     }
 }
 
@@ -149,7 +149,9 @@ impl CosignatureStore {
 async fn of_own_headers(archive: &Archive, mut all: Vec<Cosignature>) -> Vec<Cosignature> {
     all.sort_by_key(|one| one.batch);
     let mut own = Vec::new();
-    for group in all.chunk_by(|one, next| one.batch / GROUP_BATCHES == next.batch / GROUP_BATCHES) {
+    for group in all.chunk_by(|one, next| {
+        one.batch.round_down(GROUP_BATCHES) == next.batch.round_down(GROUP_BATCHES)
+    }) {
         let (first, last) = (group[0].batch, group[group.len() - 1].batch);
         let Ok(headers) = archive.headers(first, (last - first + 1) as usize).await else {
             continue;

@@ -62,7 +62,7 @@ impl Latencies {
             batches: BTreeMap::new(),
             auditors: BTreeMap::new(),
         }));
-        let held = archive.head().map_or(0, |head| head.batch());
+        let held = archive.head().map_or(BatchNumber::GENESIS, |head| head.batch());
         let task = tokio::spawn(watch(archive, held, cosignatures.clone(), timings.clone()));
         Self { cosignatures, timings, _task: AbortOnDropHandle::new(task) }
     }
@@ -110,8 +110,8 @@ async fn watch(
             biased;
             Ok(()) = heads.changed() => {
                 let head = heads.borrow_and_update().as_ref().map(|head| head.batch());
-                let end = head.map_or(0, |head| head + 1);
-                for batch in next_batch.max(end.saturating_sub(ROOTS_SHOWN as u64))..end {
+                let end = head.map_or(BatchNumber::GENESIS, |head| head + 1);
+                for batch in BatchNumber::each(next_batch.max(end.saturating_sub(ROOTS_SHOWN as u64))..end) {
                     if let Ok(signed) = archive.header(batch).await {
                         let arrived = (batch > held).then(Instant::now);
                         timings.lock().begin(signed.header, arrived, &cosignatures.trust());

@@ -112,7 +112,7 @@ impl FeedServer {
                 let gaps = cosignatures.uncosigned(Cosigner { auditor, form, slices }, batches);
                 let newest = gaps[gaps.len().saturating_sub(MAX_GAPS)..].iter();
                 let ends = newest.flat_map(|gap| [*gap.start(), *gap.end()]);
-                Ok(reply::bytes(Vec::from_iter(ends.flat_map(u64::to_be_bytes))))
+                Ok(reply::bytes(Vec::from_iter(ends.flat_map(BatchNumber::to_be_bytes))))
             }
             (Route::Recent, _) => Ok(reply::json(&self.0.latencies.recent())),
             (Route::Reports, _) => Ok(reply::json(&inbox.reports())),

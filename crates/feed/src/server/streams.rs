@@ -126,7 +126,8 @@ pub(super) fn heads(archive: &Archive, heartbeat: Duration) -> Chunks {
     head.mark_changed();
     let next = stream::unfold(head, move |mut head| async move {
         timeout(heartbeat, head.changed()).await.unwrap_or(Ok(())).ok()?;
-        let batch = head.borrow_and_update().as_ref().map_or(0, |head| head.batch());
+        let batch =
+            head.borrow_and_update().as_ref().map_or(BatchNumber::GENESIS, |head| head.batch());
         Some((ready(head_frame(batch)), head))
     });
     next.flatten().boxed()
@@ -138,7 +139,8 @@ pub(super) fn cosignatures(
     from: BatchNumber,
     heartbeat: Duration,
 ) -> Chunks {
-    let head = move || head_frame(source.archive.head().map_or(0, |head| head.batch()));
+    let head =
+        move || head_frame(source.archive.head().map_or(BatchNumber::GENESIS, |head| head.batch()));
     let opening = ready(head());
     let rest = stream::unfold(
         (cosignatures, head, 0),

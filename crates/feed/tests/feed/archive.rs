@@ -2,131 +2,152 @@
 
 use rootbook_feed::*;
 use rootbook_io::{Host, MemoryDisk};
-use rootbook_protocol::{BatchNumber, Form, SliceRange};
+use rootbook_protocol::{BatchId, BatchNumber, Form, SliceRange};
 
 use crate::support::*;
 
 #[tokio::test(start_paused = true)]
 async fn a_batch_is_readable_before_it_is_written() {
-    let (chain, disk) = (Chain::new(1), MemoryDisk::new());
-    let genesis = chain.batch(0);
+    let (chain, disk) = (Chain::new(BatchNumber(1)), MemoryDisk::new());
+    let genesis = chain.batch(BatchNumber(0));
     Archive::found(&disk, (*genesis.published).clone(), (*genesis.assets).clone()).unwrap();
     let archive = Archive::open(&Host::inline(disk.clone()), Default::default()).await.unwrap();
 
     let calls = disk.calls();
-    archive.append(chain.batch(1)).await.unwrap();
-    chain.assert_has(1, &archive.batch(1, Form::Blind, None).await.unwrap());
-    assert_eq!(archive.headers(0, 9).await.unwrap(), [chain.signed(0), chain.signed(1)]);
-    assert_eq!((disk.calls(), *archive.durable().borrow()), (calls, Some(0)));
+    archive.append(chain.batch(BatchNumber(1))).await.unwrap();
+    chain.assert_has(
+        BatchNumber(1),
+        &archive.batch(BatchNumber(1), Form::Blind, None).await.unwrap(),
+    );
+    assert_eq!(
+        archive.headers(BatchNumber(0), 9).await.unwrap(),
+        [chain.signed(BatchNumber(0)), chain.signed(BatchNumber(1))]
+    );
+    assert_eq!((disk.calls(), *archive.durable().borrow()), (calls, Some(BatchNumber(0))));
 }
 
 #[tokio::test(start_paused = true)]
 async fn every_batch_comes_back_from_disk_in_both_forms() {
-    let (chain, disk) = (Chain::new(7), MemoryDisk::new());
-    Kept::uncached(&disk).await.add(&chain, 0..=7).await;
+    let (chain, disk) = (Chain::new(BatchNumber(7)), MemoryDisk::new());
+    Kept::uncached(&disk).await.add(&chain, BatchNumber(0)..=BatchNumber(7)).await;
     let kept = Kept::uncached(&disk.power_cut(0)).await;
-    for batch in 0..=7 {
+    for batch in (0..=7).map(BatchNumber) {
         for form in [Form::Open, Form::Blind] {
             for range in [None, SliceRange::new(1, 2).ok()] {
                 chain.assert_has(batch, &kept.archive.batch(batch, form, range).await.unwrap());
             }
         }
     }
-    assert_eq!(kept.archive.slice(3, Form::Open, 2).await.unwrap(), chain.batch(3).slices[2]);
-    assert_eq!(kept.archive.published(8).await, Err(ReadError::NotYet(8)));
+    assert_eq!(
+        kept.archive.slice(BatchNumber(3), Form::Open, 2).await.unwrap(),
+        chain.batch(BatchNumber(3)).slices[2]
+    );
+    assert_eq!(
+        kept.archive.published(BatchNumber(8)).await,
+        Err(ReadError::NotYet(BatchNumber(8)))
+    );
     for (batch, slice) in [(0, 0), (3, 4), (3, 256)] {
-        let missing = kept.archive.slice(batch, Form::Open, slice).await;
-        assert_eq!(missing, Err(ReadError::NoSuchSlice { batch, slice }));
+        let missing = kept.archive.slice(BatchNumber(batch), Form::Open, slice).await;
+        assert_eq!(missing, Err(ReadError::NoSuchSlice { batch: BatchNumber(batch), slice }));
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn deltas_go_by_age_or_size_but_never_past_the_floor_and_headers_stay() {
-    let chain = Chain::new(20);
+    let chain = Chain::new(BatchNumber(20));
     let by_age = ArchiveSettings { keep_ms: 2000, cache_bytes: 0, ..Default::default() };
     let by_size = ArchiveSettings { keep_bytes: 1, ..by_age };
     for (settings, oldest) in [(by_age, 16), (by_size, 20)] {
         let disk = MemoryDisk::new();
         let kept = Kept::open(&disk, settings).await.unwrap();
-        kept.add(&chain, 0..=20).await;
-        for (floor, oldest) in [(None, 0), (Some(7), 7), (Some(BatchNumber::MAX), oldest)] {
-            floor.inspect(|&floor| kept.archive.set_floor(floor));
+        kept.add(&chain, BatchNumber(0)..=BatchNumber(20)).await;
+        for (floor, oldest) in [(None, 0), (Some(7), 7), (Some(BatchNumber::MAX.0), oldest)] {
+            floor.inspect(|&floor| kept.archive.set_floor(BatchNumber(floor)));
             pass_seconds(1).await;
-            assert_eq!(kept.archive.oldest(), Some(oldest));
+            assert_eq!(kept.archive.oldest(), Some(BatchNumber(oldest)));
             let files = disk.files().into_iter().filter(|(name, _)| name.ends_with(".batch"));
             assert_eq!(files.count() as u64, 21 - oldest);
         }
-        assert_eq!(kept.archive.published(3).await, Err(ReadError::Gone(3)));
-        assert_eq!(kept.archive.headers(0, 100).await.unwrap().len(), 21);
+        assert_eq!(
+            kept.archive.published(BatchNumber(3)).await,
+            Err(ReadError::Gone(BatchNumber(3)))
+        );
+        assert_eq!(kept.archive.headers(BatchNumber(0), 100).await.unwrap().len(), 21);
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_pruned_batch_is_not_served_from_the_cache() {
-    let chain = Chain::new(9);
+    let chain = Chain::new(BatchNumber(9));
     let settings = ArchiveSettings { keep_bytes: 1, ..Default::default() };
     let kept = Kept::open(&MemoryDisk::new(), settings).await.unwrap();
-    kept.add(&chain, 0..=9).await;
-    kept.archive.set_floor(5);
+    kept.add(&chain, BatchNumber(0)..=BatchNumber(9)).await;
+    kept.archive.set_floor(BatchNumber(5));
     pass_seconds(1).await;
-    for batch in 0..5 {
+    for batch in (0..5).map(BatchNumber) {
         assert_eq!(kept.archive.published(batch).await, Err(ReadError::Gone(batch)));
     }
-    chain.assert_has(5, &kept.archive.batch(5, Form::Open, None).await.unwrap());
+    chain.assert_has(
+        BatchNumber(5),
+        &kept.archive.batch(BatchNumber(5), Form::Open, None).await.unwrap(),
+    );
 }
 
 #[tokio::test(start_paused = true)]
 async fn headers_are_found_by_id_and_a_gap_is_never_taken_for_absence() {
-    let chain = Chain::new(40);
+    let chain = Chain::new(BatchNumber(40));
     let whole = Kept::uncached(&MemoryDisk::new()).await;
-    whole.add(&chain, 0..=40).await;
+    whole.add(&chain, BatchNumber(0)..=BatchNumber(40)).await;
     let gapped = Kept::uncached(&MemoryDisk::new()).await;
-    gapped.add(&chain, 0..=9).await;
-    gapped.add(&chain, 30..=40).await;
+    gapped.add(&chain, BatchNumber(0)..=BatchNumber(9)).await;
+    gapped.add(&chain, BatchNumber(30)..=BatchNumber(40)).await;
 
     for id in 0..=420 {
-        let wanted = (0..=40).map(|batch| chain.signed(batch)).find(|one| one.header.id == id);
-        assert_eq!(whole.archive.header_by_id(id).await, Ok(wanted));
-        if let Ok(found) = gapped.archive.header_by_id(id).await {
+        let wanted =
+            (0..=40).map(|batch| chain.signed(BatchNumber(batch))).find(|one| one.header.id == id);
+        assert_eq!(whole.archive.header_by_id(BatchId(id)).await, Ok(wanted));
+        if let Ok(found) = gapped.archive.header_by_id(BatchId(id)).await {
             assert_eq!(found, wanted);
         }
     }
-    assert!(gapped.archive.header_by_id(205).await.is_err());
+    assert!(gapped.archive.header_by_id(BatchId(205)).await.is_err());
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_second_header_for_a_batch_is_refused_and_a_repeat_changes_nothing() {
-    let (chain, disk) = (Chain::new(5), MemoryDisk::new());
+    let (chain, disk) = (Chain::new(BatchNumber(5)), MemoryDisk::new());
     let kept = Kept::uncached(&disk).await;
-    kept.add(&chain, 0..=5).await;
+    kept.add(&chain, BatchNumber(0)..=BatchNumber(5)).await;
 
     let calls = disk.calls();
-    kept.add(&chain, 0..=5).await;
+    kept.add(&chain, BatchNumber(0)..=BatchNumber(5)).await;
     for batch in [2, 5] {
-        let other = chain.branch(batch - 1, |header| header.id += 1);
-        let Err(WriteError::Fork(both)) = kept.archive.append(other.batch(batch)).await else {
+        let other = chain.branch(BatchNumber(batch - 1), |header| header.id.0 += 1);
+        let Err(WriteError::Fork(both)) =
+            kept.archive.append(other.batch(BatchNumber(batch))).await
+        else {
             panic!("batch {batch} was taken twice");
         };
-        assert_eq!(*both, [chain.signed(batch), other.signed(batch)]);
+        assert_eq!(*both, [chain.signed(BatchNumber(batch)), other.signed(BatchNumber(batch))]);
     }
     assert_eq!(disk.calls(), calls);
 }
 
 #[tokio::test(start_paused = true)]
 async fn changes_of_key_are_found_after_a_restart_even_back_to_an_old_key() {
-    let mut chain = Chain::new(4);
+    let mut chain = Chain::new(BatchNumber(4));
     for (signer, newest) in [(1, 5), (2, 20), (1, 30), (2, 35)] {
         chain.hand_over(signer);
-        chain = chain.grown_to(newest);
+        chain = chain.grown_to(BatchNumber(newest));
     }
-    let handovers = [5, 6, 21, 31].map(|batch| chain.signed(batch));
+    let handovers = [5, 6, 21, 31].map(|batch| chain.signed(BatchNumber(batch)));
     let disk = MemoryDisk::new();
-    Kept::uncached(&disk).await.add(&chain, 0..=15).await;
+    Kept::uncached(&disk).await.add(&chain, BatchNumber(0)..=BatchNumber(15)).await;
 
     let disk = disk.kill();
     let kept = Kept::uncached(&disk).await;
     assert_eq!(kept.archive.handovers().await.unwrap(), handovers[..2]);
-    kept.add(&chain, 16..=35).await;
+    kept.add(&chain, BatchNumber(16)..=BatchNumber(35)).await;
     assert_eq!(kept.archive.handovers().await.unwrap(), handovers);
 
     let kept = Kept::uncached(&disk.kill()).await;
@@ -137,11 +158,12 @@ async fn changes_of_key_are_found_after_a_restart_even_back_to_an_old_key() {
 
 #[tokio::test(start_paused = true)]
 async fn gaps_and_damage_are_mended_from_a_peer() {
-    let (cluster, chain, disk) = (Cluster::new(2, 0), Chain::new(30), MemoryDisk::new());
+    let (cluster, chain, disk) =
+        (Cluster::new(2, 0), Chain::new(BatchNumber(30)), MemoryDisk::new());
     let kept = Kept::uncached(&disk).await;
-    kept.add(&chain, 0..=9).await;
-    kept.add(&chain, 20..=30).await;
-    kept.archive.set_floor(15);
+    kept.add(&chain, BatchNumber(0)..=BatchNumber(9)).await;
+    kept.add(&chain, BatchNumber(20)..=BatchNumber(30)).await;
+    kept.archive.set_floor(BatchNumber(15));
     disk.flip_bit("archive/000000000004.batch", 8 * 1500);
     disk.flip_bit("archive/000000000000.headers", 8 * 365 * 25 + 100);
     assert_eq!(check(&disk).unwrap().len(), 3);
@@ -150,41 +172,44 @@ async fn gaps_and_damage_are_mended_from_a_peer() {
     tokio::spawn(async move { archive.mend(&peers).await });
     // The peer comes up late, so the first tries fail.
     pass_seconds(5).await;
-    let _peer = cluster.feed_server("ledger-2", &chain, 0..=30).await;
+    let _peer = cluster.feed_server("ledger-2", &chain, BatchNumber(0)..=BatchNumber(30)).await;
     pass_seconds(20).await;
 
     let disk = disk.power_cut(0);
     assert_eq!(check(&disk).unwrap(), []);
     let kept = Kept::uncached(&disk).await;
-    assert_eq!(kept.archive.headers(0, 100).await.unwrap().len(), 31);
-    for batch in [4, 15, 19] {
+    assert_eq!(kept.archive.headers(BatchNumber(0), 100).await.unwrap().len(), 31);
+    for batch in [4, 15, 19].map(BatchNumber) {
         chain.assert_has(batch, &kept.archive.batch(batch, Form::Open, None).await.unwrap());
     }
-    assert_eq!(kept.archive.published(14).await, Err(ReadError::Gone(14)));
+    assert_eq!(
+        kept.archive.published(BatchNumber(14)).await,
+        Err(ReadError::Gone(BatchNumber(14)))
+    );
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_gap_is_not_filled_with_headers_from_another_branch() {
-    let (cluster, chain) = (Cluster::new(2, 0), Chain::new(9));
-    let other = chain.branch(4, |header| header.id += 1).grown_to(9);
-    let _peer = cluster.feed_server("ledger-2", &other, 0..=9).await;
+    let (cluster, chain) = (Cluster::new(2, 0), Chain::new(BatchNumber(9)));
+    let other = chain.branch(BatchNumber(4), |header| header.id.0 += 1).grown_to(BatchNumber(9));
+    let _peer = cluster.feed_server("ledger-2", &other, BatchNumber(0)..=BatchNumber(9)).await;
     let kept = Kept::uncached(&MemoryDisk::new()).await;
-    kept.add(&chain, 0..=2).await;
-    kept.add(&chain, 8..=9).await;
+    kept.add(&chain, BatchNumber(0)..=BatchNumber(2)).await;
+    kept.add(&chain, BatchNumber(8)..=BatchNumber(9)).await;
 
     let peers = cluster.client("ledger-1", Sources::Ledgers);
     tokio::select! { biased; _ = kept.archive.mend(&peers) => {}, () = pass_seconds(20) => {} }
-    assert_eq!(kept.archive.header(5).await, Err(ReadError::Gone(5)));
+    assert_eq!(kept.archive.header(BatchNumber(5)).await, Err(ReadError::Gone(BatchNumber(5))));
 }
 
 #[tokio::test(start_paused = true)]
 async fn by_default_deltas_take_as_much_of_the_disk_as_they_leave() {
-    let (chain, disk) = (Chain::new(60), MemoryDisk::new());
+    let (chain, disk) = (Chain::new(BatchNumber(60)), MemoryDisk::new());
     disk.set_capacity(Some(100_000));
     let settings = ArchiveSettings { leave_free_bytes: 0, ..Default::default() };
     let kept = Kept::open(&disk, settings).await.unwrap();
     kept.archive.set_floor(BatchNumber::MAX);
-    for batch in 0..=60 {
+    for batch in (0..=60).map(BatchNumber) {
         kept.add(&chain, batch..=batch).await;
     }
     pass_seconds(1).await;

@@ -16,7 +16,13 @@ use crate::support::*;
 
 fn cosign(chain: &Chain, batch: BatchNumber, auditor: u8) -> Cosignature {
     let header = chain.signed(batch).header;
-    Cosignature::new(&header, Form::Blind, header.slicing.all(), 0, &auditor_key(auditor))
+    Cosignature::new(
+        &header,
+        Form::Blind,
+        header.slicing.all(),
+        BatchNumber(0),
+        &auditor_key(auditor),
+    )
 }
 
 async fn post(
@@ -26,7 +32,7 @@ async fn post(
     batches: RangeInclusive<BatchNumber>,
     by: u8,
 ) {
-    let signed = Vec::from_iter(batches.map(|batch| cosign(chain, batch, by)));
+    let signed = Vec::from_iter(BatchNumber::each(batches).map(|batch| cosign(chain, batch, by)));
     post_cosignatures(&cluster.peer(&format!("auditor-{by}"), feed_server), &signed).await.unwrap();
 }
 
@@ -52,7 +58,7 @@ async fn with_full_relay(
 ) -> (TestServer, Relay) {
     let usual = cluster.settings;
     cluster.settings.archive.keep_bytes = 0;
-    let ledger = cluster.feed_server("ledger-1", chain, 0..=newest).await;
+    let ledger = cluster.feed_server("ledger-1", chain, BatchNumber(0)..=newest).await;
     cluster.settings = usual;
     let relay = cluster.relay("relay-1", &MemoryDisk::new());
     pass_seconds(3).await;
@@ -64,12 +70,14 @@ async fn with_full_relay(
 
 #[tokio::test(start_paused = true)]
 async fn an_empty_relay_copies_deltas_cosignatures_and_evidence_that_only_another_relay_has() {
-    let (mut cluster, chain, disk) = (Cluster::new(1, 2), Chain::new(150), MemoryDisk::new());
+    let (mut cluster, chain, disk) =
+        (Cluster::new(1, 2), Chain::new(BatchNumber(150)), MemoryDisk::new());
     cluster.settings.cosignature_store.keep_batches = 4;
-    let (_ledger, first) = with_full_relay(&mut cluster, &chain, 150).await;
-    post(&cluster, "relay-1", &chain, 1..=150, 2).await;
-    let other = chain.branch(0, |header| header.id += 1);
-    let evidence = Evidence::Fork(Box::new([chain.signed(1), other.signed(1)]));
+    let (_ledger, first) = with_full_relay(&mut cluster, &chain, BatchNumber(150)).await;
+    post(&cluster, "relay-1", &chain, BatchNumber(1)..=BatchNumber(150), 2).await;
+    let other = chain.branch(BatchNumber(0), |header| header.id.0 += 1);
+    let evidence =
+        Evidence::Fork(Box::new([chain.signed(BatchNumber(1)), other.signed(BatchNumber(1))]));
     post_evidence(&cluster.peer("auditor-2", "relay-1"), &evidence).await.unwrap();
 
     let second = cluster.relay("relay-2", &disk);
@@ -85,7 +93,7 @@ async fn an_empty_relay_copies_deltas_cosignatures_and_evidence_that_only_anothe
     assert_eq!(check(&disk).unwrap(), []);
     let (client, relay) =
         (cluster.client("auditor-1", Sources::FeedServers), cluster.peer("exchange-1", "relay-2"));
-    for batch in 1..=150 {
+    for batch in (1..=150).map(BatchNumber) {
         chain.assert_has(batch, &client.batch(batch, Form::Open, None).await.unwrap());
         assert!(cosignatures_of(&relay, batch).await.unwrap().contains(&cosign(&chain, batch, 2)));
     }
@@ -96,29 +104,33 @@ async fn an_empty_relay_copies_deltas_cosignatures_and_evidence_that_only_anothe
 
 #[tokio::test(start_paused = true)]
 async fn a_relay_that_was_down_or_damaged_fills_its_gaps_unasked() {
-    let (mut cluster, chain, disk) = (Cluster::new(1, 2), Chain::new(150), MemoryDisk::new());
+    let (mut cluster, chain, disk) =
+        (Cluster::new(1, 2), Chain::new(BatchNumber(150)), MemoryDisk::new());
     cluster.settings.cosignature_store.keep_batches = 4;
-    let (ledger, _first) = with_full_relay(&mut cluster, &chain, 10).await;
+    let (ledger, _first) = with_full_relay(&mut cluster, &chain, BatchNumber(10)).await;
     let second = cluster.relay("relay-2", &disk);
     pass_seconds(3).await;
-    post(&cluster, "relay-2", &chain, 1..=10, 3).await;
+    post(&cluster, "relay-2", &chain, BatchNumber(1)..=BatchNumber(10), 3).await;
     stop(second).await;
-    for batch in 11..=150 {
+    for batch in (11..=150).map(BatchNumber) {
         ledger.kept.add(&chain, batch..=batch).await;
         pass_seconds(1).await;
     }
-    post(&cluster, "relay-1", &chain, 1..=150, 2).await;
+    post(&cluster, "relay-1", &chain, BatchNumber(1)..=BatchNumber(150), 2).await;
 
     let disk = disk.power_cut(0);
     disk.flip_bit("archive/000000000004.batch", 8 * 1500);
     let _second = cluster.relay("relay-2", &disk);
     pass_seconds(40).await;
-    assert_eq!((deltas(&disk), check(&disk).unwrap()), (Vec::from_iter(0..=150), vec![]));
+    assert_eq!(
+        (deltas(&disk), check(&disk).unwrap()),
+        (Vec::from_iter((0..=150).map(BatchNumber)), vec![])
+    );
     for relay in ["relay-1", "relay-2"].map(|name| cluster.peer("prover-1", name)) {
         for batch in 1..=150 {
-            let kept = cosignatures_of(&relay, batch).await.unwrap();
-            assert!(kept.contains(&cosign(&chain, batch, 2)));
-            assert_eq!(kept.contains(&cosign(&chain, batch, 3)), batch <= 10);
+            let kept = cosignatures_of(&relay, BatchNumber(batch)).await.unwrap();
+            assert!(kept.contains(&cosign(&chain, BatchNumber(batch), 2)));
+            assert_eq!(kept.contains(&cosign(&chain, BatchNumber(batch), 3)), batch <= 10);
         }
     }
 }
@@ -126,16 +138,17 @@ async fn a_relay_that_was_down_or_damaged_fills_its_gaps_unasked() {
 /// It once went on listing them as they had been, and so passed for a copy.
 #[tokio::test(start_paused = true)]
 async fn old_cosignatures_that_rot_under_a_running_relay_are_copied_again() {
-    let (mut cluster, chain, disk) = (Cluster::new(1, 2), Chain::new(70), MemoryDisk::new());
+    let (mut cluster, chain, disk) =
+        (Cluster::new(1, 2), Chain::new(BatchNumber(70)), MemoryDisk::new());
     cluster.settings.cosignature_store.keep_batches = 4;
-    let _feed_servers = with_full_relay(&mut cluster, &chain, 70).await;
-    post(&cluster, "relay-1", &chain, 1..=70, 2).await;
+    let _feed_servers = with_full_relay(&mut cluster, &chain, BatchNumber(70)).await;
+    post(&cluster, "relay-1", &chain, BatchNumber(1)..=BatchNumber(70), 2).await;
     let _second = cluster.relay("relay-2", &disk);
     pass_seconds(100).await;
     let relay = cluster.peer("prover-1", "relay-2");
     let held = async || {
         let mut held = 0;
-        for batch in 1..=70 {
+        for batch in (1..=70).map(BatchNumber) {
             let kept = cosignatures_of(&relay, batch).await.unwrap();
             held += usize::from(kept.contains(&cosign(&chain, batch, 2)));
         }
@@ -150,9 +163,10 @@ async fn old_cosignatures_that_rot_under_a_running_relay_are_copied_again() {
 
 #[tokio::test(start_paused = true)]
 async fn a_relay_is_no_copy_while_a_silent_peer_may_have_what_it_lacks() {
-    let (mut cluster, chain, disk) = (Cluster::new(2, 1), Chain::new(20), MemoryDisk::new());
+    let (mut cluster, chain, disk) =
+        (Cluster::new(2, 1), Chain::new(BatchNumber(20)), MemoryDisk::new());
     cluster.settings.archive.keep_ms = 2000;
-    let forgetful = cluster.feed_server("ledger-1", &chain, 0..=20).await;
+    let forgetful = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(20)).await;
     forgetful.kept.archive.set_floor(BatchNumber::MAX);
     cluster.settings = Settings::default();
     let _relay = cluster.relay("relay-1", &disk);
@@ -161,14 +175,14 @@ async fn a_relay_is_no_copy_while_a_silent_peer_may_have_what_it_lacks() {
     assert_eq!(waiting.lack.unwrap(), "lacks batch 15, and has no answer from ledger-2");
 
     // Once every peer has said what it has, the relay has all that there is.
-    let second = cluster.feed_server("ledger-2", &chain, 9..=20).await;
+    let second = cluster.feed_server("ledger-2", &chain, BatchNumber(9)..=BatchNumber(20)).await;
     assert_eq!(outcome(&cluster, "relay-1").await, Backfilled::default());
     assert_eq!(deltas(&disk), Vec::from_iter(9..=20));
     second.stop.cancel();
     pass_seconds(1).await;
 
     // With nothing missing, a silent peer is only named.
-    let second = cluster.feed_server("ledger-2", &chain, 0..=20).await;
+    let second = cluster.feed_server("ledger-2", &chain, BatchNumber(0)..=BatchNumber(20)).await;
     assert_eq!(outcome(&cluster, "relay-1").await, Backfilled::default());
     second.stop.cancel();
     pass_seconds(1).await;
@@ -178,20 +192,23 @@ async fn a_relay_is_no_copy_while_a_silent_peer_may_have_what_it_lacks() {
 
 #[tokio::test(start_paused = true)]
 async fn a_relay_copies_no_more_than_it_would_keep_and_then_rests() {
-    let chain = Chain::new(40);
+    let chain = Chain::new(BatchNumber(40));
     let by_age = ArchiveSettings { keep_ms: 2000, ..Default::default() };
-    let by_size =
-        ArchiveSettings { keep_bytes: 10 * chain.batch(40).bytes(), ..Default::default() };
+    let by_size = ArchiveSettings {
+        keep_bytes: 10 * chain.batch(BatchNumber(40)).bytes(),
+        ..Default::default()
+    };
     for (archive, counts) in [(by_age, 5..=5), (by_size, 7..=11)] {
         let (mut cluster, disk) = (Cluster::new(1, 1), MemoryDisk::new());
-        let ledger = cluster.feed_server("ledger-1", &chain, 0..=40).await;
-        ledger.kept.archive.set_floor(0);
+        let ledger =
+            cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(40)).await;
+        ledger.kept.archive.set_floor(BatchNumber(0));
         cluster.settings.archive = archive;
         let _relay = cluster.relay("relay-1", &disk);
         pass_seconds(3).await;
         let (kept, calls) = (deltas(&disk), ledger.calls_to("/v1/deltas"));
         assert!(counts.contains(&kept.len()), "{kept:?}");
-        assert_eq!(kept, Vec::from_iter(kept[0]..=40));
+        assert_eq!(kept, Vec::from_iter(kept[0].through(BatchNumber(40))));
         pass_seconds(100).await;
         let rests = Backfilled { outlasted_by: vec!["ledger-1".into()], ..Backfilled::default() };
         assert_eq!(outcome(&cluster, "relay-1").await, rests);
@@ -224,10 +241,11 @@ impl Workers for Sluggish {
 /// A fetch that was left unpolled was once handed the lock on the retention's clock, for ever.
 #[tokio::test(start_paused = true)]
 async fn a_backfill_on_a_slow_machine_never_waits_for_its_own_fetches() {
-    let chain = Chain::new(100);
+    let chain = Chain::new(BatchNumber(100));
     for seed in 0..12 {
         let (cluster, disk) = (Cluster::new(1, 1), MemoryDisk::new());
-        let _ledger = cluster.feed_server("ledger-1", &chain, 0..=100).await;
+        let _ledger =
+            cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(100)).await;
         let workers = Arc::new(Sluggish(AtomicU64::new(seed << 32)));
         let _relay = cluster.relay_on("relay-1", Host { workers, ..Host::inline(disk.clone()) });
         pass_seconds(600).await;
@@ -237,24 +255,25 @@ async fn a_backfill_on_a_slow_machine_never_waits_for_its_own_fetches() {
 
 #[tokio::test(start_paused = true)]
 async fn a_delta_from_another_branch_or_with_a_wrong_slice_is_not_copied() {
-    let (cluster, chain, disk) = (Cluster::new(3, 1), Chain::new(9), MemoryDisk::new());
-    let first = cluster.feed_server("ledger-1", &chain, 0..=9).await;
-    let slices = chain.batch(7).slices;
+    let (cluster, chain, disk) =
+        (Cluster::new(3, 1), Chain::new(BatchNumber(9)), MemoryDisk::new());
+    let first = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(9)).await;
+    let slices = chain.batch(BatchNumber(7)).slices;
     first.conduct.lock().swap = Some((slices[1].clone(), vec![0; slices[1].len()].into()));
-    let other = chain.branch(6, |header| header.id += 1);
-    let _second = cluster.feed_server("ledger-2", &other, 7..=7).await;
+    let other = chain.branch(BatchNumber(6), |header| header.id.0 += 1);
+    let _second = cluster.feed_server("ledger-2", &other, BatchNumber(7)..=BatchNumber(7)).await;
     let _relay = cluster.relay("relay-1", &disk);
     pass_seconds(3).await;
     assert!(outcome(&cluster, "relay-1").await.lack.unwrap().contains("could not copy batch 7"));
     assert_eq!(deltas(&disk), [0, 1, 2, 3, 4, 5, 6, 8, 9]);
 
-    let _third = cluster.feed_server("ledger-3", &chain, 0..=9).await;
+    let _third = cluster.feed_server("ledger-3", &chain, BatchNumber(0)..=BatchNumber(9)).await;
     assert_eq!(outcome(&cluster, "relay-1").await, Backfilled::default());
     chain.assert_has(
-        7,
+        BatchNumber(7),
         &cluster
             .client("auditor-1", Sources::FeedServers)
-            .batch(7, Form::Open, None)
+            .batch(BatchNumber(7), Form::Open, None)
             .await
             .unwrap(),
     );
@@ -264,11 +283,12 @@ async fn a_delta_from_another_branch_or_with_a_wrong_slice_is_not_copied() {
 async fn a_new_relay_keeps_what_the_others_keep_after_the_time_in_headers_has_leapt() {
     const YEAR_MS: u64 = 365 * 24 * 3_600_000;
     let (cluster, disk) = (Cluster::new(1, 1), MemoryDisk::new());
-    let chain = Chain::new(5).branch(5, |header| header.time_ms = YEAR_MS);
-    let ledger = cluster.feed_server("ledger-1", &chain, 0..=5).await;
+    let chain =
+        Chain::new(BatchNumber(5)).branch(BatchNumber(5), |header| header.time_ms = YEAR_MS);
+    let ledger = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(5)).await;
     ledger.kept.archive.set_floor(BatchNumber::MAX);
     pass_seconds(1).await;
-    ledger.kept.add(&chain, 6..=6).await;
+    ledger.kept.add(&chain, BatchNumber(6)..=BatchNumber(6)).await;
     let relay = cluster.relay("relay-1", &disk);
     pass_seconds(20).await;
     stop(relay).await;

@@ -7,23 +7,29 @@ use std::sync::Arc;
 use rootbook_feed::calls::{cosignatures_of, post_cosignatures};
 use rootbook_feed::*;
 use rootbook_io::{Aftermath, Disk, DiskFault, MemoryDisk};
-use rootbook_protocol::{BatchNumber, Cosignature, Form, Header, PublicKey};
+use rootbook_protocol::{BatchId, BatchNumber, Cosignature, Form, Header, PublicKey};
 use rootbook_rpc::StatusCode;
 use tokio_util::sync::CancellationToken;
 
 use crate::support::*;
 
 fn cosign(header: &Header, auditor: u8) -> Cosignature {
-    Cosignature::new(header, Form::Blind, header.slicing.all(), 0, &auditor_key(auditor))
+    Cosignature::new(
+        header,
+        Form::Blind,
+        header.slicing.all(),
+        BatchNumber(0),
+        &auditor_key(auditor),
+    )
 }
 
 #[tokio::test(start_paused = true)]
 async fn only_an_enrolled_auditors_word_on_this_very_header_counts() {
-    let (cluster, chain) = (Cluster::new(1, 0), Chain::new(1));
+    let (cluster, chain) = (Cluster::new(1, 0), Chain::new(BatchNumber(1)));
     let (cosignature_store, header) =
-        (cluster.cosignature_store(&MemoryDisk::new()).await, chain.signed(1).header);
+        (cluster.cosignature_store(&MemoryDisk::new()).await, chain.signed(BatchNumber(1)).header);
     let forged = Cosignature { auditor: auditor_key(2).public(), ..cosign(&header, 1) };
-    let elsewhere = cosign(&Header { id: 99, ..header }, 3);
+    let elsewhere = cosign(&Header { id: BatchId(99), ..header }, 3);
     let good = cosign(&header, 4);
 
     assert_eq!(cosignature_store.add(vec![forged, good, elsewhere]).await, Err(Unaccepted::Forged));
@@ -33,7 +39,9 @@ async fn only_an_enrolled_auditors_word_on_this_very_header_counts() {
     );
     assert_eq!(cosignature_store.cosignatures(&header), [good]);
 
-    cluster.trust.send_modify(|trust| Arc::make_mut(trust).auditors[3].last_batch = Some(0));
+    cluster
+        .trust
+        .send_modify(|trust| Arc::make_mut(trust).auditors[3].last_batch = Some(BatchNumber(0)));
     assert_eq!(cosignature_store.cosignatures(&header), []);
 }
 
@@ -41,13 +49,16 @@ async fn only_an_enrolled_auditors_word_on_this_very_header_counts() {
 async fn a_flood_from_one_auditor_is_bounded_and_pushes_out_no_other() {
     let (mut cluster, disk) = (Cluster::new(1, 0), MemoryDisk::new());
     cluster.settings.cosignature_store.keep_batches = 4;
-    let (cosignature_store, header) =
-        (cluster.cosignature_store(&disk).await, Chain::new(1).signed(1).header);
+    let (cosignature_store, header) = (
+        cluster.cosignature_store(&disk).await,
+        Chain::new(BatchNumber(1)).signed(BatchNumber(1)).header,
+    );
     let writing = cosignature_store.clone();
     tokio::spawn(async move { writing.run(CancellationToken::new()).await });
     cosignature_store.add(vec![cosign(&header, 1)]).await.unwrap();
     for number in 0..1000 {
-        let flood = Header { batch: 5 + number.min(800), id: number, ..header };
+        let flood =
+            Header { batch: BatchNumber(5 + number.min(800)), id: BatchId(number), ..header };
         cosignature_store.add(vec![cosign(&flood, 2)]).await.unwrap();
         pass_seconds(1).await;
     }
@@ -57,7 +68,7 @@ async fn a_flood_from_one_auditor_is_bounded_and_pushes_out_no_other() {
 
 #[tokio::test(start_paused = true)]
 async fn cosignatures_survive_a_failure_at_every_call_and_then_a_power_cut() {
-    let (cluster, chain) = (Cluster::new(1, 0), Chain::new(4));
+    let (cluster, chain) = (Cluster::new(1, 0), Chain::new(BatchNumber(4)));
     for call in 0..12 {
         for aftermath in [Aftermath::Lost, Aftermath::Landed, Aftermath::Short] {
             let disk = MemoryDisk::new();
@@ -90,19 +101,19 @@ async fn cosignatures_survive_a_failure_at_every_call_and_then_a_power_cut() {
 
 #[tokio::test(start_paused = true)]
 async fn a_proof_server_gathers_from_every_feed_server_and_waits_for_enough() {
-    let (cluster, chain) = (Cluster::new(1, 2), Chain::new(2));
-    let [old, new] = [1, 2].map(|batch| chain.signed(batch).header);
-    let first = cluster.feed_server("relay-1", &chain, 0..=2).await;
+    let (cluster, chain) = (Cluster::new(1, 2), Chain::new(BatchNumber(2)));
+    let [old, new] = [1, 2].map(|batch| chain.signed(BatchNumber(batch)).header);
+    let first = cluster.feed_server("relay-1", &chain, BatchNumber(0)..=BatchNumber(2)).await;
     first.cosignature_store.add(vec![cosign(&old, 1), cosign(&new, 1)]).await.unwrap();
 
     let cosignature_store = cluster.cosignature_store(&MemoryDisk::new()).await;
     let (following, transport) = (cosignature_store.clone(), cluster.transport("prover-1"));
     tokio::spawn(async move {
-        following.follow_feed_servers(&transport, Default::default(), || 2).await
+        following.follow_feed_servers(&transport, Default::default(), || BatchNumber(2)).await
     });
     let post = async {
         pass_seconds(10).await;
-        let second = cluster.feed_server("relay-2", &chain, 0..=2).await;
+        let second = cluster.feed_server("relay-2", &chain, BatchNumber(0)..=BatchNumber(2)).await;
         for (auditor, feed_server) in [(2, "relay-1"), (2, "relay-2"), (3, "relay-2")] {
             let feed_server = cluster.peer(&format!("auditor-{auditor}"), feed_server);
             post_cosignatures(&feed_server, &[cosign(&new, auditor)]).await.unwrap();
@@ -117,22 +128,26 @@ async fn a_proof_server_gathers_from_every_feed_server_and_waits_for_enough() {
 
 #[tokio::test(start_paused = true)]
 async fn a_relay_keeps_cosignatures_through_a_power_cut_for_as_long_as_their_deltas() {
-    let (mut cluster, chain, disk) = (Cluster::new(1, 1), Chain::new(200), MemoryDisk::new());
+    let (mut cluster, chain, disk) =
+        (Cluster::new(1, 1), Chain::new(BatchNumber(200)), MemoryDisk::new());
     cluster.settings.cosignature_store.keep_batches = 4;
-    let ledger = cluster.feed_server("ledger-1", &chain, 0..=0).await;
+    let ledger = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(0)).await;
     let post = async |cluster: &Cluster, batches: RangeInclusive<BatchNumber>| {
         pass_seconds(3).await;
         ledger.kept.add(&chain, batches.clone()).await;
         pass_seconds(3).await;
-        let signed = Vec::from_iter(batches.map(|batch| cosign(&chain.signed(batch).header, 1)));
+        let signed = Vec::from_iter(
+            BatchNumber::each(batches).map(|batch| cosign(&chain.signed(batch).header, 1)),
+        );
         post_cosignatures(&cluster.peer("auditor-1", "relay-1"), &signed).await.unwrap();
         pass_seconds(3).await;
     };
     let relay = cluster.relay("relay-1", &disk);
-    post(&cluster, 1..=100).await;
-    let header = chain.signed(1).header;
-    let unreached =
-        Vec::from_iter((1..50).map(|n| cosign(&Header { batch: n << 20, ..header }, 2)));
+    post(&cluster, BatchNumber(1)..=BatchNumber(100)).await;
+    let header = chain.signed(BatchNumber(1)).header;
+    let unreached = Vec::from_iter(
+        (1..50).map(|n| cosign(&Header { batch: BatchNumber(n << 20), ..header }, 2)),
+    );
     post_cosignatures(&cluster.peer("auditor-2", "relay-1"), &unreached).await.unwrap();
     pass_seconds(3).await;
     relay.task.abort();
@@ -146,12 +161,14 @@ async fn a_relay_keeps_cosignatures_through_a_power_cut_for_as_long_as_their_del
     cluster.settings.archive.keep_bytes = 0;
     let _relay = cluster.relay("relay-1", &disk);
     pass_seconds(3).await;
-    for batch in (1..=100).filter(|&batch| batch != 64) {
+    for batch in (1..=100).filter(|&batch| batch != 64).map(BatchNumber) {
         let kept = cosignatures_of(&cluster.peer("prover-1", "relay-1"), batch).await.unwrap();
         assert_eq!(kept, [cosign(&chain.signed(batch).header, 1)]);
     }
-    let ahead = Vec::from_iter((200..205).map(|batch| cosign(&Header { batch, ..header }, 3)));
-    post(&cluster, 101..=200).await;
+    let ahead = Vec::from_iter(
+        (200..205).map(|batch| cosign(&Header { batch: BatchNumber(batch), ..header }, 3)),
+    );
+    post(&cluster, BatchNumber(101)..=BatchNumber(200)).await;
     post_cosignatures(&cluster.peer("auditor-3", "relay-1"), &ahead).await.unwrap();
     pass_seconds(3).await;
     assert_eq!(files(), ["000000000192.cosignatures", "cosignatures"]);
@@ -161,13 +178,14 @@ async fn a_relay_keeps_cosignatures_through_a_power_cut_for_as_long_as_their_del
 /// auditor gave those cosignatures up.
 #[tokio::test(start_paused = true)]
 async fn an_auditor_that_only_the_roster_lists_is_told_to_try_again() {
-    let (cluster, chain) = (Cluster::new(0, 1), Chain::new(1));
+    let (cluster, chain) = (Cluster::new(0, 1), Chain::new(BatchNumber(1)));
     cluster.trust.send_modify(|trust| Arc::make_mut(trust).auditors.clear());
-    let _feed_server = cluster.feed_server("relay-1", &chain, 0..=1).await;
+    let _feed_server =
+        cluster.feed_server("relay-1", &chain, BatchNumber(0)..=BatchNumber(1)).await;
     let feed_server = cluster.peer("auditor-1", "relay-1");
     let refusal = async |one| post_cosignatures(&feed_server, &[one]).await.unwrap_err().status();
 
-    let strangers = cosign(&chain.signed(1).header, 77);
+    let strangers = cosign(&chain.signed(BatchNumber(1)).header, 77);
     let auditor = PublicKey(cluster.transport("relay-1").roster().named("auditor-1").unwrap().key);
     let own = Cosignature { auditor, ..strangers };
     assert_eq!(refusal(own).await, Some(StatusCode::SERVICE_UNAVAILABLE));

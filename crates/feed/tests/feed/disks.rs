@@ -10,16 +10,16 @@ use tokio::time::timeout;
 
 use crate::support::*;
 
-const NEWEST: BatchNumber = 6;
+const NEWEST: BatchNumber = BatchNumber(6);
 
 /// Appends in groups of one, two and four, and gives what the archive called durable.
 async fn write_chain(disk: &MemoryDisk, chain: &Chain) -> Option<BatchNumber> {
     let settings = ArchiveSettings { keep_bytes: 1, ..Default::default() };
     let kept = Kept::open(disk, settings).await.ok()?;
-    kept.archive.set_floor(2);
-    for batch in 0..=NEWEST {
-        let _stopped = kept.archive.append(chain.batch(batch)).await;
-        if [0, 2, NEWEST].contains(&batch) {
+    kept.archive.set_floor(BatchNumber(2));
+    for batch in 0..=NEWEST.0 {
+        let _stopped = kept.archive.append(chain.batch(BatchNumber(batch))).await;
+        if [0, 2, NEWEST.0].contains(&batch) {
             pass_seconds(2).await;
         }
     }
@@ -37,12 +37,16 @@ async fn assert_recovers(
     let kept = Kept::uncached(disk).await;
     let head = kept.archive.head().map(|head| head.batch());
     assert!(head >= durable, "{case}: {durable:?} was durable, but the head is {head:?}");
-    for batch in (2..=NEWEST).filter(|&batch| Some(batch) <= head) {
-        chain.assert_has(batch, &kept.archive.batch(batch, Form::Open, None).await.expect(case));
+    for batch in (2..=NEWEST.0).filter(|&batch| Some(BatchNumber(batch)) <= head) {
+        chain.assert_has(
+            BatchNumber(batch),
+            &kept.archive.batch(BatchNumber(batch), Form::Open, None).await.expect(case),
+        );
     }
-    kept.add(chain, head.map_or(0, |head| head + 1)..=NEWEST + 1).await;
-    let headers = Vec::from_iter((0..=NEWEST + 1).map(|batch| chain.signed(batch)));
-    assert_eq!(kept.archive.headers(0, 100).await.unwrap(), headers, "{case}");
+    kept.add(chain, head.map_or(BatchNumber(0), |head| head + 1)..=NEWEST + 1).await;
+    let headers =
+        Vec::from_iter((0..=(NEWEST + 1).0).map(|batch| chain.signed(BatchNumber(batch))));
+    assert_eq!(kept.archive.headers(BatchNumber(0), 100).await.unwrap(), headers, "{case}");
 }
 
 async fn calls_in_a_clean_run(chain: &Chain) -> u64 {
@@ -114,44 +118,47 @@ async fn every_call_fails_in_every_way() {
 
 #[tokio::test(start_paused = true)]
 async fn a_full_disk_bounds_the_backlog_says_why_and_heals() {
-    let (chain, disk) = (Chain::new(20), MemoryDisk::new());
+    let (chain, disk) = (Chain::new(BatchNumber(20)), MemoryDisk::new());
     let settings = ArchiveSettings { backlog_bytes: 5000, ..Default::default() };
     let kept = Kept::open(&disk, settings).await.unwrap();
-    kept.add(&chain, 0..=2).await;
+    kept.add(&chain, BatchNumber(0)..=BatchNumber(2)).await;
 
     disk.set_capacity(Some(disk.used_bytes()));
     let mut next = 3;
-    while timeout(Duration::from_secs(5), kept.archive.append(chain.batch(next))).await.is_ok() {
+    while timeout(Duration::from_secs(5), kept.archive.append(chain.batch(BatchNumber(next))))
+        .await
+        .is_ok()
+    {
         next += 1;
     }
     assert_eq!(next, 6);
     assert!(kept.archive.is_full() && kept.archive.trouble().is_some());
-    assert_eq!(*kept.archive.durable().borrow(), Some(2));
+    assert_eq!(*kept.archive.durable().borrow(), Some(BatchNumber(2)));
 
     disk.set_capacity(None);
-    kept.add(&chain, next..=20).await;
-    assert_eq!((kept.archive.trouble(), kept.archive.oldest()), (None, Some(0)));
+    kept.add(&chain, BatchNumber(next)..=BatchNumber(20)).await;
+    assert_eq!((kept.archive.trouble(), kept.archive.oldest()), (None, Some(BatchNumber(0))));
     assert_eq!(check(&disk.power_cut(0)).unwrap(), []);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_small_disk_makes_room_by_dropping_what_the_floor_lets_go() {
-    let (chain, disk) = (Chain::new(30), MemoryDisk::new());
+    let (chain, disk) = (Chain::new(BatchNumber(30)), MemoryDisk::new());
     disk.set_capacity(Some(25_000));
     let settings = ArchiveSettings { leave_free_bytes: 0, ..Default::default() };
     let kept = Kept::open(&disk, settings).await.unwrap();
     kept.archive.set_floor(BatchNumber::MAX);
-    for batch in 0..=30 {
+    for batch in (0..=30).map(BatchNumber) {
         kept.add(&chain, batch..=batch).await;
     }
-    assert!((20..30).contains(&kept.archive.oldest().unwrap()));
+    assert!((20..30).contains(&kept.archive.oldest().unwrap().0));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_flipped_bit_anywhere_is_named_and_never_read_as_data() {
-    let (chain, disk) = (Chain::new(2), MemoryDisk::new());
+    let (chain, disk) = (Chain::new(BatchNumber(2)), MemoryDisk::new());
     let kept = Kept::uncached(&disk).await;
-    kept.add(&chain, 0..=2).await;
+    kept.add(&chain, BatchNumber(0)..=BatchNumber(2)).await;
     pass_seconds(1).await;
 
     for (file, size) in disk.files() {
@@ -159,7 +166,7 @@ async fn a_flipped_bit_anywhere_is_named_and_never_read_as_data() {
             disk.flip_bit(&file, 8 * byte + byte % 8);
             let [damage] = &check(&disk).unwrap()[..] else { panic!("{file}, byte {byte}") };
             assert!(damage.file == file && damage.offset <= byte, "{damage} for byte {byte}");
-            for batch in 0..=2 {
+            for batch in (0..=2).map(BatchNumber) {
                 if let Ok(read) = kept.archive.batch(batch, Form::Open, None).await {
                     chain.assert_has(batch, &read);
                 }
@@ -174,27 +181,30 @@ async fn a_flipped_bit_anywhere_is_named_and_never_read_as_data() {
 
 #[tokio::test(start_paused = true)]
 async fn a_damaged_newest_batch_is_replaced_when_it_is_appended_again() {
-    let (chain, disk) = (Chain::new(3), MemoryDisk::new());
-    Kept::uncached(&disk).await.add(&chain, 0..=3).await;
+    let (chain, disk) = (Chain::new(BatchNumber(3)), MemoryDisk::new());
+    Kept::uncached(&disk).await.add(&chain, BatchNumber(0)..=BatchNumber(3)).await;
     disk.flip_bit("archive/000000000003.batch", 800);
 
     let kept = Kept::uncached(&disk).await;
-    assert_eq!(*kept.archive.durable().borrow(), Some(2));
-    kept.add(&chain, 3..=3).await;
-    assert_eq!((check(&disk).unwrap(), *kept.archive.durable().borrow()), (vec![], Some(3)));
+    assert_eq!(*kept.archive.durable().borrow(), Some(BatchNumber(2)));
+    kept.add(&chain, BatchNumber(3)..=BatchNumber(3)).await;
+    assert_eq!(
+        (check(&disk).unwrap(), *kept.archive.durable().borrow()),
+        (vec![], Some(BatchNumber(3)))
+    );
 }
 
 #[tokio::test(start_paused = true)]
 async fn damage_to_a_header_or_found_at_the_start_is_counted_once() {
     for (file, bit) in [("000000000003.batch", 800), ("000000000000.headers", 4000)] {
-        let (chain, disk) = (Chain::new(3), MemoryDisk::new());
-        Kept::uncached(&disk).await.add(&chain, 0..=3).await;
+        let (chain, disk) = (Chain::new(BatchNumber(3)), MemoryDisk::new());
+        Kept::uncached(&disk).await.add(&chain, BatchNumber(0)..=BatchNumber(3)).await;
         disk.flip_bit(&format!("archive/{file}"), bit);
 
         let host = Host::inline(disk);
         let archive = Archive::open(&host, Default::default()).await.unwrap();
         for _ in 0..2 {
-            archive.headers(0, 10).await.unwrap();
+            archive.headers(BatchNumber(0), 10).await.unwrap();
         }
         let metrics = Metrics::encode(&[&host.metrics]);
         assert!(metrics.contains("archive_damaged_batches_total 1\n"), "{file}: {metrics}");
@@ -204,8 +214,8 @@ async fn damage_to_a_header_or_found_at_the_start_is_counted_once() {
 /// The check once walked every slot up to the highest number in any file's name.
 #[tokio::test(start_paused = true)]
 async fn a_stray_file_with_a_huge_number_is_named_and_hides_no_other_damage() {
-    let (chain, disk) = (Chain::new(2), MemoryDisk::new());
-    Kept::uncached(&disk).await.add(&chain, 0..=2).await;
+    let (chain, disk) = (Chain::new(BatchNumber(2)), MemoryDisk::new());
+    Kept::uncached(&disk).await.add(&chain, BatchNumber(0)..=BatchNumber(2)).await;
     pass_seconds(1).await;
     let folder = disk.folder("archive").unwrap();
     for name in ["999999999999.batch", "18446744073709551615.batch", "000000655360.headers"] {
@@ -219,8 +229,8 @@ async fn a_stray_file_with_a_huge_number_is_named_and_hides_no_other_damage() {
 /// A slice's stated length was once allocated, up to 4 GiB, before the file's was looked at.
 #[tokio::test(start_paused = true)]
 async fn a_slice_that_runs_past_its_file_is_refused_by_its_length() {
-    let (chain, disk) = (Chain::new(2), MemoryDisk::new());
-    Kept::uncached(&disk).await.add(&chain, 0..=2).await;
+    let (chain, disk) = (Chain::new(BatchNumber(2)), MemoryDisk::new());
+    Kept::uncached(&disk).await.add(&chain, BatchNumber(0)..=BatchNumber(2)).await;
     let (folder, name) = (disk.folder("archive").unwrap(), "000000000001.batch");
     let mut file = folder.read(name).unwrap().unwrap();
     let end = 8 + u32::from_be_bytes(file[4..8].try_into().unwrap()) as usize;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rootbook_feed::*;
+use rootbook_protocol::BatchNumber;
 use rootbook_protocol::*;
 use tokio::time::Instant;
 
@@ -11,42 +12,44 @@ use crate::support::*;
 
 #[tokio::test(start_paused = true)]
 async fn a_source_that_hangs_or_slows_delays_no_batch_by_more_than_the_hedge() {
-    let chain = Chain::new(60);
+    let chain = Chain::new(BatchNumber(60));
     for (failure, hedge_ms) in [("hangs", 100), ("slows", 100), ("hangs", 0), ("slows", 0)] {
         let mut cluster = Cluster::new(2, 0);
         cluster.settings.client.hedge_ms = hedge_ms;
-        let home = cluster.feed_server("ledger-1", &chain, 0..=0).await;
-        let other = cluster.feed_server("ledger-2", &chain, 0..=0).await;
-        let mut follower = follow(&cluster, &chain, 0);
-        worst_delay([&home, &other], &mut follower, &chain, 1..=20).await;
+        let home = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(0)).await;
+        let other = cluster.feed_server("ledger-2", &chain, BatchNumber(0)..=BatchNumber(0)).await;
+        let mut follower = follow(&cluster, &chain, BatchNumber(0));
+        worst_delay([&home, &other], &mut follower, &chain, BatchNumber(1)..=BatchNumber(20)).await;
         assert_eq!(other.calls_to("stream"), 0, "nothing is fetched twice while all is well");
 
         if failure == "hangs" {
-            home.conduct.lock().hang_at = Some(chain.batch(21).slices[2].clone());
+            home.conduct.lock().hang_at = Some(chain.batch(BatchNumber(21)).slices[2].clone());
         } else {
             home.conduct.lock().delay_per_chunk = Duration::from_millis(300);
         }
-        let worst = worst_delay([&home, &other], &mut follower, &chain, 21..=60).await;
+        let worst =
+            worst_delay([&home, &other], &mut follower, &chain, BatchNumber(21)..=BatchNumber(60))
+                .await;
         assert_eq!(worst <= Duration::from_millis(110), hedge_ms > 0, "it {failure}: {worst:?}");
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_second_stream_ends_once_the_first_is_on_time() {
-    let (cluster, chain) = (Cluster::new(2, 0), Chain::new(30));
-    let home = cluster.feed_server("ledger-1", &chain, 0..=0).await;
-    let other = cluster.feed_server("ledger-2", &chain, 0..=0).await;
-    let mut follower = follow(&cluster, &chain, 0);
-    worst_delay([&home, &other], &mut follower, &chain, 1..=20).await;
+    let (cluster, chain) = (Cluster::new(2, 0), Chain::new(BatchNumber(30)));
+    let home = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(0)).await;
+    let other = cluster.feed_server("ledger-2", &chain, BatchNumber(0)..=BatchNumber(0)).await;
+    let mut follower = follow(&cluster, &chain, BatchNumber(0));
+    worst_delay([&home, &other], &mut follower, &chain, BatchNumber(1)..=BatchNumber(20)).await;
     home.conduct.lock().delay_per_chunk = Duration::from_millis(30);
-    worst_delay([&home, &other], &mut follower, &chain, 21..=21).await;
+    worst_delay([&home, &other], &mut follower, &chain, BatchNumber(21)..=BatchNumber(21)).await;
     home.conduct.lock().delay_per_chunk = Duration::ZERO;
-    worst_delay([&home, &other], &mut follower, &chain, 22..=24).await;
+    worst_delay([&home, &other], &mut follower, &chain, BatchNumber(22)..=BatchNumber(24)).await;
     assert_eq!([&home, &other].map(|feed_server| feed_server.calls_to("stream")), [1, 1]);
 
-    other.conduct.lock().hang_at = Some(chain.batch(30).slices[3].clone());
+    other.conduct.lock().hang_at = Some(chain.batch(BatchNumber(30)).slices[3].clone());
     let sent = [&home, &other].map(|feed_server| feed_server.conduct.lock().sent_bytes);
-    worst_delay([&home, &other], &mut follower, &chain, 25..=30).await;
+    worst_delay([&home, &other], &mut follower, &chain, BatchNumber(25)..=BatchNumber(30)).await;
     let [from_home, from_other] =
         [&home, &other].map(|feed_server| feed_server.conduct.lock().sent_bytes);
     // It is still probed for its head, which is under half of such a batch.
@@ -56,35 +59,36 @@ async fn the_second_stream_ends_once_the_first_is_on_time() {
 
 #[tokio::test(start_paused = true)]
 async fn two_streams_never_make_one_batch_out_of_two_headers() {
-    let (cluster, chain) = (Cluster::new(2, 0), Chain::new(21));
-    let fork = chain.branch(20, |header| header.id += 1);
-    let home = cluster.feed_server("ledger-1", &chain, 0..=0).await;
-    let other = cluster.feed_server("ledger-2", &chain, 0..=0).await;
-    let mut follower = follow(&cluster, &chain, 0);
-    worst_delay([&home, &other], &mut follower, &chain, 1..=20).await;
-    home.conduct.lock().hang_at = Some(chain.batch(21).slices[2].clone());
-    home.kept.add(&chain, 21..=21).await;
-    other.kept.add(&fork, 21..=21).await;
+    let (cluster, chain) = (Cluster::new(2, 0), Chain::new(BatchNumber(21)));
+    let fork = chain.branch(BatchNumber(20), |header| header.id.0 += 1);
+    let home = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(0)).await;
+    let other = cluster.feed_server("ledger-2", &chain, BatchNumber(0)..=BatchNumber(0)).await;
+    let mut follower = follow(&cluster, &chain, BatchNumber(0));
+    worst_delay([&home, &other], &mut follower, &chain, BatchNumber(1)..=BatchNumber(20)).await;
+    home.conduct.lock().hang_at = Some(chain.batch(BatchNumber(21)).slices[2].clone());
+    home.kept.add(&chain, BatchNumber(21)..=BatchNumber(21)).await;
+    other.kept.add(&fork, BatchNumber(21)..=BatchNumber(21)).await;
     let ended = soon(follower.next()).await;
     assert!(matches!(ended, Err(FeedError::Contradiction(Evidence::Fork(_)))));
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_auditor_far_behind_shares_its_slices_among_streams_until_it_is_level() {
-    let chain = Chain::sized(64, 5, 3);
+    let chain = Chain::sized(BatchNumber(64), 5, 3);
     let mut times = Vec::new();
     for streams in [1, 8] {
         let mut cluster = Cluster::new(1, 0);
         (cluster.settings.client.catch_up_streams, cluster.settings.client.check_bytes) =
             (streams, 500);
-        let feed_server = cluster.feed_server("ledger-1", &chain, 0..=60).await;
+        let feed_server =
+            cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(60)).await;
         feed_server.conduct.lock().delay_per_chunk = Duration::from_millis(2);
-        let (began, mut follower) = (Instant::now(), follow(&cluster, &chain, 0));
-        expect_batches(&mut follower, &chain, 1..=60).await;
+        let (began, mut follower) = (Instant::now(), follow(&cluster, &chain, BatchNumber(0)));
+        expect_batches(&mut follower, &chain, (1..=60).map(BatchNumber)).await;
         times.push(began.elapsed());
 
-        feed_server.kept.add(&chain, 61..=64).await;
-        expect_batches(&mut follower, &chain, 61..=64).await;
+        feed_server.kept.add(&chain, BatchNumber(61)..=BatchNumber(64)).await;
+        expect_batches(&mut follower, &chain, (61..=64).map(BatchNumber)).await;
         let calls = [feed_server.calls_to("slices=0-31"), feed_server.calls_to("stream")];
         assert_eq!(calls, if streams == 1 { [1, 1] } else { [2, 10] });
     }
@@ -93,36 +97,53 @@ async fn an_auditor_far_behind_shares_its_slices_among_streams_until_it_is_level
 
 #[tokio::test(start_paused = true)]
 async fn a_bad_slice_in_one_of_several_streams_is_fetched_elsewhere() {
-    let (mut cluster, chain) = (Cluster::new(2, 0), Chain::sized(60, 5, 3));
+    let (mut cluster, chain) = (Cluster::new(2, 0), Chain::sized(BatchNumber(60), 5, 3));
     cluster.settings.client.check_bytes = 500;
-    let liar = cluster.feed_server("ledger-1", &chain, 0..=60).await;
-    let other = cluster.feed_server("ledger-2", &chain, 0..=60).await;
-    let slices = chain.batch(40).slices;
+    let liar = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(60)).await;
+    let other = cluster.feed_server("ledger-2", &chain, BatchNumber(0)..=BatchNumber(60)).await;
+    let slices = chain.batch(BatchNumber(40)).slices;
     liar.conduct.lock().swap = Some((slices[14].clone(), slices[15].clone()));
     liar.conduct.lock().delay_per_chunk = Duration::from_millis(2);
-    expect_batches(&mut follow(&cluster, &chain, 0), &chain, 1..=60).await;
+    expect_batches(
+        &mut follow(&cluster, &chain, BatchNumber(0)),
+        &chain,
+        (1..=60).map(BatchNumber),
+    )
+    .await;
     assert_eq!(other.calls_to("slices=12-15"), 1);
 }
 
 /// The first batch on a new connection took half a second over a round trip of 100 ms.
 #[tokio::test(start_paused = true)]
 async fn going_back_to_its_own_source_delays_no_batch() {
-    let (mut cluster, chain) = (Cluster::new(2, 0), Chain::new(40));
+    let (mut cluster, chain) = (Cluster::new(2, 0), Chain::new(BatchNumber(40)));
     cluster.settings.client.hedge_ms = 0;
-    let other = cluster.feed_server("ledger-2", &chain, 0..=0).await;
-    let mut follower = follow(&cluster, &chain, 0);
+    let other = cluster.feed_server("ledger-2", &chain, BatchNumber(0)..=BatchNumber(0)).await;
+    let mut follower = follow(&cluster, &chain, BatchNumber(0));
     pass_seconds(1).await;
-    let home = cluster.feed_server("ledger-1", &chain, 0..=0).await;
+    let home = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(0)).await;
     home.conduct.lock().delay_per_chunk = Duration::from_millis(20);
 
     let mut batch = 1;
     while home.calls_to("stream") == 0 {
-        let delay = worst_delay([&home, &other], &mut follower, &chain, batch..=batch).await;
+        let delay = worst_delay(
+            [&home, &other],
+            &mut follower,
+            &chain,
+            BatchNumber(batch)..=BatchNumber(batch),
+        )
+        .await;
         assert!(delay < Duration::from_millis(10), "batch {batch}: {delay:?}");
         batch += 1;
     }
     let mut next =
         async |batch| worst_delay([&home, &other], &mut follower, &chain, batch..=batch).await;
-    assert!(next(batch).await < Duration::from_millis(10), "the old stream still brings it");
-    assert!(next(batch + 1).await > Duration::from_millis(100), "and then it is closed");
+    assert!(
+        next(BatchNumber(batch)).await < Duration::from_millis(10),
+        "the old stream still brings it"
+    );
+    assert!(
+        next(BatchNumber(batch + 1)).await > Duration::from_millis(100),
+        "and then it is closed"
+    );
 }

@@ -19,22 +19,22 @@ async fn status_of(cluster: &Cluster) -> (State, Option<BatchNumber>) {
 
 #[tokio::test(start_paused = true)]
 async fn the_ledger_sends_the_same_for_thirty_auditors_as_for_one() {
-    let chain = Chain::new(12);
+    let chain = Chain::new(BatchNumber(12));
     let mut sent = Vec::new();
     for auditors in [1, AUDITORS] {
         let cluster = Cluster::new(1, 1);
-        let ledger = cluster.feed_server("ledger-1", &chain, 0..=6).await;
+        let ledger = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(6)).await;
         let _relay = cluster.relay("relay-1", &MemoryDisk::new());
         pass_seconds(1).await;
         // They start from before the relay did, so it must fetch older batches too.
         let follow = |number| {
             let client = cluster.client(&format!("auditor-{number}"), Sources::FeedServers);
-            client.follow(chain.signed(0), Form::Blind, None)
+            client.follow(chain.signed(BatchNumber(0)), Form::Blind, None)
         };
         let mut followers = Vec::from_iter((1..=auditors).map(follow));
-        ledger.kept.add(&chain, 7..=12).await;
+        ledger.kept.add(&chain, BatchNumber(7)..=BatchNumber(12)).await;
         for follower in &mut followers {
-            for batch in 1..=12 {
+            for batch in (1..=12).map(BatchNumber) {
                 chain.assert_has(batch, &soon(follower.next()).await.unwrap());
             }
         }
@@ -45,70 +45,77 @@ async fn the_ledger_sends_the_same_for_thirty_auditors_as_for_one() {
 
 #[tokio::test(start_paused = true)]
 async fn slices_are_forwarded_before_the_batch_is_whole_and_finished_from_another_node() {
-    let (cluster, chain) = (Cluster::new(2, 1), Chain::sized(1, 2, 6000));
-    let first = cluster.feed_server("ledger-1", &chain, 0..=0).await;
+    let (cluster, chain) = (Cluster::new(2, 1), Chain::sized(BatchNumber(1), 2, 6000));
+    let first = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(0)).await;
     let _relay = cluster.relay("relay-1", &MemoryDisk::new());
-    assert_eq!(status_of(&cluster).await, (State::Ready, Some(0)));
+    assert_eq!(status_of(&cluster).await, (State::Ready, Some(BatchNumber(0))));
     let client = cluster.client("auditor-2", Sources::FeedServers);
-    let mut early = client.follow(chain.signed(0), Form::Blind, "0-1".parse().ok());
-    let mut whole = client.follow(chain.signed(0), Form::Blind, None);
+    let mut early = client.follow(chain.signed(BatchNumber(0)), Form::Blind, "0-1".parse().ok());
+    let mut whole = client.follow(chain.signed(BatchNumber(0)), Form::Blind, None);
 
-    first.conduct.lock().hang_at = Some(chain.batch(1).slices[2].clone());
-    first.kept.add(&chain, 1..=1).await;
-    chain.assert_has(1, &soon(early.next()).await.unwrap());
+    first.conduct.lock().hang_at = Some(chain.batch(BatchNumber(1)).slices[2].clone());
+    first.kept.add(&chain, BatchNumber(1)..=BatchNumber(1)).await;
+    chain.assert_has(BatchNumber(1), &soon(early.next()).await.unwrap());
     assert_eq!(client.head().await.unwrap().batch(), 0);
 
-    let _second = cluster.feed_server("ledger-2", &chain, 0..=1).await;
-    chain.assert_has(1, &soon(whole.next()).await.unwrap());
+    let _second = cluster.feed_server("ledger-2", &chain, BatchNumber(0)..=BatchNumber(1)).await;
+    chain.assert_has(BatchNumber(1), &soon(whole.next()).await.unwrap());
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_relay_starts_empty_resumes_and_skips_what_is_gone() {
-    let (cluster, chain, disk) = (Cluster::new(1, 1), Chain::new(20), MemoryDisk::new());
+    let (cluster, chain, disk) =
+        (Cluster::new(1, 1), Chain::new(BatchNumber(20)), MemoryDisk::new());
     let relay = cluster.relay("relay-1", &disk);
     assert_eq!(status_of(&cluster).await, (State::Joining, None));
-    let ledger = cluster.feed_server("ledger-1", &chain, 0..=5).await;
-    assert_eq!(status_of(&cluster).await, (State::Ready, Some(5)));
+    let ledger = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(5)).await;
+    assert_eq!(status_of(&cluster).await, (State::Ready, Some(BatchNumber(5))));
     relay.stop.cancel();
     soon(relay.task).await.unwrap().unwrap();
 
-    ledger.kept.add(&chain, 6..=9).await;
+    ledger.kept.add(&chain, BatchNumber(6)..=BatchNumber(9)).await;
     let disk = disk.power_cut(0);
     let _relay = cluster.relay("relay-1", &disk);
-    assert_eq!(status_of(&cluster).await, (State::Ready, Some(9)));
+    assert_eq!(status_of(&cluster).await, (State::Ready, Some(BatchNumber(9))));
     ledger.stop.cancel();
-    assert_eq!(status_of(&cluster).await, (State::Stale, Some(9)));
+    assert_eq!(status_of(&cluster).await, (State::Stale, Some(BatchNumber(9))));
 
-    let _forgetful = cluster.feed_server("ledger-1", &chain, 18..=20).await;
-    assert_eq!(status_of(&cluster).await, (State::Ready, Some(20)));
+    let _forgetful =
+        cluster.feed_server("ledger-1", &chain, BatchNumber(18)..=BatchNumber(20)).await;
+    assert_eq!(status_of(&cluster).await, (State::Ready, Some(BatchNumber(20))));
     let client = cluster.client("auditor-1", Sources::FeedServers);
-    assert_eq!(client.headers(0, 100).await.unwrap().len(), 10);
-    chain.assert_has(7, &client.batch(7, Form::Open, None).await.unwrap());
-    assert!(matches!(client.published(12).await, Err(FeedError::Gone)));
+    assert_eq!(client.headers(BatchNumber(0), 100).await.unwrap().len(), 10);
+    chain
+        .assert_has(BatchNumber(7), &client.batch(BatchNumber(7), Form::Open, None).await.unwrap());
+    assert!(matches!(client.published(BatchNumber(12)).await, Err(FeedError::Gone)));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_damaged_copy_is_never_served_and_is_replaced() {
-    let (mut cluster, chain, disk) = (Cluster::new(1, 1), Chain::new(4), MemoryDisk::new());
+    let (mut cluster, chain, disk) =
+        (Cluster::new(1, 1), Chain::new(BatchNumber(4)), MemoryDisk::new());
     cluster.settings.archive.cache_bytes = 0;
-    let ledger = cluster.feed_server("ledger-1", &chain, 0..=0).await;
+    let ledger = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(0)).await;
     let _relay = cluster.relay("relay-1", &disk);
     pass_seconds(1).await;
-    ledger.kept.add(&chain, 1..=4).await;
+    ledger.kept.add(&chain, BatchNumber(1)..=BatchNumber(4)).await;
     pass_seconds(1).await;
 
     disk.flip_bit("archive/000000000002.batch", 8 * 1500);
     let client = cluster.client("auditor-2", Sources::FeedServers);
-    chain.assert_has(2, &client.batch(2, Form::Blind, None).await.unwrap());
+    chain.assert_has(
+        BatchNumber(2),
+        &client.batch(BatchNumber(2), Form::Blind, None).await.unwrap(),
+    );
     pass_seconds(1).await;
     assert_eq!(check(&disk).unwrap(), []);
 }
 
 #[tokio::test(start_paused = true)]
 async fn asking_again_for_a_piece_reaches_another_ledger_node() {
-    let (cluster, chain) = (Cluster::new(2, 1), Chain::new(0));
-    let _first = cluster.feed_server("ledger-1", &chain, 0..=0).await;
-    let _second = cluster.feed_server("ledger-2", &chain, 0..=0).await;
+    let (cluster, chain) = (Cluster::new(2, 1), Chain::new(BatchNumber(0)));
+    let _first = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(0)).await;
+    let _second = cluster.feed_server("ledger-2", &chain, BatchNumber(0)..=BatchNumber(0)).await;
     let _relay = cluster.relay("relay-1", &MemoryDisk::new());
     pass_seconds(1).await;
     let (client, mut pieces) = (cluster.client("auditor-2", Sources::FeedServers), BTreeSet::new());
@@ -124,63 +131,66 @@ async fn asking_again_for_a_piece_reaches_another_ledger_node() {
 #[tokio::test(start_paused = true)]
 async fn a_broken_link_halts_the_relay_and_still_reaches_its_auditors() {
     let (cluster, disk) = (Cluster::new(1, 1), MemoryDisk::new());
-    let chain = Chain::new(2).branch(2, |header| header.pre_root = Root::ZERO);
-    let ledger = cluster.feed_server("ledger-1", &chain, 0..=2).await;
+    let chain =
+        Chain::new(BatchNumber(2)).branch(BatchNumber(2), |header| header.pre_root = Root::ZERO);
+    let ledger = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(2)).await;
     let _relay = cluster.relay("relay-1", &disk);
     pass_seconds(1).await;
-    ledger.kept.add(&chain, 3..=3).await;
-    assert_eq!(status_of(&cluster).await, (State::Halted, Some(2)));
+    ledger.kept.add(&chain, BatchNumber(3)..=BatchNumber(3)).await;
+    assert_eq!(status_of(&cluster).await, (State::Halted, Some(BatchNumber(2))));
     assert!(disk.files().iter().any(|(name, _)| name.starts_with("evidence/relay-1.")));
 
     let client = cluster.client("auditor-1", Sources::FeedServers);
-    let ended = soon(client.follow(chain.signed(2), Form::Open, None).next()).await;
+    let ended = soon(client.follow(chain.signed(BatchNumber(2)), Form::Open, None).next()).await;
     assert!(matches!(ended, Err(FeedError::Contradiction(Evidence::BrokenLink(_)))));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_halted_relay_stays_halted_after_a_restart() {
-    let (cluster, disk, chain) = (Cluster::new(1, 1), MemoryDisk::new(), Chain::new(3));
-    let broken = chain.branch(2, |header| header.pre_root = Root::ZERO);
-    let ledger = cluster.feed_server("ledger-1", &broken, 0..=2).await;
+    let (cluster, disk, chain) =
+        (Cluster::new(1, 1), MemoryDisk::new(), Chain::new(BatchNumber(3)));
+    let broken = chain.branch(BatchNumber(2), |header| header.pre_root = Root::ZERO);
+    let ledger = cluster.feed_server("ledger-1", &broken, BatchNumber(0)..=BatchNumber(2)).await;
     let relay = cluster.relay("relay-1", &disk);
     pass_seconds(1).await;
-    ledger.kept.add(&broken, 3..=3).await;
-    assert_eq!(status_of(&cluster).await, (State::Halted, Some(2)));
+    ledger.kept.add(&broken, BatchNumber(3)..=BatchNumber(3)).await;
+    assert_eq!(status_of(&cluster).await, (State::Halted, Some(BatchNumber(2))));
     relay.stop.cancel();
     soon(relay.task).await.unwrap().unwrap();
     ledger.stop.cancel();
     pass_seconds(1).await;
 
     // This batch 3 follows batch 2, and is a second header for its number.
-    let _ledger = cluster.feed_server("ledger-1", &chain, 0..=3).await;
+    let _ledger = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(3)).await;
     let _relay = cluster.relay("relay-1", &disk.power_cut(0));
-    assert_eq!(status_of(&cluster).await, (State::Halted, Some(2)));
+    assert_eq!(status_of(&cluster).await, (State::Halted, Some(BatchNumber(2))));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_relay_shows_the_ledger_what_its_auditors_have_seen_if_it_is_signed() {
-    let (cluster, chain) = (Cluster::new(1, 1), Chain::new(9));
-    let ledger = cluster.feed_server("ledger-1", &chain, 0..=2).await;
+    let (cluster, chain) = (Cluster::new(1, 1), Chain::new(BatchNumber(9)));
+    let ledger = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(2)).await;
     let _relay = cluster.relay("relay-1", &MemoryDisk::new());
     pass_seconds(1).await;
-    let mut forged = chain.signed(9);
+    let mut forged = chain.signed(BatchNumber(9));
     forged.header.batch += 1;
-    for seen in [chain.signed(5), forged] {
+    for seen in [chain.signed(BatchNumber(5)), forged] {
         let call = cluster.peer("auditor-2", "relay-1").get("/v1/head");
         call.header(SEEN, seen.to_string()).send().await.unwrap();
     }
     pass_seconds(5).await;
     let shown = ledger.conduct.lock().calls.iter().rev().find_map(|(_, seen)| *seen);
-    assert_eq!(shown, Some(chain.signed(5)));
+    assert_eq!(shown, Some(chain.signed(BatchNumber(5))));
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_scrub_reads_a_bounded_share_of_the_headers_and_gets_round_to_all() {
     let newest = MAX_HEADERS as u64 + 1;
-    let (mut cluster, chain) = (Cluster::new(1, 1), Chain::sized(newest, 0, 0));
+    let (mut cluster, chain) = (Cluster::new(1, 1), Chain::sized(BatchNumber(newest), 0, 0));
     let archive = &mut cluster.settings.archive;
     (archive.scrub_header_bytes, archive.scrub_pause_ms) = (1, 20_000);
-    let _ledger = cluster.feed_server("ledger-1", &chain, 0..=newest).await;
+    let _ledger =
+        cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(newest)).await;
     let disk = MemoryDisk::new();
     let _relay = cluster.relay("relay-1", &disk);
     // Stints take the newer and the older headers in turn.
@@ -194,16 +204,20 @@ async fn the_scrub_reads_a_bounded_share_of_the_headers_and_gets_round_to_all() 
 
 #[tokio::test(start_paused = true)]
 async fn more_relays_ask_no_more_of_the_ledger_and_pass_on_what_makes_short_slices() {
-    let (cluster, chain) = (Cluster::new(1, 14), Chain::new(40));
-    let ledger = cluster.feed_server("ledger-1", &chain, 0..=0).await;
+    let (cluster, chain) = (Cluster::new(1, 14), Chain::new(BatchNumber(40)));
+    let ledger = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(0)).await;
     let start = |number| cluster.relay(&format!("relay-{number}"), &MemoryDisk::new());
     let relays = Vec::from_iter((1..=14).map(start));
     pass_seconds(30).await;
     ledger.conduct.lock().calls.clear();
     // The 13th blind auditor's relay is on the third level: 13 reads 9, which reads 1.
     let client = cluster.client("auditor-17", Sources::FeedServers);
-    let mut short = client.follow_short(chain.signed(0), Form::Blind, chain.batch(0).range);
-    let mut plain = client.follow(chain.signed(0), Form::Blind, None);
+    let mut short = client.follow_short(
+        chain.signed(BatchNumber(0)),
+        Form::Blind,
+        chain.batch(BatchNumber(0)).range,
+    );
+    let mut plain = client.follow(chain.signed(BatchNumber(0)), Form::Blind, None);
     let inserts = Inserts::of([false, true, false].into_iter());
 
     for number in 1..=40 {
@@ -211,11 +225,11 @@ async fn more_relays_ask_no_more_of_the_ledger_and_pass_on_what_makes_short_slic
             relays[0].stop.cancel();
         }
         let began = tokio::time::Instant::now();
-        let batch = Batch { inserts: vec![inserts.clone(); 4], ..chain.batch(number) };
+        let batch = Batch { inserts: vec![inserts.clone(); 4], ..chain.batch(BatchNumber(number)) };
         ledger.kept.archive.append(batch).await.unwrap();
         let (short, plain) = (soon(short.next()).await.unwrap(), soon(plain.next()).await.unwrap());
         assert!(began.elapsed().as_millis() <= 110, "batch {number} took {:?}", began.elapsed());
-        chain.assert_has(number, &plain);
+        chain.assert_has(BatchNumber(number), &plain);
         assert_eq!((short.short.len(), plain.short.len()), (4, 0));
         for (short, plain) in short.slices.iter().zip(&plain.slices) {
             assert_eq!(*short, shorten::<BlindRecord>(plain, &inserts).unwrap());
@@ -228,25 +242,27 @@ async fn more_relays_ask_no_more_of_the_ledger_and_pass_on_what_makes_short_slic
 
 #[tokio::test(start_paused = true)]
 async fn a_batch_that_a_relay_will_not_keep_is_fetched_once_for_all_its_slices() {
-    let (mut cluster, chain) = (Cluster::new(1, 1), Chain::new(9));
-    let ledger = cluster.feed_server("ledger-1", &chain, 0..=9).await;
+    let (mut cluster, chain) = (Cluster::new(1, 1), Chain::new(BatchNumber(9)));
+    let ledger = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(9)).await;
     cluster.settings.archive.keep_bytes = 1;
     let _relay = cluster.relay("relay-1", &MemoryDisk::new());
     pass_seconds(3).await;
     let client = cluster.client("auditor-1", Sources::FeedServers);
     let calls = ledger.calls_to("/3");
-    chain.assert_has(3, &client.batch(3, Form::Open, None).await.unwrap());
+    chain
+        .assert_has(BatchNumber(3), &client.batch(BatchNumber(3), Form::Open, None).await.unwrap());
     pass_seconds(1).await;
     let fetched = ledger.calls_to("/3");
     assert!(fetched > calls);
-    chain.assert_has(3, &client.batch(3, Form::Open, None).await.unwrap());
+    chain
+        .assert_has(BatchNumber(3), &client.batch(BatchNumber(3), Form::Open, None).await.unwrap());
     assert_eq!(ledger.calls_to("/3"), fetched);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_relay_that_another_feeds_is_stale_while_no_ledger_node_runs() {
-    let (cluster, chain) = (Cluster::new(1, 5), Chain::new(3));
-    let ledger = cluster.feed_server("ledger-1", &chain, 0..=3).await;
+    let (cluster, chain) = (Cluster::new(1, 5), Chain::new(BatchNumber(3)));
+    let ledger = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(3)).await;
     let start = |number| cluster.relay(&format!("relay-{number}"), &MemoryDisk::new());
     let _relays = [1, 2, 3, 4, 5].map(start);
     let fifth = async || {
@@ -257,6 +273,6 @@ async fn a_relay_that_another_feeds_is_stale_while_no_ledger_node_runs() {
     assert_eq!(fifth().await, State::Ready);
     ledger.stop.cancel();
     assert_eq!(fifth().await, State::Stale);
-    let _ledger = cluster.feed_server("ledger-1", &chain, 0..=3).await;
+    let _ledger = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(3)).await;
     assert_eq!(fifth().await, State::Ready);
 }

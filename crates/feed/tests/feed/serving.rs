@@ -2,7 +2,7 @@
 
 use rootbook_feed::calls::{Report, Reported, post_evidence, post_report};
 use rootbook_feed::*;
-use rootbook_protocol::{Encoded, Evidence, Form};
+use rootbook_protocol::{BatchNumber, Encoded, Evidence, Form};
 use rootbook_rpc::{Body, Call, State};
 
 use crate::support::*;
@@ -13,8 +13,9 @@ async fn status(call: Call) -> u16 {
 
 #[tokio::test(start_paused = true)]
 async fn a_blind_key_reads_nothing_open() {
-    let (cluster, chain) = (Cluster::new(1, 0), Chain::new(2));
-    let _feed_server = cluster.feed_server("ledger-1", &chain, 0..=2).await;
+    let (cluster, chain) = (Cluster::new(1, 0), Chain::new(BatchNumber(2)));
+    let _feed_server =
+        cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(2)).await;
     let [open, blind] = ["auditor-1", "auditor-2"].map(|name| cluster.peer(name, "ledger-1"));
     for path in ["batches/1/FORM/0", "stream/FORM?from=1", "pieces/FORM/0"] {
         let path = |form| format!("/v1/{path}").replace("FORM", form);
@@ -33,16 +34,17 @@ async fn a_blind_key_reads_nothing_open() {
         sent.extend(chunk);
     }
     let was_sent = |part: &[u8]| sent.windows(part.len()).any(|window| window == part);
-    let open_slice = &chain.batch(2).slices[3];
+    let open_slice = &chain.batch(BatchNumber(2)).slices[3];
     let (blinder, tag) = (&open_slice[21..53], &open_slice[53..69]);
-    assert!(was_sent(&chain.signed(2).encode()));
+    assert!(was_sent(&chain.signed(BatchNumber(2)).encode()));
     assert!(!was_sent(b"COIN") && !was_sent(blinder) && !was_sent(tag));
 }
 
 #[tokio::test(start_paused = true)]
 async fn bad_requests_get_the_right_refusal() {
-    let (cluster, chain) = (Cluster::new(1, 0), Chain::new(5));
-    let _feed_server = cluster.feed_server("ledger-1", &chain, 3..=5).await;
+    let (cluster, chain) = (Cluster::new(1, 0), Chain::new(BatchNumber(5)));
+    let _feed_server =
+        cluster.feed_server("ledger-1", &chain, BatchNumber(3)..=BatchNumber(5)).await;
     let peer = cluster.peer("auditor-1", "ledger-1");
     for (path, wanted) in [
         ("batches/6", 404),
@@ -78,18 +80,19 @@ async fn bad_requests_get_the_right_refusal() {
 
 #[tokio::test(start_paused = true)]
 async fn a_stuck_reader_delays_nobody_and_pins_one_batch_at_most() {
-    let (mut cluster, chain) = (Cluster::new(1, 0), Chain::sized(30, 2, 1000));
+    let (mut cluster, chain) = (Cluster::new(1, 0), Chain::sized(BatchNumber(30), 2, 1000));
     cluster.settings.archive.cache_bytes = 0;
     // Then nothing but the stuck reader could make the other wait.
     cluster.settings.server.pace_bytes_per_s = 0;
-    let feed_server = cluster.feed_server("ledger-1", &chain, 0..=0).await;
+    let feed_server =
+        cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(0)).await;
     let stuck = cluster.peer("auditor-2", "ledger-1").get("/v1/stream/blind?from=1");
     let _stuck = stuck.send().await.unwrap();
     let client = cluster.client("auditor-3", Sources::FeedServers);
-    let mut follower = client.follow(chain.signed(0), Form::Blind, None);
+    let mut follower = client.follow(chain.signed(BatchNumber(0)), Form::Blind, None);
 
     let start = tokio::time::Instant::now();
-    for batch in 1..=30 {
+    for batch in (1..=30).map(BatchNumber) {
         feed_server.kept.add(&chain, batch..=batch).await;
         chain.assert_has(batch, &follower.next().await.unwrap());
     }
@@ -101,9 +104,10 @@ async fn a_stuck_reader_delays_nobody_and_pins_one_batch_at_most() {
 
 #[tokio::test(start_paused = true)]
 async fn streams_are_limited_for_each_follower_and_freed_when_dropped() {
-    let (mut cluster, chain) = (Cluster::new(1, 0), Chain::new(1));
+    let (mut cluster, chain) = (Cluster::new(1, 0), Chain::new(BatchNumber(1)));
     cluster.settings.server.streams_per_follower = 2;
-    let _feed_server = cluster.feed_server("ledger-1", &chain, 0..=1).await;
+    let _feed_server =
+        cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(1)).await;
     let stream = |name| cluster.peer(name, "ledger-1").get("/v1/stream/blind?from=1");
     let held =
         [stream("auditor-2").send().await.unwrap(), stream("auditor-2").send().await.unwrap()];
@@ -116,13 +120,15 @@ async fn streams_are_limited_for_each_follower_and_freed_when_dropped() {
 
 #[tokio::test(start_paused = true)]
 async fn reports_and_evidence_reach_the_operator() {
-    let (cluster, chain) = (Cluster::new(1, 0), Chain::new(1));
-    let _feed_server = cluster.feed_server("ledger-1", &chain, 0..=1).await;
+    let (cluster, chain) = (Cluster::new(1, 0), Chain::new(BatchNumber(1)));
+    let _feed_server =
+        cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(1)).await;
     let [auditor, operator] =
         ["auditor-2", "exchange-1"].map(|name| cluster.peer(name, "ledger-1"));
 
-    let (header, detail) = (Some(chain.signed(1)), Some("two\nlines".into()));
-    let report = Report { state: State::Halted, batch: Some(1), root: None, header, detail };
+    let (header, detail) = (Some(chain.signed(BatchNumber(1))), Some("two\nlines".into()));
+    let report =
+        Report { state: State::Halted, batch: Some(BatchNumber(1)), root: None, header, detail };
     post_report(&auditor, &report).await.unwrap();
     pass_seconds(2).await;
     let report = Report { detail: Some("two lines".into()), ..report };
@@ -130,8 +136,8 @@ async fn reports_and_evidence_reach_the_operator() {
     assert_eq!(rows, [Reported { name: "auditor-2".into(), age_ms: 2000, report }]);
 
     let fork = |shift| {
-        let other = chain.branch(0, |header| header.id += shift);
-        Evidence::Fork(Box::new([chain.signed(1), other.signed(1)]))
+        let other = chain.branch(BatchNumber(0), |header| header.id.0 += shift);
+        Evidence::Fork(Box::new([chain.signed(BatchNumber(1)), other.signed(BatchNumber(1))]))
     };
     for shift in [1, 1, 2, 3, 4, 1] {
         post_evidence(&auditor, &fork(shift)).await.unwrap();
@@ -147,8 +153,9 @@ async fn reports_and_evidence_reach_the_operator() {
 /// Every auditor could once have a feed server hold 256 MiB for it, all at the same time.
 #[tokio::test(start_paused = true)]
 async fn large_evidence_is_taken_from_two_at_once_and_shuts_out_no_small_one() {
-    let (cluster, chain) = (Cluster::new(1, 0), Chain::new(1));
-    let _feed_server = cluster.feed_server("ledger-1", &chain, 0..=1).await;
+    let (cluster, chain) = (Cluster::new(1, 0), Chain::new(BatchNumber(1)));
+    let _feed_server =
+        cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(1)).await;
     let endless = |name| {
         let start = futures::stream::iter([Ok("RBE".into())]);
         let body = Body::stream(futures::StreamExt::chain(start, futures::stream::pending()));
@@ -157,15 +164,17 @@ async fn large_evidence_is_taken_from_two_at_once_and_shuts_out_no_small_one() {
     let _held = ["auditor-1", "auditor-2"].map(|name| tokio::spawn(endless(name).send()));
     pass_seconds(1).await;
     assert_eq!(status(endless("auditor-3")).await, 503);
-    let small = Evidence::Fork(Box::new([chain.signed(1), chain.signed(1)]));
+    let small =
+        Evidence::Fork(Box::new([chain.signed(BatchNumber(1)), chain.signed(BatchNumber(1))]));
     post_evidence(&cluster.peer("auditor-3", "ledger-1"), &small).await.unwrap();
 }
 
 /// Linux halves the window of a connection that is silent for 200 ms and a round trip.
 #[tokio::test(start_paused = true)]
 async fn only_a_stream_that_asked_for_extras_is_kept_warm() {
-    let (cluster, chain) = (Cluster::new(1, 0), Chain::new(2));
-    let _feed_server = cluster.feed_server("ledger-1", &chain, 0..=2).await;
+    let (cluster, chain) = (Cluster::new(1, 0), Chain::new(BatchNumber(2)));
+    let _feed_server =
+        cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(2)).await;
     let peer = cluster.peer("auditor-1", "ledger-1");
     for (extra, silence_ms) in [("", 1000), ("&extra=short", 150), ("&extra=inserts", 150)] {
         let call = peer.get(&format!("/v1/stream/open?from=3{extra}"));
@@ -182,10 +191,11 @@ async fn only_a_stream_that_asked_for_extras_is_kept_warm() {
 #[tokio::test(start_paused = true)]
 async fn a_batch_that_is_read_from_disk_still_comes_short_unless_its_slices_are_huge() {
     for (rows, short_slices) in [(3, 4), (30_000, 0)] {
-        let (mut cluster, chain) = (Cluster::new(1, 0), Chain::sized(2, 2, rows));
+        let (mut cluster, chain) = (Cluster::new(1, 0), Chain::sized(BatchNumber(2), 2, rows));
         cluster.settings.archive.cache_bytes = 0;
-        let feed_server = cluster.feed_server("ledger-1", &chain, 0..=0).await;
-        for number in 1..=2 {
+        let feed_server =
+            cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(0)).await;
+        for number in (1..=2).map(BatchNumber) {
             let inserts = vec![Inserts::of([false].into_iter()); 4];
             feed_server
                 .kept
@@ -196,7 +206,11 @@ async fn a_batch_that_is_read_from_disk_still_comes_short_unless_its_slices_are_
         }
         pass_seconds(1).await;
         let client = cluster.client("auditor-2", Sources::FeedServers);
-        let mut follower = client.follow_short(chain.signed(0), Form::Blind, chain.batch(1).range);
+        let mut follower = client.follow_short(
+            chain.signed(BatchNumber(0)),
+            Form::Blind,
+            chain.batch(BatchNumber(1)).range,
+        );
         assert_eq!(soon(follower.next()).await.unwrap().short.len(), short_slices);
     }
 }

@@ -82,7 +82,7 @@ async fn headers_up_to(
         from += more.len() as u64;
         run.extend(more);
     }
-    for (signed, batch) in run.iter().rev().zip((0..=last).rev()) {
+    for (signed, batch) in run.iter().rev().zip(BatchNumber::GENESIS.through(last).rev()) {
         if signed.header.hash() != hash {
             return Err(Failure::OtherHeader(batch));
         }

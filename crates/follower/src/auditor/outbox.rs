@@ -6,7 +6,7 @@ use std::time::Duration;
 use rootbook_feed::FeedClient;
 use rootbook_feed::feed_server::Report;
 use rootbook_io::Host;
-use rootbook_protocol::{Cosignature, SigningKey};
+use rootbook_protocol::{BatchNumber, Cosignature, SigningKey};
 use rootbook_replica::{Accepted, Phase, Progress};
 use rootbook_rpc::{NodeStatus, Role, State, Transport};
 use tokio::sync::watch;
@@ -64,8 +64,9 @@ impl Outbox {
     pub fn report(&self) -> Report {
         let Progress { phase, accepted, detail, .. } = self.progress.borrow().clone();
         let batch = accepted.map(|signed| signed.header.batch);
-        let seen = self.feed.newest_seen().map_or(0, |signed| signed.header.batch);
-        let behind = seen.saturating_sub(batch.unwrap_or(0));
+        let seen =
+            self.feed.newest_seen().map_or(BatchNumber::GENESIS, |signed| signed.header.batch);
+        let behind = seen.saturating_since(batch.unwrap_or(BatchNumber::GENESIS));
         let (state, detail) = match phase {
             Phase::Joining => (State::Joining, detail),
             Phase::Repairing => {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rootbook_feed::FeedClient;
-use rootbook_protocol::{Header, SignedHeader};
+use rootbook_protocol::{BatchNumber, Header, SignedHeader};
 use rootbook_replica::Reader;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -62,7 +62,7 @@ async fn fetch(feed: &FeedClient, header: &Header) -> Option<Vec<SignedHeader>> 
     let handovers = feed.handovers().await.ok()?;
     let first = match handovers.first() {
         Some(first) => *first,
-        None => feed.headers(0, 1).await.ok()?[0],
+        None => feed.headers(BatchNumber::GENESIS, 1).await.ok()?[0],
     };
     let later_keys = handovers.iter().map(|handover| handover.header.next_key.id());
     let is_complete = later_keys.chain([first.header.key_id]).any(|key| key == header.key_id);

@@ -38,7 +38,7 @@ use rootbook_feed::witness::answer_rollback_check;
 use rootbook_feed::{CosignatureStore, FeedClient, LiveTrust, Sources};
 use rootbook_history::{Duty, Keeper, Pins};
 use rootbook_io::{Host, reached};
-use rootbook_protocol::PROVABLE_ROOTS;
+use rootbook_protocol::{BatchNumber, PROVABLE_ROOTS};
 use rootbook_replica::Follower;
 use rootbook_rpc::{Exposure, PublicServer, Transport};
 use thread_local::ThreadLocal;
@@ -107,8 +107,11 @@ pub async fn run(
         }
     }));
     let reader = prover.reader.clone();
-    let oldest_wanted =
-        move || reader.window().map_or(0, |held| held.end().saturating_sub(PROVABLE_ROOTS));
+    let oldest_wanted = move || {
+        reader
+            .window()
+            .map_or(BatchNumber::GENESIS, |held| held.end().saturating_sub(PROVABLE_ROOTS))
+    };
     let keeping_up = async {
         let copying = || {
             cosignature_store.follow_feed_servers(&transport, settings.feed, oldest_wanted.clone())

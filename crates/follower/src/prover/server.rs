@@ -91,12 +91,12 @@ impl Prover {
             if self.reader.window().is_some()
                 && let Ok(head) = feed.head().await
                 && let Some(held) = self.reader.window()
-                && head.batch().saturating_sub(*held.end()) <= ALLOWED_LAG
+                && head.batch().saturating_since(*held.end()) <= ALLOWED_LAG
             {
                 self.until_held(head.batch()).await;
                 self.handovers.leading_to(head.header()).await;
                 self.has_caught_up.store(true, Ordering::Release);
-                return tracing::info!(batch = head.batch(), "caught up, and serving proofs");
+                return tracing::info!(batch = head.batch().0, "caught up, and serving proofs");
             }
             sleep(CATCH_UP_PAUSE).await;
         }
@@ -155,7 +155,7 @@ impl Prover {
     }
 
     pub async fn wait_if_just_ahead(&self, batch: BatchNumber, deadline: Instant) {
-        let ahead = self.reader.window().map_or(0, |held| batch.saturating_sub(*held.end()));
+        let ahead = self.reader.window().map_or(0, |held| batch.saturating_since(*held.end()));
         if (1..=JUST_AHEAD).contains(&ahead) && !self.is_halted() {
             let _ = timeout_at(deadline, self.until_held(batch)).await;
         }
@@ -244,7 +244,9 @@ impl Prover {
     }
 
     fn shortage(&self) -> Option<String> {
-        let held = self.reader.window().filter(|_| !self.reader.holds_full_window())?.count();
+        let held =
+            BatchNumber::each(self.reader.window().filter(|_| !self.reader.holds_full_window())?)
+                .count();
         Some(format!("it holds only the latest {held} roots, until more batches come"))
     }
 

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use rootbook_protocol::{Encoded, Form, SignedHeader};
+use rootbook_protocol::{BatchNumber, Encoded, Form, SignedHeader};
 
 use crate::Rig;
 use crate::support::*;
@@ -30,16 +30,16 @@ async fn batches_before_a_new_start_are_cosigned_again_but_not_those_that_it_ski
     rig.world.feed_server().is_down = true;
     settle().await;
     rig.world.grow(17);
-    rig.world.feed_server().kept_from = 12;
-    rig.world.feed_server().pieces = vec![16; 4];
+    rig.world.feed_server().kept_from = BatchNumber(12);
+    rig.world.feed_server().pieces = vec![BatchNumber(16); 4];
     rig.world.feed_server().is_down = false;
-    rig.cosigns(20).await;
+    rig.cosigns(BatchNumber(20)).await;
     rig.cosigns(rig.world.grow(200)).await;
     until("it has them all", || rig.cosigned().len() == 4 + 205).await;
     rig.cut_power(1).await;
 
     let all = std::mem::take(&mut rig.world.feed_server().cosignatures);
-    rig.world.feed_server().kept_from = 0;
+    rig.world.feed_server().kept_from = BatchNumber(0);
     rig.start();
     until("it has them again", || rig.world.feed_server().cosignatures == all).await;
     assert!(rig.cosigned().into_iter().eq((0..=3).chain(16..=220)));
@@ -57,13 +57,15 @@ async fn a_header_that_does_not_lead_to_an_accepted_one_is_never_cosigned() {
             *bytes = header.sign(&ledger_key()).encode();
         }
     }));
-    let lost = rig.world.feed_server().cosignatures.remove(&7);
+    let lost = rig.world.feed_server().cosignatures.remove(&BatchNumber(7));
     tokio::time::sleep(Duration::from_millis(3 * rig.settings.repost_ms)).await;
-    assert!(!rig.cosigned().contains(&7));
+    assert!(!rig.cosigned().contains(&BatchNumber(7)));
 
     rig.world.feed_server().tamper = None;
-    until("the true one is", || rig.world.feed_server().cosignatures.get(&7) == lost.as_ref())
-        .await;
+    until("the true one is", || {
+        rig.world.feed_server().cosignatures.get(&BatchNumber(7)) == lost.as_ref()
+    })
+    .await;
 }
 
 /// It once waited for that file for ever, and cosigned nothing.
@@ -74,10 +76,10 @@ async fn a_bad_sector_in_the_list_of_new_starts_costs_only_the_stretch_on_it() {
         rig.world.feed_server().is_down = true;
         settle().await;
         rig.world.grow(if head == 20 { 17 } else { 20 });
-        rig.world.feed_server().kept_from = head - 8;
-        rig.world.feed_server().pieces = vec![head - 4; 4];
+        rig.world.feed_server().kept_from = BatchNumber(head - 8);
+        rig.world.feed_server().pieces = vec![BatchNumber(head - 4); 4];
         rig.world.feed_server().is_down = false;
-        rig.cosigns(head).await;
+        rig.cosigns(BatchNumber(head)).await;
         if head == 40 {
             rig.disk.set_unreadable("stretches", Some(0));
         }
@@ -87,6 +89,6 @@ async fn a_bad_sector_in_the_list_of_new_starts_costs_only_the_stretch_on_it() {
 
     let mut all = std::mem::take(&mut rig.world.feed_server().cosignatures);
     all.retain(|&batch, _| batch > 3);
-    rig.world.feed_server().kept_from = 0;
+    rig.world.feed_server().kept_from = BatchNumber(0);
     until("it has the others again", || rig.world.feed_server().cosignatures == all).await;
 }

@@ -1,7 +1,7 @@
 //! Headers from elsewhere, held against what an auditor has on disk.
 
 use rootbook_io::Disk;
-use rootbook_protocol::{Encoded, Fault, Form, Header, SignedHeader};
+use rootbook_protocol::{BatchNumber, Encoded, Fault, Form, Header, SignedHeader};
 use rootbook_replica::{ACCEPTED_FILE, Comparison, EVIDENCE_FILE, Held};
 
 use crate::Rig;
@@ -24,11 +24,11 @@ async fn milestones_outlast_the_recent_headers_and_a_restart() {
 
     let (held, chain, feed) = (held(&rig), rig.world.chain(), rig.world.feed(&host(&rig.disk)));
     let compare = |signed| held.compare(&signed, &keyring()).unwrap();
-    for batch in [0, 64, 128, 144, 271] {
+    for batch in [0, 64, 128, 144, 271].map(BatchNumber) {
         assert_eq!(compare(chain.signed(batch)), Comparison::Same);
         assert!(matches!(compare(twin(chain.signed(batch))), Comparison::Contradicted(_)));
     }
-    let between = chain.signed(70);
+    let between = chain.signed(BatchNumber(70));
     assert_eq!(compare(between), Comparison::NotHeld);
     assert_eq!(held.bridge(&between, &feed).await.unwrap(), Comparison::Same);
     let Ok(Comparison::Contradicted(evidence)) = held.bridge(&twin(between), &feed).await else {
@@ -40,11 +40,11 @@ async fn milestones_outlast_the_recent_headers_and_a_restart() {
 #[tokio::test(start_paused = true)]
 async fn a_running_auditor_halts_on_evidence_that_it_is_handed() {
     let rig = Rig::following(Form::Open, 3).await;
-    let compared = held(&rig).compare(&twin(rig.world.chain().signed(2)), &keyring());
+    let compared = held(&rig).compare(&twin(rig.world.chain().signed(BatchNumber(2))), &keyring());
     let Ok(Comparison::Contradicted(evidence)) = compared else { panic!("{compared:?}") };
     rig.disk.replace(EVIDENCE_FILE, &evidence.encode()).unwrap();
     assert_eq!(rig.halts().await.fault, Fault::Fork);
     rig.world.grow(2);
     settle().await;
-    assert_eq!(rig.cosigned().last(), Some(&3));
+    assert_eq!(rig.cosigned().last(), Some(&BatchNumber(3)));
 }

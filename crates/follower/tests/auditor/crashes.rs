@@ -10,13 +10,14 @@ use tokio::time::sleep;
 use crate::support::*;
 use crate::{FORMS, Rig};
 
-const HEAD: BatchNumber = 6;
+const HEAD: BatchNumber = BatchNumber(6);
 
 /// A join from pieces of different batches, then following, with folding all along.
 async fn joining(form: Form) -> Rig {
     let rig = Rig::new(form, 1).await;
-    rig.world.grow(HEAD);
-    rig.world.feed_server().pieces = vec![1, 0, 2, 1];
+    rig.world.grow(HEAD.0);
+    rig.world.feed_server().pieces =
+        vec![BatchNumber(1), BatchNumber(0), BatchNumber(2), BatchNumber(1)];
     rig
 }
 
@@ -36,7 +37,7 @@ async fn calls(form: Form) -> u64 {
 async fn carries_on_with_no_gap(rig: &Rig) {
     rig.cosigns(rig.world.grow(2)).await;
     let feed_server = rig.world.feed_server();
-    assert!(feed_server.cosignatures.keys().copied().eq(2..=HEAD + 2));
+    assert!(feed_server.cosignatures.keys().copied().eq(2..=(HEAD + 2).0));
     assert!(feed_server.cosignatures.values().all(|cosignature| cosignature.since == 2));
 }
 
@@ -66,7 +67,7 @@ async fn no_power_cut_makes_it_forget_a_header_that_it_cosigned() {
         rig.cut_power(call).await;
         let Some(&last) = rig.cosigned().last() else { continue };
         let mut second = rig.world.chain().fork_after(last - 1);
-        second.grow(HEAD);
+        second.grow(HEAD.0);
         rig.world.serve(&second);
         rig.start();
         assert_eq!(rig.halts().await.fault, Fault::Fork);
@@ -110,7 +111,7 @@ async fn a_halt_is_durable_when_reported_and_a_dead_disk_does_not_silence_it() {
         let mut rig = Rig::following(Form::Blind, 3).await;
         settle().await;
         let honest = rig.world.chain();
-        let mut second = honest.fork_after(2);
+        let mut second = honest.fork_after(BatchNumber(2));
         second.grow(2);
         if is_disk_dead {
             rig.disk.fail_after(0, DiskFault::PowerOff);
@@ -160,7 +161,7 @@ async fn one_sync_covers_a_backlog_and_a_torn_one_leaves_no_batch_uncosigned() {
     let calls = 5 + 2 * 6 + 1;
     let rig = with_a_stalled_disk(Form::Blind, false).await;
     let before = rig.disk.calls();
-    rig.cosigns(9).await;
+    rig.cosigns(BatchNumber(9)).await;
     assert_eq!(rig.disk.calls() - before, calls);
 
     for seed in 0..40 {
@@ -169,7 +170,7 @@ async fn one_sync_covers_a_backlog_and_a_torn_one_leaves_no_batch_uncosigned() {
         settle().await;
         rig.cut_power(seed).await;
         rig.start();
-        rig.cosigns(9).await;
+        rig.cosigns(BatchNumber(9)).await;
         assert!(rig.cosigned().into_iter().eq(0..=9), "seed {seed}");
     }
 }
@@ -178,7 +179,7 @@ async fn one_sync_covers_a_backlog_and_a_torn_one_leaves_no_batch_uncosigned() {
 async fn a_bad_batch_on_top_of_unsynced_ones_halts_after_they_are_cosigned() {
     for form in FORMS {
         let rig = with_a_stalled_disk(form, true).await;
-        assert_eq!(rig.halts().await.batch, Some(6));
+        assert_eq!(rig.halts().await.batch, Some(BatchNumber(6)));
         settle().await;
         assert!(rig.cosigned().into_iter().eq(0..=5));
     }

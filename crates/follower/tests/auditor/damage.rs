@@ -1,6 +1,6 @@
 //! An auditor's own damage is repaired. It is never blamed on the ledger, and never excuses it.
 
-use rootbook_protocol::{Fault, Form, Path};
+use rootbook_protocol::{BatchNumber, Fault, Form, Path};
 use rootbook_replica::GenesisSlice;
 
 use crate::support::*;
@@ -56,7 +56,7 @@ async fn a_flipped_bit_in_a_segment_costs_that_slices_piece_alone() {
             rig.disk.flip_bit(&file, (8 * size - 1) * round / 23);
             assert_eq!(rootbook_replica::check(&rig.disk).unwrap()[0].file, file);
             rig.world.feed_server().pieces_served.clear();
-            rig.world.feed_server().pieces = vec![round; 4];
+            rig.world.feed_server().pieces = vec![BatchNumber(round); 4];
             rig.start();
             rig.cosigns(rig.world.grow(1)).await;
             assert_eq!(rig.world.feed_server().pieces_served, [slice]);
@@ -77,7 +77,19 @@ async fn its_own_damage_does_not_hide_a_bad_batch() {
         rig.world.serve(&chain);
         let finding = rig.halts().await;
         assert!(matches!(finding.fault, Fault::BadSlice { slice: 0, .. }));
-        assert_eq!((finding.batch, rig.cosigned()), (Some(5), vec![0, 1, 2, 3, 4]));
+        assert_eq!(
+            (finding.batch, rig.cosigned()),
+            (
+                Some(BatchNumber(5)),
+                vec![
+                    BatchNumber(0),
+                    BatchNumber(1),
+                    BatchNumber(2),
+                    BatchNumber(3),
+                    BatchNumber(4)
+                ]
+            )
+        );
         let repaired = |detail: &String| detail.contains("own damage");
         assert!(
             rig.world.feed_server().reports.iter().any(|report| report.detail.iter().any(repaired))
@@ -94,7 +106,7 @@ async fn a_repair_never_lands_past_a_batch_whose_replay_differed() {
     chain.grow(5);
     rig.flip_bit(&beside, 1, 0);
     rig.disk.flip_bit(&segment_of(&rig, 0).0, 1000);
-    rig.world.feed_server().pieces = vec![7; 4];
+    rig.world.feed_server().pieces = vec![BatchNumber(7); 4];
     rig.world.serve(&chain);
     settle().await;
     rig.cut_power(1).await;
@@ -104,8 +116,8 @@ async fn a_repair_never_lands_past_a_batch_whose_replay_differed() {
     let detail = rig.world.feed_server().reports.last().unwrap().detail.clone().unwrap();
     assert!(detail.contains("batch 5 is unjudged"), "{detail}");
 
-    rig.world.feed_server().pieces = vec![4; 4];
-    rig.cosigns(10).await;
+    rig.world.feed_server().pieces = vec![BatchNumber(4); 4];
+    rig.cosigns(BatchNumber(10)).await;
     assert!(rig.cosigned().into_iter().eq(0..=10));
 }
 
@@ -116,7 +128,7 @@ async fn a_flipped_bit_in_the_last_accepted_header_lets_no_fork_in() {
         rig.cut_power(1).await;
         rig.disk.flip_bit("accepted", 8 * (slot * 512 + 100));
         assert_eq!(rootbook_replica::check(&rig.disk).unwrap()[0].offset, slot * 512);
-        let mut second = rig.world.chain().fork_after(2);
+        let mut second = rig.world.chain().fork_after(BatchNumber(2));
         second.grow(2);
         rig.world.serve(&second);
         rig.start();
@@ -133,7 +145,7 @@ async fn damaged_evidence_still_keeps_it_halted() {
     rig.halts().await;
     rig.cut_power(1).await;
     rig.disk.flip_bit("evidence", 500);
-    let mut honest = chain.fork_after(3);
+    let mut honest = chain.fork_after(BatchNumber(3));
     honest.grow(2);
     rig.world.serve(&honest);
     rig.world.feed_server().reports.clear();
@@ -148,9 +160,10 @@ async fn a_sound_segment_with_other_contents_counts_as_missing() {
     let mut rig = Rig::following(Form::Open, 0).await;
     rig.cut_power(1).await;
     let other = Chain::new(2, 150);
-    let assets = other.at(0).assets.clone().into();
+    let assets = other.at(BatchNumber(0)).assets.clone().into();
     let mut segment = GenesisSlice::create(&rig.disk, other.slicing, 1, assets).unwrap();
-    let records = other.entries(0, 1).into_iter().map(|record| (record.tag.path(), record));
+    let records =
+        other.entries(BatchNumber(0), 1).into_iter().map(|record| (record.tag.path(), record));
     segment.push(&Vec::from_iter(records)).unwrap();
     segment.finish(&Default::default()).unwrap();
 
@@ -171,7 +184,7 @@ async fn a_bad_sector_in_the_accepted_headers_costs_no_batch_and_lets_no_fork_in
             rig.cut_power(1).await;
             rig.disk.set_unreadable("accepted", Some(slot * 512 + 100));
             if is_forked {
-                let mut second = rig.world.chain().fork_after(2);
+                let mut second = rig.world.chain().fork_after(BatchNumber(2));
                 second.grow(2);
                 rig.world.serve(&second);
                 rig.start();

@@ -19,10 +19,10 @@ async fn every_feed_server_gets_every_cosignature_from_the_newest_piece_on() {
         let mut rig = Rig::new(form, 3).await;
         rig.settings.replica.slices = "1-3".parse().ok();
         rig.world.grow(9);
-        rig.world
-            .feed_servers
-            .iter()
-            .for_each(|feed_server| feed_server.lock().pieces = vec![9, 2, 6, 0]);
+        rig.world.feed_servers.iter().for_each(|feed_server| {
+            feed_server.lock().pieces =
+                vec![BatchNumber(9), BatchNumber(2), BatchNumber(6), BatchNumber(0)]
+        });
         rig.start();
         rig.cosigns(rig.world.grow(3)).await;
         settle().await;
@@ -32,9 +32,12 @@ async fn every_feed_server_gets_every_cosignature_from_the_newest_piece_on() {
             assert!(feed_server.cosignatures.values().all(|one| one.since == 6));
             assert!(feed_server.cosignatures.values().all(|one| one.slices.to_string() == "1-3"));
             let (report, newest) =
-                (feed_server.reports.last().unwrap(), feed_server.chain.signed(12));
+                (feed_server.reports.last().unwrap(), feed_server.chain.signed(BatchNumber(12)));
             assert_eq!((report.state, report.header), (State::Ready, Some(newest)));
-            assert_eq!((report.batch, report.root), (Some(12), Some(newest.header.post_root)));
+            assert_eq!(
+                (report.batch, report.root),
+                (Some(BatchNumber(12)), Some(newest.header.post_root))
+            );
         }
     }
 }
@@ -47,7 +50,7 @@ async fn the_last_hundred_are_posted_again_after_either_side_restarts() {
     rig.start();
     rig.world.feed_servers[1].lock().is_down = true;
     rig.cosigns(rig.world.grow(140)).await;
-    let first = rig.world.feed_server().cosignatures.split_off(&41);
+    let first = rig.world.feed_server().cosignatures.split_off(&BatchNumber(41));
 
     rig.world.feed_servers[1].lock().is_down = false;
     until("a late feed server has them", || rig.world.feed_servers[1].lock().cosignatures == first)
@@ -83,7 +86,7 @@ async fn an_auditor_reports_nothing_until_it_has_read_its_headers() {
 
     rig.disk.set_unreadable(ACCEPTED_FILE, None);
     until("it reports", || !rig.world.feed_server().reports.is_empty()).await;
-    assert_eq!(rig.world.feed_server().reports[0].batch, Some(3));
+    assert_eq!(rig.world.feed_server().reports[0].batch, Some(BatchNumber(3)));
 }
 
 /// Only the newest hundred were once kept, so an auditor that caught up faster than a distant feed
@@ -129,10 +132,11 @@ async fn a_garbled_slice_or_piece_is_refused_and_fetched_again() {
             }));
             rig.start();
             tokio::time::sleep(Duration::from_secs(1)).await;
-            let expected: &[BatchNumber] = if part.starts_with("piece") { &[] } else { &[0, 1] };
+            let expected: &[BatchNumber] =
+                if part.starts_with("piece") { &[] } else { &[BatchNumber(0), BatchNumber(1)] };
             assert_eq!(rig.cosigned(), expected, "{form} {part}");
             rig.world.feed_server().tamper = None;
-            rig.cosigns(3).await;
+            rig.cosigns(BatchNumber(3)).await;
         }
     }
 }
@@ -154,7 +158,7 @@ async fn a_batch_that_is_cut_off_halfway_is_cosigned_only_whole_even_after_a_rep
         rig.world.grow(2);
         settle().await;
         if is_damaged {
-            let last = *rig.world.chain().at(3).entries.keys().next_back().unwrap();
+            let last = *rig.world.chain().at(BatchNumber(3)).entries.keys().next_back().unwrap();
             rig.flip_bit(&last, 1, 0);
             settle().await;
             let is_repair = |detail: &String| detail.contains("own damage");
@@ -165,8 +169,8 @@ async fn a_batch_that_is_cut_off_halfway_is_cosigned_only_whole_even_after_a_rep
         assert_eq!(rig.cosigned(), [0, 1, 2, 3]);
 
         rig.world.feed_server().tamper = None;
-        rig.cosigns(5).await;
-        assert_eq!(rig.world.feed_server().cosignatures[&5].since, 0);
+        rig.cosigns(BatchNumber(5)).await;
+        assert_eq!(rig.world.feed_server().cosignatures[&BatchNumber(5)].since, 0);
     }
 }
 
@@ -201,7 +205,7 @@ async fn a_header_under_another_key_or_ledger_is_refused() {
         settle().await;
         assert_eq!(rig.cosigned(), [0, 1, 2]);
         rig.world.feed_server().tamper = None;
-        rig.cosigns(4).await;
+        rig.cosigns(BatchNumber(4)).await;
     }
 }
 
@@ -216,12 +220,13 @@ async fn batches_that_nobody_keeps_show_as_a_new_start() {
             rig.start();
         }
         rig.world.grow(17);
-        rig.world.feed_server().kept_from = 12;
-        rig.world.feed_server().pieces = vec![14, 12, 16, 13];
+        rig.world.feed_server().kept_from = BatchNumber(12);
+        rig.world.feed_server().pieces =
+            vec![BatchNumber(14), BatchNumber(12), BatchNumber(16), BatchNumber(13)];
         rig.world.feed_server().is_down = false;
-        rig.cosigns(20).await;
+        rig.cosigns(BatchNumber(20)).await;
         assert_eq!(rig.cosigned(), [0, 1, 2, 3, 16, 17, 18, 19, 20]);
-        assert_eq!(rig.world.feed_server().cosignatures[&20].since, 16);
+        assert_eq!(rig.world.feed_server().cosignatures[&BatchNumber(20)].since, 16);
     }
 }
 
@@ -233,11 +238,11 @@ async fn a_wider_range_is_not_claimed_for_earlier_batches() {
     rig.cosigns(rig.world.grow(4)).await;
     rig.cut_power(1).await;
     rig.settings.replica.slices = None;
-    rig.world.feed_server().pieces = vec![3; 4];
+    rig.world.feed_server().pieces = vec![BatchNumber(3); 4];
     rig.start();
     rig.cosigns(rig.world.grow(1)).await;
-    let cosignature = rig.world.feed_server().cosignatures[&5];
-    assert_eq!((cosignature.slices.to_string(), cosignature.since), ("0-3".into(), 4));
+    let cosignature = rig.world.feed_server().cosignatures[&BatchNumber(5)];
+    assert_eq!((cosignature.slices.to_string(), cosignature.since), ("0-3".into(), BatchNumber(4)));
 }
 
 #[tokio::test(start_paused = true)]
@@ -251,7 +256,7 @@ async fn cosignatures_are_posted_again_after_any_refusal_but_400_and_413() {
         assert_eq!(rig.world.feed_server().refused == 1, is_final, "{status}");
         rig.world.feed_server().refusal = None;
         rig.cosigns(rig.world.grow(1)).await;
-        assert_eq!(rig.cosigned().contains(&0), !is_final, "{status}");
+        assert_eq!(rig.cosigned().contains(&BatchNumber(0)), !is_final, "{status}");
     }
 }
 
@@ -268,9 +273,10 @@ async fn a_feed_server_whose_pieces_are_before_a_lost_batch_is_passed_over() {
         rig.world.grow(17);
         for (number, feed_server) in rig.world.feed_servers.iter().enumerate() {
             let mut feed_server = feed_server.lock();
-            feed_server.pieces = vec![if number == behind { 2 } else { 16 }; 4];
-            (feed_server.kept_from, feed_server.is_down) = (12, false);
+            feed_server.pieces =
+                vec![if number == behind { BatchNumber(2) } else { BatchNumber(16) }; 4];
+            (feed_server.kept_from, feed_server.is_down) = (BatchNumber(12), false);
         }
-        rig.cosigns(20).await;
+        rig.cosigns(BatchNumber(20)).await;
     }
 }

@@ -1,5 +1,6 @@
 //! Whatever wrong thing the ledger signs halts every auditor that can see it, with evidence.
 
+use rootbook_protocol::BatchNumber;
 use rootbook_protocol::*;
 use rootbook_replica::{Replica, RestoreError};
 use rootbook_rpc::{State, StatusCode};
@@ -63,11 +64,11 @@ async fn check(forgery: Forgery, seen_by: &[Form], is_expected: impl Fn(Fault) -
         forgery.commit(&mut chain);
         rig.world.serve(&chain);
         if !seen_by.contains(&form) {
-            rig.cosigns(4).await;
+            rig.cosigns(BatchNumber(4)).await;
             continue;
         }
         let Finding { batch, fault } = rig.halts().await;
-        assert!(batch == Some(4) && is_expected(fault), "{form}: {batch:?}: {fault}");
+        assert!(batch == Some(BatchNumber(4)) && is_expected(fault), "{form}: {batch:?}: {fault}");
         let detail = rig.world.feed_server().reports.last().unwrap().detail.clone();
         assert_eq!(detail, Some(format!("batch 4: {fault}")));
 
@@ -120,7 +121,8 @@ async fn an_understated_total() {
         let in_slice = entries.filter(|(path, _)| chain.slicing.slice_of(path) == SLICE);
         let mut records: Vec<_> = in_slice.map(|(_, record)| *record).collect();
         records[0].amount.0 -= 1;
-        unsigned.table[SLICE].totals = commitment(&records, &SECRET.blinder(&LEDGER, 4, SLICE));
+        unsigned.table[SLICE].totals =
+            commitment(&records, &SECRET.blinder(&LEDGER, BatchNumber(4), SLICE));
     };
     check(Forgery::Table(understate), &[Form::Open], slice_is(SliceFault::Totals)).await;
 }
@@ -229,9 +231,10 @@ async fn a_bad_batch_between_the_pieces_of_a_join() {
         Forgery::Changes(|draft, chain| draft.slices[SLICE] = vec![held(chain)]).commit(&mut chain);
         chain.grow(3);
         rig.world.serve(&chain);
-        rig.world.feed_server().pieces = vec![6, 5, 2, 6];
+        rig.world.feed_server().pieces =
+            vec![BatchNumber(6), BatchNumber(5), BatchNumber(2), BatchNumber(6)];
         rig.start();
-        assert_eq!(rig.halts().await.batch, Some(4));
+        assert_eq!(rig.halts().await.batch, Some(BatchNumber(4)));
         assert_eq!(rig.cosigned(), [0; 0]);
     }
 }
@@ -242,7 +245,7 @@ async fn both_headers_of_a_fork_are_kept() {
     for (restarts, shared, head) in [(false, 4, 8), (true, 4, 8), (true, 1, 8), (true, 4, 5)] {
         let mut rig = Rig::following(Form::Blind, 5).await;
         let first = rig.world.chain();
-        let mut second = first.fork_after(shared);
+        let mut second = first.fork_after(BatchNumber(shared));
         second.grow(head - shared);
         if restarts {
             rig.cut_power(1).await;
@@ -264,23 +267,23 @@ async fn a_fork_on_a_feed_server_that_is_not_being_read() {
     let mut rig = Rig::new(Form::Blind, 2).await;
     rig.start();
     rig.cosigns(rig.world.grow(5)).await;
-    let mut second = rig.world.chain().fork_after(2);
+    let mut second = rig.world.chain().fork_after(BatchNumber(2));
     second.grow(2);
     rig.world.feed_servers[1].lock().chain = second;
-    assert_eq!(rig.halts().await, Finding { batch: Some(4), fault: Fault::Fork });
+    assert_eq!(rig.halts().await, Finding { batch: Some(BatchNumber(4)), fault: Fault::Fork });
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_fork_is_not_hidden_by_pruning_the_batches_since() {
     let mut rig = Rig::following(Form::Blind, 5).await;
     rig.cut_power(1).await;
-    let mut second = rig.world.chain().fork_after(4);
+    let mut second = rig.world.chain().fork_after(BatchNumber(4));
     second.grow(200);
     rig.world.serve(&second);
-    rig.world.feed_server().kept_from = 190;
-    rig.world.feed_server().pieces = vec![195; 4];
+    rig.world.feed_server().kept_from = BatchNumber(190);
+    rig.world.feed_server().pieces = vec![BatchNumber(195); 4];
     rig.start();
-    assert_eq!(rig.halts().await, Finding { batch: Some(5), fault: Fault::Fork });
+    assert_eq!(rig.halts().await, Finding { batch: Some(BatchNumber(5)), fault: Fault::Fork });
 }
 
 #[tokio::test(start_paused = true)]
@@ -288,16 +291,16 @@ async fn a_swapped_header_in_the_middle_of_a_pruned_stretch() {
     let mut rig = Rig::following(Form::Blind, 2).await;
     rig.cut_power(1).await;
     rig.world.grow(20);
-    let mut other = rig.world.chain().fork_after(8);
+    let mut other = rig.world.chain().fork_after(BatchNumber(8));
     other.grow(1);
-    let swapped = other.signed(9).encode();
+    let swapped = other.signed(BatchNumber(9)).encode();
     rig.world.feed_server().tamper = Some(Box::new(move |name, bytes| {
         if name == "header 9" {
             bytes.clone_from(&swapped);
         }
     }));
-    rig.world.feed_server().kept_from = 15;
-    rig.world.feed_server().pieces = vec![18; 4];
+    rig.world.feed_server().kept_from = BatchNumber(15);
+    rig.world.feed_server().pieces = vec![BatchNumber(18); 4];
     rig.start();
     assert_eq!(rig.halts().await.fault, Fault::BrokenLink(LinkError::Previous));
     assert_eq!(rig.cosigned(), [0, 1, 2]);
@@ -309,7 +312,7 @@ async fn a_swapped_header_in_the_middle_of_a_pruned_stretch() {
 async fn a_piece_from_one_side_of_a_fork_does_not_join_the_other() {
     let rig = Rig::new(Form::Blind, 1).await;
     rig.world.grow(300);
-    let mut other = rig.world.chain().at(20).published.clone();
+    let mut other = rig.world.chain().at(BatchNumber(20)).published.clone();
     other.signed = Header { time_ms: 1, ..other.signed.header }.sign(&ledger_key());
     let mut once = Some(other.encode());
     rig.world.feed_server().tamper = Some(Box::new(move |name, bytes| {
@@ -317,14 +320,20 @@ async fn a_piece_from_one_side_of_a_fork_does_not_join_the_other() {
             *bytes = other;
         }
     }));
-    rig.world.feed_server().pieces = vec![0, 20, 300, 300];
+    rig.world.feed_server().pieces =
+        vec![BatchNumber(0), BatchNumber(20), BatchNumber(300), BatchNumber(300)];
     let feed = rig.world.feed(&host(&rig.disk));
-    feed.headers(150, 150).await.unwrap();
+    feed.headers(BatchNumber(150), 150).await.unwrap();
     let mut replica = Replica::<BlindRecord>::new(host(&rig.disk), settings(1));
-    let Err(RestoreError::Contradicted(evidence)) = replica.restore(&feed, None, 300).await else {
+    let Err(RestoreError::Contradicted(evidence)) =
+        replica.restore(&feed, None, BatchNumber(300)).await
+    else {
         panic!("the restore went through");
     };
-    assert_eq!(evidence.check(&keyring()), Ok(Finding { batch: Some(20), fault: Fault::Fork }));
+    assert_eq!(
+        evidence.check(&keyring()),
+        Ok(Finding { batch: Some(BatchNumber(20)), fault: Fault::Fork })
+    );
 }
 
 fn wrong_totals() -> Forgery {
@@ -361,5 +370,5 @@ async fn evidence_is_posted_again_after_a_403() {
     rig.world.serve(&chain);
     until("it was refused", || rig.world.feed_server().refused > 0).await;
     rig.world.feed_server().refusal = None;
-    assert_eq!(rig.halts().await.batch, Some(2));
+    assert_eq!(rig.halts().await.batch, Some(BatchNumber(2)));
 }

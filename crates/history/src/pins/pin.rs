@@ -118,7 +118,7 @@ impl Pin {
     pub(super) fn found_damage(&self, slice: usize, cause: &dyn std::fmt::Display) {
         if self.state().damaged.insert(slice) {
             let batch = self.batch();
-            tracing::warn!(batch, slice, %cause, "a pinned slice is damaged, and will be replaced");
+            tracing::warn!(batch = batch.0, slice, %cause, "a pinned slice is damaged, and will be replaced");
             self.to_write.notify_one();
         }
     }

@@ -41,13 +41,19 @@ impl Schedule {
         let end_of_period = |time_ms| start_of_period(time_ms).saturating_add(every_ms);
         let last_before = async |first, time_ms| {
             let found = past.last_where(first, newest, |header| header.time_ms < time_ms).await;
-            found.map(|header| Place::Pinned(header.map_or(0, |header| header.batch)))
+            found.map(|header| {
+                Place::Pinned(header.map_or(BatchNumber::GENESIS, |header| header.batch))
+            })
         };
         self.marks.retain(|_, until_ms| *until_ms > now_ms);
         loop {
             self.place = match self.place {
                 Place::Unknown => {
-                    last_before(0, start_of_period(now_ms.saturating_sub(keep_ms))).await?
+                    last_before(
+                        BatchNumber::GENESIS,
+                        start_of_period(now_ms.saturating_sub(keep_ms)),
+                    )
+                    .await?
                 }
                 Place::Pinned(batch) if batch >= newest.batch => {
                     self.marks.insert(batch, end_of_period(newest.time_ms).saturating_add(keep_ms));

@@ -98,7 +98,7 @@ mod tests {
     const ASKED_MS: u64 = 10;
 
     fn order(revision: u64, until_ms: u64) -> Knowledge<Order> {
-        Knowledge::Has(Order { batch: 1, revision, until_ms })
+        Knowledge::Has(Order { batch: BatchNumber(1), revision, until_ms })
     }
 
     /// All that three servers can say: nothing, none, and orders that are withdrawn, over or not.

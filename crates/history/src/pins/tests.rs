@@ -6,6 +6,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rootbook_io::{Aftermath, Disk, DiskFault, MemoryDisk};
 use rootbook_protocol::*;
+use rootbook_protocol::{BatchId, BatchNumber};
 
 use super::{Pin, check, folder};
 use crate::{Entry, Front, Order, Sink};
@@ -37,8 +38,8 @@ impl Books {
         let table: Vec<_> = slicing.all().slices().map(summary).collect();
         let header = Header {
             ledger: LedgerId::ZERO,
-            batch: 7,
-            id: 7,
+            batch: BatchNumber(7),
+            id: BatchId(7),
             time_ms: 0,
             previous: HeaderHash::ZERO,
             pre_root: Root::ZERO,
@@ -62,7 +63,7 @@ impl Books {
     fn write(&self, data: &dyn Disk) -> std::io::Result<()> {
         let disk = data.folder(folder::FOLDER)?;
         let pin = Pin::new(disk.clone(), Arc::default(), self.front.clone());
-        folder::save_front(&*disk, 7, &pin.encode_front_file())?;
+        folder::save_front(&*disk, BatchNumber(7), &pin.encode_front_file())?;
         for (slice, summary) in pin.published().table.iter().enumerate() {
             let inside =
                 self.entries.iter().filter(|it| pin.header().slicing.slice_of(&it.0) == slice);
@@ -85,7 +86,10 @@ impl Books {
 }
 
 fn reopen(data: &dyn Disk) -> Option<Arc<Pin>> {
-    folder::recover(&data.folder(folder::FOLDER).unwrap(), &Arc::default()).unwrap().0.remove(&7)
+    folder::recover(&data.folder(folder::FOLDER).unwrap(), &Arc::default())
+        .unwrap()
+        .0
+        .remove(&BatchNumber(7))
 }
 
 #[test]
@@ -161,16 +165,21 @@ fn a_power_cut_or_failed_call_at_any_step_leaves_whole_slices_or_none() {
 fn losing_both_copies_of_the_orders_loses_no_pin() {
     let data = MemoryDisk::default();
     Books::random(3, 0).write(&data).unwrap();
-    let (disk, order) =
-        (data.folder(folder::FOLDER).unwrap(), Order { batch: 7, revision: 5, until_ms: 9 });
-    folder::save_orders(&*disk, &[(7, order)].into()).unwrap();
-    let recovered = || folder::recover(&disk, &Arc::default()).unwrap().1[&7];
+    let (disk, order) = (
+        data.folder(folder::FOLDER).unwrap(),
+        Order { batch: BatchNumber(7), revision: 5, until_ms: 9 },
+    );
+    folder::save_orders(&*disk, &[(BatchNumber(7), order)].into()).unwrap();
+    let recovered = || folder::recover(&disk, &Arc::default()).unwrap().1[&BatchNumber(7)];
     for copy in ["pins/orders", "pins/orders.copy"] {
         data.flip_bit(copy, 50);
         assert_eq!(recovered(), order);
     }
     ["pins/orders", "pins/orders.copy"].into_iter().for_each(|copy| data.flip_bit(copy, 50));
-    assert_eq!(recovered(), Order { batch: 7, revision: 0, until_ms: Order::FOR_EVER });
+    assert_eq!(
+        recovered(),
+        Order { batch: BatchNumber(7), revision: 0, until_ms: Order::FOR_EVER }
+    );
 }
 
 /// The pin was once made again without its cosignatures, and saved over them.

@@ -38,7 +38,7 @@ impl Keeper {
         let _ = self.reader.subscribe().wait_for(Option::is_some).await;
         let newest = self.reader.newest().map(|newest| *newest.published().header());
         let slicing = newest.expect("a batch has been published").slicing;
-        self.genesis.hold(slicing, self.segments(0)).await;
+        self.genesis.hold(slicing, self.segments(BatchNumber::GENESIS)).await;
         self.show_genesis();
         let joining = if self.duty == Duty::OwnHistory { None } else { self.joining().await };
         let (watch_recent, sync) = (self.watch_recent().boxed(), self.sync(joining).boxed());
@@ -49,7 +49,11 @@ impl Keeper {
     async fn watch_recent(&self) {
         loop {
             // Losing a copy of batch 0 is better than having no room for new batches.
-            if self.genesis.is_in_the_way(self.segments(0).len(), self.reserved_bytes).await {
+            if self
+                .genesis
+                .is_in_the_way(self.segments(BatchNumber::GENESIS).len(), self.reserved_bytes)
+                .await
+            {
                 tracing::warn!(
                     "the disk is nearly full, so this node gives up its copy of batch 0"
                 );
@@ -64,11 +68,12 @@ impl Keeper {
                 match advanced {
                     Ok(()) => {
                         let is_whole = |pin: Arc<Pin>| pin.missing(self.range).is_empty();
-                        let is_spare = self.needs.lock().get(&0) == Some(&Need::Spare);
-                        if !schedule.marks.contains_key(&0)
+                        let is_spare =
+                            self.needs.lock().get(&BatchNumber::GENESIS) == Some(&Need::Spare);
+                        if !schedule.marks.contains_key(&BatchNumber::GENESIS)
                             || is_spare
                             || self.duty == Duty::OwnHistory
-                            || self.pins.get(0).is_some_and(is_whole)
+                            || self.pins.get(BatchNumber::GENESIS).is_some_and(is_whole)
                         {
                             self.genesis.release().await;
                             self.show_genesis();
@@ -175,7 +180,9 @@ impl Keeper {
         match self.pins.in_background(write).await {
             Ok(saved) if saved == pin.encode_front_file() => pin.state().is_saved = true,
             Ok(_changed_meanwhile) => {}
-            Err(error) => tracing::debug!(batch, %error, "cannot save a pin's cosignatures yet"),
+            Err(error) => {
+                tracing::debug!(batch = batch.0, %error, "cannot save a pin's cosignatures yet")
+            }
         }
     }
 
@@ -192,7 +199,7 @@ impl Keeper {
         };
         for batch in self.pins.all().iter().map(|pin| pin.batch()).filter(|&it| has_ended(it)) {
             reached!("pins: a pin has ended");
-            tracing::info!(batch, "a batch is no longer pinned");
+            tracing::info!(batch = batch.0, "a batch is no longer pinned");
             self.pins.0.pins.lock().remove(&batch);
             self.needs_sweep.store(true, Relaxed);
         }
@@ -260,7 +267,7 @@ impl Keeper {
                 Err(error) => {
                     reached!("pins: a batch to pin cannot be had");
                     if !self.pins.0.unfetched.lock().contains_key(&batch) {
-                        tracing::warn!(batch, %error, "cannot pin a batch; will try again");
+                        tracing::warn!(batch = batch.0, %error, "cannot pin a batch; will try again");
                     }
                     unfetched.insert(batch, error.to_string());
                 }

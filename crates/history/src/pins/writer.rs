@@ -44,10 +44,14 @@ impl Keeper {
                 let times =
                     failed.get(&batch).map_or(0, |(times, _)| times + 1).min(MOST_DOUBLINGS);
                 failed.insert(batch, (times, Instant::now() + retry * (1 << times)));
-                tracing::warn!(batch, trouble, "cannot write a pinned batch; will try again");
+                tracing::warn!(
+                    batch = batch.0,
+                    trouble,
+                    "cannot write a pinned batch; will try again"
+                );
             } else {
                 failed.remove(&batch);
-                tracing::info!(batch, "pinned");
+                tracing::info!(batch = batch.0, "pinned");
             }
             pin.state().trouble = trouble;
         }

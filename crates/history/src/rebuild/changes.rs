@@ -56,7 +56,7 @@ pub async fn fetch(
     let mut logs: Vec<_> = range.slices().map(|_| ChangeLog::default()).collect();
     if after < last {
         let mut deltas = past.feed.follow(past.header(after).await?, Form::Open, Some(range));
-        for batch in after + 1..=last {
+        for batch in BatchNumber::each(after + 1..=last) {
             let stalled = |_| PastError::Unavailable(format!("no source sends batch {batch}"));
             let delta = timeout(PATIENCE, deltas.next()).await.map_err(stalled)?;
             let delta = delta.map_err(|error| PastError::of(last, error))?;

@@ -202,7 +202,7 @@ impl Rebuild {
 
     /// An archive that is short of room keeps fewer than [`NEAR_BATCHES`] deltas.
     async fn is_near(&self, base: Option<BatchNumber>) -> bool {
-        let Some(base) = base.filter(|base| base + NEAR_BATCHES >= self.batch()) else {
+        let Some(base) = base.filter(|&base| base + NEAR_BATCHES >= self.batch()) else {
             return false;
         };
         base == self.batch() || self.past.replays_from(base).await.unwrap_or(true)
@@ -210,7 +210,8 @@ impl Rebuild {
 
     /// The ledger's piece, if it has not moved past the batch.
     async fn snapshots(&self, slice: usize) -> Result<Vec<Base>, PastError> {
-        let seen = self.open(&Base::Snapshot { attempt: 0, batch: 0 }, slice).await;
+        let seen =
+            self.open(&Base::Snapshot { attempt: 0, batch: BatchNumber::GENESIS }, slice).await;
         let seen = seen.map_err(|error| PastError::of(self.batch(), error))?;
         let attempts =
             |batch| (0..SNAPSHOT_ATTEMPTS).map(move |attempt| Base::Snapshot { attempt, batch });

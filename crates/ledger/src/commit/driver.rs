@@ -347,7 +347,7 @@ impl Driver {
             Worked::Lost(error) => self.repair(&error.to_string()).await?,
             Worked::Gathered(gathered) => {
                 let (tree, newest) = gathered?;
-                tracing::info!(batch = newest.header.batch, "its workers are level");
+                tracing::info!(batch = newest.header.batch.0, "its workers are level");
                 (self.is_gathering, self.borrowing, self.peers_stream) = (false, None, None);
                 self.unshown.clear();
                 self.node.workers.note_level();

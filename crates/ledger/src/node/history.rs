@@ -64,8 +64,8 @@ impl PublishedBatches {
     ) -> Result<SignedHeader, Halt> {
         let newest =
             replica.restore(&self.peers, Some(&self.archive), at_least).await?.published().signed;
-        self.archive.set_floor(replica.reader().oldest_segment().unwrap_or(0));
-        tracing::info!(batch = newest.header.batch, root = %newest.header.post_root, "restored");
+        self.archive.set_floor(replica.reader().oldest_segment().unwrap_or(BatchNumber::GENESIS));
+        tracing::info!(batch = newest.header.batch.0, root = %newest.header.post_root, "restored");
         Ok(newest)
     }
 
@@ -79,7 +79,7 @@ impl PublishedBatches {
                     return Err(RestoreError::Contradicted(Box::new(evidence)).into());
                 }
                 Err(error) => {
-                    tracing::debug!(batch, %error, "waiting for a batch");
+                    tracing::debug!(batch = batch.0, %error, "waiting for a batch");
                     if let (FeedError::Gone, Ok(head)) = (error, self.peers.head().await) {
                         batch = batch.max(head.batch());
                     }
@@ -149,7 +149,7 @@ impl PublishedBatches {
 
     /// How many of the batches up to `newest` a power cut could still take.
     pub fn unarchived(&self, newest: BatchNumber) -> u64 {
-        newest.saturating_sub(self.durable().unwrap_or(0))
+        newest.saturating_since(self.durable().unwrap_or(BatchNumber::GENESIS))
     }
 
     pub async fn until_durable(&self, batch: BatchNumber) {

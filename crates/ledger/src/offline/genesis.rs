@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rootbook_feed::Archive;
 use rootbook_io::Disk;
 use rootbook_protocol::{
-    AssetList, BatchId, Digest, Header, HeaderHash, LedgerId, Published, TopTree,
+    AssetList, BatchId, BatchNumber, Digest, Header, HeaderHash, LedgerId, Published, TopTree,
 };
 use rootbook_protocol::{Root, SigningKey, SliceSummary, Slicing};
 use rootbook_submit::MAX_ROWS;
@@ -38,7 +38,7 @@ pub fn found(data: &Arc<dyn Disk>, genesis: Genesis, key: &SigningKey) -> io::Re
         let message = format!("the most rows in a batch must be from 1 to {MAX_ROWS}");
         return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
     }
-    let highest_id = highest_id_after(0);
+    let highest_id = highest_id_after(BatchId(0));
     if id > highest_id {
         let message =
             format!("the genesis id must leave room for later ids: use at most {highest_id}");
@@ -46,7 +46,7 @@ pub fn found(data: &Arc<dyn Disk>, genesis: Genesis, key: &SigningKey) -> io::Re
     }
     let header = Header {
         ledger,
-        batch: 0,
+        batch: BatchNumber::GENESIS,
         id,
         time_ms,
         previous: HeaderHash::ZERO,
@@ -79,7 +79,7 @@ mod tests {
         for id in [1 << 63, u64::MAX - 1, u64::MAX] {
             let genesis = Genesis {
                 ledger: LedgerId([1; 32]),
-                id,
+                id: BatchId(id),
                 time_ms: 0,
                 slicing: Slicing::new(2).unwrap(),
                 assets: AssetList::default(),

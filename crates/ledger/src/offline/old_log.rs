@@ -37,7 +37,8 @@ impl OldLog {
     /// Reads a node's `data/` folder, and changes no file. Blocks.
     pub fn read(data: &dyn Disk) -> io::Result<Self> {
         let StoredLog { checkpoint, entries, last, lost_up_to } = StoredLog::read(data)?;
-        let mut log = Self { checkpoint_batch: 0, sealed: Vec::new(), last, lost_up_to };
+        let mut log =
+            Self { checkpoint_batch: BatchNumber::GENESIS, sealed: Vec::new(), last, lost_up_to };
         let Some(checkpoint) = checkpoint else { return Ok(log) };
         let too_new = || io::Error::other("its log is from a later version");
         let State { batch, mut next_key, .. } = State::decode(&checkpoint).ok_or_else(too_new)?;
@@ -67,7 +68,7 @@ impl OldLog {
 
     /// Whether `header` shows that one of the seals was voided, and with it all later ones.
     pub fn is_overruled_by(&self, header: &Header) -> bool {
-        self.sealed.iter().any(|sealed| match header.batch.checked_sub(sealed.batch) {
+        self.sealed.iter().any(|sealed| match header.batch.checked_since(sealed.batch) {
             Some(0) => sealed.header != header.hash(),
             Some(1) => sealed.header != header.previous,
             _ => false,

@@ -9,7 +9,7 @@ use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use rootbook_io::Knowledge::{Has, HasNone, Unknown};
 use rootbook_io::{Lane, reached};
-use rootbook_protocol::SignedHeader;
+use rootbook_protocol::{BatchNumber, SignedHeader};
 use rootbook_rpc::{CallError, Peer, Refusal, Role, Route, State, StatusCode};
 use tokio::time::Instant;
 
@@ -85,7 +85,11 @@ async fn until_most_peers_vouch(node: &Node) {
 async fn keep_marks(node: &Node) -> Infallible {
     loop {
         let (trust, roster) = (node.trust(), node.transport.roster());
-        let quorum = CosignerQuorum::after(node.newest_seal().unwrap_or(0), &trust, &roster);
+        let quorum = CosignerQuorum::after(
+            node.newest_seal().unwrap_or(BatchNumber::GENESIS),
+            &trust,
+            &roster,
+        );
         let furthest = if quorum.is_some() { Reach::Audited } else { Reach::Followed };
         if node.witnesses.reach() >= furthest {
             node.witnesses.pause().await;

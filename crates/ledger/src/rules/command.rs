@@ -57,7 +57,7 @@ pub struct Close {
 /// Ids must increase, so a mistyped one could otherwise leave none to follow it, and so could an id
 /// just under any fixed limit. This way every saved id leaves at least as many as it skipped.
 pub fn highest_id_after(last_id: BatchId) -> BatchId {
-    last_id.midpoint(u64::MAX)
+    BatchId(last_id.0.midpoint(u64::MAX))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -116,7 +116,7 @@ pub mod examples {
     use super::*;
 
     pub fn open(id: BatchId) -> Open {
-        Open { id, kind: Kind::Changes, submit: SubmitName([id as u8; 16]) }
+        Open { id, kind: Kind::Changes, submit: SubmitName([id.0 as u8; 16]) }
     }
 
     /// One for each row.

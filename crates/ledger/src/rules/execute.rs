@@ -111,9 +111,9 @@ impl Execution {
                 CommandResult::Stopped { reason } => reason,
                 result => return Ok(result),
             },
-            None if submit.open.id < last_id => Reason::IdTooLow { last_id },
+            None if submit.open.id < last_id => Reason::IdTooLow { last_id: last_id.0 },
             None if submit.close.limits_id && submit.open.id > highest_id => {
-                Reason::IdTooHigh { highest_id }
+                Reason::IdTooHigh { highest_id: highest_id.0 }
             }
             None if self.is_fenced() => state.fences.reason_for(submit),
             None => state.out_of_turn(submit).ok_or(submit.open.kind)?,
@@ -197,7 +197,7 @@ fn fence(id: BatchId, Execution { state, saved, .. }: &Execution) -> CommandResu
     match (saved, state.last_id) {
         (Some(saved), _) => CommandResult::AlreadySaved { batch: saved.batch },
         (None, last_id) if id < last_id => {
-            CommandResult::Stopped { reason: Reason::IdTooLow { last_id } }
+            CommandResult::Stopped { reason: Reason::IdTooLow { last_id: last_id.0 } }
         }
         (None, _) => CommandResult::Fence { id, reason: earlier.unwrap_or(Reason::Fenced) },
     }
@@ -216,7 +216,7 @@ pub fn repeat(
     match added.map(|()| secret.rows_mark(&ledger, id, &digest.finish(workers))) {
         Ok(mark) if mark == rows_mark => CommandResult::AlreadySaved { batch },
         Err(Malformed::Checksum) => CommandResult::Void,
-        _ => CommandResult::Stopped { reason: Reason::SavedWithOtherRows { batch } },
+        _ => CommandResult::Stopped { reason: Reason::SavedWithOtherRows { batch: batch.0 } },
     }
 }
 

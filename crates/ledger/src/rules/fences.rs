@@ -40,7 +40,7 @@ struct Link {
 }
 
 fn any_id() -> BatchId {
-    u64::MAX
+    BatchId::MAX
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,40 +144,50 @@ mod tests {
     #[test]
     fn a_fence_stops_older_tickets_of_its_own_id_only() {
         let mut fences = Fences::default();
-        fences.raise(7, 10, None);
-        assert!(fences.stops(7, Ticket(9)));
-        assert!(!fences.stops(7, Ticket(10)));
-        assert!(!fences.stops(8, Ticket(9)));
+        fences.raise(BatchId(7), 10, None);
+        assert!(fences.stops(BatchId(7), Ticket(9)));
+        assert!(!fences.stops(BatchId(7), Ticket(10)));
+        assert!(!fences.stops(BatchId(8), Ticket(9)));
     }
 
     #[test]
     fn a_fence_that_is_crowded_out_still_stops_its_tickets() {
         let mut fences = Fences::default();
         for id in 1..=2 * MAX_FENCES as u64 {
-            fences.raise(id, 10 * id, None);
+            fences.raise(BatchId(id), 10 * id, None);
         }
         assert_eq!(fences.by_id.len(), MAX_FENCES);
-        assert!((1..=2 * MAX_FENCES as u64).all(|id| fences.stops(id, Ticket(10 * id - 1))));
-        assert!((1..=2 * MAX_FENCES as u64).all(|id| fences.asked_by(id) >= Some(10 * id)));
-        assert_eq!(fences.asked_by(2 * MAX_FENCES as u64 + 1), None);
+        assert!(
+            (1..=2 * MAX_FENCES as u64).all(|id| fences.stops(BatchId(id), Ticket(10 * id - 1)))
+        );
+        assert!(
+            (1..=2 * MAX_FENCES as u64).all(|id| fences.asked_by(BatchId(id)) >= Some(10 * id))
+        );
+        assert_eq!(fences.asked_by(BatchId(2 * MAX_FENCES as u64 + 1)), None);
     }
 
     #[test]
     fn a_rejection_is_no_question_and_hides_none() {
         let rejection = Some(Rejection { reason: Reason::Unreadable, ticket: Ticket(0), asked: 0 });
         let mut fences = Fences::default();
-        fences.raise(7, 10, rejection);
-        assert_eq!(fences.asked_by(7), None);
-        fences.raise(7, 20, None);
-        assert_eq!((fences.asked_by(7), fences.rejection(7)), (Some(20), rejection));
-        fences.raise(7, 30, rejection);
-        assert_eq!(fences.asked_by(7), Some(30));
+        fences.raise(BatchId(7), 10, rejection);
+        assert_eq!(fences.asked_by(BatchId(7)), None);
+        fences.raise(BatchId(7), 20, None);
+        assert_eq!(
+            (fences.asked_by(BatchId(7)), fences.rejection(BatchId(7))),
+            (Some(20), rejection)
+        );
+        fences.raise(BatchId(7), 30, rejection);
+        assert_eq!(fences.asked_by(BatchId(7)), Some(30));
     }
 
     #[test]
     fn a_checkpoint_that_does_not_say_what_was_asked_means_everything() {
         let released = r#"{"by_id":{"7":{"index":10,"rejection":null}},"floor":4}"#;
         let fences: Fences = serde_json::from_str(released).unwrap();
-        assert_eq!((fences.asked_by(7), fences.asked_by(900)), (Some(10), Some(4)));
+        assert_eq!(
+            (fences.asked_by(BatchId(7)), fences.asked_by(BatchId(900))),
+            (Some(10), Some(4))
+        );
     }
 }

@@ -212,7 +212,7 @@ mod tests {
     }
 
     fn with_two_old_commands() -> Pending {
-        with([1, 2].map(|id| Record::Old(Box::new(Record::Fence { id }))))
+        with([1, 2].map(|id| Record::Old(Box::new(Record::Fence { id: BatchId(id) }))))
     }
 
     /// Each item's position and number of chunks, and whether it is closed.
@@ -225,7 +225,7 @@ mod tests {
 
     #[test]
     fn a_seal_decides_nothing_until_it_is_committed() {
-        let mut pending = with([rows(1, 0..2, true), seal(at(1, 1))]);
+        let mut pending = with([rows(BatchId(1), 0..2, true), seal(at(1, 1))]);
         pending.commit(1);
         assert_eq!(pending.decided(), None);
         pending.commit(2);
@@ -234,19 +234,23 @@ mod tests {
 
     #[test]
     fn batches_and_closes_outlive_their_term() {
-        let mut pending = with([rows(1, 0..2, true), rows(2, 0..2, false)]);
+        let mut pending = with([rows(BatchId(1), 0..2, true), rows(BatchId(2), 0..2, false)]);
         pending.append(at(2, 3), Record::NewTerm);
-        pending.append(at(2, 4), rows(2, 2..3, true));
+        pending.append(at(2, 4), rows(BatchId(2), 2..3, true));
         assert_eq!(live(&pending), [(1, 2, true), (4, 3, true)]);
         assert!(pending.unsealed().eq([at(1, 1), at(2, 4)]));
     }
 
     #[test]
     fn whatever_else_is_asked_drops_the_open_batch_until_it_is_truncated() {
-        let others =
-            [Record::Abort, Record::Fence { id: 1 }, rows(1, 0..1, false), rows(2, 2..3, true)];
+        let others = [
+            Record::Abort,
+            Record::Fence { id: BatchId(1) },
+            rows(BatchId(1), 0..1, false),
+            rows(BatchId(2), 2..3, true),
+        ];
         for other in others {
-            let mut pending = with([rows(1, 0..2, false), other]);
+            let mut pending = with([rows(BatchId(1), 0..2, false), other]);
             assert!(pending.live().all(|item| item.position().index == 2 && item.chunks.len() < 2));
             assert_eq!(pending.commit(1), None);
             pending.truncate(2);
@@ -256,7 +260,8 @@ mod tests {
 
     #[test]
     fn a_truncated_close_leaves_its_batch_open_with_the_rows_before() {
-        let mut pending = with([rows(1, 0..2, false), rows(1, 2..5, true), seal(at(1, 2))]);
+        let mut pending =
+            with([rows(BatchId(1), 0..2, false), rows(BatchId(1), 2..5, true), seal(at(1, 2))]);
         pending.truncate(3);
         assert_eq!(live(&pending), [(2, 5, true)]);
         assert!(pending.unsealed().eq([at(1, 2)]));
@@ -268,7 +273,7 @@ mod tests {
     fn abandoned_batches_leave_nothing_behind() {
         let mut pending = Pending::default();
         for index in 1..100 {
-            pending.append(at(1, index), rows(index, 0..2, false));
+            pending.append(at(1, index), rows(BatchId(index), 0..2, false));
             assert_eq!(pending.commit(index), (index > 1).then(|| at(1, index - 1)));
             assert_eq!(pending.items.len(), 1);
         }

@@ -56,6 +56,7 @@ impl Quorum {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use rootbook_protocol::BatchNumber;
 
     fn majority(results: &[Option<CommandResult>]) -> Option<CommandResult> {
         let (mut quorum, position) = (Quorum::default(), LogId::GENESIS);
@@ -68,7 +69,8 @@ mod tests {
 
     #[test]
     fn a_majority_is_of_all_voters_not_of_those_heard() {
-        let [a, b] = [1, 2].map(|batch| Some(CommandResult::AlreadySaved { batch }));
+        let [a, b] =
+            [1, 2].map(|batch| Some(CommandResult::AlreadySaved { batch: BatchNumber(batch) }));
         assert_eq!(majority(&[a]), a);
         assert_eq!(majority(&[a, b, None]), None);
         assert_eq!(majority(&[a, b, b]), b);
@@ -78,7 +80,8 @@ mod tests {
 
     #[test]
     fn a_majority_is_of_the_voters_of_the_moment() {
-        let (position, result) = (LogId::GENESIS, CommandResult::AlreadySaved { batch: 1 });
+        let (position, result) =
+            (LogId::GENESIS, CommandResult::AlreadySaved { batch: BatchNumber(1) });
         let mut quorum = Quorum::default();
         quorum.set_voters(&[0, 1, 2]);
         [0, 1, 3].into_iter().for_each(|voter| quorum.hear(voter, Report { position, result }));

@@ -171,7 +171,8 @@ mod tests {
             other => panic!("{other:?}"),
         };
         let new =
-            Record::Rows { open: open(1), chunks: Vec::new(), close: Some(close(0)) }.encode();
+            Record::Rows { open: open(BatchId(1)), chunks: Vec::new(), close: Some(close(0)) }
+                .encode();
         let head = str::from_utf8(&new.head).unwrap().replace(r#","limits_id":true"#, "");
         assert!(!limits_id(raft::Command { head: head.into(), ..new.clone() }));
         assert!(limits_id(new));

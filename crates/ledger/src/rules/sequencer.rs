@@ -223,11 +223,11 @@ mod tests {
     /// Batch 1 has three rows in the log.
     fn with_an_open_batch() -> (Sequencer, Received) {
         let mut sequencer = Sequencer::new(2, Inherited::default());
-        let mut first = request(&mut sequencer, 1, 0..1);
+        let mut first = request(&mut sequencer, BatchId(1), 0..1);
         assert_eq!(sequencer.rows(&mut first, true), Ok(None));
         first.chunks = chunks(0..3);
         assert_eq!(sequencer.rows(&mut first, false), Ok(None));
-        assert_eq!(sequencer.rows(&mut first, true), step(1, 0..3));
+        assert_eq!(sequencer.rows(&mut first, true), step(BatchId(1), 0..3));
         (sequencer, first)
     }
 
@@ -237,18 +237,18 @@ mod tests {
         first.chunks = chunks(0..4);
         assert_eq!(sequencer.rows(&mut first, true), Ok(None));
         assert_eq!(sequencer.close(&first, close(5)), Err(Gap));
-        assert_eq!(sequencer.close(&first, close(4)), last_step(1, 3..4));
+        assert_eq!(sequencer.close(&first, close(4)), last_step(BatchId(1), 3..4));
     }
 
     #[test]
     fn the_first_to_close_goes_first_and_the_other_is_logged_whole() {
         let (mut sequencer, mut first) = with_an_open_batch();
-        let mut second = request(&mut sequencer, 2, 0..5);
+        let mut second = request(&mut sequencer, BatchId(2), 0..5);
         assert_eq!(sequencer.rows(&mut second, true), Ok(None));
-        assert_eq!(sequencer.close(&second, close(5)), last_step(2, 0..5));
+        assert_eq!(sequencer.close(&second, close(5)), last_step(BatchId(2), 0..5));
         first.chunks = chunks(0..9);
         assert_eq!(sequencer.rows(&mut first, true), Ok(None));
-        assert_eq!(sequencer.close(&first, close(9)), last_step(1, 0..9));
+        assert_eq!(sequencer.close(&first, close(9)), last_step(BatchId(1), 0..9));
     }
 
     #[test]
@@ -256,8 +256,8 @@ mod tests {
         let (mut sequencer, first) = with_an_open_batch();
         assert!((0..100).all(|_| sequencer.tick().is_none()));
         sequencer.end(&first);
-        let mut second = request(&mut sequencer, 2, 0..2);
-        assert_eq!(sequencer.rows(&mut second, true), step(2, 0..2));
+        let mut second = request(&mut sequencer, BatchId(2), 0..2);
+        assert_eq!(sequencer.rows(&mut second, true), step(BatchId(2), 0..2));
         sequencer.end(&second);
         assert_eq!(
             (0..100).position(|_| sequencer.tick().is_some()),
@@ -270,8 +270,8 @@ mod tests {
     fn a_request_carries_on_from_any_row_that_the_log_has() {
         for from in 0..5 {
             let (mut sequencer, _first) = with_an_open_batch();
-            let mut again = request(&mut sequencer, 1, from..6);
-            let expected = if from <= 3 { step(1, 3..6) } else { Err(Gap) };
+            let mut again = request(&mut sequencer, BatchId(1), from..6);
+            let expected = if from <= 3 { step(BatchId(1), 3..6) } else { Err(Gap) };
             assert_eq!(sequencer.rows(&mut again, true), expected);
         }
     }
@@ -279,10 +279,11 @@ mod tests {
     #[test]
     fn a_close_of_an_earlier_term_is_found_only_by_the_same_close() {
         let position = LogId { term: Term(1), index: 7 };
-        let commands = vec![(position, Command::Submit(Submit { open: open(1), close: close(3) }))];
+        let commands =
+            vec![(position, Command::Submit(Submit { open: open(BatchId(1)), close: close(3) }))];
         let mut sequencer = Sequencer::new(2, Inherited { commands, open: None });
-        assert_eq!(sequencer.held(), Some(Held { submit: open(1).submit, rows: 3 }));
-        let again = request(&mut sequencer, 1, 3..3);
+        assert_eq!(sequencer.held(), Some(Held { submit: open(BatchId(1)).submit, rows: 3 }));
+        let again = request(&mut sequencer, BatchId(1), 3..3);
         assert_eq!(sequencer.close(&again, Close { ticket: Ticket(1), ..close(3) }), Err(Gap));
         assert_eq!(sequencer.close(&again, close(3)), Ok(Closing::Logged(position)));
     }

@@ -105,14 +105,14 @@ impl State {
         let after = submit.close.after?;
         let is_other = |named| !self.last_digests.is_empty() && !self.last_digests.contains(&named);
         if self.fences.stops(after.id, Ticket(after.ticket)) {
-            Some(Reason::AfterRejected { after: after.id })
+            Some(Reason::AfterRejected { after: after.id.0 })
         } else if after.id != self.last_id {
-            Some(Reason::NotAfter { after: after.id, last_id: self.last_id })
+            Some(Reason::NotAfter { after: after.id.0, last_id: self.last_id.0 })
         } else if submit.close.after_rows.is_some_and(is_other)
             || self.fences.follows_broken_link(submit)
         {
             reached!("ledger: another writer saved the id that a batch follows");
-            Some(Reason::AfterRejected { after: after.id })
+            Some(Reason::AfterRejected { after: after.id.0 })
         } else {
             None
         }
@@ -137,5 +137,5 @@ impl State {
 
 fn split(encoded: &[u8]) -> Option<(BatchNumber, &[u8])> {
     let (batch, json) = encoded.strip_prefix(&[VERSION])?.split_first_chunk()?;
-    Some((u64::from_be_bytes(*batch), json))
+    Some((BatchNumber::from_be_bytes(*batch), json))
 }

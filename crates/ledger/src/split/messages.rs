@@ -98,7 +98,7 @@ impl Message for Order {
                 rows: read_sized(reader, frame)?,
                 assets: read_rest(reader, AssetList::read)?.pop(),
             },
-            4 => Self::Discard { after: reader.u64()? },
+            4 => Self::Discard { after: BatchNumber(reader.u64()?) },
             5 => Self::Publish(Box::new(Published::read(reader)?)),
             _ => return Err(UNKNOWN),
         })
@@ -164,7 +164,7 @@ impl Message for Reply {
                 let reason = serde_json::from_slice(reader.take(reader.rest().len())?);
                 Self::Refused(reason.map_err(|_| UNKNOWN)?)
             }
-            4 => Self::OldestSegment(reader.u64()?),
+            4 => Self::OldestSegment(BatchNumber(reader.u64()?)),
             5 => Self::Opened,
             6 => Self::Writes(read_rest(reader, |reader| read_sized(reader, frame))?),
             _ => return Err(UNKNOWN),

@@ -70,7 +70,7 @@ impl WorkerStates {
     pub fn oldest_segment(&self, newest: BatchNumber) -> Option<BatchNumber> {
         let mut states = self.states.lock();
         let needs = states.values_mut().map(|state| {
-            let silent_batches = newest.saturating_sub(*state.silent_since.get_or_insert(newest));
+            let silent_batches = newest.saturating_since(*state.silent_since.get_or_insert(newest));
             if silent_batches > FORGOTTEN_BATCHES { Some(newest) } else { state.oldest_segment }
         });
         needs.min().flatten()

@@ -42,8 +42,9 @@ pub fn changes(lines: &[Line]) -> Rows {
 
 /// A batch that always applies, once the one before has: it moves the last one's deposits on.
 pub fn traffic(id: BatchId) -> Vec<Line> {
-    let deposits = (0..8).map(|n| (1000 + 8 * id + n, "USD", 10));
-    let withdrawals = (0..8).filter(|_| id > 1).map(|n| (992 + 8 * id + n, "USD", -3 - n as i128));
+    let deposits = (0..8).map(|n| (1000 + 8 * id.0 + n, "USD", 10));
+    let withdrawals =
+        (0..8).filter(|_| id > 1).map(|n| (992 + 8 * id.0 + n, "USD", -3 - n as i128));
     deposits.chain(withdrawals).collect()
 }
 

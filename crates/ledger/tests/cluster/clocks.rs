@@ -7,6 +7,7 @@ use std::time::Duration;
 use rootbook_client::submit::api::{Answer, TIME_HEADER};
 use rootbook_client::submit::{Batch, Dated, Outcome, Submitter};
 use rootbook_io::Clock;
+use rootbook_protocol::BatchId;
 use rootbook_rpc::{Body, Route, StatusCode};
 use tokio::time::{Instant, sleep};
 
@@ -148,10 +149,10 @@ async fn a_client_may_send_no_time_but_not_one_that_is_unreadable() {
         let call = cluster.peer(cluster.leader().await).post(Route::Submit.path(), body);
         time.into_iter().fold(call, |call, time| call.header(TIME_HEADER, time)).json().await
     };
-    let refused = send(1, Some("2027-01-01T00:00:00Z")).await.unwrap_err();
+    let refused = send(BatchId(1), Some("2027-01-01T00:00:00Z")).await.unwrap_err();
     assert_eq!(refused.status(), Some(StatusCode::BAD_REQUEST));
-    assert!(matches!(send(1, Some("86400000.25")).await, Ok(Answer::Saved { .. })));
+    assert!(matches!(send(BatchId(1), Some("86400000.25")).await, Ok(Answer::Saved { .. })));
     assert_eq!(newest_time_ms(&cluster).await, DAY_MS);
-    assert!(matches!(send(2, None).await, Ok(Answer::Saved { .. })));
+    assert!(matches!(send(BatchId(2), None).await, Ok(Answer::Saved { .. })));
     assert_eq!((newest_time_ms(&cluster).await - wall.true_ms()) / 1000, 0);
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rootbook_client::submit::api::TicketQuery;
 use rootbook_client::submit::{Batch, Outcome, Reason};
 use rootbook_io::{Aftermath, DiskFault, DiskImage, Host, MemoryDisk};
-use rootbook_protocol::{Encoded, PROVABLE_ROOTS};
+use rootbook_protocol::{BatchId, BatchNumber, Encoded, PROVABLE_ROOTS};
 use rootbook_rpc::{NodeStatus, Route, State, reply};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -42,7 +42,7 @@ async fn the_log_keeps_what_no_archive_has_synced_and_then_takes_no_more() {
     cluster.trade(5).await;
     cluster.archives_are_stuck.store(true, Ordering::Relaxed);
     cluster.trade(cluster.machines[0].settings.max_unarchived + 1).await;
-    let refused = cluster.submit(cluster.id + 1, changes(&[])).await;
+    let refused = cluster.submit(BatchId(cluster.id.0 + 1), changes(&[])).await;
     assert_eq!(refused, Outcome::Rejected(Reason::DiskFull));
     cluster.kill_all();
     cluster.archives_are_stuck.store(false, Ordering::Relaxed);
@@ -69,7 +69,7 @@ async fn expect_back_in_service(cluster: &mut Cluster, node: usize) {
     let absent = cluster.others(node)[0];
     cluster.kill(absent);
     assert!(matches!(
-        cluster.submit(1, changes(&traffic(1))).await,
+        cluster.submit(BatchId(1), changes(&traffic(BatchId(1)))).await,
         Outcome::Saved { batch: 1, .. }
     ));
     cluster.trade(2).await;
@@ -156,7 +156,7 @@ async fn one_old_disk_loses_nothing() {
     // These two are a majority, and neither has the last three batches.
     cluster.boot(0);
     cluster.boot(1);
-    assert!(matches!(cluster.other_submitter().outcome(5).await, Outcome::Unknown { .. }));
+    assert!(matches!(cluster.other_submitter().outcome(BatchId(5)).await, Outcome::Unknown { .. }));
     cluster.boot(2);
     cluster.expect_all_level().await;
 }
@@ -173,13 +173,13 @@ async fn a_ledger_with_every_disk_rolled_back_halts_before_it_signs_a_fork() {
     }
     cluster.start_all().await;
 
-    let outcome = cluster.submit(5, changes(&[])).await;
+    let outcome = cluster.submit(BatchId(5), changes(&[])).await;
     assert!(matches!(outcome, Outcome::Unknown { .. }), "{outcome:?}");
     for _restarted in [false, true] {
         let mut halted = 0;
         for node in cluster.nodes() {
             let status = cluster.until(node, "answering", |_| true).await.node;
-            assert!(status.batch <= Some(2));
+            assert!(status.batch <= Some(BatchNumber(2)));
             halted += usize::from(status.state == State::Halted);
         }
         assert!(halted >= 2);
@@ -207,7 +207,7 @@ async fn a_rolled_back_ledger_asks_the_relays_before_it_takes_a_batch() {
     let mut halted = 0;
     for node in cluster.nodes() {
         let status = cluster.until(node, "answering", |_| true).await.node;
-        assert_eq!(status.batch, Some(0));
+        assert_eq!(status.batch, Some(BatchNumber(0)));
         halted += usize::from(status.state == State::Halted);
     }
     assert!(halted >= 2);
@@ -270,11 +270,15 @@ async fn a_node_that_has_lost_its_mark_does_not_take_slow_peers_for_unfollowed()
     cluster.machines[0].settings.canvass_ms = 8;
     cluster.wires.delay_all(Duration::from_millis(5));
     cluster.nodes().for_each(|node| cluster.boot(node));
-    cluster.until(0, "at the newest batch", |status| status.node.batch == Some(2)).await;
+    cluster
+        .until(0, "at the newest batch", |status| status.node.batch == Some(BatchNumber(2)))
+        .await;
     sleep(Duration::from_secs(10)).await;
     assert!(!cluster.status(0).await.unwrap().witnessed);
 
-    let call = cluster.peer(0).post_json(Route::Ticket.path(), &TicketQuery { id: 3, term: None });
+    let call = cluster
+        .peer(0)
+        .post_json(Route::Ticket.path(), &TicketQuery { id: BatchId(3), term: None });
     let _may_not_lead = call.header("rootbook-seen", newest.to_string()).send().await;
     cluster.until(0, "vouched for", |status| status.witnessed).await;
 }
@@ -288,8 +292,9 @@ async fn a_header_that_is_shown_to_the_leader_alone_ends_the_wait_after_a_restar
     sleep(Duration::from_secs(5)).await;
     let leader = cluster.leader().await;
     assert!(!cluster.status(leader).await.unwrap().witnessed);
-    let call =
-        cluster.peer(leader).post_json(Route::Ticket.path(), &TicketQuery { id: 3, term: None });
+    let call = cluster
+        .peer(leader)
+        .post_json(Route::Ticket.path(), &TicketQuery { id: BatchId(3), term: None });
     call.header("rootbook-seen", newest.to_string()).send().await.unwrap();
     for node in cluster.nodes() {
         cluster.until(node, "vouched for", |status| status.witnessed).await;
@@ -333,7 +338,7 @@ async fn the_relay_of_a_halted_ledger_is_stale() {
 async fn the_thief_of_a_retired_key_cannot_halt_a_node() {
     let mut cluster = Cluster::found(1);
     cluster.machines[0].keys.signing.push(key(2));
-    cluster.trust.ledger_keys[0].last_batch = Some(1);
+    cluster.trust.ledger_keys[0].last_batch = Some(BatchNumber(1));
     cluster.start_all().await;
     cluster.submitter.change_signing_key(key(2).public()).await.unwrap();
     cluster.trade(3).await;
@@ -367,18 +372,18 @@ async fn a_follower_that_is_merely_ahead_of_a_node_does_not_halt_it() {
 async fn full_disks_refuse_clearly_and_recover() {
     let mut cluster = Cluster::start(3).await;
     cluster.trade(2).await;
-    let lines = [traffic(3), vec![(1, "BTC", 1); 20_000]].concat();
-    let (large, saved) = (changes(&lines), cluster.save(3, &lines).await);
+    let lines = [traffic(BatchId(3)), vec![(1, "BTC", 1); 20_000]].concat();
+    let (large, saved) = (changes(&lines), cluster.save(BatchId(3), &lines).await);
     for machine in &cluster.machines {
         machine.disk.set_capacity(Some(machine.disk.used_bytes() + (512 << 10)));
     }
     sleep(Duration::from_secs(2)).await;
     // A refusal at the door was once passed on as "rejected", even for an id that was saved.
-    assert_eq!(cluster.submit(3, large.clone()).await, saved);
+    assert_eq!(cluster.submit(BatchId(3), large.clone()).await, saved);
     let other_rows = Outcome::Rejected(Reason::SavedWithOtherRows { batch: 2 });
-    assert_eq!(cluster.submit(2, large.clone()).await, other_rows);
-    assert_eq!(cluster.submit(4, large).await, Outcome::Rejected(Reason::DiskFull));
-    assert_eq!(cluster.submitter.outcome(4).await, Outcome::Rejected(Reason::Fenced));
+    assert_eq!(cluster.submit(BatchId(2), large.clone()).await, other_rows);
+    assert_eq!(cluster.submit(BatchId(4), large).await, Outcome::Rejected(Reason::DiskFull));
+    assert_eq!(cluster.submitter.outcome(BatchId(4)).await, Outcome::Rejected(Reason::Fenced));
     cluster.machines.iter().for_each(|machine| machine.disk.set_capacity(None));
     sleep(Duration::from_secs(2)).await;
     cluster.trade(3).await;
@@ -392,7 +397,7 @@ async fn a_leader_that_is_short_of_room_hands_over_and_nothing_is_refused() {
     let disk = &cluster.machines[leader].disk;
     disk.set_capacity(Some(disk.used_bytes() + (512 << 10)));
     sleep(Duration::from_secs(2)).await;
-    let _ = cluster.save(1, &vec![(1, "BTC", 1); 20_000]).await;
+    let _ = cluster.save(BatchId(1), &vec![(1, "BTC", 1); 20_000]).await;
     assert_ne!(cluster.leader().await, leader);
 }
 
@@ -402,7 +407,7 @@ async fn a_leader_that_is_short_of_room_hands_over_and_nothing_is_refused() {
 async fn a_batch_is_saved_behind_a_repeat_that_a_full_leader_answered() {
     let mut cluster = Cluster::start(3).await;
     let mut lines = [vec![(2, "BTC", 1)], vec![(1, "BTC", 1); 20_000]].concat();
-    let saved = cluster.save(1, &lines).await;
+    let saved = cluster.save(BatchId(1), &lines).await;
     let disk = &cluster.machines[cluster.leader().await].disk;
     disk.set_capacity(Some(disk.used_bytes() + (512 << 10)));
     sleep(Duration::from_secs(2)).await;
@@ -411,7 +416,7 @@ async fn a_batch_is_saved_behind_a_repeat_that_a_full_leader_answered() {
     let repeat = cluster.submitter.submit(Batch { id: 1, after: None, rows: changes(&lines) });
     let next = cluster.submitter.submit(Batch { id: 2, after: Some(1), rows: changes(&lines) });
     assert_eq!(repeat.await, saved);
-    assert_eq!(next.await, cluster.book(2, &lines));
+    assert_eq!(next.await, cluster.book(BatchId(2), &lines));
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rootbook_client::submit::Outcome;
+use rootbook_protocol::{BatchId, BatchNumber};
 use tokio::task::yield_now;
 use tokio::time::sleep;
 
@@ -38,7 +39,7 @@ async fn batches_built_on_unsealed_parents_give_the_same_headers() {
     pipelined.others(leader).into_iter().for_each(|follower| pipelined.cut_off(follower));
     let saved = pipelined.pipeline(12);
     sleep(Duration::from_millis(100)).await;
-    assert_eq!(pipelined.status(leader).await.unwrap().node.batch, Some(0));
+    assert_eq!(pipelined.status(leader).await.unwrap().node.batch, Some(BatchNumber(0)));
     pipelined.wires.heal();
     saved.await;
     pipelined.expect_all_level().await;
@@ -51,7 +52,7 @@ async fn a_cut_off_leader_signs_nothing_and_drops_what_it_computed() {
     let mut cluster = Cluster::start(3).await;
     cluster.trade(2).await;
     let old = cluster.leader().await;
-    let doomed = cluster.request(3, changes(&[(1, "GONE", 1)])).await;
+    let doomed = cluster.request(BatchId(3), changes(&[(1, "GONE", 1)])).await;
     cluster.others(old).into_iter().for_each(|follower| cluster.cut_off(follower));
     let unanswered = tokio::time::timeout(Duration::from_millis(50), cluster.deliver(&doomed));
     assert!(unanswered.await.is_err());
@@ -87,11 +88,11 @@ async fn without_a_majority_the_outcome_is_unknown_and_nothing_is_published() {
     let mut cluster = Cluster::start(3).await;
     let leader = cluster.leader().await;
     cluster.others(leader).into_iter().for_each(|follower| cluster.kill(follower));
-    let outcome = cluster.submit(1, changes(&traffic(1))).await;
+    let outcome = cluster.submit(BatchId(1), changes(&traffic(BatchId(1)))).await;
     assert!(matches!(outcome, Outcome::Unknown { .. }), "{outcome:?}");
-    assert_eq!(cluster.status(leader).await.unwrap().node.batch, Some(0));
+    assert_eq!(cluster.status(leader).await.unwrap().node.batch, Some(BatchNumber(0)));
     cluster.others(leader).into_iter().for_each(|follower| cluster.boot(follower));
-    assert!(matches!(cluster.submitter.outcome(1).await, Outcome::Rejected(_)));
+    assert!(matches!(cluster.submitter.outcome(BatchId(1)).await, Outcome::Rejected(_)));
     cluster.trade(1).await;
     cluster.expect_all_level().await;
 }

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use rootbook_client::submit::api::{AFTER_ROWS_HEADER, Answer, Ticket, TicketQuery};
 use rootbook_client::submit::request::After;
 use rootbook_client::submit::{Batch, Outcome, Reason};
-use rootbook_protocol::Digest;
+use rootbook_protocol::{BatchId, BatchNumber, Digest};
 use rootbook_rpc::{Body, Route};
 use tokio::time::sleep;
 
@@ -20,9 +20,9 @@ const FENCED: Outcome = Outcome::Rejected(Reason::Fenced);
 #[tokio::test(start_paused = true)]
 async fn a_delayed_request_stops_at_the_fence_and_a_fresh_submit_passes() {
     let mut cluster = Cluster::start(3).await;
-    let delayed = cluster.request(1, changes(DEPOSIT)).await;
-    assert_eq!(cluster.other_submitter().outcome(1).await, FENCED);
-    let fresh = cluster.request(1, changes(OVERDRAFT)).await;
+    let delayed = cluster.request(BatchId(1), changes(DEPOSIT)).await;
+    assert_eq!(cluster.other_submitter().outcome(BatchId(1)).await, FENCED);
+    let fresh = cluster.request(BatchId(1), changes(OVERDRAFT)).await;
     assert_eq!(
         cluster.deliver(&delayed).await.unwrap(),
         Answer::Rejected { reason: Reason::Fenced }
@@ -32,19 +32,19 @@ async fn a_delayed_request_stops_at_the_fence_and_a_fresh_submit_passes() {
         cluster.deliver(&fresh).await.unwrap(),
         Answer::Rejected { reason: Reason::Overdraft { row: 0 } }
     );
-    let _ = cluster.save(1, DEPOSIT).await;
+    let _ = cluster.save(BatchId(1), DEPOSIT).await;
     cluster.expect_all_level().await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_fence_outlives_every_process_and_the_log_that_held_it() {
     let mut cluster = Cluster::start(3).await;
-    let mut retry = cluster.request(900, changes(DEPOSIT)).await;
-    assert_eq!(cluster.other_submitter().outcome(900).await, FENCED);
+    let mut retry = cluster.request(BatchId(900), changes(DEPOSIT)).await;
+    assert_eq!(cluster.other_submitter().outcome(BatchId(900)).await, FENCED);
     cluster.trade(40).await;
     cluster.kill_all();
     cluster.start_all().await;
-    retry.attempt.term = cluster.request(900, changes(&[])).await.attempt.term;
+    retry.attempt.term = cluster.request(BatchId(900), changes(&[])).await.attempt.term;
     assert_eq!(cluster.deliver(&retry).await.unwrap(), Answer::Rejected { reason: Reason::Fenced });
     cluster.expect_all_level().await;
 }
@@ -52,33 +52,33 @@ async fn a_fence_outlives_every_process_and_the_log_that_held_it() {
 #[tokio::test(start_paused = true)]
 async fn a_copy_of_an_overdraft_stays_rejected_once_the_funds_arrive() {
     let mut cluster = Cluster::start(3).await;
-    let request = cluster.request(5, changes(OVERDRAFT)).await;
+    let request = cluster.request(BatchId(5), changes(OVERDRAFT)).await;
     let reason = Reason::Overdraft { row: 0 };
     assert_eq!(cluster.deliver(&request).await.unwrap(), Answer::Rejected { reason });
-    let _ = cluster.save(1, DEPOSIT).await;
+    let _ = cluster.save(BatchId(1), DEPOSIT).await;
     assert_eq!(cluster.deliver(&request).await.unwrap(), Answer::Rejected { reason });
-    assert_eq!(cluster.other_submitter().outcome(5).await, Outcome::Rejected(reason));
-    let _ = cluster.save(5, OVERDRAFT).await;
+    assert_eq!(cluster.other_submitter().outcome(BatchId(5)).await, Outcome::Rejected(reason));
+    let _ = cluster.save(BatchId(5), OVERDRAFT).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn outcome_ends_the_retries_of_a_submit_that_is_still_running() {
     let mut cluster = Cluster::start(3).await;
-    let _ = cluster.save(1, &[]).await;
+    let _ = cluster.save(BatchId(1), &[]).await;
     let leader = cluster.leader().await;
     cluster.others(leader).into_iter().for_each(|follower| cluster.cut_off(follower));
-    let running = cluster.submit(2, changes(DEPOSIT));
+    let running = cluster.submit(BatchId(2), changes(DEPOSIT));
     sleep(Duration::from_millis(50)).await;
     // The request is in one log, unsealed. Its submit is cut off while another process asks.
     cluster.kill(leader);
     cluster.wires.heal();
     cluster.wires.cut_off("exchange");
-    assert_eq!(cluster.other_submitter().outcome(2).await, FENCED);
+    assert_eq!(cluster.other_submitter().outcome(BatchId(2)).await, FENCED);
     cluster.wires.heal();
     assert_eq!(running.await, FENCED);
     cluster.boot(leader);
     cluster.expect_all_level().await;
-    let _ = cluster.save(2, DEPOSIT).await;
+    let _ = cluster.save(BatchId(2), DEPOSIT).await;
 }
 
 /// A submit whose very first question was held up in the network once took a ticket from after the
@@ -88,14 +88,14 @@ async fn outcome_ends_a_submit_that_was_still_looking_for_the_ledger() {
     let mut cluster = Cluster::start(3).await;
     for (id, delay_ms) in [(1, 20), (2, 3000)] {
         cluster.wires.cut_off("exchange");
-        let running = cluster.submit(id, changes(DEPOSIT));
+        let running = cluster.submit(BatchId(id), changes(DEPOSIT));
         sleep(Duration::from_millis(delay_ms)).await;
-        assert_eq!(cluster.other_submitter().outcome(id).await, FENCED);
+        assert_eq!(cluster.other_submitter().outcome(BatchId(id)).await, FENCED);
         sleep(Duration::from_millis(delay_ms)).await;
         cluster.wires.heal();
         assert_eq!(running.await, FENCED);
-        assert_eq!(cluster.submitter.outcome(id).await, FENCED);
-        let _ = cluster.save(id, DEPOSIT).await;
+        assert_eq!(cluster.submitter.outcome(BatchId(id)).await, FENCED);
+        let _ = cluster.save(BatchId(id), DEPOSIT).await;
     }
 }
 
@@ -104,7 +104,7 @@ async fn outcome_and_a_racing_submit_always_agree() {
     let mut cluster = Cluster::start(3).await;
     let (other, mut fenced) = (cluster.other_submitter(), 0);
     for id in 1..=40 {
-        let mut request = cluster.request(id, changes(DEPOSIT)).await;
+        let mut request = cluster.request(BatchId(id), changes(DEPOSIT)).await;
         request.after = Some(After { id: cluster.id, ticket: request.attempt.ticket });
         let after_yields = async |count: u64| {
             for _ in 0..count {
@@ -118,11 +118,11 @@ async fn outcome_and_a_racing_submit_always_agree() {
             },
             async {
                 after_yields(200 - 5 * id).await;
-                other.outcome(id).await
+                other.outcome(BatchId(id)).await
             },
         );
         match answer {
-            Answer::Saved { .. } => assert_eq!(outcome, cluster.book(id, DEPOSIT)),
+            Answer::Saved { .. } => assert_eq!(outcome, cluster.book(BatchId(id), DEPOSIT)),
             other => {
                 assert_eq!((other, outcome), (Answer::Rejected { reason: Reason::Fenced }, FENCED));
                 fenced += 1;
@@ -136,12 +136,15 @@ async fn outcome_and_a_racing_submit_always_agree() {
 #[tokio::test(start_paused = true)]
 async fn outcome_leaves_other_ids_alone() {
     let mut cluster = Cluster::start(3).await;
-    let _ = cluster.save(1, DEPOSIT).await;
-    let request = cluster.request(3, changes(DEPOSIT)).await;
-    for id in [0, 1, 2, 4] {
+    let _ = cluster.save(BatchId(1), DEPOSIT).await;
+    let request = cluster.request(BatchId(3), changes(DEPOSIT)).await;
+    for id in [0, 1, 2, 4].map(BatchId) {
         let _ = cluster.other_submitter().outcome(id).await;
     }
-    assert!(matches!(cluster.deliver(&request).await.unwrap(), Answer::Saved { batch: 2, .. }));
+    assert!(matches!(
+        cluster.deliver(&request).await.unwrap(),
+        Answer::Saved { batch: BatchNumber(2), .. }
+    ));
 }
 
 #[tokio::test(start_paused = true)]
@@ -149,21 +152,25 @@ async fn a_rejection_passes_down_the_pipeline() {
     let mut cluster = Cluster::start(3).await;
     let batches = [DEPOSIT, &[(2, "BTC", -101)], DEPOSIT, DEPOSIT];
     let outcomes =
-        join_all((1..).zip(batches).map(|(id, lines)| cluster.submit(id, changes(lines)))).await;
+        join_all((1..).zip(batches).map(|(id, lines)| cluster.submit(BatchId(id), changes(lines))))
+            .await;
     let passed_on = |after| Outcome::Rejected(Reason::AfterRejected { after });
     let overdraft = Outcome::Rejected(Reason::Overdraft { row: 0 });
-    assert_eq!(outcomes, [cluster.book(1, DEPOSIT), overdraft, passed_on(2), passed_on(3)]);
+    assert_eq!(
+        outcomes,
+        [cluster.book(BatchId(1), DEPOSIT), overdraft, passed_on(2), passed_on(3)]
+    );
     cluster.expect_all_level().await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_batch_behind_a_rejected_one_does_not_follow_its_correction() {
     let mut cluster = Cluster::start(3).await;
-    let first = cluster.request(1, changes(OVERDRAFT)).await;
+    let first = cluster.request(BatchId(1), changes(OVERDRAFT)).await;
     assert!(matches!(cluster.deliver(&first).await.unwrap(), Answer::Rejected { .. }));
-    let mut second = cluster.request(2, changes(DEPOSIT)).await;
-    second.after = Some(After { id: 1, ticket: first.attempt.ticket });
-    let _ = cluster.save(1, DEPOSIT).await;
+    let mut second = cluster.request(BatchId(2), changes(DEPOSIT)).await;
+    second.after = Some(After { id: BatchId(1), ticket: first.attempt.ticket });
+    let _ = cluster.save(BatchId(1), DEPOSIT).await;
     assert_eq!(
         cluster.deliver(&second).await.unwrap(),
         Answer::Rejected { reason: Reason::AfterRejected { after: 1 } }
@@ -179,14 +186,14 @@ async fn a_rejection_passes_on_until_the_caller_has_seen_it() {
         .other_submitter()
         .submit(Batch { id: 1, after: None, rows: changes(DEPOSIT) })
         .await;
-    assert_eq!(theirs, cluster.book(1, DEPOSIT));
+    assert_eq!(theirs, cluster.book(BatchId(1), DEPOSIT));
     let second = || Batch { id: 2, after: Some(1), rows: changes(DEPOSIT) };
-    let first = cluster.submit(1, changes(&[]));
+    let first = cluster.submit(BatchId(1), changes(&[]));
     sleep(Duration::from_secs(5)).await;
     let passed_on = Outcome::Rejected(Reason::AfterRejected { after: 1 });
     assert_eq!(cluster.submitter.submit(second()).await, passed_on);
     assert_eq!(first.await, Outcome::Rejected(Reason::SavedWithOtherRows { batch: 1 }));
-    assert_eq!(cluster.submitter.submit(second()).await, cluster.book(2, DEPOSIT));
+    assert_eq!(cluster.submitter.submit(second()).await, cluster.book(BatchId(2), DEPOSIT));
 }
 
 /// A repeat says "saved" whatever it follows, and once let through the batches behind it.
@@ -195,19 +202,23 @@ async fn a_rejection_passes_through_batches_that_another_writer_has_saved() {
     for their_first in [1, 2] {
         let mut cluster = Cluster::start(3).await;
         for id in their_first..=3 {
-            let batch = Batch { id, after: None, rows: changes(DEPOSIT) };
-            assert_eq!(cluster.other_submitter().submit(batch).await, cluster.book(id, DEPOSIT));
+            let batch = Batch { id: id, after: None, rows: changes(DEPOSIT) };
+            assert_eq!(
+                cluster.other_submitter().submit(batch).await,
+                cluster.book(BatchId(id), DEPOSIT)
+            );
         }
         let ours = [(1, &[][..]), (2, DEPOSIT), (3, DEPOSIT), (4, DEPOSIT)];
-        let outcomes = join_all(ours.map(|(id, lines)| cluster.submit(id, changes(lines)))).await;
+        let outcomes =
+            join_all(ours.map(|(id, lines)| cluster.submit(BatchId(id), changes(lines)))).await;
         assert!(matches!(
             outcomes[..3],
             [Outcome::Rejected(_), Outcome::Saved { .. }, Outcome::Saved { .. }]
         ));
         assert_eq!(outcomes[3], Outcome::Rejected(Reason::AfterRejected { after: 3 }));
 
-        let again = [2, 3, 4].map(|id| cluster.submit(id, changes(DEPOSIT)));
-        assert_eq!(join_all(again).await[2], cluster.book(4, DEPOSIT));
+        let again = [2, 3, 4].map(|id| cluster.submit(BatchId(id), changes(DEPOSIT)));
+        assert_eq!(join_all(again).await[2], cluster.book(BatchId(4), DEPOSIT));
     }
 }
 
@@ -217,11 +228,15 @@ async fn a_submit_that_never_reached_the_log_stops_the_batches_behind_a_repeat()
     for is_dropped in [false, true] {
         let mut cluster = Cluster::start(3).await;
         for id in 1..=2 {
-            let batch = Batch { id, after: None, rows: changes(DEPOSIT) };
-            assert_eq!(cluster.other_submitter().submit(batch).await, cluster.book(id, DEPOSIT));
+            let batch = Batch { id: id, after: None, rows: changes(DEPOSIT) };
+            assert_eq!(
+                cluster.other_submitter().submit(batch).await,
+                cluster.book(BatchId(id), DEPOSIT)
+            );
         }
-        let too_many = cluster.submit(1, changes(&vec![(1, "BTC", 1); MAX_ROWS as usize + 1]));
-        let [repeat, last] = [2, 3].map(|id| cluster.submit(id, changes(DEPOSIT)));
+        let too_many =
+            cluster.submit(BatchId(1), changes(&vec![(1, "BTC", 1); MAX_ROWS as usize + 1]));
+        let [repeat, last] = [2, 3].map(|id| cluster.submit(BatchId(id), changes(DEPOSIT)));
         if is_dropped {
             drop(too_many);
             assert!(matches!(last.await, Outcome::Unknown { .. }));
@@ -230,7 +245,7 @@ async fn a_submit_that_never_reached_the_log_stops_the_batches_behind_a_repeat()
             assert!(matches!(repeat.await, Outcome::Saved { batch: 2, .. }));
             assert_eq!(last.await, Outcome::Rejected(Reason::AfterRejected { after: 2 }));
         }
-        assert_eq!(cluster.submit(3, changes(&[])).await, cluster.book(3, &[]));
+        assert_eq!(cluster.submit(BatchId(3), changes(&[])).await, cluster.book(BatchId(3), &[]));
     }
 }
 
@@ -238,14 +253,14 @@ async fn a_submit_that_never_reached_the_log_stops_the_batches_behind_a_repeat()
 #[tokio::test(start_paused = true)]
 async fn a_batch_follows_only_the_rows_that_it_names_even_after_a_restart() {
     let mut cluster = Cluster::start(3).await;
-    let _ = cluster.save(1, DEPOSIT).await;
+    let _ = cluster.save(BatchId(1), DEPOSIT).await;
     sleep(Duration::from_secs(5)).await;
     cluster.kill_all();
     cluster.start_all().await;
-    let _ = cluster.submitter.outcome(1).await;
+    let _ = cluster.submitter.outcome(BatchId(1)).await;
     let behind = async |lines| {
-        let mut request = cluster.request(2, changes(DEPOSIT)).await;
-        request.after = Some(After { id: 1, ticket: request.attempt.ticket });
+        let mut request = cluster.request(BatchId(2), changes(DEPOSIT)).await;
+        request.after = Some(After { id: BatchId(1), ticket: request.attempt.ticket });
         let call = cluster
             .peer(cluster.leader().await)
             .post(Route::Submit.path(), Body::joined(request.encode()));
@@ -256,15 +271,15 @@ async fn a_batch_follows_only_the_rows_that_it_names_even_after_a_restart() {
         behind(OVERDRAFT).await,
         Answer::Rejected { reason: Reason::AfterRejected { after: 1 } }
     );
-    assert!(matches!(behind(DEPOSIT).await, Answer::Saved { batch: 2, .. }));
+    assert!(matches!(behind(DEPOSIT).await, Answer::Saved { batch: BatchNumber(2), .. }));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_batch_follows_a_repeat_whose_rows_are_in_another_order() {
     let mut cluster = Cluster::start(3).await;
-    let saved = cluster.save(1, &[(1, "BTC", 5), (2, "BTC", 6)]).await;
-    let repeat = cluster.submit(1, changes(&[(2, "BTC", 6), (1, "BTC", 5)]));
-    let _ = cluster.save(2, DEPOSIT).await;
+    let saved = cluster.save(BatchId(1), &[(1, "BTC", 5), (2, "BTC", 6)]).await;
+    let repeat = cluster.submit(BatchId(1), changes(&[(2, "BTC", 6), (1, "BTC", 5)]));
+    let _ = cluster.save(BatchId(2), DEPOSIT).await;
     assert_eq!(repeat.await, saved);
 }
 
@@ -276,9 +291,9 @@ async fn outcome_ends_a_submit_whose_task_has_not_run_yet() {
     let busy = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let running = {
         let _spawning_there = busy.enter();
-        cluster.submit(1, changes(DEPOSIT))
+        cluster.submit(BatchId(1), changes(DEPOSIT))
     };
-    let asked = cluster.other_submitter().outcome(1).await;
+    let asked = cluster.other_submitter().outcome(BatchId(1)).await;
     sleep(Duration::from_millis(200)).await;
     let submitted = tokio::task::spawn_blocking(move || busy.block_on(running)).await.unwrap();
     assert_eq!([asked, submitted], [FENCED, FENCED]);
@@ -290,13 +305,13 @@ async fn outcome_ends_a_submit_whose_task_has_not_run_yet() {
 async fn an_earlier_rejection_does_not_end_a_submit_that_waits_through_a_restart() {
     let mut cluster = Cluster::start(3).await;
     let overdraft = Outcome::Rejected(Reason::Overdraft { row: 0 });
-    assert_eq!(cluster.submit(1, changes(OVERDRAFT)).await, overdraft);
+    assert_eq!(cluster.submit(BatchId(1), changes(OVERDRAFT)).await, overdraft);
     sleep(Duration::from_secs(1)).await;
     cluster.kill_all();
-    let corrected = cluster.submit(1, changes(DEPOSIT));
+    let corrected = cluster.submit(BatchId(1), changes(DEPOSIT));
     sleep(Duration::from_secs(1)).await;
     cluster.start_all().await;
-    assert_eq!(corrected.await, cluster.book(1, DEPOSIT));
+    assert_eq!(corrected.await, cluster.book(BatchId(1), DEPOSIT));
 }
 
 /// Only a node that does not lead has run since the question, and its stopwatch must decide.
@@ -310,7 +325,7 @@ async fn a_leader_that_learnt_of_a_fence_late_still_knows_which_submits_it_ends(
     let ended =
         cluster.other_submitter().submit(Batch { id: 1, after: None, rows: changes(DEPOSIT) });
     sleep(Duration::from_millis(50)).await;
-    assert_eq!(cluster.submitter.outcome(1).await, FENCED);
+    assert_eq!(cluster.submitter.outcome(BatchId(1)).await, FENCED);
     let fresh =
         cluster.other_submitter().submit(Batch { id: 1, after: None, rows: changes(OVERDRAFT) });
     sleep(Duration::from_millis(50)).await;
@@ -329,27 +344,28 @@ async fn a_leader_that_learnt_of_a_fence_late_still_knows_which_submits_it_ends(
 async fn many_other_fences_do_not_end_a_waiting_submit() {
     let mut cluster = Cluster::start(1).await;
     let other = cluster.other_submitter();
-    assert_eq!(other.outcome(1).await, FENCED);
+    assert_eq!(other.outcome(BatchId(1)).await, FENCED);
     cluster.wires.cut_off("exchange");
-    let fresh = cluster.submit(1, changes(DEPOSIT));
-    for id in 2..300 {
+    let fresh = cluster.submit(BatchId(1), changes(DEPOSIT));
+    for id in (2..300).map(BatchId) {
         assert_eq!(other.outcome(id).await, FENCED);
     }
     cluster.wires.heal();
-    assert_eq!(fresh.await, cluster.book(1, DEPOSIT));
+    assert_eq!(fresh.await, cluster.book(BatchId(1), DEPOSIT));
 }
 
 /// Its ticket could be older than a rejection by its successor, and would end a submit begun since.
 #[tokio::test(start_paused = true)]
 async fn a_leader_that_may_have_been_deposed_gives_no_ticket() {
     let cluster = Cluster::start(3).await;
-    let term = Some(cluster.request(1, changes(&[])).await.attempt.term);
+    let term = Some(cluster.request(BatchId(1), changes(&[])).await.attempt.term);
     let old = cluster.leader().await;
     cluster.others(old).into_iter().for_each(|follower| cluster.cut_off(follower));
     let consensus = &cluster.machines[old].settings.consensus;
     sleep(Duration::from_millis(consensus.election_max_ms + consensus.heartbeat_ms)).await;
     assert!(cluster.status(old).await.unwrap().node.leader);
-    let asked = cluster.peer(old).post_json(Route::Ticket.path(), &TicketQuery { id: 1, term });
+    let asked =
+        cluster.peer(old).post_json(Route::Ticket.path(), &TicketQuery { id: BatchId(1), term });
     assert!(asked.json::<Ticket>().await.is_err());
 }
 
@@ -363,8 +379,11 @@ async fn a_silent_node_does_not_keep_a_fenced_id_from_its_ticket() {
         (consensus.election_min_ms, consensus.election_max_ms) = (1500, 3000);
     }
     cluster.start_all().await;
-    assert_eq!(cluster.submitter.outcome(1).await, FENCED);
+    assert_eq!(cluster.submitter.outcome(BatchId(1)).await, FENCED);
     sleep(Duration::from_secs(1)).await;
     cluster.cut_off(cluster.leader().await);
-    assert_eq!(cluster.submit(1, changes(DEPOSIT)).await, cluster.book(1, DEPOSIT));
+    assert_eq!(
+        cluster.submit(BatchId(1), changes(DEPOSIT)).await,
+        cluster.book(BatchId(1), DEPOSIT)
+    );
 }

@@ -152,8 +152,8 @@ impl Cluster {
                 Arc::new(StoppedClock),
             ),
             books: Books::genesis(),
-            batch: 0,
-            id: 0,
+            batch: BatchNumber(0),
+            id: BatchId(0),
             roster,
             exchange,
         };
@@ -275,13 +275,13 @@ impl Cluster {
 
     pub fn kill_worker(&mut self, node: usize, worker: usize) {
         let machine = &mut self.machines[node].workers[worker];
-        machine.disk = machine.disk.power_cut(self.batch + worker as u64);
+        machine.disk = machine.disk.power_cut((self.batch + worker as u64).0);
         machine.running.take().expect("the worker is running").killed.cancel();
     }
 
     pub fn kill_head(&mut self, node: usize) {
         let machine = &mut self.machines[node];
-        machine.disk = machine.disk.power_cut(self.batch + node as u64);
+        machine.disk = machine.disk.power_cut((self.batch + node as u64).0);
         machine.running.take().expect("the node is running").killed.cancel();
     }
 
@@ -364,7 +364,7 @@ impl Cluster {
         let fetch = async || {
             let joined = self.peer(node).get("/v1/headers?from=0&count=4096").bytes(1 << 24).await;
             let headers = SignedHeader::decode_joined(&joined.ok()?).unwrap();
-            (headers.len() as u64 > self.batch).then_some(headers)
+            (headers.len() as u64 > self.batch.0).then_some(headers)
         };
         eventually(fetch).await.expect("the node has every header")
     }
@@ -372,11 +372,11 @@ impl Cluster {
     /// Enters the next batch in the books, and gives the outcome that it must have.
     pub fn book(&mut self, id: BatchId, lines: &[Line]) -> Outcome {
         (self.batch, self.id) = (self.batch + 1, id);
-        Outcome::Saved { batch: self.batch, root: self.books.apply(lines).expect("no overdraft") }
+        Outcome::Saved { batch: self.batch.0, root: self.books.apply(lines).expect("no overdraft") }
     }
 
     pub fn submit(&self, id: BatchId, rows: Rows) -> impl Future<Output = Outcome> + use<> {
-        self.submitter.submit(Batch { id, after: None, rows })
+        self.submitter.submit(Batch { id: id.0, after: None, rows })
     }
 
     pub async fn save(&mut self, id: BatchId, lines: &[Line]) -> Outcome {
@@ -387,9 +387,9 @@ impl Cluster {
 
     /// Starts `count` batches at once. The future checks their outcomes.
     pub fn pipeline(&mut self, count: u64) -> impl Future<Output = ()> + use<> {
-        let ids = self.id + 1..=self.id + count;
+        let ids = self.id.0 + 1..=self.id.0 + count;
         let start = |id| (self.submit(id, changes(&traffic(id))), self.book(id, &traffic(id)));
-        let pending: Vec<_> = ids.map(start).collect();
+        let pending: Vec<_> = ids.map(BatchId).map(start).collect();
         async move {
             for (outcome, expected) in pending {
                 assert_eq!(outcome.await, expected);
@@ -471,7 +471,7 @@ fn write_slices(disk: &MemoryDisk, range: SliceRange) -> (AssetList, Vec<SliceSu
         let mut writer =
             GenesisSlice::create(disk, slicing, slice, Arc::new(assets.clone())).unwrap();
         writer.push(&own).unwrap();
-        writer.finish(&SECRET.blinder(&LEDGER, 0, slice)).unwrap()
+        writer.finish(&SECRET.blinder(&LEDGER, BatchNumber(0), slice)).unwrap()
     };
     let table = range.slices().map(write).collect();
     (assets, table)
@@ -485,7 +485,7 @@ fn genesis(voters: &[String], range: Option<SliceRange>) -> MemoryDisk {
     let voters = voters.to_vec();
     let genesis = Genesis {
         ledger: LEDGER,
-        id: 0,
+        id: BatchId(0),
         time_ms: 0,
         slicing,
         assets,

@@ -12,7 +12,7 @@ use rootbook_client::submit::frames::{Close, Frame, Open, SubmitName};
 use rootbook_client::submit::{
     Batch, ChunkBuilder, ChunkTable, Kind, Outcome, Reason, Row, RowsChunk, Sign,
 };
-use rootbook_protocol::BatchId;
+use rootbook_protocol::{BatchId, BatchNumber};
 use rootbook_rpc::{Body, CallError, Route, StatusCode};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
@@ -46,7 +46,7 @@ fn deposits(count: u64, amount: i128) -> Vec<Line> {
 
 fn outcome(answer: Answer) -> Outcome {
     match answer {
-        Answer::Saved { batch, root, .. } => Outcome::Saved { batch, root },
+        Answer::Saved { batch, root, .. } => Outcome::Saved { batch: batch.0, root },
         Answer::Rejected { reason } => Outcome::Rejected(reason),
         Answer::Retry => panic!("the attempt decided nothing"),
     }
@@ -172,7 +172,7 @@ async fn compare_with_whole_batches(streamed: Cluster, seed: u64) {
     let mut whole = Cluster::found_split(&[0]);
     whole.start_all().await;
     let (mut random, mut saved) = (SmallRng::seed_from_u64(seed), 0);
-    for id in 1..=150 {
+    for id in (1..=150).map(BatchId) {
         let kind = if random.random_bool(0.25) { Kind::Balances } else { Kind::Changes };
         let lines = random_lines(&mut random, kind);
         let expected = whole.submit(id, rows(kind, &lines)).await;
@@ -190,7 +190,7 @@ async fn compare_with_whole_batches(streamed: Cluster, seed: u64) {
     let headers = whole.headers(0).await;
     assert_eq!(headers.len() as u64, saved + 1);
     for node in streamed.nodes() {
-        streamed.until(node, "level", |status| status.node.batch == Some(saved)).await;
+        streamed.until(node, "level", |status| status.node.batch == Some(BatchNumber(saved))).await;
         assert_eq!(streamed.headers(node).await, headers);
     }
 }
@@ -200,17 +200,17 @@ async fn an_open_batch_carries_on_under_the_next_leader_from_any_chunk() {
     let mut cluster = Cluster::start(3).await;
     for sent in 1..=5 {
         let (id, lines) = (sent as u64, deposits(50, sent as i128));
-        let mut submit = Submit::new(&cluster, id, &lines).await;
+        let mut submit = Submit::new(&cluster, BatchId(id), &lines).await;
         let first = submit.begin(&cluster, 0..sent).await;
         let old = cluster.leader().await;
         cluster.kill(old);
         assert!(first.end().await.is_err());
 
-        let ticket = ticket(&cluster, id).await;
+        let ticket = ticket(&cluster, BatchId(id)).await;
         assert_eq!(ticket.held, submit.held(10 * sent as u32));
         submit.open.term = ticket.term;
         let second = submit.begin(&cluster, 0..0).await;
-        assert_eq!(submit.finish(second, sent).await, Ok(cluster.book(id, &lines)));
+        assert_eq!(submit.finish(second, sent).await, Ok(cluster.book(BatchId(id), &lines)));
         cluster.boot(old);
         cluster.expect_all_level().await;
     }
@@ -222,16 +222,16 @@ async fn the_next_leader_seals_a_close_and_answers_without_the_rows() {
     cluster.hashing_time = Duration::from_millis(100);
     cluster.start_all().await;
     let lines = deposits(30, 1);
-    let mut submit = Submit::new(&cluster, 1, &lines).await;
+    let mut submit = Submit::new(&cluster, BatchId(1), &lines).await;
     let first = submit.begin(&cluster, 0..3).await;
     first.send(Frame::Close(submit.close));
     sleep(MOMENT).await;
     let old = cluster.leader().await;
     cluster.kill(old);
-    let saved = cluster.book(1, &lines);
+    let saved = cluster.book(BatchId(1), &lines);
     cluster.expect_level(cluster.others(old)[0]).await;
 
-    let ticket = ticket(&cluster, 1).await;
+    let ticket = ticket(&cluster, BatchId(1)).await;
     assert_eq!(ticket.held, submit.held(30));
     submit.open.term = ticket.term;
     assert_eq!(submit.finish(submit.begin(&cluster, 0..0).await, 3).await, Ok(saved));
@@ -243,7 +243,8 @@ async fn a_close_that_old_disks_bring_back_gets_no_second_header() {
     let mut cluster = Cluster::start(3).await;
     cluster.trade(1).await;
     cluster.expect_all_level().await;
-    let (leader, lost) = (cluster.leader().await, Submit::new(&cluster, 2, &deposits(5, 1)).await);
+    let (leader, lost) =
+        (cluster.leader().await, Submit::new(&cluster, BatchId(2), &deposits(5, 1)).await);
     let attempt = lost.begin(&cluster, 0..0).await;
     cluster.others(leader).into_iter().for_each(|node| cluster.kill(node));
     attempt.send(Frame::Rows(lost.chunks[0].clone()));
@@ -272,7 +273,7 @@ async fn a_close_that_old_disks_bring_back_gets_no_second_header() {
     sleep(Duration::from_secs(5)).await;
     cluster.expect_all_level().await;
     cluster.submitter.remember(seen);
-    assert!(matches!(cluster.submit(3, changes(&[])).await, Outcome::Unknown { .. }));
+    assert!(matches!(cluster.submit(BatchId(3), changes(&[])).await, Outcome::Unknown { .. }));
 }
 
 #[tokio::test(start_paused = true)]
@@ -293,10 +294,11 @@ async fn closes_that_a_power_cut_left_unsealed_are_saved_by_their_retries() {
 #[tokio::test(start_paused = true)]
 async fn a_held_call_for_a_ticket_is_answered_by_whoever_leads_next() {
     let mut cluster = Cluster::start(3).await;
-    let (old, term) = (cluster.leader().await, ticket(&cluster, 1).await.term);
+    let (old, term) = (cluster.leader().await, ticket(&cluster, BatchId(1)).await.term);
     let hold = |node| {
-        let call =
-            cluster.peer(node).post_json(Route::Ticket.path(), &TicketQuery { id: 1, term: None });
+        let call = cluster
+            .peer(node)
+            .post_json(Route::Ticket.path(), &TicketQuery { id: BatchId(1), term: None });
         let call = call.header(MIN_TERM_HEADER, term + 1).timeout(Duration::from_secs(60));
         tokio::spawn(call.json::<Ticket>())
     };
@@ -305,7 +307,7 @@ async fn a_held_call_for_a_ticket_is_answered_by_whoever_leads_next() {
     assert!(!held.iter().any(JoinHandle::is_finished));
     cluster.kill(old);
     let (first, _, other) = futures::future::select_all(held).await;
-    assert_eq!(first.unwrap().unwrap().term, ticket(&cluster, 1).await.term);
+    assert_eq!(first.unwrap().unwrap().term, ticket(&cluster, BatchId(1)).await.term);
     let refused = other.into_iter().next().unwrap().await.unwrap().unwrap_err();
     assert_eq!(refused.status(), Some(StatusCode::SERVICE_UNAVAILABLE));
 }
@@ -313,10 +315,10 @@ async fn a_held_call_for_a_ticket_is_answered_by_whoever_leads_next() {
 #[tokio::test(start_paused = true)]
 async fn a_writer_that_stalls_holds_up_nobody_and_is_told_so() {
     let mut cluster = Cluster::start(3).await;
-    let stalled = Submit::new(&cluster, 1, &deposits(50, 1)).await;
+    let stalled = Submit::new(&cluster, BatchId(1), &deposits(50, 1)).await;
     let attempt = stalled.begin(&cluster, 0..3).await;
     let began = Instant::now();
-    let _ = cluster.save(1, &deposits(40, 2)).await;
+    let _ = cluster.save(BatchId(1), &deposits(40, 2)).await;
     assert!(began.elapsed() < 2 * MOMENT);
     sleep(Duration::from_secs(11)).await;
     assert_eq!(attempt.end().await, Err(Some(StatusCode::REQUEST_TIMEOUT)));
@@ -327,16 +329,18 @@ async fn a_writer_that_stalls_holds_up_nobody_and_is_told_so() {
 async fn two_slow_writers_both_finish_at_their_first_attempt() {
     let mut cluster = Cluster::start(3).await;
     let (ours, theirs) = (deposits(50, 1), deposits(50, 2));
-    let (first, second) =
-        (Submit::new(&cluster, 2, &ours).await, Submit::new(&cluster, 1, &theirs).await);
+    let (first, second) = (
+        Submit::new(&cluster, BatchId(2), &ours).await,
+        Submit::new(&cluster, BatchId(1), &theirs).await,
+    );
     let attempts = [first.begin(&cluster, 0..2).await, second.begin(&cluster, 0..2).await];
     for _ in 0..10 {
         sleep(Duration::from_secs(9)).await;
         attempts.iter().for_each(|attempt| attempt.send(Frame::KeepAlive));
     }
     let [holding, waiting] = attempts;
-    assert_eq!(second.finish(waiting, 2).await, Ok(cluster.book(1, &theirs)));
-    assert_eq!(first.finish(holding, 2).await, Ok(cluster.book(2, &ours)));
+    assert_eq!(second.finish(waiting, 2).await, Ok(cluster.book(BatchId(1), &theirs)));
+    assert_eq!(first.finish(holding, 2).await, Ok(cluster.book(BatchId(2), &ours)));
     cluster.expect_all_level().await;
 }
 
@@ -344,16 +348,16 @@ async fn two_slow_writers_both_finish_at_their_first_attempt() {
 async fn a_batch_whose_request_has_ended_waits_a_while_and_is_then_dropped() {
     let mut cluster = Cluster::start(3).await;
     let lines = deposits(50, 1);
-    let submit = Submit::new(&cluster, 1, &lines).await;
+    let submit = Submit::new(&cluster, BatchId(1), &lines).await;
     assert_eq!(submit.begin(&cluster, 0..3).await.end().await, Err(Some(StatusCode::BAD_REQUEST)));
     sleep(Duration::from_secs(9)).await;
-    assert_eq!(ticket(&cluster, 1).await.held, submit.held(30));
+    assert_eq!(ticket(&cluster, BatchId(1)).await.held, submit.held(30));
     sleep(Duration::from_secs(3)).await;
-    assert_eq!(ticket(&cluster, 1).await.held, None);
+    assert_eq!(ticket(&cluster, BatchId(1)).await.held, None);
     let from_the_middle = submit.begin(&cluster, 0..0).await;
     assert_eq!(submit.finish(from_the_middle, 3).await, Err(Some(StatusCode::CONFLICT)));
     let from_the_start = submit.begin(&cluster, 0..0).await;
-    assert_eq!(submit.finish(from_the_start, 0).await, Ok(cluster.book(1, &lines)));
+    assert_eq!(submit.finish(from_the_start, 0).await, Ok(cluster.book(BatchId(1), &lines)));
 }
 
 #[tokio::test(start_paused = true)]
@@ -361,11 +365,11 @@ async fn outcome_ends_the_open_batch_of_its_id_and_no_other() {
     let mut cluster = Cluster::start(3).await;
     let (lines, fenced) = (deposits(50, 1), Outcome::Rejected(Reason::Fenced));
     for (asked, is_saved) in [(1, false), (7, true)] {
-        let submit = Submit::new(&cluster, 1, &lines).await;
+        let submit = Submit::new(&cluster, BatchId(1), &lines).await;
         let attempt = submit.begin(&cluster, 0..3).await;
-        assert_eq!(cluster.other_submitter().outcome(asked).await, fenced);
-        assert_eq!(ticket(&cluster, 1).await.held, None);
-        let expected = if is_saved { cluster.book(1, &lines) } else { fenced.clone() };
+        assert_eq!(cluster.other_submitter().outcome(BatchId(asked)).await, fenced);
+        assert_eq!(ticket(&cluster, BatchId(1)).await.held, None);
+        let expected = if is_saved { cluster.book(BatchId(1), &lines) } else { fenced.clone() };
         assert_eq!(submit.finish(attempt, 3).await, Ok(expected));
     }
     cluster.expect_all_level().await;
@@ -375,23 +379,24 @@ async fn outcome_ends_the_open_batch_of_its_id_and_no_other() {
 async fn a_writer_follows_its_own_cut_of_a_batch_that_another_has_cut_otherwise() {
     let mut cluster = Cluster::start(3).await;
     let lines = deposits(50, 1);
-    let first = Submit::new(&cluster, 1, &lines).await;
+    let first = Submit::new(&cluster, BatchId(1), &lines).await;
     let saved = first.finish(first.begin(&cluster, 0..0).await, 0).await.unwrap();
-    assert_eq!(saved, cluster.book(1, &lines));
-    assert_eq!(cluster.submit(1, changes(&lines)).await, saved);
-    let mut second = Submit::new(&cluster, 2, &lines).await;
-    let after = rootbook_client::submit::request::After { id: 1, ticket: first.close.ticket };
+    assert_eq!(saved, cluster.book(BatchId(1), &lines));
+    assert_eq!(cluster.submit(BatchId(1), changes(&lines)).await, saved);
+    let mut second = Submit::new(&cluster, BatchId(2), &lines).await;
+    let after =
+        rootbook_client::submit::request::After { id: BatchId(1), ticket: first.close.ticket };
     (second.close.after, second.close.after_rows) = (Some(after), Some(first.close.digest));
     assert_eq!(
         second.finish(second.begin(&cluster, 0..0).await, 0).await,
-        Ok(cluster.book(2, &lines))
+        Ok(cluster.book(BatchId(2), &lines))
     );
 }
 
 #[tokio::test(start_paused = true)]
 async fn frames_that_make_no_sense_are_refused_and_change_nothing() {
     let mut cluster = Cluster::start(3).await;
-    let submit = Submit::new(&cluster, 1, &deposits(50, 1)).await;
+    let submit = Submit::new(&cluster, BatchId(1), &deposits(50, 1)).await;
     let chunk = |change: fn(&mut RowsChunk)| {
         let mut chunk = submit.chunks[2].clone();
         change(&mut chunk);
@@ -409,7 +414,7 @@ async fn frames_that_make_no_sense_are_refused_and_change_nothing() {
         attempt.send(frame);
         assert_eq!(attempt.end().await.unwrap_err().unwrap(), status);
     }
-    let _ = cluster.save(1, &deposits(5, 3)).await;
+    let _ = cluster.save(BatchId(1), &deposits(5, 3)).await;
     cluster.expect_all_level().await;
 }
 
@@ -417,11 +422,11 @@ async fn frames_that_make_no_sense_are_refused_and_change_nothing() {
 async fn endless_opens_and_aborts_cost_no_disk() {
     let mut cluster = Cluster::start(3).await;
     let lines = Vec::from_iter((0..400).map(|n| (n * 7_919_311, "BTC", 1 << (n % 90))));
-    let submit = Submit::cut(&cluster, 1, Kind::Changes, lines.chunks(200)).await;
+    let submit = Submit::cut(&cluster, BatchId(1), Kind::Changes, lines.chunks(200)).await;
     let mut used = Vec::new();
     for round in 0..200 {
         let attempt = submit.begin(&cluster, 0..1).await;
-        assert_eq!(ticket(&cluster, 1).await.held, submit.held(200));
+        assert_eq!(ticket(&cluster, BatchId(1)).await.held, submit.held(200));
         attempt.send(Frame::Abort);
         assert!(attempt.end().await.is_err());
         used.extend((round % 100 == 99).then(|| cluster.machines[0].disk.used_bytes()));
@@ -431,7 +436,7 @@ async fn endless_opens_and_aborts_cost_no_disk() {
     // The checkpoints have passed the ticket, which must still be the one that is issued.
     cluster.kill_all();
     cluster.start_all().await;
-    assert_eq!(ticket(&cluster, 1).await.ticket, submit.close.ticket);
+    assert_eq!(ticket(&cluster, BatchId(1)).await.ticket, submit.close.ticket);
     cluster.trade(1).await;
     cluster.expect_all_level().await;
 }
@@ -450,9 +455,9 @@ async fn an_auditor_sees_no_sign_of_an_open_batch() {
         Vec::from_iter(futures::future::join_all(answers).await.into_iter().map(Result::ok))
     };
     let before = look().await;
-    let submit = Submit::new(&cluster, 2, &deposits(50, 1)).await;
+    let submit = Submit::new(&cluster, BatchId(2), &deposits(50, 1)).await;
     let _open = submit.begin(&cluster, 0..5).await;
-    assert_eq!(ticket(&cluster, 2).await.held, submit.held(50));
+    assert_eq!(ticket(&cluster, BatchId(2)).await.held, submit.held(50));
     assert_eq!(look().await, before);
     assert_eq!(before.iter().flatten().count(), 3);
 }
@@ -464,17 +469,25 @@ async fn only_a_backlog_of_rows_is_logged_ahead_of_the_seal_before_it() {
     cluster.machines.iter_mut().for_each(|machine| machine.settings.backlog_rows = 30);
     cluster.start_all().await;
     let lines = deposits(40, 1);
-    let (first, second) =
-        (Submit::new(&cluster, 1, &lines[..10]).await, Submit::new(&cluster, 2, &lines).await);
+    let (first, second) = (
+        Submit::new(&cluster, BatchId(1), &lines[..10]).await,
+        Submit::new(&cluster, BatchId(2), &lines).await,
+    );
     let closed = first.begin(&cluster, 0..1).await;
     closed.send(Frame::Close(first.close));
 
     let behind = second.begin(&cluster, 0..2).await;
-    assert_eq!(ticket(&cluster, 2).await.held, None);
+    assert_eq!(ticket(&cluster, BatchId(2)).await.held, None);
     behind.trickle(&second.chunks[2..3]).await;
-    assert_eq!(ticket(&cluster, 2).await.held, Some(Held { submit: second.open.submit, rows: 30 }));
+    assert_eq!(
+        ticket(&cluster, BatchId(2)).await.held,
+        Some(Held { submit: second.open.submit, rows: 30 })
+    );
     assert!(!closed.answer.is_finished());
 
-    assert_eq!(closed.answer.await.unwrap().map(outcome).ok(), Some(cluster.book(1, &lines[..10])));
-    assert_eq!(second.finish(behind, 3).await, Ok(cluster.book(2, &lines)));
+    assert_eq!(
+        closed.answer.await.unwrap().map(outcome).ok(),
+        Some(cluster.book(BatchId(1), &lines[..10]))
+    );
+    assert_eq!(second.finish(behind, 3).await, Ok(cluster.book(BatchId(2), &lines)));
 }

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use rootbook_client::submit::api::Answer;
 use rootbook_client::submit::{Batch, Kind, Outcome, Reason, Rows, Sign};
 use rootbook_ledger::{Stage, Status};
-use rootbook_protocol::{AssetList, Digest, sha256};
+use rootbook_protocol::{AssetList, BatchId, BatchNumber, Digest, sha256};
 use rootbook_rpc::{Body, Method, Route, StatusCode};
 use tokio::time::sleep;
 
@@ -38,9 +38,9 @@ async fn random_batches_match_a_plain_map() {
         }
         lines.shuffle(&mut random);
         if cluster.books.clone().apply(&lines).is_some() {
-            let _ = cluster.save(id, &lines).await;
+            let _ = cluster.save(BatchId(id), &lines).await;
         } else {
-            let outcome = cluster.submit(id, changes(&lines)).await;
+            let outcome = cluster.submit(BatchId(id), changes(&lines)).await;
             assert!(matches!(outcome, Outcome::Rejected(Reason::Overdraft { .. })), "{outcome:?}");
             rejections += 1;
         }
@@ -58,7 +58,7 @@ async fn a_rejection_names_the_first_row_at_fault_and_changes_nothing() {
     lines[1100] = (5, "BTC", -51);
     lines[1500] = (6, "NONE", -1);
     assert_eq!(
-        cluster.submit(1, changes(&lines)).await,
+        cluster.submit(BatchId(1), changes(&lines)).await,
         Outcome::Rejected(Reason::Overdraft { row: 900 })
     );
 
@@ -67,11 +67,11 @@ async fn a_rejection_names_the_first_row_at_fault_and_changes_nothing() {
         &[(1, "BTC", 5), (2, "BTC", 5), (3, "BTC", 0), (2, "BTC", 5), (1, "BTC", 4)],
     );
     assert_eq!(
-        cluster.submit(1, twice).await,
+        cluster.submit(BatchId(1), twice).await,
         Outcome::Rejected(Reason::Duplicate { row: 3, first_row: 1 })
     );
 
-    let _ = cluster.save(1, &[]).await;
+    let _ = cluster.save(BatchId(1), &[]).await;
     cluster.expect_all_level().await;
     assert_eq!(cluster.headers(0).await[1].header.asset_count, 1);
 }
@@ -87,10 +87,11 @@ async fn new_balances_replace_delete_and_list_only_assets_that_somebody_holds() 
         (4, "ETH", 1),
         (4, "NONE", 0),
     ];
-    let outcome = cluster.submit(1, rows(Kind::Balances, &balances)).await;
+    let outcome = cluster.submit(BatchId(1), rows(Kind::Balances, &balances)).await;
     assert_eq!(
         outcome,
-        cluster.book(1, &[(1, "BTC", -93), (2, "BTC", -100), (4, "ZEC", 9), (4, "ETH", 1)])
+        cluster
+            .book(BatchId(1), &[(1, "BTC", -93), (2, "BTC", -100), (4, "ZEC", 9), (4, "ETH", 1)])
     );
     sleep(Duration::from_millis(10)).await;
     let newest = cluster.holder(0, 0).newest().unwrap();
@@ -107,13 +108,19 @@ async fn the_largest_amount_fits_and_one_more_does_not() {
     // The running sum of account 1 and the asset's total both pass 128 bits.
     let lines = [plus(1, max), plus(1, max), plus(2, max), minus(1, max), plus(3, max)];
     cluster.books.0.extend([1, 2, 3].map(|account| ((account, big), max)));
-    assert_eq!(cluster.submit(1, wide_rows(Kind::Changes, lines)).await, cluster.book(1, &[]));
+    assert_eq!(
+        cluster.submit(BatchId(1), wide_rows(Kind::Changes, lines)).await,
+        cluster.book(BatchId(1), &[])
+    );
 
     let one_more = wide_rows(Kind::Changes, [minus(1, 1), minus(2, 1), plus(2, 2)]);
-    assert_eq!(cluster.submit(2, one_more).await, Outcome::Rejected(Reason::Overflow { row: 2 }));
+    assert_eq!(
+        cluster.submit(BatchId(2), one_more).await,
+        Outcome::Rejected(Reason::Overflow { row: 2 })
+    );
     let wraps_to_zero = wide_rows(Kind::Changes, [minus(4, max), minus(4, 1)]);
     assert_eq!(
-        cluster.submit(2, wraps_to_zero).await,
+        cluster.submit(BatchId(2), wraps_to_zero).await,
         Outcome::Rejected(Reason::Overdraft { row: 0 })
     );
     cluster.kill_all();
@@ -125,21 +132,24 @@ async fn the_largest_amount_fits_and_one_more_does_not() {
 async fn a_saved_id_is_saved_again_only_with_the_same_rows() {
     let mut cluster = Cluster::start(3).await;
     let lines = [(1, "BTC", -5), (2, "BTC", 5), (2, "BTC", 6)];
-    let saved = cluster.save(10, &lines).await;
-    for id in (20..600).step_by(20) {
+    let saved = cluster.save(BatchId(10), &lines).await;
+    for id in (20..600).step_by(20).map(BatchId) {
         let _ = cluster.save(id, &[(1, "BTC", 1)]).await;
     }
     cluster.kill_all();
     cluster.start_all().await;
 
-    assert_eq!(cluster.submit(10, changes(&[lines[2], lines[0], lines[1]])).await, saved);
-    assert_eq!(cluster.submitter.outcome(10).await, saved);
+    assert_eq!(cluster.submit(BatchId(10), changes(&[lines[2], lines[0], lines[1]])).await, saved);
+    assert_eq!(cluster.submitter.outcome(BatchId(10)).await, saved);
     let other_rows = Outcome::Rejected(Reason::SavedWithOtherRows { batch: 1 });
-    assert_eq!(cluster.submit(10, changes(&lines[..2])).await, other_rows);
-    assert_eq!(cluster.submit(10, changes(&[(1, "BTC", -5), (2, "BTC", 11)])).await, other_rows);
+    assert_eq!(cluster.submit(BatchId(10), changes(&lines[..2])).await, other_rows);
+    assert_eq!(
+        cluster.submit(BatchId(10), changes(&[(1, "BTC", -5), (2, "BTC", 11)])).await,
+        other_rows
+    );
     let too_low = Outcome::Rejected(Reason::IdTooLow { last_id: 580 });
-    assert_eq!(cluster.submit(15, changes(&lines)).await, too_low);
-    assert_eq!(cluster.submitter.outcome(15).await, too_low);
+    assert_eq!(cluster.submit(BatchId(15), changes(&lines)).await, too_low);
+    assert_eq!(cluster.submitter.outcome(BatchId(15)).await, too_low);
     cluster.expect_all_level().await;
 }
 
@@ -148,7 +158,7 @@ async fn a_saved_id_is_saved_again_only_with_the_same_rows() {
 async fn the_mark_of_a_batchs_rows_is_as_documented() {
     let mut cluster = Cluster::start(1).await;
     let lines = [(1, "BTC", -5), (1, "BTC", 6), (1, "BTC", 2), (2, "ETH", 7), (3, "BTC", 0)];
-    let _ = cluster.save(4, &lines).await;
+    let _ = cluster.save(BatchId(4), &lines).await;
     let header = cluster.headers(0).await[1].header;
     let mut slices = vec![Vec::new(); header.slicing.count()];
     for (account, name, change) in lines {
@@ -160,13 +170,14 @@ async fn the_mark_of_a_batchs_rows_is_as_documented() {
     slices.iter_mut().for_each(|rows| rows.sort());
     let digests: Vec<_> = slices.iter().map(|rows| sha256(&[&rows.concat()])).collect();
     let digest = Digest(sha256(&[&[1], &digests.concat()]));
-    assert_eq!(header.rows_mark, SECRET.rows_mark(&header.ledger, 4, &digest));
+    assert_eq!(header.rows_mark, SECRET.rows_mark(&header.ledger, BatchId(4), &digest));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_flood_of_requests_is_refused_at_once_and_the_rest_are_decided() {
     let cluster = Cluster::start(3).await;
-    let (leader, request) = (cluster.leader().await, cluster.request(1, changes(&[])).await);
+    let (leader, request) =
+        (cluster.leader().await, cluster.request(BatchId(1), changes(&[])).await);
     cluster.others(leader).into_iter().for_each(|follower| cluster.cut_off(follower));
     let send = |_| {
         cluster
@@ -186,7 +197,11 @@ async fn a_flood_of_requests_is_refused_at_once_and_the_rest_are_decided() {
         (settings.max_waiting..=settings.max_waiting + settings.max_unsealed)
             .contains(&decided.len())
     );
-    assert!(decided.iter().all(|answer| matches!(answer, Ok(Answer::Saved { batch: 1, .. }))));
+    assert!(
+        decided
+            .iter()
+            .all(|answer| matches!(answer, Ok(Answer::Saved { batch: BatchNumber(1), .. })))
+    );
     assert!(
         refused
             .iter()
@@ -198,13 +213,16 @@ async fn a_flood_of_requests_is_refused_at_once_and_the_rest_are_decided() {
 #[tokio::test(start_paused = true)]
 async fn after_must_name_the_last_saved_id() {
     let mut cluster = Cluster::start(1).await;
-    let _ = cluster.save(5, &[]).await;
+    let _ = cluster.save(BatchId(5), &[]).await;
     let submit =
         |after| cluster.submitter.submit(Batch { id: 9, after: Some(after), rows: changes(&[]) });
     for after in [0, 6] {
-        assert_eq!(submit(after).await, Outcome::Rejected(Reason::NotAfter { after, last_id: 5 }));
+        assert_eq!(
+            submit(after).await,
+            Outcome::Rejected(Reason::NotAfter { after: after, last_id: 5 })
+        );
     }
-    assert_eq!(submit(5).await, cluster.book(9, &[]));
+    assert_eq!(submit(5).await, cluster.book(BatchId(9), &[]));
 }
 
 #[tokio::test(start_paused = true)]
@@ -212,10 +230,10 @@ async fn rows_and_assets_have_limits() {
     let cluster = Cluster::start(1).await;
     let too_many = changes(&vec![(1, "BTC", 1); MAX_ROWS as usize + 1]);
     assert_eq!(
-        cluster.submit(1, too_many.clone()).await,
+        cluster.submit(BatchId(1), too_many.clone()).await,
         Outcome::Rejected(Reason::TooManyRows { limit: MAX_ROWS })
     );
-    let refused = cluster.deliver(&cluster.request(1, too_many).await).await.unwrap_err();
+    let refused = cluster.deliver(&cluster.request(BatchId(1), too_many).await).await.unwrap_err();
     assert_eq!(refused.status(), Some(StatusCode::PAYLOAD_TOO_LARGE));
 
     let limit = AssetList::MAX_ASSETS as u32;
@@ -223,24 +241,30 @@ async fn rows_and_assets_have_limits() {
         wide_rows(Kind::Changes, (0..count).map(|n| (1, asset(&format!("X{n:05}")), Sign::Plus, 1)))
     };
     assert_eq!(
-        cluster.submit(1, assets(limit)).await,
+        cluster.submit(BatchId(1), assets(limit)).await,
         Outcome::Rejected(Reason::TooManyAssets { row: limit - 1, limit })
     );
-    assert!(matches!(cluster.submit(1, assets(limit - 1)).await, Outcome::Saved { batch: 1, .. }));
+    assert!(matches!(
+        cluster.submit(BatchId(1), assets(limit - 1)).await,
+        Outcome::Saved { batch: 1, .. }
+    ));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_request_damaged_on_its_way_decides_nothing() {
     let mut cluster = Cluster::start(3).await;
     let lines = [(1, "BTC", 5)];
-    let mut request = cluster.request(1, changes(&lines)).await;
+    let mut request = cluster.request(BatchId(1), changes(&lines)).await;
     let mut bytes = request.rows.encoded().to_vec();
     *bytes.last_mut().unwrap() ^= 1;
     request.rows = Rows::decode(bytes.into()).unwrap();
     assert_eq!(cluster.deliver(&request).await.unwrap(), Answer::Retry);
     request.rows = changes(&lines);
-    assert!(matches!(cluster.deliver(&request).await.unwrap(), Answer::Saved { batch: 1, .. }));
-    let _ = cluster.book(1, &lines);
+    assert!(matches!(
+        cluster.deliver(&request).await.unwrap(),
+        Answer::Saved { batch: BatchNumber(1), .. }
+    ));
+    let _ = cluster.book(BatchId(1), &lines);
     cluster.expect_all_level().await;
 }
 
@@ -307,7 +331,10 @@ async fn status_shows_every_stage_and_seal_the_newest_batch() {
     let mut cluster = Cluster::start(3).await;
     cluster.trade(2).await;
     let newest = &cluster.status(cluster.leader().await).await.unwrap().timings[0];
-    assert_eq!((newest.batch, newest.stages_us.len()), (2, Stage::Published as usize + 1));
+    assert_eq!(
+        (newest.batch, newest.stages_us.len()),
+        (BatchNumber(2), Stage::Published as usize + 1)
+    );
     for node in cluster.nodes() {
         assert_eq!(
             cluster.peer(node).get("/v1/seal").bytes(8).await.unwrap()[..],
@@ -336,14 +363,14 @@ async fn a_root_does_not_wait_for_the_batches_behind_it() {
 #[tokio::test(start_paused = true)]
 async fn status_shows_a_rejection_until_the_next_batch_but_not_to_auditors() {
     let mut cluster = Cluster::start(1).await;
-    let _ = cluster.submit(1, changes(&[(6, "NONE", -1)])).await;
+    let _ = cluster.submit(BatchId(1), changes(&[(6, "NONE", -1)])).await;
     let own = cluster.status(0).await.unwrap();
     assert!(own.node.rejected.unwrap().starts_with("id 1 was rejected: overdraft"));
     let ledger = cluster.transport("auditor").peer("ledger-0");
     let shown: Status = ledger.get("/v1/status").json().await.unwrap();
     assert_eq!((shown.node.rejected, shown.sent_bytes), (None, 0));
 
-    let _ = cluster.save(2, &[(6, "BTC", 1)]).await;
+    let _ = cluster.save(BatchId(2), &[(6, "BTC", 1)]).await;
     assert_eq!(cluster.status(0).await.unwrap().node.rejected, None);
 }
 
@@ -352,34 +379,34 @@ async fn status_shows_a_rejection_until_the_next_batch_but_not_to_auditors() {
 async fn an_id_that_would_leave_too_few_to_follow_is_rejected_for_good() {
     let mut cluster = Cluster::start(3).await;
     let (deposit, highest_id) = (&[(1, "BTC", 5)], (1 << 63) - 1);
-    let too_high = Outcome::Rejected(Reason::IdTooHigh { highest_id });
-    let late_copy = cluster.request(highest_id + 1, changes(deposit)).await;
+    let too_high = Outcome::Rejected(Reason::IdTooHigh { highest_id: highest_id });
+    let late_copy = cluster.request(BatchId(highest_id + 1), changes(deposit)).await;
     for id in [u64::MAX, u64::MAX - 1, highest_id + 1] {
-        assert_eq!(cluster.submit(id, changes(deposit)).await, too_high);
-        assert_eq!(cluster.submitter.outcome(id).await, too_high);
+        assert_eq!(cluster.submit(BatchId(id), changes(deposit)).await, too_high);
+        assert_eq!(cluster.submitter.outcome(BatchId(id)).await, too_high);
     }
     let leader = cluster.peer(cluster.leader().await);
-    let whole = cluster.request(u64::MAX - 2, changes(deposit)).await;
+    let whole = cluster.request(BatchId(u64::MAX - 2), changes(deposit)).await;
     let answer = cluster.deliver(&whole).await.unwrap();
     assert!(matches!(answer, Answer::Rejected { reason } if Outcome::Rejected(reason) == too_high));
     let (path, file) =
         (format!("/v1/batches/{}?after=any", u64::MAX - 3), "account,asset,change\n1,BTC,5\n");
     let refused = leader.request(Method::PUT, &path, file).json::<Answer>().await.unwrap_err();
     assert_eq!(refused.status(), Some(StatusCode::UNPROCESSABLE_ENTITY));
-    assert_eq!(cluster.submitter.outcome(u64::MAX - 3).await, too_high);
+    assert_eq!(cluster.submitter.outcome(BatchId(u64::MAX - 3)).await, too_high);
     // No later batch gets past such an id, so the status page would show it for ever.
     assert_eq!(leader.get("/v1/status").json::<Status>().await.unwrap().node.rejected, None);
 
     // A time in nanoseconds. The limit has now moved past the late copy, but its fence stands.
-    let _ = cluster.save(1_800_000_000_000_000_000, deposit).await;
+    let _ = cluster.save(BatchId(1_800_000_000_000_000_000), deposit).await;
     assert!(matches!(cluster.deliver(&late_copy).await, Ok(Answer::Rejected { .. })));
 
     // The highest id that is allowed is no dead end either.
-    let highest_id = cluster.id.midpoint(u64::MAX);
-    let outcome = cluster.submit(highest_id + 1, changes(deposit)).await;
+    let highest_id = cluster.id.0.midpoint(u64::MAX);
+    let outcome = cluster.submit(BatchId(highest_id + 1), changes(deposit)).await;
     assert_eq!(outcome, Outcome::Rejected(Reason::IdTooHigh { highest_id }));
     for id in [highest_id, highest_id + 2, highest_id + (1 << 60)] {
-        let _ = cluster.save(id, deposit).await;
+        let _ = cluster.save(BatchId(id), deposit).await;
     }
     cluster.expect_all_level().await;
 }

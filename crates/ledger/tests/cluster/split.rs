@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rootbook_client::submit::{Kind, Outcome, Reason};
 use rootbook_io::DiskImage;
+use rootbook_protocol::{BatchId, BatchNumber};
 use rootbook_rpc::{NodeStatus, State, StatusCode};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
@@ -142,12 +143,12 @@ async fn the_lowest_bad_row_counts_whichever_worker_has_it_and_no_slice_keeps_it
     for (first, second) in [(0, 3), (3, 0), (2, 1)] {
         let mut lines = Vec::from_iter(accounts.map(|account| (account, "NEW", 5)));
         lines.extend([first, second].map(|slice| (accounts[slice], "BTC", -101)));
-        let refused = cluster.submit(cluster.id + 1, changes(&lines)).await;
+        let refused = cluster.submit(BatchId(cluster.id.0 + 1), changes(&lines)).await;
         assert_eq!(refused, Outcome::Rejected(Reason::Overdraft { row: 4 }));
         cluster.trade(1).await;
     }
     let twice = [3, 0, 0, 3].map(|slice| (accounts[slice], "BTC", 1));
-    let refused = cluster.submit(cluster.id + 1, rows(Kind::Balances, &twice)).await;
+    let refused = cluster.submit(BatchId(cluster.id.0 + 1), rows(Kind::Balances, &twice)).await;
     assert_eq!(refused, Outcome::Rejected(Reason::Duplicate { row: 2, first_row: 1 }));
     expect_results_from(&mut cluster, 0).await;
 }
@@ -206,9 +207,9 @@ async fn a_head_with_an_old_or_empty_disk_catches_up_with_workers_that_are_ahead
 async fn a_wiped_worker_takes_pieces_from_other_workers_and_not_their_heads() {
     let mut cluster = start(&[2, 2, 2]).await;
     let many = (10_000..30_000).map(|account| (account, "BTC", 1));
-    let many = Vec::from_iter(many.chain(traffic(2)));
+    let many = Vec::from_iter(many.chain(traffic(BatchId(2))));
     cluster.kill_worker(0, 0);
-    let _ = cluster.save(2, &many).await;
+    let _ = cluster.save(BatchId(2), &many).await;
     cluster.trade(60).await;
     sleep(MOMENT).await;
     put_back(&mut cluster, 0, 0, DiskImage::default());
@@ -331,8 +332,8 @@ async fn a_worker_that_computes_wrongly_halts_its_node_until_that_is_restarted()
     sleep(MOMENT).await;
     let leader = cluster.leader().await;
     let neighbours = damage(&cluster, leader);
-    let _ = cluster.save(2, &neighbours).await;
-    expect_halted(&cluster, leader, 1).await;
+    let _ = cluster.save(BatchId(2), &neighbours).await;
+    expect_halted(&cluster, leader, BatchNumber(1)).await;
 
     let detail = cluster.status(leader).await.unwrap().node.detail.unwrap();
     assert!(detail.ends_with("Restart its workers too"), "{detail}");
@@ -340,7 +341,7 @@ async fn a_worker_that_computes_wrongly_halts_its_node_until_that_is_restarted()
     cluster.boot(leader);
     cluster.expect_all_level().await;
     cluster.cut_off(cluster.others(leader)[0]);
-    let _ = cluster.save(3, &neighbours).await;
+    let _ = cluster.save(BatchId(3), &neighbours).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -393,12 +394,12 @@ async fn a_worker_gets_level_under_a_load_that_never_pauses() {
 async fn a_worker_that_holds_another_history_halts_and_a_restart_mends_it() {
     let mut other = start(&[1]).await;
     let lines: &[Line] = &[(1, "BTC", 1)];
-    let _ = other.save(2, lines).await;
+    let _ = other.save(BatchId(2), lines).await;
     let mut cluster = Cluster::found_split(&[1]);
     cluster.start_all().await;
-    let _ = cluster.save(1, &traffic(1)).await;
+    let _ = cluster.save(BatchId(1), &traffic(BatchId(1))).await;
     sleep(MOMENT).await;
-    let _ = cluster.save(2, &traffic(2)).await;
+    let _ = cluster.save(BatchId(2), &traffic(BatchId(2))).await;
     sleep(MOMENT).await;
 
     // As after a restore that went back: the head has another batch 2 than its worker has published.

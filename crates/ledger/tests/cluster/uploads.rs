@@ -50,7 +50,7 @@ async fn save_slowly(cluster: &mut Cluster, id: BatchId, lines: &[Line]) {
     let (answer, early) = tokio::join!(trickle(cluster, &request, Some), rows_logged_early);
     let Ok(Answer::Saved { batch, root, .. }) = answer else { panic!("batch {id} is not saved") };
     assert_eq!(early, Some(lines.len() as u32 / 512 * 512));
-    assert_eq!(Outcome::Saved { batch, root }, cluster.book(id, lines));
+    assert_eq!(Outcome::Saved { batch: batch.0, root }, cluster.book(id, lines));
     cluster.expect_all_level().await;
 }
 
@@ -59,26 +59,29 @@ async fn the_chunks_that_have_arrived_are_logged_ahead_of_the_rest() {
     let mut cluster = Cluster::start(3).await;
     cluster.expect_all_level().await;
     // The first lists a new asset, which the second must then know.
-    save_slowly(&mut cluster, 1, &deposits("ETH", 2)).await;
-    save_slowly(&mut cluster, 2, &deposits("ETH", 3)).await;
+    save_slowly(&mut cluster, BatchId(1), &deposits("ETH", 2)).await;
+    save_slowly(&mut cluster, BatchId(2), &deposits("ETH", 3)).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_upload_that_is_cut_short_or_garbled_leaves_no_trace() {
     let mut cluster = Cluster::start(3).await;
     cluster.expect_all_level().await;
-    let request = cluster.request(1, changes(&deposits("BTC", 2))).await;
+    let request = cluster.request(BatchId(1), changes(&deposits("BTC", 2))).await;
     assert_eq!(trickle(&cluster, &request, |byte| Some(!byte)).await.unwrap(), Answer::Retry);
     assert!(trickle(&cluster, &request, |_| None).await.is_err());
-    let _ = cluster.save(1, &deposits("BTC", 3)).await;
+    let _ = cluster.save(BatchId(1), &deposits("BTC", 3)).await;
     cluster.expect_all_level().await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_submit_that_guessed_its_ticket_meets_no_older_fence() {
     let mut cluster = Cluster::start(3).await;
-    let _ = cluster.save(1, &deposits("BTC", 2)).await;
-    assert_eq!(cluster.other_submitter().outcome(2).await, Outcome::Rejected(Reason::Fenced));
-    let _ = cluster.save(2, &deposits("BTC", 3)).await;
+    let _ = cluster.save(BatchId(1), &deposits("BTC", 2)).await;
+    assert_eq!(
+        cluster.other_submitter().outcome(BatchId(2)).await,
+        Outcome::Rejected(Reason::Fenced)
+    );
+    let _ = cluster.save(BatchId(2), &deposits("BTC", 3)).await;
     cluster.expect_all_level().await;
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rootbook_client::submit::Outcome;
-use rootbook_protocol::BatchNumber;
+use rootbook_protocol::{BatchId, BatchNumber};
 use rootbook_rpc::State;
 use tokio::time::sleep;
 
@@ -31,10 +31,10 @@ async fn a_flipped_bit_in_the_leaders_tree_is_never_published() {
     cluster.trade(1).await;
     let leader = cluster.leader().await;
     let neighbours = damage(&cluster, leader);
-    let _ = cluster.save(2, &neighbours).await;
-    expect_halted(&cluster, leader, 1).await;
+    let _ = cluster.save(BatchId(2), &neighbours).await;
+    expect_halted(&cluster, leader, BatchNumber(1)).await;
 
-    let _ = cluster.save(3, &neighbours).await;
+    let _ = cluster.save(BatchId(3), &neighbours).await;
     cluster.kill(leader);
     cluster.boot(leader);
     cluster.expect_all_level().await;
@@ -50,7 +50,7 @@ async fn the_scrub_repairs_a_flipped_bit_before_a_batch_meets_it() {
     cluster.trade(1).await;
     let neighbours = damage(&cluster, cluster.leader().await);
     sleep(Duration::from_secs(2)).await;
-    let _ = cluster.save(2, &neighbours).await;
+    let _ = cluster.save(BatchId(2), &neighbours).await;
     cluster.expect_all_level().await;
 }
 
@@ -62,7 +62,7 @@ async fn a_follower_that_disagrees_halts_and_the_rest_carry_on() {
     cluster.trade(1).await;
     cluster.boot(2);
     cluster.trade(3).await;
-    expect_halted(&cluster, 2, 0).await;
+    expect_halted(&cluster, 2, BatchNumber(0)).await;
     cluster.expect_level(0).await;
 }
 
@@ -75,9 +75,9 @@ async fn two_nodes_that_differ_publish_nothing_until_a_third_decides() {
     cluster.cut_off(2);
     // The wrong node looks at another path, and sees an overdraft.
     let lines = [(1, "BTC", -1)];
-    assert!(matches!(cluster.submit(1, changes(&lines)).await, Outcome::Unknown { .. }));
-    assert_eq!(cluster.status(1).await.unwrap().node.batch, Some(0));
+    assert!(matches!(cluster.submit(BatchId(1), changes(&lines)).await, Outcome::Unknown { .. }));
+    assert_eq!(cluster.status(1).await.unwrap().node.batch, Some(BatchNumber(0)));
     cluster.wires.heal();
-    let _ = cluster.save(1, &lines).await;
-    expect_halted(&cluster, 0, 0).await;
+    let _ = cluster.save(BatchId(1), &lines).await;
+    expect_halted(&cluster, 0, BatchNumber(0)).await;
 }

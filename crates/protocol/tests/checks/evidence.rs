@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 
 use rootbook_protocol::*;
+use rootbook_protocol::{BatchId, BatchNumber};
 
 use crate::ledger::{ID, Ledger, key, walk};
 use crate::proofs::{cluster, subset};
@@ -33,7 +34,7 @@ fn dispute(
         witness: witness(&before.leaves(), &changes),
         books: (form == Form::Open).then(|| OpenBooks {
             assets: after.assets.clone(),
-            blinder: before.secret.blinder(&ID, 0, 0),
+            blinder: before.secret.blinder(&ID, BatchNumber(0), 0),
             totals: before.totals(0),
             replaced: changes
                 .iter()
@@ -62,12 +63,13 @@ fn a_witness_replays_every_change_between_small_trees() {
                 [subset(&paths, from & !to, 0), subset(&paths, to & !from, 1)].concat();
             changes.sort();
             let (old, new) = (subset(&paths, from, 1), subset(&paths, to, 1));
-            let delta = encode_slice(1, 0, Blinder::ZERO, changes.iter().copied());
+            let delta = encode_slice(BatchNumber(1), 0, Blinder::ZERO, changes.iter().copied());
             ledger.head.table[0].subtree = Subtree::of(&old, 0);
             let (before, mut after) = (ledger.head.clone(), ledger.head.clone());
             let header = *before.header();
             let (previous, pre_root) = (header.hash(), header.post_root);
-            after.signed.header = Header { batch: 1, id: 1, previous, pre_root, ..header };
+            after.signed.header =
+                Header { batch: BatchNumber(1), id: BatchId(1), previous, pre_root, ..header };
             after.table[0].blind = Digest::of(&delta);
             after.table[0].subtree = Subtree::of(&new, 0);
             let witness = witness(&old, &changes);
@@ -134,19 +136,19 @@ fn faults_in_the_chain_are_named() {
     let link =
         |forge| verdict(Evidence::BrokenLink([genesis.head.signed, next(forge).signed].into()));
     assert_eq!(link(|_| {}), Err(Unfounded::NoFault));
-    assert_eq!(link(|header| header.batch = 2), Err(Unfounded::Unrelated));
+    assert_eq!(link(|header| header.batch = BatchNumber(2)), Err(Unfounded::Unrelated));
     assert_eq!(
         link(|header| header.previous.0[0] ^= 1),
         Ok(Fault::BrokenLink(LinkError::Previous))
     );
     assert_eq!(link(|header| header.pre_root.0[0] ^= 1), Ok(Fault::BrokenLink(LinkError::PreRoot)));
-    assert_eq!(link(|header| header.id = 0), Ok(Fault::BrokenLink(LinkError::Id)));
+    assert_eq!(link(|header| header.id = BatchId(0)), Ok(Fault::BrokenLink(LinkError::Id)));
     assert_eq!(link(|header| header.time_ms = 0), Ok(Fault::BrokenLink(LinkError::Time)));
     assert_eq!(link(|header| header.assets.0[0] ^= 1), Ok(Fault::BrokenLink(LinkError::Assets)));
 
     let fork = |forge| verdict(Evidence::Fork([next(|_| {}).signed, next(forge).signed].into()));
     assert_eq!(
-        (fork(|_| {}), fork(|header| header.id = 9)),
+        (fork(|_| {}), fork(|header| header.id = BatchId(9))),
         (Err(Unfounded::NoFault), Ok(Fault::Fork))
     );
     let table = |forge| verdict(Evidence::Incoherent(next(forge).into()));

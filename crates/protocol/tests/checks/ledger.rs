@@ -4,6 +4,7 @@ use std::ops::{Deref, DerefMut};
 
 pub use rootbook_model::{LEDGER as ID, key, walk};
 use rootbook_model::{Model, Stamp, Write};
+use rootbook_protocol::BatchNumber;
 use rootbook_protocol::*;
 
 pub fn asset(name: &str) -> Asset {
@@ -74,7 +75,13 @@ impl Ledger {
     }
 
     pub fn cosign(&self, auditor: u8, form: Form, slices: &str) -> Cosignature {
-        Cosignature::new(self.head.header(), form, slices.parse().unwrap(), 0, &key(auditor))
+        Cosignature::new(
+            self.head.header(),
+            form,
+            slices.parse().unwrap(),
+            BatchNumber(0),
+            &key(auditor),
+        )
     }
 
     pub fn credential(&self, account: &str) -> Credential {

@@ -1,3 +1,4 @@
+use rootbook_protocol::BatchNumber;
 use rootbook_protocol::*;
 
 use crate::ledger::{Ledger, asset, key};
@@ -104,14 +105,17 @@ fn the_chain_carries_a_change_of_key() {
     ledger.commit(&[]);
 
     let mut receipt = ledger.receipt_with(&old_credential, "ETH");
-    assert_eq!(receipt.verify(&old_trust), Err(TrustError::Unsigned { batch: 2 }.into()));
+    assert_eq!(
+        receipt.verify(&old_trust),
+        Err(TrustError::Unsigned { batch: BatchNumber(2) }.into())
+    );
     receipt.handovers.push(handover);
     assert_eq!(receipt.verify(&old_trust).unwrap().asset, asset("ETH"));
 
     let mut new_trust = old_trust;
-    new_trust.ledger_keys[0].last_batch = Some(1);
+    new_trust.ledger_keys[0].last_batch = Some(BatchNumber(1));
     assert!(receipt.verify(&new_trust).is_ok() && old_receipt.verify(&new_trust).is_ok());
-    let by_retired_key = Header { batch: 2, ..handover.header }.sign(&key(0x22));
+    let by_retired_key = Header { batch: BatchNumber(2), ..handover.header }.sign(&key(0x22));
     assert!(new_trust.keyring().check(&by_retired_key).is_err());
 }
 

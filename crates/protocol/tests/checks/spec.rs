@@ -1,5 +1,6 @@
 //! Every value in the spec's worked example is what this crate computes.
 
+use rootbook_protocol::BatchNumber;
 use rootbook_protocol::*;
 
 use crate::ledger::{ID, Ledger, asset, key};
@@ -21,7 +22,7 @@ fn worked_example() -> Vec<(&'static str, String)> {
         ("ledger key", key(ledger.signer).public().to_hex()),
         ("asset list", hex::encode(ledger.assets.encode())),
         ("totals 0/0", hex::encode(ledger.totals(0).encode())),
-        ("blinder 0/0", ledger.secret.blinder(&ID, 0, 0).to_hex()),
+        ("blinder 0/0", ledger.secret.blinder(&ID, BatchNumber(0), 0).to_hex()),
         ("published 0", hex::encode(ledger.head.encode())),
         ("header hash 0", ledger.head.header().hash().to_hex()),
         ("cosignature", ledger.cosign(1, Form::Open, "0-1").to_string()),

@@ -40,20 +40,21 @@ fn cases() -> Vec<Case> {
     use TotalsError::*;
     let genesis = Ledger::example(1);
     let (trust, header) = (genesis.trust(), *genesis.head.header());
-    let plain = opened(&genesis, vec![], attested(&genesis, 0));
+    let plain = opened(&genesis, vec![], attested(&genesis, BatchNumber(0)));
     let owed = json!([{ "asset": "BTC", "total": "2.5" }, { "asset": "USDT", "total": "1250.75" }]);
 
     let mut later = genesis.clone();
     let most = "340282366920938463463.374607431768211455";
     commit(&mut later, &[("1", "ADA", most), ("2", "ADA", most), ("1001", "USDT", "0")]);
-    let (wide, middle) = (opened(&later, vec![], attested(&later, 0)), *later.head.header());
+    let (wide, middle) =
+        (opened(&later, vec![], attested(&later, BatchNumber(0))), *later.head.header());
     let wide_owed = json!([
         { "asset": "ADA", "total": "680564733841876926926.74921486353642291" },
         { "asset": "BTC", "total": "2.5" },
     ]);
     commit(&mut later, &[("1002", "BTC", "3")]);
-    let linked = opened(&genesis, vec![header, middle], attested(&later, 0));
-    let newcomers = opened(&genesis, vec![header, middle], attested(&later, 1));
+    let linked = opened(&genesis, vec![header, middle], attested(&later, BatchNumber(0)));
+    let newcomers = opened(&genesis, vec![header, middle], attested(&later, BatchNumber(1)));
 
     let endorse = |number| Endorsement::new(&header, &plain.totals, &key(number));
     let endorsed =
@@ -84,7 +85,7 @@ fn cases() -> Vec<Case> {
         ("linked to a later header", linked.clone(), Ok(owed.clone())),
         ("endorsed", endorsed.clone(), Ok(owed.clone())),
         ("another version", changed(&plain, &|it| it.version = 2), Err(Version(2))),
-        ("another batch", changed(&plain, &|it| it.batch = 1), Err(OtherHeader)),
+        ("another batch", changed(&plain, &|it| it.batch = BatchNumber(1)), Err(OtherHeader)),
         ("an understated sum", changed(&plain, &understate), Err(BadSum)),
         ("an asset left out", changed(&plain, &|it| it.totals.truncate(1)), Err(BadSum)),
         ("assets out of order", changed(&plain, &|it| it.totals.reverse()), Err(Disordered)),
@@ -148,7 +149,7 @@ fn cases() -> Vec<Case> {
 
     // The header and its cosignatures are public, so the thief of one key once needed nothing more.
     let mut revoked = trust.clone();
-    revoked.auditors[0].last_batch = Some(9);
+    revoked.auditors[0].last_batch = Some(BatchNumber(9));
     let by_thief = changed(&endorsed, &|it| {
         understate(it);
         it.endorsements = vec![Endorsement::new(&header, &it.totals, &key(1))];

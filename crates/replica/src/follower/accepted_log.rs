@@ -80,7 +80,7 @@ impl Accepted {
             signed: SignedHeader::read(&mut reader)?,
             form: if reader.flag()? { Form::Open } else { Form::Blind },
             slices: SliceRange::new(reader.u8()?, reader.u8()?)?,
-            since: reader.u64()?,
+            since: BatchNumber(reader.u64()?),
         };
         let checksum = sha256(&[&slot[..slot.len() - reader.rest().len()]]);
         let is_whole = preamble == PREAMBLE && reader.array()? == checksum;
@@ -95,8 +95,11 @@ impl Accepted {
     }
 
     fn milestone_offset(&self) -> Option<usize> {
-        let place = (self.batch() / MILESTONE_BATCHES % MILESTONES) as usize;
-        self.batch().is_multiple_of(MILESTONE_BATCHES).then_some(RECENT_BYTES + place * SLOT_BYTES)
+        let place = (self.batch().0 / MILESTONE_BATCHES % MILESTONES) as usize;
+        self.batch()
+            .0
+            .is_multiple_of(MILESTONE_BATCHES)
+            .then_some(RECENT_BYTES + place * SLOT_BYTES)
     }
 }
 
@@ -196,7 +199,7 @@ impl AcceptedLog {
     /// A crash may keep a group's later entries and lose an earlier one. None of them was cosigned,
     /// so replay resumes at the hole and leaves no batch without its cosignature.
     fn drop_torn_group(&mut self) {
-        let newest = self.last().map_or(0, |last| last.batch());
+        let newest = self.last().map_or(BatchNumber::GENESIS, |last| last.batch());
         let is_hole = |(before, after): (&Accepted, &Accepted)| {
             let claims_no_gap = after.since <= before.batch();
             let is_recent = newest - before.batch() <= MAX_GROUP as u64;

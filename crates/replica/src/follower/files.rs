@@ -89,7 +89,8 @@ impl Files {
     pub async fn open(disk: RetryingDisk) -> Self {
         let log = disk.retry(|disk| AcceptedLog::open(disk.clone())).await;
         let marker = disk.retry(|disk| disk.read(UNJUDGED_FILE)).await;
-        let unjudged = marker.and_then(|bytes| bytes.try_into().ok()).map(u64::from_be_bytes);
+        let unjudged =
+            marker.and_then(|bytes| bytes.try_into().ok()).map(BatchNumber::from_be_bytes);
         Self { disk, log: Arc::new(Mutex::new(log)), unjudged }
     }
 

@@ -289,7 +289,7 @@ impl<R: Kept> Follower<R> {
         on_accepted: &mut (impl FnMut(Accepted) + Send),
     ) -> Result<Accepted, RestoreError> {
         let before = files.last();
-        let batch = before.map_or(0, |before| before.batch());
+        let batch = before.map_or(BatchNumber::GENESIS, |before| before.batch());
         let goal = Goal {
             batch,
             merge_until: if self.is_auditing { batch } else { BatchNumber::MAX },
@@ -314,7 +314,11 @@ impl<R: Kept> Follower<R> {
             None => {
                 if let Some(before) = before {
                     let (from, to) = (before.batch() + 1, landed.batch());
-                    tracing::warn!(from, to, "these batches can no longer be replayed");
+                    tracing::warn!(
+                        from = from.0,
+                        to = to.0,
+                        "these batches can no longer be replayed"
+                    );
                 }
                 files.accept(vec![landed]).await;
             }
@@ -324,7 +328,7 @@ impl<R: Kept> Follower<R> {
         if resumed.is_none() {
             self.announce(landed, on_accepted);
         }
-        tracing::info!(batch = landed.batch(), since = landed.since, "restored");
+        tracing::info!(batch = landed.batch().0, since = landed.since.0, "restored");
         Ok(landed)
     }
 

@@ -33,7 +33,7 @@ impl ShortSlices {
         let earlier = self.failed_at.replace(batch);
         if earlier.is_some_and(|earlier| batch < earlier + BATCHES_BETWEEN_FAILURES) {
             tracing::warn!(
-                batch,
+                batch = batch.0,
                 "short slices keep failing, so it asks for none until it restarts"
             );
             self.are_wanted = false;

@@ -36,7 +36,7 @@ impl Replica {
         at_least: BatchNumber,
         patience: Duration,
     ) -> Result<Pinned, Stuck> {
-        let goal = Goal { merge_until: 0, ..Goal::at_least(at_least) };
+        let goal = Goal { merge_until: BatchNumber::GENESIS, ..Goal::at_least(at_least) };
         let sources = Sources::new(feed, Some(archive), rootbook_protocol::Form::Open)
             .with_patience(patience);
         let mut restore = Restore {
@@ -46,7 +46,7 @@ impl Replica {
             tell: &drop,
             without_segment: Default::default(),
             is_outdated: false,
-            failed_merge: 0,
+            failed_merge: BatchNumber::GENESIS,
         };
         let mut retry = Retry::every(restore.replica.settings.retry()).within(patience);
         let mut reached = 0;
@@ -57,7 +57,7 @@ impl Replica {
                 Err(AttemptError::Outdated) => return Err(Stuck::Outdated),
                 Err(AttemptError::Transient(cause)) => cause,
             };
-            let now: u64 = restore.replica.slices.values().map(|slice| slice.batch() + 1).sum();
+            let now: u64 = restore.replica.slices.values().map(|slice| slice.batch().0 + 1).sum();
             if now > reached {
                 (reached, retry) = (now, retry.within(patience));
             }

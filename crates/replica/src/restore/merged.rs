@@ -95,7 +95,7 @@ impl MergedDeltas {
         if is_as_signed {
             slice.publish(&landing)
         } else {
-            slice.discard_after(0)
+            slice.discard_after(BatchNumber::GENESIS)
         }
         require(is_as_signed)
     }

@@ -95,7 +95,7 @@ impl<R: Kept> Replica<R> {
         goal: &Goal,
         tell: &(dyn Fn(String) + Sync),
     ) -> Result<BTreeSet<usize>, RestoreError> {
-        self.discard_after(0);
+        self.discard_after(BatchNumber::GENESIS);
         let damaged = self.reader.damaged_slices();
         self.slices.retain(|slice, _| !damaged.contains(slice));
         let (without_segment, is_outdated) = (BTreeSet::new(), goal.is_outdated);
@@ -106,7 +106,7 @@ impl<R: Kept> Replica<R> {
             tell,
             without_segment,
             is_outdated,
-            failed_merge: 0,
+            failed_merge: BatchNumber::GENESIS,
         }
         .run()
         .await?;
@@ -263,7 +263,7 @@ impl<R: Kept> Restore<'_, R> {
         self.check_known_headers(signed).map_err(contradiction)?;
         self.sources.archive(oldest).await?;
         let mut deltas = self.sources.after(signed, range);
-        for number in oldest + 1..=end {
+        for number in BatchNumber::each(oldest + 1..=end) {
             (self.tell)(format!("reading batch {number} of {end}"));
             let batch = deltas.next().await?;
             let info = self.admit(&batch).map_err(contradiction)?;
@@ -282,7 +282,7 @@ impl<R: Kept> Restore<'_, R> {
         range: SliceRange,
         mut wanted: BTreeMap<usize, BatchNumber>,
     ) -> Result<(), AttemptError> {
-        wanted.extend(self.missing(range).into_iter().map(|slice| (slice, 0)));
+        wanted.extend(self.missing(range).into_iter().map(|slice| (slice, BatchNumber::GENESIS)));
         let (attempt, at_once) =
             (self.replica.failed_fetches, self.replica.settings.pieces_at_once.max(1));
         let fetches =
@@ -312,7 +312,7 @@ impl<R: Kept> Restore<'_, R> {
     }
 
     fn target(&self) -> BatchNumber {
-        self.replica.slices.values().map(Slice::batch).fold(self.goal.batch, u64::max)
+        self.replica.slices.values().map(Slice::batch).fold(self.goal.batch, BatchNumber::max)
     }
 
     async fn replay(&mut self) -> Result<(), AttemptError> {
@@ -330,7 +330,7 @@ impl<R: Kept> Restore<'_, R> {
         let Some(range) = span(behind.map(Slice::number)) else { return Ok(()) };
         let mut deltas = self.sources.after(oldest.signed(), range);
         let mut stride = Stride::default();
-        for number in oldest.batch() + 1..=target {
+        for number in BatchNumber::each(oldest.batch() + 1..=target) {
             (self.tell)(format!("replaying batch {number} of {target}"));
             let batch = match deltas.next().await {
                 Ok(batch) => batch,
@@ -358,7 +358,11 @@ impl<R: Kept> Restore<'_, R> {
     /// Where merging ends: at the first batch up to `target` that anyone may yet ask for, or
     /// sooner.
     fn merge_until(&self, target: BatchNumber) -> BatchNumber {
-        let seen = self.sources.feed.newest_seen().map_or(0, |signed| signed.header.batch);
+        let seen = self
+            .sources
+            .feed
+            .newest_seen()
+            .map_or(BatchNumber::GENESIS, |signed| signed.header.batch);
         let older = self.replica.settings.retained_versions() as u64 - 1;
         target.max(seen).saturating_sub(older).min(target).min(self.goal.merge_until)
     }

@@ -104,7 +104,7 @@ mod tests {
             encode_write(entries + row, records.get(row as usize).map(|it| it.amount), &mut late);
         }
 
-        let place @ (batch, slice, blinder) = (7, 3, Blinder([9; 32]));
+        let place @ (batch, slice, blinder) = (BatchNumber(7), 3, Blinder([9; 32]));
         let open = encode_slice(batch, slice, blinder, records.into_iter());
         let summary = SliceSummary { open: Digest::of(&open), ..Default::default() };
         let delta = |late: &[u8]| keys.delta(place, [&early[..], late].into_iter(), &summary);

@@ -58,7 +58,7 @@ mod tests {
             let _batches = tokio_util::task::AbortOnDropHandle::new(tokio::spawn(async move {
                 for batch in 0..20 {
                     sleep_until(first + millis(500 * batch)).await;
-                    publish.send_replace(Some(batch));
+                    publish.send_replace(Some(BatchNumber(batch)));
                 }
                 std::future::pending::<()>().await;
             }));
@@ -85,7 +85,7 @@ mod tests {
         let batches = async {
             for &end in &ends {
                 sleep_until(start + Duration::from_millis(end)).await;
-                publish.send_replace(Some(end));
+                publish.send_replace(Some(BatchNumber(end)));
             }
         };
         let mut steps = Vec::new();

@@ -7,7 +7,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rootbook_io::Inline;
 use rootbook_model::{Draft, Model, Write};
-use rootbook_protocol::{Amount, Asset, Digest, Form, Path, Slicing, Total};
+use rootbook_protocol::{Amount, Asset, BatchNumber, Digest, Form, Path, Slicing, Total};
 use rootbook_replica::{Replica, RowsDigest, StageError, Staged, Tagger};
 use rootbook_submit::{Kind, Malformed, Reason, Row, Sign};
 
@@ -140,8 +140,8 @@ async fn every_cut_gives_the_models_batch_or_its_refusal() {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed as u64);
         let chain = Chain::new(slice_bits, seed % 2 * 100);
-        let mut model = chain.model(&chain.at(0).assets);
-        let mut node = Node::start(&lone_world(&chain).await, &found(&chain), 0).await;
+        let mut model = chain.model(&chain.at(BatchNumber(0)).assets);
+        let mut node = Node::start(&lone_world(&chain).await, &found(&chain), BatchNumber(0)).await;
         let (replica, mut unpublished) = (&mut node.replica, None);
         for _ in 0..16 {
             let kind = if random.random_ratio(1, 3) { Kind::Balances } else { Kind::Changes };
@@ -190,7 +190,7 @@ async fn every_cut_gives_the_models_batch_or_its_refusal() {
 
 /// A debit of one unit from every entry at genesis.
 fn debits(chain: &Chain) -> Vec<Row<'_>> {
-    let genesis = chain.at(0);
+    let genesis = chain.at(BatchNumber(0));
     let entries = genesis.entries.values().map(|entry| (&chain.accounts[&entry.tag], entry.asset));
     let asset = |index| *genesis.assets.get(index).unwrap();
     entries
@@ -201,14 +201,15 @@ fn debits(chain: &Chain) -> Vec<Row<'_>> {
 fn assert_stages_the_models_batch(replica: &mut Replica, chain: &Chain, rows: &[Row<'_>]) {
     replica.open(&SECRET, Kind::Changes);
     replica.apply(&[rows], read).unwrap();
-    let draft = commit(&mut chain.model(&chain.at(0).assets), Kind::Changes, rows).unwrap();
+    let draft =
+        commit(&mut chain.model(&chain.at(BatchNumber(0)).assets), Kind::Changes, rows).unwrap();
     assert_is(&replica.close().unwrap(), &draft);
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_first_malformed_chunk_is_the_reason_whatever_came_before_or_after() {
     let chain = Chain::new(1, 200);
-    let mut node = Node::start(&lone_world(&chain).await, &found(&chain), 0).await;
+    let mut node = Node::start(&lone_world(&chain).await, &found(&chain), BatchNumber(0)).await;
     let (replica, rows) = (&mut node.replica, debits(&chain));
     let overdraft = Row { account: "nobody", ..rows[0] };
     let fail = |row: &u32, _: &mut Tagger<'_>| Err(Malformed::Asset { row: *row });
@@ -227,7 +228,7 @@ async fn the_first_malformed_chunk_is_the_reason_whatever_came_before_or_after()
 async fn damage_met_in_a_step_is_no_verdict_and_the_batch_goes_in_after_the_repair() {
     let chain = Chain::new(1, 200);
     let world = World::new(chain.clone(), 1).await;
-    let mut node = Node::start(&world, &found(&chain), 0).await;
+    let mut node = Node::start(&world, &found(&chain), BatchNumber(0)).await;
     let rows = debits(&chain);
     node.replica.reader().flip_bit(&path(rows.last().unwrap()), 256, 300);
 

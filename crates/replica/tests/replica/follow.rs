@@ -36,9 +36,10 @@ async fn the_last_hundred_roots_are_provable_after_a_join_and_after_a_restart() 
     let mut chain = Chain::new(2, 30);
     chain.grow(110);
     let (world, disk) = (World::new(chain, 1).await, MemoryDisk::new());
-    world.feed_server().pieces = vec![11, 0, 7, 3];
+    world.feed_server().pieces =
+        vec![BatchNumber(11), BatchNumber(0), BatchNumber(7), BatchNumber(3)];
     let joined = start(&world, &disk, settings(100));
-    joined.reaches(50).await;
+    joined.reaches(BatchNumber(50)).await;
     assert!(!joined.reader.holds_full_window());
     let head = world.grow(10);
     joined.reaches(head).await;
@@ -49,10 +50,12 @@ async fn the_last_hundred_roots_are_provable_after_a_join_and_after_a_restart() 
     world.feed_server().pieces_served.clear();
     let restarted = start(&world, &disk.power_cut(3), settings(100));
     restarted.reaches(head).await;
-    assert_eq!(restarted.reader.window(), Some(21..=120));
+    assert_eq!(restarted.reader.window(), Some(BatchNumber(21)..=BatchNumber(120)));
     assert_eq!(world.feed_server().pieces_served, [0; 0]);
     let chain = world.chain();
-    (21..=120).step_by(9).for_each(|batch| prove_everything(&restarted.reader, &chain, batch));
+    (21..=120)
+        .step_by(9)
+        .for_each(|batch| prove_everything(&restarted.reader, &chain, BatchNumber(batch)));
 }
 
 #[tokio::test(start_paused = true)]
@@ -61,11 +64,11 @@ async fn the_scrub_finds_a_flipped_bit_and_the_whole_window_is_mended() {
     let follower = start(&world, &disk, Settings { scrub_records_per_s: 1000, ..settings(4) });
     follower.reaches(world.grow(9)).await;
     let chain = world.chain();
-    follower.reader.flip_bit(chain.at(9).entries.keys().next().unwrap(), 1, 5);
+    follower.reader.flip_bit(chain.at(BatchNumber(9)).entries.keys().next().unwrap(), 1, 5);
 
     until("it was found", || follower.progress.borrow().phase == Phase::Repairing).await;
     until("it was mended", || follower.progress.borrow().phase == Phase::Following).await;
-    (6..=9).for_each(|batch| prove_everything(&follower.reader, &chain, batch));
+    (6..=9).for_each(|batch| prove_everything(&follower.reader, &chain, BatchNumber(batch)));
 }
 
 #[tokio::test(start_paused = true)]
@@ -73,7 +76,7 @@ async fn a_held_batch_that_leaves_the_window_is_refused() {
     let (world, disk) = (World::new(Chain::new(2, 200), 1).await, MemoryDisk::new());
     let follower = start(&world, &disk, settings(4));
     follower.reaches(world.grow(2)).await;
-    let pinned = follower.reader.pin(1).unwrap();
+    let pinned = follower.reader.pin(BatchNumber(1)).unwrap();
     follower.reaches(world.grow(8)).await;
     assert_eq!(pinned.prove(&Path::ZERO).err(), Some(ProveError::Pruned));
 }
@@ -86,7 +89,7 @@ async fn a_range_holds_and_fetches_its_own_slices_alone() {
     assert_eq!(world.feed_server().pieces_served.iter().copied().max(), Some(2));
     let newest = follower.reader.newest().unwrap();
     assert_eq!(newest.prove(&Path::ZERO).err(), Some(ProveError::NotHeld { slice: 0 }));
-    let record = world.chain().entries(5, 2)[0];
+    let record = world.chain().entries(BatchNumber(5), 2)[0];
     assert_eq!(newest.prove(&record.tag.path()).unwrap().1, Some(record));
 
     let unfit =
@@ -101,11 +104,12 @@ async fn strides_of_any_length_land_on_the_same_window() {
     chain.grow(60);
     for stride_bytes in [0, 80_000, 320_000, u64::MAX] {
         let (world, disk) = (World::new(chain.clone(), 1).await, MemoryDisk::new());
-        world.feed_server().pieces = vec![57, 0, 17, 3];
+        world.feed_server().pieces =
+            vec![BatchNumber(57), BatchNumber(0), BatchNumber(17), BatchNumber(3)];
         let follower = start(&world, &disk, Settings { stride_bytes, ..settings(4) });
-        follower.reaches(60).await;
-        assert_eq!(follower.reader.window(), Some(57..=60));
-        (57..=60).for_each(|batch| prove_everything(&follower.reader, &chain, batch));
+        follower.reaches(BatchNumber(60)).await;
+        assert_eq!(follower.reader.window(), Some(BatchNumber(57)..=BatchNumber(60)));
+        (57..=60).for_each(|batch| prove_everything(&follower.reader, &chain, BatchNumber(batch)));
         assert_eq!(world.feed_server().pieces_served.len(), 4);
     }
 }
@@ -116,17 +120,18 @@ async fn a_restart_merges_deltas_onto_segments_of_any_age_in_strides_of_any_leng
     let mut chain = Chain::new(2, 30);
     chain.grow(60);
     let (world, disk) = (World::new(chain.clone(), 1).await, MemoryDisk::new());
-    world.feed_server().pieces = vec![57, 0, 17, 3];
+    world.feed_server().pieces =
+        vec![BatchNumber(57), BatchNumber(0), BatchNumber(17), BatchNumber(3)];
     let joined = start(&world, &disk, Settings { upkeep_ms: 1 << 30, ..settings(4) });
-    joined.reaches(60).await;
+    joined.reaches(BatchNumber(60)).await;
     settle().await;
-    assert_eq!(joined.reader.oldest_segment(), Some(0));
+    assert_eq!(joined.reader.oldest_segment(), Some(BatchNumber(0)));
     drop(joined);
     for stride_bytes in [0, 80_000, 320_000, u64::MAX] {
         let restarted = start(&world, &disk.power_cut(1), Settings { stride_bytes, ..settings(4) });
-        restarted.reaches(60).await;
-        assert_eq!(restarted.reader.window(), Some(57..=60));
-        (57..=60).for_each(|batch| prove_everything(&restarted.reader, &chain, batch));
+        restarted.reaches(BatchNumber(60)).await;
+        assert_eq!(restarted.reader.window(), Some(BatchNumber(57)..=BatchNumber(60)));
+        (57..=60).for_each(|batch| prove_everything(&restarted.reader, &chain, BatchNumber(batch)));
         assert_eq!(world.feed_server().pieces_served.len(), 4);
     }
 }
@@ -148,9 +153,9 @@ async fn a_merged_replay_that_ends_on_a_wrong_root_is_traced_to_its_batch() {
     let mut pieces = vec![6; 4];
     pieces[chain.slicing.slice_of(&hidden.tag.path())] = 0;
     let world = World::new(chain, 1).await;
-    world.feed_server().pieces = pieces;
+    world.feed_server().pieces = pieces.into_iter().map(BatchNumber).collect();
     let follower = start(&world, &MemoryDisk::new(), settings(1));
     until("it halted", || follower.progress.borrow().phase == Phase::Halted).await;
     let evidence = follower.progress.borrow().evidence.clone().unwrap();
-    assert_eq!(evidence.check(&keyring()).unwrap().batch, Some(5));
+    assert_eq!(evidence.check(&keyring()).unwrap().batch, Some(BatchNumber(5)));
 }

@@ -43,14 +43,14 @@ impl Workers for ThreadedLoops {
 }
 
 pub fn found(chain: &Chain) -> MemoryDisk {
-    let (disk, genesis) = (MemoryDisk::new(), chain.at(0));
+    let (disk, genesis) = (MemoryDisk::new(), chain.at(BatchNumber(0)));
     for slice in 0..chain.slicing.count() {
         let assets = Arc::new(genesis.assets.clone());
         let mut writer = GenesisSlice::create(&disk, chain.slicing, slice, assets).unwrap();
-        for record in chain.entries(0, slice) {
+        for record in chain.entries(BatchNumber(0), slice) {
             writer.push(&[(record.tag.path(), record)]).unwrap();
         }
-        let summary = writer.finish(&SECRET.blinder(&LEDGER, 0, slice)).unwrap();
+        let summary = writer.finish(&SECRET.blinder(&LEDGER, BatchNumber(0), slice)).unwrap();
         assert_eq!(summary, genesis.published.table[slice]);
     }
     Archive::found(&disk, genesis.published.clone(), genesis.assets.clone()).unwrap();
@@ -65,14 +65,17 @@ impl Node {
         let (writing, stop) = (archive.clone(), shutdown.clone());
         tokio::spawn(async move { writing.run(stop).await });
         let mut replica = Replica::new(host.clone(), settings(WINDOW));
-        let (compaction_limit, limit) = watch::channel(0);
+        let (compaction_limit, limit) = watch::channel(BatchNumber::GENESIS);
         tokio::spawn(replica.upkeep(Some(limit), shutdown.clone()));
         replica.restore(&world.feed(&host), Some(&archive), at_least).await.unwrap();
         Self { host, replica, archive, compaction_limit, _running: shutdown.drop_guard() }
     }
 
     pub async fn repair(&mut self, world: &World) {
-        self.replica.restore(&world.feed(&self.host), Some(&self.archive), 0).await.unwrap();
+        self.replica
+            .restore(&world.feed(&self.host), Some(&self.archive), BatchNumber(0))
+            .await
+            .unwrap();
     }
 
     /// Stages the chain's batch from its new balances, with the first `repeated` rows given twice.
@@ -128,25 +131,34 @@ async fn stacked_batches_are_the_models_to_the_byte_whatever_was_discarded_or_re
     for (slice_bits, entries) in [(0, 50), (2, 200), (6, 1), (8, 0)] {
         let mut chain = Chain::new(slice_bits, entries);
         chain.grow(4);
-        let mut other = chain.fork_after(1);
+        let mut other = chain.fork_after(BatchNumber(1));
         other.grow(2);
-        let mut node = Node::start(&lone_world(&chain).await, &found(&chain), 0).await;
+        let mut node = Node::start(&lone_world(&chain).await, &found(&chain), BatchNumber(0)).await;
 
-        (1..=3).for_each(|batch| drop(node.stage(&other, batch, 0).unwrap()));
-        node.replica.discard_after(1);
+        (1..=3).for_each(|batch| drop(node.stage(&other, BatchNumber(batch), 0).unwrap()));
+        node.replica.discard_after(BatchNumber(1));
         let duplicate = Reason::Duplicate { row: 5, first_row: 0 };
-        assert_eq!(node.stage(&chain, 2, 5).err(), Some(StageError::Refused(duplicate)));
-        for batch in 2..=4 {
+        assert_eq!(
+            node.stage(&chain, BatchNumber(2), 5).err(),
+            Some(StageError::Refused(duplicate))
+        );
+        for batch in (2..=4).map(BatchNumber) {
             let (staged, made) = (node.stage(&chain, batch, 0).unwrap(), chain.at(batch));
             assert_eq!((staged.batch, staged.root), (batch, made.published.header().post_root));
             assert_eq!(staged.table, made.published.table);
             assert!(staged.open == made.open);
         }
         let reader = node.replica.reader();
-        assert_eq!(reader.pin(1).err(), Some(PinError::NotYet { newest: 0 }));
-        (1..=4).for_each(|batch| drop(node.replica.publish(chain.signed(batch))));
-        assert_eq!(reader.pin(0).err(), Some(PinError::TooOld { oldest: 1 }));
-        (1..=4).for_each(|batch| prove_everything(&reader, &chain, batch));
+        assert_eq!(
+            reader.pin(BatchNumber(1)).err(),
+            Some(PinError::NotYet { newest: BatchNumber(0) })
+        );
+        (1..=4).for_each(|batch| drop(node.replica.publish(chain.signed(BatchNumber(batch)))));
+        assert_eq!(
+            reader.pin(BatchNumber(0)).err(),
+            Some(PinError::TooOld { oldest: BatchNumber(1) })
+        );
+        (1..=4).for_each(|batch| prove_everything(&reader, &chain, BatchNumber(batch)));
     }
 }
 
@@ -154,22 +166,22 @@ async fn stacked_batches_are_the_models_to_the_byte_whatever_was_discarded_or_re
 async fn pieces_pass_neither_the_compaction_limit_nor_the_window() {
     let mut chain = Chain::new(2, 200);
     chain.grow(24);
-    let mut node = Node::start(&lone_world(&chain).await, &found(&chain), 0).await;
+    let mut node = Node::start(&lone_world(&chain).await, &found(&chain), BatchNumber(0)).await;
     let pieces = Pieces::new(&node.host, node.replica.reader(), SECRET);
     for batch in 1..=24 {
         let limit = if batch <= 14 { 3 } else { batch };
-        node.compaction_limit.send_replace(limit);
-        node.commit(&chain, batch).await;
+        node.compaction_limit.send_replace(BatchNumber(limit));
+        node.commit(&chain, BatchNumber(batch)).await;
         for (slice, form) in (0..4).flat_map(|slice| [(slice, Form::Open), (slice, Form::Blind)]) {
             let chunks: Vec<_> =
                 pieces.piece(form, slice).await.unwrap().try_collect().await.unwrap();
             let piece = chunks.concat();
             let at = u64::from_be_bytes(piece[4..12].try_into().unwrap());
             assert!(at <= limit.min((batch + 1).saturating_sub(WINDOW as u64)));
-            assert_eq!(piece, chain.piece(at, form, slice));
+            assert_eq!(piece, chain.piece(BatchNumber(at), form, slice));
         }
     }
-    assert!(node.replica.reader().oldest_segment() > Some(14), "compaction went on");
+    assert!(node.replica.reader().oldest_segment() > Some(BatchNumber(14)), "compaction went on");
 }
 
 #[tokio::test(start_paused = true)]
@@ -177,17 +189,18 @@ async fn after_a_power_cut_the_window_comes_back_with_no_peer() {
     let mut chain = Chain::new(2, 200);
     chain.grow(15);
     let (world, disk) = (lone_world(&chain).await, found(&chain));
-    let mut node = Node::start(&world, &disk, 0).await;
+    let mut node = Node::start(&world, &disk, BatchNumber(0)).await;
     for batch in 1..=14 {
-        node.compaction_limit.send_replace(batch - 1);
-        node.commit(&chain, batch).await;
+        node.compaction_limit.send_replace(BatchNumber(batch - 1));
+        node.commit(&chain, BatchNumber(batch)).await;
     }
     drop(node);
 
-    let mut node = Node::start(&world, &disk.power_cut(1), 14).await;
-    assert_eq!(node.replica.reader().window(), Some(11..=14));
-    node.commit(&chain, 15).await;
-    (12..=15).for_each(|batch| prove_everything(&node.replica.reader(), &chain, batch));
+    let mut node = Node::start(&world, &disk.power_cut(1), BatchNumber(14)).await;
+    assert_eq!(node.replica.reader().window(), Some(BatchNumber(11)..=BatchNumber(14)));
+    node.commit(&chain, BatchNumber(15)).await;
+    (12..=15)
+        .for_each(|batch| prove_everything(&node.replica.reader(), &chain, BatchNumber(batch)));
 }
 
 /// The archive once began after the oldest piece's batch, whose table checks that segment.
@@ -196,16 +209,20 @@ async fn an_empty_disk_is_filled_from_peers_and_then_needs_none() {
     let mut chain = Chain::new(2, 200);
     chain.grow(12);
     let (world, disk) = (World::new(chain.clone(), 1).await, MemoryDisk::new());
-    world.feed_server().pieces = vec![5, 8, 6, 5];
-    let node = Node::start(&world, &disk, 12).await;
+    world.feed_server().pieces =
+        vec![BatchNumber(5), BatchNumber(8), BatchNumber(6), BatchNumber(5)];
+    let node = Node::start(&world, &disk, BatchNumber(12)).await;
     node.archive.flush().await.unwrap();
     drop(node);
 
     world.feed_server().is_down = true;
     let restarted = disk.power_cut(1);
-    let node = tokio::time::timeout(Duration::from_secs(60), Node::start(&world, &restarted, 12));
+    let node = tokio::time::timeout(
+        Duration::from_secs(60),
+        Node::start(&world, &restarted, BatchNumber(12)),
+    );
     let reader = node.await.expect("it waited for a peer").replica.reader();
-    (9..=12).for_each(|batch| prove_everything(&reader, &chain, batch));
+    (9..=12).for_each(|batch| prove_everything(&reader, &chain, BatchNumber(batch)));
 }
 
 #[tokio::test(start_paused = true)]
@@ -213,14 +230,16 @@ async fn a_node_far_behind_catches_up_from_pieces() {
     let mut chain = Chain::new(2, 200);
     chain.grow(20);
     let world = World::new(chain.clone(), 1).await;
-    let mut node = Node::start(&world, &found(&chain), 2).await;
-    node.stage(&chain, 3, 0).unwrap();
-    world.feed_server().pieces = vec![15, 14, 16, 17];
-    world.feed_server().kept_from = 12;
+    let mut node = Node::start(&world, &found(&chain), BatchNumber(2)).await;
+    node.stage(&chain, BatchNumber(3), 0).unwrap();
+    world.feed_server().pieces =
+        vec![BatchNumber(15), BatchNumber(14), BatchNumber(16), BatchNumber(17)];
+    world.feed_server().kept_from = BatchNumber(12);
 
     let feed = world.feed(&node.host);
-    node.replica.restore(&feed, Some(&node.archive), 20).await.unwrap();
-    (17..=20).for_each(|batch| prove_everything(&node.replica.reader(), &chain, batch));
+    node.replica.restore(&feed, Some(&node.archive), BatchNumber(20)).await.unwrap();
+    (17..=20)
+        .for_each(|batch| prove_everything(&node.replica.reader(), &chain, BatchNumber(batch)));
 }
 
 /// Found by the simulator: the restore asked for ever for the pruned batch that its pieces were at.
@@ -229,7 +248,7 @@ async fn pieces_whose_batch_is_pruned_during_the_restore_are_replaced() {
     let mut chain = Chain::new(2, 200);
     chain.grow(20);
     let (world, disk) = (World::new(chain.clone(), 1).await, MemoryDisk::new());
-    world.feed_server().pieces = vec![5; 4];
+    world.feed_server().pieces = vec![BatchNumber(5); 4];
     world.feed_server().tamper = Some(Box::new(|name, bytes| {
         if name.starts_with("slice 5 ") {
             bytes.clear();
@@ -237,12 +256,16 @@ async fn pieces_whose_batch_is_pruned_during_the_restore_are_replaced() {
     }));
     let prune = async {
         settle().await;
-        world.feed_server().pieces = vec![16; 4];
-        world.feed_server().kept_from = 12;
+        world.feed_server().pieces = vec![BatchNumber(16); 4];
+        world.feed_server().kept_from = BatchNumber(12);
     };
-    let start = tokio::time::timeout(Duration::from_secs(60), Node::start(&world, &disk, 5));
+    let start =
+        tokio::time::timeout(Duration::from_secs(60), Node::start(&world, &disk, BatchNumber(5)));
     let (node, ()) = tokio::join!(start, prune);
-    assert_eq!(node.expect("it never ended").replica.reader().window(), Some(16..=16));
+    assert_eq!(
+        node.expect("it never ended").replica.reader().window(),
+        Some(BatchNumber(16)..=BatchNumber(16))
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -250,10 +273,10 @@ async fn no_segment_is_written_for_a_batch_that_a_merged_replay_skipped() {
     let mut chain = Chain::new(2, 200);
     chain.grow(20);
     let (disk, world) = (found(&chain), World::new(chain.clone(), 1).await);
-    let mut node = Node::start(&world, &disk, 20).await;
+    let mut node = Node::start(&world, &disk, BatchNumber(20)).await;
     let pieces = Pieces::new(&node.host, node.replica.reader(), SECRET);
     for (limit, expected) in [(10, 0), (17, 17)] {
-        node.compaction_limit.send_replace(limit);
+        node.compaction_limit.send_replace(BatchNumber(limit));
         for _ in 0..2 * WINDOW {
             let head = world.grow(1);
             let chain = world.chain();
@@ -262,6 +285,6 @@ async fn no_segment_is_written_for_a_batch_that_a_merged_replay_skipped() {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
         let piece: Vec<_> = pieces.piece(Form::Open, 0).await.unwrap().try_collect().await.unwrap();
-        assert_eq!(piece.concat(), chain.piece(expected, Form::Open, 0));
+        assert_eq!(piece.concat(), chain.piece(BatchNumber(expected), Form::Open, 0));
     }
 }

@@ -72,8 +72,8 @@ impl Add {
         let batch = batch.with_context(|| name_of(&self.file))?;
 
         let format = if batch.is_json_lines { Format::JsonLines } else { Format::Csv };
-        let after = self.after.unwrap_or(self.id.saturating_sub(1));
-        let name = Name::new(self.id, after, format).context("--id must be above --after")?;
+        let after = self.after.map_or(self.id.0.saturating_sub(1), u64::from);
+        let name = Name::new(self.id.0, after, format).context("--id must be above --after")?;
         let name = name.with_decimal_mark(self.notation.mark());
         let spool = spool::Spool::create(&self.spool)?;
         let adding = Adding {

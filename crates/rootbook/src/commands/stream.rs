@@ -63,12 +63,12 @@ impl Stream {
         };
         let stream = stream::Stream {
             cluster: self.cluster.open()?.into(),
-            after: self.after,
+            after: self.after.0,
             spill_folders,
         };
         let tell = |event: Event| match event {
             Event::Decided { id, outcome, lines } => {
-                Verdict::of(outcome, |reason| lines.explain(reason)).print(id, output);
+                Verdict::of(outcome, |reason| lines.explain(reason)).print(BatchId(id), output);
             }
             Event::Outage { cause } => {
                 note_at(Level::WARN, format_args!("waiting for the ledger: {cause}"));
@@ -90,7 +90,8 @@ impl Stream {
                 let exchange =
                     Exchange::with_patience(&self.cluster.path, PATIENCE_FOR_FAULTY_FILE)?;
                 let earlier = exchange.outcome(id).await;
-                Verdict::of_faulty_file(fault.to_string(), earlier, true).print(id, output);
+                Verdict::of_faulty_file(fault.to_string(), earlier, true)
+                    .print(BatchId(id), output);
                 fault.into()
             }
         };

@@ -44,7 +44,7 @@ pub struct Ask {
 impl Ask {
     pub fn run(self, output: Output) -> ExitCode {
         let ask = async {
-            let outcome = self.exchange(self.patience())?.outcome(self.id).await;
+            let outcome = self.exchange(self.patience())?.outcome(self.id.0).await;
             Ok(Verdict::of(outcome, Reason::to_string))
         };
         Verdict::or_unknown(on_this_thread(ask)).print(self.id, output)
@@ -96,8 +96,12 @@ impl Submit {
         let send_rows = || -> Result<_> {
             let reader = BatchReader::start(input)?;
             let exchange = self.ask.exchange(self.ask.patience())?;
-            let mut batch =
-                exchange.open_batch_since(began, self.ask.id, self.after, reader.kind());
+            let mut batch = exchange.open_batch_since(
+                began,
+                self.ask.id.0,
+                self.after.map(u64::from),
+                reader.kind(),
+            );
             let lines =
                 reader.read(max_rows, |row| batch.push(row).expect("the reader has checked it"))?;
             Ok((batch, lines))
@@ -130,7 +134,7 @@ impl Submit {
     async fn refuse(&self, fault: String) -> Result<Verdict> {
         let Ask { cluster, id, .. } = &self.ask;
         let exchange = self.ask.exchange(self.ask.patience().min(PATIENCE_FOR_FAULTY_FILE))?;
-        let earlier = exchange.outcome(*id).await;
+        let earlier = exchange.outcome(id.0).await;
         let may_be_saved =
             matches!(earlier, Outcome::Unknown { .. }) && cluster.open()?.may_have_saved(*id)?;
         Ok(Verdict::of_faulty_file(fault, earlier, may_be_saved))
@@ -167,7 +171,7 @@ impl Verdict {
 
     pub fn of(outcome: Outcome, explain: impl FnOnce(&Reason) -> String) -> Self {
         match outcome {
-            Outcome::Saved { batch, root } => Self::Saved { batch, root },
+            Outcome::Saved { batch, root } => Self::Saved { batch: BatchNumber(batch), root },
             Outcome::Rejected(reason) => Self::Rejected(explain(&reason)),
             Outcome::Unknown { cause } => Self::Unknown(cause),
         }

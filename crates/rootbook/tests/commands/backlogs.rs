@@ -1,6 +1,7 @@
 //! An auditor is far behind the ledger.
 
 use rootbook_admin::Cluster;
+use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -26,12 +27,12 @@ fn every_batch_is_cosigned_though_the_only_relay_restarts_in_the_backlog() {
     shell.configure("auditor-1", "settings.repost_ms = 500");
     let start = |name| shell.start(&format!("node c/{name} --log warn"));
     let [ledger, relay, auditor] = NODES.map(start);
-    shell.wait_for_node("auditor-1", "ready", Some(0));
+    shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(0)));
 
     // The backlog waits in the auditor's socket, and is replayed while there is no relay.
     auditor.signal(Signal::STOP);
     shell.run("spool drain -c c s").succeeds();
-    shell.wait_for_node("relay-1", "ready", Some(BATCHES));
+    shell.wait_for_node("relay-1", "ready", Some(BatchNumber(BATCHES)));
     relay.stop(Signal::KILL);
     auditor.signal(Signal::CONT);
     let relay = start("relay-1");
@@ -69,14 +70,14 @@ fn status_and_can_stop_go_by_the_ledgers_newest_batch() {
     let names = Vec::from_iter((1..=7).map(|number| format!("auditor-{number}")));
     let _auditors = Vec::from_iter(names.iter().map(|name| start(name)));
     shell.run("can-stop -c c auditor-2 --wait 60").succeeds();
-    names.iter().for_each(|name| shell.wait_for_node(name, "ready", Some(0)));
+    names.iter().for_each(|name| shell.wait_for_node(name, "ready", Some(BatchNumber(0))));
 
     relay.stop(Signal::TERM);
     let roster = shell.read("c/relay-1/roster.toml");
     let cut_off = roster.replace(&format!(":{port}"), &format!(":{}", port + 19));
     shell.write("c/relay-1/roster.toml", cut_off);
     let _relay = start("relay-1");
-    (1..=8).for_each(|id| drop(shell.submit(id, "1001,BTC,1").json(0)));
+    (1..=8).for_each(|id| drop(shell.submit(BatchId(id), "1001,BTC,1").json(0)));
     for name in &names {
         eventually("it reports", || status_of(&shell, name)["state"] != "down");
         let auditor = status_of(&shell, name);

@@ -42,13 +42,13 @@ fn fill(shell: &Shell, id: BatchId, comment: &str, written: Timestamp) {
 #[test]
 fn a_credit_that_was_spooled_before_a_time_is_in_the_books_at_that_time() {
     let shell = Shell::with_cluster(SMALL);
-    add(&shell, 1, "");
+    add(&shell, BatchId(1), "");
     let noted = Timestamp::now() + SignedDuration::from_millis(1);
     eventually("that time has passed", || Timestamp::now() > noted);
-    add(&shell, 2, "");
+    add(&shell, BatchId(2), "");
     // Neither a repeat nor a copy that renews the files' own times may date it again.
-    add(&shell, 1, "");
-    add(&shell, 1, "--replace");
+    add(&shell, BatchId(1), "");
+    add(&shell, BatchId(1), "--replace");
     let _up = shell.up();
     shell.run("spool drain -c c s").succeeds();
     assert_eq!(rebuilt(&shell, &format!("--at {noted}"))["batch"], 1);
@@ -57,25 +57,25 @@ fn a_credit_that_was_spooled_before_a_time_is_in_the_books_at_that_time() {
 #[test]
 fn a_batch_that_is_written_again_because_it_is_not_whole_keeps_its_time() {
     let shell = Shell::new();
-    add(&shell, 1, "--closed-at 2020-03-01T12:00:00Z");
+    add(&shell, BatchId(1), "--closed-at 2020-03-01T12:00:00Z");
     let checksum = shell.read("s/1.csv.sha256");
     shell.write("s/1.csv", &CREDIT[..9]);
-    add(&shell, 1, "");
+    add(&shell, BatchId(1), "");
     assert_eq!(shell.read("s/1.csv.sha256"), checksum);
 }
 
 #[test]
 fn a_backlog_of_long_ago_keeps_its_times_and_has_a_pin_for_each_day() {
     let shell = Shell::with_cluster(&format!("{SMALL} --closed-at 2020-03-01T09:00+09:00"));
-    add(&shell, 1, "--closed-at 2020-03-01T12:00:00Z");
-    add(&shell, 2, "--closed-at 2020-03-01T23:59:59.5Z");
-    fill(&shell, 3, "", time("2020-03-02T08:00:00Z"));
-    fill(&shell, 4, "# closed-at 2020-03-02T09:00:00Z\n", time("2020-03-02T10:00:00Z"));
+    add(&shell, BatchId(1), "--closed-at 2020-03-01T12:00:00Z");
+    add(&shell, BatchId(2), "--closed-at 2020-03-01T23:59:59.5Z");
+    fill(&shell, BatchId(3), "", time("2020-03-02T08:00:00Z"));
+    fill(&shell, BatchId(4), "# closed-at 2020-03-02T09:00:00Z\n", time("2020-03-02T10:00:00Z"));
     // One that was mistyped and one that was mended just now must not redate those behind them.
-    fill(&shell, 5, "# closed-at 2200-03-03T01:00:00Z\n", time("2020-03-03T01:00:01Z"));
-    fill(&shell, 6, "", Timestamp::now());
-    fill(&shell, 7, "", time("2020-03-03T03:00:00Z"));
-    add(&shell, 8, "");
+    fill(&shell, BatchId(5), "# closed-at 2200-03-03T01:00:00Z\n", time("2020-03-03T01:00:01Z"));
+    fill(&shell, BatchId(6), "", Timestamp::now());
+    fill(&shell, BatchId(7), "", time("2020-03-03T03:00:00Z"));
+    add(&shell, BatchId(8), "");
     let _up = shell.up();
     eventually("genesis is pinned", || pinned(&shell) == [0]);
     shell.run("spool drain -c c s").succeeds();
@@ -92,14 +92,19 @@ fn a_backlog_of_long_ago_keeps_its_times_and_has_a_pin_for_each_day() {
     ];
     eventually("each day's last batch is pinned", || pinned(&shell) == [0, 2, 4, 7]);
     for (id, close) in (0..).zip(closes) {
-        assert_eq!(time_of(&shell, id), time(&format!("2020-03-{close}Z")), "id {id}");
+        assert_eq!(time_of(&shell, BatchId(id)), time(&format!("2020-03-{close}Z")), "id {id}");
     }
     assert_eq!(rebuilt(&shell, "--at 2020-03-02T00:00:00Z")["batch"], 2);
 }
 
 fn pinned(shell: &Shell) -> Vec<BatchNumber> {
     let listed = shell.run("pins -c c --json").json(0);
-    listed["pins"].as_array().unwrap().iter().map(|pin| pin["batch"].as_u64().unwrap()).collect()
+    listed["pins"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|pin| BatchNumber(pin["batch"].as_u64().unwrap()))
+        .collect()
 }
 
 #[test]
@@ -110,14 +115,14 @@ fn no_date_stops_a_batch_or_takes_the_ledger_into_the_future() {
     let _up = shell.up();
     let submit = |id: BatchId, flag: &str| {
         let ran = shell.pipe(CREDIT, &format!("submit -c c - --id {id} {flag} --json"));
-        assert_eq!(ran.json(0)["batch"], id);
+        assert_eq!(ran.json(0)["batch"], id.0);
         (time_of(&shell, id), ran.stderr)
     };
     let second = time("2020-03-02T00:00:00Z");
-    assert_eq!(submit(1, &format!("--closed-at {second}")).0, second);
-    assert_eq!(submit(1, "--closed-at 2020-03-03T00:00:00Z").0, second);
-    assert_eq!(submit(2, "--closed-at 2002-03-03T00:00:00Z").0, second);
+    assert_eq!(submit(BatchId(1), &format!("--closed-at {second}")).0, second);
+    assert_eq!(submit(BatchId(1), "--closed-at 2020-03-03T00:00:00Z").0, second);
+    assert_eq!(submit(BatchId(2), "--closed-at 2002-03-03T00:00:00Z").0, second);
     let began = Timestamp::now() - SignedDuration::from_secs(1);
-    let (dated, said) = submit(3, future);
+    let (dated, said) = submit(BatchId(3), future);
     assert!((began..Timestamp::now()).contains(&dated) && said.contains("still to come"), "{said}");
 }

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::Write;
 
+use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -17,7 +18,7 @@ fn reason(printed: &Value) -> &str {
 fn a_batch_becomes_a_receipt_that_verifies_offline() {
     let shell = Shell::with_cluster("--provers 2 --relays 2 --auditors 3 --genesis-id 40");
     let up = shell.up();
-    let saved = shell.submit(41, "1001,BTC,-0.5\nkim,eth,3\nkim,ETH,-1E-8").json(0);
+    let saved = shell.submit(BatchId(41), "1001,BTC,-0.5\nkim,eth,3\nkim,ETH,-1E-8").json(0);
     let after = "account,asset,balance\n1001,USDT,1250.75\n1002,BTC,2\nkim,ETH,2.99999999\n";
     let root = &shell.pipe(after, "root - --secret-file secret --json").json(0)["root"];
     assert_eq!(
@@ -87,20 +88,20 @@ fn rejections_name_the_line_and_ids_make_retries_safe() {
     let shell = Shell::with_cluster("--provers 0 --relays 0 --auditors 0");
     let _up = shell.up();
     assert!(
-        reason(&shell.submit(1, "kim,BTC,1\n\n1002,BTC,-2.1").json(1))
+        reason(&shell.submit(BatchId(1), "kim,BTC,1\n\n1002,BTC,-2.1").json(1))
             .contains("line 4: overdraft")
     );
     let twice = shell.pipe("account,asset,balance\na,A,1\na,a,2\n", "submit -c c - --id 1 --json");
     assert!(reason(&twice.json(1)).contains("line 3: duplicate of line 2"));
     assert_eq!(shell.run("outcome -c c --id 1 --json").json(1)["outcome"], "rejected");
 
-    let empty = shell.submit(1, "").json(0);
+    let empty = shell.submit(BatchId(1), "").json(0);
     assert_eq!((&empty["batch"], &empty["root"]), (&json!(1), &json!(ROOT)));
-    let saved = shell.submit(5, "kim,BTC,1").json(0);
-    assert_eq!(shell.submit(5, "kim,BTC,1").json(0), saved);
+    let saved = shell.submit(BatchId(5), "kim,BTC,1").json(0);
+    assert_eq!(shell.submit(BatchId(5), "kim,BTC,1").json(0), saved);
     assert_eq!(shell.run("outcome -c c --id 5 --json").json(0), saved);
-    assert!(reason(&shell.submit(5, "kim,BTC,2").json(1)).contains("different rows"));
-    assert!(reason(&shell.submit(4, "kim,BTC,2").json(1)).contains("last saved id is 5"));
+    assert!(reason(&shell.submit(BatchId(5), "kim,BTC,2").json(1)).contains("different rows"));
+    assert!(reason(&shell.submit(BatchId(4), "kim,BTC,2").json(1)).contains("last saved id is 5"));
     assert!(
         reason(&shell.run("submit -c c books.csv --id 7 --after 6 --json").json(1))
             .contains("follow")
@@ -113,7 +114,7 @@ fn nodes_do_not_outlive_up_and_a_second_up_does_no_harm() {
     let shell = Shell::with_cluster("--provers 1 --relays 1 --auditors 1");
     let up = shell.up();
     shell.run("up c").fails_with("in use by another process");
-    let saved = shell.submit(1, "kim,BTC,1").json(0);
+    let saved = shell.submit(BatchId(1), "kim,BTC,1").json(0);
 
     up.stop(Signal::KILL);
     for name in ["ledger-1", "ledger-2", "ledger-3", "prover-1", "relay-1", "auditor-1"] {
@@ -146,9 +147,9 @@ fn each_machine_makes_the_same_genesis_from_its_own_copy_of_the_books() {
         .fails_with("not a ledger node or a worker that is waiting");
 
     let _up = shell.up();
-    shell.submit(1, "kim,BTC,1").json(0);
+    shell.submit(BatchId(1), "kim,BTC,1").json(0);
     for name in ["ledger-1", "ledger-2", "ledger-3"] {
-        shell.wait_for_node(name, "ready", Some(1));
+        shell.wait_for_node(name, "ready", Some(BatchNumber(1)));
     }
 }
 
@@ -162,13 +163,13 @@ fn a_machine_that_is_replaced_from_the_original_folder_copies_from_its_peers() {
         .iter()
         .for_each(|name| _ = shell.run(&format!("genesis c/{name} books.csv")).succeeds());
     let [_first, _second, lost] = ledgers.map(|name| shell.start(&format!("node c/{name}")));
-    shell.submit(1, "kim,BTC,1").json(0);
+    shell.submit(BatchId(1), "kim,BTC,1").json(0);
 
     lost.stop(Signal::KILL);
     std::fs::remove_dir_all(shell.path("c/ledger-3/data")).unwrap();
     shell.write(order, original);
     let _replacement = shell.start("node c/ledger-3");
-    shell.wait_for_node("ledger-3", "ready", Some(1));
+    shell.wait_for_node("ledger-3", "ready", Some(BatchNumber(1)));
     assert!(!shell.path(order).exists());
 }
 
@@ -188,7 +189,7 @@ fn a_long_log_is_rotated_while_its_node_runs() {
 fn a_batch_as_a_spreadsheet_saves_it_is_the_same_batch() {
     let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
     let _up = shell.up();
-    let clean = shell.submit(1, "1001,USDT,-1200.25\nkim,ETH,0.00000001").json(0);
+    let clean = shell.submit(BatchId(1), "1001,USDT,-1200.25\nkim,ETH,0.00000001").json(0);
     let saved = "\u{feff}Trades\r\n\r\nAsset;Note;ACCOUNT;Change\r\n\
                  eth;new;kim;1E-8\r\n;;;\r\nUSDT;;1001;(1.200,25)\r\n";
     // A saved id is `saved` again only with the very same rows.
@@ -217,5 +218,5 @@ fn outcome_ends_a_submit_that_is_still_reading_its_file() {
     slow.write_all(b"account,asset,change\nkim,BTC,1\n").unwrap();
     drop(slow);
     assert_eq!(submit.wait(), Some(1));
-    assert_eq!(shell.submit(1, "kim,BTC,2").json(0)["batch"], 1);
+    assert_eq!(shell.submit(BatchId(1), "kim,BTC,2").json(0)["batch"], 1);
 }

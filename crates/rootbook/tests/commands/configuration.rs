@@ -1,6 +1,7 @@
 //! Files as operators edit them: a fault names its file and its field, and an editor's habits are none.
 
 use rootbook_admin::Node;
+use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -118,7 +119,7 @@ fn a_cluster_runs_on_files_with_a_byte_order_mark_and_crlf() {
         }
     }
     let _up = shell.up();
-    shell.submit(1, "1001,BTC,0.25").json(0);
+    shell.submit(BatchId(1), "1001,BTC,0.25").json(0);
     shell.write("receipt", shell.run("prove -c c 1001 BTC").succeeds());
     let verified = shell.run("verify receipt --trust c/trust.json --json").json(0);
     assert_eq!(verified["balance"], "0.75");
@@ -132,7 +133,7 @@ fn a_roster_that_was_cut_short_is_not_taken_up() {
     let start = |name| shell.start(&format!("node c/{name}"));
     let [_first, second, third, _prover] =
         ["ledger-1", "ledger-2", "ledger-3", "prover-1"].map(start);
-    shell.wait_for_node("prover-1", "ready", Some(0));
+    shell.wait_for_node("prover-1", "ready", Some(BatchNumber(0)));
     let whole = shell.read("c/prover-1/roster.toml");
     let (cut_at, _) = whole.match_indices("[[members]]").nth(1).unwrap();
     shell.write("c/prover-1/roster.toml", &whole[..cut_at]);
@@ -232,7 +233,7 @@ fn an_auditor_needs_no_exchange_in_its_roster() {
     let whole = shell.read("c/auditor-1/roster.toml");
     shell.write("c/auditor-1/roster.toml", whole.rsplit_once("[[members]]").unwrap().0);
     let _up = shell.up();
-    shell.wait_for_node("auditor-1", "ready", Some(0));
+    shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(0)));
 }
 
 /// `--settings` of 0.3.0 printed it, for people to copy.

@@ -1,7 +1,9 @@
 //! `explain` on a real auditor's evidence, and auditors comparing heads.
 
 use rootbook_model::{LEDGER_SEEDS, Model, SECRET, Write, trust};
-use rootbook_protocol::{Amount, Encoded, Form, Header, Path, SignedHeader, SigningKey};
+use rootbook_protocol::{
+    Amount, BatchId, BatchNumber, Encoded, Form, Header, Path, SignedHeader, SigningKey,
+};
 use rootbook_rpc::NodeKey;
 use serde_json::{Value, json};
 
@@ -129,9 +131,9 @@ fn the_wrong_trees_are_told_apart() {
 fn auditors_compare_heads_and_a_fork_in_a_receipt_halts_one() {
     let shell = Shell::with_cluster("--provers 1 --relays 1 --auditors 2");
     let _up = shell.up();
-    shell.submit(1, "1001,BTC,1").json(0);
-    shell.wait_for_node("auditor-1", "ready", Some(1));
-    shell.wait_for_node("auditor-2", "ready", Some(1));
+    shell.submit(BatchId(1), "1001,BTC,1").json(0);
+    shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(1)));
+    shell.wait_for_node("auditor-2", "ready", Some(BatchNumber(1)));
     let compare = |text: &str| {
         shell.write("shown", text);
         shell.run("auditor compare c/auditor-2 shown --json")
@@ -149,13 +151,16 @@ fn auditors_compare_heads_and_a_fork_in_a_receipt_halts_one() {
         let forged = Header { key_id: key.public().id(), ..header }.sign(&key);
         receipt.replace(&honest.to_string(), &forged.to_string())
     };
-    let twin = Header { id: 99, ..honest.header };
+    let twin = Header { id: BatchId(99), ..honest.header };
     assert_eq!(compare(&with(twin, [9; 32])).json(2)["outcome"], "unknown");
-    assert_eq!(compare(&with(Header { batch: 5, ..twin }, key.seed())).json(2)["ahead"], 1);
+    assert_eq!(
+        compare(&with(Header { batch: BatchNumber(5), ..twin }, key.seed())).json(2)["ahead"],
+        1
+    );
     assert!(!shell.path("c/auditor-2/data/evidence").exists());
 
     assert_eq!(compare(&with(twin, key.seed())).json(1)["outcome"], "contradicted");
-    shell.wait_for_node("auditor-2", "halted", Some(1));
+    shell.wait_for_node("auditor-2", "halted", Some(BatchNumber(1)));
     assert_eq!(
         shell.run("explain c/auditor-2/data/evidence --trust c/trust.json --json").json(0)["batch"],
         1
@@ -173,10 +178,11 @@ fn a_true_later_header_beside_a_forked_one_does_not_make_it_agree() {
         shell.read("c/exchange/seen").trim().parse::<SignedHeader>().unwrap()
     };
     // The auditor then holds only every 64th of the first few.
-    let honest = Vec::from_iter((1..=131).map(header_after));
-    shell.wait_for_node("auditor-1", "ready", Some(131));
+    let honest = Vec::from_iter((1..=131).map(BatchId).map(header_after));
+    shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(131)));
     let key = NodeKey::from_pem(&shell.read("c/ledger-1/signing-key-1.pem")).unwrap();
-    let twin = Header { id: 99, ..honest[0].header }.sign(&SigningKey::from_seed(key.seed()));
+    let twin =
+        Header { id: BatchId(99), ..honest[0].header }.sign(&SigningKey::from_seed(key.seed()));
     let compare = |text: &str| {
         shell.write("shown", text);
         shell.run("auditor compare c/auditor-1 shown --json")
@@ -185,7 +191,8 @@ fn a_true_later_header_beside_a_forked_one_does_not_make_it_agree() {
         |header, handover| json!({ "header": header, "handovers": [handover] }).to_string();
     assert_eq!(compare(&receipt(honest[0], honest[130])).json(0)["agreed"], 1);
     assert_eq!(compare(&format!("{} {}", honest[0], honest[130])).json(0)["agreed"], 131);
-    let ahead = Header { batch: 500, ..twin.header }.sign(&SigningKey::from_seed(key.seed()));
+    let ahead =
+        Header { batch: BatchNumber(500), ..twin.header }.sign(&SigningKey::from_seed(key.seed()));
     assert_eq!(compare(&receipt(ahead, honest[130])).json(2)["outcome"], "unknown");
 
     // Held by the auditor, then not held, then not held and straight after the fork.

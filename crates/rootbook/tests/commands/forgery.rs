@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rootbook_conformance::{Answer, Hex, Process, Request, Subject};
 use rootbook_model::{Draft, Model, Write, trust};
-use rootbook_protocol::{Encoded, Form};
+use rootbook_protocol::{BatchNumber, Encoded, Form};
 
 /// A batch whose delta has the writes `shown`, and whose tree has `hidden` too. Its slice comes
 /// with it, as a piece in `form`.
@@ -36,7 +36,9 @@ pub fn evidence(program: &Path, form: Form, drafts: &[Draft]) -> Vec<u8> {
         let slices = (0..draft.slices.len()).map(|at| Hex(draft.slice_bytes(form, at))).collect();
         let (trust, seed) = (trust(), Hex(vec![1; 32]));
         auditor.ask(&match draft.header.batch {
-            0 => Request::Start { trust, form, seed, published, assets, pieces: slices },
+            BatchNumber(0) => {
+                Request::Start { trust, form, seed, published, assets, pieces: slices }
+            }
             _ => Request::Batch { published, assets, slices },
         })
     });

@@ -5,6 +5,7 @@ use std::io::Write;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
+use rootbook_protocol::BatchId;
 use rustix::process::Signal;
 
 use crate::shell::{BOOKS, ROOT, Shell, eventually};
@@ -165,7 +166,7 @@ fn a_dump_in_any_order_gives_one_link_for_each_account() {
 fn a_rebuilt_list_has_no_formula() {
     let shell = Shell::with_cluster("--ledgers 1 --provers 1 --relays 1 --auditors 1");
     let _up = shell.up();
-    shell.submit(1, "kim,-A1,3").json(0);
+    shell.submit(BatchId(1), "kim,-A1,3").json(0);
     let mut rows = String::new();
     eventually("the batch is rebuilt", || {
         rows = shell.run("rebuild -c c --batch 1 --out -").stdout;

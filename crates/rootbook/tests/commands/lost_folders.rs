@@ -3,6 +3,8 @@
 use std::fs;
 use std::path::Path;
 
+use rootbook_protocol::{BatchId, BatchNumber};
+
 use crate::shell::{Shell, eventually};
 
 /// An open file can still be written and synced once it has no name, so batches went on being
@@ -10,8 +12,8 @@ use crate::shell::{Shell, eventually};
 fn nothing_is_saved_after(lose: impl Fn(&Path)) {
     let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
     let mut node = shell.start("node c/ledger-1");
-    shell.wait_for_node("ledger-1", "ready", Some(0));
-    shell.submit(1, "1001,BTC,1").json(0);
+    shell.wait_for_node("ledger-1", "ready", Some(BatchNumber(0)));
+    shell.submit(BatchId(1), "1001,BTC,1").json(0);
 
     lose(&shell.path("c/ledger-1/data"));
     let rows = "account,asset,change\n1002,BTC,1\n";
@@ -56,12 +58,12 @@ fn an_auditor_cosigns_nothing_while_its_folder_is_away() {
     let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 1 --auditors 1");
     let _nodes =
         ["ledger-1", "relay-1", "auditor-1"].map(|name| shell.start(&format!("node c/{name}")));
-    shell.submit(1, "1001,BTC,1").json(0);
-    shell.wait_for_node("auditor-1", "ready", Some(1));
+    shell.submit(BatchId(1), "1001,BTC,1").json(0);
+    shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(1)));
 
     let (data, away) = (shell.path("c/auditor-1/data"), shell.path("away"));
     fs::rename(&data, &away).unwrap();
-    shell.submit(2, "1001,BTC,1").json(0);
+    shell.submit(BatchId(2), "1001,BTC,1").json(0);
     eventually("the auditor says what it waits for", || {
         let status = shell.run("status -c c --json").json(0);
         let mut nodes = status["nodes"].as_array().unwrap().iter();
@@ -70,7 +72,7 @@ fn an_auditor_cosigns_nothing_while_its_folder_is_away() {
         auditor["detail"].as_str().is_some_and(|detail| detail.contains("waiting for its disk"))
     });
     fs::rename(&away, &data).unwrap();
-    shell.wait_for_node("auditor-1", "ready", Some(2));
+    shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(2)));
 }
 
 /// Followers waited for ever for a folder that could not come back, and so were never restarted.
@@ -81,15 +83,15 @@ fn a_follower_stops_once_a_folder_is_removed_and_then_rejoins() {
     let _ledger = start("ledger-1");
     let losses = [("relay-1", "data/archive"), ("prover-1", "data"), ("auditor-1", "data")];
     let mut nodes = losses.map(|(name, _)| start(name));
-    shell.submit(1, "1001,BTC,1").json(0);
+    shell.submit(BatchId(1), "1001,BTC,1").json(0);
 
     for (((name, folder), node), id) in losses.into_iter().zip(&mut nodes).zip(2..) {
-        shell.wait_for_node(name, "ready", Some(id - 1));
+        shell.wait_for_node(name, "ready", Some(BatchNumber(id - 1)));
         let folder = shell.path(&format!("c/{name}/{folder}"));
         eventually("it is gone", || fs::remove_dir_all(&folder).is_ok());
-        shell.submit(id, "1001,BTC,1").json(0);
+        shell.submit(BatchId(id), "1001,BTC,1").json(0);
         eventually(&format!("{name} stops"), || !node.is_running());
         assert_eq!(std::mem::replace(node, start(name)).wait(), Some(1));
-        shell.wait_for_node(name, "ready", Some(id));
+        shell.wait_for_node(name, "ready", Some(BatchNumber(id)));
     }
 }

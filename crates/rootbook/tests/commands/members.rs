@@ -4,6 +4,7 @@ use std::fs;
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 
+use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 
 use crate::shell::{Shell, eventually, own_ports};
@@ -27,8 +28,8 @@ fn an_outside_auditor_is_enrolled_and_revoked_with_no_restart() {
     }
 
     let _outside = shell.start("node outside");
-    shell.wait_for_node("maker", "ready", Some(0));
-    shell.submit(1, "kim,BTC,1").json(0);
+    shell.wait_for_node("maker", "ready", Some(BatchNumber(0)));
+    shell.submit(BatchId(1), "kim,BTC,1").json(0);
     shell.write("receipt.json", shell.run("prove -c c kim BTC").succeeds());
     let cosigners = || {
         shell.run("verify receipt.json --trust c/trust.json --json").json(0)["cosigners"].clone()
@@ -41,7 +42,7 @@ fn an_outside_auditor_is_enrolled_and_revoked_with_no_restart() {
     assert_eq!(cosigners(), 2);
     assert!(!shell.run("status -c c").succeeds().contains("maker"));
     enrol("--name maker --open").fails_with("must make a new one");
-    shell.submit(2, "kim,BTC,1").json(0);
+    shell.submit(BatchId(2), "kim,BTC,1").json(0);
     shell.write("receipt.json", shell.run("prove -c c kim BTC").succeeds());
     assert_eq!(cosigners(), 1);
 }
@@ -50,26 +51,26 @@ fn an_outside_auditor_is_enrolled_and_revoked_with_no_restart() {
 fn a_dead_ledger_node_is_replaced_by_an_empty_one_at_a_new_address() {
     let shell = Shell::with_cluster("--provers 0 --relays 0 --auditors 0");
     let [first, _second, third] = [1, 2, 3].map(|n| shell.start(&format!("node c/ledger-{n}")));
-    shell.submit(1, "kim,BTC,1").json(0);
-    shell.wait_for_node("ledger-1", "ready", Some(1));
-    shell.wait_for_node("ledger-2", "ready", Some(1));
+    shell.submit(BatchId(1), "kim,BTC,1").json(0);
+    shell.wait_for_node("ledger-1", "ready", Some(BatchNumber(1)));
+    shell.wait_for_node("ledger-2", "ready", Some(BatchNumber(1)));
     third.stop(Signal::KILL);
-    shell.submit(2, "kim,BTC,1").json(0);
+    shell.submit(BatchId(2), "kim,BTC,1").json(0);
 
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
     shell.run(&format!("move -c c ledger-3 --to {address}")).succeeds();
     fs::remove_dir_all(shell.path("c/ledger-3/data")).unwrap();
     let _third = shell.start("node c/ledger-3");
-    shell.wait_for_node("ledger-3", "ready", Some(2));
+    shell.wait_for_node("ledger-3", "ready", Some(BatchNumber(2)));
     assert_eq!(first.stop(Signal::TERM), Some(0));
-    assert_eq!(shell.submit(3, "kim,BTC,-2").json(0)["batch"], 3);
+    assert_eq!(shell.submit(BatchId(3), "kim,BTC,-2").json(0)["batch"], 3);
 }
 
 #[test]
 fn the_override_starts_a_cluster_whose_third_ledger_node_is_gone() {
     let shell = Shell::with_cluster("--provers 0 --relays 0 --auditors 0");
     let _two = [1, 2].map(|n| shell.start(&format!("node c/ledger-{n} --absent ledger-3")));
-    assert_eq!(shell.submit(1, "kim,BTC,1").json(0)["batch"], 1);
+    assert_eq!(shell.submit(BatchId(1), "kim,BTC,1").json(0)["batch"], 1);
 }
 
 #[test]
@@ -78,7 +79,7 @@ fn a_broken_roster_leaves_the_last_good_one_in_force() {
     let _up = shell.up();
     shell.write("c/ledger-1/roster.toml", "members = 7");
     eventually("the node complains", || shell.read("c/ledger-1/node.log").contains("roster.toml"));
-    shell.submit(1, "kim,BTC,1").json(0);
+    shell.submit(BatchId(1), "kim,BTC,1").json(0);
 }
 
 /// Only Linux lists a process's children.
@@ -92,10 +93,10 @@ fn a_killed_node_does_not_take_the_others_down() {
     let child = rustix::process::Pid::from_raw(child).unwrap();
     rustix::process::kill_process(child, Signal::KILL).unwrap();
     shell.wait_for_node("ledger-1", "down", None);
-    shell.submit(1, "kim,BTC,1").json(0);
+    shell.submit(BatchId(1), "kim,BTC,1").json(0);
     assert!(up.is_running());
     let _again = shell.start("node c/ledger-1");
-    shell.wait_for_node("ledger-1", "ready", Some(1));
+    shell.wait_for_node("ledger-1", "ready", Some(BatchNumber(1)));
 }
 
 /// Following the runbook once left a trust file that asked for 2 cosigners of 30, and later for 2 of 4.

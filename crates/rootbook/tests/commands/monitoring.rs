@@ -3,6 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
+use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -26,7 +27,7 @@ impl Watched {
             "--provers 1 --relays 1 --auditors 2 --monitor-port {first_port}"
         ));
         let nodes = NODES.map(|name| Some(shell.start(&format!("node c/{name}")))).into();
-        NODES.iter().for_each(|name| shell.wait_for_node(name, "ready", Some(0)));
+        NODES.iter().for_each(|name| shell.wait_for_node(name, "ready", Some(BatchNumber(0))));
         let monitor_port = first_port + NODES.len() as u16;
         let monitor = shell.start(&format!("monitor -c c --listen 127.0.0.1:{monitor_port}"));
         assert!(monitor.next_line().starts_with("ready"));
@@ -74,11 +75,11 @@ fn value(metrics: &str, series: &str) -> Option<f64> {
 fn every_role_tells_of_a_batch_on_its_way_to_a_proof() {
     let watched = Watched::start();
     let (shell, account) = (&watched.shell, "someone-in-particular");
-    let saved = shell.submit(7, &format!("{account},BTC,1")).json(0);
+    let saved = shell.submit(BatchId(7), &format!("{account},BTC,1")).json(0);
     shell.run(&format!("prove -c c {account} BTC")).succeeds();
 
     for name in NODES {
-        shell.wait_for_node(name, "ready", Some(1));
+        shell.wait_for_node(name, "ready", Some(BatchNumber(1)));
         assert_eq!(watched.own(name, "/healthz").0, 200);
         assert_eq!(watched.own(name, "/readyz").0, 200);
         assert_eq!(watched.own(name, "/v1/status").0, 404);
@@ -154,7 +155,7 @@ fn faults_show_in_readiness_metrics_and_a_watched_status() {
 fn roots_that_reach_no_relay_show_as_waiting_for_cosignatures() {
     let mut watched = Watched::start();
     watched.stop("relay-1");
-    watched.shell.submit(7, "kim,BTC,1").json(0);
+    watched.shell.submit(BatchId(7), "kim,BTC,1").json(0);
     eventually("the new root has waited", || {
         value(&watched.monitor("/metrics").1, "rootbook_cluster_uncosigned_age_seconds") > Some(0.0)
     });
@@ -174,7 +175,7 @@ fn a_segment_that_was_damaged_while_its_node_was_down_is_counted() {
     bytes[10] ^= 1;
     std::fs::write(segment, bytes).unwrap();
     let _again = watched.shell.start("node c/prover-1");
-    watched.shell.wait_for_node("prover-1", "ready", Some(0));
+    watched.shell.wait_for_node("prover-1", "ready", Some(BatchNumber(0)));
     let metrics = watched.own("prover-1", "/metrics").1;
     assert_eq!(value(&metrics, "rootbook_damaged_slices_total"), Some(1.0));
 }

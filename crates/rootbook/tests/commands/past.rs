@@ -50,8 +50,8 @@ pub fn start(shell: &Shell, node: &str) -> Running {
 }
 
 /// Each credits `1001 BTC` with one, so its balance at batch N is N.5.
-fn submit(shell: &Shell, ids: std::ops::RangeInclusive<BatchId>) {
-    ids.for_each(|id| assert_eq!(shell.submit(id, "1001,BTC,1").json(0)["batch"], id));
+fn submit(shell: &Shell, ids: std::ops::RangeInclusive<u64>) {
+    ids.for_each(|id| assert_eq!(shell.submit(BatchId(id), "1001,BTC,1").json(0)["batch"], id));
 }
 
 fn pins(shell: &Shell) -> Vec<Value> {
@@ -60,7 +60,7 @@ fn pins(shell: &Shell) -> Vec<Value> {
 
 fn wait_for_pin(shell: &Shell, batch: BatchNumber, copies: usize) {
     eventually(&format!("batch {batch} has {copies} copies"), || {
-        let is_it = |pin: &Value| pin["batch"] == batch && pin["copies"] == copies;
+        let is_it = |pin: &Value| pin["batch"] == batch.0 && pin["copies"] == copies;
         pins(shell).iter().any(|pin| is_it(pin) && pin["is_cosigned"] == true)
     });
 }
@@ -73,7 +73,7 @@ pub fn assert_proves(shell: &Shell, batch: BatchNumber, server: &str) {
     let shown = shell.pipe(&receipt.succeeds(), "verify - --trust c/trust.json --json").json(0);
     let balances = [0, 1, 2].map(|place| &shown["entries"][place]["balance"]);
     assert_eq!(json!(balances), json!([format!("{batch}.5"), "1250.75", null]));
-    assert_eq!(shown["batch"], batch);
+    assert_eq!(shown["batch"], batch.0);
 }
 
 fn wait_until_old(shell: &Shell, batch: BatchNumber, server: &str) {
@@ -91,21 +91,21 @@ fn a_pin_outlives_the_window_a_crash_damage_and_every_server_that_saw_it() {
     let pinned = shell.run("pin -c c --id 2 --json").json(0);
     assert_eq!((&pinned["batch"], &pinned["cosigners"]), (&json!(2), &json!(1)));
     submit(&shell, 3..=9);
-    shell.wait_for_node("prover-1", "ready", Some(9));
+    shell.wait_for_node("prover-1", "ready", Some(BatchNumber(9)));
     shell.run("prove -c c 1001 BTC --batch 3").fails_with("too old for the latest roots");
-    assert_proves(&shell, 2, "prover-1");
+    assert_proves(&shell, BatchNumber(2), "prover-1");
 
     // The cosignature now exists only in the pin.
     drop(auditor);
     first.stop(Signal::KILL);
     let first = start(&shell, "prover-1");
-    assert_proves(&shell, 2, "prover-1");
-    assert_proves(&shell, 0, "prover-1");
+    assert_proves(&shell, BatchNumber(2), "prover-1");
+    assert_proves(&shell, BatchNumber(0), "prover-1");
 
     let _second = start(&shell, "prover-2");
-    wait_for_pin(&shell, 2, 2);
+    wait_for_pin(&shell, BatchNumber(2), 2);
     assert_eq!(first.stop(Signal::TERM), Some(0));
-    assert_proves(&shell, 2, "prover-2");
+    assert_proves(&shell, BatchNumber(2), "prover-2");
 
     let folder = "c/prover-1/data/pins";
     let names: Vec<_> =
@@ -124,14 +124,14 @@ fn a_pin_outlives_the_window_a_crash_damage_and_every_server_that_saw_it() {
     eventually("the front is back", || {
         shell.run("prove -c c 1001 BTC --batch 2 --from prover-1").code == Some(0)
     });
-    assert_proves(&shell, 2, "prover-1");
+    assert_proves(&shell, BatchNumber(2), "prover-1");
     eventually("the damage is mended", || {
         slices.iter().copied().map(read).eq(sound.iter().cloned())
     });
 
     shell.run("unpin -c c --batch 2").succeeds();
     eventually("its files go", || !shell.list(folder).iter().any(|name| name.starts_with("2.")));
-    wait_until_old(&shell, 2, "prover-1");
+    wait_until_old(&shell, BatchNumber(2), "prover-1");
     shell.run("unpin -c c --batch 0").fails_with("nobody ordered");
 }
 
@@ -156,7 +156,7 @@ fn servers_agree_on_the_last_batch_of_each_period_even_if_they_were_down() {
         let rebuilt = shell.run(&format!("rebuild -c c --batch {batch} --json")).json(0);
         rebuilt["time_ms"].as_u64().unwrap() / PERIOD_MS
     };
-    let periods: Vec<_> = (0..=8).map(period).collect();
+    let periods: Vec<_> = (0..=8).map(BatchNumber).map(period).collect();
     let is_due = |&batch: &usize| batch == 0 || periods[batch] < periods[batch + 1];
     let due: Vec<_> = (0..8).filter(is_due).map(|batch| json!([batch, 1])).collect();
     let _late = start(&shell, "prover-2");
@@ -170,7 +170,7 @@ fn servers_agree_on_the_last_batch_of_each_period_even_if_they_were_down() {
         eventually("it has the cosignature", || {
             shell.run(&format!("prove -c c 1001 BTC --batch 2 --from {server}")).code == Some(0)
         });
-        assert_proves(&shell, 2, server);
+        assert_proves(&shell, BatchNumber(2), server);
     }
 }
 
@@ -184,14 +184,14 @@ fn a_full_disk_is_reported_and_the_pin_is_written_once_there_is_room() {
     shell.run("pin -c c --keep 7years").fails_with("prover-1: the disk needs");
     assert!(shell.run("status -c c").succeeds().contains("cannot pin batch 1"));
     submit(&shell, 2..=6);
-    assert_proves(&shell, 6, "prover-1");
+    assert_proves(&shell, BatchNumber(6), "prover-1");
 
     server.stop(Signal::TERM);
     configure(&shell, "prover-1", FORGETFUL);
     let _server = start(&shell, "prover-1");
-    wait_for_pin(&shell, 1, 1);
-    wait_until_old(&shell, 2, "prover-1");
-    assert_proves(&shell, 1, "prover-1");
+    wait_for_pin(&shell, BatchNumber(1), 1);
+    wait_until_old(&shell, BatchNumber(2), "prover-1");
+    assert_proves(&shell, BatchNumber(1), "prover-1");
 }
 
 #[test]
@@ -202,11 +202,11 @@ fn any_archived_batch_rebuilds_and_has_totals_that_verify_offline() {
     configure(&shell, "ledger-1", FOLDS_AT_ONCE);
     configure(&shell, "ledger-1", "settings.feed.board.keep_batches = 3");
     let up = shell.up();
-    wait_for_pin(&shell, 0, 1);
+    wait_for_pin(&shell, BatchNumber(0), 1);
     let crowd: String = (0..400).map(|it| format!("u{it},BTC,0.01\nu{it},USDT,2\n")).collect();
-    shell.submit(10, &crowd).json(0);
-    let root = shell.submit(20, "1002,BTC,-2\n1001,RARE,7").json(0)["root"].clone();
-    (21..=30).for_each(|id| drop(shell.submit(id, "1001,BTC,1\nu7,USDT,0.1").json(0)));
+    shell.submit(BatchId(10), &crowd).json(0);
+    let root = shell.submit(BatchId(20), "1002,BTC,-2\n1001,RARE,7").json(0)["root"].clone();
+    (21..=30).for_each(|id| drop(shell.submit(BatchId(id), "1001,BTC,1\nu7,USDT,0.1").json(0)));
     let listed = shell.run("pins -c c --json").json(0);
     assert_eq!((&listed["archived_from"], &listed["newest"]), (&json!(0), &json!(12)));
 
@@ -264,12 +264,12 @@ fn any_archived_batch_rebuilds_and_has_totals_that_verify_offline() {
 }
 
 fn until_ms(shell: &Shell, batch: BatchNumber) -> Option<u64> {
-    pins(shell).iter().find(|pin| pin["batch"] == batch)?["until_ms"].as_u64()
+    pins(shell).iter().find(|pin| pin["batch"] == batch.0)?["until_ms"].as_u64()
 }
 
 /// Once it returns, the server has been through its pins at least twice.
 fn pin_next(shell: &Shell, id: BatchId) {
-    submit(shell, id..=id);
+    submit(shell, id.0..=id.0);
     shell.run(&format!("pin -c c --batch {id}")).succeeds();
 }
 
@@ -279,22 +279,22 @@ fn a_pin_outlives_the_loss_of_the_orders_and_a_shorter_schedule() {
     let shell = cluster(1, "--auditors 0");
     let _ledger = start(&shell, "ledger-1");
     let server = start(&shell, "prover-1");
-    pin_next(&shell, 1);
+    pin_next(&shell, BatchId(1));
     server.stop(Signal::TERM);
     for copy in ["orders", "orders.copy"] {
         fs::remove_file(shell.path(&format!("c/prover-1/data/pins/{copy}"))).unwrap();
     }
     let server = start(&shell, "prover-1");
-    pin_next(&shell, 2);
-    assert!(until_ms(&shell, 1).is_some(), "the ordered pin has gone");
+    pin_next(&shell, BatchId(2));
+    assert!(until_ms(&shell, BatchNumber(1)).is_some(), "the ordered pin has gone");
 
     shell.run("unpin -c c --batch 0").succeeds();
-    let promised = until_ms(&shell, 0);
+    let promised = until_ms(&shell, BatchNumber(0));
     server.stop(Signal::TERM);
     configure(&shell, "prover-1", "settings.pins.keep_ms = 86_400_000");
     let _server = start(&shell, "prover-1");
-    pin_next(&shell, 3);
-    assert_eq!(until_ms(&shell, 0), promised);
+    pin_next(&shell, BatchId(3));
+    assert_eq!(until_ms(&shell, BatchNumber(0)), promised);
 }
 
 /// It once deleted its range, of which it had the only copy, and then heard of the order.
@@ -307,7 +307,7 @@ fn a_server_that_was_down_hears_that_a_pin_was_extended_before_it_ends_it() {
     let ends_ms = shell.run("pin -c c --batch 1 --keep 3s --json").json(0)["until_ms"].clone();
     second.stop(Signal::TERM);
     let _covers_one_range = shell.start("pin -c c --batch 1");
-    eventually("the order is taken", || until_ms(&shell, 1) > ends_ms.as_u64());
+    eventually("the order is taken", || until_ms(&shell, BatchNumber(1)) > ends_ms.as_u64());
     sleep(Duration::from_secs(3));
     submit(&shell, 2..=2);
 
@@ -318,7 +318,7 @@ fn a_server_that_was_down_hears_that_a_pin_was_extended_before_it_ends_it() {
     let _second = shell.start("node c/prover-2");
     sleep(Duration::from_secs(1));
     first.signal(Signal::CONT);
-    pin_next(&shell, 3);
+    pin_next(&shell, BatchId(3));
     assert_eq!(held.metadata().unwrap().nlink(), 1, "the slice was deleted");
 }
 
@@ -338,7 +338,7 @@ fn a_server_that_cannot_save_an_extension_still_keeps_the_pin() {
     let file = |name: &str| shell.path(&format!("c/prover-2/data/pins/{name}"));
     fs::create_dir(file("orders.draft")).unwrap();
     let _covers_one_range = shell.start("pin -c c --batch 1");
-    eventually("the order is taken", || until_ms(&shell, 1) > ends_ms);
+    eventually("the order is taken", || until_ms(&shell, BatchNumber(1)) > ends_ms);
     sleep(Duration::from_secs(5));
     submit(&shell, 3..=3);
     eventually("the other pin goes, which makes room", || !file("2.002.slice").exists());
@@ -351,12 +351,12 @@ fn a_relay_that_is_cut_off_does_not_decide_which_batch_was_the_last() {
     let shell = Shell::with_cluster("--ledgers 1 --relays 1 --provers 1 --auditors 0");
     let (ledger, relay) = (start(&shell, "ledger-1"), start(&shell, "relay-1"));
     submit(&shell, 1..=1);
-    shell.wait_for_node("relay-1", "ready", Some(1));
+    shell.wait_for_node("relay-1", "ready", Some(BatchNumber(1)));
     relay.stop(Signal::TERM);
     submit(&shell, 2..=2);
     shell.write("c/relay-1/addresses.toml", format!("ledger-1 = \"127.0.0.1:{}\"", own_ports()));
     let _relay = shell.start("node c/relay-1");
-    shell.wait_for_node("relay-1", "stale", Some(1));
+    shell.wait_for_node("relay-1", "stale", Some(BatchNumber(1)));
 
     let at_now = format!("--at {}", jiff::Timestamp::now());
     for flags in [&at_now, "--id 2", ""] {
@@ -396,11 +396,11 @@ fn users_cannot_take_the_files_that_a_server_needs() {
     let _ledger = start(&shell, "ledger-1");
     let _server = shell.start_with_file_limit(FILES, "node c/prover-1");
     shell.wait_for_node("prover-1", "ready", None);
-    pin_next(&shell, 1);
+    pin_next(&shell, BatchId(1));
 
     let connect = |_| std::net::TcpStream::connect(("127.0.0.1", port + 2)).unwrap();
     let _idle: Vec<_> = (0..FILES).map(connect).collect();
-    pin_next(&shell, 2);
+    pin_next(&shell, BatchId(2));
 }
 
 /// The later order once won whatever it said, and the files went at its end.
@@ -427,13 +427,13 @@ fn a_later_pin_never_shortens_an_earlier_even_one_that_only_a_stopped_server_kno
     let _second = start(&shell, "prover-2");
     assert!(pin_for("1day") < long);
     let first = start(&shell, "prover-1");
-    wait_for_pin(&shell, 1, 2);
+    wait_for_pin(&shell, BatchNumber(1), 2);
     eventually("the other has taken the longer order", || {
         fs::read(shell.path("c/prover-2/data/pins/orders"))
             .is_ok_and(|note| String::from_utf8_lossy(&note).contains(&long.unwrap().to_string()))
     });
     first.stop(Signal::TERM);
-    assert_eq!(until_ms(&shell, 1), long);
+    assert_eq!(until_ms(&shell, BatchNumber(1)), long);
 
     shell.run("unpin -c c --batch 1").succeeds();
     assert!(pin_for("1day") < long);
@@ -449,14 +449,14 @@ fn a_batch_that_is_pinned_long_after_every_cosignature_store_has_moved_on_has_re
     configure(&shell, "relay-1", "settings.board.keep_batches = 3");
     let [_ledger, relay, auditor, _server] =
         ["ledger-1", "relay-1", "auditor-1", "prover-1"].map(|node| start(&shell, node));
-    wait_for_pin(&shell, 0, 1);
+    wait_for_pin(&shell, BatchNumber(0), 1);
     submit(&shell, 1..=9);
-    assert_proves(&shell, 9, "prover-1");
+    assert_proves(&shell, BatchNumber(9), "prover-1");
     drop(auditor);
     relay.stop(Signal::TERM);
     let _relay = start(&shell, "relay-1");
     assert_eq!(shell.run("pin -c c --batch 2 --json").json(0)["cosigners"], 1);
-    assert_proves(&shell, 2, "prover-1");
+    assert_proves(&shell, BatchNumber(2), "prover-1");
 }
 
 /// The command once said to delete the folder, and the new server could no longer copy from it.
@@ -464,11 +464,11 @@ fn a_batch_that_is_pinned_long_after_every_cosignature_store_has_moved_on_has_re
 fn the_only_server_that_has_a_pin_is_not_removed() {
     let shell = cluster(2, "--auditors 0");
     let _nodes = ["ledger-1", "prover-1"].map(|node| start(&shell, node));
-    pin_next(&shell, 1);
+    pin_next(&shell, BatchId(1));
     shell.run("prover remove -c c prover-1").fails_with("only prover-1 has all of pinned batch");
     let _second = start(&shell, "prover-2");
     eventually("the pins are copied", || shell.run("prover remove -c c prover-1").code == Some(0));
-    assert_proves(&shell, 1, "prover-2");
+    assert_proves(&shell, BatchNumber(1), "prover-2");
 }
 
 /// It once said that the batch was not pinned, which tells a user to give up.
@@ -476,7 +476,7 @@ fn the_only_server_that_has_a_pin_is_not_removed() {
 fn a_new_server_that_has_yet_to_hear_of_a_pin_does_not_deny_it() {
     let shell = cluster(2, "--auditors 0");
     let [_ledger, first] = ["ledger-1", "prover-1"].map(|node| start(&shell, node));
-    pin_next(&shell, 1);
+    pin_next(&shell, BatchId(1));
     submit(&shell, 2..=6);
     // The server that knows is slow to answer.
     first.signal(Signal::STOP);
@@ -491,7 +491,7 @@ fn a_new_server_that_has_yet_to_hear_of_a_pin_does_not_deny_it() {
         asking.join().unwrap()
     });
     asked.succeeds();
-    wait_until_old(&shell, 2, "prover-2");
+    wait_until_old(&shell, BatchNumber(2), "prover-2");
 }
 
 #[test]
@@ -502,8 +502,8 @@ fn one_account_is_proved_at_an_old_id_or_time_with_no_pin() {
     submit(&shell, 1..=2);
     let between = jiff::Timestamp::now();
     submit(&shell, 3..=9);
-    shell.wait_for_node("auditor-1", "ready", Some(9));
-    wait_until_old(&shell, 3, "prover-1");
+    shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(9)));
+    wait_until_old(&shell, BatchNumber(3), "prover-1");
     let at = format!("--at {between}");
     for (when, batch) in [("--id 3", 3), (&*at, 2), ("--id 9", 9)] {
         let receipt = shell.run(&format!("prove -c c 1001 BTC USDT ETH {when}")).succeeds();
@@ -517,6 +517,6 @@ fn one_account_is_proved_at_an_old_id_or_time_with_no_pin() {
 
     drop(auditor);
     submit(&shell, 10..=16);
-    wait_until_old(&shell, 10, "prover-1");
+    wait_until_old(&shell, BatchNumber(10), "prover-1");
     shell.run("prove -c c 1001 BTC --id 10").fails_with("no receipt that the trust file accepts");
 }

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -27,7 +28,7 @@ fn every_server_gives_the_same_proof_as_a_tiny_tree_empties() {
         ("1001,BTC,-0.5", json!([null, "1250.75"])),
         ("1001,USDT,-1250.75", json!([null, null])),
     ]) {
-        shell.submit(id, change).json(0);
+        shell.submit(BatchId(id), change).json(0);
         let proofs = [1, 2, 3, 4].map(|server| {
             let receipt =
                 shell.run(&format!("prove -c c 1001 BTC USDT{absent} --from prover-{server}"));
@@ -92,15 +93,15 @@ fn an_outside_auditor_counts_once_its_parts_cover_every_slice() {
     };
     let _low = enrol("low", "--slices 0-40 --require 1");
     let high = enrol("high", "--slices 41-63 --require 2");
-    shell.wait_for_node("high", "ready", Some(0));
-    shell.wait_for_node("low", "ready", Some(0));
-    shell.submit(1, "kim,BTC,1").json(0);
+    shell.wait_for_node("high", "ready", Some(BatchNumber(0)));
+    shell.wait_for_node("low", "ready", Some(BatchNumber(0)));
+    shell.submit(BatchId(1), "kim,BTC,1").json(0);
     let receipt = shell.run("prove -c c kim BTC");
     assert_eq!(receipt.json(0)["cosignatures"].as_array().unwrap().len(), 3);
     assert_eq!(verified(&shell, &receipt.stdout)["cosigners"], 2);
 
     high.stop(Signal::KILL);
-    shell.submit(2, "kim,BTC,1").json(0);
+    shell.submit(BatchId(2), "kim,BTC,1").json(0);
     shell.run("prove -c c kim BTC").fails_with("1 of the 2");
     shell.run("auditor revoke -c c --name high").fails_with("--require");
     shell.run("auditor revoke -c c --name maker --require 1").succeeds();

@@ -7,6 +7,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -48,7 +49,7 @@ fn every_role_runs_through_a_change_of_roster_and_a_restart_and_writes_nothing_b
     let before = stamps(&shell.path("keys"));
     let start_all = || Vec::from_iter(names.iter().map(|name| start(&shell, name)));
     let running = start_all();
-    shell.submit(1, "kim,BTC,1").json(0);
+    shell.submit(BatchId(1), "kim,BTC,1").json(0);
 
     shell.run(&format!("relay add -c c --at 127.0.0.1:{}", own_ports())).succeeds();
     let roster = shell.read("c/exchange/roster.toml");
@@ -64,9 +65,9 @@ fn every_role_runs_through_a_change_of_roster_and_a_restart_and_writes_nothing_b
     // before it can hand that over.
     let running = start_all();
     let _added = shell.start("node c/relay-2");
-    shell.submit(2, "kim,BTC,1").json(0);
+    shell.submit(BatchId(2), "kim,BTC,1").json(0);
     for name in names.iter().map(String::as_str).chain(["relay-2"]) {
-        shell.wait_for_node(name, "ready", Some(2));
+        shell.wait_for_node(name, "ready", Some(BatchNumber(2)));
     }
     assert_eq!(shell.run("prove -c c kim BTC").json(0)["balance"], "2");
     for node in running {
@@ -96,8 +97,8 @@ fn genesis_goes_on_the_volume_and_a_node_whose_volume_is_lost_copies_its_peers()
         shell.run(&genesis).fails_with("not empty");
     }
     let mut running = Vec::from_iter(names.iter().map(|name| start(&shell, name)));
-    shell.submit(1, "kim,BTC,1").json(0);
-    names.iter().for_each(|name| shell.wait_for_node(name, "ready", Some(1)));
+    shell.submit(BatchId(1), "kim,BTC,1").json(0);
+    names.iter().for_each(|name| shell.wait_for_node(name, "ready", Some(BatchNumber(1))));
 
     running.pop().unwrap().stop(Signal::KILL);
     fs::remove_dir_all(shell.path("volumes/ledger-3")).unwrap();
@@ -105,8 +106,8 @@ fn genesis_goes_on_the_volume_and_a_node_whose_volume_is_lost_copies_its_peers()
         .run("genesis keys/ledger-3 books.csv --data volumes/ledger-3")
         .fails_with("already has batch 1");
     let _again = start(&shell, "ledger-3");
-    shell.submit(2, "kim,BTC,1").json(0);
-    shell.wait_for_node("ledger-3", "ready", Some(2));
+    shell.submit(BatchId(2), "kim,BTC,1").json(0);
+    shell.wait_for_node("ledger-3", "ready", Some(BatchNumber(2)));
     assert_eq!(stamps(&shell.path("keys")), before);
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use rootbook_exchange::spool::{Format, Name, Spool};
+use rootbook_protocol::BatchId;
 use serde_json::{Value, json};
 
 use crate::shell::Shell;
@@ -11,7 +12,7 @@ use crate::shell::Shell;
 fn it_lists_each_difference_at_a_batch_that_has_left_the_window() {
     let shell = Shell::with_cluster("--provers 1 --relays 1 --auditors 0");
     let _up = shell.up();
-    shell.submit(5, "kim,ETH,3\nkim,BTC,1\ngone,ETH,4\n007,ETH,1\nzero,ETH,9").json(0);
+    shell.submit(BatchId(5), "kim,ETH,3\nkim,BTC,1\ngone,ETH,4\n007,ETH,1\nzero,ETH,9").json(0);
     let spool = Spool::create(shell.path("s")).unwrap();
     for id in 6..=140 {
         let rows = format!("account,asset,change\nkim,ETH,1\nnew-{id},SOL,1\n");
@@ -71,7 +72,7 @@ fn many_differences_are_those_that_two_plain_maps_have() {
     let rows = |books: &BTreeMap<(String, String), u32>| -> String {
         books.iter().map(|((account, asset), n)| format!("{account},{asset},{n}\n")).collect()
     };
-    shell.submit(1, &rows(&ledger)).json(0);
+    shell.submit(BatchId(1), &rows(&ledger)).json(0);
     shell.write("dump.csv", shell.read("books.csv") + &rows(&dump));
 
     let summary = shell.run("reconcile -c c dump.csv --id 1 --out d.jsonl --json").json(1);

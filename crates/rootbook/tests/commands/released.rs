@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::path::Path;
 use std::process::Command;
 
-use rootbook_protocol::{AssetList, Encoded, Form, FrameKind, Published, Trust, sha256};
+use rootbook_protocol::{
+    AssetList, BatchId, BatchNumber, Encoded, Form, FrameKind, Published, Trust, sha256,
+};
 use serde_json::json;
 
 use crate::shell::{Shell, eventually, own_ports};
@@ -70,7 +72,7 @@ fn old_followers_resume_from_their_own_disks() {
     assert_eq!(shell.run("check c --json").json(0)["damage"], json!([]));
     let _running = FOLLOWERS.map(|name| shell.start(&format!("node c/{name}")));
     for auditor in ["auditor-1", "auditor-2"] {
-        shell.wait_for_node(auditor, "ready", Some(130));
+        shell.wait_for_node(auditor, "ready", Some(BatchNumber(130)));
     }
     eventually("the oldest root of the window is proved", || {
         let ran = shell.run("prove -c c 1001 BTC --batch 31");
@@ -87,8 +89,8 @@ fn an_old_cluster_remembers_its_history_and_goes_on() {
     assert_eq!(shell.run("outcome -c c --id 10 --json").json(0)["batch"], 1);
     assert_eq!(shell.run("outcome -c c --id 1305 --json").json(1)["outcome"], "rejected");
 
-    assert_eq!(shell.submit(1310, "1001,BTC,1").json(0)["batch"], 131);
-    shell.wait_for_node("prover-1", "ready", Some(131));
+    assert_eq!(shell.submit(BatchId(1310), "1001,BTC,1").json(0)["batch"], 131);
+    shell.wait_for_node("prover-1", "ready", Some(BatchNumber(131)));
 
     let roster = shell.read("c/exchange/roster.toml");
     let url = roster.split('"').find(|text| text.starts_with("http://")).unwrap();
@@ -185,10 +187,12 @@ fn an_old_backup_verifies_and_restores() {
         fs::remove_dir_all(shell.path(&format!("c/{name}/data"))).unwrap();
     }
     let _running = FOLLOWERS.map(|name| shell.start(&format!("node c/{name}")));
-    FOLLOWERS[2..].iter().for_each(|name| shell.wait_for_node(name, "ready", Some(130)));
+    FOLLOWERS[2..]
+        .iter()
+        .for_each(|name| shell.wait_for_node(name, "ready", Some(BatchNumber(130))));
     assert_eq!(shell.run("restore -c c backup --json").json(0)["batch"], 130);
     let _ledger = LEDGERS.map(|name| shell.start(&format!("node c/{name}")));
-    assert_eq!(shell.submit(1310, "1001,BTC,1").json(0)["batch"], 131);
+    assert_eq!(shell.submit(BatchId(1310), "1001,BTC,1").json(0)["batch"], 131);
 }
 
 #[test]
@@ -217,14 +221,14 @@ fn old_cosignatures_give_a_late_pin_its_receipts_and_old_rejections_keep_their_r
         let status = shell.run("status -c c --json").json(0);
         status["nodes"].as_array().unwrap().iter().take(3).all(|node| node["state"] == "ready")
     });
-    nodes.iter().for_each(|name| shell.wait_for_node(name, "ready", Some(130)));
+    nodes.iter().for_each(|name| shell.wait_for_node(name, "ready", Some(BatchNumber(130))));
     assert_eq!(shell.run("pin -c c --batch 9 --json").json(0)["cosigners"], 2);
     assert_eq!(shell.run("prove -c c 1001 BTC --batch 9").json(0)["balance"], "9");
 
     let reason = |id| shell.run(&format!("outcome -c c --id {id} --json")).json(1)["reason"].take();
     assert!(reason(1305).as_str().unwrap().contains("overdraft"));
     assert!(!reason(1306).as_str().unwrap().contains("overdraft"));
-    assert_eq!(shell.submit(1306, "1001,BTC,1").json(0)["batch"], 131);
+    assert_eq!(shell.submit(BatchId(1306), "1001,BTC,1").json(0)["batch"], 131);
 }
 
 #[test]

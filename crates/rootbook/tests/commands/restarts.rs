@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rootbook_protocol::BatchId;
 use rustix::process::Signal;
 
 use crate::shell::{Shell, eventually};
@@ -22,7 +23,7 @@ fn the_log_stays_within_its_settings() {
     for _ in 0..20 {
         let node = shell.start("node c/ledger-1 --log warn");
         shell.wait_for_node("ledger-1", "ready", None);
-        ids.by_ref().take(2).for_each(|id| drop(shell.submit(id, "1001,BTC,1").json(0)));
+        ids.by_ref().take(2).for_each(|id| drop(shell.submit(BatchId(id), "1001,BTC,1").json(0)));
         node.stop(Signal::TERM);
         // The file being written, the next, and a little for each earlier start.
         assert!(sizes().iter().sum::<u64>() < 3 * FILE_BYTES, "{:?}", sizes());

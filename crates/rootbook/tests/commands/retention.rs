@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use rootbook_protocol::BatchId;
+
 use crate::shell::{Shell, eventually};
 
 const BRIEF: &str = "
@@ -20,7 +22,7 @@ fn past_its_retention_a_batch_is_refused_unless_it_was_pinned() {
     shell.write("c/ledger-1/node.toml", shell.read("c/ledger-1/node.toml") + BRIEF);
     let _up = shell.up();
     let mut ids = 1..;
-    let mut submit = || shell.submit(ids.next().unwrap(), "1001,BTC,1").json(0);
+    let mut submit = || shell.submit(BatchId(ids.next().unwrap()), "1001,BTC,1").json(0);
     let pinned = submit();
     shell.run("pin -c c --batch 1").succeeds();
     submit();

@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::Command;
 
+use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
 
 use crate::shell::Shell;
@@ -15,12 +16,12 @@ fn a_header_that_another_ledger_left_in_the_folder_is_replaced() {
     let [trial, live] = [2, 1].map(|batches| {
         let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
         let up = shell.up();
-        (1..=batches).for_each(|id| drop(shell.submit(id, "1001,BTC,1").json(0)));
+        (1..=batches).for_each(|id| drop(shell.submit(BatchId(id), "1001,BTC,1").json(0)));
         (up, shell)
     });
     let own = live.1.read("c/exchange/seen");
     live.1.write("c/exchange/seen", trial.1.read("c/exchange/seen"));
-    live.1.submit(1, "1001,BTC,1").json(0);
+    live.1.submit(BatchId(1), "1001,BTC,1").json(0);
     assert_eq!(live.1.read("c/exchange/seen"), own);
 }
 
@@ -34,7 +35,7 @@ fn the_command_is_a_witness_when_no_follower_is_running() {
         assert!(copied.unwrap().success());
     }
     let up = shell.up();
-    assert_eq!(shell.submit(1, "1001,BTC,1").json(0)["batch"], 1);
+    assert_eq!(shell.submit(BatchId(1), "1001,BTC,1").json(0)["batch"], 1);
     up.stop(Signal::TERM);
 
     for name in LEDGERS {
@@ -42,7 +43,7 @@ fn the_command_is_a_witness_when_no_follower_is_running() {
         fs::rename(shell.path(name), data(name)).unwrap();
     }
     let _nodes = LEDGERS.map(|name| shell.start(&format!("node c/{name}")));
-    LEDGERS.iter().for_each(|name| shell.wait_for_node(name, "ready", Some(0)));
+    LEDGERS.iter().for_each(|name| shell.wait_for_node(name, "ready", Some(BatchNumber(0))));
     let rows = "account,asset,change\n1002,BTC,1\n";
     let second = shell.pipe(rows, "submit -c c - --id 2 --timeout 5 --json");
     assert_eq!(second.json(2)["outcome"], "unknown");

@@ -197,7 +197,7 @@ impl Shell {
             let status = self.run("status -c c --json").json(0);
             let mut nodes = status["nodes"].as_array().unwrap().iter();
             let node = nodes.find(|node| node["name"] == name).unwrap();
-            node["state"] == state && batch.is_none_or(|batch| node["batch"] == batch)
+            node["state"] == state && batch.is_none_or(|batch| node["batch"] == batch.0)
         });
     }
 }

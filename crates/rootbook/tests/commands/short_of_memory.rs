@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
 
 use crate::past::{assert_proves, configure, start};
@@ -27,16 +28,19 @@ fn all_of_the_latest_roots_are_provable_also_after_a_restart_and_on_a_new_server
     while newest < 100 || !["ledger-1", "prover-1"].iter().all(|it| has_left_genesis(&shell, it)) {
         newest += 1;
         assert!(newest < 1000, "the segments on disk never move on");
-        shell.submit(newest, &format!("{crowd}1001,BTC,1")).json(0);
+        shell.submit(BatchId(newest), &format!("{crowd}1001,BTC,1")).json(0);
     }
-    shell.wait_for_node("prover-1", "ready", Some(newest));
+    shell.wait_for_node("prover-1", "ready", Some(BatchNumber(newest)));
     let window = newest - 99..=newest;
-    window.clone().for_each(|batch| assert_proves(&shell, batch, "prover-1"));
+    window.clone().for_each(|batch| assert_proves(&shell, BatchNumber(batch), "prover-1"));
 
     server.stop(Signal::KILL);
     let _servers = ["prover-1", "prover-2"].map(|node| start(&shell, node));
     for server in ["prover-1", "prover-2"] {
-        window.clone().step_by(11).for_each(|batch| assert_proves(&shell, batch, server));
+        window
+            .clone()
+            .step_by(11)
+            .for_each(|batch| assert_proves(&shell, BatchNumber(batch), server));
     }
 }
 
@@ -54,14 +58,14 @@ fn a_server_whose_segments_are_too_recent_proves_the_roots_that_it_has() {
     while !has_left_genesis(&shell, "prover-1") {
         newest += 1;
         assert!(newest < 100, "the segments on disk never move on");
-        shell.submit(newest, "1001,BTC,1").json(0);
-        shell.wait_for_node("prover-1", "ready", Some(newest));
+        shell.submit(BatchId(newest), "1001,BTC,1").json(0);
+        shell.wait_for_node("prover-1", "ready", Some(BatchNumber(newest)));
     }
     server.stop(Signal::TERM);
 
     shell.write("c/prover-1/node.toml", &defaults);
     let _server = shell.start("node c/prover-1");
     eventually("it proves", || shell.run("prove -c c 1001 BTC").code == Some(0));
-    assert_proves(&shell, newest, "prover-1");
+    assert_proves(&shell, BatchNumber(newest), "prover-1");
     assert!(shell.run("status -c c").stdout.contains("holds only the latest"));
 }

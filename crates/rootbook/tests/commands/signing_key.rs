@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
 
 use crate::shell::Shell;
@@ -15,9 +16,9 @@ fn followers_and_receipts_cross_a_change_of_key() {
     let _steady = ["relay-1", "prover-1", "auditor-1", "auditor-2"].map(start);
     let sleepers = ["prover-2", "auditor-3"];
     let sleeping = sleepers.map(start);
-    shell.submit(1, "kim,BTC,1").json(0);
+    shell.submit(BatchId(1), "kim,BTC,1").json(0);
     for name in ["prover-1", "auditor-1", "auditor-2"].iter().chain(&sleepers).chain(&ledgers) {
-        shell.wait_for_node(name, "ready", Some(1));
+        shell.wait_for_node(name, "ready", Some(BatchNumber(1)));
     }
     shell.write("old-trust.json", shell.read("c/trust.json"));
     shell.write("old-key", shell.run("key -c c kim").succeeds());
@@ -44,11 +45,11 @@ fn followers_and_receipts_cross_a_change_of_key() {
             shell.wait_for_node(name, "ready", Some(batch));
         }
     };
-    restart_ledgers(1);
+    restart_ledgers(BatchNumber(1));
     assert_eq!(shell.run("signing-key use -c c --json").json(0)["key"], added["key"]);
     assert!(shell.run("signing-key use -c c").succeeds().starts_with("The next batch hands over"));
     shell.run("signing-key retire -c c").fails_with("submit a batch");
-    for id in [2, 3] {
+    for id in [2, 3].map(BatchId) {
         shell.submit(id, "kim,BTC,1").json(0);
         prove("");
     }
@@ -57,7 +58,7 @@ fn followers_and_receipts_cross_a_change_of_key() {
     // told of the new key.
     fs::remove_dir_all(shell.path("c/prover-2/data")).unwrap();
     let _woken = sleepers.map(start);
-    sleepers.iter().for_each(|name| shell.wait_for_node(name, "ready", Some(3)));
+    sleepers.iter().for_each(|name| shell.wait_for_node(name, "ready", Some(BatchNumber(3))));
     prove("--from prover-2");
 
     for _ in 0..2 {
@@ -66,9 +67,9 @@ fn followers_and_receipts_cross_a_change_of_key() {
     for name in ledgers.iter().chain(&["offline"]) {
         fs::remove_file(shell.path(&format!("c/{name}/signing-key-1.pem"))).unwrap();
     }
-    restart_ledgers(3);
-    shell.submit(4, "kim,BTC,1").json(0);
-    sleepers.iter().for_each(|name| shell.wait_for_node(name, "ready", Some(4)));
+    restart_ledgers(BatchNumber(3));
+    shell.submit(BatchId(4), "kim,BTC,1").json(0);
+    sleepers.iter().for_each(|name| shell.wait_for_node(name, "ready", Some(BatchNumber(4))));
     prove("");
     prove("--proof-key old-key --trust old-trust.json");
     for receipt in &receipts {
@@ -99,7 +100,7 @@ fn a_folder_that_lacks_the_key_in_force_neither_uses_the_old_one_nor_replaces_th
     shell.run("signing-key add -c c").succeeds();
     let _up = shell.up();
     shell.run("signing-key use -c c").succeeds();
-    shell.submit(1, "kim,BTC,1").json(0);
+    shell.submit(BatchId(1), "kim,BTC,1").json(0);
     shell.run("signing-key retire -c c --stolen").succeeds();
     fs::remove_file(shell.path("c/issuer/certifying-key-2.pem")).unwrap();
     shell.run("key -c c kim").fails_with("copy the newest");

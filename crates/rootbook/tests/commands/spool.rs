@@ -25,7 +25,7 @@ fn last_id(shell: &Shell) -> Value {
 }
 
 fn wait_until_saved(shell: &Shell, id: BatchId) {
-    eventually(&format!("id {id} is saved"), || last_id(shell) == id);
+    eventually(&format!("id {id} is saved"), || last_id(shell) == id.0);
 }
 
 fn wait_for_stop(shell: &Shell, words: &str) {
@@ -47,8 +47,8 @@ fn every_batch_applies_once_and_in_order_through_kills_of_the_submitter_and_the_
     let shell = Shell::with_cluster(&format!("{SMALL} --genesis-id 100"));
     let id_of = |leg| 100 + leg * leg;
     // The spool was begun before the dump, which includes these two.
-    add(&shell, 97, 90, "1001,BTC,1000");
-    add(&shell, 100, 97, "1001,BTC,1000");
+    add(&shell, BatchId(97), BatchId(90), "1001,BTC,1000");
+    add(&shell, BatchId(100), BatchId(97), "1001,BTC,1000");
 
     let start = |node: u64| shell.start(&format!("node c/ledger-{node} --log off"));
     let mut submitter = shell.start("spool follow -c c s");
@@ -57,7 +57,7 @@ fn every_batch_applies_once_and_in_order_through_kills_of_the_submitter_and_the_
         // The submitter is down as the backlog grows, so that its kill finds a full pipeline.
         submitter.stop(Signal::KILL);
         for leg in round * LEGS_IN_ROUND + 1..=(round + 1) * LEGS_IN_ROUND {
-            add(&shell, id_of(leg), id_of(leg - 1), &relay_leg(leg));
+            add(&shell, BatchId(id_of(leg)), BatchId(id_of(leg - 1)), &relay_leg(leg));
         }
         submitter = shell.start("spool follow -c c s");
         if ledger.is_empty() {
@@ -69,7 +69,7 @@ fn every_batch_applies_once_and_in_order_through_kills_of_the_submitter_and_the_
             1 => {
                 ledger.clear();
                 ledger = (1..=3).map(start).collect();
-                wait_until_saved(&shell, id_of((round + 1) * LEGS_IN_ROUND));
+                wait_until_saved(&shell, BatchId(id_of((round + 1) * LEGS_IN_ROUND)));
             }
             _ => (1..=3).for_each(|node| {
                 drop(ledger.remove(0));
@@ -97,10 +97,10 @@ fn every_batch_applies_once_and_in_order_through_kills_of_the_submitter_and_the_
 fn a_missing_unfinished_or_rejected_file_stops_it_until_that_is_mended() {
     let shell = Shell::with_cluster(&format!("{SMALL} --ledgers 1"));
     let _up = shell.up();
-    add(&shell, 10, 0, "kim,ETH,1");
-    add(&shell, 30, 20, "kim,ETH,1");
-    add(&shell, 40, 30, "kim,ETH,1\nkim,BTC,-1");
-    add(&shell, 50, 40, "kim,ETH,1");
+    add(&shell, BatchId(10), BatchId(0), "kim,ETH,1");
+    add(&shell, BatchId(30), BatchId(20), "kim,ETH,1");
+    add(&shell, BatchId(40), BatchId(30), "kim,ETH,1\nkim,BTC,-1");
+    add(&shell, BatchId(50), BatchId(40), "kim,ETH,1");
     let _submitter = shell.start("spool follow -c c s");
     wait_for_stop(&shell, "follows id 20, but the last saved id is 10, so a file is missing");
 
@@ -137,7 +137,7 @@ fn no_file_is_passed_over_unless_the_ledger_has_its_very_rows() {
             fs::remove_file(shell.path(&format!("s/{name}{end}"))).unwrap();
         }
     };
-    add(&shell, 1, 0, "kim,ETH,1");
+    add(&shell, BatchId(1), BatchId(0), "kim,ETH,1");
     let line = r#"{"account": "kim", "asset": "ETH", "change": "1"}"#;
     assert_eq!(shell.pipe(line, "spool add s - --id 2 --json").json(0)["file"], "2.jsonl");
     assert_eq!(drain(0)["saved"], 2);
@@ -149,18 +149,18 @@ fn no_file_is_passed_over_unless_the_ledger_has_its_very_rows() {
     }
     assert_eq!(drain(0)["batch"], 2);
 
-    add(&shell, 2, 1, "kim,ETH,7");
+    add(&shell, BatchId(2), BatchId(1), "kim,ETH,7");
     stops_with("already saved, as batch 2, with different rows");
     remove("2.csv");
 
     // Somebody went round the spool.
-    add(&shell, 3, 2, "kim,ETH,1");
-    add(&shell, 9, 3, "kim,ETH,1");
-    shell.submit(5, "kim,ETH,1").json(0);
+    add(&shell, BatchId(3), BatchId(2), "kim,ETH,1");
+    add(&shell, BatchId(9), BatchId(3), "kim,ETH,1");
+    shell.submit(BatchId(5), "kim,ETH,1").json(0);
     stops_with("3.csv: ids must increase");
     remove("3.csv");
     stops_with("id 5 has been saved since");
-    add(&shell, 9, 5, "kim,ETH,1");
+    add(&shell, BatchId(9), BatchId(5), "kim,ETH,1");
     stops_with("have the same id");
     shell.pipe(&changes("kim,ETH,1"), "spool add s - --id 9 --after 5 --replace").succeeds();
 
@@ -177,11 +177,11 @@ fn no_file_is_passed_over_unless_the_ledger_has_its_very_rows() {
 fn nothing_is_saved_behind_a_file_that_differs_from_its_saved_batch() {
     let shell = Shell::with_cluster(&format!("{SMALL} --ledgers 1"));
     let _up = shell.up();
-    (1..=2).for_each(|id| drop(shell.submit(id, "kim,ETH,1").json(0)));
-    add(&shell, 1, 0, "kim,ETH,7");
-    (2..=3).for_each(|id| drop(add(&shell, id, id - 1, "kim,ETH,1")));
+    (1..=2).for_each(|id| drop(shell.submit(BatchId(id), "kim,ETH,1").json(0)));
+    add(&shell, BatchId(1), BatchId(0), "kim,ETH,7");
+    (2..=3).for_each(|id| drop(add(&shell, BatchId(id), BatchId(id - 1), "kim,ETH,1")));
     // The ledger has time for the others while this one is read.
-    add(&shell, 4, 3, &"kim,ETH,1\n".repeat(100_000));
+    add(&shell, BatchId(4), BatchId(3), &"kim,ETH,1\n".repeat(100_000));
     let stops_at = |file: &str| {
         let stopped = shell.run("spool drain -c c s --json").json(1)["stopped"].to_string();
         assert!(stopped.contains(&format!("{file}: this id is already saved")), "{stopped}");
@@ -213,13 +213,13 @@ fn a_batch_is_submitted_with_the_decimal_mark_that_it_was_added_with() {
 fn an_id_from_before_genesis_is_passed_only_until_the_first_batch_is_saved() {
     let shell = Shell::with_cluster(&format!("{SMALL} --ledgers 1 --genesis-id 100"));
     let _up = shell.up();
-    add(&shell, 100, 99, "kim,ETH,1");
-    add(&shell, 101, 100, "kim,ETH,1");
+    add(&shell, BatchId(100), BatchId(99), "kim,ETH,1");
+    add(&shell, BatchId(101), BatchId(100), "kim,ETH,1");
     let submitter = shell.start("spool follow -c c s");
     assert!(submitter.next_line().starts_with("passed: id 100"));
     assert!(submitter.next_line().starts_with("saved: id 101"));
 
-    add(&shell, 1, 0, "kim,ETH,1");
+    add(&shell, BatchId(1), BatchId(0), "kim,ETH,1");
     eventually("it stops or goes on", || {
         shell.path("s/STOPPED").exists() || shell.path("s/saved/1.csv").exists()
     });
@@ -231,7 +231,7 @@ fn an_id_from_before_genesis_is_passed_only_until_the_first_batch_is_saved() {
 #[test]
 fn other_users_cannot_read_a_spool() {
     let shell = Shell::new();
-    add(&shell, 1, 0, "kim,ETH,1");
+    add(&shell, BatchId(1), BatchId(0), "kim,ETH,1");
     for path in ["s", "s/1.csv"] {
         let mode = fs::metadata(shell.path(path)).unwrap().mode();
         assert_eq!(mode & 0o007, 0, "{path} has mode {mode:o}");
@@ -243,7 +243,7 @@ fn other_users_cannot_read_a_spool() {
 fn the_oldest_saved_batches_go_before_they_fill_the_disk() {
     let shell = Shell::with_cluster(&format!("{SMALL} --ledgers 1"));
     let _up = shell.up();
-    (1..=3).for_each(|id| drop(add(&shell, id, id - 1, "kim,ETH,1")));
+    (1..=3).for_each(|id| drop(add(&shell, BatchId(id), BatchId(id - 1), "kim,ETH,1")));
     shell.run("spool drain -c c s").succeeds();
     shell.write("s/saved/notes.txt", "not a batch");
     // It has a hole, so it takes no room.
@@ -291,13 +291,18 @@ fn nothing_is_saved_behind_an_id_that_another_writer_takes_in_a_burst() {
     let shell = Shell::with_cluster(&format!("{SMALL} --ledgers 1 --slice-bits 2"));
     let _up = shell.up();
     for id in 1..=16 {
-        add(&shell, id, id - 1, &"kim,ETH,1\n".repeat(if id % 2 == 0 { 1 } else { 100_000 }));
+        add(
+            &shell,
+            BatchId(id),
+            BatchId(id - 1),
+            &"kim,ETH,1\n".repeat(if id % 2 == 0 { 1 } else { 100_000 }),
+        );
     }
     let submitter = shell.start("spool follow -c c s");
     assert!(submitter.next_line().starts_with("saved: id 1"));
     submitter.signal(Signal::STOP);
     // Whatever it has sent already may still get there first.
-    let is_taken = |id: &u64| shell.submit(*id, "kim,ETH,2").stdout.contains(r#""saved""#);
+    let is_taken = |id: &u64| shell.submit(BatchId(*id), "kim,ETH,2").stdout.contains(r#""saved""#);
     let taken = (2..=14).step_by(2).find(is_taken).unwrap();
     submitter.signal(Signal::CONT);
     wait_for_stop(&shell, ".csv");
@@ -332,7 +337,7 @@ fn a_drain_waits_until_the_ledger_has_room() {
         (1..=3).for_each(|node| shell.configure(&format!("ledger-{node}"), &settings));
         shell.up()
     };
-    (1..=3).for_each(|id| drop(add(&shell, id, id - 1, &relay_leg(id))));
+    (1..=3).for_each(|id| drop(add(&shell, BatchId(id), BatchId(id - 1), &relay_leg(id))));
 
     let full = up_with_reserve(i64::MAX);
     let drain = shell.start_with_errors("spool drain -c c s");

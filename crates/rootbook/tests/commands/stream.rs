@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::ops::RangeInclusive;
 
-use rootbook_protocol::BatchId;
+use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -25,7 +25,7 @@ fn leg(n: u64, counts: usize) -> String {
     let from = if n == 1 { "1002".to_owned() } else { format!("leg-{}", n - 1) };
     let counting = change("counter", "X", "1").repeat(counts);
     batch(
-        n,
+        BatchId(n),
         &[change(&from, "BTC", "-2"), counting, change(&format!("leg-{n}"), "BTC", "2")].concat(),
     )
 }
@@ -77,19 +77,22 @@ fn batches_of_either_kind_give_the_roots_of_their_files_and_may_be_sent_again() 
         "{ \"asset\": \"btc\", \"account\": \"k\\u00e9\", \"balance\": \"7\", \"close\": 1 }\r\n",
         "{\"rows\": 1, \"close\": 3, \"closed_at\": \"2020-01-01T00:00:00Z\"}\r\n",
     );
-    let (empty, last) = (batch(4, ""), batch(9, &change("ké", "BTC", "-1")));
+    let (empty, last) = (batch(BatchId(4), ""), batch(BatchId(9), &change("ké", "BTC", "-1")));
     let input = [untidy, &empty, last.trim_end()].concat();
-    let first = stream(0, &input);
+    let first = stream(BatchId(0), &input);
     assert_eq!((first.code, &*outcomes(&first)), (Some(0), "3 saved, 4 saved, 9 saved"));
     let books = shell.pipe(&format!("{BOOKS}ké,BTC,6\n"), "root - --secret-file secret --json");
     assert_eq!(lines(&first)[2]["root"], books.json(0)["root"]);
-    let by_submit = shell.submit(9, "ké,BTC,-1").json(0);
+    let by_submit = shell.submit(BatchId(9), "ké,BTC,-1").json(0);
     assert_eq!(lines(&first)[2], by_submit);
 
-    assert_eq!(stream(0, &input).succeeds(), first.stdout);
-    let mixed = stream(9, &[&*empty, &batch(10, ""), &last, &batch(11, "")].concat());
+    assert_eq!(stream(BatchId(0), &input).succeeds(), first.stdout);
+    let mixed = stream(
+        BatchId(9),
+        &[&*empty, &batch(BatchId(10), ""), &last, &batch(BatchId(11), "")].concat(),
+    );
     assert_eq!(outcomes(&mixed), "4 saved, 10 saved, 9 saved, 11 saved");
-    assert_eq!(stream(11, "").succeeds(), "");
+    assert_eq!(stream(BatchId(11), "").succeeds(), "");
 }
 
 #[test]
@@ -101,21 +104,26 @@ fn nothing_is_saved_after_a_rejection() {
         assert_eq!((ran.code, &*outcomes(&ran)), (Some(1), said));
         assert!(lines(&ran).pop().unwrap()["reason"].to_string().contains(reason), "{ran:?}");
     };
-    let later: String = (4..30).map(|id| batch(id, "")).collect();
-    let overdraft = batch(3, &[change("a", "X", "1"), change("a", "BTC", "-1")].concat());
+    let later: String = (4..30).map(|id| batch(BatchId(id), "")).collect();
+    let overdraft = batch(BatchId(3), &[change("a", "X", "1"), change("a", "BTC", "-1")].concat());
     ends(
-        0,
+        BatchId(0),
         &[&legs(1..=2, 0), &overdraft, &later],
         "1 saved, 2 saved, 3 rejected",
         "line 11: overdraft",
     );
-    ends(1, &[&batch(3, ""), &later], "3 rejected", "must follow id 1");
+    ends(BatchId(1), &[&batch(BatchId(3), ""), &later], "3 rejected", "must follow id 1");
     assert_eq!(last_id(&shell), 2);
 
     shell.pipe(&leg(3, 0), "stream -c c --after 2").succeeds();
     // A saved id says so whatever it follows, so it must not let the next through.
-    ends(0, &[&leg(1, 0), &leg(2, 1), &leg(3, 0), &later], "1 saved, 2 rejected", "different rows");
-    ends(3, &[&leg(2, 1), &later], "2 rejected", "different rows");
+    ends(
+        BatchId(0),
+        &[&leg(1, 0), &leg(2, 1), &leg(3, 0), &later],
+        "1 saved, 2 rejected",
+        "different rows",
+    );
+    ends(BatchId(3), &[&leg(2, 1), &later], "2 rejected", "different rows");
     assert_eq!(last_id(&shell), 3);
 }
 
@@ -141,7 +149,7 @@ fn bad_input_ends_it_with_the_line_and_saves_only_what_came_before() {
         (&row.repeat(101).into_bytes(), "line 706: too many rows"),
     ];
     let before = format!("{}{{\"open\": 2}}\n{}", leg(1, 0), row.repeat(600));
-    let after = format!("\n{{\"close\": 2, \"rows\": 600}}\n{}", batch(3, ""));
+    let after = format!("\n{{\"close\": 2, \"rows\": 600}}\n{}", batch(BatchId(3), ""));
     let run = |input: &[&[u8]], said: &str, words: &str| {
         shell.write("input", input.concat());
         let ran = shell.redirect("input", "stream -c c --after 0 --json");
@@ -191,7 +199,11 @@ fn every_batch_applies_once_through_kills_of_the_leader_and_of_the_stream() {
                 0 => ledger[leader] = start(leader),
                 _ => ledger[leader].signal(Signal::CONT),
             }
-            shell.wait_for_node(&format!("ledger-{}", leader + 1), "ready", Some(saved + 5));
+            shell.wait_for_node(
+                &format!("ledger-{}", leader + 1),
+                "ready",
+                Some(BatchNumber(saved + 5)),
+            );
         }
         saved += 5;
     }

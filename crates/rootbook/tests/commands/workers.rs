@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -28,8 +29,8 @@ fn a_split_ledger_gives_the_roots_of_a_whole_one_and_its_workers_hold_no_keys() 
         let up = shell.up();
         let rows: String =
             (0..200).map(|account| format!("{account},A{},1\n", account % 7)).collect();
-        let saved = shell.submit(1, &format!("{rows}1002,BTC,-2")).json(0);
-        let refused = shell.submit(2, "kim,BTC,1\n7,A0,-2\n1001,BTC,-1").json(1);
+        let saved = shell.submit(BatchId(1), &format!("{rows}1002,BTC,-2")).json(0);
+        let refused = shell.submit(BatchId(2), "kim,BTC,1\n7,A0,-2\n1001,BTC,-1").json(1);
         assert_eq!(balance(&shell, "1001"), "0.5");
         let workers = nodes(&shell).into_iter().filter(|node| node["role"] == "worker");
         assert_eq!(workers.count(), if ranges == 1 { 0 } else { 9 });
@@ -80,7 +81,7 @@ fn workers_make_their_own_genesis_from_the_right_books_and_secret() {
     shell.run("genesis c/ledger-1 books.csv").fails_with("waiting for genesis");
     let _up = shell.up();
     assert_eq!(shell.run("status -c c --json").json(0)["root"], ROOT);
-    shell.submit(1, "kim,BTC,1").json(0);
+    shell.submit(BatchId(1), "kim,BTC,1").json(0);
     assert_eq!(balance(&shell, "kim"), "1");
 }
 
@@ -91,14 +92,14 @@ fn a_worker_is_spared_only_when_its_ledger_node_is_and_comes_back_empty_or_moved
     let (lost, rest): (Vec<_>, Vec<_>) = names.partition(|name| name == "ledger-2-worker-1");
     let (_rest, worker) = (Vec::from_iter(rest.iter().map(|it| start(&shell, it))), &lost[0]);
     let running = start(&shell, worker);
-    shell.submit(1, "kim,BTC,1").json(0);
+    shell.submit(BatchId(1), "kim,BTC,1").json(0);
     crate::shell::eventually("a worker can stop", || {
         shell.run(&format!("can-stop -c c {worker}")).code == Some(0)
     });
 
     running.stop(Signal::KILL);
-    shell.submit(2, "kim,BTC,1").json(0);
-    shell.wait_for_node("ledger-2", "joining", Some(2));
+    shell.submit(BatchId(2), "kim,BTC,1").json(0);
+    shell.wait_for_node("ledger-2", "joining", Some(BatchNumber(2)));
     let refusal = shell.run("can-stop -c c ledger-1-worker-2");
     assert!(
         refusal.code == Some(1) && format!("{refusal:?}").contains("not ready: ledger-2"),
@@ -108,14 +109,14 @@ fn a_worker_is_spared_only_when_its_ledger_node_is_and_comes_back_empty_or_moved
     fs::remove_dir_all(shell.path(&format!("c/{worker}/data"))).unwrap();
     shell.run(&format!("move -c c {worker} --to 127.0.0.1:{}", own_ports())).succeeds();
     let _again = start(&shell, worker);
-    shell.wait_for_node("ledger-2", "ready", Some(2));
+    shell.wait_for_node("ledger-2", "ready", Some(BatchNumber(2)));
 
     for step in ["add --authority", "use", "retire"] {
         shell.run(&format!("certificates {step} -c c")).succeeds();
     }
-    shell.submit(3, "kim,BTC,1").json(0);
+    shell.submit(BatchId(3), "kim,BTC,1").json(0);
     for name in rest.iter().chain(&lost) {
-        shell.wait_for_node(name, "ready", Some(3));
+        shell.wait_for_node(name, "ready", Some(BatchNumber(3)));
     }
     assert_eq!(balance(&shell, "kim"), "3");
 }

@@ -8,7 +8,7 @@ use std::sync::Barrier;
 use rootbook_admin::{Cluster, SeenKeeper};
 use rootbook_client::submit::{Batch, Kind, Outcome, RowsBuilder};
 use rootbook_exchange::Exchange;
-use rootbook_protocol::BatchId;
+use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
@@ -37,8 +37,8 @@ fn save_in_one_log(site: &Site, restarts: u32, rows: &str) -> Value {
     (0..restarts).for_each(|_| restart_ledger(site));
     site.copy("c/ledger-2/data/archive", "archive");
     stop(FOLLOWERS);
-    let told = site.shell.submit(1, rows).json(0);
-    site.shell.wait_for_node("ledger-2", "ready", Some(1));
+    let told = site.shell.submit(BatchId(1), rows).json(0);
+    site.shell.wait_for_node("ledger-2", "ready", Some(BatchNumber(1)));
     stop(LEDGERS);
     for lost in ["c/ledger-1", "c/ledger-3", "c/ledger-2/data/archive"] {
         fs::remove_dir_all(site.shell.path(lost)).unwrap();
@@ -80,7 +80,7 @@ fn a_restore_does_not_choose_between_two_logs_that_sealed_one_batch_differently(
     site.rename("c/ledger-1", "first");
     site.shell.run(line).succeeds();
     LEDGERS.iter().for_each(|name| site.start(name));
-    assert_eq!(site.shell.submit(1, "kim,BTC,1").json(0)["batch"], 1);
+    assert_eq!(site.shell.submit(BatchId(1), "kim,BTC,1").json(0)["batch"], 1);
 }
 
 #[test]
@@ -185,7 +185,8 @@ fn a_stream_ends_as_unknown_rather_than_carry_a_rejected_batch_across_a_restore(
     let (stream, mut input) = site.shell.start_piped("stream -c c --after 0 --json");
     let row = r#"{"account": "kim", "asset": "BTC", "change": "1"}"#;
     let close = |id: BatchId| json!({ "close": id, "rows": 1 });
-    writeln!(input, "{{\"open\": 1}}\n{row}\n{}\n{{\"open\": 2}}\n{row}", close(1)).unwrap();
+    writeln!(input, "{{\"open\": 1}}\n{row}\n{}\n{{\"open\": 2}}\n{row}", close(BatchId(1)))
+        .unwrap();
     assert!(stream.next_line().contains("saved"));
     site.shell.run("backup -c c b").succeeds();
     assert_eq!(site.shell.run("outcome -c c --id 2 --json").json(1)["outcome"], "rejected");
@@ -193,9 +194,9 @@ fn a_stream_ends_as_unknown_rather_than_carry_a_rejected_batch_across_a_restore(
     site.shell.run("restore -c c b").succeeds();
     LEDGERS.iter().for_each(|name| site.start(name));
 
-    writeln!(input, "{}", close(2)).unwrap();
+    writeln!(input, "{}", close(BatchId(2))).unwrap();
     assert_eq!(stream.wait(), Some(2));
-    assert_eq!(site.shell.submit(2, "kim,BTC,2").json(0)["batch"], 2);
+    assert_eq!(site.shell.submit(BatchId(2), "kim,BTC,2").json(0)["batch"], 2);
 }
 
 /// It once said that nothing at hand had the id, and asked for a disk that was there.
@@ -215,7 +216,7 @@ fn a_restore_names_the_log_that_stands_in_the_way_of_the_last_saved_id() {
     site.rename("first/ledger-1/data/raft", "raft");
     site.shell.run(line).succeeds();
     LEDGERS.iter().for_each(|name| site.start(name));
-    assert_eq!(site.shell.submit(1, "kim,BTC,1").json(0)["batch"], 1);
+    assert_eq!(site.shell.submit(BatchId(1), "kim,BTC,1").json(0)["batch"], 1);
 }
 
 /// Nothing on the disks tells its rows from those that were saved, so this follows the runbook.
@@ -232,8 +233,8 @@ fn the_root_shows_rows_from_before_an_earlier_restore_while_there_is_still_a_way
     LEDGERS.iter().for_each(|name| site.rename(&format!("c/{name}/data"), name));
     assert_eq!(site.shell.run("restore -c c b --json").json(0)["batch"], 0);
     LEDGERS.iter().for_each(|name| site.start(name));
-    assert_eq!(site.shell.submit(1, "kim,BTC,1").json(0)["root"], told["root"]);
-    FOLLOWERS.iter().for_each(|name| site.shell.wait_for_node(name, "ready", Some(1)));
+    assert_eq!(site.shell.submit(BatchId(1), "kim,BTC,1").json(0)["root"], told["root"]);
+    FOLLOWERS.iter().for_each(|name| site.shell.wait_for_node(name, "ready", Some(BatchNumber(1))));
 }
 
 /// Its cosignatures still count, and starting it does not help.

@@ -1,5 +1,6 @@
 //! An auditor counts once, whatever its keys.
 
+use rootbook_protocol::BatchNumber;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -73,7 +74,7 @@ fn an_auditor_that_changes_its_key_counts_once_throughout() {
     site.stop("auditor-1", Signal::KILL);
     site.start("auditor-2");
     site.pay(1);
-    shell.wait_for_node("auditor-2", "ready", Some(3));
+    shell.wait_for_node("auditor-2", "ready", Some(BatchNumber(3)));
     shell.run("prove -c c kim BTC").succeeds();
 }
 

@@ -5,7 +5,7 @@ use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::Path;
 use std::process::Command;
 
-use rootbook_protocol::BatchNumber;
+use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -13,7 +13,7 @@ use crate::shell::{Ran, Shell, eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site};
 
 fn back_up(site: &Site) -> BatchNumber {
-    site.shell.run("backup -c c b --json").json(0)["batch"].as_u64().unwrap()
+    BatchNumber(site.shell.run("backup -c c b --json").json(0)["batch"].as_u64().unwrap())
 }
 
 fn restore(site: &Site, flags: &str) -> Ran {
@@ -40,9 +40,9 @@ fn resume(site: &Site, flags: &str) {
 fn a_backup_under_load_is_brought_up_to_date_and_checked_offline() {
     let site = Site::running(SMALL);
     let mut first = 0;
-    site.under_load(|| first = back_up(&site));
+    site.under_load(|| first = back_up(&site).0);
     let second = back_up(&site);
-    assert!(first < second && second == site.saved());
+    assert!(first < second.0 && second == site.saved());
     let root = site.shell.run("status -c c --json").json(0)["root"].clone();
     site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::KILL));
     let shell = &site.shell;
@@ -82,8 +82,8 @@ fn a_stale_backup_catches_up_from_the_relay_each_time_it_is_restored() {
         resume(&site, "");
     }
     // Ids that were saved before are still known, with their rows.
-    assert_eq!(site.shell.submit(2, "kim,BTC,1").json(0)["batch"], 2);
-    assert_eq!(site.shell.submit(2, "kim,BTC,7").json(1)["outcome"], "rejected");
+    assert_eq!(site.shell.submit(BatchId(2), "kim,BTC,1").json(0)["batch"], 2);
+    assert_eq!(site.shell.submit(BatchId(2), "kim,BTC,7").json(1)["outcome"], "rejected");
     site.shell.pipe(&receipt, "verify - --trust c/trust.json").succeeds();
 }
 
@@ -183,7 +183,7 @@ fn a_relay_on_another_machine_must_have_shut_the_old_ledger_out() {
     site.rename("c/relay-1", "far");
     site.start("../far");
     site.wait_until_level();
-    site.shell.wait_for_node("relay-1", "ready", Some(3));
+    site.shell.wait_for_node("relay-1", "ready", Some(BatchNumber(3)));
     site.lose_ledger("old");
     // It cannot check the new roster, as a relay of 0.3.0 cannot.
     site.shell.write("far/ca.pem", "");
@@ -214,7 +214,7 @@ fn an_old_disk_gives_the_batches_that_no_follower_got() {
     let site = with_stale_backup();
     ["relay-1", "prover-1"].iter().for_each(|name| _ = site.stop(name, Signal::TERM));
     site.pay(2);
-    site.shell.wait_for_node("ledger-2", "ready", Some(5));
+    site.shell.wait_for_node("ledger-2", "ready", Some(BatchNumber(5)));
     LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
     for lost in ["c/ledger-1", "c/ledger-3"] {
         fs::remove_dir_all(site.shell.path(lost)).unwrap();
@@ -257,9 +257,9 @@ fn with_batches_only_in_a_log() -> Site {
     site.shell.write("c/ledger-2/node.toml", config + "\n[settings]\ncheckpoint_ms = 3_600_000\n");
     site.copy("c/ledger-2/data/archive", "archive");
     site.start("ledger-2");
-    site.shell.wait_for_node("ledger-2", "ready", Some(3));
+    site.shell.wait_for_node("ledger-2", "ready", Some(BatchNumber(3)));
     site.pay(2);
-    site.shell.wait_for_node("ledger-2", "ready", Some(5));
+    site.shell.wait_for_node("ledger-2", "ready", Some(BatchNumber(5)));
     LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
     for lost in ["c/ledger-1", "c/ledger-3", "c/ledger-2/data/archive"] {
         fs::remove_dir_all(site.shell.path(lost)).unwrap();
@@ -388,8 +388,8 @@ fn an_old_log_whose_seals_were_superseded_adds_nothing() {
     site.rename("c/ledger-2", "disk");
     assert_eq!(restore(&site, "").json(0)["batch"], 3);
     LEDGERS.iter().for_each(|name| site.start(name));
-    let root = site.shell.submit(4, "kim,BTC,9").json(0)["root"].clone();
-    site.shell.wait_for_node("relay-1", "ready", Some(4));
+    let root = site.shell.submit(BatchId(4), "kim,BTC,9").json(0)["root"].clone();
+    site.shell.wait_for_node("relay-1", "ready", Some(BatchNumber(4)));
     site.lose_ledger("old");
     let restored = site.shell.run("restore -c c disk --json").json(0);
     assert_eq!((&restored["batch"], &restored["root"]), (&4.into(), &root));
@@ -416,8 +416,8 @@ fn a_voided_seal_is_not_signed_because_a_proof_server_has_its_root() {
     site.rename("c/ledger-2", "disk");
     assert_eq!(restore(&site, "").json(0)["batch"], 3);
     LEDGERS.iter().for_each(|name| site.start(name));
-    site.shell.submit(4, "kim,BTC,1").json(0);
-    site.shell.wait_for_node("prover-1", "ready", Some(4));
+    site.shell.submit(BatchId(4), "kim,BTC,1").json(0);
+    site.shell.wait_for_node("prover-1", "ready", Some(BatchNumber(4)));
     site.stop("relay-1", Signal::KILL);
     site.lose_ledger("old");
     fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
@@ -433,15 +433,15 @@ fn a_voided_seal_is_not_signed_because_an_auditor_has_its_root() {
     site.rename("c/ledger-2", "disk");
     assert_eq!(restore(&site, "").json(0)["batch"], 3);
     LEDGERS.iter().for_each(|name| site.start(name));
-    site.shell.submit(4, "kim,BTC,1").json(0);
-    site.shell.wait_for_node("auditor-1", "ready", Some(4));
+    site.shell.submit(BatchId(4), "kim,BTC,1").json(0);
+    site.shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(4)));
     ["auditor-1", "relay-1", "prover-1"].iter().for_each(|name| _ = site.stop(name, Signal::KILL));
     site.lose_ledger("old");
     fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
     fs::remove_dir_all(site.shell.path("c/relay-1/data")).unwrap();
     site.shell.write("c/auditor-1/data/evidence", "about something else");
     ["relay-1", "auditor-1"].iter().for_each(|name| site.start(name));
-    site.shell.wait_for_node("auditor-1", "halted", Some(4));
+    site.shell.wait_for_node("auditor-1", "halted", Some(BatchNumber(4)));
     let line = "restore -c c disk --json --timeout 2 --absent prover-1";
     site.shell.run(line).fails_with("auditor-1 knows of batch 4");
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use rootbook_admin::Cluster;
 use rootbook_history::{Past, PastError};
 use rootbook_io::Threads;
+use rootbook_protocol::{BatchId, BatchNumber};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
@@ -17,14 +18,17 @@ const HOUR_MS: u64 = 3_600_000;
 fn a_header_from_the_future_is_no_proof_that_the_one_before_was_the_last() {
     let shell = Shell::with_cluster("--ledgers 1 --provers 1 --relays 0 --auditors 1");
     let (_up, cluster) = (shell.up(), Cluster::open(&shell.path("c")).unwrap());
-    shell.submit(1, "kim,BTC,1").json(0);
+    shell.submit(BatchId(1), "kim,BTC,1").json(0);
     Runtime::new().unwrap().block_on(async {
         let trust = watch::channel(Arc::new(cluster.trust().unwrap())).1;
         let workers = Arc::new(Threads::new(1).unwrap());
         let past = Past::new(workers, cluster.transport().unwrap(), trust);
-        let closed_ms = past.header(1).await.unwrap().header.time_ms;
+        let closed_ms = past.header(BatchNumber(1)).await.unwrap().header.time_ms;
         assert_eq!(past.before(closed_ms, closed_ms).await.unwrap().0.batch, 0);
         let refused = past.before(closed_ms, closed_ms - HOUR_MS).await;
-        assert!(matches!(refused, Err(PastError::Misdated { batch: 1 })), "{refused:?}");
+        assert!(
+            matches!(refused, Err(PastError::Misdated { batch: BatchNumber(1) })),
+            "{refused:?}"
+        );
     });
 }

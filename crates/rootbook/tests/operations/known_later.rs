@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 
 use rootbook_admin::Cluster;
+use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -95,7 +96,7 @@ fn a_ledger_node_that_does_not_lead_judges_the_exchanges_header_too() {
     let seen = site.shell.read("c/exchange/seen");
     forget_seen(&site);
     start(&site, &everybody);
-    LEDGERS.iter().for_each(|name| site.shell.wait_for_node(name, "ready", Some(1)));
+    LEDGERS.iter().for_each(|name| site.shell.wait_for_node(name, "ready", Some(BatchNumber(1))));
     let follows = |node: &Value| node["role"] == "ledger" && node["leader"] != true;
     let follower = site.status().into_iter().find(follows).unwrap();
     let transport = Cluster::open(&site.shell.path("c")).unwrap().transport().unwrap();
@@ -104,7 +105,7 @@ fn a_ledger_node_that_does_not_lead_judges_the_exchanges_header_too() {
         let call = follower.post_json("/v1/ticket", &json!({ "id": 3 }));
         assert!(call.header("rootbook-seen", seen.trim().to_owned()).send().await.is_err());
     });
-    LEDGERS.iter().for_each(|name| site.shell.wait_for_node(name, "halted", Some(1)));
+    LEDGERS.iter().for_each(|name| site.shell.wait_for_node(name, "halted", Some(BatchNumber(1))));
 }
 
 #[test]
@@ -199,6 +200,6 @@ fn a_log_from_before_an_earlier_restore_does_not_hide_a_later_ones_batches() {
 fn a_seen_that_links_to_a_missing_volume_is_not_taken_for_none() {
     let site = Site::running(SMALL);
     symlink(site.shell.path("unmounted/seen"), site.shell.path("c/exchange/seen")).unwrap();
-    let unknown = site.shell.submit(1, "kim,BTC,1").json(2);
+    let unknown = site.shell.submit(BatchId(1), "kim,BTC,1").json(2);
     assert!(unknown["reason"].as_str().unwrap().contains("exchange/seen"), "{unknown}");
 }

@@ -1,6 +1,7 @@
 //! Commands that act on "the newest batch" get it from a majority of ledger nodes, or fail.
 
 use rootbook_admin::Cluster;
+use rootbook_protocol::BatchNumber;
 use rustix::process::Signal;
 
 use crate::shell::{Shell, eventually, own_ports};
@@ -32,7 +33,7 @@ fn a_ledger_node_that_is_cut_off_does_not_decide_which_batch_is_the_newest() {
     }
     site.pay(2);
     site.start("ledger-1");
-    shell.wait_for_node("ledger-1", "joining", Some(1));
+    shell.wait_for_node("ledger-1", "joining", Some(BatchNumber(1)));
     assert_eq!(shell.run("backup -c c b --json").json(0)["batch"], 3);
 
     for name in ["ledger-2", "ledger-3", "auditor-1", "auditor-2"] {

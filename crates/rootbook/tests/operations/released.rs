@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::LazyLock;
 
+use rootbook_protocol::BatchNumber;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -97,7 +98,7 @@ impl Mixed {
         site.pay(1);
         site.wait_until_level();
         for (name, _) in OUTSIDERS {
-            shell.wait_for_node(name, "ready", Some(site.saved()));
+            shell.wait_for_node(name, "ready", Some(BatchNumber(site.saved())));
         }
         shell.write("key", shell.run("key -c c kim").succeeds());
         let as_user = format!("--url {} --trust c/trust.json --proof-key key", self.url);

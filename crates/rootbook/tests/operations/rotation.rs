@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{Authority, NodeKey};
 use rustix::process::Signal;
 
@@ -55,7 +56,7 @@ fn no_next_key_is_used_before_a_distant_node_has_the_roster_that_lists_it() {
     site.stop("relay-1", Signal::TERM);
     site.copy("c/relay-1", "far");
     site.start("../far");
-    site.shell.wait_for_node("relay-1", "ready", Some(0));
+    site.shell.wait_for_node("relay-1", "ready", Some(BatchNumber(0)));
     let deliver = |file: &str| site.copy(&format!("c/relay-1/{file}"), &format!("far/{file}"));
     site.under_load(|| {
         // It cannot check a new roster, as a relay of 0.3.0 cannot.
@@ -77,7 +78,7 @@ fn no_step_is_taken_before_a_distant_node_has_the_files_of_the_last() {
     site.stop("relay-1", Signal::TERM);
     site.copy("c/relay-1", "far");
     site.start("../far");
-    site.shell.wait_for_node("relay-1", "ready", Some(0));
+    site.shell.wait_for_node("relay-1", "ready", Some(BatchNumber(0)));
     let deliver = |files: &[&str]| {
         files
             .iter()

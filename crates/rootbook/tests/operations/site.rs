@@ -8,6 +8,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use rootbook_protocol::BatchId;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
@@ -156,7 +157,7 @@ impl Site {
 }
 
 fn pay(shell: &Shell, saved: u64) -> u64 {
-    assert_eq!(shell.submit(saved + 1, "kim,BTC,1").json(0)["batch"], saved + 1);
+    assert_eq!(shell.submit(BatchId(saved + 1), "kim,BTC,1").json(0)["batch"], saved + 1);
     saved + 1
 }
 

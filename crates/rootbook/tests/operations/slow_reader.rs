@@ -8,6 +8,7 @@ use futures::StreamExt;
 use rootbook_admin::Cluster;
 use rootbook_history::{Entry, Past, Sink};
 use rootbook_io::Threads;
+use rootbook_protocol::BatchNumber;
 use tokio::runtime::Runtime;
 use tokio::sync::{Notify, watch};
 
@@ -41,7 +42,7 @@ fn a_slice_that_has_begun_goes_on_while_nobody_asks_for_it() {
         let trust = watch::channel(Arc::new(cluster.trust().unwrap())).1;
         let workers = Arc::new(Threads::new(1).unwrap());
         let past = Past::new(workers, cluster.transport().unwrap(), trust);
-        past.rebuild(0).await.unwrap().slices(vec![0], start)
+        past.rebuild(BatchNumber(0)).await.unwrap().slices(vec![0], start)
     });
     runtime.block_on(async {
         tokio::select! {

@@ -38,15 +38,15 @@ fn ledger_nodes_are_upgraded_together_and_the_rest_in_turn_and_no_batch_or_proof
     let site = run_by_the_release(
         "--provers 2 --relays 2 --auditors 6 --slice-bits 2 --compute-threads 2",
     );
-    let saved = [1, 2].map(|id| submit_by_the_release(&site, id, 1).json(0));
-    let rejected = submit_by_the_release(&site, 9000, -5).json(1);
+    let saved = [1, 2].map(|id| submit_by_the_release(&site, BatchId(id), 1).json(0));
+    let rejected = submit_by_the_release(&site, BatchId(9000), -5).json(1);
     LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::KILL));
     LEDGERS.iter().for_each(|name| site.start(name));
 
     // Its programs go on working too.
-    assert_eq!([1, 2].map(|id| submit_by_the_release(&site, id, 1).json(0)), saved);
+    assert_eq!([1, 2].map(|id| submit_by_the_release(&site, BatchId(id), 1).json(0)), saved);
     assert_eq!(site.shell.run("outcome -c c --id 9000 --json").json(1)["code"], rejected["code"]);
-    assert_eq!(submit_by_the_release(&site, 3, 1).json(0)["batch"], 3);
+    assert_eq!(submit_by_the_release(&site, BatchId(3), 1).json(0)["batch"], 3);
     site.pay(3);
     site.wait_until_level();
 
@@ -70,21 +70,22 @@ fn a_batch_that_the_release_voided_at_a_change_of_leader_stays_void() {
     let settings = "settings = { checkpoint_ms = 3600000, consensus.election_max_ms = 2000 }";
     LEDGERS.iter().for_each(|name| shell.configure(name, settings));
     let site = Site::run_by(released::command(), shell);
-    submit_by_the_release(&site, 1, 1).succeeds();
+    submit_by_the_release(&site, BatchId(1), 1).succeeds();
     let leader = site.status().into_iter().find(|node| node["leader"] == true).unwrap();
     let leader = leader["name"].as_str().unwrap();
     Runtime::new().unwrap().block_on(async {
         let peer = Cluster::open(&site.shell.path("c")).unwrap().transport().unwrap().peer(leader);
-        let call = peer.post_json(Route::Ticket.path(), &TicketQuery { id: 2, term: None });
+        let call =
+            peer.post_json(Route::Ticket.path(), &TicketQuery { id: BatchId(2), term: None });
         let Ticket { ticket, term, .. } = call.json().await.unwrap();
         LEDGERS.iter().filter(|it| **it != leader).for_each(|it| _ = site.stop(it, Signal::KILL));
         let (attempt, rows) = (Attempt { ticket, term }, RowsBuilder::new(Kind::Changes).finish());
-        let request = Request { id: 2, attempt, after: None, rows }.encode().concat();
+        let request = Request { id: BatchId(2), attempt, after: None, rows }.encode().concat();
         let _logged = peer.post(Route::Submit.path(), request).send().await.unwrap();
     });
     site.stop(leader, Signal::TERM);
     LEDGERS.iter().for_each(|name| site.start_with(released::command(), name, |_| {}));
-    assert_eq!(submit_by_the_release(&site, 2, 1).json(0)["batch"], 2);
+    assert_eq!(submit_by_the_release(&site, BatchId(2), 1).json(0)["batch"], 2);
 
     LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::KILL));
     LEDGERS.iter().for_each(|name| site.start(name));
@@ -95,7 +96,7 @@ fn a_batch_that_the_release_voided_at_a_change_of_leader_stays_void() {
 #[test]
 fn a_ledger_that_is_half_upgraded_names_the_rest_and_goes_on_once_they_follow() {
     let site = run_by_the_release(SMALL);
-    submit_by_the_release(&site, 1, 1).succeeds();
+    submit_by_the_release(&site, BatchId(1), 1).succeeds();
     LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::KILL));
     ["ledger-1", "ledger-2"].iter().for_each(|name| site.start(name));
     site.start_with(released::command(), "ledger-3", |_| {});

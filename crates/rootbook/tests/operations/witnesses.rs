@@ -3,7 +3,7 @@
 use std::fs;
 
 use rootbook_admin::Cluster;
-use rootbook_protocol::{Encoded, Published};
+use rootbook_protocol::{BatchNumber, Encoded, Published};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -118,7 +118,7 @@ fn an_emptied_relay_learns_nothing_through_a_node_that_starts_at_genesis() {
     site.rename("c/ledger-3/data", "newer");
     site.rename("genesis", "c/ledger-3/data");
     ["ledger-3", "relay-1"].iter().for_each(|name| site.start(name));
-    site.shell.wait_for_node("ledger-3", "joining", Some(0));
+    site.shell.wait_for_node("ledger-3", "joining", Some(BatchNumber(0)));
     // The relay calls meanwhile.
     assert_signs_nothing(&site);
     start_at_batch_1(&site, &["ledger-1", "ledger-2"]);
@@ -187,7 +187,7 @@ fn nodes_that_wait_for_a_witness_are_not_ready_until_one_comes() {
         .pipe("account,asset,change\nkim,BTC,1\n", "spool add s - --id 2 --after 1")
         .succeeds();
     let _submitter = site.shell.start("spool follow -c c s");
-    LEDGERS.iter().for_each(|name| site.shell.wait_for_node(name, "ready", Some(2)));
+    LEDGERS.iter().for_each(|name| site.shell.wait_for_node(name, "ready", Some(BatchNumber(2))));
 }
 
 /// Users may hold receipts that they cosigned, so only the operator can end this wait.

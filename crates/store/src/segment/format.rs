@@ -88,7 +88,7 @@ impl Layout {
             form: if head[5] == b'O' { Form::Open } else { Form::Blind },
             slicing: Slicing::new(head[6]).map_err(|_| bad_head())?,
             slice: head[7].into(),
-            batch: number(&head[8..]),
+            batch: BatchNumber(number(&head[8..])),
         };
         if label.head() != head {
             return Err(bad_head());

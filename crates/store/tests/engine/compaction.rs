@@ -19,13 +19,13 @@ fn an_idle_ledger_is_rewritten_evenly_once_a_cycle() {
     let rig = &mut Rig::<BlindRecord>::new(&setup, filled(&keys(&mut rng(1), 40_000), 1));
     for batch in 1..=70 {
         for slice in &mut rig.slices {
-            slice.apply_records(batch, &ASSETS, &[]).unwrap();
-            slice.publish(batch).unwrap();
+            slice.apply_records(BatchNumber(batch), &ASSETS, &[]).unwrap();
+            slice.publish(BatchNumber(batch)).unwrap();
         }
         let compacted = rig.compactor.step(&rig.readers(), BatchNumber::MAX).unwrap();
         assert!(compacted.bytes_written <= 64 * (40_000 / 20 + 2 * 1024), "{compacted:?}");
         let oldest = rig.readers().iter().map(|reader| reader.segment_batch()).min().unwrap();
-        assert!(batch - oldest <= 2 + 20 + 20 / 4 + 1, "batch {batch} has a segment at {oldest}");
+        assert!(batch - oldest.0 <= 2 + 20 + 20 / 4 + 1, "batch {batch} has a segment at {oldest}");
     }
 }
 
@@ -48,11 +48,11 @@ fn compaction_stops_at_the_limit_and_at_the_oldest_retained_version() {
     let mut rig = Rig::<BlindRecord>::new(&Setup::new(0, 4, 4), []);
     (1..=10).for_each(|value| rig.commit(filled(&keys, value)));
     for (limit, expected) in [(3, 3), (2, 3), (10, 7)] {
-        rig.compactor.compact_all(&rig.readers(), limit).unwrap();
+        rig.compactor.compact_all(&rig.readers(), BatchNumber(limit)).unwrap();
         assert_eq!(rig.readers()[0].segment_batch(), expected);
     }
     rig.reopen();
-    assert_eq!(rig.readers()[0].retained(), 7..=10);
+    assert_eq!(rig.readers()[0].retained(), BatchNumber(7)..=BatchNumber(10));
 }
 
 #[test]
@@ -69,7 +69,7 @@ fn a_piece_stays_readable_once_replaced_and_deletes_give_the_disk_back() {
     let parts = (0..piece.count()).step_by(700).map(|first| piece.encoded(first, 700).unwrap());
     let bytes = parts.collect::<Vec<_>>().concat();
     let records = bytes.chunks(OpenRecord::BYTES).map(OpenRecord::read);
-    assert!(records.eq(rig.models[piece.batch() as usize].values().copied()));
+    assert!(records.eq(rig.models[piece.batch().0 as usize].values().copied()));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use rootbook_io::{Disk, MemoryDisk, OsDisk};
-use rootbook_protocol::{BlindRecord, OpenRecord, Path};
+use rootbook_protocol::{BatchNumber, BlindRecord, OpenRecord, Path};
 use rootbook_store::{Damage, Error, check};
 
 use crate::rig::*;
@@ -72,9 +72,11 @@ fn rot_a_segment(memory_mib: u64) {
     assert!(names_it(pinned.prove(path, &ASSETS).unwrap_err()));
     assert!(pinned.records().any(|records| records.is_err()));
     assert!(rig.readers()[0].piece().encoded(1024, 1024).is_err());
-    assert!(names_it(rig.slices[0].apply_records(2, &ASSETS, &[*victim]).unwrap_err()));
+    assert!(names_it(
+        rig.slices[0].apply_records(BatchNumber(2), &ASSETS, &[*victim]).unwrap_err()
+    ));
     assert!(names_it(rig.scrub().unwrap_err().1));
-    assert!(names_it(rig.compactor.compact_all(&rig.readers(), 1).unwrap_err().1));
+    assert!(names_it(rig.compactor.compact_all(&rig.readers(), BatchNumber(1)).unwrap_err().1));
     assert!(covers(&check(&*disk).unwrap()[0], amount_byte));
     let right = genesis.iter().filter(|&(path, record)| match pinned.get(path) {
         Ok(found) => {
@@ -100,13 +102,13 @@ fn a_flipped_bit_in_the_tree_is_scrubbed_out_or_harmless_and_never_panics() {
         match rig.scrub() {
             Err((_, Error::Damaged(Damage::Memory { .. }))) => {}
             // Some bits of a head only change how long ago it says that its chain was compacted.
-            Ok(()) if bit >= 256 => rig.assert_readable(2, &[path.0]),
+            Ok(()) if bit >= 256 => rig.assert_readable(BatchNumber(2), &[path.0]),
             other => panic!("trial {trial}, bit {bit}: {other:?}"),
         }
         let pinned = rig.readers()[0].pin_newest();
         keys.iter().for_each(|&key| drop(pinned.prove(&Path(key), &ASSETS)));
         let batch = share(rig.slicing, 0, &by_path(updates(rng, &keys, 200, 0.7)));
-        drop(rig.slices[0].apply_records(3, &ASSETS, &batch));
+        drop(rig.slices[0].apply_records(BatchNumber(3), &ASSETS, &batch));
     }
 }
 
@@ -124,7 +126,9 @@ fn pages_that_cannot_be_read_under_a_running_store_are_damage_and_not_a_crash() 
         |error| matches!(error, Error::Damaged(damage) if covers(&damage, 16 + 4000 * 50));
     let pinned = rig.readers()[0].pin_newest();
     assert!(names_it(pinned.prove(lost.0, &ASSETS).unwrap_err()));
-    assert!(names_it(rig.slices[0].apply_records(1, &ASSETS, &[*lost.1]).unwrap_err()));
+    assert!(names_it(
+        rig.slices[0].apply_records(BatchNumber(1), &ASSETS, &[*lost.1]).unwrap_err()
+    ));
     assert!(matches!(rig.scrub(), Err((0, Error::Damaged(_)))));
     assert_eq!(pinned.get(kept.0).unwrap(), Some(*kept.1));
 }

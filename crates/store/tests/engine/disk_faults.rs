@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 
 use rootbook_io::{Aftermath, Disk, DiskFault, MemoryDisk};
-use rootbook_protocol::OpenRecord;
+use rootbook_protocol::{BatchNumber, OpenRecord};
 use rootbook_store::{Error, check};
 
 use crate::rig::*;
@@ -32,11 +32,11 @@ impl Trial {
         if !self.is_load {
             return rig
                 .compactor
-                .compact_all(&rig.readers(), 3)
+                .compact_all(&rig.readers(), BatchNumber(3))
                 .map(drop)
                 .map_err(|(_, error)| error);
         }
-        let mut loader = rig.store.load(0, 3)?;
+        let mut loader = rig.store.load(0, BatchNumber(3))?;
         loader.push(&share(rig.slicing, 0, &rig.models[3]))?;
         loader.finish(&ASSETS)?.keep().map(drop)
     }
@@ -93,7 +93,7 @@ fn any_call_may_fail_whether_or_not_it_landed() {
                 trial.disk.fail_after(calls, DiskFault::Error(kind, aftermath));
                 assert!(matches!(trial.write(), Err(Error::Io(_))));
                 assert_eq!(trial.disk.list().unwrap().len(), 2, "a temporary file was left");
-                trial.rig.assert_readable(3, &trial.keys[..5]);
+                trial.rig.assert_readable(BatchNumber(3), &trial.keys[..5]);
                 if retries {
                     trial.write().unwrap();
                 }

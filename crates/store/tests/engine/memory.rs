@@ -1,7 +1,7 @@
 //! What a store really takes, against the memory that it is given.
 
 use rand::Rng;
-use rootbook_protocol::BlindRecord;
+use rootbook_protocol::{BatchNumber, BlindRecord};
 
 use crate::rig::*;
 
@@ -19,16 +19,22 @@ fn loaded(memory_mib: u64) -> (Rig<BlindRecord>, u64) {
         let mut update = |_| BlindRecord::new(keys[rng.random_range(0..keys.len())], batch + 1);
         let updates = by_path((0..LARGEST_BATCH).map(&mut update));
         for (index, slice) in rig.slices.iter_mut().enumerate() {
-            slice.apply_records(batch, &ASSETS, &share(rig.slicing, index, &updates)).unwrap();
-            slice.publish(batch).unwrap();
+            slice
+                .apply_records(BatchNumber(batch), &ASSETS, &share(rig.slicing, index, &updates))
+                .unwrap();
+            slice.publish(BatchNumber(batch)).unwrap();
         }
         let trees = rig.slices.iter().map(|slice| slice.usage().tree + slice.usage().index);
         peak = u64::max(peak, trees.sum::<u64>() + rig.store.overlay_bytes());
         rig.compact_step();
     }
-    assert!(rig.readers().iter().all(|reader| reader.retained() == (301..=400)));
+    assert!(
+        rig.readers()
+            .iter()
+            .all(|reader| reader.retained() == (BatchNumber(301)..=BatchNumber(400)))
+    );
     for reader in rig.readers() {
-        let pinned = reader.pin(301).unwrap();
+        let pinned = reader.pin(BatchNumber(301)).unwrap();
         let path = rig.slicing.first_path(reader.slice());
         assert_eq!(pinned.prove(&path, &ASSETS).unwrap().0.hash(&path, 3), pinned.subtree().hash);
     }

@@ -29,7 +29,7 @@ impl Trial {
     fn compact_one(&mut self) -> Result<(), Error> {
         let (batch, rig) = (self.rig.batch(), &mut self.rig);
         let deletes = if batch % 4 < 2 { 0.7 } else { 0.1 };
-        rig.commit(updates(&mut rng(batch), &self.keys, 60, deletes));
+        rig.commit(updates(&mut rng(batch.0), &self.keys, 60, deletes));
         rig.compactor.step(&rig.readers(), BatchNumber::MAX).map(drop).map_err(|(_, error)| error)
     }
 
@@ -106,7 +106,10 @@ fn a_store_that_reads_from_disk_keeps_no_spare_file() {
         rig.compact_step();
         rig.commit([]);
         rig.compact_step();
-        assert_eq!((rig.readers()[0].segment_batch(), disk.list().unwrap().len()), (1, files));
+        assert_eq!(
+            (rig.readers()[0].segment_batch(), disk.list().unwrap().len()),
+            (BatchNumber(1), files)
+        );
     }
 }
 

@@ -1,6 +1,6 @@
 //! The tree grows deeper and shallower with the slice, under its readers and staged batches.
 
-use rootbook_protocol::{BlindRecord, OpenRecord};
+use rootbook_protocol::{BatchNumber, BlindRecord, OpenRecord};
 
 use crate::rig::*;
 
@@ -57,7 +57,7 @@ fn a_huge_batch_gets_its_tree_at_once_and_a_mass_delete_gives_the_memory_back() 
     rig.commit(filled(&keys, 1));
     assert_eq!(cells(&rig), 16_384);
     rig.commit(filled(&keys[3..], 0));
-    (1..=2).for_each(|batch| rig.assert_readable(batch, &keys[..6]));
+    (1..=2).for_each(|batch| rig.assert_readable(BatchNumber(batch), &keys[..6]));
     for _ in 0..4 {
         rig.commit([]);
         rig.compact_all();

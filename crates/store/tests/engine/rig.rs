@@ -139,7 +139,7 @@ impl<R: Sample> Rig<R> {
         let mut model = by_path(genesis);
         model.retain(|_, record| !record.is_delete());
         let load = |slice| {
-            let mut loader = store.load(slice, 0).unwrap();
+            let mut loader = store.load(slice, BatchNumber(0)).unwrap();
             share(slicing, slice, &model).chunks(700).for_each(|run| loader.push(run).unwrap());
             loader.finish(&ASSETS).unwrap().keep().unwrap()
         };
@@ -151,7 +151,7 @@ impl<R: Sample> Rig<R> {
     }
 
     pub fn batch(&self) -> BatchNumber {
-        self.models.len() as u64 - 1
+        BatchNumber(self.models.len() as u64 - 1)
     }
 
     pub fn model(&self) -> &Model<R> {
@@ -218,7 +218,7 @@ impl<R: Sample> Rig<R> {
 
     pub fn discard_after(&mut self, batch: BatchNumber) {
         self.slices.iter_mut().for_each(|slice| slice.discard_after(batch));
-        self.models.truncate(batch as usize + 1);
+        self.models.truncate(batch.0 as usize + 1);
         self.assert_subtrees();
     }
 
@@ -237,10 +237,10 @@ impl<R: Sample> Rig<R> {
             let mut seen = Vec::new();
             let mut slice =
                 self.store.open(index, &ASSETS, |run| seen.extend_from_slice(run)).unwrap();
-            assert_eq!(seen, share(self.slicing, index, &self.models[slice.batch() as usize]));
-            for batch in slice.batch() + 1..=self.batch() {
+            assert_eq!(seen, share(self.slicing, index, &self.models[slice.batch().0 as usize]));
+            for batch in BatchNumber::each(slice.batch() + 1..=self.batch()) {
                 let (before, after) =
-                    (&self.models[batch as usize - 1], &self.models[batch as usize]);
+                    (&self.models[batch.0 as usize - 1], &self.models[batch.0 as usize]);
                 let mut delta = by_path(before.values().map(|record| record.deleted()));
                 delta.extend(after);
                 slice.apply_records(batch, &ASSETS, &share(self.slicing, index, &delta)).unwrap();
@@ -267,7 +267,7 @@ impl<R: Sample> Rig<R> {
     }
 
     pub fn assert_pinned(&self, slice: usize, pinned: &Pinned<R>, keys: &[[u8; 32]]) {
-        let model = &self.models[pinned.batch() as usize];
+        let model = &self.models[pinned.batch().0 as usize];
         let records: Vec<R> = pinned.records().flat_map(Result::unwrap).collect();
         assert_eq!(records, share(self.slicing, slice, model));
         let leaves = leaves(self.slicing, slice, model);

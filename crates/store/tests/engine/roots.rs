@@ -5,7 +5,9 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rootbook_hash::Lanes;
-use rootbook_protocol::{Amount, BlindRecord, OpenRecord, Path, Record, Slicing, TopTree};
+use rootbook_protocol::{
+    Amount, BatchNumber, BlindRecord, OpenRecord, Path, Record, Slicing, TopTree,
+};
 use rootbook_store::{ApplyError, Error, Flaw, SubtreeHasher};
 
 use crate::rig::*;
@@ -30,22 +32,22 @@ fn wander<R: Sample>(seed: u64, make_keys: fn(&mut StdRng, usize) -> Vec<[u8; 32
         while rng.random_bool(0.3) {
             rig.amend(updates(rng, &keys, count / 2, 0.4));
         }
-        let somewhere = rng.random_range(published..=rig.batch());
+        let somewhere = rng.random_range(published..=rig.batch().0);
         match rng.random_range(0..12) {
-            0 => rig.discard_after(somewhere),
+            0 => rig.discard_after(BatchNumber(somewhere)),
             1..=3 => {}
             _ => published = somewhere,
         }
-        rig.publish(published);
+        rig.publish(BatchNumber(published));
         match rng.random_range(0..12) {
             0 => rig.compact_all(),
-            1 if published == rig.batch() => rig.reopen(),
+            1 if published == rig.batch().0 => rig.reopen(),
             2..=4 => {}
             _ => rig.compact_step(),
         }
         let oldest = (published + 1).saturating_sub(setup.settings.retained_versions as u64);
         let probes: Vec<_> = keys.choose_multiple(rng, 4).copied().chain([rng.random()]).collect();
-        rig.assert_readable(rng.random_range(oldest..=published), &probes);
+        rig.assert_readable(BatchNumber(rng.random_range(oldest..=published)), &probes);
     }
     rig.scrub().unwrap();
 }
@@ -112,7 +114,7 @@ fn every_back_end_depth_budget_and_way_of_loading_gives_one_root() {
             let hash_only = (0..slicing.count()).map(|slice| {
                 let mut hasher = SubtreeHasher::new(slicing, slice);
                 hasher.push(&share(slicing, slice, &model), &ASSETS).unwrap();
-                let mut loader = bulk.store.load(slice, 0).unwrap();
+                let mut loader = bulk.store.load(slice, BatchNumber(0)).unwrap();
                 loader.push(&share(slicing, slice, &model)).unwrap();
                 let subtree = hasher.finish();
                 assert_eq!(loader.finish_without_tree(&ASSETS).unwrap(), subtree);
@@ -138,14 +140,16 @@ fn zeros_absent_deletes_and_unchanged_values_have_one_result_each() {
     // The resolver sees the asset that the tag had, so it can refuse another.
     let (before, record) = (rig.root(), OpenRecord::new(held, 5));
     let moved = OpenRecord { asset: record.asset + 1, amount: Amount(9), ..record };
-    let refusal = rig.slices[0].apply(2, &ASSETS, &[record.leaf().path], |_, old| match old {
-        Some(old) if old.asset != moved.asset => Err("another asset"),
-        _ => Ok(Some(moved)),
-    });
+    let refusal =
+        rig.slices[0].apply(BatchNumber(2), &ASSETS, &[record.leaf().path], |_, old| match old {
+            Some(old) if old.asset != moved.asset => Err("another asset"),
+            _ => Ok(Some(moved)),
+        });
     assert!(matches!(refusal, Err(ApplyError::Refused { index: 0, cause: "another asset" })));
-    let unlisted = rig.slices[0].apply_records(2, &ASSETS, &[OpenRecord { asset: 4, ..record }]);
+    let unlisted =
+        rig.slices[0].apply_records(BatchNumber(2), &ASSETS, &[OpenRecord { asset: 4, ..record }]);
     assert!(matches!(unlisted, Err(Error::UnknownAsset { index: 4 })));
-    assert_eq!((rig.root(), rig.slices[0].batch()), (before, 1));
+    assert_eq!((rig.root(), rig.slices[0].batch()), (before, BatchNumber(1)));
 }
 
 #[test]
@@ -160,8 +164,11 @@ fn malformed_input_is_refused_with_its_place() {
     let is_second =
         |error, expected| matches!(error, Error::BadRecord { index: 1, flaw } if flaw == expected);
     for (records, flaw) in cases {
-        assert!(is_second(rig.slices[0].apply_records(1, &ASSETS, &records).unwrap_err(), flaw));
-        let mut loader = rig.store.load(0, 1).unwrap();
+        assert!(is_second(
+            rig.slices[0].apply_records(BatchNumber(1), &ASSETS, &records).unwrap_err(),
+            flaw
+        ));
+        let mut loader = rig.store.load(0, BatchNumber(1)).unwrap();
         loader.push(&records[..1]).unwrap();
         assert!(is_second(loader.push(&records[1..]).unwrap_err(), flaw));
     }
@@ -169,9 +176,12 @@ fn malformed_input_is_refused_with_its_place() {
     let mut hasher = SubtreeHasher::new(Slicing::new(0).unwrap(), 0);
     assert!(is_second(hasher.push(&with_delete, &ASSETS).unwrap_err(), Flaw::Delete));
 
-    let skipped = rig.slices[0].apply_records(2, &ASSETS, &[]);
-    assert!(matches!(skipped, Err(Error::OutOfTurn { expected: 1, received: 2 })));
-    assert!(matches!(rig.slices[0].publish(1), Err(Error::OutOfTurn { .. })));
+    let skipped = rig.slices[0].apply_records(BatchNumber(2), &ASSETS, &[]);
+    assert!(matches!(
+        skipped,
+        Err(Error::OutOfTurn { expected: BatchNumber(1), received: BatchNumber(2) })
+    ));
+    assert!(matches!(rig.slices[0].publish(BatchNumber(1)), Err(Error::OutOfTurn { .. })));
     assert!(rig.readers()[0].pin_newest().get(&Path([200; 32])).is_err());
     rig.reopen();
 }

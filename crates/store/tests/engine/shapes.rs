@@ -1,6 +1,6 @@
 //! Small trees, exhaustively, where lifting a leaf or merging a bucket could go wrong.
 
-use rootbook_protocol::{BlindRecord, Path};
+use rootbook_protocol::{BatchNumber, BlindRecord, Path};
 
 use crate::rig::*;
 
@@ -42,10 +42,10 @@ fn six_clustered_keys_go_from_every_subset_to_every_other() {
             for genesis in [before, 63] {
                 let mut rig = Rig::new(&Setup::new(0, 4, 1), subset(genesis));
                 rig.commit(subset(before));
-                rig.assert_readable(1, &keys);
+                rig.assert_readable(BatchNumber(1), &keys);
                 for after in 0..64 {
                     rig.stage(subset(after));
-                    rig.discard_after(1);
+                    rig.discard_after(BatchNumber(1));
                 }
             }
         }
@@ -104,7 +104,8 @@ fn overflow_cells_come_and_go_under_readers_of_old_versions() {
             rig.discard_after(rig.batch() - 1);
             rig.publish(rig.batch());
             rig.compact_step();
-            rig.readers()[0].retained().for_each(|batch| rig.assert_readable(batch, &probes));
+            BatchNumber::each(rig.readers()[0].retained())
+                .for_each(|batch| rig.assert_readable(batch, &probes));
             rig.scrub().unwrap();
         }
         rig.reopen();
@@ -119,8 +120,8 @@ fn single_changes_to_a_huge_overflow_cell_do_not_rehash_it() {
     let before = rig.root();
     for (batch, value) in (1..=40_000).zip([2, 1].into_iter().cycle()) {
         let record = BlindRecord::new(keys[(batch as usize - 1) / 2 * 7], value);
-        rig.slices[0].apply_records(batch, &ASSETS, &[record]).unwrap();
-        rig.slices[0].publish(batch).unwrap();
+        rig.slices[0].apply_records(BatchNumber(batch), &ASSETS, &[record]).unwrap();
+        rig.slices[0].publish(BatchNumber(batch)).unwrap();
         assert_eq!(rig.root() == before, value == 1);
     }
 }

@@ -26,7 +26,7 @@ fn assert_window<R: Sample>(rig: &Rig<R>) -> u64 {
         assert_eq!(reader.retained(), oldest..=rig.batch());
         assert!(reader.segment_batch() <= oldest && reader.piece().batch() <= oldest);
     }
-    oldest
+    oldest.0
 }
 
 #[test]
@@ -39,14 +39,14 @@ fn the_whole_window_is_provable_whatever_is_spilled_and_after_a_restart() {
         rig.compact_step();
         assert!(rig.store.overlay_bytes() < 1 << 20, "{}", rig.store.overlay_bytes());
         let oldest = assert_window(&rig);
-        rig.assert_readable(oldest, &keys[..3]);
+        rig.assert_readable(BatchNumber(oldest), &keys[..3]);
         if batch % 20 == 0 {
             let reader = &rig.readers()[0];
             assert!(reader.segment_batch() + 2 >= oldest, "the disk falls behind");
-            assert!(matches!(reader.pin(oldest - 1), Err(Error::NotRetained { .. })));
-            (oldest..=batch).for_each(|old| rig.assert_readable(old, &keys[..3]));
+            assert!(matches!(reader.pin(BatchNumber(oldest - 1)), Err(Error::NotRetained { .. })));
+            (oldest..=batch).for_each(|old| rig.assert_readable(BatchNumber(old), &keys[..3]));
             rig.reopen();
-            rig.assert_readable(assert_window(&rig), &keys[..3]);
+            rig.assert_readable(BatchNumber(assert_window(&rig)), &keys[..3]);
         }
         assert!(disk.list().unwrap().len() <= 2 + 2, "{:?}", disk.list());
     }
@@ -73,7 +73,7 @@ fn lone_leaves_empty_cells_and_overflow_cells_give_the_plain_proofs() {
         rig.commit(crowd[..30].iter().map(|&key| BlindRecord::new(key, 1)));
         rig.commit(asked[1..].iter().map(|&key| BlindRecord::new(key, 0)));
         rig.commit([BlindRecord::new(all[0], 0)]);
-        (1..=4).for_each(|batch| rig.assert_readable(batch, &asked));
+        (1..=4).for_each(|batch| rig.assert_readable(BatchNumber(batch), &asked));
     }
 }
 
@@ -91,7 +91,7 @@ fn no_failed_call_to_the_disk_costs_a_version() {
         failures += usize::from(rig.compactor.step(&rig.readers(), BatchNumber::MAX).is_err());
         disk.fail_after(u64::MAX / 2, DiskFault::PowerOff);
         let oldest = assert_window(&rig);
-        rig.assert_readable(oldest, &keys[..1]);
+        rig.assert_readable(BatchNumber(oldest), &keys[..1]);
         assert!(rig.store.piece::<BlindRecord>(0).unwrap().batch() <= oldest);
     }
     assert!(failures > 10, "{failures}");
@@ -108,18 +108,18 @@ fn follow_the_model<R: Sample>(keys: &[[u8; 32]]) {
     for batch in 1..=3 * WINDOW {
         if rng.random_bool(0.2) {
             rig.stage(updates(rng, keys, 600, 0.5));
-            rig.discard_after(batch - 1);
+            rig.discard_after(BatchNumber(batch - 1));
         }
         let count = *[5, 600, 1500].choose(rng).unwrap();
         rig.stage(updates(rng, keys, count, 0.1));
         if batch > WINDOW && batch % 4 == 0 {
-            for old in rig.readers()[0].retained() {
+            for old in BatchNumber::each(rig.readers()[0].retained()) {
                 rig.assert_readable(old, &Vec::from_iter(keys.choose_multiple(rng, 3).copied()));
             }
             let kept = rig.slices[0].usage().tree - bare_tree;
             assert!((WINDOW * 5000..WINDOW * 50_000).contains(&kept), "{kept} at batch {batch}");
         }
-        rig.publish(if batch % 3 == 0 { batch - 1 } else { batch });
+        rig.publish(if batch % 3 == 0 { BatchNumber(batch - 1) } else { BatchNumber(batch) });
         rig.compact_step();
     }
     rig.scrub().unwrap();
@@ -144,7 +144,7 @@ fn with_no_old_hashes_old_versions_are_slow_and_right() {
     let mut rig = Rig::new(&setup, keys.iter().map(|&key| BlindRecord::new(key, 1)));
     (0..2).for_each(|_| rig.commit(updates(rng, &keys, 600, 0.2)));
     for batch in 0..=2 {
-        assert_eq!(rig.readers()[0].pin(batch).unwrap().is_slow(), batch < 2);
-        rig.assert_readable(batch, &keys[895..905]);
+        assert_eq!(rig.readers()[0].pin(BatchNumber(batch)).unwrap().is_slow(), batch < 2);
+        rig.assert_readable(BatchNumber(batch), &keys[895..905]);
     }
 }

@@ -1,6 +1,6 @@
 //! A batch that is applied in several steps.
 
-use rootbook_protocol::OpenRecord;
+use rootbook_protocol::{BatchNumber, OpenRecord};
 use rootbook_store::{ApplyError, Error};
 
 use crate::rig::*;
@@ -17,13 +17,13 @@ fn only_the_net_of_a_batch_counts_however_it_is_cut() {
         for step in updates.chunks(batch as usize * 7) {
             stepped.amend(step.iter().copied());
         }
-        stepped.assert_readable(batch - 1, &keys[..20]);
-        stepped.publish(batch);
+        stepped.assert_readable(BatchNumber(batch - 1), &keys[..20]);
+        stepped.publish(BatchNumber(batch));
         stepped.compact_all();
         whole.commit(updates);
         whole.compact_all();
         assert_eq!(stepped.root(), whole.root());
-        stepped.assert_readable(batch.saturating_sub(4), &keys[..20]);
+        stepped.assert_readable(BatchNumber(batch.saturating_sub(4)), &keys[..20]);
         for (ours, theirs) in stepped.readers().iter().zip(whole.readers()) {
             assert_eq!(ours.piece().records(0, 999), theirs.piece().records(0, 999));
         }
@@ -50,12 +50,12 @@ fn a_step_that_fails_leaves_the_earlier_ones_and_discarding_undoes_them_all() {
 
     rig.amend(updates(rng, &keys, 500, 0.3));
     rig.stage(updates(rng, &keys, 500, 0.3));
-    rig.assert_readable(0, &keys[..20]);
+    rig.assert_readable(BatchNumber(0), &keys[..20]);
     rig.scrub().unwrap();
-    rig.discard_after(0);
+    rig.discard_after(BatchNumber(0));
     rig.scrub().unwrap();
     rig.commit(updates(rng, &keys, 500, 0.3));
-    rig.assert_readable(1, &keys[..20]);
+    rig.assert_readable(BatchNumber(1), &keys[..20]);
 }
 
 /// A merged replay of this size takes three steps.
@@ -67,18 +67,19 @@ fn a_long_merged_replay_shows_every_change_once_and_leaves_nothing_if_its_last_s
     let [mut whole, mut merging] = [(); 2].map(|()| Rig::new(&setup, genesis.clone()));
     let mut records = updates::<OpenRecord>(rng, &keys, 80_000, 0.2);
     whole.commit(records.clone());
-    let (slice, before) = (&mut merging.slices[0], whole.readers()[0].pin(0).unwrap().subtree());
+    let (slice, before) =
+        (&mut merging.slices[0], whole.readers()[0].pin(BatchNumber(0)).unwrap().subtree());
 
     let last = *whole.model().values().next_back().unwrap();
     records.push(OpenRecord { asset: 77, ..last });
-    let failed = slice.apply_merged(9, &ASSETS, &records, |_| {});
+    let failed = slice.apply_merged(BatchNumber(9), &ASSETS, &records, |_| {});
     assert!(matches!(failed, Err(Error::UnknownAsset { .. })));
-    assert_eq!((slice.batch(), slice.subtree()), (0, before));
+    assert_eq!((slice.batch(), slice.subtree()), (BatchNumber(0), before));
 
     let mut changed = Vec::new();
     let note =
         |changes: &[rootbook_store::Change<_>]| changed.extend(changes.iter().map(|it| it.new));
-    slice.apply_merged(9, &ASSETS, &records[..80_000], note).unwrap();
+    slice.apply_merged(BatchNumber(9), &ASSETS, &records[..80_000], note).unwrap();
     assert!(changed.iter().eq(by_path(records[..80_000].to_vec()).values()));
-    assert_eq!((slice.batch(), slice.subtree()), (9, whole.slices[0].subtree()));
+    assert_eq!((slice.batch(), slice.subtree()), (BatchNumber(9), whole.slices[0].subtree()));
 }

@@ -20,10 +20,13 @@ fn repeated_roots_all_stay_provable() {
         rig.compact_step();
         rig.assert_readable(rig.batch().saturating_sub(99), &keys[..3]);
     }
-    (13..=112).for_each(|batch| rig.assert_readable(batch, &keys[..3]));
-    for batch in [12, 113] {
+    (13..=112).for_each(|batch| rig.assert_readable(BatchNumber(batch), &keys[..3]));
+    for batch in [12, 113].map(BatchNumber) {
         let refusal = rig.readers()[0].pin(batch).err().unwrap();
-        assert!(matches!(refusal, Error::NotRetained { oldest: 13, newest: 112, .. }));
+        assert!(matches!(
+            refusal,
+            Error::NotRetained { oldest: BatchNumber(13), newest: BatchNumber(112), .. }
+        ));
     }
 }
 
@@ -38,7 +41,7 @@ fn absence_beside_an_untouched_entry_is_provable_at_all_100_roots() {
         rig.commit(updates(rng, &busy, 10, 0.4));
         rig.compact_step();
     }
-    (51..=150).for_each(|batch| rig.assert_readable(batch, &beside));
+    (51..=150).for_each(|batch| rig.assert_readable(BatchNumber(batch), &beside));
 }
 
 /// Elsewhere, a held view read space that had been reused.
@@ -47,7 +50,7 @@ fn a_pin_is_right_or_refused_through_200_batches_and_holds_no_memory() {
     let rng = &mut rng(3);
     let keys = keys(rng, 300);
     let mut rig = Rig::<OpenRecord>::new(&Setup::new(0, 4, 20), updates(rng, &keys, 200, 0.0));
-    let (pinned, path) = (rig.readers()[0].pin(0).unwrap(), Path(keys[0]));
+    let (pinned, path) = (rig.readers()[0].pin(BatchNumber(0)).unwrap(), Path(keys[0]));
     let mut most = 0;
     for batch in 1..=400 {
         rig.commit(updates(rng, &keys, 60, 0.3));
@@ -58,7 +61,7 @@ fn a_pin_is_right_or_refused_through_200_batches_and_holds_no_memory() {
             let scan = pinned.records().next().unwrap().map(drop);
             for read in [pinned.prove(&path, &ASSETS).map(drop), pinned.get(&path).map(drop), scan]
             {
-                assert!(matches!(read, Err(Error::NotRetained { batch: 0, .. })));
+                assert!(matches!(read, Err(Error::NotRetained { batch: BatchNumber(0), .. })));
             }
         }
         let bytes = rig.slices[0].usage().tree + rig.store.overlay_bytes();
@@ -96,7 +99,7 @@ fn stacked_batches_have_the_roots_of_batches_published_one_at_a_time() {
     for batch in 1..=40u64 {
         let updates = updates(rng, &keys, 80, 0.3);
         stacked.stage(updates.clone());
-        stacked.publish(batch.saturating_sub(8));
+        stacked.publish(BatchNumber(batch.saturating_sub(8)));
         stacked.compact_all();
         single.commit(updates);
         assert_eq!(stacked.root(), single.root());
@@ -111,7 +114,7 @@ fn readers_and_a_folder_on_other_threads_see_each_batch_and_change_none() {
     let rng = &mut rng(7);
     let (drained, others) = ([0x77; 32], keys(rng, 400));
     let expected =
-        |batch: BatchNumber| Some(BlindRecord::new(drained, batch)).filter(|_| batch % 2 == 1);
+        |batch: BatchNumber| Some(BlindRecord::new(drained, batch.0)).filter(|_| batch % 2 == 1);
     let mut rig = Rig::<BlindRecord>::new(&Setup::new(0, 4, 3), []);
     let (readers, is_done, proofs) = (rig.readers(), AtomicBool::new(false), AtomicU64::new(0));
     std::thread::scope(|scope| {

@@ -148,7 +148,9 @@ async fn handle(state: Shared, request: Request) -> Result<Response, Refusal> {
     let uri = request.uri().clone();
     let body = read_body(request, MAX_POST_BYTES).await?;
     match segments(&uri)[..] {
-        ["v1", "stream", _] => return Ok(one_batch(state, query(&uri, "from")?.unwrap_or(1))),
+        ["v1", "stream", _] => {
+            return Ok(one_batch(state, query(&uri, "from")?.unwrap_or(BatchNumber(1))));
+        }
         ["v1", "reports"] => {}
         ["v1", "evidence"] => state.send_modify(|state| state.evidence = Some(body)),
         ["v1", "cosignatures"] => {

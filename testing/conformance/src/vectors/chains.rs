@@ -1,7 +1,7 @@
 //! Chains for auditors: honest ones, snapshots, and one for each forgery.
 
 use rootbook_model::{Draft, Model, Write};
-use rootbook_protocol::{Form, Path};
+use rootbook_protocol::{BatchId, BatchNumber, Form, Path};
 
 use super::proofs::path;
 use crate::delivery::{Delivery, accepted};
@@ -78,21 +78,23 @@ fn edited_chain(batches: u64, edit: fn(&mut Draft)) -> Vec<Step> {
         let mut draft = model.commit(&[]);
         edit(&mut draft);
         model.head = Some(draft.sign().signed.header);
-        let (delivery, expect) = (Delivery::of(&draft, form), accepted(&draft, form, 0));
+        let (delivery, expect) =
+            (Delivery::of(&draft, form), accepted(&draft, form, BatchNumber::GENESIS));
         if batch == 0 { delivery.into_start(form, expect) } else { delivery.into_batch(expect) }
     };
     (0..=batches).map(step).collect()
 }
 
 fn large_ids() -> Case {
-    let steps = edited_chain(2, |Draft { header, .. }| header.id = u64::MAX - 2 + header.batch);
+    let steps =
+        edited_chain(2, |Draft { header, .. }| header.id = BatchId(u64::MAX - 2 + header.batch.0));
     Case { name: "blind: ids that a float cannot tell apart".into(), steps }
 }
 
 fn retired_key() -> Case {
     let mut steps = edited_chain(2, |_| {});
     if let Request::Start { trust, .. } = &mut steps[0].request {
-        trust.ledger_keys[0].last_batch = Some(1);
+        trust.ledger_keys[0].last_batch = Some(BatchNumber(1));
     }
     steps[2].expect = Expected::Refused;
     Case { name: "blind: a key past its last batch, though the last header names it".into(), steps }
@@ -110,8 +112,9 @@ pub fn pieces() -> Vec<Case> {
     let mut cases = Vec::new();
     for form in FORMS {
         let steps = vec![
-            Delivery::of(&snapshot, form).into_start(form, accepted(&snapshot, form, 1)),
-            Delivery::of(&next, form).into_batch(accepted(&next, form, 1)),
+            Delivery::of(&snapshot, form)
+                .into_start(form, accepted(&snapshot, form, BatchNumber(1))),
+            Delivery::of(&next, form).into_batch(accepted(&next, form, BatchNumber(1))),
         ];
         cases.push(Case { name: format!("{form} pieces: valid"), steps });
         let mut refused = |name: &str, forge: &dyn Fn(&mut Draft), damage: fn(&mut Delivery)| {

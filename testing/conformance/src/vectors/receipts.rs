@@ -1,6 +1,7 @@
 //! Receipts and trust files.
 
 use rootbook_model::{LEDGER, LEDGER_SEEDS, Model, SECRET, Write, key, trust};
+use rootbook_protocol::BatchNumber;
 use rootbook_protocol::*;
 use serde_json::{Value, json};
 
@@ -29,7 +30,7 @@ impl Scene {
 
     fn cosign(&self, auditor: u8, form: Form, slices: &str) -> Cosignature {
         let slices = slices.parse().expect("it is a range");
-        Cosignature::new(&self.head.header, form, slices, 1, &key(auditor))
+        Cosignature::new(&self.head.header, form, slices, BatchNumber(1), &key(auditor))
     }
 
     pub fn receipt(&self, credential: &Credential, asset: &str) -> Value {
@@ -94,7 +95,7 @@ pub fn cases() -> Vec<Case> {
         let all = [scene.cosign(1, Open, "0-3"), scene.cosign(2, Blind, "0-3"), third];
         ("/receipt/cosignatures", json!(all))
     };
-    let for_handover = Cosignature::new(&scene.handover.header, Blind, scene.model.slicing.all(), 0, &key(3));
+    let for_handover = Cosignature::new(&scene.handover.header, Blind, scene.model.slicing.all(), BatchNumber::GENESIS, &key(3));
     let unsigned = |seed| Cosignature { signature: Signature([1; 64]), ..scene.cosign(seed, Blind, "0-3") };
     let forged_handover = SignedHeader { signature: scene.head.signature, ..scene.handover };
     let new_key_only = ("/trust/ledger_keys", json!([{"key": key(LEDGER_SEEDS[2]).public()}]));

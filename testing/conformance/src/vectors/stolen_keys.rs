@@ -1,6 +1,7 @@
 //! What the thief of a retired ledger key can sign, and what an ordinary change of key must keep.
 
 use rootbook_model::{LEDGER_SEEDS, Model, SECRET, key};
+use rootbook_protocol::BatchNumber;
 use rootbook_protocol::*;
 use serde_json::{Value, json};
 
@@ -101,21 +102,21 @@ fn receipts() -> Vec<Case> {
     holds("the same proof key certified again, once it is stolen", renewed, &[stolen()]);
     holds("its handover to the signer of a cosigned header", renewed, &[no_successor()]);
     holds("one that only certifies", &scene.receipt(&credential("1001", SECRET, THIEF), "ETH"), &[certifier()]);
-    holds("a thief's handover changes nothing", present, &[retired(), handovers(&[to_thief(0), scene.handover])]);
+    holds("a thief's handover changes nothing", present, &[retired(), handovers(&[to_thief(BatchNumber::GENESIS), scene.handover])]);
 
     let mut fails = |name: &str, receipt: &Value, edits: &[(&str, Value)]| {
         cases.push(Case::single(format!("stolen key: {name}"), request(receipt, edits), Expected::Refused));
     };
     fails("a false absence that it certifies", false_by_retired, &[stolen()]);
     fails("a true absence that it certifies", absent, &[stolen()]);
-    fails("a false absence through a backdated handover", false_by_thief, &[retired(), handovers(&[to_thief(0), scene.handover])]);
-    fails("a false absence through a handover at its last batch", false_by_thief, &[stolen(), handovers(&[to_thief(1)])]);
-    fails("a false absence beside the true handover", false_by_thief, &[no_successor(), handovers(&[to_thief(0), scene.handover])]);
-    fails("the thief's own header, where no auditor is required", present, &[[retired(), handovers(&[to_thief(1)]), thiefs_header()].as_slice(), &no_auditors()].concat());
+    fails("a false absence through a backdated handover", false_by_thief, &[retired(), handovers(&[to_thief(BatchNumber::GENESIS), scene.handover])]);
+    fails("a false absence through a handover at its last batch", false_by_thief, &[stolen(), handovers(&[to_thief(BatchNumber(1))])]);
+    fails("a false absence beside the true handover", false_by_thief, &[no_successor(), handovers(&[to_thief(BatchNumber::GENESIS), scene.handover])]);
+    fails("the thief's own header, where no auditor is required", present, &[[retired(), handovers(&[to_thief(BatchNumber(1))]), thiefs_header()].as_slice(), &no_auditors()].concat());
     fails("its handover to the signer of a header with no cosigner", present, &[[no_successor()].as_slice(), &no_auditors()].concat());
     fails("a header past its last batch, though a key in use hands over to it", present, &[("/trust/ledger_keys", json!([{"key": old}, {"key": key(CURRENT).public(), "last_batch": 1}]))]);
-    fails("a header by a key that only certifies", present, &certifiers_header(2));
-    fails("a genesis by a key that only certifies", present, &certifiers_header(0));
+    fails("a header by a key that only certifies", present, &certifiers_header(BatchNumber(2)));
+    fails("a genesis by a key that only certifies", present, &certifiers_header(BatchNumber::GENESIS));
     fails("certifies is false with no last batch", present, &[with_old_key(json!({"key": old, "certifies": false}))]);
     fails("certifies is null", present, &[with_old_key(json!({"key": old, "last_batch": 1, "certifies": null}))]);
     cases
@@ -125,15 +126,20 @@ fn receipts() -> Vec<Case> {
 fn auditor_meets_a_handover(is_listed: bool) -> Case {
     let (form, mut model) = (Form::Blind, Model::new(0));
     let genesis = model.commit(&[]);
-    let mut start = Delivery::of(&genesis, form).into_start(form, accepted(&genesis, form, 0));
+    let mut start = Delivery::of(&genesis, form)
+        .into_start(form, accepted(&genesis, form, BatchNumber::GENESIS));
     if let Request::Start { trust, .. } = &mut start.request {
-        trust.ledger_keys[0].last_batch = Some(1);
+        trust.ledger_keys[0].last_batch = Some(BatchNumber(1));
         trust.ledger_keys.push(LedgerKey::new(key(CURRENT).public()));
     }
     model.next_signer = if is_listed { CURRENT } else { THIEF };
     let mut steps = vec![start];
     for draft in [model.commit(&[]), model.commit(&[])] {
-        steps.push(Delivery::of(&draft, form).into_batch(accepted(&draft, form, 0)));
+        steps.push(Delivery::of(&draft, form).into_batch(accepted(
+            &draft,
+            form,
+            BatchNumber::GENESIS,
+        )));
     }
     if is_listed {
         return Case { name: "retired key: an auditor crosses its true handover".into(), steps };
@@ -147,15 +153,20 @@ fn auditor_meets_a_handover(is_listed: bool) -> Case {
 fn auditor_meets_a_handover_to_a_retired_key(is_from_a_retired_key: bool) -> Case {
     let (form, mut model) = (Form::Blind, Model::new(0));
     let genesis = model.commit(&[]);
-    let mut start = Delivery::of(&genesis, form).into_start(form, accepted(&genesis, form, 0));
+    let mut start = Delivery::of(&genesis, form)
+        .into_start(form, accepted(&genesis, form, BatchNumber::GENESIS));
     model.next_signer = LEDGER_SEEDS[1];
     if let Request::Start { trust, .. } = &mut start.request {
-        trust.ledger_keys[0].last_batch = is_from_a_retired_key.then_some(1);
-        trust.ledger_keys[1].last_batch = Some(2);
+        trust.ledger_keys[0].last_batch = is_from_a_retired_key.then_some(BatchNumber(1));
+        trust.ledger_keys[1].last_batch = Some(BatchNumber(2));
     }
     let mut steps = vec![start];
     for draft in [(); 3].map(|()| model.commit(&[])) {
-        steps.push(Delivery::of(&draft, form).into_batch(accepted(&draft, form, 0)));
+        steps.push(Delivery::of(&draft, form).into_batch(accepted(
+            &draft,
+            form,
+            BatchNumber::GENESIS,
+        )));
     }
     steps[3].expect = Expected::Refused;
     let from = if is_from_a_retired_key { "a retired key" } else { "a key in use" };

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures::executor::block_on;
 use rootbook_client::submit::{Kind, Outcome, Reason, Sign};
-use rootbook_protocol::{Amount, BatchNumber};
+use rootbook_protocol::{Amount, BatchId, BatchNumber};
 use rootbook_workload::{Purpose, Random, arrivals};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -68,14 +68,17 @@ fn prepare(shared: Arc<Shared>, id_offset: u64) -> Receiver<Turn> {
     thread::spawn(move || {
         let Shared { load, schedule, oracle, .. } = &*shared;
         let books = oracle.model.books();
-        for number in schedule.before + 1..=schedule.last {
-            let batch =
-                NamedBatch::of(books, &load.traffic.next_batch(&oracle.model), id_offset + number);
+        for number in BatchNumber::each(schedule.before + 1..=schedule.last) {
+            let batch = NamedBatch::of(
+                books,
+                &load.traffic.next_batch(&oracle.model),
+                BatchId(id_offset + number.0),
+            );
             oracle
                 .model
-                .forget_before(shared.published().saturating_sub(shared.remembered_batches()));
+                .forget_before(shared.published().saturating_sub(shared.remembered_batches()).0);
             let (close, mut random) =
-                (schedule.close_of(number), Random::new(books.seed, Purpose::Arrivals, number));
+                (schedule.close_of(number), Random::new(books.seed, Purpose::Arrivals, number.0));
             let rejected = load.is_after_rejected(number - schedule.before).then(|| {
                 let row = random.below(batch.rows.len() as u64) as u32;
                 (overdrawn(&shared, &batch, row), close - schedule.interval, Some(row))
@@ -177,7 +180,7 @@ async fn publish(
     let mut follows_saved = false;
     let saved = loop {
         let trouble = match outcome {
-            Outcome::Saved { batch, root } if batch == number => {
+            Outcome::Saved { batch, root } if batch == number.0 => {
                 break shared.oracle.observe_root(number, root, "the answer to its submit");
             }
             Outcome::Saved { batch, .. } => {

@@ -17,7 +17,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 pub async fn follow(shared: Arc<Shared>, batch: BatchNumber) {
     let mut watch = Watch { shared: &shared, batch, cosigned: false, wanted: 0 };
     watch.wanted = shared.oracle.trust.require.iter().map(|one| one.at_least).max().unwrap_or(0);
-    let in_turn = shared.servers.iter().cycle().skip(batch as usize % shared.servers.len());
+    let in_turn = shared.servers.iter().cycle().skip(batch.0 as usize % shared.servers.len());
     for server in in_turn {
         match watch.turn(server).await {
             Ok(true) | Err(Failure::Fetch(FetchError::TooOld(_))) => return,

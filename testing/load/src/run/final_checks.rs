@@ -19,7 +19,7 @@ const SLOTS_A_BATCH: usize = 8;
 /// The model's tree at `head`, which must have the root that the cluster gave.
 pub async fn check_root(shared: &Arc<Shared>, head: BatchNumber) -> Subtree {
     let owner = shared.clone();
-    let work = move || recompute(&owner.oracle.model.at(head).expect("the model keeps the head"));
+    let work = move || recompute(&owner.oracle.model.at(head.0).expect("the model keeps the head"));
     let tree = tokio::task::spawn_blocking(work).await.expect("hashing does not panic");
     if let Err(what) = shared.oracle.observe_root(head, tree.root(), "the model") {
         shared.record(|tally| tally.wrong(what));
@@ -43,7 +43,7 @@ pub async fn prove_window(shared: &Shared, head: BatchNumber) -> u64 {
 async fn provable_roots(shared: &Shared, server: &ProofServer, head: BatchNumber) -> Option<u64> {
     let deadline = Instant::now() + PATIENCE;
     let mut proved = 0;
-    for batch in (oldest_provable(head)..=head).rev() {
+    for batch in oldest_provable(head).through(head).rev() {
         let slots = shared.telling_slots(batch, SLOTS_A_BATCH);
         while let Err(failure) = shared.oracle.prove(server, Some(batch), &slots).await {
             let what =

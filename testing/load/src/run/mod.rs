@@ -97,7 +97,7 @@ impl Run {
         let first_rows = if load.streamed { load.interval() } else { Duration::ZERO };
         let schedule = Schedule::new(&load, head.batch, making + connecting + first_rows)?;
         let last = schedule.last;
-        let all = || (head.batch + 1..=last).collect();
+        let all = || BatchNumber::each(head.batch + 1..=last).collect();
         let shared = Arc::new(Shared {
             load,
             schedule,
@@ -119,7 +119,7 @@ impl Run {
             exchange.warm_up();
             let (folder, program) = (cluster.path().into(), shared.load.program.clone());
             let batch_sender = BatchSender { exchange, folder, program };
-            batches::start(&shared, batch_sender, head.id - head.batch);
+            batches::start(&shared, batch_sender, head.id.0 - head.batch.0);
         }
         let user_tallies = proofs::start(&shared, bare)?;
         shared.tasks.close();
@@ -255,13 +255,15 @@ async fn seen_head(transport: &Transport) -> Result<(Head, Vec<NodeStatus>)> {
 /// The ledger's newest batch, once nothing that an earlier run submitted can still be saved.
 async fn settle(mut head: Head, exchange: &Exchange) -> Result<Head> {
     loop {
-        match exchange.outcome(head.id + 1).await {
-            Outcome::Saved { batch, root } => head = Head { batch, id: head.id + 1, root },
+        match exchange.outcome(head.id.0 + 1).await {
+            Outcome::Saved { batch, root } => {
+                head = Head { batch: BatchNumber(batch), id: BatchId(head.id.0 + 1), root }
+            }
             Outcome::Rejected(_) => break,
             Outcome::Unknown { cause } => bail!("the ledger does not answer: {cause}"),
         }
     }
-    ensure!(head.id >= head.batch, "the ledger has batches that `bench cluster` did not make");
+    ensure!(head.id.0 >= head.batch.0, "the ledger has batches that `bench cluster` did not make");
     Ok(head)
 }
 

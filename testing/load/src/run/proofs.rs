@@ -363,7 +363,7 @@ impl Users {
         let position = Position::of_answer(&answer).map_err(|error| {
             Failure::Wrong(format!("{}: a bad proof: {error}", pool.server.url()))
         })?;
-        Box::pin(self.fetch_cosignatures(connection, position.batch)).await?;
+        Box::pin(self.fetch_cosignatures(connection, BatchNumber(position.batch))).await?;
         oracle.check(&pool.server, &asked, &answer).await
     }
 

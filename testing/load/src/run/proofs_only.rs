@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::executor::block_on;
 use rootbook_client::prove::ProofServer;
+use rootbook_protocol::BatchNumber;
 
 use super::shared::Shared;
 use crate::oracle::Failure;
@@ -25,10 +26,10 @@ pub fn start(shared: &Arc<Shared>, recipe: Recipe) {
     let shared = shared.clone();
     thread::spawn(move || {
         let model = &shared.oracle.model;
-        let is_due = || shared.until_published(model.newest_batch() + 1 - MODEL_LEAD);
+        let is_due = || shared.until_published(BatchNumber(model.newest_batch() + 1 - MODEL_LEAD));
         while block_on(shared.stop.run_until_cancelled(is_due())).is_some() {
             recipe.extend(model).expect("the batch before had its traffic, and so has this");
-            model.forget_before(shared.published().saturating_sub(shared.remembered_batches()));
+            model.forget_before(shared.published().saturating_sub(shared.remembered_batches()).0);
         }
     });
 }

@@ -60,12 +60,14 @@ impl BatchSender {
 
     pub fn whole(&self, batch: &NamedBatch) -> Submitted {
         let NamedBatch { id, .. } = *batch;
-        self.exchange.submit(Batch { id, after: Some(id - 1), rows: batch.encode() }).boxed()
+        self.exchange
+            .submit(Batch { id: id.0, after: Some(id.0 - 1), rows: batch.encode() })
+            .boxed()
     }
 
     fn streamed(&self, batch: &NamedBatch, before_close: &[Duration], close: Instant) -> Submitted {
         let NamedBatch { id, .. } = *batch;
-        let mut open = self.exchange.open_batch(id, Some(id - 1), batch.kind);
+        let mut open = self.exchange.open_batch(id.0, Some(id.0 - 1), batch.kind);
         let mut now = Instant::now();
         for (change, &before) in batch.rows.iter().zip(before_close) {
             if now < close - before {
@@ -91,14 +93,14 @@ impl BatchSender {
         Box::pin(async move {
             let mut submit = Command::new(program.map_or_else(product, Ok)?);
             submit.args(["submit", "--json", "-c"]).arg(folder).arg(&file);
-            submit.args(["--id", &id.to_string(), "--after", &(id - 1).to_string()]);
+            submit.args(["--id", &id.to_string(), "--after", &(id.0 - 1).to_string()]);
             let output = submit.kill_on_drop(true).output().await.context("cannot run `submit`")?;
             if !output.status.success() {
                 let said = [output.stdout, output.stderr].concat();
                 bail!("`submit` said {}", String::from_utf8_lossy(&said).trim());
             }
             let Saved { batch, root } = serde_json::from_slice(&output.stdout)?;
-            Ok(Outcome::Saved { batch, root })
+            Ok(Outcome::Saved { batch: batch.0, root })
         })
     }
 }

@@ -88,7 +88,7 @@ impl Shared {
 
     /// Slots whose balances tell `batch` from the batches on either side of it.
     pub fn telling_slots(&self, batch: BatchNumber, each: usize) -> Vec<Slot> {
-        let written = self.oracle.model.at(batch).map(|books| books.written_nearby(each));
+        let written = self.oracle.model.at(batch.0).map(|books| books.written_nearby(each));
         let slots: BTreeSet<_> = written.into_iter().flatten().chain([0]).collect();
         slots.into_iter().collect()
     }
@@ -97,7 +97,8 @@ impl Shared {
     /// a later batch has overtaken is not counted: an auditor that joined since may never cosign it.
     pub fn backlog(&self, time: Instant) -> u64 {
         let waiting = self.waiting.lock();
-        let closed = (self.schedule.before + 1..=self.schedule.closed_by(time)).rev();
+        let closed =
+            BatchNumber::each(self.schedule.before + 1..=self.schedule.closed_by(time)).rev();
         closed.take_while(|batch| waiting.audited.contains(batch)).count() as u64
     }
 

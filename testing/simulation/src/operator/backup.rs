@@ -26,13 +26,13 @@ impl Operator<'_> {
                 self.require(Rule::WrongBackup, batch >= published, || {
                     format!("a backup ended at batch {batch}, though {published} was published")
                 });
-                let header = self.world.observer.lock().headers.get(&batch).map(|it| it.0.header);
+                let header = self.world.observer.lock().headers.get(&batch.0).map(|it| it.0.header);
                 self.require(
                     Rule::WrongBackup,
                     header.is_some_and(|it| it.post_root == backup.root),
                     || format!("a backup has another root for batch {batch}"),
                 );
-                self.notebook().backed_up = Some(batch);
+                self.notebook().backed_up = Some(batch.0);
                 Ok(())
             }
             Err(error) => {

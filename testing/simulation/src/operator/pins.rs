@@ -9,6 +9,7 @@ use rand::seq::IteratorRandom;
 use rootbook_client::prove::ProofServer;
 use rootbook_history::Order;
 use rootbook_io::Clock;
+use rootbook_protocol::BatchNumber;
 use rootbook_rpc::Role;
 
 use super::shell::Operator;
@@ -23,10 +24,10 @@ impl Operator<'_> {
         self.note_if_cosigned(head.saturating_sub(1)).await?;
         if self.random.random_bool(0.5) {
             let until_ms = self.shell.machine.unix_ms() + self.random.random_range(500..4000);
-            self.cluster.pin(batch, until_ms).await?;
+            self.cluster.pin(BatchNumber(batch), until_ms).await?;
             self.pause(0..1500).await;
         }
-        self.cluster.pin(batch, Order::FOR_EVER).await?;
+        self.cluster.pin(BatchNumber(batch), Order::FOR_EVER).await?;
         self.notebook().pinned.insert(batch);
         Ok(())
     }
@@ -35,7 +36,7 @@ impl Operator<'_> {
         let pinned = self.notebook().pinned.clone();
         let Some(batch) = pinned.into_iter().choose(&mut self.random) else { return Ok(()) };
         self.notebook().pinned.remove(&batch);
-        self.cluster.unpin(batch).await.map(drop)
+        self.cluster.unpin(BatchNumber(batch)).await.map(drop)
     }
 
     pub(super) async fn note_if_cosigned(&mut self, batch: u64) -> Result<()> {
@@ -54,7 +55,7 @@ impl Operator<'_> {
         }
         let oldest = self.notebook().cosigned.first().copied();
         if let Some(batch) = oldest.filter(|_| self.keeps_history()) {
-            let pinned = self.cluster.pin(batch, Order::FOR_EVER).await;
+            let pinned = self.cluster.pin(BatchNumber(batch), Order::FOR_EVER).await;
             pinned.with_context(|| format!("batch {batch} had receipts, and cannot be pinned"))?;
             self.notebook().pinned.insert(batch);
         }
@@ -72,7 +73,7 @@ impl Operator<'_> {
     }
 
     async fn require_cosigned(&self, server: &ProofServer, batch: u64) -> Result<()> {
-        let attested = server.root(Some(batch), 0, Duration::ZERO).await?;
+        let attested = server.root(Some(BatchNumber(batch)), 0, Duration::ZERO).await?;
         Ok(self.cluster.trust()?.check(&attested).map(drop)?)
     }
 }

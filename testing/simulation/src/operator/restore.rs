@@ -12,6 +12,7 @@ use rootbook_admin::Restoring;
 use rootbook_checker::record::Answer;
 use rootbook_checker::{Rule, saved_rows};
 use rootbook_client::status::status;
+use rootbook_protocol::{BatchId, BatchNumber};
 use rootbook_rpc::{Role, State};
 
 use super::backup::BACKUP;
@@ -32,7 +33,7 @@ impl Operator<'_> {
         let error = match restored.context("interrupted").flatten() {
             Ok(restored) => {
                 tracing::warn!("{restored:?}");
-                self.check_restored(restored.at.batch, &remedies);
+                self.check_restored(restored.at.batch.0, &remedies);
                 self.world.observer.lock().vacant.clear();
                 self.notebook().has_halted_trading = false;
                 // One that never joined the old ledger is empty too, and the new one waits for it.
@@ -70,7 +71,7 @@ impl Operator<'_> {
             headers,
             lost_batches,
             accepts_damaged_log: remedies.accepts_damaged_log,
-            last_saved_id: remedies.gives_last_saved_id.then_some(observer.last_ids().0),
+            last_saved_id: remedies.gives_last_saved_id.then_some(BatchId(observer.last_ids().0)),
             patience: PATIENCE,
         })
     }
@@ -133,7 +134,7 @@ impl Operator<'_> {
         if relays.iter().any(|relay| relay.state == State::Down) {
             return Ok(u64::MAX);
         }
-        Ok(relays.iter().filter_map(|relay| relay.batch).min().unwrap_or(0))
+        Ok(relays.iter().filter_map(|relay| relay.batch).min().unwrap_or(BatchNumber(0)).0)
     }
 
     pub(super) fn keeps_history(&self) -> bool {

@@ -8,6 +8,7 @@ use anyhow::Result;
 use fastrand::Rng;
 use rootbook_checker::record::{Answer, Event, Hex, NEVER, Question, Recipe, Rows, Span, Submit};
 use rootbook_client::submit::{self, Batch, OpenBatch, Submitter, SubmitterSettings};
+use rootbook_protocol::BatchId;
 use rootbook_rpc::Transport;
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -256,7 +257,11 @@ impl Writer {
     /// Opens a batch, and hands over its rows within about `span`.
     async fn stream(&self, order: Order, span: Duration) -> Result<(Submit, OpenBatch)> {
         let ((mut submit, batch), recorder) = (self.begin(order), &self.clients.recorder);
-        let mut open = self.submitter.open_batch(order.id, Some(order.after), books::kind(&batch));
+        let mut open = self.submitter.open_batch(
+            BatchId(order.id),
+            Some(BatchId(order.after)),
+            books::kind(&batch),
+        );
         submit.under_way_at = recorder.now();
         recorder.event(Event::Submit(submit.clone()))?;
         for part in batch.rows.chunks(batch.rows.len().div_ceil(PARTS as usize).max(1)) {
@@ -301,7 +306,7 @@ impl Writer {
             recorder.event(Event::Question(Question { call, id, about: None, span, answer }))
         };
         record(Span { began, ended: NEVER }, Answer::Unknown)?;
-        let answer = self.read(self.submitter.outcome(id).await)?;
+        let answer = self.read(self.submitter.outcome(BatchId(id)).await)?;
         record(recorder.since(began), answer.clone())?;
         Ok(answer)
     }

@@ -37,8 +37,8 @@ impl Clients {
             "the ledger has batches that this record lacks: give the record of the earlier runs, \
              or start from a new `bench init`"
         );
-        self.hear_of(head);
-        let mut exchange = Exchange::new(self.clone(), exchange_transport, random.fork(), id);
+        self.hear_of(head.0);
+        let mut exchange = Exchange::new(self.clone(), exchange_transport, random.fork(), id.0);
         self.recorder.event(Event::Began(self.recorder.now()))?;
         self.record_members()?;
 

@@ -53,7 +53,8 @@ impl<R: Drawn> Onlookers<'_, R> {
         let (random, mut proofs) = (&mut StdRng::seed_from_u64(seed), 0);
         while !self.is_done.load(Relaxed) {
             let reader = self.readers.choose(random).expect("there is a slice");
-            let (slice, batch) = (reader.slice(), random.random_range(reader.retained()));
+            let (slice, (oldest, newest)) = (reader.slice(), reader.retained().into_inner());
+            let batch = BatchNumber(random.random_range(oldest.0..=newest.0));
             let Err(error) = self.prove_one(reader, batch, random) else {
                 proofs += 1;
                 continue;

@@ -144,14 +144,14 @@ impl<R: Drawn> Trial<'_, R> {
             crowded: [(); 3].map(|()| Path(random.random())),
             random,
             pairs: Vec::new(),
-            published: 0,
+            published: BatchNumber::GENESIS,
             goal: plan.peak_entries,
             counts: Counts::default(),
         };
         trial.found(&store())?;
         while trial.published < plan.batches {
             let until = trial.published + trial.random.random_range(1..plan.batches);
-            trial.watched(until.min(plan.batches))?;
+            trial.watched(until.min(BatchNumber(plan.batches)))?;
             trial.restart(&store()).context("in a restart")?;
         }
         Ok(trial.counts)
@@ -164,7 +164,7 @@ impl<R: Drawn> Trial<'_, R> {
         (0..count).for_each(|_| self.draw_insert(&mut shares));
         let assets = self.assets;
         let pairs = self.workers.map(shares.into_iter().enumerate(), |(slice, share)| {
-            let (mut loader, mut model) = (store.load(slice, 0)?, Model::new());
+            let (mut loader, mut model) = (store.load(slice, BatchNumber::GENESIS)?, Model::new());
             loader.push(&Vec::from_iter(share.values().copied()))?;
             share.into_iter().for_each(|it| _ = model.set(it.0, it.1, assets, &mut Vec::new()));
             let (staged, deltas) = Default::default();
@@ -172,7 +172,7 @@ impl<R: Drawn> Trial<'_, R> {
         });
         self.pairs = pairs.into_iter().collect::<Result<_>>()?;
         let truths = self.each(|pair, _, depth| pair.truth(depth, Vec::new()))?;
-        self.history.write().unwrap().insert(0, truths);
+        self.history.write().unwrap().insert(BatchNumber::GENESIS, truths);
         Ok(())
     }
 

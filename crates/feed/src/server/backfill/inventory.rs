@@ -37,7 +37,8 @@ pub(super) fn gaps(
         Knowledge::HasNone | Knowledge::Unknown => &[],
     });
     let edges = own.iter().chain(listed).flat_map(|stretch| [stretch.start, stretch.end]);
-    let edges: BTreeSet<_> = edges.filter(|&edge| edge < head).chain([0, head]).collect();
+    let edges: BTreeSet<_> =
+        edges.filter(|&edge| edge < head).chain([BatchNumber::GENESIS, head]).collect();
     let has = |stretches: &[Range<BatchNumber>], batch: BatchNumber| {
         let next = stretches.partition_point(|stretch| stretch.end <= batch);
         stretches.get(next).is_some_and(|stretch| stretch.contains(&batch))
@@ -59,17 +60,17 @@ pub(super) fn gaps(
 mod tests {
     use super::*;
 
-    const HEAD: BatchNumber = 4;
+    const HEAD: BatchNumber = BatchNumber(4);
 
     fn stretches(bits: u64) -> Vec<Range<BatchNumber>> {
-        let batches = Vec::from_iter((0..=HEAD).filter(|batch| bits >> batch & 1 == 1));
+        let batches = Vec::from_iter((0..=HEAD.0).filter(|batch| bits >> batch & 1 == 1));
         let runs = batches.chunk_by(|one, next| one + 1 == *next);
-        runs.map(|run| run[0]..run[run.len() - 1] + 1).collect()
+        runs.map(|run| BatchNumber(run[0])..BatchNumber(run[run.len() - 1] + 1)).collect()
     }
 
     #[test]
     fn a_batch_is_given_up_only_if_every_peer_has_said_that_it_lacks_it() {
-        let sets = || 0..2 << HEAD;
+        let sets = || 0..2 << HEAD.0;
         let answers = || sets().map(Knowledge::Has).chain([Knowledge::HasNone, Knowledge::Unknown]);
         let pairs = answers().flat_map(|one| answers().map(move |other| [one, other]));
         for (own, pair) in pairs.flat_map(|pair| sets().map(move |own| (own, pair))) {
@@ -80,9 +81,11 @@ mod tests {
                 Knowledge::Unknown => Knowledge::Unknown,
             });
             let found = gaps(&stretches(own), HEAD, &peers).into_iter();
-            let found = found.flat_map(|(gap, who)| gap.rev().map(move |it| (it, who.clone())));
+            let found = found.flat_map(|(gap, who)| {
+                BatchNumber::each(gap).rev().map(move |it| (it.0, who.clone()))
+            });
 
-            let expected = (0..HEAD).rev().filter(|batch| own >> batch & 1 == 0).map(|batch| {
+            let expected = (0..HEAD.0).rev().filter(|batch| own >> batch & 1 == 0).map(|batch| {
                 let holds =
                     |&peer: &usize| pair[peer].map(|it| it >> batch & 1) == Knowledge::Has(1);
                 let holders = Vec::from_iter((0..2).filter(holds));

@@ -187,7 +187,8 @@ impl<'a> Copier<'a> {
             Some(signed) => self.fetch_delta(signed, &holders).await.map(Some),
             None => Ok(None),
         };
-        let mut fetched = stream::iter(gap.rev()).map(fetch).buffered(DELTAS_AT_ONCE);
+        let mut fetched =
+            stream::iter(BatchNumber::each(gap).rev()).map(fetch).buffered(DELTAS_AT_ONCE);
         let rate = self.archive.settings().backfill_bytes_per_s.max(1) as f64;
         let mut due = Instant::now();
         while let Some(next) = fetched.next().await {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rootbook_feed::Batch;
 use rootbook_protocol::*;
+use rootbook_protocol::{BatchId, BatchNumber};
 
 pub const LEDGER: LedgerId = LedgerId([7; 32]);
 
@@ -37,11 +38,11 @@ impl Chain {
     }
 
     pub fn with_assets(newest: BatchNumber, more_assets: u64) -> Self {
-        Self { batches: Vec::new(), more_assets, ..Self::new(0) }.grown_to(newest)
+        Self { batches: Vec::new(), more_assets, ..Self::new(BatchNumber(0)) }.grown_to(newest)
     }
 
     pub fn grown_to(mut self, newest: BatchNumber) -> Self {
-        while self.batches.len() as u64 <= newest {
+        while self.batches.len() as u64 <= newest.0 {
             self.push(|_| {});
         }
         self
@@ -49,7 +50,7 @@ impl Chain {
 
     /// The same batches up to `last`, then one that `edit` alters before it is signed.
     pub fn branch(&self, last: BatchNumber, edit: impl FnOnce(&mut Header)) -> Self {
-        let mut branch = Self { batches: self.batches[..=last as usize].to_vec(), ..*self };
+        let mut branch = Self { batches: self.batches[..=last.0 as usize].to_vec(), ..*self };
         branch.push(edit);
         branch
     }
@@ -76,16 +77,18 @@ impl Chain {
                 amount: Amount(index.into()),
             }));
             let blinded = records.iter().map(|record| record.blind(&assets).unwrap());
-            summary.blind = Digest::of(&encode_slice(batch, slice, Blinder::ZERO, blinded));
-            let open = encode_slice(batch, slice, Blinder([9; 32]), records.into_iter());
+            summary.blind =
+                Digest::of(&encode_slice(BatchNumber(batch), slice, Blinder::ZERO, blinded));
+            let open =
+                encode_slice(BatchNumber(batch), slice, Blinder([9; 32]), records.into_iter());
             summary.open = Digest::of(&open);
             slices.push(Bytes::from(open));
         }
         let (before, signer) = (self.batches.last().map(Batch::header), key(self.signer));
         let mut header = Header {
             ledger: LEDGER,
-            batch,
-            id: 10 * batch + 10,
+            batch: BatchNumber(batch),
+            id: BatchId(10 * batch + 10),
             time_ms: 500 * batch,
             previous: before.map_or(HeaderHash::ZERO, Header::hash),
             pre_root: before.map_or(Root::ZERO, |before| before.post_root),
@@ -104,11 +107,11 @@ impl Chain {
     }
 
     pub fn batch(&self, batch: BatchNumber) -> Batch {
-        self.batches[batch as usize].clone()
+        self.batches[batch.0 as usize].clone()
     }
 
     pub fn signed(&self, batch: BatchNumber) -> SignedHeader {
-        self.batches[batch as usize].published.signed
+        self.batches[batch.0 as usize].published.signed
     }
 
     /// Fails unless `got` is this chain's batch, in its form and range.

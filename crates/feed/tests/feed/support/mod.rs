@@ -57,7 +57,7 @@ impl Kept {
     }
 
     pub async fn add(&self, chain: &Chain, batches: RangeInclusive<BatchNumber>) {
-        for batch in batches {
+        for batch in BatchNumber::each(batches) {
             self.archive.append(chain.batch(batch)).await.unwrap();
         }
         soon(self.archive.flush()).await.unwrap();

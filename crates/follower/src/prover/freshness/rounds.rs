@@ -165,7 +165,8 @@ impl Rounds {
                 let voters = voters.map(|names| names.split(',').map(str::to_owned).collect());
                 let bytes = OptionFuture::from(reply.map(|it| it.bytes(size_of::<u64>()))).await;
                 let bytes = bytes.and_then(Result::ok);
-                let seal = bytes.and_then(|it| it[..].try_into().ok()).map(u64::from_be_bytes);
+                let seal =
+                    bytes.and_then(|it| it[..].try_into().ok()).map(BatchNumber::from_be_bytes);
                 if seal.is_none() {
                     sleep(PAUSE_AFTER_ERROR).await;
                 }

@@ -40,7 +40,7 @@ struct Fixture {
 }
 
 impl Fixture {
-    async fn start(held: BatchNumber, nodes: &[(BatchNumber, Mood)], timeout: Duration) -> Self {
+    async fn start(held: BatchNumber, nodes: &[(u64, Mood)], timeout: Duration) -> Self {
         let member = |name: String, role, key, address| Member {
             name,
             role,
@@ -51,7 +51,7 @@ impl Fixture {
         };
         let mut members = vec![member("prover".into(), Role::Prover, [255; 32], None)];
         let mut started = Vec::new();
-        for (index, &state) in (0..).zip(nodes) {
+        for (index, &(seal, mood)) in (0..).zip(nodes) {
             let name = format!("ledger-{index}");
             let roster = Roster::new(members.clone()).unwrap();
             let transport = Transport::plain(Arc::new(Tcp), &name, roster);
@@ -59,7 +59,7 @@ impl Fixture {
             let address = format!("127.0.0.1:{}", server.port().unwrap());
             members.push(member(name, Role::Ledger, [index; 32], Some(address)));
             let node = Arc::new(Node {
-                state: watch::Sender::new(state),
+                state: watch::Sender::new((BatchNumber(seal), mood)),
                 questions: watch::Sender::new(0),
             });
             started.push(node.clone());
@@ -104,7 +104,7 @@ impl Fixture {
     }
 }
 
-async fn verdict(held: BatchNumber, nodes: &[(BatchNumber, Mood)], timeout: Duration) -> Verdict {
+async fn verdict(held: BatchNumber, nodes: &[(u64, Mood)], timeout: Duration) -> Verdict {
     Fixture::start(held, nodes, timeout).await.freshness.verdict().await
 }
 
@@ -114,64 +114,65 @@ fn fresh(ledger_at_most: BatchNumber) -> Verdict {
 
 #[tokio::test]
 async fn two_batches_behind_is_fresh_and_three_is_stale() {
-    assert_eq!(verdict(8, &[(10, Answering); 3], LONG).await, fresh(10));
-    assert_eq!(verdict(7, &[(10, Answering); 3], SHORT).await, Verdict::Stale);
+    assert_eq!(verdict(BatchNumber(8), &[(10, Answering); 3], LONG).await, fresh(BatchNumber(10)));
+    assert_eq!(verdict(BatchNumber(7), &[(10, Answering); 3], SHORT).await, Verdict::Stale);
 }
 
 #[tokio::test]
 async fn a_minority_that_agrees_with_the_server_proves_nothing() {
     for absent in [Delayed, Refusing] {
         let three = [(5, Answering), (9, absent), (9, absent)];
-        assert_eq!(verdict(5, &three, SHORT).await, Verdict::Stale);
+        assert_eq!(verdict(BatchNumber(5), &three, SHORT).await, Verdict::Stale);
         let five = [(5, Answering), (5, Answering), (9, Answering), (9, absent), (9, absent)];
-        assert_eq!(verdict(5, &five, SHORT).await, Verdict::Stale);
+        assert_eq!(verdict(BatchNumber(5), &five, SHORT).await, Verdict::Stale);
         let four = [(5, Answering), (5, Answering), (9, absent), (9, absent)];
-        assert_eq!(verdict(5, &four, SHORT).await, Verdict::Stale);
+        assert_eq!(verdict(BatchNumber(5), &four, SHORT).await, Verdict::Stale);
     }
 }
 
 #[tokio::test]
 async fn a_silent_minority_or_a_deposed_leader_does_not_make_a_healthy_server_stale() {
     for odd_one in [(5, Delayed), (5, Refusing), (12, Answering)] {
-        let fixture = Fixture::start(5, &[odd_one, (5, Answering), (5, Answering)], LONG).await;
+        let fixture =
+            Fixture::start(BatchNumber(5), &[odd_one, (5, Answering), (5, Answering)], LONG).await;
         for _ in 0..20 {
-            assert_eq!(fixture.freshness.verdict().await, fresh(5));
+            assert_eq!(fixture.freshness.verdict().await, fresh(BatchNumber(5)));
         }
     }
 }
 
 #[tokio::test]
 async fn a_burst_delays_the_answer_until_the_server_is_close_again() {
-    let fixture = Fixture::start(0, &[(20, Answering); 3], LONG).await;
+    let fixture = Fixture::start(BatchNumber(0), &[(20, Answering); 3], LONG).await;
     let request = fixture.request();
     fixture.until_each_was_asked(1).await;
-    for batch in 1..=18 {
+    for batch in (1..=18).map(BatchNumber) {
         sleep(Duration::from_millis(1)).await;
         assert!(!request.is_finished());
         fixture.held.send_replace(Some(batch));
     }
-    assert_eq!(request.await.unwrap(), fresh(20));
+    assert_eq!(request.await.unwrap(), fresh(BatchNumber(20)));
 }
 
 /// The answers on their way say 5. They were true when given, and are not for a later request.
 #[tokio::test]
 async fn a_request_never_rides_on_a_round_that_began_before_it() {
-    let fixture = Fixture::start(5, &[(5, Delayed); 3], LONG).await;
+    let fixture = Fixture::start(BatchNumber(5), &[(5, Delayed); 3], LONG).await;
     let early = fixture.request();
     fixture.until_each_was_asked(1).await;
-    fixture.set_all(30, Delayed);
+    fixture.set_all(BatchNumber(30), Delayed);
     let mut late = std::pin::pin!(fixture.freshness.verdict());
     assert_eq!(late.as_mut().now_or_never(), None);
 
-    fixture.set_all(30, Answering);
-    assert_eq!(early.await.unwrap(), fresh(5));
-    fixture.held.send_replace(Some(29));
-    assert_eq!(late.await, fresh(30));
+    fixture.set_all(BatchNumber(30), Answering);
+    assert_eq!(early.await.unwrap(), fresh(BatchNumber(5)));
+    fixture.held.send_replace(Some(BatchNumber(29)));
+    assert_eq!(late.await, fresh(BatchNumber(30)));
 }
 
 #[tokio::test]
 async fn a_round_does_not_wait_for_the_one_before_but_only_so_many_overlap() {
-    let fixture = Fixture::start(5, &[(5, Delayed); 3], LONG).await;
+    let fixture = Fixture::start(BatchNumber(5), &[(5, Delayed); 3], LONG).await;
     let mut requests = Vec::new();
     for round in 1..=8 {
         requests.push(fixture.request());
@@ -180,36 +181,41 @@ async fn a_round_does_not_wait_for_the_one_before_but_only_so_many_overlap() {
     requests.push(fixture.request());
     sleep(SHORT).await;
     assert!(fixture.nodes.iter().all(|node| *node.questions.borrow() == 8));
-    fixture.set_all(5, Answering);
-    assert!(join_all(requests).await.into_iter().all(|verdict| verdict.unwrap() == fresh(5)));
+    fixture.set_all(BatchNumber(5), Answering);
+    assert!(
+        join_all(requests)
+            .await
+            .into_iter()
+            .all(|verdict| verdict.unwrap() == fresh(BatchNumber(5)))
+    );
 }
 
 /// As for a process that was paused, and finds old answers in its sockets when it wakes.
 #[tokio::test]
 async fn answers_that_missed_their_round_count_for_no_other() {
-    let fixture = Fixture::start(5, &[(5, Delayed); 3], SHORT).await;
+    let fixture = Fixture::start(BatchNumber(5), &[(5, Delayed); 3], SHORT).await;
     let first = fixture.request();
     fixture.until_each_was_asked(1).await;
     assert_eq!(first.await.unwrap(), Verdict::Stale);
-    fixture.set_all(30, Delayed);
+    fixture.set_all(BatchNumber(30), Delayed);
     let mut second = std::pin::pin!(fixture.freshness.next_round());
     assert_eq!(second.as_mut().now_or_never(), None);
     while !fixture.freshness.waiting.lock().threads.is_empty() {
         sleep(Duration::from_millis(1)).await;
     }
     // The second request's round is under way when the first one's answers arrive.
-    fixture.set_all(30, Answering);
+    fixture.set_all(BatchNumber(30), Answering);
     assert_eq!(second.await, Verdict::Stale);
 }
 
 #[tokio::test]
 async fn a_cut_off_server_says_stale_at_once_and_recovers_unprompted() {
-    let fixture = Fixture::start(5, &[(5, Refusing); 3], SHORT).await;
+    let fixture = Fixture::start(BatchNumber(5), &[(5, Refusing); 3], SHORT).await;
     for _ in 0..FAILURES_BEFORE_GIVING_UP {
         assert_eq!(fixture.freshness.next_round().await, Verdict::Stale);
     }
     assert_eq!(fixture.freshness.verdict().now_or_never(), Some(Verdict::Stale));
-    fixture.set_all(5, Answering);
+    fixture.set_all(BatchNumber(5), Answering);
     let recovered = async {
         while fixture.freshness.is_out_of_touch() {
             sleep(Duration::from_millis(5)).await;
@@ -220,17 +226,17 @@ async fn a_cut_off_server_says_stale_at_once_and_recovers_unprompted() {
 
 #[tokio::test]
 async fn one_round_serves_every_request_that_was_waiting() {
-    let fixture = Fixture::start(5, &[(5, Answering); 3], LONG).await;
+    let fixture = Fixture::start(BatchNumber(5), &[(5, Answering); 3], LONG).await;
     let mut requests: Vec<_> = (0..1000).map(|_| Box::pin(fixture.freshness.verdict())).collect();
     assert!(requests.iter_mut().all(|request| request.now_or_never().is_none()));
-    assert_eq!(join_all(requests).await, [fresh(5); 1000]);
+    assert_eq!(join_all(requests).await, [fresh(BatchNumber(5)); 1000]);
     assert!(fixture.nodes.iter().all(|node| *node.questions.borrow() <= 1));
 }
 
 #[tokio::test]
 async fn eager_users_cannot_make_rounds_come_faster_than_the_limit() {
     let start = Instant::now();
-    let fixture = Fixture::start(5, &[(5, Answering)], LONG).await;
+    let fixture = Fixture::start(BatchNumber(5), &[(5, Answering)], LONG).await;
     for _ in 0..102 {
         fixture.freshness.verdict().await;
     }

@@ -20,7 +20,7 @@ impl Verdict {
     pub fn holding(self, held: BatchNumber) -> Self {
         match self {
             Self::Fresh { ledger_at_most }
-                if ledger_at_most.saturating_sub(held) <= ALLOWED_LAG =>
+                if ledger_at_most.saturating_since(held) <= ALLOWED_LAG =>
             {
                 self
             }

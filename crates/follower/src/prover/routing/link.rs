@@ -162,6 +162,7 @@ impl Shared {
 #[cfg(test)]
 mod tests {
     use rootbook_io::Pipes;
+    use rootbook_protocol::BatchNumber;
 
     use super::*;
 
@@ -169,7 +170,8 @@ mod tests {
     async fn a_link_keeps_only_so_many_questions_even_if_their_askers_leave() {
         let holder = Peer::public(Arc::new(Pipes::default()), "http://holder", None).unwrap();
         let link = Link::new(holder, Duration::from_secs(60));
-        let question = Question { batch: 0, at_least: 0, tags: Vec::new() };
+        let question =
+            Question { batch: BatchNumber(0), at_least: BatchNumber(0), tags: Vec::new() };
         let kept = (0..2 * MOST_KEPT).filter(|_| link.queue(&question, false).is_ok());
         assert_eq!(kept.count(), MOST_KEPT);
     }

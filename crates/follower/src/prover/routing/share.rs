@@ -52,7 +52,7 @@ impl Question {
     pub fn encode(&self, id: u64, may_wait: bool) -> Bytes {
         let mut out = Vec::with_capacity(64 + size_of_val(&self.tags[..]));
         out.extend(id.to_be_bytes());
-        out.extend(if may_wait { self.at_least } else { 0 }.to_be_bytes());
+        out.extend(if may_wait { self.at_least } else { BatchNumber::GENESIS }.to_be_bytes());
         ProofRequest { batch: Some(self.batch), tags: self.tags.clone() }.write(&mut out);
         out.into()
     }
@@ -130,7 +130,7 @@ impl Share {
             let entries = tags.iter().map(entry).collect::<Result<_, DecodeError>>()?;
             Self::Proved(Proved { answer, entries })
         } else {
-            Self::Behind { newest: reader.u64()? }
+            Self::Behind { newest: BatchNumber(reader.u64()?) }
         };
         reader.finish().map(|()| share)
     }

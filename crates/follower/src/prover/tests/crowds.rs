@@ -1,6 +1,7 @@
 //! Requests that are made together each get their own answer, or their own refusal.
 
 use futures::future::join_all;
+use rootbook_protocol::BatchNumber;
 
 use super::*;
 
@@ -12,9 +13,12 @@ async fn a_mixed_crowd_is_answered_as_each_would_be_alone() {
     let ask = async |number: u64| {
         let batch = (!number.is_multiple_of(3)).then_some(number % 111);
         let accounts = number..number + [1, 1, 2, 16, 17][number as usize % 5];
-        match server.fetch(&request(batch, accounts.clone())).await {
+        match server.fetch(&request(batch.map(BatchNumber), accounts.clone())).await {
             Ok(answer) => {
-                assert_eq!((answer.batch, answer.stale), (batch.unwrap_or(110), false));
+                assert_eq!(
+                    (answer.batch, answer.stale),
+                    (BatchNumber(batch.unwrap_or(110)), false)
+                );
                 check(&ledger, &answer, accounts);
             }
             Err(FetchError::TooOld(_)) => assert!(batch.unwrap() <= 10),
@@ -29,7 +33,7 @@ async fn a_flipped_bit_spoils_a_list_only_if_it_spoils_one_of_its_tags_alone() {
     let mut ledger = Ledger::start().await;
     ledger.publish(3).await;
     let reader = bare_follower(&ledger);
-    let pinned = eventually(async || reader.pin(3).ok()).await;
+    let pinned = eventually(async || reader.pin(BatchNumber(3)).ok()).await;
 
     reader.flip_bit(&tag(7).path(), 1, 77);
     let tags = request(None, 0..ACCOUNTS).tags;

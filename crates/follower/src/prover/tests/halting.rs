@@ -1,5 +1,7 @@
 //! A proof server whose ledger has signed a contradiction.
 
+use rootbook_protocol::BatchNumber;
+
 use super::*;
 
 #[tokio::test]
@@ -17,13 +19,13 @@ async fn a_halted_server_proves_its_last_sound_root_as_stale_and_stays_halted() 
     // One batch behind would be fresh, so only the halt can make these answers stale.
     ledger.publish_false_totals().await;
     let status = eventually(halted).await;
-    assert!(status.batch == Some(3) && status.detail.unwrap().starts_with("batch 4"));
+    assert!(status.batch == Some(BatchNumber(3)) && status.detail.unwrap().starts_with("batch 4"));
     for batch in [None, Some(2)] {
-        let answer = running.server.fetch(&request(batch, 0..4)).await.unwrap();
-        assert_eq!((answer.batch, answer.stale), (batch.unwrap_or(3), true));
+        let answer = running.server.fetch(&request(batch.map(BatchNumber), 0..4)).await.unwrap();
+        assert_eq!((answer.batch, answer.stale), (BatchNumber(batch.unwrap_or(3)), true));
         check(&ledger, &answer, 0..4);
     }
-    let forged = running.server.fetch(&request(Some(4), [1])).await;
+    let forged = running.server.fetch(&request(Some(BatchNumber(4)), [1])).await;
     assert!(matches!(forged, Err(FetchError::NotYet(_))));
     assert!(running.server.ready().await.unwrap_err().to_string().contains("halted"));
     running.stop().await;

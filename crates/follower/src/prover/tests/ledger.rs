@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rootbook_feed::{Archive, Batch, Chunks, CosignatureStore, FeedServer, LiveTrust, Pieces};
 use rootbook_io::{Host, Listener, MemoryDisk, Network, Stream, Tcp};
 use rootbook_protocol::*;
+use rootbook_protocol::{BatchId, BatchNumber};
 use rootbook_rpc::{Member, Refusal, Request, Role, Roster, Transport, reply};
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -40,7 +41,7 @@ pub fn tag(number: u64) -> Tag {
 /// `1000 + b`, and drains or refills account 2.
 pub fn balance(number: u64, batch: BatchNumber) -> Amount {
     Amount(match number {
-        1 if batch > 0 => 1000 + u128::from(batch),
+        1 if batch > 0 => 1000 + u128::from(batch.0),
         2 if batch % 2 == 1 => 0,
         ACCOUNTS.. => 0,
         _ => number.into(),
@@ -168,7 +169,8 @@ impl Ledger {
 
     pub async fn cosign(&self, batch: usize) {
         let header = &self.headers[batch];
-        let cosignature = Cosignature::new(header, Form::Open, header.slicing.all(), 0, &key(100));
+        let cosignature =
+            Cosignature::new(header, Form::Open, header.slicing.all(), BatchNumber(0), &key(100));
         self.cosignature_store.add(vec![cosignature]).await.unwrap();
     }
 }
@@ -216,7 +218,8 @@ fn entries(slice: usize, batch: BatchNumber) -> Vec<OpenRecord> {
 }
 
 fn batch(before: Option<&Header>, signing_key: u8, next_key: u8) -> Batch {
-    let (number, assets) = (before.map_or(0, |before| before.batch + 1), assets());
+    let (number, assets) =
+        (before.map_or(BatchNumber::GENESIS, |before| before.batch + 1), assets());
     let blind = |records: &[OpenRecord]| -> Vec<_> {
         records.iter().map(|record| record.blind(&assets).unwrap()).collect()
     };
@@ -243,8 +246,8 @@ fn batch(before: Option<&Header>, signing_key: u8, next_key: u8) -> Batch {
     let header = Header {
         ledger: LEDGER,
         batch: number,
-        id: number,
-        time_ms: number,
+        id: BatchId(number.0),
+        time_ms: number.0,
         previous: before.map_or(HeaderHash::ZERO, Header::hash),
         pre_root: before.map_or(Root::ZERO, |before| before.post_root),
         post_root: TopTree::new(slicing(), table.iter().map(|summary| summary.subtree)).root(),
@@ -265,10 +268,10 @@ struct Genesis;
 impl Pieces for Genesis {
     fn piece(&self, _: Form, slice: usize) -> BoxFuture<'_, Result<Chunks, Refusal>> {
         let piece = encode_slice(
-            0,
+            BatchNumber(0),
             slice,
-            SECRET.blinder(&LEDGER, 0, slice),
-            entries(slice, 0).into_iter(),
+            SECRET.blinder(&LEDGER, BatchNumber(0), slice),
+            entries(slice, BatchNumber(0)).into_iter(),
         );
         Box::pin(async move { Ok(stream::iter([Ok(piece.into())]).boxed()) })
     }

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use rootbook_client::prove::{FetchError, ProofClient, ProofServer};
 use rootbook_io::MemoryDisk;
+use rootbook_protocol::BatchNumber;
 use rootbook_protocol::*;
 use rootbook_rpc::{NodeStatus, Peer, State, header};
 use serde_json::{Value, json};
@@ -128,7 +129,8 @@ fn request(batch: Option<BatchNumber>, accounts: impl IntoIterator<Item = u64>) 
 fn check(ledger: &Ledger, answer: &ProofAnswer, accounts: impl IntoIterator<Item = u64> + Clone) {
     let entries: Vec<_> =
         accounts.clone().into_iter().map(|number| (tag(number), asset())).collect();
-    let found = answer.verify(&ledger.headers[answer.batch as usize].post_root, &entries).unwrap();
+    let found =
+        answer.verify(&ledger.headers[answer.batch.0 as usize].post_root, &entries).unwrap();
     let expected = accounts.into_iter().map(|number| Holding::from(balance(number, answer.batch)));
     assert_eq!(found, Vec::from_iter(expected));
 }
@@ -138,16 +140,22 @@ async fn the_latest_hundred_roots_are_provable_and_older_ones_are_refused() {
     let mut ledger = Ledger::start().await;
     ledger.publish(130).await;
     let Running { server, .. } = Running::start_alone(&ledger).await;
-    for batch in 31..=130 {
+    for batch in (31..=130).map(BatchNumber) {
         let answer = server.fetch(&request(Some(batch), 0..4)).await.unwrap();
         assert_eq!((answer.batch, answer.stale), (batch, false));
         check(&ledger, &answer, 0..4);
     }
-    assert!(matches!(server.fetch(&request(Some(30), [1])).await, Err(FetchError::TooOld(_))));
-    assert!(matches!(server.root(Some(30), 0, Duration::ZERO).await, Err(FetchError::TooOld(_))));
-    for batch in [141, BatchNumber::MAX] {
+    assert!(matches!(
+        server.fetch(&request(Some(BatchNumber(30)), [1])).await,
+        Err(FetchError::TooOld(_))
+    ));
+    assert!(matches!(
+        server.root(Some(BatchNumber(30)), 0, Duration::ZERO).await,
+        Err(FetchError::TooOld(_))
+    ));
+    for batch in [141, BatchNumber::MAX.0] {
         assert!(matches!(
-            server.fetch(&request(Some(batch), [1])).await,
+            server.fetch(&request(Some(BatchNumber(batch)), [1])).await,
             Err(FetchError::NotYet(_))
         ));
     }
@@ -210,7 +218,7 @@ async fn a_batch_just_ahead_is_waited_for() {
     let mut ledger = Ledger::start().await;
     let Running { server, .. } = Running::start(&ledger, patient()).await;
     ledger.switches.seals_ahead.store(1, SeqCst);
-    let (named, newest) = (request(Some(1), [1]), request(None, [1]));
+    let (named, newest) = (request(Some(BatchNumber(1)), [1]), request(None, [1]));
     assert_eq!(server.fetch(&newest).await.unwrap().batch, 0);
     let (named, newest, ()) =
         tokio::join!(server.fetch(&named), server.fetch_caught_up(&newest), async {
@@ -218,7 +226,7 @@ async fn a_batch_just_ahead_is_waited_for() {
             ledger.switches.seals_ahead.store(0, SeqCst);
             ledger.publish(1).await;
         });
-    assert_eq!((named.unwrap().batch, newest.unwrap().batch), (1, 1));
+    assert_eq!((named.unwrap().batch, newest.unwrap().batch), (BatchNumber(1), BatchNumber(1)));
 }
 
 #[tokio::test]
@@ -249,7 +257,7 @@ async fn a_server_that_is_behind_or_cut_off_says_stale_and_still_proves() {
             check(&ledger, &answer, [1]);
         }
         let status: NodeStatus = operator.get("/v1/status").json().await.unwrap();
-        assert_eq!((status.state, status.batch), (State::Stale, Some(0)));
+        assert_eq!((status.state, status.batch), (State::Stale, Some(BatchNumber(0))));
         server.ready().await.unwrap();
 
         switches.seals_ahead.store(0, SeqCst);
@@ -273,7 +281,7 @@ async fn after_a_restart_the_first_answer_is_at_the_head() {
     let Running { server, .. } = Running::spawn(&ledger, disk.power_cut(1), settings);
     let answer = eventually(async || server.fetch(&request(None, [1])).await.ok()).await;
     assert_eq!(answer.batch, 155);
-    check(&ledger, &server.fetch(&request(Some(56), [1, 2])).await.unwrap(), [1, 2]);
+    check(&ledger, &server.fetch(&request(Some(BatchNumber(56)), [1, 2])).await.unwrap(), [1, 2]);
 }
 
 #[tokio::test]
@@ -285,13 +293,15 @@ async fn cosignatures_are_waited_for_and_outlive_the_server_and_its_feed_server(
         first.server.root(None, 1, Duration::from_millis(10)).await.unwrap().cosignatures,
         []
     );
-    let (cosigned, ()) = tokio::join!(first.server.root(Some(0), 1, PATIENCE), ledger.cosign(0));
+    let (cosigned, ()) =
+        tokio::join!(first.server.root(Some(BatchNumber(0)), 1, PATIENCE), ledger.cosign(0));
     ledger.trust.borrow().check(&cosigned.unwrap()).unwrap();
     first.stop().await;
 
     let forgetful = Ledger::start().await;
     let Running { server, .. } = Running::spawn(&forgetful, disk.power_cut(1), patient());
-    let kept = eventually(async || server.root(Some(0), 0, Duration::ZERO).await.ok()).await;
+    let kept =
+        eventually(async || server.root(Some(BatchNumber(0)), 0, Duration::ZERO).await.ok()).await;
     ledger.trust.borrow().check(&kept).unwrap();
 }
 
@@ -310,7 +320,7 @@ async fn a_trust_file_from_before_a_change_of_key_still_gets_receipts() {
     for number in [1, 2] {
         let credential = Credential::issue(LEDGER, &SECRET, account(number), &key(2));
         let proven = client.prove(&credential, asset(), None).await.unwrap();
-        assert_eq!(proven.statement.holding, balance(number, 5).into());
+        assert_eq!(proven.statement.holding, balance(number, BatchNumber(5)).into());
         assert_eq!(proven.receipt.handovers.len(), 2);
     }
 }
@@ -333,7 +343,7 @@ async fn a_flipped_bit_is_never_sent_and_gets_repaired() {
     let reader = bare_follower(&ledger);
     let tags = request(None, 0..ACCOUNTS).tags;
     let sweep = |reader: &rootbook_replica::Reader| {
-        let pinned = reader.pin(3).ok()?;
+        let pinned = reader.pin(BatchNumber(3)).ok()?;
         let answers = tags.iter().map(|&tag| proving::prove(&pinned, &[tag]));
         let sent =
             (0..).zip(answers).filter_map(|(number, answer)| Some((number, answer.ok()?.answer)));

@@ -3,6 +3,7 @@
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rootbook_io::Network;
+use rootbook_protocol::BatchNumber;
 use tokio::io::AsyncWriteExt;
 
 use super::*;
@@ -13,7 +14,7 @@ async fn a_flood_is_refused_past_the_limit_while_batches_go_on() {
     let Running { server, .. } =
         Running::start(&ledger, Settings { requests_at_once: 10, ..patient() }).await;
     // Nothing is answered until batch 3 comes, so exactly the limit gets in.
-    let request = request(Some(3), [1]);
+    let request = request(Some(BatchNumber(3)), [1]);
     let mut flood: FuturesUnordered<_> = (0..100).map(|_| server.fetch(&request)).collect();
     for _ in 0..90 {
         let refused = flood.next().await.unwrap().unwrap_err();
@@ -54,7 +55,7 @@ async fn a_user_who_stops_reading_blocks_nobody_and_is_dropped() {
         tokio::spawn(async move { while deaf.write_all(message.as_bytes()).await.is_ok() {} });
 
     ledger.publish(1).await;
-    check(&ledger, &server.fetch(&request(Some(1), [1])).await.unwrap(), [1]);
+    check(&ledger, &server.fetch(&request(Some(BatchNumber(1)), [1])).await.unwrap(), [1]);
     timeout(PATIENCE, sending).await.unwrap().unwrap();
     check(&ledger, &eventually(async || server.fetch(&large).await.ok()).await, 0..1000);
 }

@@ -98,17 +98,22 @@ async fn any_server_gives_one_proof_for_tags_in_any_ranges() {
         let one_each = [0, 1].map(|slice| accounts_in(slice).take(1).collect());
         for accounts in one_each.into_iter().chain([vec![9, 2, 1, 9, 0, 3], (0..1000).collect()]) {
             for batch in [None, Some(11), Some(60)] {
-                let answer = server.fetch(&request(batch, accounts.clone())).await.unwrap();
-                assert_eq!((answer.batch, answer.stale), (batch.unwrap_or(110), false));
+                let answer =
+                    server.fetch(&request(batch.map(BatchNumber), accounts.clone())).await.unwrap();
+                assert_eq!(
+                    (answer.batch, answer.stale),
+                    (BatchNumber(batch.unwrap_or(110)), false)
+                );
                 check(&ledger, &answer, accounts.clone());
             }
         }
-        let unknown = server.fetch(&request(Some(10), 0..20)).await.unwrap_err().to_string();
+        let unknown =
+            server.fetch(&request(Some(BatchNumber(10)), 0..20)).await.unwrap_err().to_string();
         assert!(unknown.contains("cannot tell whether it is pinned"), "{unknown}");
     }
     let _third = start(&ledger, 3, patient()).await;
     for Running { server, .. } in &servers {
-        let fetch = async || server.fetch(&request(Some(10), 0..20)).await;
+        let fetch = async || server.fetch(&request(Some(BatchNumber(10)), 0..20)).await;
         eventually(async || matches!(fetch().await, Err(FetchError::TooOld(_))).then_some(()))
             .await;
     }
@@ -186,7 +191,7 @@ async fn a_holder_that_is_behind_sets_the_root_and_is_stale_from_three_batches_o
         let honest = honest.clone();
         async move {
             match question.batch {
-                0 => share_from(honest, question).await,
+                BatchNumber(0) => share_from(honest, question).await,
                 _ => vec![0; 9],
             }
         }
@@ -199,11 +204,11 @@ async fn a_holder_that_is_behind_sets_the_root_and_is_stale_from_three_batches_o
     for head in 1..=4 {
         ledger.publish(1).await;
         let own = server.fetch_caught_up(&request(None, accounts_in(0))).await.unwrap();
-        assert_eq!((own.batch, own.stale), (head, false));
+        assert_eq!((own.batch, own.stale), (BatchNumber(head), false));
         let answer = server.fetch(&request(None, 0..20)).await.unwrap();
-        assert_eq!((answer.batch, answer.stale), (0, head > 2));
+        assert_eq!((answer.batch, answer.stale), (BatchNumber(0), head > 2));
         check(&ledger, &answer, 0..20);
-        let named = server.fetch(&request(Some(head), 0..20)).await;
+        let named = server.fetch(&request(Some(BatchNumber(head)), 0..20)).await;
         assert!(matches!(named, Err(FetchError::Unavailable(_))));
     }
 }
@@ -214,11 +219,12 @@ async fn a_holder_never_routes_and_serves_only_proof_servers() {
     let _servers = [start(&ledger, 1, patient()).await, start(&ledger, 2, patient()).await];
     let holder = |caller| ranged(&ledger, caller).peer("prover-1");
     let ask = async |slice| {
-        let answer = share_from(holder("prover-3"), question(0, accounts_in(slice))).await;
-        let share = Share::decode(&answer, &question(0, accounts_in(slice)).tags);
+        let answer =
+            share_from(holder("prover-3"), question(BatchNumber(0), accounts_in(slice))).await;
+        let share = Share::decode(&answer, &question(BatchNumber(0), accounts_in(slice)).tags);
         share.map(|it| it.batch()).map_err(|refusal| refusal.status.as_u16())
     };
-    assert_eq!([ask(0).await, ask(1).await], [Ok(0), Err(503)]);
+    assert_eq!([ask(0).await, ask(1).await], [Ok(BatchNumber::GENESIS), Err(503)]);
     let refused = connect(&holder("ledger-1")).await.err();
     assert!(matches!(refused, Some(CallError::Refused(it)) if it.status.as_u16() == 403));
 }
@@ -230,17 +236,27 @@ async fn a_question_that_waits_holds_up_no_other_and_can_be_withdrawn() {
     let _holder = start(&ledger, 2, settings).await;
     let mut frames = connect(&ranged(&ledger, "prover-1").peer("prover-2")).await.unwrap();
     for (id, batch) in [(1, 1), (2, 1), (3, 0)] {
-        frames.send(question(batch, accounts_in(1).take(1)).encode(id, true)).await.unwrap();
+        frames
+            .send(question(BatchNumber(batch), accounts_in(1).take(1)).encode(id, true))
+            .await
+            .unwrap();
     }
     assert_eq!(next_answer(&mut frames).await.0, 3);
 
     frames.send(Bytes::copy_from_slice(&1u64.to_be_bytes())).await.unwrap();
     // There is room for these only if the withdrawn one has given up its place.
     for (id, batch) in [(4, 1), (5, 0)] {
-        frames.send(question(batch, accounts_in(1).take(1)).encode(id, true)).await.unwrap();
+        frames
+            .send(question(BatchNumber(batch), accounts_in(1).take(1)).encode(id, true))
+            .await
+            .unwrap();
     }
     let (id, answer) = next_answer(&mut frames).await;
-    assert!(id == 5 && Share::decode(&answer, &question(0, accounts_in(1).take(1)).tags).is_ok());
+    assert!(
+        id == 5
+            && Share::decode(&answer, &question(BatchNumber(0), accounts_in(1).take(1)).tags)
+                .is_ok()
+    );
     ledger.publish(1).await;
     let mut late = [next_answer(&mut frames).await.0, next_answer(&mut frames).await.0];
     late.sort();
@@ -289,7 +305,7 @@ async fn a_holder_is_waited_for_as_long_as_it_works_on_its_share() {
     let host = Host { workers: disk.clone(), ..Host::inline(MemoryDisk::new()) };
     let _holder = start_on(&ledger, 2, host, patient()).await;
     disk.0.store(true, SeqCst);
-    let fetch = async || front.server.fetch(&request(Some(1), 0..ACCOUNTS)).await.ok();
+    let fetch = async || front.server.fetch(&request(Some(BatchNumber(1)), 0..ACCOUNTS)).await.ok();
     check(&ledger, &eventually(fetch).await, 0..ACCOUNTS);
 }
 
@@ -298,6 +314,6 @@ async fn the_only_holder_is_given_up_on_once_it_is_silent() {
     let ledger = Ledger::start().await;
     let front = impatient_front(&ledger).await;
     impostor(&ledger, |_| std::future::pending()).await;
-    let refused = front.server.fetch(&request(Some(0), 0..20)).await;
+    let refused = front.server.fetch(&request(Some(BatchNumber(0)), 0..20)).await;
     assert!(matches!(refused, Err(FetchError::Unavailable(_))));
 }

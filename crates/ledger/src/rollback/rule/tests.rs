@@ -1,12 +1,13 @@
 //! Every input of the rule, for two servers and three auditors of which one is split in two.
 
-use rootbook_protocol::{Auditor, Form, LedgerId, PublicKey, Requirement, SliceRange};
+use rootbook_protocol::{Auditor, BatchNumber, Form, LedgerId, PublicKey, Requirement, SliceRange};
 use rootbook_rpc::Part;
 
 use super::*;
 
-const NEWEST: BatchNumber = 5;
-const HELD: [Knowledge<BatchNumber>; 4] = [Unknown, HasNone, Has(NEWEST - 1), Has(NEWEST)];
+const NEWEST: BatchNumber = BatchNumber(5);
+const HELD: [Knowledge<BatchNumber>; 4] =
+    [Unknown, HasNone, Has(BatchNumber(NEWEST.0 - 1)), Has(NEWEST)];
 const SERVERS: [&str; 2] = ["relay", "prover"];
 const AUDITORS: [&[&str]; 3] = [&["a"], &["b"], &["c-0", "c-1"]];
 

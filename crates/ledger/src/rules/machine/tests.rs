@@ -2,12 +2,14 @@
 
 use std::ops::Range;
 
-use rootbook_protocol::{BatchId, Digest, HeaderHash, LedgerId, Root, SigningKey, Slicing};
+use rootbook_protocol::{
+    BatchId, BatchNumber, Digest, HeaderHash, LedgerId, Root, SigningKey, Slicing,
+};
 
 use super::*;
 use crate::rules::command::examples::{chunks, close, open};
 
-const RIGHT: CommandResult = CommandResult::AlreadySaved { batch: 0 };
+const RIGHT: CommandResult = CommandResult::AlreadySaved { batch: BatchNumber(0) };
 const WRONG: CommandResult = CommandResult::Void;
 
 const fn at(term: u64, index: u64) -> LogId {
@@ -19,7 +21,7 @@ fn header(batch: BatchNumber) -> Header {
     Header {
         ledger: LedgerId([1; 32]),
         batch,
-        id: batch,
+        id: BatchId(batch.0),
         time_ms: 0,
         previous: HeaderHash::ZERO,
         pre_root: Root::ZERO,
@@ -36,13 +38,13 @@ fn header(batch: BatchNumber) -> Header {
 
 /// One of three voters, at genesis.
 fn machine() -> Machine {
-    started(LogId::GENESIS, 0)
+    started(LogId::GENESIS, BatchNumber(0))
 }
 
 /// With a log that ends at `found`, and a tree at `batch`.
 fn started(found: LogId, batch: BatchNumber) -> Machine {
     let mut machine =
-        Machine::new(LogId::GENESIS, found, State::at(&header(0), 100), header(batch));
+        Machine::new(LogId::GENESIS, found, State::at(&header(BatchNumber(0)), 100), header(batch));
     machine.handle(Event::Voters(vec![0, 1, 2]));
     machine
 }
@@ -89,12 +91,16 @@ fn after(machine: &mut Machine, events: impl IntoIterator<Item = Event>) -> Vec<
 #[test]
 fn rows_that_come_during_a_step_make_the_next_and_the_close_takes_the_rest() {
     let machine = &mut machine();
-    assert_eq!(after(machine, [rows(at(1, 1), 1, 0..2, false)]), ["rows 0..2"]);
+    assert_eq!(after(machine, [rows(at(1, 1), BatchId(1), 0..2, false)]), ["rows 0..2"]);
     assert!(
-        after(machine, [rows(at(1, 2), 1, 2..3, false), rows(at(1, 3), 1, 3..5, false)]).is_empty()
+        after(
+            machine,
+            [rows(at(1, 2), BatchId(1), 2..3, false), rows(at(1, 3), BatchId(1), 3..5, false)]
+        )
+        .is_empty()
     );
     assert_eq!(after(machine, [Event::Worked(None)]), ["rows 2..5"]);
-    assert_eq!(after(machine, [rows(at(1, 4), 1, 5..6, true)]), ["hurry"]);
+    assert_eq!(after(machine, [rows(at(1, 4), BatchId(1), 5..6, true)]), ["hurry"]);
     assert_eq!(after(machine, [Event::Worked(None)]), ["execute 4@1 from chunk 5"]);
     assert_eq!(after(machine, [worked(RIGHT)]), ["report 4@1"]);
     assert!(
@@ -106,11 +112,14 @@ fn rows_that_come_during_a_step_make_the_next_and_the_close_takes_the_rest() {
 #[test]
 fn truncated_rows_are_taken_out_by_starting_again_even_if_as_many_replace_them() {
     let machine = &mut machine();
-    after(machine, [rows(at(1, 1), 1, 0..2, false), rows(at(1, 2), 1, 2..4, false)]);
+    after(
+        machine,
+        [rows(at(1, 1), BatchId(1), 0..2, false), rows(at(1, 2), BatchId(1), 2..4, false)],
+    );
     let replaced = [
         Event::Truncated { from: 2 },
         Event::Appended(at(2, 2), Record::NewTerm),
-        rows(at(2, 3), 1, 2..4, false),
+        rows(at(2, 3), BatchId(1), 2..4, false),
     ];
     assert!(after(machine, replaced).is_empty());
     assert_eq!(after(machine, [Event::Worked(None)]), ["discard", "rows 0..4"]);
@@ -119,7 +128,10 @@ fn truncated_rows_are_taken_out_by_starting_again_even_if_as_many_replace_them()
 #[test]
 fn work_that_was_built_on_a_truncated_command_is_never_reported() {
     let machine = &mut machine();
-    after(machine, [rows(at(1, 1), 1, 0..1, true), rows(at(1, 2), 2, 0..1, true)]);
+    after(
+        machine,
+        [rows(at(1, 1), BatchId(1), 0..1, true), rows(at(1, 2), BatchId(2), 0..1, true)],
+    );
     assert_eq!(after(machine, [worked(RIGHT)]), ["report 1@1", "execute 2@1 from chunk 0"]);
     assert!(after(machine, [Event::Truncated { from: 1 }]).is_empty());
     assert_eq!(after(machine, [worked(RIGHT)]), ["discard"]);
@@ -128,14 +140,20 @@ fn work_that_was_built_on_a_truncated_command_is_never_reported() {
 #[test]
 fn a_repeat_of_a_saved_id_leaves_the_tree_alone_until_its_close() {
     let machine = &mut machine();
-    assert!(after(machine, [rows(at(1, 1), 0, 0..2, false)]).is_empty());
-    assert_eq!(after(machine, [rows(at(1, 2), 0, 2..3, true)]), ["execute 2@1 from chunk 0"]);
+    assert!(after(machine, [rows(at(1, 1), BatchId(0), 0..2, false)]).is_empty());
+    assert_eq!(
+        after(machine, [rows(at(1, 2), BatchId(0), 2..3, true)]),
+        ["execute 2@1 from chunk 0"]
+    );
 }
 
 #[test]
 fn a_new_leader_seals_what_it_inherits_in_order_and_only_on_a_majoritys_word() {
     let machine = &mut machine();
-    after(machine, [rows(at(1, 1), 1, 0..1, true), rows(at(1, 2), 2, 0..1, true)]);
+    after(
+        machine,
+        [rows(at(1, 1), BatchId(1), 0..1, true), rows(at(1, 2), BatchId(2), 0..1, true)],
+    );
     let second = [0, 1].map(|voter| reported(voter, at(1, 2), RIGHT));
     let elected = [Event::Leading(Some(Term(2))), Event::Appended(at(2, 3), Record::NewTerm)];
     assert!(after(machine, second.into_iter().chain(elected)).is_empty());
@@ -149,9 +167,9 @@ fn a_new_leader_seals_what_it_inherits_in_order_and_only_on_a_majoritys_word() {
 
 #[test]
 fn a_leader_cancels_what_was_unsealed_when_it_started_and_all_that_is_behind_it() {
-    let machine = &mut started(at(1, 1), 0);
+    let machine = &mut started(at(1, 1), BatchNumber(0));
     let positions = [at(1, 1), at(1, 2)];
-    after(machine, positions.map(|position| rows(position, position.index, 0..1, true)));
+    after(machine, positions.map(|position| rows(position, BatchId(position.index), 0..1, true)));
     let agreed =
         positions.into_iter().flat_map(|it| [0, 1].map(|voter| reported(voter, it, RIGHT)));
     let elected = [Event::Leading(Some(Term(2))), Event::Appended(at(2, 3), Record::NewTerm)];
@@ -164,7 +182,7 @@ fn a_leader_cancels_what_was_unsealed_when_it_started_and_all_that_is_behind_it(
 #[test]
 fn a_voter_that_is_lost_no_longer_counts() {
     let machine = &mut machine();
-    after(machine, [Event::Leading(Some(Term(1))), rows(at(1, 1), 1, 0..1, true)]);
+    after(machine, [Event::Leading(Some(Term(1))), rows(at(1, 1), BatchId(1), 0..1, true)]);
     let events =
         [reported(0, at(1, 1), RIGHT), Event::Lost { voter: 0 }, reported(1, at(1, 1), RIGHT)];
     assert!(after(machine, events).is_empty());
@@ -173,7 +191,7 @@ fn a_voter_that_is_lost_no_longer_counts() {
 #[test]
 fn a_node_halts_rather_than_apply_a_result_that_is_not_its_own() {
     let machine = &mut machine();
-    after(machine, [rows(at(1, 1), 1, 0..1, true)]);
+    after(machine, [rows(at(1, 1), BatchId(1), 0..1, true)]);
     after(machine, [worked(WRONG), sealed(at(1, 2), at(1, 1), RIGHT)]);
     machine.handle(Event::Committed(at(1, 2)));
     assert!(matches!(machine.next_action(), Err(Halt::Disagreed { .. })));
@@ -181,10 +199,18 @@ fn a_node_halts_rather_than_apply_a_result_that_is_not_its_own() {
 
 #[test]
 fn a_tree_that_was_restored_past_the_checkpoint_reads_on_without_computing() {
-    let machine = &mut started(LogId::GENESIS, 1);
-    let result = CommandResult::Publish { id: 1, batch: 1, header: header(1).hash() };
+    let machine = &mut started(LogId::GENESIS, BatchNumber(1));
+    let result = CommandResult::Publish {
+        id: BatchId(1),
+        batch: BatchNumber(1),
+        header: header(BatchNumber(1)).hash(),
+    };
     assert!(
-        after(machine, [rows(at(1, 1), 1, 0..1, true), rows(at(1, 2), 2, 0..2, false)]).is_empty()
+        after(
+            machine,
+            [rows(at(1, 1), BatchId(1), 0..1, true), rows(at(1, 2), BatchId(2), 0..2, false)]
+        )
+        .is_empty()
     );
     let decided = [sealed(at(1, 3), at(1, 1), result), Event::Committed(at(1, 3))];
     assert_eq!(after(machine, decided), ["apply 1@1", "rows 0..2"]);
@@ -193,9 +219,12 @@ fn a_tree_that_was_restored_past_the_checkpoint_reads_on_without_computing() {
 #[test]
 fn a_checkpoint_may_pass_an_aborted_batch_but_never_an_open_one() {
     let machine = &mut machine();
-    after(machine, [rows(at(1, 1), 1, 0..2, false), Event::Committed(at(1, 1))]);
+    after(machine, [rows(at(1, 1), BatchId(1), 0..2, false), Event::Committed(at(1, 1))]);
     assert_eq!(machine.progress().applied, LogId::GENESIS);
-    after(machine, [Event::Appended(at(1, 2), Record::Abort), rows(at(1, 3), 1, 0..2, false)]);
+    after(
+        machine,
+        [Event::Appended(at(1, 2), Record::Abort), rows(at(1, 3), BatchId(1), 0..2, false)],
+    );
     after(machine, [Event::Committed(at(1, 3))]);
     assert_eq!((machine.progress().applied, machine.progress().state.ticket.0), (at(1, 1), 0));
 }

@@ -62,11 +62,11 @@ impl Chain {
     }
 
     pub fn head(&self) -> BatchNumber {
-        self.batches.len() as u64 - 1
+        BatchNumber(self.batches.len() as u64 - 1)
     }
 
     pub fn at(&self, batch: BatchNumber) -> &Made {
-        &self.batches[batch as usize]
+        &self.batches[batch.0 as usize]
     }
 
     pub fn signed(&self, batch: BatchNumber) -> SignedHeader {
@@ -82,9 +82,9 @@ impl Chain {
 
     /// The same chain up to `batch`, which then goes another way.
     pub fn fork_after(&self, batch: BatchNumber) -> Self {
-        let batches = self.batches[..=batch as usize].to_vec();
+        let batches = self.batches[..=batch.0 as usize].to_vec();
         let (slicing, accounts) = (self.slicing, self.accounts.clone());
-        Self { slicing, batches, accounts, random: StdRng::seed_from_u64(1000 + batch) }
+        Self { slicing, batches, accounts, random: StdRng::seed_from_u64(1000 + batch.0) }
     }
 
     /// Inserts, updates and deletes, with a new asset in every third batch.

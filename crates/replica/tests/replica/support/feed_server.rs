@@ -49,13 +49,13 @@ pub struct FeedServerState {
 impl TestServer {
     pub async fn start(transport: Transport, chain: Chain, shutdown: CancellationToken) -> Self {
         let feed_server = Self(Arc::new(Mutex::new(FeedServerState {
-            pieces: vec![0; chain.slicing.count()],
+            pieces: vec![BatchNumber(0); chain.slicing.count()],
             chain,
             is_down: false,
             shortens: false,
             refusal: None,
             refused: 0,
-            kept_from: 0,
+            kept_from: BatchNumber(0),
             next_pieces: VecDeque::new(),
             tamper: None,
             pieces_served: Vec::new(),
@@ -102,13 +102,13 @@ impl TestServer {
                     let held = feed_server.cosignatures.get(batch);
                     held.is_none_or(|one| (one.form, one.slices) != (form, slices))
                 };
-                let lacking = (feed_server.kept_from.max(from)..=to).filter(is_lacking);
+                let lacking = feed_server.kept_from.max(from).through(to).filter(is_lacking);
                 let newest = Vec::from_iter(lacking.rev().take(1024));
                 let ends = newest
                     .into_iter()
                     .rev()
                     .flat_map(|batch| [batch; 2])
-                    .flat_map(u64::to_be_bytes);
+                    .flat_map(BatchNumber::to_be_bytes);
                 return Ok(reply::bytes(Vec::from_iter(ends)));
             }
             ["reports"] => {
@@ -214,7 +214,7 @@ impl FeedServerState {
         let batches = from..(from + count).min(self.chain.head() + 1);
         let header =
             |batch| self.send(&format!("header {batch}"), self.chain.signed(batch).encode());
-        Ok(batches.flat_map(header).collect())
+        Ok(BatchNumber::each(batches).flat_map(header).collect())
     }
 
     fn kept(&self, batch: BatchNumber) -> Result<BatchNumber, Refusal> {

@@ -5,7 +5,6 @@ use clap::Args;
 use jiff::tz::TimeZone;
 use jiff::{Span, Timestamp};
 use rootbook_client::submit::api::is_in_future;
-use rootbook_protocol::BatchNumber;
 
 use crate::output::note;
 
@@ -27,7 +26,7 @@ impl ClosedAtFlag {
     }
 
     /// No ledger is there yet to limit this one, and every later header would inherit it.
-    pub fn of_genesis(&self) -> Result<Option<BatchNumber>> {
+    pub fn of_genesis(&self) -> Result<Option<u64>> {
         let Some(time) = self.closed_at else { return Ok(None) };
         let is_to_come = is_in_future(unix_ms(time), unix_ms(Timestamp::now()));
         ensure!(!is_to_come, "--closed-at: {time} is still to come by this machine's clock");

@@ -22,20 +22,22 @@ fn a_ledger_node_keeps_two_bases_until_two_proof_servers_have_them_and_then_none
     configure(&shell, "ledger-1", "settings.pins.sync_ms = 200");
     shell.write("credit.csv", "account,asset,change\n1001,BTC,1\n");
     let close = |id: BatchId| {
-        shell.run(&format!("submit -c c --id {id} {} credit.csv", noon(id))).succeeds();
+        shell.run(&format!("submit -c c --id {id} {} credit.csv", noon(id.0))).succeeds();
     };
     let _ledger = start(&shell, "ledger-1");
-    (1..=6).for_each(close);
-    eventually("it has the two oldest", || bases(&shell) == (vec![0, 1], false));
+    (1..=6).map(BatchId).for_each(close);
+    eventually("it has the two oldest", || {
+        bases(&shell) == (vec![BatchNumber(0), BatchNumber(1)], false)
+    });
 
     let _first = start(&shell, "prover-1");
-    (0..=5).for_each(|batch| wait_for_pin(&shell, batch, 1));
-    assert_eq!(bases(&shell), (vec![0, 1], false));
+    (0..=5).for_each(|batch| wait_for_pin(&shell, BatchNumber(batch), 1));
+    assert_eq!(bases(&shell), (vec![BatchNumber(0), BatchNumber(1)], false));
 
     let _second = start(&shell, "prover-2");
     eventually("it keeps none", || bases(&shell) == (vec![], false));
-    close(7);
-    wait_for_pin(&shell, 6, 2);
+    close(BatchId(7));
+    wait_for_pin(&shell, BatchNumber(6), 2);
     assert_eq!(bases(&shell), (vec![], false));
     assert_eq!(shell.run("pins -c c --json").json(0)["archived_from"], 0);
 }
@@ -58,7 +60,7 @@ fn workers_keep_the_bases_of_their_own_slices_and_their_head_hands_them_out() {
     let mut id = 0;
     eventually("every piece has moved on", || {
         id += 1;
-        close_on(&shell, id, "03-02");
+        close_on(&shell, BatchId(id), "03-02");
         (0..4).all(|slice| {
             let segment =
                 format!("c/{}/data/segments/slice-{slice:03}.segment", workers[slice / 2]);
@@ -70,8 +72,8 @@ fn workers_keep_the_bases_of_their_own_slices_and_their_head_hands_them_out() {
     assert_eq!(shell.run("rebuild -c c --batch 0 --json").json(0)["root"], ROOT);
 
     let _provers = ["prover-1", "prover-2"].map(|name| start(&shell, name));
-    wait_for_pin(&shell, 0, 2);
-    assert_proves(&shell, 0, "prover-1");
+    wait_for_pin(&shell, BatchNumber(0), 2);
+    assert_proves(&shell, BatchNumber(0), "prover-1");
     eventually("they keep none", || workers.iter().all(|worker| slices(worker).is_empty()));
 }
 
@@ -82,13 +84,13 @@ fn genesis_outlives_a_crash_between_its_folding_and_its_pin() {
     configure(&shell, "ledger-1", FOLDS_AT_ONCE);
     configure(&shell, "ledger-1", "settings.pins.leave_free_bytes = 1_000_000_000_000_000_000");
     let ledger = start(&shell, "ledger-1");
-    fold_past(&shell, &["ledger-1"], 2, 0);
+    fold_past(&shell, &["ledger-1"], BatchNumber(2), BatchId(0));
     ledger.stop(Signal::KILL);
     shell.run("check c/ledger-1").succeeds();
 
     configure(&shell, "ledger-1", "settings.pins.leave_free_bytes = 0");
     let _ledger = start(&shell, "ledger-1");
-    eventually("it has pinned genesis", || bases(&shell) == (vec![0], false));
+    eventually("it has pinned genesis", || bases(&shell) == (vec![BatchNumber(0)], false));
     assert_eq!(shell.run("rebuild -c c --batch 0 --json").json(0)["root"], ROOT);
 }
 
@@ -99,7 +101,7 @@ fn the_segments_of_genesis_give_way_on_a_disk_that_is_nearly_full() {
     configure(&shell, "ledger-1", FOLDS_AT_ONCE);
     configure(&shell, "ledger-1", "settings.pins.leave_free_bytes = 1_000_000_000_000_000_000");
     let ledger = start(&shell, "ledger-1");
-    fold_past(&shell, &["ledger-1"], 2, 0);
+    fold_past(&shell, &["ledger-1"], BatchNumber(2), BatchId(0));
     ledger.stop(Signal::TERM);
     assert_eq!(bases(&shell), (vec![], true));
 
@@ -118,9 +120,9 @@ pub fn close_on(shell: &Shell, id: BatchId, day: &str) {
 pub fn fold_up_to(shell: &Shell, nodes: &[&str], id: BatchId, day: &str) {
     let mut last = id;
     eventually("every piece has moved on", || {
-        last += 1;
+        last.0 += 1;
         close_on(shell, last, day);
-        nodes.iter().all(|node| has_folded_past(shell, node, id))
+        nodes.iter().all(|node| has_folded_past(shell, node, BatchNumber(id.0)))
     });
 }
 
@@ -134,7 +136,7 @@ fn the_last_ledger_node_with_the_segments_of_genesis_is_no_spare() {
         configure(&shell, node, "settings.pins.leave_free_bytes = 1_000_000_000_000_000_000");
     }
     let [first, second, _third] = LEDGERS.map(|node| shell.start(&format!("node c/{node}")));
-    fold_past(&shell, &LEDGERS, 2, 0);
+    fold_past(&shell, &LEDGERS, BatchNumber(2), BatchId(0));
     let _replaced = [("ledger-1", first), ("ledger-2", second)].map(|(node, running)| {
         shell.run(&format!("can-stop -c c {node} --wait 60")).succeeds();
         running.stop(Signal::TERM);
@@ -155,12 +157,12 @@ fn a_gap_in_the_middle_of_a_day_calls_for_a_new_base() {
     configure(&shell, "ledger-1", FOLDS_AT_ONCE);
     configure(&shell, "ledger-1", "settings.pins.sync_ms = 200");
     let ledger = start(&shell, "ledger-1");
-    close_on(&shell, 1, "03-01");
+    close_on(&shell, BatchId(1), "03-01");
     let mut last = 1;
     eventually("it needs no early delta", || {
         last += 1;
-        close_on(&shell, last, "03-02");
-        has_folded_past(&shell, "ledger-1", 10)
+        close_on(&shell, BatchId(last), "03-02");
+        has_folded_past(&shell, "ledger-1", BatchNumber(10))
     });
     eventually("it has two bases", || bases(&shell).0 == [0, 1]);
     ledger.stop(Signal::TERM);
@@ -169,10 +171,10 @@ fn a_gap_in_the_middle_of_a_day_calls_for_a_new_base() {
     let _ledger = start(&shell, "ledger-1");
     let server = start(&shell, "prover-1");
     assert_eq!(shell.run("pins -c c --json").json(0)["archived_from"], Value::Null);
-    close_on(&shell, last + 1, "03-02");
+    close_on(&shell, BatchId(last + 1), "03-02");
     server.stop(Signal::TERM);
-    close_on(&shell, last + 2, "03-03");
-    eventually("it has a base past the gap", || bases(&shell).0.contains(&(last + 1)));
+    close_on(&shell, BatchId(last + 2), "03-03");
+    eventually("it has a base past the gap", || bases(&shell).0.contains(&BatchNumber((last + 1))));
 }
 
 /// It once went by the newest header's time, and said that they were not pinned.
@@ -182,18 +184,18 @@ fn servers_that_join_after_a_long_backlog_pin_its_days() {
     configure(&shell, "ledger-1", FOLDS_AT_ONCE);
     let _ledger = start(&shell, "ledger-1");
     eventually("it has pinned genesis", || bases(&shell).0 == [0]);
-    close_on(&shell, 1, "03-02");
-    close_on(&shell, 2, "03-03");
-    fold_past(&shell, &["ledger-1"], 4, 2);
+    close_on(&shell, BatchId(1), "03-02");
+    close_on(&shell, BatchId(2), "03-03");
+    fold_past(&shell, &["ledger-1"], BatchNumber(4), BatchId(2));
 
     let _servers = [1, 2].map(|number| {
         let name = format!("prover-{number}");
         fs::remove_dir_all(shell.path(&format!("c/{name}/data"))).ok();
         let server = start(&shell, &name);
-        (0..=2).for_each(|batch| wait_for_pin(&shell, batch, number));
+        (0..=2).for_each(|batch| wait_for_pin(&shell, BatchNumber(batch), number));
         server
     });
-    assert_proves(&shell, 1, "prover-2");
+    assert_proves(&shell, BatchNumber(1), "prover-2");
     shell.run("can-stop -c c prover-1 --wait 60").succeeds();
 }
 
@@ -205,11 +207,14 @@ fn the_last_seven_days_keep_a_base_when_the_clock_takes_up_a_backlog() {
     configure(&shell, "ledger-1", "settings.pins.sync_ms = 200");
     let ledger = start(&shell, "ledger-1");
     eventually("it has pinned genesis", || bases(&shell).0 == [0]);
-    (1..=12).for_each(|id| close_on(&shell, id, &format!("03-{id:02}")));
-    eventually("it has two bases by each time", || bases(&shell) == (vec![0, 1, 4, 5], false));
+    (1..=12).for_each(|id| close_on(&shell, BatchId(id), &format!("03-{id:02}")));
+    eventually("it has two bases by each time", || {
+        bases(&shell)
+            == (vec![BatchNumber(0), BatchNumber(1), BatchNumber(4), BatchNumber(5)], false)
+    });
 
     // A new clock is at the newest header's time, as the old would be after a week or two.
-    fold_up_to(&shell, &["ledger-1"], 12, "03-12");
+    fold_up_to(&shell, &["ledger-1"], BatchId(12), "03-12");
     ledger.stop(Signal::TERM);
     fs::remove_file(shell.path("c/ledger-1/data/pins.clock")).unwrap();
     let _ledger = start(&shell, "ledger-1");

@@ -1,5 +1,7 @@
 //! A node with a new disk takes over all the history that the old ones kept.
 
+use rootbook_protocol::{BatchId, BatchNumber};
+
 use super::bases::{close_on, fold_up_to};
 use super::outages::fold_past;
 use super::*;
@@ -19,10 +21,10 @@ fn a_new_server_copies_the_pins_that_were_promised_before_the_schedule_was_short
     let shell = cluster(2, "--auditors 0 --closed-at 2020-03-01T12:00:00Z");
     configure(&shell, "ledger-1", FOLDS_AT_ONCE);
     let [ledger, first] = ["ledger-1", "prover-1"].map(|node| start(&shell, node));
-    (1..=6).for_each(|id| close_on(&shell, id, &format!("03-{id:02}")));
-    (0..=5).for_each(|batch| wait_for_pin(&shell, batch, 1));
-    fold_up_to(&shell, &["ledger-1", "prover-1"], 6, "03-06");
-    let promised = until_ms(&shell, 1);
+    (1..=6).for_each(|id| close_on(&shell, BatchId(id), &format!("03-{id:02}")));
+    (0..=5).for_each(|batch| wait_for_pin(&shell, BatchNumber(batch), 1));
+    fold_up_to(&shell, &["ledger-1", "prover-1"], BatchId(6), "03-06");
+    let promised = until_ms(&shell, BatchNumber(1));
     for (node, running) in [("prover-1", first), ("ledger-1", ledger)] {
         running.stop(Signal::TERM);
         // A new clock is at the newest header's time, as it would be had the days really passed.
@@ -34,11 +36,11 @@ fn a_new_server_copies_the_pins_that_were_promised_before_the_schedule_was_short
     }
     let _ledger = shell.start("node c/ledger-1");
     let [first, _second] = ["prover-1", "prover-2"].map(|node| start(&shell, node));
-    (0..=5).for_each(|batch| wait_for_pin(&shell, batch, 2));
+    (0..=5).for_each(|batch| wait_for_pin(&shell, BatchNumber(batch), 2));
     shell.run("can-stop -c c prover-1 --wait 60").succeeds();
     first.stop(Signal::TERM);
-    assert_proves(&shell, 1, "prover-2");
-    assert_eq!(until_ms(&shell, 1), promised);
+    assert_proves(&shell, BatchNumber(1), "prover-2");
+    assert_eq!(until_ms(&shell, BatchNumber(1)), promised);
 }
 
 /// It once took its saved clock for one that had been set, and pinned none of the backlog's days.
@@ -53,9 +55,9 @@ fn a_new_server_that_restarts_before_anybody_answers_still_takes_the_time_from_t
     let [ledger, _relay, server] =
         ["ledger-1", "relay-1", "prover-1"].map(|node| start(&shell, node));
     eventually("it has a base", || shell.path("c/ledger-1/data/pins/0.003.slice").exists());
-    close_on(&shell, 1, "03-02");
-    close_on(&shell, 2, "03-03");
-    fold_past(&shell, &["prover-1"], 4, 2);
+    close_on(&shell, BatchId(1), "03-02");
+    close_on(&shell, BatchId(2), "03-03");
+    fold_past(&shell, &["prover-1"], BatchNumber(4), BatchId(2));
     server.stop(Signal::TERM);
     ledger.stop(Signal::TERM);
     forget(&shell, "prover-1", "pins");
@@ -67,8 +69,8 @@ fn a_new_server_that_restarts_before_anybody_answers_still_takes_the_time_from_t
 
     let _ledger = shell.start("node c/ledger-1");
     let _server = start(&shell, "prover-1");
-    wait_for_pin(&shell, 1, 1);
-    assert_proves(&shell, 1, "prover-1");
+    wait_for_pin(&shell, BatchNumber(1), 1);
+    assert_proves(&shell, BatchNumber(1), "prover-1");
 }
 
 /// The other relay once passed for its copy, since it had all that it would keep.
@@ -88,7 +90,7 @@ fn the_only_relay_that_is_set_to_keep_old_batches_is_no_spare() {
     eventually("only relay-1 has batch 1", || {
         id += 1;
         submit(&shell, id..=id);
-        shell.wait_for_node("relay-1", "ready", Some(id));
+        shell.wait_for_node("relay-1", "ready", Some(BatchNumber(id)));
         id > 3 && ["relay-1", "relay-2", "ledger-1"].map(has_it) == [true, false, false]
     });
     shell.run("can-stop -c c relay-2 --wait 60").succeeds();

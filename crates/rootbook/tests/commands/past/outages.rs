@@ -24,8 +24,8 @@ pub fn has_folded_past(shell: &Shell, node: &str, batch: BatchNumber) -> bool {
 /// Submits until no segment of these nodes is at `batch` or before. Gives the last id.
 pub fn fold_past(shell: &Shell, nodes: &[&str], batch: BatchNumber, mut id: BatchId) -> BatchId {
     eventually("every piece has moved on", || {
-        id += 1;
-        submit(shell, id..=id);
+        id.0 += 1;
+        submit(shell, id.0..=id.0);
         nodes.iter().all(|node| has_folded_past(shell, node, batch))
     });
     id
@@ -38,11 +38,11 @@ fn a_pin_that_only_a_stopped_server_knows_to_be_extended_is_kept() {
     let [ledger, _auditor, first, second] =
         ["ledger-1", "auditor-1", "prover-1", "prover-2"].map(|node| start(&shell, node));
     submit(&shell, 1..=2);
-    for batch in [1, 2] {
+    for batch in [1, 2].map(BatchNumber) {
         shell.run(&format!("pin -c c --batch {batch} --keep 5s")).succeeds();
         wait_for_pin(&shell, batch, 2);
     }
-    let ends_ms = until_ms(&shell, 2).unwrap();
+    let ends_ms = until_ms(&shell, BatchNumber(2)).unwrap();
     second.stop(Signal::TERM);
     let extended = shell.run("pin -c c --batch 1 --keep 7years --json").json(0)["until_ms"].clone();
     first.stop(Signal::TERM);
@@ -54,14 +54,14 @@ fn a_pin_that_only_a_stopped_server_knows_to_be_extended_is_kept() {
 
     wait_until(ends_ms);
     submit(&shell, 3..=8);
-    pin_next(&shell, 9);
-    assert_proves(&shell, 1, "prover-2");
+    pin_next(&shell, BatchId(9));
+    assert_proves(&shell, BatchNumber(1), "prover-2");
     shell.run("prove -c c 1001 BTC --batch 3 --from prover-2").fails_with("cannot tell whether");
 
     let _first = start(&shell, "prover-1");
-    wait_until_old(&shell, 2, "prover-2");
-    assert_proves(&shell, 1, "prover-2");
-    assert_eq!(until_ms(&shell, 1), extended.as_u64());
+    wait_until_old(&shell, BatchNumber(2), "prover-2");
+    assert_proves(&shell, BatchNumber(1), "prover-2");
+    assert_eq!(until_ms(&shell, BatchNumber(1)), extended.as_u64());
 }
 
 /// Nobody once kept a base, so the first days were lost, and with them every later daily pin.
@@ -73,7 +73,7 @@ fn a_first_proof_server_that_starts_late_pins_genesis_though_every_ledger_disk_w
     configure(&shell, "prover-1", FORGETFUL);
     let _others = ["relay-1", "auditor-1"].map(|node| shell.start(&format!("node c/{node}")));
     let ledgers = LEDGERS.map(|node| shell.start(&format!("node c/{node}")));
-    let newest = fold_past(&shell, &LEDGERS, 2, 0);
+    let newest = fold_past(&shell, &LEDGERS, BatchNumber(2), BatchId(0));
     assert_eq!(shell.run("rebuild -c c --batch 0 --json").json(0)["root"], ROOT);
 
     let mut replaced = Vec::new();
@@ -85,14 +85,14 @@ fn a_first_proof_server_that_starts_late_pins_genesis_though_every_ledger_disk_w
     }
 
     let _server = start(&shell, "prover-1");
-    wait_for_pin(&shell, 0, 1);
-    assert_proves(&shell, 0, "prover-1");
+    wait_for_pin(&shell, BatchNumber(0), 1);
+    assert_proves(&shell, BatchNumber(0), "prover-1");
     shell.run("pin -c c --batch 1").succeeds();
-    assert_proves(&shell, 1, "prover-1");
+    assert_proves(&shell, BatchNumber(1), "prover-1");
     let listed = shell.run("pins -c c --json").json(0);
     assert_eq!(
         (listed["archived_from"].as_u64(), listed["newest"].as_u64()),
-        (Some(0), Some(newest))
+        (Some(0), Some(newest.0))
     );
 }
 
@@ -102,14 +102,14 @@ fn an_ordered_pin_comes_back_after_the_only_proof_server_has_lost_its_disk() {
     configure(&shell, "ledger-1", FOLDS_AT_ONCE);
     let [_ledger, _auditor, server] =
         ["ledger-1", "auditor-1", "prover-1"].map(|node| start(&shell, node));
-    pin_next(&shell, 1);
+    pin_next(&shell, BatchId(1));
     server.stop(Signal::KILL);
     fs::remove_dir_all(shell.path("c/prover-1/data")).unwrap();
-    fold_past(&shell, &["ledger-1"], 1, 1);
+    fold_past(&shell, &["ledger-1"], BatchNumber(1), BatchId(1));
 
     let _server = start(&shell, "prover-1");
-    wait_for_pin(&shell, 1, 1);
-    assert_proves(&shell, 1, "prover-1");
+    wait_for_pin(&shell, BatchNumber(1), 1);
+    assert_proves(&shell, BatchNumber(1), "prover-1");
 }
 
 /// Such a pin was once dropped without a word.
@@ -120,7 +120,7 @@ fn a_scheduled_batch_with_no_base_anywhere_raises_the_alert() {
     configure(&shell, "ledger-1", FOLDS_AT_ONCE);
     configure(&shell, "ledger-1", "settings.pins.every_ms = 0");
     let _ledger = start(&shell, "ledger-1");
-    let newest = fold_past(&shell, &["ledger-1"], 0, 0);
+    let newest = fold_past(&shell, &["ledger-1"], BatchNumber(0), BatchId(0));
     // It may be on a disk that is not in view.
     shell.run("rebuild -c c --batch 0").fails_with("no answer from prover-1");
 
@@ -136,7 +136,7 @@ fn a_scheduled_batch_with_no_base_anywhere_raises_the_alert() {
     });
     assert!(shell.run("status -c c").succeeds().contains("cannot pin batch 0"));
     assert_eq!(pins(&shell)[0]["copies"], 0);
-    assert_eq!(shell.run("pins -c c --json").json(0)["archived_from"], newest);
+    assert_eq!(shell.run("pins -c c --json").json(0)["archived_from"], newest.0);
 }
 
 /// A new server is ready before it has the pins, and the next disk could then be emptied.
@@ -146,7 +146,7 @@ fn the_only_server_that_has_a_pin_is_no_spare() {
     configure(&shell, "prover-2", "settings.pins.leave_free_bytes = 1_000_000_000_000_000_000");
     let [_ledger, first, second] =
         ["ledger-1", "prover-1", "prover-2"].map(|node| start(&shell, node));
-    wait_for_pin(&shell, 0, 1);
+    wait_for_pin(&shell, BatchNumber(0), 1);
     let refused = shell.run("can-stop -c c prover-1 --json").json(1);
     assert!(refused["reason"].as_str().unwrap().contains("pinned batch 0"), "{refused}");
     // One late answer once passed for having no pin.
@@ -168,9 +168,9 @@ fn a_server_that_has_lost_its_orders_calls_no_batch_unpinned_while_the_ledger_is
     configure(&shell, "prover-1", FORGETFUL);
     let [ledger, _relay, _auditor, server] =
         ["ledger-1", "relay-1", "auditor-1", "prover-1"].map(|node| start(&shell, node));
-    pin_next(&shell, 1);
+    pin_next(&shell, BatchId(1));
     submit(&shell, 2..=8);
-    shell.wait_for_node("prover-1", "ready", Some(8));
+    shell.wait_for_node("prover-1", "ready", Some(BatchNumber(8)));
     server.stop(Signal::TERM);
     fs::remove_dir_all(shell.path("c/prover-1/data/pins")).unwrap();
     ledger.stop(Signal::TERM);
@@ -183,8 +183,8 @@ fn a_server_that_has_lost_its_orders_calls_no_batch_unpinned_while_the_ledger_is
     shell.run("prove -c c 1001 BTC --batch 1 --from prover-1").fails_with("cannot tell whether");
 
     let _ledger = start(&shell, "ledger-1");
-    wait_for_pin(&shell, 1, 1);
-    assert_proves(&shell, 1, "prover-1");
+    wait_for_pin(&shell, BatchNumber(1), 1);
+    assert_proves(&shell, BatchNumber(1), "prover-1");
 }
 
 /// It once gave whichever batch the ledger had reached after two seconds.
@@ -203,11 +203,11 @@ fn a_time_in_the_middle_of_a_backlog_waits_for_the_ledger_to_pass_it() {
         let began = previous;
         while began.elapsed() < Duration::from_secs(5) {
             last += 1;
-            close(last, "2020-03-01T12:00:00Z");
+            close(BatchId(last), "2020-03-01T12:00:00Z");
             longest_gap =
                 longest_gap.max(std::mem::replace(&mut previous, Instant::now()).elapsed());
         }
-        close(last + 1, "2020-03-02T12:00:00Z");
+        close(BatchId(last + 1), "2020-03-02T12:00:00Z");
         asking.join().unwrap()
     });
     // A starved machine can make the ledger look idle, and the command must then say so.

@@ -1,5 +1,7 @@
 //! An open auditor answers from its own folder, with every other node stopped.
 
+use rootbook_protocol::{BatchId, BatchNumber};
+
 use super::bases::close_on;
 use super::outages::fold_past;
 use super::*;
@@ -37,7 +39,7 @@ fn by_default_it_states_its_newest_totals_running_or_stopped() {
     eventually("it states those of genesis", || states(&at_genesis));
     submit(&shell, 1..=3);
     let expected = shell.run("totals -c c --json").json(0);
-    shell.wait_for_node("auditor-1", "ready", Some(3));
+    shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(3)));
     ledger.stop(Signal::TERM);
 
     eventually("it states them while it runs", || states(&expected));
@@ -60,11 +62,11 @@ fn its_own_history_outlasts_a_crash_and_every_other_node() {
     let [ledger, auditor, blind] =
         ["ledger-1", "auditor-1", "auditor-2"].map(|node| start(&shell, node));
     wait_until_kept(&shell, json!([[0, 0]]));
-    (1..=2).for_each(|id| close_on(&shell, id, "03-01"));
+    (1..=2).for_each(|id| close_on(&shell, BatchId(id), "03-01"));
     auditor.stop(Signal::KILL);
-    (3..=4).for_each(|id| close_on(&shell, id, "03-02"));
+    (3..=4).for_each(|id| close_on(&shell, BatchId(id), "03-02"));
     let auditor = start(&shell, "auditor-1");
-    close_on(&shell, 5, "03-03");
+    close_on(&shell, BatchId(5), "03-03");
     wait_until_kept(&shell, json!([[0, 5]]));
     let totals =
         |asker, batch| shell.run(&format!("totals {asker} --batch {batch} --json")).json(0);
@@ -120,24 +122,27 @@ fn an_outage_longer_than_the_feed_keeps_leaves_a_gap_that_is_listed_and_refused(
     wait_until_kept(&shell, json!([[0, 2]]));
     auditor.stop(Signal::TERM);
 
-    let last = fold_past(&shell, &["ledger-1"], 6, 2);
+    let last = fold_past(&shell, &["ledger-1"], BatchNumber(6), BatchId(2));
     ledger.stop(Signal::TERM);
     let archive = "c/ledger-1/data/archive";
     let lost = shell.list(archive).into_iter().find(|name| name.contains("0003.batch")).unwrap();
     fs::remove_file(shell.path(&format!("{archive}/{lost}"))).unwrap();
     let auditor = shell.start("node c/auditor-1");
     let ledger = start(&shell, "ledger-1");
-    submit(&shell, last + 1..=last + 1);
+    submit(&shell, last.0 + 1..=last.0 + 1);
     eventually("a second run reaches the newest batch", || {
         let runs = &shell.run(&format!("pins {OFFLINE} --json")).json(0)["rebuildable"];
-        runs[0] == json!([0, 2]) && runs[1][1] == last + 1
+        runs[0] == json!([0, 2]) && runs[1][1] == last.0 + 1
     });
     // This once failed too: the pin of genesis was near, so no piece past the gap was asked for.
     let expected = shell.run("totals -c c --json").json(0);
     drop((ledger, auditor));
 
     assert!(shell.run(&format!("pins {OFFLINE}")).succeeds().contains("So can 0 to 2."));
-    assert_eq!(shell.run(&format!("totals {OFFLINE} --id {} --json", last + 1)).json(0), expected);
+    assert_eq!(
+        shell.run(&format!("totals {OFFLINE} --id {} --json", last.0 + 1)).json(0),
+        expected
+    );
     shell.run(&format!("totals {OFFLINE} --batch 2")).succeeds();
     for batch in [3, 4] {
         shell.run(&format!("totals {OFFLINE} --batch {batch}")).fails_with("no longer reaches");
