@@ -38,3 +38,42 @@ dependencies. A `fuzzing` feature now exports them, and the fuzzers run the very
 - One planted bug no longer applied, since the line that it removes had been reworded. Only the long
   `scripts/plant-bugs` would have said so. `scripts/test` now checks that each still applies.
 - Joint receipts had no vectors. The Python verifier, written from the spec, agreed with all 22 at the first run.
+
+## Types for batch numbers and ids
+
+A batch's number and the exchange's id for it were both `u64`. In most tests they are equal, so a mix-up would
+have passed. They are now `BatchNumber` and `BatchId`. A number takes sums and differences with counts. An id has
+only an order and `next`.
+
+The change touches about 280 files, which would have collided with all other work. So the names came first, as
+aliases of `u64`. The aliases then became newtypes in one pass, and a script mended the literals from the
+compiler's errors.
+
+| Choice | Why |
+|---|---|
+| Both compare with `u64` | `assert_eq!(header.batch, 3)` stays as it is. Comparing a number with an id still does not compile. |
+| `through` and `each` iterate | A range of a type of our own is no iterator on stable Rust. |
+| Log fields take `.0` | With `%batch`, a JSON log would have had a string where 0.3.0 has a number. |
+| `rootbook_exchange`, `Batch`, `Outcome` and `Reason` keep `u64` | Programs build `Batch { id: 42, .. }` and match on outcomes. `impl Into` serves a parameter, but not a field. |
+
+We expected to find a number used as an id, and found none by mistake. They meet on purpose in the search for
+a header by id, which bounds it by the gap in ids, and in the model, the load generator and some tests, which submit
+ids 1, 2, 3. The aliases had been wrong three times: on a time, on a cursor among cosignatures, and on a change's
+number in the overlay. An alias checks nothing.
+
+It costs about 400 lines of product source, 240 of them the types and their tests, and about 600 lines of tests,
+nearly all wrapped literals.
+
+## Plain names in the engine
+
+| Was | Is |
+|---|---|
+| fold, folder | compaction, compactor |
+| leap | merged replay |
+| crowd | overflow cell |
+| logbook | accepted log |
+| edition | batch info |
+| dealer | partitioner |
+
+Older pages of this journal keep the old words. So do the settings `fold_cycle_*` and the files `.folding` and
+`unjudged`, which 0.3.0 has.

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use rootbook_feed::{ClientSettings, FeedClient, Sources};
 use rootbook_io::{Host, NoDisk};
 use rootbook_protocol::{BatchNumber, Encoded, Evidence, Finding, Header, Keyring, SignedHeader};
-use rootbook_replica::{ACCEPTED_FILE, Comparison, EVIDENCE_FILE, Held};
+use rootbook_replica::{ACCEPTED_FILE, AcceptedHeaders, Comparison, EVIDENCE_FILE};
 use tokio::sync::watch;
 
 use crate::RealPlatform;
@@ -19,7 +19,7 @@ use crate::folder::Folder;
 pub struct Heads {
     folder: Folder,
     name: String,
-    held: Held,
+    held: AcceptedHeaders,
 }
 
 /// What some headers from elsewhere came to.
@@ -42,8 +42,10 @@ impl Heads {
         ensure!(role.is_auditor(), "{name} is not an auditor");
         let file = folder.data().join(ACCEPTED_FILE);
         let held = match fs::read(&file) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Held::read(&[]),
-            read => Held::read(&read.with_context(|| format!("cannot read {}", file.display()))?),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => AcceptedHeaders::read(&[]),
+            read => AcceptedHeaders::read(
+                &read.with_context(|| format!("cannot read {}", file.display()))?,
+            ),
         };
         ensure!(!held.recent().is_empty(), "{name} has accepted no batch yet");
         Ok(Self { folder, name, held })
@@ -67,7 +69,7 @@ impl Heads {
 
     fn keyring(&self) -> Result<Keyring> {
         let mut keyring = self.folder.trust()?.keyring();
-        self.held.teach(&mut keyring);
+        self.held.add_keys_to(&mut keyring);
         Ok(keyring)
     }
 

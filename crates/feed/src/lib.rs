@@ -29,15 +29,12 @@ use tokio::sync::watch;
 pub use ages::Ages;
 pub use archive::{Archive, ReadError, WriteError};
 pub use batch::Batch;
-pub use calls as feed_server;
 pub use check::check;
 pub use client::{FeedClient, FeedError, Follower, Piece, Sources};
 pub use cosignature_store::{CosignatureStore, Unaccepted};
 pub use frames::Chunks;
 pub use retention_clock::RetentionClock;
 pub use rootbook_io::Damage;
-pub use rootbook_rpc::newest;
-pub use seen as witness;
 pub use seen::{SEEN, seen_header};
 pub use server::{FeedServer, Pieces};
 pub use settings::{

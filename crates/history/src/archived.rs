@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use futures::future::join_all;
-use rootbook_feed::feed_server::deltas_of;
+use rootbook_feed::calls::deltas_of;
 use rootbook_io::Knowledge;
 use rootbook_protocol::BatchNumber;
 

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rootbook_client::status::status;
-use rootbook_feed::feed_server::cosignatures_of;
-use rootbook_feed::newest::{PATIENCE, newest};
+use rootbook_feed::calls::cosignatures_of;
 use rootbook_feed::{ClientSettings, FeedClient, FeedError, LiveTrust, Sources};
 use rootbook_io::{Host, NoDisk, Workers};
 use rootbook_protocol::Cosignature;
 use rootbook_protocol::{BatchId, BatchNumber, Header, SignedHeader};
 use rootbook_rpc::Transport;
+use rootbook_rpc::newest::{PATIENCE, newest};
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::Catalogs;

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use rootbook_feed::newest::{VOTERS_HEADER, seal_path};
 use rootbook_feed::{FeedServer, seen_header};
 use rootbook_io::reached;
 use rootbook_raft::Term;
+use rootbook_rpc::newest::{VOTERS_HEADER, seal_path};
 use rootbook_rpc::{Caller, Method, Refusal, Request, Response, Role, Route, read_json, reply};
 use rootbook_submit::api::MIN_TERM_HEADER;
 

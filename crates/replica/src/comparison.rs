@@ -11,7 +11,7 @@ use crate::restore::Sources;
 
 /// The headers in a follower's [`ACCEPTED_FILE`](crate::ACCEPTED_FILE), which may be read while
 /// it runs.
-pub struct Held {
+pub struct AcceptedHeaders {
     recent: Vec<SignedHeader>,
     by_batch: BTreeMap<BatchNumber, SignedHeader>,
 }
@@ -23,11 +23,11 @@ pub enum Comparison {
     Contradicted(Box<Evidence>),
     /// It is later than any header held.
     Ahead,
-    /// The follower no longer holds that batch, or never did. See [`Held::bridge`].
+    /// The follower no longer holds that batch, or never did. See [`AcceptedHeaders::bridge`].
     NotHeld,
 }
 
-impl Held {
+impl AcceptedHeaders {
     pub fn read(file: &[u8]) -> Self {
         let [recent, milestones] = read_accepted_log(file)
             .map(|ring| Vec::from_iter(ring.iter().map(|entry| entry.signed)));
@@ -41,7 +41,7 @@ impl Held {
     }
 
     /// Adds the keys that the accepted headers name.
-    pub fn teach(&self, keyring: &mut Keyring) {
+    pub fn add_keys_to(&self, keyring: &mut Keyring) {
         for SignedHeader { header, .. } in self.by_batch.values() {
             keyring.introduce(header.key_id, header.next_key);
         }

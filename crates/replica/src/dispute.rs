@@ -14,14 +14,14 @@ use rootbook_store::Error;
 use crate::Replica;
 use crate::replay::Mismatch;
 use crate::restore::PieceReader;
-use crate::totals::{Kept, SliceTotals};
+use crate::totals::{SliceTotals, StoredRecord};
 
 /// What anybody who reads the evidence's bytes will find, if it shows a fault.
 pub fn confirm(evidence: &Evidence, keyring: &Keyring) -> Option<Finding> {
     Evidence::decode(&evidence.encode()).ok()?.check(keyring).ok()
 }
 
-impl<R: Kept> Replica<R> {
+impl<R: StoredRecord> Replica<R> {
     /// Gives the evidence if `batch` is at fault. Otherwise the slices are reported as damaged.
     pub(crate) async fn assign_fault(
         &self,
@@ -71,7 +71,7 @@ async fn fetch_blinder(feed: &FeedClient, published: &Published, slice: usize) -
     SliceHead::read(&mut Reader::new(&bytes)).ok()?.blinder
 }
 
-fn dispute<R: Kept>(
+fn dispute<R: StoredRecord>(
     tree: &rootbook_store::Reader<R>,
     slice_totals: &SliceTotals,
     before: &Published,

@@ -40,7 +40,7 @@ mod totals;
 mod upkeep;
 
 pub use check::check;
-pub use comparison::{Comparison, Held};
+pub use comparison::{AcceptedHeaders, Comparison};
 pub use follower::accepted_log::ended_stretches;
 pub use follower::{
     ACCEPTED_FILE, Accepted, EVIDENCE_FILE, Follower, NewestTotals, Phase, Progress,
@@ -49,11 +49,13 @@ pub use genesis::{FollowerSlice, GenesisSlice};
 pub use pieces::{Blinders, Pieces};
 pub use reader::{PinError, Pinned, ProveError, Reader};
 pub use replica::Replica;
-pub use restore::{PieceReader, RestoreError, Stuck};
+pub use restore::{BoundedRestoreError, PieceReader, RestoreError};
 pub use segments::{genesis_segments, keep_genesis, oldest_segment, release_genesis, segment_name};
 pub use settings::{Hashing, Settings};
-pub use stage::{Dealer, Dealt, Hurry, Part, RowKeys, RowsDigest, StageError, Staged, Tagger};
-pub use totals::Kept;
+pub use stage::{
+    Hurry, Part, PartitionedRows, Partitioner, RowKeys, RowsDigest, StageError, Staged, Tagger,
+};
+pub use totals::StoredRecord;
 
 /// The folder under a node's `data/` that holds its segments.
 pub const SEGMENTS_FOLDER: &str = "segments";
@@ -61,5 +63,5 @@ pub const SEGMENTS_FOLDER: &str = "segments";
 #[cfg(feature = "fuzzing")]
 #[doc(hidden)]
 pub mod fuzzing {
-    pub use crate::follower::accepted_log::{AcceptedLog, AcceptedLog as Logbook, check};
+    pub use crate::follower::accepted_log::{AcceptedLog, check};
 }

@@ -11,7 +11,7 @@ use rootbook_store::Error;
 use tokio::sync::watch;
 
 use crate::batch_info::BatchInfo;
-use crate::totals::Kept;
+use crate::totals::StoredRecord;
 
 /// What readers see. The writer swaps in a new one for each batch.
 pub(crate) struct View<R> {
@@ -21,7 +21,7 @@ pub(crate) struct View<R> {
     pub infos: Vec<Arc<BatchInfo>>,
 }
 
-impl<R: Kept> View<R> {
+impl<R: StoredRecord> View<R> {
     fn window(&self) -> RangeInclusive<BatchNumber> {
         self.infos[0].batch()..=self.infos[self.infos.len() - 1].batch()
     }
@@ -54,7 +54,7 @@ pub enum PinError {
     NotYet { newest: BatchNumber },
 }
 
-impl<R: Kept> Reader<R> {
+impl<R: StoredRecord> Reader<R> {
     pub(crate) fn new(retained_versions: usize, metrics: &Metrics) -> Self {
         let (view, newest, damaged) = Default::default();
         Self(Arc::new(Shared {
@@ -192,7 +192,7 @@ struct Begun<R> {
     walked: Path,
 }
 
-impl<R: Kept> Pinned<R> {
+impl<R: StoredRecord> Pinned<R> {
     pub fn published(&self) -> &Arc<Published> {
         &self.info().published
     }

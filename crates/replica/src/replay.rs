@@ -12,7 +12,7 @@ use rootbook_store::{Change, Damage, Error};
 
 use crate::Replica;
 use crate::slice::Slice;
-use crate::totals::Kept;
+use crate::totals::StoredRecord;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Mismatch {
@@ -36,7 +36,7 @@ pub fn require(holds: bool) -> Result<(), Mismatch> {
     if holds { Ok(()) } else { Err(Mismatch::Differs) }
 }
 
-impl<R: Kept> Replica<R> {
+impl<R: StoredRecord> Replica<R> {
     /// Stages `batch` in every slice that is just before it, and whose changes have arrived.
     /// If any differs, none keeps it.
     pub(crate) async fn replay(&mut self, batch: &Batch) -> Result<(), Vec<(usize, Mismatch)>> {
@@ -69,7 +69,7 @@ impl<R: Kept> Replica<R> {
     }
 }
 
-fn replay_slice<R: Kept>(
+fn replay_slice<R: StoredRecord>(
     slice: &mut Slice<R>,
     batch: &Batch,
     lanes: Lanes,
@@ -97,7 +97,7 @@ fn replay_slice<R: Kept>(
 }
 
 /// Stages a slice's records, each of which must change its entry.
-fn stage<R: Kept>(
+fn stage<R: StoredRecord>(
     slice: &mut Slice<R>,
     batch: &Batch,
     head: SliceHead,
@@ -116,6 +116,6 @@ fn stage<R: Kept>(
     require(changes.len() == paths.len() && keeps_assets).map(|()| changes)
 }
 
-fn asset_of<R: Kept>(record: &R) -> Option<u16> {
+fn asset_of<R: StoredRecord>(record: &R) -> Option<u16> {
     record.as_open().map(|open| open.asset)
 }

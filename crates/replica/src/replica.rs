@@ -15,7 +15,7 @@ use crate::batch_info::BatchInfo;
 use crate::reader::View;
 use crate::slice::Slice;
 use crate::stage::{Hurry, Open};
-use crate::totals::Kept;
+use crate::totals::StoredRecord;
 use crate::upkeep::Upkeep;
 use crate::{Pinned, Reader, Settings};
 
@@ -53,7 +53,7 @@ pub(crate) struct Unpublished {
     pub assets: Arc<AssetList>,
 }
 
-impl<R: Kept> Replica<R> {
+impl<R: StoredRecord> Replica<R> {
     pub fn new(host: Host, settings: Settings) -> Self {
         let reader = Reader::new(settings.retained_versions(), &host.metrics);
         let upkeep = Upkeep::new(&host, reader.clone(), &settings);

@@ -9,7 +9,7 @@ use rootbook_protocol::{BatchNumber, encode_slice};
 use rootbook_store::{ApplyError, Change, Error};
 
 use crate::batch_info::BatchInfo;
-use crate::totals::{Kept, SliceTotals, count_changes};
+use crate::totals::{SliceTotals, StoredRecord, count_changes};
 
 pub struct Slice<R> {
     number: usize,
@@ -20,7 +20,7 @@ pub struct Slice<R> {
     slice_totals: VecDeque<SliceTotals>,
 }
 
-impl<R: Kept> Slice<R> {
+impl<R: StoredRecord> Slice<R> {
     pub fn new(
         tree: rootbook_store::Slice<R>,
         slice_totals: SliceTotals,

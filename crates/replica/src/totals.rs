@@ -6,18 +6,18 @@ use rootbook_hash::Hashable;
 use rootbook_protocol::{BlindRecord, Blinder, Digest, Form, OpenRecord, Totals};
 
 /// The kind of record that a replica keeps.
-pub trait Kept: Hashable {
+pub trait StoredRecord: Hashable {
     fn as_open(&self) -> Option<&OpenRecord>;
 }
 
-impl Kept for OpenRecord {
+impl StoredRecord for OpenRecord {
     #[inline]
     fn as_open(&self) -> Option<&OpenRecord> {
         Some(self)
     }
 }
 
-impl Kept for BlindRecord {
+impl StoredRecord for BlindRecord {
     #[inline]
     fn as_open(&self) -> Option<&OpenRecord> {
         None
@@ -25,12 +25,15 @@ impl Kept for BlindRecord {
 }
 
 /// Counts records into `totals`. Blind ones add nothing.
-pub fn count_in<R: Kept>(totals: &mut Totals, records: &[R]) {
+pub fn count_in<R: StoredRecord>(totals: &mut Totals, records: &[R]) {
     records.iter().filter_map(R::as_open).for_each(|record| totals.add(record));
 }
 
 /// `changes` has the old and new record of each entry that changed.
-pub fn count_changes<R: Kept>(totals: &mut Totals, changes: impl Iterator<Item = (Option<R>, R)>) {
+pub fn count_changes<R: StoredRecord>(
+    totals: &mut Totals,
+    changes: impl Iterator<Item = (Option<R>, R)>,
+) {
     for (old, new) in changes {
         old.iter().filter_map(R::as_open).for_each(|old| totals.remove(old));
         new.as_open().into_iter().for_each(|new| totals.add(new));
@@ -52,7 +55,7 @@ impl SliceTotals {
         Self { digest: totals.digest(), totals: Arc::new(totals), blinder }
     }
 
-    pub fn after<R: Kept>(
+    pub fn after<R: StoredRecord>(
         &self,
         changes: impl ExactSizeIterator<Item = (Option<R>, R)>,
         blinder: Option<Blinder>,

@@ -116,7 +116,7 @@ where
         let vitals = self.transport.vitals();
         match route {
             Route::Roster | Route::OfferRoster => {
-                self.transport.roster_desk().answer(request).await
+                self.transport.roster_sync().answer(request).await
             }
             Route::Health => vitals.answer(Probe::Health).await,
             Route::Readiness => vitals.answer(Probe::Readiness).await,

@@ -118,7 +118,7 @@ impl Transport {
         &self.shared.vitals
     }
 
-    pub fn roster_desk(&self) -> &RosterSync {
+    pub fn roster_sync(&self) -> &RosterSync {
         &self.shared.roster_sync
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, pending, ready};
-use rootbook_feed::feed_server::Report;
+use rootbook_feed::calls::Report;
 use rootbook_feed::{
     Archive, Chunks, CosignatureStore, FeedClient, FeedError, FeedServer, Pieces, Sources,
 };

@@ -10,7 +10,7 @@ use rootbook_raft::fuzzing::record::{HEADER_BYTES, Header as RecordHeader, Kind}
 use rootbook_raft::fuzzing::record::{Meaning, Stamp, checksum};
 use rootbook_raft::{LogId, Term};
 use rootbook_replica::Accepted;
-use rootbook_replica::fuzzing::{self as logbook, Logbook};
+use rootbook_replica::fuzzing::{self as accepted_log, AcceptedLog};
 use rootbook_store::{Hashable, Store};
 use tokio_util::sync::CancellationToken;
 
@@ -239,16 +239,16 @@ pub const COSIGNATURE_STORE: Target = Target {
 const SLOT_BYTES: usize = 512;
 const ENTRY_BYTES: usize = 4 + SignedHeader::BYTES + 11;
 
-/// The newest entry is the same after the logbook has rewritten itself.
-pub const LOGBOOK: Target = Target {
-    name: "logbook",
+/// The newest entry is the same after the accepted log has rewritten itself.
+pub const ACCEPTED_LOG: Target = Target {
+    name: "accepted-log",
     seeds: || {
         let disk = Arc::new(MemoryDisk::new());
         let accepted = CHAIN.each_ref().map(|stage| {
             let (signed, slices) = (stage.published.signed, stage.model.slicing.all());
             Accepted { signed, form: Form::Open, slices, since: BatchNumber(0) }
         });
-        Logbook::open(disk.clone()).unwrap().add(&accepted).unwrap();
+        AcceptedLog::open(disk.clone()).unwrap().add(&accepted).unwrap();
         vec![contents(&*disk, "accepted")[..3 * SLOT_BYTES].to_vec()]
     },
     check: |input| {
@@ -258,9 +258,9 @@ pub const LOGBOOK: Target = Target {
             rest[..32].copy_from_slice(&sha256(&[entry]));
         }
         disk.replace("accepted", &file).unwrap();
-        logbook::check(&*disk).unwrap();
-        let last = Logbook::open(disk.clone()).unwrap().last();
-        assert_eq!(Logbook::open(disk).unwrap().last(), last);
+        accepted_log::check(&*disk).unwrap();
+        let last = AcceptedLog::open(disk.clone()).unwrap().last();
+        assert_eq!(AcceptedLog::open(disk).unwrap().last(), last);
         last.is_some()
     },
 };

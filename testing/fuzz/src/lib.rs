@@ -26,7 +26,7 @@ pub const TARGETS: &[Target] = &[
     files::SEGMENTS,
     files::ARCHIVE,
     files::COSIGNATURE_STORE,
-    files::LOGBOOK,
+    files::ACCEPTED_LOG,
     feed::FRAMES,
     feed::REQUESTS,
     text::VALUES,

@@ -11,7 +11,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rootbook_client::submit::{self, Outcome, SubmitterSettings};
 use rootbook_exchange::{Exchange, OpenBatch};
-use rootbook_protocol::{BatchNumber, SignedHeader};
+use rootbook_protocol::SignedHeader;
 use rootbook_workload::{Batch, Slot};
 use tokio::time::sleep;
 
@@ -66,7 +66,7 @@ impl<'a> Session<'a> {
         let exchange = Exchange::of(process.cluster()?, settings)?;
         let seen = world.tampered.proper(&seen_path()).unwrap_or_default();
         let seen = String::from_utf8_lossy(&seen).trim().parse::<SignedHeader>();
-        Ok(Self { world, exchange, knows: Cell::new(seen.map_or(0, |seen| seen.header.batch)) })
+        Ok(Self { world, exchange, knows: Cell::new(seen.map_or(0, |seen| seen.header.batch.0)) })
     }
 
     /// Starts a submit now. Gives its place in the record, and then its outcome.

@@ -10,9 +10,9 @@ use rootbook_feed::{
     Archive, ArchiveSettings, Batch, FeedClient, MAX_HEADERS, Sources, WriteError,
 };
 use rootbook_io::{Disk, Host, Retry};
-use rootbook_ledger::{Reenactor, Sealed};
+use rootbook_ledger::{DeltaRebuilder, Sealed};
 use rootbook_protocol::{BatchNumber, Published, Secret, SignedHeader, SigningKey, Trust};
-use rootbook_replica::{Replica, Stuck};
+use rootbook_replica::{BoundedRestoreError, Replica};
 use rootbook_rpc::{Role, Roster, Transport};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -106,7 +106,7 @@ impl Mirror {
             _ = async { tokio::join!(folding, limiting) } => bail!("the copy was closed"),
         };
         self.archive.flush().await?;
-        if let Err(Stuck::Outdated) = reached {
+        if let Err(BoundedRestoreError::Outdated) = reached {
             bail!(
                 "it is older than any delta that the cluster keeps, so take a new one in an empty folder"
             );
@@ -135,7 +135,7 @@ impl Mirror {
             .restore_within(&feed, &self.archive, newest.batch(), Duration::ZERO)
             .await
         {
-            Err(Stuck::Final(fault)) => Err(fault.into()),
+            Err(BoundedRestoreError::Final(fault)) => Err(fault.into()),
             Err(_) => bail!("a segment or a delta is missing, or is not what the ledger signed"),
             Ok(_) => self.close().await.map(|()| newest),
         }
@@ -187,7 +187,7 @@ impl Mirror {
         signed: SignedHeader,
         rows: Rows,
     ) -> Result<()> {
-        let batch = self.reenactor(secret)?.submitted(signed, rows);
+        let batch = self.delta_rebuilder(secret)?.submitted(signed, rows);
         let (number, id) = (signed.header.batch, signed.header.id);
         let batch =
             batch.with_context(|| format!("these are not the rows of batch {number}, id {id}"))?;
@@ -201,17 +201,22 @@ impl Mirror {
         sealed: &Sealed,
         keys: &BTreeMap<usize, SigningKey>,
     ) -> Result<()> {
-        let reenactor = self.reenactor(secret)?;
-        let wanted = reenactor.previous.next_key;
+        let delta_rebuilder = self.delta_rebuilder(secret)?;
+        let wanted = delta_rebuilder.previous.next_key;
         let key = keys.values().find(|key| key.public() == wanted);
         let key = key.with_context(|| format!("offline/ lacks the signing key {wanted}"))?;
-        let batch = reenactor.sealed(sealed, key);
+        let batch = delta_rebuilder.sealed(sealed, key);
         self.append(batch.context("its rows do not give the header that was sealed")?).await
     }
 
-    fn reenactor<'a>(&'a mut self, secret: &'a Secret) -> Result<Reenactor<'a>> {
+    fn delta_rebuilder<'a>(&'a mut self, secret: &'a Secret) -> Result<DeltaRebuilder<'a>> {
         let previous = *self.newest().context("it holds no batch")?.header();
-        Ok(Reenactor { workers: &*self.host.workers, secret, replica: &mut self.replica, previous })
+        Ok(DeltaRebuilder {
+            workers: &*self.host.workers,
+            secret,
+            replica: &mut self.replica,
+            previous,
+        })
     }
 
     async fn append(&self, batch: Batch) -> Result<()> {

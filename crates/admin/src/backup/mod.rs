@@ -15,9 +15,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rootbook_feed::Sources;
-use rootbook_feed::newest::newest;
 use rootbook_protocol::{BatchId, BatchNumber, Published, Root, Trust};
 use rootbook_rpc::BACKUP;
+use rootbook_rpc::newest::newest;
 use serde::Serialize;
 use tokio_util::task::AbortOnDropHandle;
 

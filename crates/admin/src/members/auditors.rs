@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use rootbook_client::folder::polling;
-use rootbook_feed::newest::{PATIENCE, newest};
 use rootbook_protocol::{Auditor, BatchNumber, Form, PublicKey, Slicing, Trust};
+use rootbook_rpc::newest::{PATIENCE, newest};
 use rootbook_rpc::{Member, NodeKey, Part, Roster};
 
 use crate::Cluster;

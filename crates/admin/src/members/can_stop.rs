@@ -5,9 +5,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use rootbook_client::status::status;
-use rootbook_feed::feed_server::{Backfilled, backfilled};
-use rootbook_feed::newest::newest;
+use rootbook_feed::calls::{Backfilled, backfilled};
 use rootbook_history::Catalog;
+use rootbook_rpc::newest::newest;
 use rootbook_rpc::{CallError, Member, Role, Roster, State, StatusCode, Transport};
 
 use crate::Cluster;

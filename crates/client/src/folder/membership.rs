@@ -63,7 +63,7 @@ pub fn keep(
     transport: Transport,
 ) -> impl Future<Output = ()> + Send {
     let (files, mut offers) =
-        (FILES.map(|name| folder.file(name)), transport.roster_desk().offers());
+        (FILES.map(|name| folder.file(name)), transport.roster_sync().offers());
     // Read now, since the key may be replaced before the task first runs.
     let credentials = folder.credentials().ok();
     let edition = folder.signed_roster().ok();
@@ -82,7 +82,7 @@ pub fn keep(
         };
         let (reading, observed) = (own.clone(), transport.clone());
         // With the edition, or a file that was advanced and put back between two looks would pass.
-        let observe = move || (contents(&files), observed.roster_desk().edition());
+        let observe = move || (contents(&files), observed.roster_sync().edition());
         let first_turn = platform.entropy().next_u64() as u16;
         tokio::select! {
             biased;
@@ -171,7 +171,7 @@ impl Membership {
     fn show(&self) {
         let authorities = self.folder.authorities().unwrap_or_default();
         let signed = self.edition.as_ref().filter(|edition| edition.is_signed_by(&authorities));
-        self.transport.roster_desk().show(self.number(), signed.map(|it| it.text.clone().into()));
+        self.transport.roster_sync().show(self.number(), signed.map(|it| it.text.clone().into()));
     }
 }
 
@@ -193,7 +193,7 @@ async fn keep_asking(
         }
         turn += 1;
         let answer = match turn.checked_rem(servers.len()) {
-            Some(place) => ask_for_later(&servers[place], transport.roster_desk().edition()).await,
+            Some(place) => ask_for_later(&servers[place], transport.roster_sync().edition()).await,
             None => Ok(None),
         };
         failures = if answer.is_err() { failures + 1 } else { 0 };

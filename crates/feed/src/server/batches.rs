@@ -11,8 +11,8 @@ use rootbook_rpc::Refusal;
 use tokio::sync::Semaphore;
 
 use crate::archive::{Held, Wanted};
-use crate::newest;
 use crate::{Archive, FeedClient, FeedError, ReadError};
+use rootbook_rpc::newest;
 
 /// Old batches being fetched at once. This bounds the memory that joining followers can claim, and
 /// the load that they can put on the ledger.

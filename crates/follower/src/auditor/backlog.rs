@@ -6,7 +6,7 @@
 
 use std::ops::RangeInclusive;
 
-use rootbook_feed::feed_server::{Cosigner, MAX_COSIGNATURES, post_cosignatures, uncosigned};
+use rootbook_feed::calls::{Cosigner, MAX_COSIGNATURES, post_cosignatures, uncosigned};
 use rootbook_io::{Lane, reached};
 use rootbook_protocol::{BatchNumber, Cosignature, Encoded, HeaderHash, SignedHeader};
 use rootbook_replica::{Accepted, ended_stretches};

@@ -19,7 +19,7 @@ use rootbook_history::Recorder;
 use rootbook_io::Host;
 use rootbook_protocol::SigningKey;
 use rootbook_protocol::{BlindRecord, Cosignature, Form, OpenRecord};
-use rootbook_replica::{Accepted, Follower, Kept, Reader};
+use rootbook_replica::{Accepted, Follower, Reader, StoredRecord};
 use rootbook_rpc::Transport;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -86,7 +86,7 @@ pub struct Auditor<R> {
     outbox: Outbox,
 }
 
-impl<R: Kept> Auditor<R> {
+impl<R: StoredRecord> Auditor<R> {
     pub fn new(
         host: Host,
         transport: Transport,

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rootbook_feed::FeedClient;
-use rootbook_feed::feed_server::Report;
+use rootbook_feed::calls::Report;
 use rootbook_io::Host;
 use rootbook_protocol::{BatchNumber, Cosignature, SigningKey};
 use rootbook_replica::{Accepted, Phase, Progress};

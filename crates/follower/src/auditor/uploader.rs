@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 
-use rootbook_feed::feed_server::{post_cosignatures, post_evidence, post_report};
+use rootbook_feed::calls::{post_cosignatures, post_evidence, post_report};
 use rootbook_protocol::{BatchNumber, Cosignature, PROVABLE_ROOTS};
 use rootbook_replica::{Accepted, Phase, Progress};
 use rootbook_rpc::{CallError, Peer, StatusCode};
@@ -120,7 +120,7 @@ impl Uploader {
         let mut progress = self.outbox.progress.clone();
         let position = |progress: &Progress| (progress.phase, progress.accepted);
         // A report before its accepted headers are read would tell a rollback check that it has none.
-        let may_speak = |now: &Progress| now.has_read_logbook || now.phase == Phase::Halted;
+        let may_speak = |now: &Progress| now.has_read_accepted_log || now.phase == Phase::Halted;
         if progress.wait_for(may_speak).await.is_err() {
             return std::future::pending().await;
         }

@@ -34,7 +34,7 @@ use std::io;
 use std::sync::Arc;
 
 use futures::future::{Either, ready};
-use rootbook_feed::witness::answer_rollback_check;
+use rootbook_feed::seen::answer_rollback_check;
 use rootbook_feed::{CosignatureStore, FeedClient, LiveTrust, Sources};
 use rootbook_history::{Duty, Keeper, Pins};
 use rootbook_io::{Host, reached};
@@ -140,7 +140,7 @@ pub async fn run(
         let (feed, progress) = (feed.clone(), follower.progress());
         move |caller, request| {
             // Until its accepted headers are read, it would answer wrongly that it has none.
-            let may_answer_rollback_check = progress.borrow().has_read_logbook;
+            let may_answer_rollback_check = progress.borrow().has_read_accepted_log;
             match answer_rollback_check(&request, || feed.newest_seen()) {
                 Some(answer) => Either::Left(ready(
                     may_answer_rollback_check.then_some(answer).ok_or_else(catching_up),

@@ -2,13 +2,13 @@
 
 use rootbook_io::Disk;
 use rootbook_protocol::{BatchNumber, Encoded, Fault, Form, Header, SignedHeader};
-use rootbook_replica::{ACCEPTED_FILE, Comparison, EVIDENCE_FILE, Held};
+use rootbook_replica::{ACCEPTED_FILE, AcceptedHeaders, Comparison, EVIDENCE_FILE};
 
 use crate::Rig;
 use crate::support::{host, keyring, ledger_key, settle};
 
-fn held(rig: &Rig) -> Held {
-    Held::read(&rig.disk.read(ACCEPTED_FILE).unwrap().unwrap())
+fn held(rig: &Rig) -> AcceptedHeaders {
+    AcceptedHeaders::read(&rig.disk.read(ACCEPTED_FILE).unwrap().unwrap())
 }
 
 fn twin(signed: SignedHeader) -> SignedHeader {

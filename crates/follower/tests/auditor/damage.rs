@@ -19,7 +19,7 @@ fn touch_one(chain: &mut Chain, is_forged: bool) -> Path {
     changed.amount.0 ^= 2;
     let assets = chain.at(chain.head()).assets.clone();
     let slices = vec![vec![changed], vec![], vec![], vec![]];
-    let mut unsigned = chain.compute(Draft { assets, slices });
+    let mut unsigned = chain.compute(DraftChanges { assets, slices });
     unsigned.table[0].subtree.hash.0[0] ^= u8::from(is_forged);
     chain.sign(unsigned, |_| {});
     beside.tag.path()

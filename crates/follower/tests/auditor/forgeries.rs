@@ -13,7 +13,7 @@ const SLICE: usize = 2;
 
 enum Forgery {
     /// The changes break a rule, and everything else is worked out faithfully from them.
-    Changes(fn(&mut Draft, &Chain)),
+    Changes(fn(&mut DraftChanges, &Chain)),
     Table(fn(&mut Unsigned, &Chain)),
     Header(fn(&mut Header)),
 }
@@ -106,7 +106,7 @@ async fn a_root_or_count_that_the_delta_does_not_give() {
 #[tokio::test(start_paused = true)]
 async fn a_change_that_the_delta_leaves_out() {
     let hide = |unsigned: &mut Unsigned, chain: &Chain| {
-        let draft = Draft { assets: unsigned.assets.clone(), slices: vec![Vec::new(); 4] };
+        let draft = DraftChanges { assets: unsigned.assets.clone(), slices: vec![Vec::new(); 4] };
         let Unsigned { mut open, mut blind, .. } = chain.compute(draft);
         (unsigned.open[SLICE], unsigned.blind[SLICE]) = (open.remove(SLICE), blind.remove(SLICE));
         rewrite(unsigned, |_| {});
@@ -137,7 +137,7 @@ async fn records_that_change_nothing() {
 
 #[tokio::test(start_paused = true)]
 async fn records_that_are_repeated_unsorted_or_in_another_slice() {
-    let forgeries: [fn(&mut Draft, &Chain); 3] = [
+    let forgeries: [fn(&mut DraftChanges, &Chain); 3] = [
         |draft, _| draft.slices[SLICE][1] = draft.slices[SLICE][0],
         |draft, _| draft.slices[SLICE].swap(0, 1),
         |draft, _| {
@@ -349,7 +349,7 @@ async fn evidence_after_a_restart_needs_no_blinder_from_the_ledger() {
         rig.cut_power(1).await;
         rig.world.feed_server().reports.clear();
         rig.start();
-        let is_ready = |report: &rootbook_feed::feed_server::Report| report.state == State::Ready;
+        let is_ready = |report: &rootbook_feed::calls::Report| report.state == State::Ready;
         until("it was ready", || rig.world.feed_server().reports.iter().any(is_ready)).await;
 
         let withheld = if batches == 0 { "/v1/pieces" } else { "/v1/batches/9/open" };

@@ -15,7 +15,7 @@ use rootbook_io::{Disk, MemoryDisk};
 use rootbook_protocol::{
     BatchNumber, BlindRecord, Encoded, Evidence, Finding, Form, OpenRecord, Path, SigningKey,
 };
-use rootbook_replica::{EVIDENCE_FILE, Kept};
+use rootbook_replica::{EVIDENCE_FILE, StoredRecord};
 use rootbook_rpc::State;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -57,7 +57,7 @@ impl Rig {
         }
     }
 
-    fn start_as<R: Kept>(&mut self) {
+    fn start_as<R: StoredRecord>(&mut self) {
         let (key, shutdown) = (SigningKey::from_seed([2; 32]), CancellationToken::new());
         let (host, transport) = (host(&self.disk), self.world.transport());
         let auditor = Auditor::<R>::new(host, transport, trust(), key, self.settings.clone());

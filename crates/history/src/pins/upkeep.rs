@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use rootbook_feed::feed_server::cosignatures_of;
+use rootbook_feed::calls::cosignatures_of;
 use rootbook_io::{Disk, reached};
 use rootbook_protocol::{BatchNumber, Cosignature};
 use rootbook_rpc::Peer;

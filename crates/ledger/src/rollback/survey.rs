@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use rootbook_feed::feed_server::{Reported, newest_seen};
+use rootbook_feed::calls::{Reported, newest_seen};
 use rootbook_io::Knowledge::{self, Has, HasNone, Unknown};
 use rootbook_protocol::{BatchNumber, SignedHeader};
 use rootbook_rpc::{Member, Role, Route, State, StatusCode, Transport};

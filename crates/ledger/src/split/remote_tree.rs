@@ -12,7 +12,7 @@ use rootbook_feed::Inserts;
 use rootbook_io::{Lane, reached};
 use rootbook_protocol::{AssetList, BatchNumber, Header, LedgerId, Published, SliceRange, Slicing};
 use rootbook_raft::LogId;
-use rootbook_replica::{Dealer, Dealt, Part, RowKeys, StageError, Staged};
+use rootbook_replica::{Part, PartitionedRows, Partitioner, RowKeys, StageError, Staged};
 use rootbook_submit::{Kind, Reason, RowsChunk};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio_util::task::AbortOnDropHandle;
@@ -42,7 +42,7 @@ pub struct RemoteTree {
     /// The newest published batch and the staged ones, each with its list.
     batches: BTreeMap<BatchNumber, Arc<AssetList>>,
     /// Of the open batch.
-    dealer: Option<Dealer>,
+    partitioner: Option<Partitioner>,
     keys: RowKeys,
     published: UnboundedSender<Arc<Published>>,
     _publishing: AbortOnDropHandle<()>,
@@ -79,7 +79,7 @@ impl RemoteTree {
             ledger: at.ledger,
             slicing: at.slicing,
             batches: [(at.batch, Arc::new(assets))].into(),
-            dealer: None,
+            partitioner: None,
             keys: RowKeys::default(),
             published,
             _publishing: AbortOnDropHandle::new(tokio::spawn(publishing)),
@@ -89,8 +89,8 @@ impl RemoteTree {
     /// Adds rows to the open batch, or opens one with them. Blocks, but waits for no worker.
     pub fn apply(&mut self, kind: Kind, chunks: &[RowsChunk]) {
         // The close repeats any error.
-        if let Ok(dealt) = self.opened(kind).deal(chunks, reader(kind)) {
-            self.send_rows(&[dealt], Order::Rows);
+        if let Ok(partitioned) = self.opened(kind).partition(chunks, reader(kind)) {
+            self.send_rows(&[partitioned], Order::Rows);
         }
     }
 
@@ -156,7 +156,7 @@ impl RemoteTree {
             Err(kind) => match self.close(kind, execution.unapplied()) {
                 Ok(assets) => return Begun::Closing(kind, assets),
                 Err(error) => {
-                    execution.fail(error).ok().expect("a dealer has no tree to damage").into()
+                    execution.fail(error).ok().expect("a partitioner has no tree to damage").into()
                 }
             },
         };
@@ -165,15 +165,15 @@ impl RemoteTree {
     }
 
     fn close(&mut self, kind: Kind, chunks: &[RowsChunk]) -> Result<Arc<AssetList>, StageError> {
-        let last = self.opened(kind).deal(chunks, reader(kind))?;
-        let (listed, assets) = self.dealer.take().expect("it is open").finish()?;
+        let last = self.opened(kind).partition(chunks, reader(kind))?;
+        let (listed, assets) = self.partitioner.take().expect("it is open").finish()?;
         let longer = (assets.count() > self.newest_staged().1.count()).then_some(&*assets);
         self.send_rows(&[last, listed], |rows| Order::Close { rows, assets: longer.cloned() });
         Ok(assets)
     }
 
-    fn opened(&mut self, kind: Kind) -> &mut Dealer {
-        let dealer = self.dealer.take().unwrap_or_else(|| {
+    fn opened(&mut self, kind: Kind) -> &mut Partitioner {
+        let partitioner = self.partitioner.take().unwrap_or_else(|| {
             let (Node { host, keys, settings, .. }, (newest, assets)) =
                 (&*self.node, self.newest_staged());
             for Worker { range, link, .. } in &self.workers {
@@ -182,18 +182,18 @@ impl RemoteTree {
                     .send(&Order::Open { kind, blinders: range.slices().map(blinder).collect() });
             }
             let tagging = (&keys.secret, self.slicing);
-            Dealer::new(host.workers.clone(), &settings.replica, tagging, kind, assets.clone())
+            Partitioner::new(host.workers.clone(), &settings.replica, tagging, kind, assets.clone())
         });
-        self.dealer.insert(dealer)
+        self.partitioner.insert(partitioner)
     }
 
-    fn send_rows(&mut self, dealt: &[Dealt], order: impl Fn(Bytes) -> Order) {
+    fn send_rows(&mut self, partitioned: &[PartitionedRows], order: impl Fn(Bytes) -> Order) {
         for Worker { range, link, .. } in &self.workers {
             let mut rows = Vec::new();
-            dealt.iter().for_each(|dealt| dealt.encode(*range, &mut rows));
+            partitioned.iter().for_each(|partitioned| partitioned.encode(*range, &mut rows));
             link.outbox.send(&order(rows.into()));
         }
-        dealt.iter().for_each(|dealt| self.keys.note(dealt));
+        partitioned.iter().for_each(|partitioned| self.keys.note(partitioned));
     }
 
     fn newest_staged(&self) -> (BatchNumber, &Arc<AssetList>) {
@@ -203,7 +203,7 @@ impl RemoteTree {
 
     /// Drops the staged batches after `batch`, and the open one.
     pub fn discard_after(&mut self, batch: BatchNumber) {
-        (self.dealer, self.keys) = (None, RowKeys::default());
+        (self.partitioner, self.keys) = (None, RowKeys::default());
         self.batches.split_off(&(batch + 1));
         self.workers.iter().for_each(|it| it.link.outbox.send(&Order::Discard { after: batch }));
     }

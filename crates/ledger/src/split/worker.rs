@@ -328,7 +328,7 @@ fn obey(
                             (take(&mut part.table), take(&mut part.rows_digests));
                         outbox.send(&Reply::Closed { table, rows_digests });
                         reached!("worker: it has sent its summaries");
-                        outbox.send(&Reply::Deltas(part.untold, part.inserts));
+                        outbox.send(&Reply::Deltas(part.unreported, part.inserts));
                     }
                     Err(StageError::Refused(reason)) => outbox.send(&Reply::Refused(reason)),
                     Err(damage) => return Err(io::Error::other(damage)),
@@ -351,7 +351,7 @@ fn obey(
         reached!("worker: a step begins");
         replica.take_rows(&rows).map_err(io::Error::other)?;
         replica.step().map_err(io::Error::other)?;
-        if let Some(writes) = replica.tell_writes(ROWS_PER_WRITES_REPLY) {
+        if let Some(writes) = replica.report_writes(ROWS_PER_WRITES_REPLY) {
             outbox.send(&Reply::Writes(writes));
         }
     }

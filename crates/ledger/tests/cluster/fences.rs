@@ -202,7 +202,7 @@ async fn a_rejection_passes_through_batches_that_another_writer_has_saved() {
     for their_first in [1, 2] {
         let mut cluster = Cluster::start(3).await;
         for id in their_first..=3 {
-            let batch = Batch { id: id, after: None, rows: changes(DEPOSIT) };
+            let batch = Batch { id, after: None, rows: changes(DEPOSIT) };
             assert_eq!(
                 cluster.other_submitter().submit(batch).await,
                 cluster.book(BatchId(id), DEPOSIT)
@@ -228,7 +228,7 @@ async fn a_submit_that_never_reached_the_log_stops_the_batches_behind_a_repeat()
     for is_dropped in [false, true] {
         let mut cluster = Cluster::start(3).await;
         for id in 1..=2 {
-            let batch = Batch { id: id, after: None, rows: changes(DEPOSIT) };
+            let batch = Batch { id, after: None, rows: changes(DEPOSIT) };
             assert_eq!(
                 cluster.other_submitter().submit(batch).await,
                 cluster.book(BatchId(id), DEPOSIT)

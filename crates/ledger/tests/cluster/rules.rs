@@ -217,10 +217,7 @@ async fn after_must_name_the_last_saved_id() {
     let submit =
         |after| cluster.submitter.submit(Batch { id: 9, after: Some(after), rows: changes(&[]) });
     for after in [0, 6] {
-        assert_eq!(
-            submit(after).await,
-            Outcome::Rejected(Reason::NotAfter { after: after, last_id: 5 })
-        );
+        assert_eq!(submit(after).await, Outcome::Rejected(Reason::NotAfter { after, last_id: 5 }));
     }
     assert_eq!(submit(5).await, cluster.book(BatchId(9), &[]));
 }
@@ -379,7 +376,7 @@ async fn status_shows_a_rejection_until_the_next_batch_but_not_to_auditors() {
 async fn an_id_that_would_leave_too_few_to_follow_is_rejected_for_good() {
     let mut cluster = Cluster::start(3).await;
     let (deposit, highest_id) = (&[(1, "BTC", 5)], (1 << 63) - 1);
-    let too_high = Outcome::Rejected(Reason::IdTooHigh { highest_id: highest_id });
+    let too_high = Outcome::Rejected(Reason::IdTooHigh { highest_id });
     let late_copy = cluster.request(BatchId(highest_id + 1), changes(deposit)).await;
     for id in [u64::MAX, u64::MAX - 1, highest_id + 1] {
         assert_eq!(cluster.submit(BatchId(id), changes(deposit)).await, too_high);

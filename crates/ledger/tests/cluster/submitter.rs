@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rootbook_client::submit::{Batch, Kind, OpenBatch, Outcome, Reason, Row, Sign};
-use rootbook_protocol::{BatchId, BatchNumber};
+use rootbook_protocol::BatchId;
 use tokio::time::{Instant, sleep};
 
 use crate::books::{Line, asset, changes};

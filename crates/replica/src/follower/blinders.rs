@@ -9,11 +9,11 @@ use rootbook_protocol::Blinder;
 
 use super::files::{BLINDER_RECORD_BYTES, Files};
 use crate::Replica;
-use crate::totals::Kept;
+use crate::totals::StoredRecord;
 
 /// Gives restored slices the blinders that they lack, and keeps those that they will lack next
 /// time.
-pub async fn settle<R: Kept>(replica: &mut Replica<R>, files: &Files) {
+pub async fn settle<R: StoredRecord>(replica: &mut Replica<R>, files: &Files) {
     let kept = files.blinders().await;
     for [slice, blinder @ ..] in kept.as_chunks::<BLINDER_RECORD_BYTES>().0 {
         if let Some(slice) = replica.slices.get_mut(&usize::from(*slice)) {

@@ -32,7 +32,7 @@ use crate::batch_info::BatchInfo;
 use crate::dispute::confirm;
 use crate::replay::Mismatch;
 use crate::restore::{Goal, Sources};
-use crate::totals::Kept;
+use crate::totals::StoredRecord;
 use crate::{Reader, Replica, RestoreError, Settings};
 
 const EVIDENCE_WRITE_WAIT: Duration = Duration::from_secs(2);
@@ -66,12 +66,12 @@ impl From<Box<Evidence>> for RestoreError {
     }
 }
 
-impl<R: Kept> Follower<R> {
+impl<R: StoredRecord> Follower<R> {
     pub fn new(host: Host, feed: FeedClient, settings: Settings) -> Self {
         let start = Progress {
             phase: Phase::Joining,
             accepted: None,
-            has_read_logbook: false,
+            has_read_accepted_log: false,
             detail: None,
             evidence: None,
         };
@@ -134,7 +134,7 @@ impl<R: Kept> Follower<R> {
             let _ = self.feed.remember(&accepted.signed);
             self.announce(accepted, &mut on_accepted);
         }
-        self.progress.send_modify(|progress| progress.has_read_logbook = true);
+        self.progress.send_modify(|progress| progress.has_read_accepted_log = true);
         if let Some(bytes) = old_evidence {
             return self.halt_on_file(&bytes).await;
         }

@@ -19,7 +19,7 @@ pub struct Progress {
     /// The newest batch accepted.
     pub accepted: Option<SignedHeader>,
     /// Until then, it may have accepted batches that it does not know of.
-    pub has_read_logbook: bool,
+    pub has_read_accepted_log: bool,
     /// Why it is in this phase, in words for the operator.
     pub detail: Option<String>,
     pub evidence: Option<Arc<Evidence>>,

@@ -10,7 +10,7 @@ use super::{AttemptError, Goal, Restore, RestoreError, Sources};
 use crate::{Pinned, Replica};
 
 #[derive(Debug, thiserror::Error)]
-pub enum Stuck {
+pub enum BoundedRestoreError {
     /// What was fetched is kept, so another try goes on from there.
     #[error("{0}")]
     Unavailable(String),
@@ -35,7 +35,7 @@ impl Replica {
         archive: &Archive,
         at_least: BatchNumber,
         patience: Duration,
-    ) -> Result<Pinned, Stuck> {
+    ) -> Result<Pinned, BoundedRestoreError> {
         let goal = Goal { merge_until: BatchNumber::GENESIS, ..Goal::at_least(at_least) };
         let sources = Sources::new(feed, Some(archive), rootbook_protocol::Form::Open)
             .with_patience(patience);
@@ -54,7 +54,7 @@ impl Replica {
             let cause = match restore.attempt().await {
                 Ok(()) => return Ok(self.show()),
                 Err(AttemptError::Final(error)) => return Err(error.into()),
-                Err(AttemptError::Outdated) => return Err(Stuck::Outdated),
+                Err(AttemptError::Outdated) => return Err(BoundedRestoreError::Outdated),
                 Err(AttemptError::Transient(cause)) => cause,
             };
             let now: u64 = restore.replica.slices.values().map(|slice| slice.batch().0 + 1).sum();
@@ -62,7 +62,7 @@ impl Replica {
                 (reached, retry) = (now, retry.within(patience));
             }
             if !retry.again().await {
-                return Err(Stuck::Unavailable(cause));
+                return Err(BoundedRestoreError::Unavailable(cause));
             }
         }
     }

@@ -12,7 +12,7 @@ use super::merged::MergedDeltas;
 use super::{AttemptError, Goal, PieceReader, Sources};
 use crate::Reader;
 use crate::slice::Slice;
-use crate::totals::{Kept, SliceTotals, count_in};
+use crate::totals::{SliceTotals, StoredRecord, count_in};
 
 pub struct SliceLoader<'a> {
     pub workers: Arc<dyn Workers>,
@@ -23,7 +23,10 @@ pub struct SliceLoader<'a> {
 
 impl SliceLoader<'_> {
     /// The batches of those of `slices` that have a segment whose framing is sound.
-    pub async fn segment_batches<R: Kept>(&self, slices: &[usize]) -> BTreeMap<usize, BatchNumber> {
+    pub async fn segment_batches<R: StoredRecord>(
+        &self,
+        slices: &[usize],
+    ) -> BTreeMap<usize, BatchNumber> {
         let (store, slices) = (self.store.clone(), slices.to_vec());
         let batch = move |slice| Some((slice, store.piece::<R>(slice).ok()?.batch()));
         self.workers.run(Lane::Disk, move || slices.into_iter().filter_map(batch).collect()).await
@@ -31,7 +34,7 @@ impl SliceLoader<'_> {
 
     /// From the node's own disk, and then through the `merged` deltas if that goes well. A segment
     /// that is damaged, or too old to check, counts as missing.
-    pub async fn open<R: Kept>(
+    pub async fn open<R: StoredRecord>(
         &self,
         slice: usize,
         reader: &Reader<R>,
@@ -82,7 +85,7 @@ impl SliceLoader<'_> {
     }
 
     /// From a peer, at batch `earliest` or later. The old segment stays until the new is checked.
-    pub async fn fetch<R: Kept>(
+    pub async fn fetch<R: StoredRecord>(
         &self,
         slice: usize,
         earliest: BatchNumber,

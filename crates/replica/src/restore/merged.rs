@@ -18,7 +18,7 @@ use rootbook_protocol::{BatchNumber, SignedHeader, decode_slice};
 use crate::batch_info::{BatchInfo, require_link};
 use crate::replay::{Mismatch, require};
 use crate::slice::Slice;
-use crate::totals::Kept;
+use crate::totals::StoredRecord;
 
 /// A stride of fewer slices than this gets only their share of the memory limit.
 const FULL_SLICES: u64 = 64;
@@ -79,7 +79,7 @@ impl Stride {
 
 impl MergedDeltas {
     /// Publishes the last batch in `slice`, or else leaves it as it was.
-    pub fn take<R: Kept>(self, slice: &mut Slice<R>) -> Result<(), Mismatch> {
+    pub fn take<R: StoredRecord>(self, slice: &mut Slice<R>) -> Result<(), Mismatch> {
         require(require_link(slice.info().signed(), self.first).is_ok())?;
         let Self { landing, deltas, block, .. } = self;
         drop(block);

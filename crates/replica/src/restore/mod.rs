@@ -28,7 +28,7 @@ use rootbook_protocol::{BatchNumber, Evidence, SignedHeader, SliceRange};
 use rootbook_store::Store;
 use tokio::time::sleep;
 
-pub use bounded::Stuck;
+pub use bounded::BoundedRestoreError;
 use goal::AttemptError;
 pub use goal::{Goal, RestoreError};
 use loader::SliceLoader;
@@ -40,7 +40,7 @@ use sources::contradiction;
 use crate::batch_info::{BatchInfo, require_same};
 use crate::replica::Layout;
 use crate::slice::Slice;
-use crate::totals::Kept;
+use crate::totals::StoredRecord;
 use crate::{Pinned, Replica, SEGMENTS_FOLDER};
 
 /// One restore, over all its attempts.
@@ -58,7 +58,7 @@ struct Restore<'a, R> {
     failed_merge: BatchNumber,
 }
 
-impl<R: Kept> Replica<R> {
+impl<R: StoredRecord> Replica<R> {
     /// Discards what is staged, and brings every slice to one published batch: `at_least`, or the
     /// earliest later one that can be had. It starts a node, catches up, and repairs the slices
     /// that were reported as damaged. What it fetches, it appends to `archive`.
@@ -121,7 +121,7 @@ impl<R: Kept> Replica<R> {
     }
 }
 
-impl<R: Kept> Restore<'_, R> {
+impl<R: StoredRecord> Restore<'_, R> {
     async fn run(mut self) -> Result<(), RestoreError> {
         let mut last_cause = None;
         loop {

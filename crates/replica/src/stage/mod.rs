@@ -42,7 +42,7 @@ pub use self::error::StageError;
 pub(crate) use self::open_batch::Open;
 pub use self::open_batch::{Hurry, Part};
 use self::open_batch::{OpenBatch, damaged};
-pub use self::partitioner::{Dealer, Dealt};
+pub use self::partitioner::{PartitionedRows, Partitioner};
 use self::rows::join_digests;
 pub use self::rows_digest::RowsDigest;
 use self::share::Share;
@@ -106,7 +106,8 @@ impl Replica<OpenRecord> {
         let blinders = slicing.all().slices().map(|slice| secret.blinder(&ledger, batch, slice));
         self.open_slices(kind, &Vec::from_iter(blinders), false);
         let (workers, assets) = (self.host.workers.clone(), self.staged_assets().clone());
-        let partitioner = Dealer::new(workers, &self.settings, (secret, slicing), kind, assets);
+        let partitioner =
+            Partitioner::new(workers, &self.settings, (secret, slicing), kind, assets);
         self.opened().partitioner = Some(partitioner);
     }
 
@@ -140,7 +141,7 @@ impl Replica<OpenRecord> {
         let Open { partitioner, slices } = self.opened();
         let partitioner = partitioner.as_mut().expect("it was opened with the secret");
         advance(slices, |slices| {
-            partitioner.deal(chunks, read).map(|partitioned| slices.take(partitioned.0))
+            partitioner.partition(chunks, read).map(|partitioned| slices.take(partitioned.0))
         })
     }
 
@@ -191,7 +192,7 @@ impl Replica<OpenRecord> {
         self.open = Some(Open { partitioner: None, slices });
     }
 
-    /// Takes what [`Dealt::encode`] gave, for the next step or the close.
+    /// Takes what [`PartitionedRows::encode`] gave, for the next step or the close.
     pub fn take_rows(&mut self, encoded: &[Bytes]) -> Result<(), DecodeError> {
         let (slicing, lanes) = (self.info().header().slicing, self.settings.lanes());
         let range = self.settings.slices.unwrap_or(slicing.all());
@@ -215,10 +216,10 @@ impl Replica<OpenRecord> {
 
     /// What the steps of at least `rows` more rows have written in each slice, for
     /// [`RowKeys::delta`].
-    pub fn tell_writes(&mut self, rows: usize) -> Option<Vec<Bytes>> {
+    pub fn report_writes(&mut self, rows: usize) -> Option<Vec<Bytes>> {
         let shares = &mut self.opened().slices.as_mut().ok()?.shares;
-        let is_due = shares.iter().map(Share::untold).sum::<usize>() >= rows;
-        is_due.then(|| shares.iter_mut().map(|share| share.tell().into()).collect())
+        let is_due = shares.iter().map(Share::unreported).sum::<usize>() >= rows;
+        is_due.then(|| shares.iter_mut().map(|share| share.report().into()).collect())
     }
 
     pub fn hurry(&self) -> Hurry {

@@ -13,7 +13,7 @@ use rootbook_submit::Reason;
 
 use super::share::{Encoded, Share};
 use super::tagging::Run;
-use super::{Dealer, StageError};
+use super::{Partitioner, StageError};
 use crate::Reader;
 use crate::slice::Slice;
 
@@ -38,8 +38,8 @@ pub struct Part {
     pub rows_digests: Vec<Digest>,
     pub open: Vec<Bytes>,
     pub inserts: Vec<Inserts>,
-    /// On a worker: the writes since [`tell_writes`](crate::Replica::tell_writes).
-    pub untold: Vec<Bytes>,
+    /// On a worker: the writes since [`report_writes`](crate::Replica::report_writes).
+    pub unreported: Vec<Bytes>,
 }
 
 /// Lets another task say that the open batch's close has come, while an apply has the replica.
@@ -65,7 +65,7 @@ impl Hurry {
 /// The batch that is taking rows.
 pub(crate) struct Open {
     /// A worker has none, since its head partitions the rows.
-    pub partitioner: Option<Dealer>,
+    pub partitioner: Option<Partitioner>,
     /// Or why they take no more.
     pub slices: Result<OpenBatch, StageError>,
 }
@@ -90,7 +90,7 @@ struct Closed {
     summary: SliceSummary,
     open: Bytes,
     inserts: Inserts,
-    untold: Bytes,
+    unreported: Bytes,
     rows_digest: Digest,
 }
 
@@ -155,7 +155,7 @@ impl OpenBatch {
             table: closed.iter().map(|it| it.summary).collect(),
             rows_digests: closed.iter().map(|it| it.rows_digest).collect(),
             inserts: closed.iter().map(|it| it.inserts.clone()).collect(),
-            untold: closed.iter().map(|it| it.untold.clone()).collect(),
+            unreported: closed.iter().map(|it| it.unreported.clone()).collect(),
             open: closed.into_iter().map(|it| it.open).collect(),
         })
     }
@@ -197,7 +197,7 @@ impl OpenBatch {
                 summary,
                 open: encoded.open.into(),
                 inserts: encoded.inserts,
-                untold: encoded.untold.into(),
+                unreported: encoded.unreported.into(),
                 rows_digest,
             }
         };

@@ -12,7 +12,7 @@ use super::unlisted::Unlisted;
 use crate::Settings;
 
 /// Tags one batch's rows, and partitions them by slice.
-pub struct Dealer {
+pub struct Partitioner {
     kind: Kind,
     tagging: Tagging,
     assets: Arc<AssetList>,
@@ -24,16 +24,16 @@ pub struct Dealer {
 
 /// Tagged rows, for any slices.
 #[derive(Default)]
-pub struct Dealt(pub(super) Vec<Run>);
+pub struct PartitionedRows(pub(super) Vec<Run>);
 
-impl Dealt {
+impl PartitionedRows {
     /// Appends those of `range`, for [`Replica::take_rows`](crate::Replica::take_rows).
     pub fn encode(&self, range: SliceRange, out: &mut Vec<u8>) {
         self.0.iter().for_each(|run| run.encode(range, out));
     }
 }
 
-impl Dealer {
+impl Partitioner {
     /// `assets` is the list of the batch before.
     pub fn new(
         workers: Arc<dyn Workers>,
@@ -55,26 +55,26 @@ impl Dealer {
     }
 
     /// Takes the next `chunks`. `read` decodes one, and runs on several at once.
-    pub fn deal<C: Sync>(
+    pub fn partition<C: Sync>(
         &mut self,
         chunks: &[C],
         read: impl Fn(&C, &mut Tagger<'_>) -> Result<(), Malformed> + Sync,
-    ) -> Result<Dealt, StageError> {
+    ) -> Result<PartitionedRows, StageError> {
         self.require_well_formed()?;
         let runs = self.tagging.tag(&*self.workers, Some(&self.assets), chunks, read);
         self.malformed = runs.as_ref().err().copied();
         let runs = runs.map_err(StageError::Malformed)?;
         runs.iter().for_each(|run| self.unlisted.take_from(run));
-        Ok(Dealt(runs))
+        Ok(PartitionedRows(runs))
     }
 
     /// The rows that waited for their asset's index, and the batch's list of assets.
     ///
     /// Nobody holds an asset that is not listed, so its rows alone say who will. No slice is asked.
-    pub fn finish(mut self) -> Result<(Dealt, Arc<AssetList>), StageError> {
+    pub fn finish(mut self) -> Result<(PartitionedRows, Arc<AssetList>), StageError> {
         self.require_well_formed()?;
         let listed = self.unlisted.list(self.kind, self.tagging.slicing, &mut self.assets);
-        Ok((Dealt(vec![listed.map_err(StageError::Refused)?]), self.assets))
+        Ok((PartitionedRows(vec![listed.map_err(StageError::Refused)?]), self.assets))
     }
 
     fn require_well_formed(&self) -> Result<(), StageError> {

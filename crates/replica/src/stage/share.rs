@@ -29,7 +29,7 @@ pub struct Share {
     /// What is still to be added to the balance in the tree, and why it cannot be.
     held: BTreeMap<Path, (Net, OutOfRange)>,
     /// On a worker: how many of the outcomes its head has been told.
-    told: Option<usize>,
+    reported: Option<usize>,
 }
 
 /// What one step did to one entry.
@@ -45,30 +45,30 @@ pub struct Encoded {
     pub blind: Vec<u8>,
     pub inserts: Inserts,
     /// On a worker: the writes that its head has yet to be told.
-    pub untold: Vec<u8>,
+    pub unreported: Vec<u8>,
     pub rows: Vec<u8>,
 }
 
 impl Share {
     pub fn new(kind: Kind, blinder: Blinder, has_head: bool) -> Self {
         let (rows, outcomes, writes, held) = Default::default();
-        Self { kind, blinder, rows, outcomes, writes, held, told: has_head.then_some(0) }
+        Self { kind, blinder, rows, outcomes, writes, held, reported: has_head.then_some(0) }
     }
 
-    /// The rows that steps have taken since the last [`Self::tell`].
-    pub fn untold(&self) -> usize {
-        self.told.map_or(0, |told| self.outcomes.len() - told)
+    /// The rows that steps have taken since the last [`Self::report`].
+    pub fn unreported(&self) -> usize {
+        self.reported.map_or(0, |reported| self.outcomes.len() - reported)
     }
 
     /// What those steps wrote.
-    pub fn tell(&mut self) -> Vec<u8> {
-        let (first, mut out) = (self.outcomes.len() - self.untold(), Vec::new());
+    pub fn report(&mut self) -> Vec<u8> {
+        let (first, mut out) = (self.outcomes.len() - self.unreported(), Vec::new());
         for (row, outcome) in self.rows.as_slice()[first..].iter().zip(&self.outcomes[first..]) {
             if let Some(write) = *outcome {
                 encode_write(row.number, Some(self.writes[write as usize].new), &mut out);
             }
         }
-        self.told = self.told.map(|_| self.outcomes.len());
+        self.reported = self.reported.map(|_| self.outcomes.len());
         out
     }
 
@@ -156,7 +156,7 @@ impl Share {
     pub fn close(mut self, slice: &mut Slice<OpenRecord>) -> Result<Encoded, Reason> {
         assert_eq!(self.waiting(), 0, "a step has taken every row");
         self.warm();
-        let (mut rows, mut untold) = (self.rows.digest_buffer(), self.tell());
+        let (mut rows, mut unreported) = (self.rows.digest_buffer(), self.report());
         let (mut changes, mut refusals) = (Vec::with_capacity(self.writes.len()), Vec::new());
         for entry in self.rows.entries_from(0) {
             let row = entry.any_row();
@@ -172,8 +172,8 @@ impl Share {
                 let last = writes.next_back().unwrap_or(first);
                 if first.old != last.new {
                     changes.push((row, first.old, last));
-                } else if self.told.is_some() {
-                    encode_write(row.number, None, &mut untold);
+                } else if self.reported.is_some() {
+                    encode_write(row.number, None, &mut unreported);
                 }
             }
         }
@@ -195,7 +195,7 @@ impl Share {
             open: encode_slice(batch, number, self.blinder, open),
             blind: encode_slice(batch, number, Blinder::ZERO, blind),
             inserts: Inserts::of(changes.iter().map(|&(_, old, _)| old == Amount::ZERO)),
-            untold,
+            unreported,
             rows,
         })
     }

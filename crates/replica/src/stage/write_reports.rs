@@ -10,7 +10,7 @@ use rootbook_protocol::{
 };
 use rootbook_protocol::{Reader, SliceSummary, Tag, encode_slice};
 
-use super::Dealt;
+use super::PartitionedRows;
 
 /// In place of a length: the entry has ended where it began, and has no record.
 const UNCHANGED: u8 = u8::MAX;
@@ -41,7 +41,7 @@ fn read_write(reader: &mut Reader<'_>) -> Result<(usize, Option<Amount>), Decode
 pub struct RowKeys(Vec<(Path, Tag, AssetIndex)>);
 
 impl RowKeys {
-    pub fn note(&mut self, partitioned: &Dealt) {
+    pub fn note(&mut self, partitioned: &PartitionedRows) {
         for row in partitioned.0.iter().flat_map(|run| run.rows()) {
             let number = row.number as usize;
             if number >= self.0.len() {

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use self::schedule::Schedule;
-use crate::totals::Kept;
+use crate::totals::StoredRecord;
 use crate::{Reader, Settings};
 
 #[derive(Clone)]
@@ -40,7 +40,7 @@ struct Jobs<R> {
     has_asked_for_memory: bool,
 }
 
-impl<R: Kept> Upkeep<R> {
+impl<R: StoredRecord> Upkeep<R> {
     pub fn new(host: &Host, reader: Reader<R>, settings: &Settings) -> Self {
         let pause_ms = settings.upkeep_ms.max(1);
         let records = settings.scrub_records_per_s.saturating_mul(pause_ms).div_ceil(1000);
@@ -104,7 +104,7 @@ impl<R: Kept> Upkeep<R> {
     }
 }
 
-impl<R: Kept> Shared<R> {
+impl<R: StoredRecord> Shared<R> {
     /// Compacting a damaged slice could turn a passing fault in memory into one on disk.
     fn sound_slices(&self) -> Vec<rootbook_store::Reader<R>> {
         let damaged = self.reader.damaged_slices();

@@ -119,5 +119,5 @@ fn a_node_does_not_start_on_a_volume_while_its_own_folder_holds_data_too() {
     shell.run("node c/ledger-1 --data volume").fails_with("two data folders");
 
     let _on_its_own = shell.start("node c/ledger-1 --data c/ledger-1/./data");
-    shell.submit(1, "kim,BTC,1").json(0);
+    shell.submit(BatchId(1), "kim,BTC,1").json(0);
 }

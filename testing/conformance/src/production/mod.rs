@@ -13,7 +13,7 @@ use anyhow::Result;
 use rootbook_follower::auditor::{Identity, Settings};
 use rootbook_io::{Host, MemoryDisk, Network, Pipes, Threads, Workers};
 use rootbook_protocol::{Encoded, Form, PublicKey, SignedHeader, SigningKey, Trust};
-use rootbook_replica::{ACCEPTED_FILE, Comparison, EVIDENCE_FILE, Hashing, Held};
+use rootbook_replica::{ACCEPTED_FILE, AcceptedHeaders, Comparison, EVIDENCE_FILE, Hashing};
 use rootbook_rpc::Transport;
 use serde_json::json;
 use tokio::runtime::Builder;
@@ -136,9 +136,10 @@ impl Running {
     /// As `rootbook auditor compare` does beside a running node.
     async fn compare(&mut self, header: &[u8]) -> Result<Answer> {
         if !self.relay.has_halted() {
-            let held = Held::read(&self.host.disk.read(ACCEPTED_FILE)?.unwrap_or_default());
+            let held =
+                AcceptedHeaders::read(&self.host.disk.read(ACCEPTED_FILE)?.unwrap_or_default());
             let mut keyring = self.trust.keyring();
-            held.teach(&mut keyring);
+            held.add_keys_to(&mut keyring);
             let comparison = held.compare(&SignedHeader::decode(header)?, &keyring)?;
             let Comparison::Contradicted(evidence) = comparison else {
                 return Ok(Answer::Ok(json!({})));

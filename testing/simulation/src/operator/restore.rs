@@ -12,7 +12,7 @@ use rootbook_admin::Restoring;
 use rootbook_checker::record::Answer;
 use rootbook_checker::{Rule, saved_rows};
 use rootbook_client::status::status;
-use rootbook_protocol::{BatchId, BatchNumber};
+use rootbook_protocol::BatchId;
 use rootbook_rpc::{Role, State};
 
 use super::backup::BACKUP;
@@ -134,7 +134,7 @@ impl Operator<'_> {
         if relays.iter().any(|relay| relay.state == State::Down) {
             return Ok(u64::MAX);
         }
-        Ok(relays.iter().filter_map(|relay| relay.batch).min().unwrap_or(BatchNumber(0)).0)
+        Ok(relays.iter().filter_map(|relay| relay.batch).min().map_or(0, u64::from))
     }
 
     pub(super) fn keeps_history(&self) -> bool {

@@ -1,6 +1,6 @@
 //! What a proof server tells a ledger node that doubts its own disk.
 
-use rootbook_feed::feed_server::newest_seen;
+use rootbook_feed::calls::newest_seen;
 use rootbook_replica::ACCEPTED_FILE;
 use rootbook_rpc::StatusCode;
 

@@ -36,7 +36,7 @@ pub struct Made {
 
 /// A batch's changes, by slice.
 #[derive(Clone)]
-pub struct Draft {
+pub struct DraftChanges {
     pub assets: AssetList,
     pub slices: Vec<Vec<OpenRecord>>,
 }
@@ -88,7 +88,7 @@ impl Chain {
     }
 
     /// Inserts, updates and deletes, with a new asset in every third batch.
-    pub fn draft(&mut self, changes: usize) -> Draft {
+    pub fn draft(&mut self, changes: usize) -> DraftChanges {
         let last = self.batches.last();
         let mut assets = last.map_or_else(AssetList::default, |last| last.assets.clone());
         while assets.count() as usize <= 2 + self.batches.len() / 3 {
@@ -119,7 +119,7 @@ impl Chain {
         for (path, record) in records {
             slices[self.slicing.slice_of(&path)].push(record);
         }
-        Draft { assets, slices }
+        DraftChanges { assets, slices }
     }
 
     /// The model as it stands after the newest batch, with this list of assets.
@@ -134,7 +134,7 @@ impl Chain {
     }
 
     /// Takes the draft at its word, whatever rules it breaks.
-    pub fn compute(&self, Draft { assets, slices }: Draft) -> Unsigned {
+    pub fn compute(&self, DraftChanges { assets, slices }: DraftChanges) -> Unsigned {
         let mut model = self.model(&assets);
         let in_both_forms =
             |records: Vec<_>| records.into_iter().map(|new| model.in_both_forms(new)).collect();

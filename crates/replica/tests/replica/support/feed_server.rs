@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream;
 use parking_lot::{Mutex, MutexGuard};
-use rootbook_feed::feed_server::Report;
+use rootbook_feed::calls::Report;
 use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Evidence, Form, FrameKind, SliceRange};
 use rootbook_rpc::{Refusal, Request, Response, StatusCode, Transport};
 use rootbook_rpc::{parse, query, read_body, read_json, reply, segments};

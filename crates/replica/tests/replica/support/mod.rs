@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 #[allow(unused_imports)]
-pub use chain::{Chain, Draft, LEDGER, SECRET, Unsigned, commitment, ledger_key};
+pub use chain::{Chain, DraftChanges, LEDGER, SECRET, Unsigned, commitment, ledger_key};
 #[allow(unused_imports)]
 pub use feed_server::{FeedServerState, TestServer};
 

@@ -174,7 +174,7 @@ fn a_gap_in_the_middle_of_a_day_calls_for_a_new_base() {
     close_on(&shell, BatchId(last + 1), "03-02");
     server.stop(Signal::TERM);
     close_on(&shell, BatchId(last + 2), "03-03");
-    eventually("it has a base past the gap", || bases(&shell).0.contains(&BatchNumber((last + 1))));
+    eventually("it has a base past the gap", || bases(&shell).0.contains(&BatchNumber(last + 1)));
 }
 
 /// It once went by the newest header's time, and said that they were not pinned.
