@@ -1,6 +1,7 @@
 //! The ledger's machines fail for good, one by one or together, and some of their disks with them.
 
 use std::fs;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -29,6 +30,9 @@ impl Operator<'_> {
         }
         self.wait_until_busy(&ledgers[0]).await;
         self.fail(&ledgers[0]).await;
+        if self.random.random_bool(0.4) {
+            self.restart_without(&ledgers[0], &ledgers[1..]);
+        }
         let exchange = self.world.exchange();
         if self.random.random_bool(0.7) {
             self.notebook().has_halted_trading = true;
@@ -64,6 +68,21 @@ impl Operator<'_> {
         Ok(())
     }
 
+    /// The same failure cuts the power of the `others`, which are started again with `--absent`. Their
+    /// new leader then drops any batch whose seal only the `gone` node holds.
+    fn restart_without(&mut self, gone: &Process, others: &[Arc<Process>]) {
+        // `--absent` gives up on a disk, so those that are left must be sound.
+        if !self.world.observer.lock().may_forget(&gone.name, now(), self.world.shape.ledgers / 2) {
+            return;
+        }
+        tracing::warn!("the other ledger nodes start again without {}", gone.name);
+        for node in others {
+            node.life.lock().absent = vec![gone.name.clone()];
+            node.kill(now());
+            node.disk(|disk| *disk = disk.power_cut(self.random.random()));
+        }
+    }
+
     /// A ledger at rest has nothing in doubt, so disasters come a few disk calls into a submit.
     async fn wait_until_busy(&mut self, node: &Process) {
         let deadline = now() + Duration::from_secs(1);
@@ -89,6 +108,7 @@ impl Operator<'_> {
             self.pause(0..200).await;
         }
         node.life.lock().is_held = true;
+        node.life.lock().absent.clear();
         node.kill(now());
         node.disk(|disk| *disk = disk.power_cut(self.random.random()));
         others.iter().for_each(|other| turmoil::repair(&*node.name, &*other.name));
