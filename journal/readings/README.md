@@ -15,6 +15,8 @@ The figures count finds of every kind: 54 in all. Each is mended, one of them on
 **The fall is weaker evidence than it looks.** The later readings were shorter and narrower: the fourth had ten minutes, and read mostly the third's
 fixes. The fixes for its two finds were tested, and not read again.
 
+A later reading, of [the design page](design-page.md), asked only whether a newcomer can follow it.
+
 ## What the finds say about the method
 
 - No find was in the pure rule for a cold start. They were in what is gathered for it: headers shown before the asker started, or to a node that does not

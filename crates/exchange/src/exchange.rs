@@ -107,7 +107,8 @@ impl Exchange {
     pub(crate) fn submitter(&self) -> &Submitter {
         self.watcher.get_or_init(|| {
             let watching = self.cluster.keep_current(self.transport.clone());
-            // It refuses a restore's key from now on, but takes up one that is there already.
+            // A restore replaces the exchange's key. The watcher refuses such a change from now on,
+            // but cannot see one that was made since the exchange was opened.
             if !self.cluster.is_key_known_to(&self.transport) {
                 self.submitter.note_restore();
             }
@@ -118,8 +119,8 @@ impl Exchange {
 
     async fn prepare_seen(&self) {
         let seen = self.seen.clone();
-        let _keeping_is_slower_or_says_why =
-            self.cluster.platform().blocking(move || seen.lock().prepare()).await;
+        // This only saves `noted` some time, and that reports any failure.
+        let _prepared = self.cluster.platform().blocking(move || seen.lock().prepare()).await;
     }
 
     /// The caller hears of a batch only once its header is durable. The outcome stands even if `seen`

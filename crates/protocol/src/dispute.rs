@@ -2,8 +2,8 @@
 
 use crate::codec::write_sized;
 use crate::{AssetList, BlindRecord, Blinder, DecodeError, Digest, Encoded, Form, OpenRecord};
-use crate::{Proof, Published, Reader, Record, Subtree, Totals, TrustError, ValueHash, Witness};
-use crate::{decode_slice, encode_slice};
+use crate::{Proof, Published, Reader, Record, SliceWitness, Subtree, Totals, TrustError};
+use crate::{ValueHash, decode_slice, encode_slice};
 
 /// The first rule that a slice breaks, in the order in which they are checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,7 +34,7 @@ pub struct SliceDispute {
     pub slice: usize,
     /// The slice's bytes, in the open form if there are `books`.
     pub delta: Vec<u8>,
-    /// From [`Witness::gather`].
+    /// From [`SliceWitness::gather`].
     pub witness: Proof,
     pub books: Option<OpenBooks>,
 }
@@ -121,13 +121,13 @@ impl SliceDispute {
     }
 
     /// Checks the changes' order and that each changes something. Gives what each replaces.
-    fn look_up(&self, changes: &[BlindRecord]) -> Result<(Witness, Vec<ValueHash>), Stop> {
+    fn look_up(&self, changes: &[BlindRecord]) -> Result<(SliceWitness, Vec<ValueHash>), Stop> {
         let slicing = self.after.header().slicing;
         let is_ordered = changes.is_sorted_by(|first, second| first.path < second.path)
             && changes.iter().all(|change| slicing.slice_of(&change.path) == self.slice);
         ledger_must(is_ordered, SliceFault::Disordered)?;
 
-        let witness = Witness::decode(&self.witness, slicing, self.slice)
+        let witness = SliceWitness::decode(&self.witness, slicing, self.slice)
             .ok()
             .filter(|witness| witness.hash() == self.before.table[self.slice].subtree.hash)
             .ok_or(Stop::Accuser(Unfounded::Witness))?;
@@ -141,7 +141,7 @@ impl SliceDispute {
 
     fn check_subtree(
         &self,
-        witness: Witness,
+        witness: SliceWitness,
         changes: &[BlindRecord],
         old_values: &[ValueHash],
     ) -> Result<(), Stop> {

@@ -72,7 +72,7 @@ pub use totals::{Total, Totals};
 pub use tree::{Hash, Leaf, Path, Root, Subtree, ValueHash};
 pub use trust::{Attested, Trust, Trusted};
 pub use trust_error::TrustError;
-pub use witness::Witness;
+pub use witness::SliceWitness;
 
 /// How many of the latest roots are always provable.
 pub const PROVABLE_ROOTS: u64 = 100;

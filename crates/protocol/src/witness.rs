@@ -1,4 +1,5 @@
-//! Just enough of a slice's tree for somebody else to replay a delta on it.
+//! Just enough of a slice's tree for somebody else to replay a delta on it. The spec calls it the
+//! *witness*. It has nothing to do with the members that are witnesses in the ledger's rollback check.
 
 use crate::codec::require;
 use crate::proof::{KIND, Node};
@@ -9,14 +10,14 @@ use crate::{Slicing, ValueHash};
 /// A slice's tree with some subtrees hidden. It is encoded like a [`Proof`], from the slice's top
 /// node, and may show more than it must.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Witness {
+pub enum SliceWitness {
     Empty,
     Hidden(Hash),
     Leaf(Leaf),
-    Inner(Box<[Witness; 2]>),
+    Inner(Box<[SliceWitness; 2]>),
 }
 
-impl Witness {
+impl SliceWitness {
     /// Builds the witness for `changes` from the slice's walks before them, which `prove` gives.
     ///
     /// It is sound even if the changes are not. If the walks come from a damaged tree, the

@@ -46,7 +46,7 @@ impl Current {
         to: Option<MemberState>,
     ) -> Result<(), Refusal> {
         tracing::info!(name, from = ?self.members.state_of(name), ?to, "changing the members");
-        reached!("members: about to change a seat");
+        reached!("members: about to change one");
         let unchanged = [Precondition::LastMembershipLogId { last_membership_log_id: self.entry }];
         let written = match self.members.state_of(name).zip(to) {
             // openraft has a call of its own for what it keeps about a node.
@@ -60,7 +60,7 @@ impl Current {
             }
         };
         written.map_err(Refusal::unavailable)?;
-        reached!("members: a seat has changed");
+        reached!("members: one has changed");
         Ok(())
     }
 }

@@ -57,7 +57,8 @@ impl Node {
         let log = Log::open(host, &settings).await?;
         reached!("start: the log is open");
 
-        let phase = Phase::Joining { waiting_for: "the roll call".into() };
+        let phase =
+            Phase::Joining { waiting_for: "its peers to say how far the log reaches".into() };
         let status = Status { phase, term: log.look(|it| it.term), leading: false, leader: None };
         Ok(Self {
             transport: transport.clone(),

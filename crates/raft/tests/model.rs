@@ -9,7 +9,7 @@ use stateright::{Checker, Model, Property};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Rule {
     Ours,
-    NoRollCall,
+    NoRecovery,
     OneRound,
     QuorumOnly,
     SyncedEntriesOnly,
@@ -27,7 +27,7 @@ struct Cluster {
     restarts: u8,
     /// Entries in a run, besides each leader's first.
     extra_entries: u8,
-    roll_call: bool,
+    poll: bool,
     shortcut: bool,
     /// Whether worlds that differ only in the voters' numbers count as one. A run that is found
     /// then renumbers them at each step.
@@ -109,7 +109,7 @@ enum Role {
     },
 }
 
-const ROLL_CALL: Role =
+const RECOVERING: Role =
     Role::Calling { second_round: false, asked: 0, same_boot: 0, floor: NO_FLOOR };
 const NO_FLOOR: Floor =
     Floor { log: Log { entries: [Entry { term: 0, author: 0 }; 5], len: 0 }, term: 0, holder: 0 };
@@ -300,8 +300,8 @@ impl Cluster {
                 require(world.nodes.iter().filter(|node| node.old).count() < self.majority())?;
                 self.restart(world, at, log)?;
             }
-            (Step::CallOut(other), _) if self.roll_call => self.call_out(world, at, other)?,
-            (Step::AskToVouch(leader), role) if self.shortcut && role == ROLL_CALL => {
+            (Step::CallOut(other), _) if self.poll => self.call_out(world, at, other)?,
+            (Step::AskToVouch(leader), role) if self.shortcut && role == RECOVERING => {
                 let Role::Leader { committed, .. } = world.nodes[leader].role else { return None };
                 let len = if self.rule == Rule::StaleShortcut {
                     committed
@@ -359,13 +359,13 @@ impl Cluster {
         require(world.restarts < self.restarts)?;
         world.restarts += 1;
         world.nodes[at].store(log);
-        world.nodes[at].role = ROLL_CALL;
+        world.nodes[at].role = RECOVERING;
         for node in &mut world.nodes {
             if let Role::Calling { same_boot, .. } = &mut node.role {
                 *same_boot &= !(1 << at);
             }
         }
-        if self.rule == Rule::NoRollCall {
+        if self.rule == Rule::NoRecovery {
             self.adopt(world, at, NO_FLOOR);
         }
         Some(())
@@ -418,7 +418,7 @@ impl Cluster {
     /// Takes one entry, in place of the first that differs and all after it.
     fn copy(&self, world: &mut World, at: usize, floor: Floor) {
         if !world.nodes[usize::from(floor.holder)].log.holds(&floor.log) {
-            world.nodes[at].role = ROLL_CALL;
+            world.nodes[at].role = RECOVERING;
             return;
         }
         let node = &mut world.nodes[at];
@@ -502,7 +502,7 @@ const THREE: Cluster = Cluster {
     last_term: 2,
     restarts: 3,
     extra_entries: 0,
-    roll_call: true,
+    poll: true,
     shortcut: false,
     symmetry: false,
 };
@@ -512,27 +512,27 @@ const THREE_WITH_SHORTCUT: Cluster =
     Cluster { restarts: 2, extra_entries: 1, shortcut: true, ..THREE };
 
 const FIVE_BY_SHORTCUT: Cluster =
-    Cluster { voters: 5, restarts: 1, extra_entries: 1, roll_call: false, shortcut: true, ..THREE };
+    Cluster { voters: 5, restarts: 1, extra_entries: 1, poll: false, shortcut: true, ..THREE };
 
 const FIVE: Cluster = Cluster { voters: 5, restarts: 1, symmetry: true, ..THREE };
 
 #[test]
-fn five_voters_lose_nothing_by_the_roll_call() {
+fn five_voters_lose_nothing_by_the_poll() {
     assert_eq!(FIVE.find_loss(), None);
-    assert!(Cluster { rule: Rule::NoRollCall, ..FIVE }.find_loss().is_some());
+    assert!(Cluster { rule: Rule::NoRecovery, ..FIVE }.find_loss().is_some());
 }
 
 #[test]
 fn symmetry_hides_no_loss() {
     use Rule::*;
-    for rule in [NoRollCall, OneRound, QuorumOnly, SyncedEntriesOnly, VoteNotAdopted] {
+    for rule in [NoRecovery, OneRound, QuorumOnly, SyncedEntriesOnly, VoteNotAdopted] {
         let shortest = |symmetry| Cluster { rule, symmetry, ..THREE }.find_loss().unwrap().len();
         assert_eq!(shortest(true), shortest(false), "{rule:?}");
     }
 }
 
 #[test]
-fn the_roll_call_and_the_direct_copy_lose_nothing() {
+fn the_poll_and_the_direct_copy_lose_nothing() {
     assert_eq!(THREE.find_loss(), None);
 }
 
@@ -543,12 +543,12 @@ fn the_shortcut_loses_nothing() {
 }
 
 #[test]
-fn each_weaker_roll_call_loses_a_commit_within_the_same_bounds() {
+fn each_weaker_recovery_loses_a_commit_within_the_same_bounds() {
     use Rule::*;
-    for rule in [NoRollCall, OneRound, QuorumOnly, SyncedEntriesOnly, VoteNotAdopted] {
+    for rule in [NoRecovery, OneRound, QuorumOnly, SyncedEntriesOnly, VoteNotAdopted] {
         assert!(Cluster { rule, ..THREE }.find_loss().is_some(), "{rule:?}");
     }
-    assert!(Cluster { rule: NoRollCall, restarts: 1, ..THREE }.find_loss().is_some());
+    assert!(Cluster { rule: NoRecovery, restarts: 1, ..THREE }.find_loss().is_some());
 }
 
 #[test]
@@ -572,6 +572,6 @@ fn five_voters_with_two_old_disks_lose_nothing_by_the_shortcut() {
 
 /// With no election, since two terms and two faults do not finish.
 #[test]
-fn five_voters_with_two_old_disks_lose_nothing_by_the_roll_call() {
+fn five_voters_with_two_old_disks_lose_nothing_by_the_poll() {
     assert_eq!(Cluster { restarts: 2, last_term: 1, ..FIVE }.find_loss(), None);
 }

@@ -8,7 +8,7 @@ use rootbook_feed::{Batch, FeedClient};
 use rootbook_hash::Lanes;
 use rootbook_io::Lane;
 use rootbook_protocol::{Blinder, Encoded, Evidence, Finding, Form, Keyring, OpenBooks, Published};
-use rootbook_protocol::{Reader, SliceDispute, SliceHead, Witness, decode_slice};
+use rootbook_protocol::{Reader, SliceDispute, SliceHead, SliceWitness, decode_slice};
 use rootbook_store::Error;
 
 use crate::Replica;
@@ -85,7 +85,7 @@ fn dispute<R: StoredRecord>(
     let records: Vec<R> = decode_slice(delta).map_or(Vec::new(), |(_, records)| records.collect());
     let changes = Lanes::fastest().blind(&records, assets).unwrap_or_default();
     let walk = |path: &_| tree.prove(path, assets).map(|(walk, _)| walk);
-    let witness = Witness::gather(slicing, slice, &changes, walk)?;
+    let witness = SliceWitness::gather(slicing, slice, &changes, walk)?;
 
     let mut replaced = Vec::new();
     for change in changes.iter().filter(|change| slicing.slice_of(&change.path) == slice) {

@@ -90,7 +90,7 @@ pub fn dispute(batch: usize, form: Form) -> SliceDispute {
         after: after.published.clone(),
         slice: 0,
         delta: after.draft.slice_bytes(form, 0),
-        witness: Witness::gather(before.model.slicing, 0, &changes, walk).unwrap(),
+        witness: SliceWitness::gather(before.model.slicing, 0, &changes, walk).unwrap(),
         books: (form == Form::Open).then(|| OpenBooks {
             assets: after.model.assets.clone(),
             blinder: model::SECRET.blinder(&model::LEDGER, before.published.batch(), 0),

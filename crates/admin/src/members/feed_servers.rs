@@ -36,7 +36,7 @@ impl Cluster {
         let is_running = self.until_spare(name, Role::Ledger, &mut retry).await?;
         // Only the log can say that one which the roster lacks has no vote.
         self.remove_voter(name, is_running.is_some(), &mut retry).await?;
-        reached!("ledger remove: it has no seat, and is still listed");
+        reached!("ledger remove: it has no vote, and is still listed");
         self.shut_out(name).map(|()| is_running == Some(true))
     }
 

@@ -56,7 +56,8 @@ impl Submit {
         let (shared, outbox) = (self.shared.clone(), self.outbox.clone());
         let (id, progress) = (self.id, self.place.progress.clone());
         let unknown = |cause: &str| Outcome::Unknown { cause: cause.into() };
-        let without_ticket = async {
+        // Runs beside the attempts, and ends only if the submit can have no ticket.
+        let taking_ticket = async {
             if shared.was_restored_since(began) {
                 return unknown("the exchange's key was replaced meanwhile, as by a restore");
             }
@@ -72,7 +73,7 @@ impl Submit {
         };
         let outcome = tokio::select! {
             biased;
-            outcome = without_ticket => outcome,
+            outcome = taking_ticket => outcome,
             outcome = self.keep_trying() => outcome,
             () = out_of_patience => unknown(&shared.finder.trouble()),
         };
@@ -86,7 +87,8 @@ impl Submit {
         let mut leader = tokio::select! {
             biased;
             leader = shared.finder.known_after(None) => leader,
-            _forgotten_since = self.place.ticket() => shared.finder.find(NO_ID).await,
+            // The ticket came, but the leader that gave it has been forgotten since.
+            _ticket = self.place.ticket() => shared.finder.find(NO_ID).await,
             never = self.chunks.pack_ahead() => match never {},
         };
         loop {
@@ -124,7 +126,8 @@ impl Submit {
             turn = self.place.wait_for_turn(leader.term()) => turn,
             never = self.chunks.pack_ahead() => match never {},
         };
-        let may_be_followed = match turn {
+        // Whether the next batch of the pipeline may be sent once this one's close is logged.
+        let releases_next = match turn {
             Turn::Now => true,
             Turn::WithLaterLeader => return Step::Again,
             Turn::BehindRejected { id: after } => match self.fence().await {
@@ -146,7 +149,7 @@ impl Submit {
         };
         let answer = tokio::select! {
             biased;
-            answer = self.send(leader, may_be_followed) => answer,
+            answer = self.send(leader, releases_next) => answer,
             successor = shared.finder.successor(leader, outbox.closed.cancelled()) => return Step::With(successor),
             () = overdue => Err(CallError::TimedOut),
         };
@@ -176,19 +179,20 @@ impl Submit {
     }
 
     /// The status line comes once the close is in the log, and the body once it is decided.
-    async fn send(&mut self, leader: &Leader, may_be_followed: bool) -> Result<Answer, CallError> {
+    async fn send(&mut self, leader: &Leader, releases_next: bool) -> Result<Answer, CallError> {
         let (frames, queued) = unbounded();
         let call =
             leader.peer.post(Route::SubmitFrames.path(), Body::stream(queued)).timeout(NO_TIMEOUT);
-        // The ticket may be from before this leader's disk was put back.
+        // This leader's disk may have been put back since it gave the ticket, so it must see our
+        // newest header.
         let call = self.shared.finder.showing_header(call);
         let reply = tokio::select! {
             biased;
             _too_many_rows = self.write(leader, Writer(frames)) => return Ok(Answer::Retry),
             reply = call.send() => reply?,
         };
-        // With no such header, it is in no log: a leader whose disk is full answers repeats so.
-        if may_be_followed && reply.headers().contains_key(NEXT_TICKET_HEADER) {
+        // Without this header the close is in no log, as when a full leader answers a repeat.
+        if releases_next && reply.headers().contains_key(NEXT_TICKET_HEADER) {
             self.place.progress.send_modify(|progress| progress.logged_in = Some(leader.term()));
         }
         reply.json().await
@@ -225,11 +229,12 @@ impl Submit {
         pending().await
     }
 
-    /// A guess that is too high costs a 409.
+    /// How many rows to skip. A guess that is too high gets a 409, and all are then sent again.
     fn rows_held_by(&self, leader: &Leader) -> u32 {
         match leader.ticket.held {
             Some(held) if held.submit == self.name => held.rows,
-            // The newest batch in its log is most likely one that is pipelined behind this one.
+            // Our close was logged once, and the leader holds some other batch. That is most likely
+            // the one pipelined behind ours, so send the close alone.
             Some(_) if self.place.progress.borrow().logged_in.is_some() => u32::MAX,
             _ => 0,
         }

@@ -93,7 +93,7 @@ impl Submitter {
         outbox: Outbox,
     ) -> OpenBatch {
         let (shared, outbox) = (self.0.clone(), Arc::new(outbox));
-        // A command that is soon done is spared the handshakes.
+        // The watcher connects to every node. It starts late, to spare a program that soon exits.
         self.watch_after(shared.settings.suspicion);
         let halves = [(); 2].map(|()| shared.entropy.next_u64().to_be_bytes());
         let name = SubmitName(std::array::from_fn(|at| halves.as_flattened()[at]));

@@ -94,7 +94,8 @@ impl<R: StoredRecord> Auditor<R> {
         key: SigningKey,
         mut settings: Settings,
     ) -> Self {
-        // With two, folding stops a batch short, and a restart gets its blinders from that delta.
+        // Evidence in the open form needs the last batch's blinders, which segments lack. With two
+        // versions compaction stops a batch short, so a restart replays that delta and has them.
         settings.replica.store.retained_versions = if R::FORM == Form::Open { 2 } else { 1 };
         settings.replica.store.serves_proofs = false;
         let feed =

@@ -170,7 +170,8 @@ fn lacking(
     recent.range(new..).map(|(_, one)| *one).collect()
 }
 
-/// A 403 is, since a feed server may not have read the roster that admits this auditor yet.
+/// Whether to post it again. Even a 403 may pass, since a feed server may not yet have read the roster
+/// that admits this auditor.
 fn is_worth_repeating(posted: Result<(), CallError>) -> bool {
     let Err(error) = posted else { return false };
     let is_final =

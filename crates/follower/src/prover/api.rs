@@ -12,7 +12,7 @@ use rootbook_rpc::{declared_bytes, parse, query, read_body, reply};
 use serde::Serialize;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::prover::freshness::{ALLOWED_LAG, Verdict};
+use crate::prover::freshness::{ALLOWED_LAG, Freshness};
 use crate::prover::gate::OwnedPass;
 use crate::prover::routing::{self, Leeway};
 use crate::prover::server::{Prover, catching_up};
@@ -73,12 +73,13 @@ async fn answer(
     ProofRequest { batch, tags }: ProofRequest,
     catch_up: bool,
 ) -> Result<ProofAnswer, Refusal> {
-    let (mut answer, verdict) = match batch {
-        // Proved before the round, during which the oldest root could leave the window.
-        Some(batch) => (prove_at(prover, batch, tags).await?, prover.verdict(catch_up).await),
+    let (mut answer, freshness) = match batch {
+        // Proved before the round, during which the oldest root could leave the window. `stale` is
+        // then about this server, and not about the batch that was named.
+        Some(batch) => (prove_at(prover, batch, tags).await?, prover.freshness(catch_up).await),
         None => prove_newest(prover, tags, catch_up).await?,
     };
-    answer.stale = verdict == Verdict::Stale;
+    answer.stale = freshness == Freshness::Stale;
     Ok(answer)
 }
 
@@ -91,12 +92,13 @@ async fn prove_at(
     if let Some(pin) = prover.pins.get(batch) {
         return Box::pin(routing::prove_pinned(prover, pin, tags)).await;
     }
-    let pinned = match prover.reader.pin(batch) {
-        Ok(pinned) => pinned,
+    // Unlike a pin, this only takes a handle on one of the latest roots.
+    let recent = match prover.reader.pin(batch) {
+        Ok(recent) => recent,
         // Boxed, like every rare wait here, so that the usual request does not carry its state.
         Err(_) => Box::pin(prover.recent_by(batch, Instant::now() + prover.batch_wait)).await?,
     };
-    routing::prove(prover, pinned, tags, Leeway::None).await
+    routing::prove(prover, recent, tags, Leeway::None).await
 }
 
 /// At this server's newest batch, picked after the freshness round so that it is as new as can be.
@@ -104,22 +106,22 @@ async fn prove_newest(
     prover: &Prover,
     tags: Vec<Tag>,
     catch_up: bool,
-) -> Result<(ProofAnswer, Verdict), Refusal> {
-    let verdict = prover.verdict(catch_up).await;
-    if catch_up && let Verdict::Fresh { ledger_at_most } = verdict {
+) -> Result<(ProofAnswer, Freshness), Refusal> {
+    let freshness = prover.freshness(catch_up).await;
+    if catch_up && let Freshness::Fresh { ledger_at_most } = freshness {
         // That seal may never commit, and the answer is fresh without it.
         let _ = Box::pin(timeout(prover.batch_wait, prover.until_held(ledger_at_most))).await;
     }
     let pinned = prover.newest()?;
-    let leeway = Leeway::BackTo(match verdict {
-        Verdict::Fresh { ledger_at_most } if catch_up => ledger_at_most,
-        Verdict::Fresh { ledger_at_most } => ledger_at_most.saturating_sub(ALLOWED_LAG),
-        Verdict::Stale => pinned.published().batch().saturating_sub(ALLOWED_LAG),
+    let leeway = Leeway::BackTo(match freshness {
+        Freshness::Fresh { ledger_at_most } if catch_up => ledger_at_most,
+        Freshness::Fresh { ledger_at_most } => ledger_at_most.saturating_sub(ALLOWED_LAG),
+        Freshness::Stale => pinned.published().batch().saturating_sub(ALLOWED_LAG),
     });
     let answer = routing::prove(prover, pinned, tags, leeway).await?;
     // A repair, or another range's holder, may have set the answer back since the round.
-    let verdict = verdict.holding(answer.batch);
-    Ok((answer, verdict))
+    let freshness = freshness.holding(answer.batch);
+    Ok((answer, freshness))
 }
 
 /// A batch's signed header, with the cosignatures and changes of key that a receipt needs.

@@ -5,8 +5,8 @@
 //! nothing later had been published when the request arrived. That needs no leader and no clock:
 //! timers here only decide when to give up and say `stale`, which is always safe.
 
+mod lag;
 mod rounds;
-mod verdict;
 
 use std::mem::take;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -22,8 +22,8 @@ use thread_local::ThreadLocal;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, timeout_at};
 
+pub use self::lag::{ALLOWED_LAG, Freshness};
 use self::rounds::Rounds;
-pub use self::verdict::{ALLOWED_LAG, Verdict};
 use crate::prover::RoundSettings;
 
 /// After this many failed rounds in a row, requests stop waiting to be told `stale`.
@@ -32,7 +32,7 @@ const TIMER_TICK: Duration = Duration::from_millis(1);
 
 /// Where requests wait for the next round.
 #[derive(Default)]
-pub struct Freshness {
+pub struct FreshnessChecker {
     /// How many rounds have begun. It changes only under the lock of `waiting`.
     begun: AtomicU64,
     waiting: Mutex<Waiting>,
@@ -44,7 +44,7 @@ pub struct Freshness {
 #[derive(Default)]
 struct Waiting {
     /// One for each thread that has requests for the next round.
-    threads: Vec<oneshot::Sender<Verdict>>,
+    threads: Vec<oneshot::Sender<Freshness>>,
     /// When that round may begin.
     due: Option<Instant>,
 }
@@ -64,15 +64,15 @@ struct Wait {
     begun: u64,
     /// When its round may begin, until a request has seen that time come.
     due: Option<Instant>,
-    verdict: Shared<BoxFuture<'static, Verdict>>,
+    freshness: Shared<BoxFuture<'static, Freshness>>,
 }
 
-impl Freshness {
-    /// The verdict of a round that begins after this call.
-    pub async fn next_round(&self) -> Verdict {
+impl FreshnessChecker {
+    /// The result of a round that begins after this call.
+    pub async fn next_round(&self) -> Freshness {
         let thread = self.threads.get_or_default();
         thread.requests.fetch_add(1, Relaxed);
-        let verdict = {
+        let freshness = {
             let mut wait = thread.wait.lock();
             wait.take_if(|wait| wait.begun != self.begun.load(SeqCst));
             let wait = wait.get_or_insert_with(|| self.new_wait());
@@ -80,28 +80,33 @@ impl Freshness {
             if wait.due.take_if(|due| *due <= Instant::now()).is_some() {
                 self.wanted.notify_one();
             }
-            wait.verdict.clone()
+            wait.freshness.clone()
         };
-        verdict.await
+        freshness.await
     }
 
     fn new_wait(&self) -> Wait {
-        let (sender, verdict) = oneshot::channel();
+        let (sender, freshness) = oneshot::channel();
         let mut waiting = self.waiting.lock();
         if waiting.threads.is_empty() {
             self.wanted.notify_one();
         }
         waiting.threads.push(sender);
         // The round wakes this task, which wakes the requests from their own thread.
-        let relayed = tokio::spawn(verdict);
-        let verdict = async { relayed.await.ok().and_then(Result::ok).unwrap_or(Verdict::Stale) };
-        Wait { begun: self.begun.load(SeqCst), due: waiting.due, verdict: verdict.boxed().shared() }
+        let relayed = tokio::spawn(freshness);
+        let freshness =
+            async { relayed.await.ok().and_then(Result::ok).unwrap_or(Freshness::Stale) };
+        Wait {
+            begun: self.begun.load(SeqCst),
+            due: waiting.due,
+            freshness: freshness.boxed().shared(),
+        }
     }
 
     /// Like [`Self::next_round`], but a server that is out of touch says so at once. Otherwise each
     /// answer would take a whole time-out for as long as the ledger is down.
-    pub async fn verdict(&self) -> Verdict {
-        if self.is_out_of_touch() { Verdict::Stale } else { self.next_round().await }
+    pub async fn check(&self) -> Freshness {
+        if self.is_out_of_touch() { Freshness::Stale } else { self.next_round().await }
     }
 
     pub fn is_out_of_touch(&self) -> bool {
@@ -127,7 +132,8 @@ impl Freshness {
                 while !is_probing && self.waiting.lock().threads.is_empty() {
                     self.wanted.notified().await;
                 }
-                // A shorter wait would be overslept, so it is owed until there is a whole tick of it.
+                // A timer cannot sleep for less than a tick. With a shorter period, rounds begin at once
+                // while `due` runs ahead, until it is a whole tick away.
                 if period >= TIMER_TICK || Instant::now() + TIMER_TICK < due {
                     while Instant::now() < due {
                         let _either = timeout_at(due, self.wanted.notified()).await;
@@ -136,14 +142,14 @@ impl Freshness {
             };
             tokio::select! {
                 biased;
-                (round, verdict) = rounds.next_ended() => {
-                    if verdict != Verdict::Stale {
+                (round, freshness) = rounds.next_ended() => {
+                    if freshness != Freshness::Stale {
                         failures = 0;
                     } else if round.began >= failed_at {
                         (failures, failed_at) = (failures + 1, Instant::now());
                     }
                     self.set_out_of_touch(failures >= FAILURES_BEFORE_GIVING_UP);
-                    round.waiting.into_iter().for_each(|thread| _ = thread.send(verdict));
+                    round.waiting.into_iter().for_each(|thread| _ = thread.send(freshness));
                 }
                 () = turn, if has_room => {
                     let servers = transport.roster().with_role(Role::Prover).count();
@@ -158,7 +164,7 @@ impl Freshness {
 
     /// Whoever arrives after this waits for the next round: answers to this one may be older than
     /// their request.
-    fn take_waiting(&self, next_due: Instant) -> Vec<oneshot::Sender<Verdict>> {
+    fn take_waiting(&self, next_due: Instant) -> Vec<oneshot::Sender<Freshness>> {
         let mut waiting = self.waiting.lock();
         self.begun.fetch_add(1, SeqCst);
         waiting.due = Some(next_due);

@@ -3,17 +3,17 @@
 //! A proof server is a follower with a port for users. It answers once it has caught up, checks
 //! each proof before sending it, and asks the ledger nodes whether it may call the answer fresh.
 //!
-//! The way of one proof:
+//! The way of one proof, numbered as in `docs/design.md`:
 //!
-//! 1. `api::proofs` admits the request, on one of the port's event loops.
-//! 2. `freshness` asks the ledger nodes, in a round that all waiting requests share, whether this
+//! 1. The user posts tags.
+//! 2. `api::proofs` admits the request, on one of the port's event loops.
+//! 3. `freshness` asks the ledger nodes, in a round that all waiting requests share, whether this
 //!    server is up to date. That decides the answer's `stale` flag.
-//! 3. `routing` sends on the tags whose slices other servers hold, if there are any.
-//! 4. `Prover::prove` walks this server's own slices in memory, on the same thread unless the list
-//!    of tags is long. For a pinned batch, `disk_proofs` reads files instead.
-//! 5. `proving::checked` joins the walks, and verifies the proof as its user will.
-//!
-//! The user then fetches the root's header and cosignatures from `api::root`.
+//! 4. `routing` sends on the tags whose slices other servers hold, if there are any.
+//! 5. `Prover::prove` walks this server's own slices, on the same thread unless the list of tags is
+//!    long. For a pinned batch, `disk_proofs` reads the pin's files instead.
+//! 6. `proving::checked` joins the walks, and verifies the proof as its user will.
+//! 7. The user fetches the root's header and cosignatures from `api::root`.
 
 mod api;
 mod disk_proofs;
@@ -103,7 +103,7 @@ pub async fn run(
         let rounds = settings.rounds;
         async move {
             let held = prover.reader.subscribe();
-            prover.freshness.hold_rounds(transport, held, rounds).await
+            prover.freshness_checker.hold_rounds(transport, held, rounds).await
         }
     }));
     let reader = prover.reader.clone();

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::prover::Settings;
 use crate::prover::disk_proofs::DiskProofs;
-use crate::prover::freshness::{ALLOWED_LAG, Freshness, Verdict};
+use crate::prover::freshness::{ALLOWED_LAG, Freshness, FreshnessChecker};
 use crate::prover::gate::Gate;
 use crate::prover::handovers::Handovers;
 use crate::prover::meters::Meters;
@@ -34,7 +34,7 @@ pub struct Prover {
     pub reader: Reader,
     pub cosignature_store: CosignatureStore,
     pub handovers: Handovers,
-    pub freshness: Freshness,
+    pub freshness_checker: FreshnessChecker,
     pub holders: Holders,
     pub pins: Pins,
     pub disk_proofs: DiskProofs,
@@ -64,7 +64,7 @@ impl Prover {
             reader: follower.reader(),
             cosignature_store,
             handovers: Handovers::default(),
-            freshness: Freshness::default(),
+            freshness_checker: FreshnessChecker::default(),
             holders: Holders::new(transport.clone(), settings.routing),
             pins,
             disk_proofs: DiskProofs::new(host, settings.pinned_requests_at_once),
@@ -120,14 +120,14 @@ impl Prover {
     }
 
     /// A `patient` caller waits for a round even while the last ones failed.
-    pub async fn verdict(&self, patient: bool) -> Verdict {
+    pub async fn freshness(&self, patient: bool) -> Freshness {
         // After a fork, the ledger's batch numbers say nothing about our batches.
         if self.is_halted() {
-            Verdict::Stale
+            Freshness::Stale
         } else if patient {
-            self.freshness.next_round().await
+            self.freshness_checker.next_round().await
         } else {
-            self.freshness.verdict().await
+            self.freshness_checker.check().await
         }
     }
 
@@ -223,7 +223,7 @@ impl Prover {
         let state = match self.readiness() {
             Err(_) if self.is_halted() => State::Halted,
             Err(_) => State::Joining,
-            Ok(()) if self.verdict(false).await == Verdict::Stale => State::Stale,
+            Ok(()) if self.freshness(false).await == Freshness::Stale => State::Stale,
             Ok(()) => State::Ready,
         };
         let header = self.reader.newest().map(|pinned| *pinned.published().header());

@@ -94,7 +94,7 @@ impl Driver {
     ) -> Result<Self, Halt> {
         let position = checkpoint.applied;
         let state = State::decode(&checkpoint).ok_or(Halt::UnreadableEntry { position })?;
-        let found = node.log.last();
+        let log_end = node.log.last();
         node.views.hide();
         node.fence_ages.note(position, Instant::now());
         let newest = match &mut replica {
@@ -104,7 +104,7 @@ impl Driver {
         let reports = reports::of_all_voters(&node);
         let mut driver = Self {
             node,
-            machine: Machine::new(position, found, state, newest.header),
+            machine: Machine::new(position, log_end, state, newest.header),
             reports,
             hurry,
             tree: replica.map(Tree::Own),
@@ -140,7 +140,8 @@ impl Driver {
                 yield_now().await;
                 self.tree = Some(self.take_tree());
             }
-            // A majority has finished this batch, so what keeps this node is its own machine.
+            // A majority has finished a sealed batch, so a node that is behind on one is itself slow.
+            // That counts as a slow disk, for which a leader hands over.
             let (is_behind, is_idle) = (self.machine.is_behind(), self.job.is_none());
             let cause = "its tree to take a batch that is sealed already";
             waiting =
@@ -287,7 +288,7 @@ impl Driver {
         Ok(())
     }
 
-    /// The only place where a header is signed, so no batch number ever has two.
+    /// The only place where a running node signs a header, so no batch number ever has two.
     async fn publish(&mut self, Candidate { header, staged }: Candidate) -> Result<(), Halt> {
         let key = self.node.keys.signing.iter().find(|key| key.public().id() == header.key_id);
         let signed = match key {

@@ -1,19 +1,19 @@
-//! The commit: one batch, from the exchange's request to its signed header.
+//! The commit: one batch, from the exchange's request to its signed header. The steps are numbered as
+//! in `docs/design.md`.
 //!
 //! | Step | On | Where | What happens |
 //! |---|---|---|---|
-//! | 1 | Leader | `frames` in `leader/requests.rs` | Reads the request: an open, rows, a close. |
-//! | 2 | Leader | `Upload::read` in `leader/upload.rs` | Logs the rows as they come. |
+//! | 1 | Client | `rootbook_client::submit` | Sends an open, rows and a close. |
+//! | 2 | Leader | `frames` in `leader/requests.rs`, `Upload::read` in `leader/upload.rs` | Logs the rows as they come. |
 //! | 3 | All | `rootbook_raft` | Replicates and syncs each entry. A root waits for no other disk. |
 //! | 4 | All | `Driver::follow` in `driver.rs`, `Tree::apply` in `tree.rs` | Meanwhile reads the log, and puts the rows in an unpublished version of the tree. |
 //! | 5 | Leader | `Upload::close` in `leader/upload.rs` | Logs the close, which makes the batch a command. |
 //! | 6 | All | `Executor::execute` in `rules/execute.rs` | Works out its result: a header, or a rejection. |
-//! | 7 | All | `reports.rs` | Tells the other nodes of that result. |
-//! | 8 | Leader | `Machine::seal` in `rules/machine/` | Logs a seal once a majority reports the same one. |
-//! | 9 | All | `Machine::apply`, then `Driver::publish` | The seal is committed. Signs the header and hands the batch to the feed, or halts if its own result differs. |
-//! | 10 | Leader | `answer` in `leader/upload.rs` | Tells the exchange. |
+//! | 7 | Leader | `reports.rs`, `Machine::seal` in `rules/machine/` | Hears every node's result, and logs a seal once a majority has the same one. |
+//! | 8 | All | `Machine::apply`, then `Driver::publish` | The seal is committed. Signs the header and hands the batch to the feed, or halts if its own result differs. |
+//! | 8 | Leader | `answer` in `leader/upload.rs` | Tells the exchange. |
 //!
-//! `Machine` decides steps 4 and 6 to 9, and `Driver` carries them out. What a crash leaves:
+//! `Machine` decides steps 4 and 6 to 8, and `Driver` carries them out. What a crash leaves:
 //!
 //! - **Before the close is committed:** rows that nobody can read. The exchange sends them again.
 //! - **Before the seal is committed:** a command that the next leader seals, or cancels if it has

@@ -25,8 +25,8 @@ const MOST_SILENCE: Duration = Duration::from_secs(10);
 /// A chunk may have this many bytes for each row, and as many again. No valid row takes over 167.
 const MOST_ROW_BYTES: usize = 256;
 
-/// If the call waited for an election, `first_unwon` is the first term that this node had not won
-/// when it came. Winning that term or a later one shows that the node is up to date.
+/// The node first shows that it is up to date, by asking a majority. An election that it won while
+/// the call waited shows the same: that is one of the term `first_unwon`, or a later one.
 pub async fn ticket(
     node: &Node,
     query: TicketQuery,

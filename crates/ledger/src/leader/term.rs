@@ -82,8 +82,8 @@ impl Leader {
         }
     }
 
-    /// Whether a batch with this many rows waiting may start to log them. A few wait for the seal
-    /// before them, which would otherwise queue behind their syncs.
+    /// Whether a batch with this many rows waiting may start to log them. While an earlier command
+    /// is undecided, only a backlog may, since that command's seal would queue behind their syncs.
     pub fn may_open(&self, rows: u32) -> bool {
         let is_backlog = rows >= self.backlog_rows;
         self.room.available_permits() > 0 && (is_backlog || self.under_way.lock().is_empty())

@@ -134,16 +134,16 @@ impl Upload {
 
     /// Returns once the close is in the log.
     pub async fn close(mut self, close: frames::Close) -> Result<Closed, Refusal> {
-        let (received, leader) = (Instant::now(), self.admission.leader.clone());
+        let (received_at, leader) = (Instant::now(), self.admission.leader.clone());
         let node = self.admission.node.clone();
         let close = self.admit(close).await?;
-        let (position, is_earlier) = match self.log_close(close).await {
+        let (position, was_logged_earlier) = match self.log_close(close).await {
             Err(full) if full.status == StatusCode::INSUFFICIENT_STORAGE => {
                 return self.refuse_for_room(close, full).await;
             }
             logged => logged?,
         };
-        if is_earlier {
+        if was_logged_earlier {
             // Its rows were damaged, so they must all come again.
             let is_void = |result| result == Some(CommandResult::Void);
             if node.views.result_at(position).now_or_never().is_some_and(is_void) {
@@ -151,7 +151,7 @@ impl Upload {
             }
         } else {
             node.timings.reached_at(position, Stage::Arrived, self.admission.arrived);
-            node.timings.reached_at(position, Stage::Received, received);
+            node.timings.reached_at(position, Stage::Received, received_at);
         }
         let answer = async move { answer(&node, leader.result(position).await).await };
         Ok(Closed { answer: answer.boxed(), next_ticket: Some(position.index) })

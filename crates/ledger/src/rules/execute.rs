@@ -92,7 +92,10 @@ impl Executor<'_> {
 }
 
 impl Execution {
-    /// The result, or else the kind of the batch that the tree must close. Blocks.
+    /// The checks that need no tree: the rows' digest, the id, the fences and the order. Blocks.
+    ///
+    /// `Ok` if they decide the command. `Err` is no failure: it gives the kind of a batch that has
+    /// passed them all, and which the tree must now close.
     pub fn without_tree(
         &self,
         workers: &(dyn Workers + 'static),

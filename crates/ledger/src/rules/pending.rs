@@ -29,6 +29,7 @@ pub struct Item {
     pub chunks: Vec<RowsChunk>,
     /// What its last entry asks. `None` while it is an open batch.
     pub command: Option<Command>,
+    /// See [`Record::Old`].
     is_old: bool,
     end: Option<End>,
 }

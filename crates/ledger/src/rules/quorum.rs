@@ -47,7 +47,7 @@ impl Quorum {
     }
 
     /// Whether the results so far differ, so that more are awaited.
-    pub fn is_split(&self, position: LogId) -> bool {
+    pub fn results_differ(&self, position: LogId) -> bool {
         let heard = self.0.values().filter(|reports| reports.contains_key(&position)).count();
         heard > self.0.len() / 2 && self.agreed(position).is_none()
     }

@@ -39,6 +39,6 @@ pub enum CommandResult {
     ChangeKey {
         key: PublicKey,
     },
-    /// The rows were damaged on its way to the log, and decide nothing.
+    /// The rows were damaged on their way to the log, and decide nothing.
     Void,
 }

@@ -104,15 +104,19 @@ impl Sequencer {
     /// `may_open`, no batch is opened.
     pub fn rows(&mut self, request: &mut Received, may_open: bool) -> Result<Option<Record>, Gap> {
         let open = request.open;
+        // How many of its rows the log has.
         let logged = match &self.open {
             Some(batch) if batch.open == open => batch.table.rows(),
+            // It has no rows yet, or an earlier term has logged them all.
             _ if request.chunks.is_empty()
                 || self.inherited.iter().any(|(_, it)| it.open == open) =>
             {
                 return Ok(None);
             }
             _ if !request.is_from_start() => return Err(Gap),
+            // Another request is still adding to the open batch.
             Some(OpenBatch { feeder: Some(_), .. }) => return Ok(None),
+            // A batch that was dropped once is not opened again, and waits for its close.
             _ if request.has_been_logged || !may_open => return Ok(None),
             _ => 0,
         };

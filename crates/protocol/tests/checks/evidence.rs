@@ -10,7 +10,7 @@ use crate::proofs::{cluster, subset};
 
 fn witness(leaves: &[Leaf], changes: &[Leaf]) -> Proof {
     let prove = |path: &Path| Ok::<_, Infallible>(walk(leaves, path, 0));
-    Witness::gather(Slicing::new(0).unwrap(), 0, changes, prove).unwrap()
+    SliceWitness::gather(Slicing::new(0).unwrap(), 0, changes, prove).unwrap()
 }
 
 fn verdict(evidence: Evidence) -> Result<Fault, Unfounded> {

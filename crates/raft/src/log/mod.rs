@@ -12,166 +12,6 @@ mod pool;
 pub mod record;
 mod recover;
 mod state;
-
-/// Group commit: whatever queued up during one sync goes out together in the next.
-impl Log {
-    /// Calls `waiter` once everything queued so far is durable.
-    fn submit(self: &Arc<Self>, mut state: MutexGuard<'_, State>, waiter: OnSynced) {
-        let idle = !state.writer.busy && !state.writer.queued.has_records();
-        if idle || state.failure.is_some() {
-            let health = state.health();
-            drop(state);
-            return waiter(health);
-        }
-        state.writer.queued.waiters.push(waiter);
-        let already_writing = mem::replace(&mut state.writer.busy, true);
-        drop(state);
-        if !already_writing {
-            let log = self.clone();
-            self.workers.spawn(Lane::Disk, Box::new(move || while log.write_next_group() {}));
-        }
-        self.changed.send_replace(());
-    }
-
-    /// False once there is nothing left to write.
-    fn write_next_group(self: &Arc<Self>) -> bool {
-        let mut state = self.state.lock();
-        let mut group = mem::take(&mut state.writer.queued);
-        if group.waiters.is_empty() {
-            state.writer.busy = false;
-            drop(state);
-            self.changed.send_replace(());
-            return false;
-        }
-        let must_write = state.failure.is_none() && group.has_records();
-        let (term, last) = (state.term, state.chain.last().unwrap_or(LogId::GENESIS));
-        drop(state);
-        if must_write && let Err(error) = self.commit(&mut group, term, last) {
-            self.fail((&error).into());
-        }
-        for waiter in group.waiters {
-            let health = self.state.lock().health();
-            waiter(health);
-        }
-        true
-    }
-
-    fn commit(self: &Arc<Self>, group: &mut Group, term: Term, last: LogId) -> io::Result<()> {
-        let (mut tail, full) = self.tail_for(group.bytes())?;
-        // A crash from here to the sync leaves a torn tail, of which nobody has been told.
-        let places = tail.write_and_sync(group, term)?;
-
-        let mut state = self.state.lock();
-        for ((entry, _), place) in group.entries.iter().zip(places) {
-            state.chain.place(entry.id, place);
-        }
-        state.chain.evict(self.settings.cache_bytes);
-        state.writer.unsynced_bytes -= group.bytes();
-        if let Some(Tail { file, highest_index, .. }) = full {
-            state.pool.close(Closed { file, highest_index });
-        }
-        state.pool.term_is_safe = true;
-        state.pool.spare_wanted |= state.pool.spare.is_none() && tail.offset >= tail.capacity / 2;
-        drop(state);
-        group.waiters.drain(..).for_each(|waiter| waiter(Ok(())));
-        self.changed.send_replace(());
-
-        // This rides on the next sync. If it is lost, damage just before it passes for a torn tail.
-        tail.put(Meaning::Synced { term, last }, &[], &[])?;
-        tail.write_buffer()?;
-        self.state.lock().writer.tail = Some(tail);
-        self.tidy();
-        Ok(())
-    }
-
-    /// The file to write `bytes` to, and the one that it replaces.
-    fn tail_for(&self, bytes: u64) -> io::Result<(Tail, Option<Tail>)> {
-        let mut state = self.state.lock();
-        let Some(tail) = state.writer.tail.take() else {
-            let stamp = state.pool.next_stamp(self.entropy.next_u64());
-            drop(state);
-            return Ok((Tail::new(LogFile::create(&*self.disk, stamp, 0)?, 0), None));
-        };
-        Ok(match state.pool.spare.take_if(|_| tail.offset + bytes > tail.capacity) {
-            Some(spare) => (Tail::new(spare, self.settings.file_bytes), Some(tail)),
-            None => (tail, None),
-        })
-    }
-}
-
-/// Recycling files, in the background.
-impl Log {
-    fn tidy(self: &Arc<Self>) {
-        let mut state = self.state.lock();
-        if state.failure.is_some() || state.pool.busy || !state.pool.has_chore(state.purged()) {
-            return;
-        }
-        state.pool.busy = true;
-        drop(state);
-        let log = self.clone();
-        self.workers.spawn(Lane::Background, Box::new(move || log.do_chores()));
-    }
-
-    fn do_chores(&self) {
-        while let Some(chore) = self.take_chore() {
-            let done = match chore {
-                Chore::Delete(file) => self.disk.remove(&file.stamp.file_name()),
-                Chore::Prepare { stamp, spent, is_wanted } => {
-                    let prepared = self.prepare(stamp, spent, is_wanted);
-                    let pool = &mut self.state.lock().pool;
-                    pool.spare_wanted = false;
-                    prepared.map(|spare| pool.spare = spare)
-                }
-            };
-            // The file being written just grows meanwhile, and the next start finds any stray.
-            if let Err(error) = done {
-                tracing::warn!(%error, "could not prepare or delete a log file");
-            }
-        }
-        self.changed.send_replace(());
-    }
-
-    fn take_chore(&self) -> Option<Chore> {
-        let mut state = self.state.lock();
-        let purged = state.purged();
-        let chore = match state.failure {
-            None => state.pool.next_chore(purged, || self.entropy.next_u64()),
-            Some(_) => None,
-        };
-        state.pool.busy = chore.is_some();
-        chore
-    }
-
-    fn prepare(
-        &self,
-        stamp: Stamp,
-        spent: Option<Arc<LogFile>>,
-        is_wanted: bool,
-    ) -> io::Result<Option<Arc<LogFile>>> {
-        let size = self.settings.file_bytes;
-        if let Some(spent) = spent {
-            let name = spent.stamp.file_name();
-            if (size..=size.saturating_mul(2)).contains(&spent.handle.size()?) {
-                self.disk.rename(&name, &stamp.file_name())?;
-                self.disk.sync()?;
-                // Under its new salt no record counts, so a crash half-way leaves no damage.
-                let spare = LogFile::open(&*self.disk, stamp)?;
-                return spare.wipe(spare.handle.size()?).map(|()| Some(spare));
-            }
-            self.disk.remove(&name)?;
-        }
-        if !is_wanted || self.disk.free_bytes()? < size.saturating_add(self.settings.reserve_bytes)
-        {
-            return Ok(None);
-        }
-        let created = LogFile::create(&*self.disk, stamp, size);
-        if created.is_err() {
-            let _may_not_exist = self.disk.remove(&stamp.file_name());
-        }
-        created.map(Some)
-    }
-}
-
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -303,7 +143,7 @@ impl Log {
             state.writer.queued.entries.push((entry, previous.map_or(Term(0), |id| id.term)));
         }
         self.show_members(&state);
-        self.submit(state, on_synced);
+        self.call_when_synced(state, on_synced);
     }
 
     /// Durably notes that this node has reached `term`. Whom it voted for is not kept, because
@@ -352,7 +192,7 @@ impl Log {
         state: MutexGuard<'_, State>,
     ) -> impl Future<Output = io::Result<()>> + Send + use<> {
         let (sender, receiver) = oneshot::channel();
-        self.submit(state, Box::new(|result| drop(sender.send(result))));
+        self.call_when_synced(state, Box::new(|result| drop(sender.send(result))));
         async { receiver.await.map_err(io::Error::other)? }
     }
 
@@ -456,5 +296,164 @@ impl Log {
         self.show_members(&state);
         drop(state);
         self.changed.send_replace(());
+    }
+}
+
+/// Group commit: whatever queued up during one sync goes out together in the next.
+impl Log {
+    /// Calls `waiter` once everything queued so far is durable.
+    fn call_when_synced(self: &Arc<Self>, mut state: MutexGuard<'_, State>, waiter: OnSynced) {
+        let idle = !state.writer.busy && !state.writer.queued.has_records();
+        if idle || state.failure.is_some() {
+            let health = state.health();
+            drop(state);
+            return waiter(health);
+        }
+        state.writer.queued.waiters.push(waiter);
+        let already_writing = mem::replace(&mut state.writer.busy, true);
+        drop(state);
+        if !already_writing {
+            let log = self.clone();
+            self.workers.spawn(Lane::Disk, Box::new(move || while log.write_next_group() {}));
+        }
+        self.changed.send_replace(());
+    }
+
+    /// False once there is nothing left to write.
+    fn write_next_group(self: &Arc<Self>) -> bool {
+        let mut state = self.state.lock();
+        let mut group = mem::take(&mut state.writer.queued);
+        if group.waiters.is_empty() {
+            state.writer.busy = false;
+            drop(state);
+            self.changed.send_replace(());
+            return false;
+        }
+        let must_write = state.failure.is_none() && group.has_records();
+        let (term, last) = (state.term, state.chain.last().unwrap_or(LogId::GENESIS));
+        drop(state);
+        if must_write && let Err(error) = self.write_group(&mut group, term, last) {
+            self.fail((&error).into());
+        }
+        for waiter in group.waiters {
+            let health = self.state.lock().health();
+            waiter(health);
+        }
+        true
+    }
+
+    fn write_group(self: &Arc<Self>, group: &mut Group, term: Term, last: LogId) -> io::Result<()> {
+        let (mut tail, full) = self.tail_for(group.bytes())?;
+        // A crash from here to the sync leaves a torn tail, of which nobody has been told.
+        let places = tail.write_and_sync(group, term)?;
+
+        let mut state = self.state.lock();
+        for ((entry, _), place) in group.entries.iter().zip(places) {
+            state.chain.place(entry.id, place);
+        }
+        state.chain.evict(self.settings.cache_bytes);
+        state.writer.unsynced_bytes -= group.bytes();
+        if let Some(Tail { file, highest_index, .. }) = full {
+            state.pool.close(Closed { file, highest_index });
+        }
+        state.pool.term_is_safe = true;
+        state.pool.spare_wanted |= state.pool.spare.is_none() && tail.offset >= tail.capacity / 2;
+        drop(state);
+        group.waiters.drain(..).for_each(|waiter| waiter(Ok(())));
+        self.changed.send_replace(());
+
+        // This rides on the next sync. If it is lost, damage just before it passes for a torn tail.
+        tail.put(Meaning::Synced { term, last }, &[], &[])?;
+        tail.write_buffer()?;
+        self.state.lock().writer.tail = Some(tail);
+        self.tidy();
+        Ok(())
+    }
+
+    /// The file to write `bytes` to, and the one that it replaces.
+    fn tail_for(&self, bytes: u64) -> io::Result<(Tail, Option<Tail>)> {
+        let mut state = self.state.lock();
+        let Some(tail) = state.writer.tail.take() else {
+            let stamp = state.pool.next_stamp(self.entropy.next_u64());
+            drop(state);
+            return Ok((Tail::new(LogFile::create(&*self.disk, stamp, 0)?, 0), None));
+        };
+        Ok(match state.pool.spare.take_if(|_| tail.offset + bytes > tail.capacity) {
+            Some(spare) => (Tail::new(spare, self.settings.file_bytes), Some(tail)),
+            None => (tail, None),
+        })
+    }
+}
+
+/// Recycling files, in the background.
+impl Log {
+    fn tidy(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        if state.failure.is_some() || state.pool.busy || !state.pool.has_chore(state.purged()) {
+            return;
+        }
+        state.pool.busy = true;
+        drop(state);
+        let log = self.clone();
+        self.workers.spawn(Lane::Background, Box::new(move || log.do_chores()));
+    }
+
+    fn do_chores(&self) {
+        while let Some(chore) = self.take_chore() {
+            let done = match chore {
+                Chore::Delete(file) => self.disk.remove(&file.stamp.file_name()),
+                Chore::Prepare { stamp, spent, is_wanted } => {
+                    let prepared = self.prepare(stamp, spent, is_wanted);
+                    let pool = &mut self.state.lock().pool;
+                    pool.spare_wanted = false;
+                    prepared.map(|spare| pool.spare = spare)
+                }
+            };
+            // The file being written just grows meanwhile, and the next start finds any stray.
+            if let Err(error) = done {
+                tracing::warn!(%error, "could not prepare or delete a log file");
+            }
+        }
+        self.changed.send_replace(());
+    }
+
+    fn take_chore(&self) -> Option<Chore> {
+        let mut state = self.state.lock();
+        let purged = state.purged();
+        let chore = match state.failure {
+            None => state.pool.next_chore(purged, || self.entropy.next_u64()),
+            Some(_) => None,
+        };
+        state.pool.busy = chore.is_some();
+        chore
+    }
+
+    fn prepare(
+        &self,
+        stamp: Stamp,
+        spent: Option<Arc<LogFile>>,
+        is_wanted: bool,
+    ) -> io::Result<Option<Arc<LogFile>>> {
+        let size = self.settings.file_bytes;
+        if let Some(spent) = spent {
+            let name = spent.stamp.file_name();
+            if (size..=size.saturating_mul(2)).contains(&spent.handle.size()?) {
+                self.disk.rename(&name, &stamp.file_name())?;
+                self.disk.sync()?;
+                // Under its new salt no record counts, so a crash half-way leaves no damage.
+                let spare = LogFile::open(&*self.disk, stamp)?;
+                return spare.wipe(spare.handle.size()?).map(|()| Some(spare));
+            }
+            self.disk.remove(&name)?;
+        }
+        if !is_wanted || self.disk.free_bytes()? < size.saturating_add(self.settings.reserve_bytes)
+        {
+            return Ok(None);
+        }
+        let created = LogFile::create(&*self.disk, stamp, size);
+        if created.is_err() {
+            let _may_not_exist = self.disk.remove(&stamp.file_name());
+        }
+        created.map(Some)
     }
 }

@@ -171,7 +171,7 @@ async fn a_fault_at_any_call_loses_nothing_that_was_reported_synced() {
 }
 
 #[tokio::test]
-async fn a_flipped_bit_anywhere_is_harmless_or_both_named_and_known_to_the_roll_call() {
+async fn a_flipped_bit_anywhere_is_harmless_or_both_named_and_known_to_recovery() {
     let disk = founded();
     let log = open(&disk).await.unwrap();
     log.save_term(Term(7)).await.unwrap();

@@ -27,15 +27,15 @@ pub async fn reach(node: &Node, floor: &Floor) -> io::Result<bool> {
                 let Some(last) = entries.last() else { return Ok(false) };
                 after = Some(last.id);
                 append_missing(log, entries).await?;
-                reached!("roll call: entries are copied");
+                reached!("recovery: entries are copied");
             }
             Ok((Piece::Checkpoint(manifest), _)) => {
                 after = Some(manifest.checkpoint.applied);
                 log.install(Arc::new(manifest)).await?;
-                reached!("roll call: a checkpoint is copied");
+                reached!("recovery: a checkpoint is copied");
             }
             Ok((Piece::Mismatch, _)) => {
-                reached!("roll call: the holder has another entry there");
+                reached!("recovery: the holder has another entry there");
 
                 let Some(earlier) = log.look(|state| retreat(state, after?, step_back)) else {
                     let holder = &floor.holder;

@@ -1,5 +1,4 @@
 //! Recovery: what a node does at every start before it votes, since it cannot tell that its disk is old.
-//! Status messages call it the *roll call*.
 //!
 //! 1. It [polls](poll) every other member for its term and last entry, until two rounds in a row show
 //!    that nobody restarted. With over three nodes, a leader's fresh entry is a [`shortcut`].
@@ -50,18 +49,18 @@ pub async fn recover(node: &Node, excused: &[String]) -> io::Result<()> {
             floor = poll::find_floor(node, excused) => floor,
             floor = shortcut(node) => floor,
         };
-        reached!("roll call: a floor is found");
+        reached!("recovery: a floor is found");
         node.log.save_term(floor.term).await?;
-        reached!("roll call: the term is saved");
+        reached!("recovery: the term is saved");
 
         if copy::reach(node, &floor).await? {
             node.log.flush().await?;
-            reached!("roll call: the log has reached the floor");
+            reached!("recovery: the log has reached the floor");
 
             node.log.note_joined();
             return Ok(());
         }
-        reached!("roll call: the floor has gone");
+        reached!("recovery: the floor has gone");
         sleep(node.settings.heartbeat()).await;
     }
 }
@@ -77,7 +76,7 @@ async fn shortcut(node: &Node) -> Floor {
             Some((holder, answer)) = asking.next() => {
                 asked.remove(&holder);
                 if let io::Result::<LogId>::Ok(id) = answer {
-                    reached!("roll call: a leader vouches");
+                    reached!("recovery: a leader vouches");
                     return Floor { id, term: id.term, holder };
                 }
             }

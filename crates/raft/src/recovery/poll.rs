@@ -53,14 +53,14 @@ pub async fn find_floor(node: &Node, excused: &[String]) -> Floor {
         let newest = round.iter().filter_map(|(name, it)| Some((it.last?, name))).max();
         let waiting_for = if let Some((id, holder)) = newest {
             if std::mem::replace(&mut members, round[holder].members.clone()) != members {
-                reached!("roll call: a newer log has other members");
+                reached!("recovery: a newer log has other members");
             }
             match boots(node, &round, &members, excused) {
                 Ok(boots) if earlier_boots.replace(boots.clone()).as_ref() != Some(&boots) => {
                     continue;
                 }
                 Ok(_) => {
-                    reached!("roll call: two rounds agree");
+                    reached!("recovery: two rounds agree");
                     let term = round.values().map(|it| it.term).fold(id.term, Term::max);
                     let floor = Floor { id, term, holder: holder.clone() };
                     match refusal(&round, &members, &floor, excused) {
@@ -75,7 +75,7 @@ pub async fn find_floor(node: &Node, excused: &[String]) -> Floor {
             }
         } else {
             // It never makes the members up.
-            reached!("roll call: the disk is empty");
+            reached!("recovery: the disk is empty");
             earlier_boots = None;
             "a ledger node that has a log: this one has none".into()
         };
@@ -111,7 +111,7 @@ fn boots(
         |name: &&str| !round.contains_key(*name) && !excused.iter().any(|it| it == name);
     let silent = Vec::from_iter(members.polled().filter(is_silent));
     if !silent.is_empty() {
-        return Err(format!("{} to answer the roll call", silent.join(" and ")));
+        return Err(format!("{} to say how far the log reaches", silent.join(" and ")));
     }
     Ok(members.polled().filter_map(|name| Some((name.to_owned(), round.get(name)?.boot))).collect())
 }

@@ -233,7 +233,7 @@ async fn a_snapshot_that_conflicts_with_the_log_never_hides_a_commit() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_halted_node_is_out_but_still_answers_roll_calls() {
+async fn a_halted_node_is_out_but_still_answers_recovering_peers() {
     let mut cluster = Cluster::new(3, 0).await;
     cluster.assert_nothing_lost().await;
     let halted = cluster.leader().await;

@@ -70,7 +70,7 @@ async fn three_become_five_and_then_three_others_with_no_election_but_hand_overs
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_node_that_is_listed_and_never_runs_holds_up_no_roll_call() {
+async fn a_node_that_is_listed_and_never_runs_holds_up_no_recovery() {
     let mut cluster = Cluster::new(3, 1).await;
     let unborn = cluster.list_new_node();
     cluster.commit(5).await;
@@ -151,7 +151,7 @@ async fn a_newcomer_whose_seat_was_lost_with_its_leader_is_admitted_again() {
     let new = cluster.list_new_node();
     cluster.start(new).await;
     others.into_iter().for_each(|node| cluster.switch.cut(old, node));
-    cluster.until("its roll call to end", || cluster.is_voting(new)).await;
+    cluster.until("its recovery to end", || cluster.is_voting(new)).await;
     assert_eq!(cluster.state_of(new, new), Some(MemberState::Learner));
     cluster.kill(old);
     assert!(others.iter().all(|&node| cluster.state_of(node, new).is_none()));

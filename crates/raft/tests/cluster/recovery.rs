@@ -101,7 +101,7 @@ async fn after_a_power_cut_every_voter_must_return_or_be_excused() {
         cluster.start(node).await;
     }
     pause(10_000).await;
-    assert_eq!(waiting_for(&cluster, 0), "ledger-3 to answer the roll call");
+    assert_eq!(waiting_for(&cluster, 0), "ledger-3 to say how far the log reaches");
 
     for node in [0, 1] {
         cluster.kill(node);

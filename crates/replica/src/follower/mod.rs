@@ -199,6 +199,7 @@ impl<R: StoredRecord> Follower<R> {
         }
     }
 
+    /// Replays each batch, and [publishes](Self::publish) it once its header is in the accepted log.
     async fn follow(
         &mut self,
         start: Accepted,
@@ -258,7 +259,8 @@ impl<R: StoredRecord> Follower<R> {
         }
     }
 
-    /// Nothing has acted on these batches until now, when no crash can let a fork of them in.
+    /// Only now are these batches cosigned or proved. Their headers are synced, so the node would
+    /// refuse a second header for any of them even after a crash.
     fn publish(&mut self, durable: Vec<Replayed>, on_accepted: &mut impl FnMut(Accepted)) {
         for (accepted, info) in durable {
             self.replica.advance(&info);

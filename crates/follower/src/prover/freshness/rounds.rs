@@ -14,7 +14,7 @@ use rootbook_rpc::{Peer, Role, Transport};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::Verdict;
+use super::Freshness;
 
 /// The most rounds under way, and the most questions to one node, each on a connection of its own.
 const AT_ONCE: usize = 8;
@@ -42,7 +42,7 @@ pub struct Rounds {
 
 pub struct Round {
     pub began: Instant,
-    pub waiting: Vec<oneshot::Sender<Verdict>>,
+    pub waiting: Vec<oneshot::Sender<Freshness>>,
     number: u64,
     /// What each ledger node has said, when asked after the round began.
     seals: Vec<(String, Option<BatchNumber>)>,
@@ -83,7 +83,7 @@ impl Rounds {
         self.under_way.len() < AT_ONCE
     }
 
-    pub fn begin(&mut self, waiting: Vec<oneshot::Sender<Verdict>>) {
+    pub fn begin(&mut self, waiting: Vec<oneshot::Sender<Freshness>>) {
         let seals = self.recount();
         self.last_number += 1;
         let (began, number) = (Instant::now(), self.last_number);
@@ -111,12 +111,12 @@ impl Rounds {
     /// A round ends as soon as any majority's seals are close enough to the batch that is held. So a
     /// dead node costs nothing, nor does a deposed leader with seals that will never commit, and in a
     /// burst the round waits for the batches on their way. Safe to cancel.
-    pub async fn next_ended(&mut self) -> (Round, Verdict) {
+    pub async fn next_ended(&mut self) -> (Round, Freshness) {
         loop {
             let held = *self.held.borrow_and_update();
             let fresh = |(place, round): (usize, &Round)| Some((place, round.fresh(held?)?));
-            if let Some((place, verdict)) = self.under_way.iter().enumerate().find_map(fresh) {
-                return (self.under_way.remove(place).expect("it was just found"), verdict);
+            if let Some((place, freshness)) = self.under_way.iter().enumerate().find_map(fresh) {
+                return (self.under_way.remove(place).expect("it was just found"), freshness);
             }
             self.ask_the_unheard();
             let deadline = self.under_way.front().map(|oldest| oldest.began + self.timeout);
@@ -125,7 +125,7 @@ impl Rounds {
                 Some(answer) = self.answers.next() => self.hear(answer),
                 Ok(()) = self.held.changed(), if deadline.is_some() => {}
                 Some(()) = OptionFuture::from(deadline.map(sleep_until)) => {
-                    return (self.under_way.pop_front().expect("it had a deadline"), Verdict::Stale);
+                    return (self.under_way.pop_front().expect("it had a deadline"), Freshness::Stale);
                 }
                 else => std::future::pending().await,
             }
@@ -178,12 +178,12 @@ impl Rounds {
 
 impl Round {
     /// By the lowest batch that some majority has no seal beyond.
-    fn fresh(&self, held: BatchNumber) -> Option<Verdict> {
+    fn fresh(&self, held: BatchNumber) -> Option<Freshness> {
         let heard = || self.seals.iter().filter_map(|(_, seal)| *seal);
         let is_bound = |bound: &BatchNumber| {
             heard().filter(|seal| seal <= bound).count() > self.seals.len() / 2
         };
         let ledger_at_most = heard().filter(is_bound).min()?;
-        Some(Verdict::Fresh { ledger_at_most }.holding(held)).filter(|it| *it != Verdict::Stale)
+        Some(Freshness::Fresh { ledger_at_most }.holding(held)).filter(|it| *it != Freshness::Stale)
     }
 }

@@ -36,7 +36,7 @@ struct Node {
 struct Fixture {
     nodes: Vec<Arc<Node>>,
     held: watch::Sender<Option<BatchNumber>>,
-    freshness: Arc<Freshness>,
+    checker: Arc<FreshnessChecker>,
 }
 
 impl Fixture {
@@ -69,7 +69,7 @@ impl Fixture {
                     let (seal, mood) = *node.state.borrow();
                     node.questions.send_modify(|count| *count += 1);
                     if mood == Refusing {
-                        return Err(Refusal::unavailable("the roll call is not over"));
+                        return Err(Refusal::unavailable("not voting"));
                     }
                     node.state.subscribe().wait_for(|now| now.1 != Delayed).await.unwrap();
                     Ok(reply::bytes(seal.to_be_bytes().to_vec()))
@@ -79,22 +79,22 @@ impl Fixture {
         }
         let transport = Transport::plain(Arc::new(Tcp), "prover", Roster::new(members).unwrap());
         let (held, watched) = watch::channel(Some(held));
-        let freshness = Arc::new(Freshness::default());
+        let checker = Arc::new(FreshnessChecker::default());
         let timeout_ms = timeout.as_millis() as u64;
         let settings =
             RoundSettings { timeout_ms, per_s: ROUNDS_PER_S, ..RoundSettings::default() };
-        let holder = freshness.clone();
+        let holder = checker.clone();
         tokio::spawn(async move { holder.hold_rounds(transport, watched, settings).await });
-        Self { nodes: started, held, freshness }
+        Self { nodes: started, held, checker }
     }
 
     fn set_all(&self, seal: BatchNumber, mood: Mood) {
         self.nodes.iter().for_each(|node| _ = node.state.send_replace((seal, mood)));
     }
 
-    fn request(&self) -> tokio::task::JoinHandle<Verdict> {
-        let freshness = self.freshness.clone();
-        tokio::spawn(async move { freshness.verdict().await })
+    fn request(&self) -> tokio::task::JoinHandle<Freshness> {
+        let checker = self.checker.clone();
+        tokio::spawn(async move { checker.check().await })
     }
 
     async fn until_each_was_asked(&self, times: usize) {
@@ -104,29 +104,29 @@ impl Fixture {
     }
 }
 
-async fn verdict(held: BatchNumber, nodes: &[(u64, Mood)], timeout: Duration) -> Verdict {
-    Fixture::start(held, nodes, timeout).await.freshness.verdict().await
+async fn check(held: BatchNumber, nodes: &[(u64, Mood)], timeout: Duration) -> Freshness {
+    Fixture::start(held, nodes, timeout).await.checker.check().await
 }
 
-fn fresh(ledger_at_most: BatchNumber) -> Verdict {
-    Verdict::Fresh { ledger_at_most }
+fn fresh(ledger_at_most: BatchNumber) -> Freshness {
+    Freshness::Fresh { ledger_at_most }
 }
 
 #[tokio::test]
 async fn two_batches_behind_is_fresh_and_three_is_stale() {
-    assert_eq!(verdict(BatchNumber(8), &[(10, Answering); 3], LONG).await, fresh(BatchNumber(10)));
-    assert_eq!(verdict(BatchNumber(7), &[(10, Answering); 3], SHORT).await, Verdict::Stale);
+    assert_eq!(check(BatchNumber(8), &[(10, Answering); 3], LONG).await, fresh(BatchNumber(10)));
+    assert_eq!(check(BatchNumber(7), &[(10, Answering); 3], SHORT).await, Freshness::Stale);
 }
 
 #[tokio::test]
 async fn a_minority_that_agrees_with_the_server_proves_nothing() {
     for absent in [Delayed, Refusing] {
         let three = [(5, Answering), (9, absent), (9, absent)];
-        assert_eq!(verdict(BatchNumber(5), &three, SHORT).await, Verdict::Stale);
+        assert_eq!(check(BatchNumber(5), &three, SHORT).await, Freshness::Stale);
         let five = [(5, Answering), (5, Answering), (9, Answering), (9, absent), (9, absent)];
-        assert_eq!(verdict(BatchNumber(5), &five, SHORT).await, Verdict::Stale);
+        assert_eq!(check(BatchNumber(5), &five, SHORT).await, Freshness::Stale);
         let four = [(5, Answering), (5, Answering), (9, absent), (9, absent)];
-        assert_eq!(verdict(BatchNumber(5), &four, SHORT).await, Verdict::Stale);
+        assert_eq!(check(BatchNumber(5), &four, SHORT).await, Freshness::Stale);
     }
 }
 
@@ -136,7 +136,7 @@ async fn a_silent_minority_or_a_deposed_leader_does_not_make_a_healthy_server_st
         let fixture =
             Fixture::start(BatchNumber(5), &[odd_one, (5, Answering), (5, Answering)], LONG).await;
         for _ in 0..20 {
-            assert_eq!(fixture.freshness.verdict().await, fresh(BatchNumber(5)));
+            assert_eq!(fixture.checker.check().await, fresh(BatchNumber(5)));
         }
     }
 }
@@ -161,7 +161,7 @@ async fn a_request_never_rides_on_a_round_that_began_before_it() {
     let early = fixture.request();
     fixture.until_each_was_asked(1).await;
     fixture.set_all(BatchNumber(30), Delayed);
-    let mut late = std::pin::pin!(fixture.freshness.verdict());
+    let mut late = std::pin::pin!(fixture.checker.check());
     assert_eq!(late.as_mut().now_or_never(), None);
 
     fixture.set_all(BatchNumber(30), Answering);
@@ -186,7 +186,7 @@ async fn a_round_does_not_wait_for_the_one_before_but_only_so_many_overlap() {
         join_all(requests)
             .await
             .into_iter()
-            .all(|verdict| verdict.unwrap() == fresh(BatchNumber(5)))
+            .all(|freshness| freshness.unwrap() == fresh(BatchNumber(5)))
     );
 }
 
@@ -196,28 +196,28 @@ async fn answers_that_missed_their_round_count_for_no_other() {
     let fixture = Fixture::start(BatchNumber(5), &[(5, Delayed); 3], SHORT).await;
     let first = fixture.request();
     fixture.until_each_was_asked(1).await;
-    assert_eq!(first.await.unwrap(), Verdict::Stale);
+    assert_eq!(first.await.unwrap(), Freshness::Stale);
     fixture.set_all(BatchNumber(30), Delayed);
-    let mut second = std::pin::pin!(fixture.freshness.next_round());
+    let mut second = std::pin::pin!(fixture.checker.next_round());
     assert_eq!(second.as_mut().now_or_never(), None);
-    while !fixture.freshness.waiting.lock().threads.is_empty() {
+    while !fixture.checker.waiting.lock().threads.is_empty() {
         sleep(Duration::from_millis(1)).await;
     }
     // The second request's round is under way when the first one's answers arrive.
     fixture.set_all(BatchNumber(30), Answering);
-    assert_eq!(second.await, Verdict::Stale);
+    assert_eq!(second.await, Freshness::Stale);
 }
 
 #[tokio::test]
 async fn a_cut_off_server_says_stale_at_once_and_recovers_unprompted() {
     let fixture = Fixture::start(BatchNumber(5), &[(5, Refusing); 3], SHORT).await;
     for _ in 0..FAILURES_BEFORE_GIVING_UP {
-        assert_eq!(fixture.freshness.next_round().await, Verdict::Stale);
+        assert_eq!(fixture.checker.next_round().await, Freshness::Stale);
     }
-    assert_eq!(fixture.freshness.verdict().now_or_never(), Some(Verdict::Stale));
+    assert_eq!(fixture.checker.check().now_or_never(), Some(Freshness::Stale));
     fixture.set_all(BatchNumber(5), Answering);
     let recovered = async {
-        while fixture.freshness.is_out_of_touch() {
+        while fixture.checker.is_out_of_touch() {
             sleep(Duration::from_millis(5)).await;
         }
     };
@@ -227,7 +227,7 @@ async fn a_cut_off_server_says_stale_at_once_and_recovers_unprompted() {
 #[tokio::test]
 async fn one_round_serves_every_request_that_was_waiting() {
     let fixture = Fixture::start(BatchNumber(5), &[(5, Answering); 3], LONG).await;
-    let mut requests: Vec<_> = (0..1000).map(|_| Box::pin(fixture.freshness.verdict())).collect();
+    let mut requests: Vec<_> = (0..1000).map(|_| Box::pin(fixture.checker.check())).collect();
     assert!(requests.iter_mut().all(|request| request.now_or_never().is_none()));
     assert_eq!(join_all(requests).await, [fresh(BatchNumber(5)); 1000]);
     assert!(fixture.nodes.iter().all(|node| *node.questions.borrow() <= 1));
@@ -238,7 +238,7 @@ async fn eager_users_cannot_make_rounds_come_faster_than_the_limit() {
     let start = Instant::now();
     let fixture = Fixture::start(BatchNumber(5), &[(5, Answering)], LONG).await;
     for _ in 0..102 {
-        fixture.freshness.verdict().await;
+        fixture.checker.check().await;
     }
     assert!(start.elapsed() >= Duration::from_secs(100) / ROUNDS_PER_S.get());
     let period_us = |servers| RoundSettings::default().period(servers, 1).as_micros();

@@ -68,7 +68,7 @@ pub async fn prove(
 /// Asks for every share at once, and joins them if all are under `pinned`'s root.
 async fn gather(prover: &Prover, pinned: &Pinned, whole: Question) -> Result<Share, Refusal> {
     let (holders, root) = (prover.holders.now(), pinned.published().header().post_root);
-    // The places of the tags, by who can prove them. Nobody else need for this server's own.
+    // The tags' places in the request, by the holders that can prove them. `None` is this server.
     let mut groups = BTreeMap::<Option<Vec<usize>>, Vec<usize>>::new();
     for (place, tag) in whole.tags.iter().enumerate() {
         let able = (!prover.holds(pinned, tag)).then(|| {

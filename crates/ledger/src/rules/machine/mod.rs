@@ -2,7 +2,8 @@
 //! [`Action`]s, which `commit/driver.rs` carries out.
 //!
 //! 1. Rows go into the tree's open batch as they reach the log, ahead of the sync.
-//! 2. A command is executed at once, on top of the *drafts* before it, and its result is reported.
+//! 2. A command is executed at once, and its result is reported. Until its seal commits the result is
+//!    a *draft*, and the next command is executed on top of it.
 //! 3. The leader seals the result that a majority reports. A crash up to here leaves the command in
 //!    the log for the next leader to seal, or in too few logs to count.
 //! 4. The seal commits. It follows the command in the log, so a majority then holds both durably.
@@ -150,8 +151,8 @@ struct Leading {
 
 pub struct Machine {
     pending: Pending,
-    /// Where the log ended when the node started.
-    found: LogId,
+    /// Unsealed commands up to here may come from an old disk, so a leader cancels them.
+    log_end_at_start: LogId,
     last_appended: LogId,
     committed: LogId,
     progress: Progress,
@@ -173,12 +174,11 @@ pub struct Machine {
 
 impl Machine {
     /// From a checkpoint at `applied`, with the tree at `newest`, which may be a later batch.
-    /// The log ends at `found`.
-    pub fn new(applied: LogId, found: LogId, state: State, newest: Header) -> Self {
+    pub fn new(applied: LogId, log_end_at_start: LogId, state: State, newest: Header) -> Self {
         assert!(newest.batch >= state.batch, "a restore reaches the checkpoint");
         Self {
             pending: Pending::default(),
-            found,
+            log_end_at_start,
             last_appended: applied,
             committed: applied,
             progress: Progress { applied, settled: applied, state: Arc::new(state) },
@@ -209,6 +209,7 @@ impl Machine {
         self.pending.decided()
     }
 
+    /// Only takes note. What follows from it comes out of [`Self::next_action`].
     pub fn handle(&mut self, event: Event) {
         match event {
             Event::Appended(id, record) => {
@@ -229,7 +230,7 @@ impl Machine {
             Event::Leading(_) => {}
             Event::Reported { voter, report } => {
                 self.quorum.hear(voter, report);
-                if self.leading.is_some() && self.quorum.is_split(report.position) {
+                if self.leading.is_some() && self.quorum.results_differ(report.position) {
                     tracing::warn!(position = %report.position, "the results so far differ, so more are awaited");
                 }
             }
@@ -320,7 +321,7 @@ impl Machine {
         let position = self.pending.unsealed().find(|position| *position > leading.sealed)?;
         // Old disks may hold a close that lost its batch number to another. Only the exchange may know
         // of that, and it shows its header when it sends the batch again.
-        if position <= self.found {
+        if position <= self.log_end_at_start {
             reached!("ledger: a leader cancels commands from before its start");
             leading.sealed = self.last_appended;
             return Some(Action::Cancel { term: leading.term });
@@ -375,7 +376,7 @@ impl Machine {
         let settled = self.progress.settled;
         let leading =
             self.leading.as_mut().filter(|it| !it.takes_requests && it.term == settled.term)?;
-        if self.pending.unsealed().any(|position| position <= self.found) {
+        if self.pending.unsealed().any(|position| position <= self.log_end_at_start) {
             return None;
         }
         leading.takes_requests = true;

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use rootbook_protocol::{Leaf, Path, Record, Subtree, ValueHash, Witness};
+use rootbook_protocol::{Leaf, Path, Record, SliceWitness, Subtree, ValueHash};
 
 #[derive(Debug, PartialEq)]
 pub enum Difference {
@@ -34,18 +34,18 @@ pub fn from_leaves(before: &[Leaf], changes: &[Leaf], held: &[Leaf]) -> Option<D
 
 /// The same from a witness, whose top node is reached by the first `depth` bits of `prefix`.
 pub fn from_witness(
-    before: &Witness,
+    before: &SliceWitness,
     prefix: Path,
     depth: usize,
     changes: &[Leaf],
     held: &[Leaf],
 ) -> Option<Difference> {
     match before {
-        Witness::Empty => from_leaves(&[], changes, held),
-        Witness::Leaf(leaf) => from_leaves(&[*leaf], changes, held),
-        Witness::Hidden(hash) => (Subtree::of(held, depth).hash != *hash)
+        SliceWitness::Empty => from_leaves(&[], changes, held),
+        SliceWitness::Leaf(leaf) => from_leaves(&[*leaf], changes, held),
+        SliceWitness::Hidden(hash) => (Subtree::of(held, depth).hash != *hash)
             .then_some(Difference::Untouched { path: prefix, bits: depth, held: held.len() }),
-        Witness::Inner(children) => {
+        SliceWitness::Inner(children) => {
             let middle = prefix.turned(depth);
             let [changes, held] = [changes, held]
                 .map(|leaves| leaves.split_at(leaves.partition_point(|leaf| leaf.path < middle)));

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use rootbook_admin::read_secret;
 use rootbook_protocol::{Account, Amount, Asset, BlindRecord, OpenRecord, Path, SliceDispute};
-use rootbook_protocol::{SliceFault, ValueHash, Witness, decode_slice};
+use rootbook_protocol::{SliceFault, SliceWitness, ValueHash, decode_slice};
 use serde::Serialize;
 
 use super::difference::{self, Difference};
@@ -80,8 +80,10 @@ impl Trees {
             ensure!(is_signed, "--before is not the tree of batch {}", dispute.before.batch());
             difference::from_leaves(&before.leaves, &changes, &tree.leaves)
         } else {
-            let (witness, top) =
-                (Witness::decode(&dispute.witness, slicing, slice)?, slicing.first_path(slice));
+            let (witness, top) = (
+                SliceWitness::decode(&dispute.witness, slicing, slice)?,
+                slicing.first_path(slice),
+            );
             difference::from_witness(&witness, top, slicing.bits(), &changes, &tree.leaves)
         };
 

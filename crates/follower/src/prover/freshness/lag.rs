@@ -6,7 +6,7 @@ use rootbook_protocol::BatchNumber;
 pub const ALLOWED_LAG: u64 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
+pub enum Freshness {
     /// Nothing past this batch was published when the request arrived, and the server now holds a
     /// batch within [`ALLOWED_LAG`] of it.
     Fresh {
@@ -15,8 +15,8 @@ pub enum Verdict {
     Stale,
 }
 
-impl Verdict {
-    /// The verdict on a server whose newest batch is `held`.
+impl Freshness {
+    /// Stays fresh only if `held`, the batch that the server has, is recent enough.
     pub fn holding(self, held: BatchNumber) -> Self {
         match self {
             Self::Fresh { ledger_at_most }
