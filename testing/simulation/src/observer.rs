@@ -191,7 +191,7 @@ impl Observer {
             // A refusal that was right for a header that is now forgotten would look wrong.
             Reply::Refused(410, _) => {
                 let head = lost_head_at(ask.span.ended);
-                !ask.batch.zip(head).is_some_and(|(batch, head)| batch + window <= head)
+                ask.batch.zip(head).is_none_or(|(batch, head)| batch + window > head)
             }
             _ => ask.reply.position().is_none_or(|position| position.batch <= newest),
         });
