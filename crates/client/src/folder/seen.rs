@@ -143,7 +143,18 @@ fn line(text: &impl Display) -> String {
     format!("{text}\n")
 }
 
-fn lock(path: &Path, patience: Duration) -> io::Result<File> {
+/// Holds [`LOCK`] until it is dropped.
+struct Locked(File);
+
+impl Drop for Locked {
+    /// Closing alone would not do: a child that another thread is starting has a copy of the
+    /// descriptor, and so the lock, until it has run its program.
+    fn drop(&mut self) {
+        let _closing_follows = self.0.unlock();
+    }
+}
+
+fn lock(path: &Path, patience: Duration) -> io::Result<Locked> {
     let file = match File::create_new(path) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => {
             File::options().write(true).open(path)?
@@ -156,7 +167,24 @@ fn lock(path: &Path, patience: Duration) -> io::Result<File> {
             Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
                 std::thread::sleep(Duration::from_millis(1));
             }
-            locked => return Ok(locked.map(|()| file)?),
+            locked => return Ok(locked.map(|()| Locked(file))?),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A lock once seemed to outlast its holder, in a process that was starting children.
+    #[test]
+    fn a_copy_of_the_descriptor_does_not_keep_the_lock() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join(LOCK);
+        let locked = lock(&path, Duration::ZERO).unwrap();
+        let _as_a_child_has = locked.0.try_clone().unwrap();
+        assert!(lock(&path, Duration::ZERO).is_err());
+        drop(locked);
+        assert!(lock(&path, Duration::ZERO).is_ok());
     }
 }
