@@ -19,7 +19,9 @@ create table rootbook.changes (
 );
 create index on rootbook.changes (xact);
 
-create function rootbook.record() returns trigger language plpgsql as $$
+-- It runs with its owner's rights, so roles that trade need no grant, and cannot write changes of their own.
+create function rootbook.record() returns trigger language plpgsql
+security definer set search_path = pg_catalog, pg_temp as $$
 begin
     if tg_op = 'TRUNCATE' then
         raise 'the ledger would not see this: delete the rows instead';
