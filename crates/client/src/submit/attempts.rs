@@ -59,7 +59,10 @@ impl Submit {
         // Runs beside the attempts, and ends only if the submit can have no ticket.
         let taking_ticket = async {
             if shared.was_restored_since(began) {
-                return unknown("the exchange's key was replaced meanwhile, as by a restore");
+                return unknown(
+                    "the exchange's key was replaced meanwhile, as by a restore, or its \
+                     roster.toml is older than its key",
+                );
             }
             let Some(ticket) = take_ticket(&shared.finder, id, began).await else {
                 return unknown("it began just as `outcome` was asked, which may have ended it");

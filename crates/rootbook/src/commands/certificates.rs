@@ -54,7 +54,10 @@ impl Certificates {
             Self::Use(Step { cluster }) => (
                 cluster.change(Cluster::use_certificates).await?,
                 "Wrote a new key for",
-                "Copy each one's *.pem files to its machine, then run `certificates retire`.",
+                // A job that has not run since `add` knows none of the new keys, so it can fetch
+                // no roster. And `*.pem` would take the authority's key off this machine.
+                "Copy each one's key.pem, cert.pem, roster.toml and any public-*.pem to its \
+                 machine, then run `certificates retire`.",
             ),
             Self::Retire(Step { cluster }) => (
                 cluster.change(Cluster::retire_certificates).await?,

@@ -50,6 +50,29 @@ fn every_key_and_the_authority_change_with_no_restart() {
     site.assert_sound();
 }
 
+/// `use` once named only the `*.pem` files. With those alone, a backup timer knew no node's key.
+#[test]
+fn jobs_that_did_not_run_during_a_change_work_with_the_files_that_it_names() {
+    let site = Site::running(SMALL);
+    let (shell, jobs) = (&site.shell, ["exchange", "backup"]);
+    fs::create_dir(shell.path("far")).unwrap();
+    for name in jobs.into_iter().chain(["trust.json"]) {
+        site.copy(&format!("c/{name}"), &format!("far/{name}"));
+    }
+    step(&site, "certificates add");
+    let advice = shell.run("certificates use -c c").succeeds();
+    for job in jobs {
+        let files = shell.list(&format!("c/{job}"));
+        for file in files.iter().filter(|file| advice.contains(&format!(" {file}"))) {
+            site.copy(&format!("c/{job}/{file}"), &format!("far/{job}/{file}"));
+        }
+    }
+    step(&site, "certificates retire");
+    shell.write("empty.csv", "account,asset,change\n");
+    shell.run(&format!("submit -c far empty.csv --id {}", site.saved() + 1)).succeeds();
+    shell.run("backup -c far copy").succeeds();
+}
+
 #[test]
 fn no_next_key_is_used_before_a_distant_node_has_the_roster_that_lists_it() {
     let site = Site::running(SMALL);
