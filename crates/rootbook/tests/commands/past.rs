@@ -241,7 +241,8 @@ fn any_archived_batch_rebuilds_and_has_totals_that_verify_offline() {
     shell.run("totals -c c --batch 2 --out rare.json").fails_with("single balances of RARE,");
     assert!(!shell.path("rare.json").exists());
     shell.run("totals --auditor c/auditor-1 --batch 2 --out endorsed.json").succeeds();
-    shell.run("totals -c c --batch 0 --out genesis.json --reveal-balances").succeeds();
+    let said = shell.run("totals -c c --batch 0 --out genesis.json --reveal-balances").succeeds();
+    assert!(said.contains("may see single balances") && !said.contains("published"), "{said}");
     assert_eq!(up.stop(Signal::TERM), Some(0));
 
     for (file, batch, totals, endorsers) in [

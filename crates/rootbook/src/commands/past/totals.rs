@@ -89,6 +89,9 @@ impl Totals {
             }
         }
         let outcome = match statement.verify(&asker.trust) {
+            Ok(_) if self.reveal_balances => {
+                "It verifies. Give it only to readers who may see single balances.".to_owned()
+            }
             Ok(_) => "It verifies, and can be published.".to_owned(),
             Err(short @ TotalsError::TooFewEndorsers { .. }) => {
                 format!("Pass it to another open auditor to --join: {short}.")
