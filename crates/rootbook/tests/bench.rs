@@ -187,7 +187,12 @@ fn a_whole_check_brings_the_cosignatures_and_a_bare_server_is_asked_as_often() {
         "bench cluster -c c --json --seconds 1 --changes 300 --proof-rate 50 --whole-checks";
     let runs = [bench.into(), format!("{bench} --proofs-only --bare http://127.0.0.1:{port}")];
     let runs = runs.map(|arguments| rootbook(folder, &arguments));
+    let in_words =
+        format!("bench cluster -c c --seconds 1 --proofs-only --bare http://127.0.0.1:{port}");
+    let in_words = rootbook(folder, &format!("{in_words} --proof-rate 50")).stdout;
     bare.kill().and_then(|()| bare.wait()).unwrap();
+    let in_words = String::from_utf8(in_words).unwrap();
+    assert!(in_words.contains("unchecked") && !in_words.contains("the model"), "{in_words}");
     let [(checks, bytes), (bare_checks, bare_bytes)] = runs.map(|run| {
         let run = report(run, 0);
         (run["proofs"].as_u64().unwrap(), run["answer_bytes"].as_u64().unwrap())

@@ -172,6 +172,9 @@ pub struct Report {
     /// The first few of each.
     pub wrong_answers: Vec<String>,
     pub troubles: Vec<String>,
+    /// The answers came from `bench bare`, so none was checked.
+    #[serde(skip)]
+    pub is_bare: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -224,7 +227,8 @@ impl fmt::Display for Report {
         }
         writeln!(out, "\nForm      {}", self.form)?;
         writeln!(out, "Batches   {batches}, with {changes} changes; {} late", counts.late_roots)?;
-        writeln!(out, "Proofs    {proofs} checked, {absent} of absence, {old} at a chosen root")?;
+        let checked = if self.is_bare { "unchecked" } else { "checked" };
+        writeln!(out, "Proofs    {proofs} {checked}, {absent} of absence, {old} at a chosen root")?;
         writeln!(out, "          {} a second", HumanCount(self.proofs_a_second))?;
         let grew = if backlog.backlog_grew { "growing" } else { "not growing" };
         writeln!(
@@ -252,6 +256,7 @@ impl fmt::Display for Report {
         }
         self.troubles.iter().try_for_each(|what| writeln!(out, "          {what}"))?;
         match counts.wrong {
+            0 if self.is_bare => writeln!(out, "Wrong     0, but a bare server gives no proofs"),
             0 if self.entries.is_none() => {
                 writeln!(out, "Wrong     0: every proof matches the model")
             }

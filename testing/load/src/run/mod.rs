@@ -222,6 +222,7 @@ impl Run {
             backlog: Backlog::of(&self.backlogs),
             wrong_answers: self.total.wrong_answers,
             troubles: self.total.troubles,
+            is_bare: shared.load.bare.is_some(),
         }
     }
 
