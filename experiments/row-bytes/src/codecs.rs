@@ -98,7 +98,7 @@ impl<N: Names> Codec for Columns<N> {
                 |at: usize| row.amount.wrapping_mul(SCALES[at].1).rotate_right(POWERS[at]);
             let exact = (1..7).filter(|&at| quotient(at) <= SCALES[at].2);
             let at = if self.powers { exact.count() } else { 0 };
-            put_digits(&mut out, u8::from(row.is_debit) << 7 | 17 * at as u8, quotient(at));
+            put_digits(&mut out, (u8::from(row.is_debit) << 7) | (17 * at as u8), quotient(at));
         }
         self.names.encode(&Vec::from_iter(rows.iter().map(|row| row.account.as_bytes())), &mut out);
         out
