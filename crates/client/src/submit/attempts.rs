@@ -22,6 +22,7 @@ use super::leader::{Leader, NO_ID};
 use super::outbox::{Chunks, Next, Outbox};
 use super::pipeline::{Place, Turn};
 use super::request::After;
+use super::settings::FULL_DISK_PAUSE;
 use super::shared::Shared;
 use super::ticket::take_ticket;
 use super::{Outcome, Reason};
@@ -158,6 +159,11 @@ impl Submit {
         };
         match answer.as_ref().err().and_then(CallError::status) {
             Some(StatusCode::CONFLICT) => Step::FromFirstRow,
+            Some(StatusCode::INSUFFICIENT_STORAGE) if shared.settings.waits_for_room => {
+                let _undecided = shared.outcome_in(leader, answer);
+                sleep(FULL_DISK_PAUSE).await;
+                Step::Again
+            }
             Some(StatusCode::INSUFFICIENT_STORAGE) => self.refuse(Reason::DiskFull).await,
             _ => shared.outcome_in(leader, answer).map_or(Step::Again, Step::Done),
         }

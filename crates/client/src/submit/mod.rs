@@ -19,5 +19,5 @@ pub use batch::{Batch, Dated};
 pub use open::{OpenBatch, Pending};
 pub use outcome::Outcome;
 pub use rootbook_submit::*;
-pub use settings::SubmitterSettings;
+pub use settings::{FULL_DISK_PAUSE, SubmitterSettings};
 pub use submitter::Submitter;

@@ -1,6 +1,9 @@
-//! A submitter's timeouts.
+//! How long a submitter waits, and for what.
 
 use std::time::Duration;
+
+/// The pause before a full ledger is tried again. It refuses at once, and each attempt may move its lead.
+pub const FULL_DISK_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub struct SubmitterSettings {
@@ -16,6 +19,8 @@ pub struct SubmitterSettings {
     pub ticket_timeout: Duration,
     /// Bounds one attempt, from the batch's close to its answer.
     pub attempt_timeout: Duration,
+    /// Treat a full ledger as an outage, and never answer `Reason::DiskFull`.
+    pub waits_for_room: bool,
 }
 
 impl Default for SubmitterSettings {
@@ -27,6 +32,7 @@ impl Default for SubmitterSettings {
             retry_pause: Duration::from_millis(15),
             ticket_timeout: Duration::from_secs(2),
             attempt_timeout: Duration::from_secs(20),
+            waits_for_room: false,
         }
     }
 }

@@ -10,7 +10,7 @@ use futures::future::BoxFuture;
 use rootbook_books::{BatchReader, Input, RowLines};
 use rootbook_client::folder::ClusterFolder;
 use rootbook_client::status::status;
-use rootbook_client::submit::{Outcome, Reason, SubmitterSettings};
+use rootbook_client::submit::{FULL_DISK_PAUSE, Outcome, Reason, SubmitterSettings};
 use rootbook_protocol::{BatchNumber, Root};
 use rootbook_rpc::newest::newest;
 use tokio::time::{Instant, sleep, timeout};
@@ -35,8 +35,6 @@ const STOPPED_POLL: Duration = Duration::from_millis(200);
 const WRITER_GRACE: Duration = Duration::from_secs(3);
 /// Some stops end with no change to the folder, as when a file can be read again.
 const STOPPED_RETRY: Duration = Duration::from_secs(10);
-/// A full ledger refuses at once, and each attempt may move its lead.
-const FULL_RETRY: Duration = Duration::from_secs(1);
 /// How long an outage lasts before it is reported, and between reports.
 const PATIENCE: Duration = Duration::from_secs(10);
 const TRIM_PERIOD: Duration = Duration::from_secs(600);
@@ -322,7 +320,7 @@ impl Run<'_> {
             }
             Outcome::Rejected(Reason::DiskFull) => {
                 self.note_outage("its disk is full");
-                sleep(FULL_RETRY).await;
+                sleep(FULL_DISK_PAUSE).await;
                 None
             }
             // These are about an attempt, perhaps one of an earlier run, and not about the batch.

@@ -40,7 +40,7 @@ pub struct Stream {
 pub enum Event<'a> {
     /// In the order of the input. `lines` explains a rejection.
     Decided { id: u64, outcome: Outcome, lines: &'a RowLines },
-    /// The ledger is out of reach. Nobody need act on the stream.
+    /// The ledger is out of reach, or has no room. Nobody need act on the stream.
     Outage { cause: &'a str },
 }
 
@@ -72,7 +72,12 @@ impl Stream {
     ) -> Result<End> {
         #[cfg(target_os = "linux")]
         let _may_be_no_pipe = rustix::pipe::fcntl_setpipe_size(&input, PIPE_BYTES);
-        let settings = SubmitterSettings { patience: Duration::MAX, ..Default::default() };
+        // The rows of a rejected batch are gone, so its own submit must outlast every outage.
+        let settings = SubmitterSettings {
+            patience: Duration::MAX,
+            waits_for_room: true,
+            ..Default::default()
+        };
         let exchange = Exchange::of(self.cluster.clone(), settings)?;
         exchange.warm_up();
         let backlog = Backlog::of(input, BACKLOG_MEMORY_BYTES, self.spill_folders)?;

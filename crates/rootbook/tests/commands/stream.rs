@@ -231,3 +231,24 @@ fn an_outage_holds_up_no_writer_and_what_outcome_ended_meanwhile_is_not_saved() 
     assert_eq!(stream.wait(), Some(1));
     assert_eq!(last_id(&shell), LEGS - 6);
 }
+
+#[test]
+fn it_waits_until_the_ledger_has_room() {
+    let shell = Shell::with_cluster(ALONE);
+    let up_with_reserve = |bytes: i64| {
+        shell.configure("ledger-1", &format!("settings.consensus.reserve_bytes = {bytes}"));
+        shell.up()
+    };
+    shell.write("input", legs(1..=12, 100));
+
+    let full = up_with_reserve(i64::MAX);
+    let stream = shell.start_with_errors("stream -c c --after 0 < input");
+    let said = std::iter::repeat_with(|| stream.next_line()).find(|line| line.contains("is full"));
+    assert!(said.as_ref().is_some_and(|line| line.contains("waiting for the ledger")), "{said:?}");
+
+    full.stop(Signal::TERM);
+    let _with_room = up_with_reserve(0);
+    assert_eq!(stream.wait(), Some(0));
+    let status = shell.run("status -c c --json").json(0);
+    assert_eq!((&status["id"], &status["root"]), (&json!(12), &root_after(&shell, 12, 100)));
+}
