@@ -66,6 +66,8 @@ pub struct Observer {
     /// What each node last said of itself, and when it was asked.
     pub states: BTreeMap<String, (State, Duration)>,
     pub leader: Option<String>,
+    /// How often any ledger node has put a close in its log.
+    pub closes_logged: u64,
     /// A promise has been broken, so there is no need to run on.
     pub has_failed: bool,
     /// Of every byte sent, and its time. Two runs of one seed must agree on it.

@@ -28,6 +28,9 @@ impl Aim {
 impl Faults {
     /// Called in the middle of a tick, by the task that passes `point`.
     pub fn reached(&mut self, point: &str) {
+        if point == "batch: its close is in the log" {
+            self.world.observer.lock().closes_logged += 1;
+        }
         let strikes = *self.strikes.entry(point.to_owned()).or_default();
         let is_open = strikes < MOST_STRIKES_AT_A_POINT && now() < self.world.shape.storm;
         if let Some(fault) = self.aim.fault_at(point).filter(|_| is_open)

@@ -24,17 +24,23 @@ impl Operator<'_> {
             return self.back_up().await;
         }
         let mut ledgers = self.nodes(Role::Ledger);
-        if self.random.random_bool(0.7) {
+        // Chance alone seldom lines up all that a voided seal takes, so some disasters aim at one.
+        let aims_at_seal = self.random.random_bool(0.3);
+        if aims_at_seal || self.random.random_bool(0.7) {
             let leader = self.world.observer.lock().leader.clone();
             ledgers.sort_by_key(|node| Some(&node.name) != leader.as_ref());
         }
-        self.wait_until_busy(&ledgers[0]).await;
-        self.fail(&ledgers[0]).await;
-        if self.random.random_bool(0.4) {
+        if aims_at_seal {
+            self.fail_with_lone_seal(&ledgers[0], ledgers.len()).await;
+        } else {
+            self.wait_until_busy(&ledgers[0]).await;
+            self.fail(&ledgers[0]).await;
+        }
+        if aims_at_seal || self.random.random_bool(0.2) {
             self.restart_without(&ledgers[0], &ledgers[1..]);
         }
         let exchange = self.world.exchange();
-        if self.random.random_bool(0.7) {
+        if aims_at_seal || self.random.random_bool(0.7) {
             self.notebook().has_halted_trading = true;
             exchange.kill(now());
             let deadline = now() + SETTLING;
@@ -59,7 +65,8 @@ impl Operator<'_> {
         self.world.read_ledger_disks();
         let survivors = *[0, 1, 1, 1, ledgers.len() - 1].choose(&mut self.random).expect("some");
         // The first to fail was switched off, and may have been spared what befell the rest.
-        ledgers[usize::from(self.random.random_bool(0.7))..].shuffle(&mut self.random);
+        ledgers[usize::from(aims_at_seal || self.random.random_bool(0.7))..]
+            .shuffle(&mut self.random);
         for node in &ledgers[survivors..] {
             tracing::warn!("the disk of {} is lost", node.name);
             fs::remove_dir_all(node.data()).expect("the scratch folder is in order");
@@ -96,22 +103,42 @@ impl Operator<'_> {
         rise(&|| node.disk(|disk| disk.calls()), self.random.random_range(1..10)).await;
     }
 
+    /// Once most nodes have a close, the leader still hears their results, but its seal reaches none.
+    async fn fail_with_lone_seal(&mut self, leader: &Process, ledgers: usize) {
+        let logged = || self.world.observer.lock().closes_logged;
+        let (most, deadline) = (logged() + ledgers as u64 / 2 + 1, now() + Duration::from_secs(1));
+        while logged() < most && now() < deadline {
+            sleep(POLL).await;
+        }
+        self.others(leader)
+            .iter()
+            .for_each(|it| turmoil::partition_oneway(&*leader.name, &*it.name));
+        self.pause(30..100).await;
+        self.switch_off(leader);
+    }
+
+    fn others(&self, node: &Process) -> Vec<Arc<Process>> {
+        self.world.processes().into_iter().filter(|other| other.name != node.name).collect()
+    }
+
     /// The network may go a moment before the power, one way or both.
     async fn fail(&mut self, node: &Process) {
-        tracing::warn!("{} fails for good", node.name);
-        let mut others = self.world.processes();
-        others.retain(|other| other.name != node.name);
         if self.random.random_bool(0.7) {
             let still_hears = self.random.random_bool(0.6);
             let cut = if still_hears { turmoil::partition_oneway } else { turmoil::partition };
-            others.iter().for_each(|other| cut(node.name.as_str(), other.name.as_str()));
+            self.others(node).iter().for_each(|other| cut(node.name.as_str(), other.name.as_str()));
             self.pause(0..200).await;
         }
+        self.switch_off(node);
+    }
+
+    fn switch_off(&mut self, node: &Process) {
+        tracing::warn!("{} fails for good", node.name);
         node.life.lock().is_held = true;
         node.life.lock().absent.clear();
         node.kill(now());
         node.disk(|disk| *disk = disk.power_cut(self.random.random()));
-        others.iter().for_each(|other| turmoil::repair(&*node.name, &*other.name));
+        self.others(node).iter().for_each(|other| turmoil::repair(&*node.name, &*other.name));
         // Or `restore` would wait out a time-out at every turn.
         self.world.observer.lock().vacant.insert(node.name.clone());
     }
