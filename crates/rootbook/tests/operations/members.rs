@@ -166,6 +166,14 @@ fn a_proof_server_that_counts_the_founders_calls_nothing_fresh_on_their_word() {
     }
     site.pay(4);
     assert!(is_stale());
+
+    // A proof server of 0.3.0 does not read who votes from the answer, so it must get none.
+    let cluster = rootbook_admin::Cluster::open(&shell.path("c")).unwrap();
+    let answer = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let call = cluster.transport().unwrap().peer(LEDGERS[0]).get("/v1/seal");
+        call.timeout(Duration::from_secs(3)).bytes(8).await
+    });
+    assert!(answer.is_err(), "a node that is cut off told its newest seal");
 }
 
 /// Two of the five that are listed answer, and those are most of the voters.
