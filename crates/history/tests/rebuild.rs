@@ -18,7 +18,7 @@ async fn rebuilds(
     pieces: &[BatchNumber],
 ) -> Result<(), PastError> {
     let world = World::new(Chain::new(1, 200), 1).await;
-    world.grow(12);
+    world.grow(12.max(batch.0) as _);
     world.feed_server().next_pieces = pieces.iter().copied().collect();
     world.feed_server().kept_from = kept_from;
     let past = Past::new(Arc::new(Inline), world.transport(), trust());
@@ -48,4 +48,12 @@ async fn one_piece_from_before_the_archive_does_not_end_the_search() {
     rebuilds(BatchNumber(12), BatchNumber(7), &[8, 2, 9].map(BatchNumber)).await.unwrap();
     let hopeless = rebuilds(BatchNumber(12), BatchNumber(7), &[8, 2, 2].map(BatchNumber)).await;
     assert!(matches!(hopeless, Err(PastError::Gone { batch: BatchNumber(12) })), "{hopeless:?}");
+}
+
+/// The spans of a long run are read side by side, so an older change can arrive after a newer one.
+#[tokio::test(start_paused = true)]
+async fn the_newest_change_wins_whichever_span_brings_it() {
+    for batch in [18, 19, 66, 67, 101] {
+        rebuilds(BatchNumber(batch), BatchNumber(0), &[BatchNumber(2); 2]).await.unwrap();
+    }
 }

@@ -11,34 +11,36 @@ mod base;
 mod changes;
 mod merge;
 mod sink;
+mod task;
 
 use std::cmp::Reverse;
 use std::io;
 use std::sync::Arc;
 
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 use rootbook_feed::FeedError;
 use rootbook_io::Lane;
 use rootbook_protocol::{AssetList, BatchNumber, OpenRecord, Published, Record};
 use tokio::time::sleep;
-use tokio_util::task::AbortOnDropHandle;
 
 use self::base::{Base, Reading};
 pub(crate) use self::base::{STRETCH_RECORDS, Stored, decode_records};
 use self::changes::{Changes, range_of};
 use self::merge::{Merge, MergeError};
 pub use self::sink::{Entry, Sink};
+use self::task::in_a_task;
 use crate::catalog::Catalogs;
 use crate::pins::time_for;
 use crate::{Front, Past, PastError};
 
 /// Slices share a pass over the deltas until they hold this many entries. Their changes are what a
-/// rebuild keeps in memory, at 96 bytes each.
+/// rebuild keeps in memory, at under 200 bytes each.
 const GROUP_ENTRIES: u64 = 4_000_000;
 /// In a large ledger each slice is a group, and one download does not fill a link.
 const GROUPS_DOWNLOADED_AT_ONCE: usize = 4;
 const GROUPS_PLANNED_AT_ONCE: usize = 2;
+const STREAMS_OF_A_GROUP: u64 = 4;
 /// A piece that fails is asked for again from another source.
 const SNAPSHOT_ATTEMPTS: usize = 2;
 /// The ledger's nodes fold at their own pace, and a relay asks them in turn for all its callers. So
@@ -172,7 +174,9 @@ impl Rebuild {
         let found = stream::iter(group.to_vec()).map(|slice| self.bases(slice, search));
         let bases: Vec<_> = found.buffered(self.at_once).try_collect().await?;
         let after = bases.iter().map(|bases| bases[0].batch()).min().expect("it has a slice");
-        let changes = changes::fetch(&self.past, range, after, self.batch()).await?;
+        // A paced rebuild is in no hurry.
+        let streams = if self.bytes_per_s.is_some() { 1 } else { STREAMS_OF_A_GROUP };
+        let changes = changes::fetch(&self.past, range, after, self.batch(), streams).await?;
         let plan =
             |(slice, bases)| Plan { slice, bases, changes: changes[slice - range.first()].clone() };
         Ok(group.iter().copied().zip(bases).map(plan).collect())
@@ -305,13 +309,4 @@ impl Rebuild {
         }
         Ok(workers.run(Lane::Compute, move || merge.finish()).await)
     }
-}
-
-/// Spawns `work`, so that its download goes on while the caller is busy with an earlier slice. The
-/// server would cut off one that is left unread.
-fn in_a_task<T: Send + 'static>(
-    work: impl Future<Output = Result<T, PastError>> + Send + 'static,
-) -> impl Future<Output = Result<T, PastError>> {
-    AbortOnDropHandle::new(tokio::spawn(work))
-        .map(|ended| ended.map_err(|stop| PastError::Unavailable(stop.to_string()))?)
 }
