@@ -59,3 +59,31 @@ The glossary gained batch id and number, blinder, draft, handover, published, ro
 - **Header, cosignature, voter and candidate** are not in the glossary. The page or the type explains each where it first appears.
 - **`without_tree` returns `Err` for the usual case.** Its comment now says so. An enum would be plainer.
 - **`reports::listen` silently drops a report that it cannot parse,** with the rest of that read. That can delay a seal, but cannot make a wrong one. A log line would help whoever adds a kind of result.
+
+## A second reading
+
+Another model that had never seen the project followed both paths from the mended page alone, and built nothing. Every function named was there and on the path.
+It reached the end of both, but had to search the code for three links: batch 3 to 4, the proof servers' end of batch 11, and the server's end of proof 7.
+It found no fault in behaviour, again in one quick pass with no test written.
+
+| Step | Objection | Done |
+|---|---|---|
+| Batch 1 | `open_batch` seemed to be in `exchange.rs`. | Its file is named. |
+| Batch 2, 5 | Rows are logged only once 256 are waiting, and the rest go in the close's entry. So a small batch never takes the path that steps 2 and 4 name. | The page gives both facts. |
+| Batch 3 to 4 | Nothing said how an entry gets from Raft to the driver. | `Events::next` is named. |
+| Batch 6, 7 | Nothing said that the close and the seal go round the same loop as the rows. | It says so. |
+| Batch 8 | Wrong: `Driver::publish` wakes no request. | `Driver::show` does. |
+| Batch 9 | `forward` sends nothing. The archive is the link at both hops. | Rewritten. |
+| Batch 10 | "Once that is synced" read as the replayed tree. Only the header is synced. | Rewritten. |
+| Batch 11 | Only a folder was named, and proof servers copy from every feed server, not only relays. | `follow_feed_servers` is named. |
+| Proof 3 | `prove_at` runs instead of `prove_newest`, not before it. The wait that the page's own client asks for was missing. | Rewritten. |
+| Proof 6, 7 | No step made the proof from the walks, or served the cosignatures. | `checked` joins them, and `root` is named. |
+
+Sixteen comments on these paths were added or rewritten. One was incomplete: `Views::result_at` also gives `None` for a cancelled command, or a result that is no longer kept.
+
+Left, since this reading changed no names:
+
+- **"Publish"** is signing in `Driver`, making a version readable in `Tree`, and accepting in `Follower`. The glossary has only the first.
+- **`Driver::show` and `Driver::unshown`** are unrelated: one is about the node's view, and the other about its tree.
+- **`Record::Rows`** is also the close, and `Replica::assign_fault` returns `Ok` when this node is the one at fault.
+- **The page leaves out** short slices, pipelined batches and a split node's path, although the functions that it names branch on all three.

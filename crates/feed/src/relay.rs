@@ -159,6 +159,8 @@ impl Relay {
         Ok(head.signed)
     }
 
+    /// Copies each batch after `last` into this relay's archive. It sends nothing itself: followers
+    /// read the archive through `server/streams.rs`, even while a batch is still arriving.
     async fn forward(&self, last: SignedHeader) -> Interruption {
         let mut follower = self.ledgers.reading(Sources::Upstream).follow(last, Form::Open, None);
         let look_up = Duration::from_millis(self.settings.client.retry_ms.max(1));

@@ -22,7 +22,8 @@ pub fn confirm(evidence: &Evidence, keyring: &Keyring) -> Option<Finding> {
 }
 
 impl<R: StoredRecord> Replica<R> {
-    /// Gives the evidence if `batch` is at fault. Otherwise the slices are reported as damaged.
+    /// `Err` has the evidence that the ledger is at fault. `Ok` means that this node is, and the
+    /// slices have been reported as damaged.
     pub(crate) async fn assign_fault(
         &self,
         feed: &FeedClient,

@@ -10,8 +10,8 @@ use crate::prefix::digit;
 use crate::subtrees::{hash_all, hash_each};
 use crate::view::View;
 
-/// A walk that goes on below the place where the proof may end, at least to a node that was read
-/// whole.
+/// The siblings along a path, down to a node whose records were all read, and on among those.
+/// In a sparse part of the tree the proof ends higher up, so `prove` cuts the walk back.
 struct Walk<R> {
     siblings: Vec<Hash>,
     end: Option<(Leaf, R)>,
@@ -25,6 +25,7 @@ impl<R> Walk<R> {
     }
 }
 
+/// The proof of `path` within its slice, and the entry at `path` if there is one.
 pub fn prove<R: Hashable>(
     view: &View<R>,
     path: &Path,

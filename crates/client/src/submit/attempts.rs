@@ -181,7 +181,8 @@ impl Submit {
         }
     }
 
-    /// It ends everybody's submits of the id, so a batch that may yet be given up waits.
+    /// A fence ends every submit of this id, from any process. So it waits until the caller has
+    /// closed the batch: one that is still open may yet be abandoned, and must then end nothing.
     async fn fence(&self) -> Outcome {
         self.outbox.closed.cancelled().await;
         self.shared.fence(self.id).await

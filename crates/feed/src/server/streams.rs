@@ -36,6 +36,7 @@ struct Cursor {
     assets: Option<Digest>,
 }
 
+/// Each batch in the archive from `from` on, and then each new one as it arrives.
 pub(super) async fn batches(
     source: Arc<BatchSource>,
     form: Form,

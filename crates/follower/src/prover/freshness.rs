@@ -1,9 +1,9 @@
 //! Whether an answer may be called fresh.
 //!
-//! A batch is published when a majority of ledger nodes has logged its seal, and any two majorities
-//! share a node. So if a majority, asked after a request arrived, names no seal past some batch,
-//! nothing later had been published when the request arrived. That needs no leader and no clock:
-//! timers here only decide when to give up and say `stale`, which is always safe.
+//! A batch is published only after a majority of ledger nodes has logged its seal, and any two
+//! majorities share a node. So if a majority, asked after a request arrived, names no seal past
+//! some batch, nothing later had been published when the request arrived. That needs no leader and
+//! no clock: timers here only decide when to give up and say `stale`, which is always safe.
 
 mod lag;
 mod rounds;
@@ -76,7 +76,7 @@ impl FreshnessChecker {
             let mut wait = thread.wait.lock();
             wait.take_if(|wait| wait.begun != self.begun.load(SeqCst));
             let wait = wait.get_or_insert_with(|| self.new_wait());
-            // A timer is up to 2 ms late, and on a busy server the next request is not.
+            // A timer fires up to 2 ms late, so a request that finds the round due starts it.
             if wait.due.take_if(|due| *due <= Instant::now()).is_some() {
                 self.wanted.notify_one();
             }

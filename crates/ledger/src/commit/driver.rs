@@ -126,7 +126,8 @@ impl Driver {
         Ok(driver)
     }
 
-    /// Ends with the log, or with the event that it must be restored again.
+    /// The main loop. Gives `None` once the log has stopped, or a `Restore` event if the node must
+    /// start again from a checkpoint.
     async fn follow(&mut self, events: &mut Events) -> Result<Option<raft::Event>, Halt> {
         let node = self.node.clone();
         let (mut status, mut waiting) = (node.log.status(), None);
@@ -136,7 +137,8 @@ impl Driver {
                 self.perform(action).await?;
             }
             if self.tree.is_some() && !self.unshown.is_empty() {
-                // The answer and the feed go first.
+                // Taking the tree publishes its staged batches. The yield lets the exchange's
+                // answer and the feed go ahead of that work.
                 yield_now().await;
                 self.tree = Some(self.take_tree());
             }
@@ -309,6 +311,7 @@ impl Driver {
         Ok(())
     }
 
+    /// Tells the node's other tasks how far it has got, which wakes requests that await a result.
     fn show(&self) {
         self.node.views.show(self.machine.progress().clone(), self.newest);
     }

@@ -25,8 +25,9 @@ const MOST_SILENCE: Duration = Duration::from_secs(10);
 /// A chunk may have this many bytes for each row, and as many again. No valid row takes over 167.
 const MOST_ROW_BYTES: usize = 256;
 
-/// The node first shows that it is up to date, by asking a majority. An election that it won while
-/// the call waited shows the same: that is one of the term `first_unwon`, or a later one.
+/// Gives a submit its ticket. The node first asks a majority, to show that it is up to date.
+/// It need not if it leads term `first_unwon` or a later one: it then won its election while the
+/// call waited, which shows the same.
 pub async fn ticket(
     node: &Node,
     query: TicketQuery,

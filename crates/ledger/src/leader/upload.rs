@@ -80,6 +80,7 @@ impl Admission {
 
 impl Upload {
     /// Takes the next chunk. It is logged while [`Self::read`] waits, or by the close.
+    /// A chunk that ends within the rows so far is ignored.
     pub fn push(&mut self, chunk: RowsChunk) -> Result<(), Refusal> {
         check_count(chunk.end_row(), self.admission.max_rows()?)?;
         let next_row = self.received.chunks.last().map_or(chunk.first_row, RowsChunk::end_row);

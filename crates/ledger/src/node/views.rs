@@ -66,7 +66,8 @@ impl Views {
         self.newest_applied.lock().iter().rev().copied().collect()
     }
 
-    /// Waits until the log is applied past `position`. `None` if another entry took its place.
+    /// Waits until the log has taken effect up to `position`. `None` if the command there was
+    /// replaced or cancelled, or if its result is no longer kept.
     pub async fn result_at(&self, position: LogId) -> Option<CommandResult> {
         self.when(|view| view.applied >= position).await;
         let newest = self.newest_applied.lock();

@@ -139,6 +139,7 @@ impl Execution {
         self.state.fences.stops(open.id, close.ticket)
     }
 
+    /// A rejection raises a fence, unless a fence or a higher saved id already stops this submit.
     pub fn reject(&self, reason: Reason) -> CommandResult {
         let submit @ Submit { open: Open { id, .. }, .. } = self.submit();
         if self.is_fenced() || *id < self.state.last_id {

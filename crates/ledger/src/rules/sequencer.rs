@@ -100,8 +100,8 @@ impl Sequencer {
         Received { number, open, chunks: Vec::new(), has_been_logged: false }
     }
 
-    /// The entry for the request's waiting rows, if they make a step and it is their turn. Without
-    /// `may_open`, no batch is opened.
+    /// The entry for the request's waiting rows, if there are at least `step_rows` of them and it
+    /// is their turn. Without `may_open`, no batch is opened.
     pub fn rows(&mut self, request: &mut Received, may_open: bool) -> Result<Option<Record>, Gap> {
         let open = request.open;
         // How many of its rows the log has.
