@@ -67,7 +67,7 @@ These are looser:
 - T and S wanted the cluster whole in one last look. Now each part may be shown at any time after the faults. Both recorders still go on
   until one look shows all, and fail the limit otherwise.
 - In disaster seed 1874, with a planted bug, an auditor cosigned an excused second header 1 ms after it was sent, in the tick
-  that ends the run. The old rule would have failed that seed too. Such a cosignature is now judged with the header.
+  that ends the run. The old checker failed its seed 2810 with that rule too. Such a cosignature is now judged with the header.
 
 A review by reading found three more, which were put back: the rejection that comes before an earlier submit is saved, the 410s
 that a restore made the simulator forget, and new assets that each had only one slot.
@@ -102,4 +102,18 @@ they change.
 
 `1-restore-any-seal` was missed in 600 runbook seeds, and the first guess was the new checker. But the old simulator and checker at `7b4a112`
 miss it too, in 451 restores. A new leader now seals a close that it inherits, so a dead leader's last seal is no longer voided, unless the
-next leader has restarted since. The simulator never restarted a majority without the dead node. Two disasters in five now do so, with `--absent`.
+next leader has restarted since. The simulator never restarted a majority without the dead node.
+
+| Change to the disasters | Result |
+|---|---|
+| Two in five restart the others with `--absent` | Missed in 600 seeds. The cut seldom fell between a close and its seal. |
+| Three in ten also cut the leader off once most nodes have logged a close, and keep its disk first | Found at the 210th runbook seed |
+
+`1-unknown-key` is found in about one disaster seed of 1,000: 3 in about 1,300 before the merge, and 2 in about 2,000 after. Its search now has 6,000.
+
+`4-answer-any-roster` was missed by its test. Today's proof server also learns the voters from the answer, which is a second guard. The test now
+asks as one of 0.3.0 would, too.
+
+With `5-no-backfill` planted, seed 136 stopped on a debug assertion in openraft's `LogIdList::purge`, after partitions alone. A node that had led
+a later term was sent a snapshot of an earlier term that reached past its log. That is a legal state, and without the assertion
+openraft drops the node's entries, as it should. It is not mended, so a long search may meet it again.
