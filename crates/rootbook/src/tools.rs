@@ -26,7 +26,7 @@ pub fn hand_over() -> Result<ExitCode> {
     let tools = this_program.with_file_name(PROGRAM);
     build_if_under_cargo_run(&tools)?;
     ensure!(
-        tools.exists(),
+        rootbook_io::is_there(&tools)?,
         "this command is in a second program, {}, which is missing. Copy it there from the same \
          build or package as rootbook. `cargo build --release` and `cargo install` make both",
         tools.display()
