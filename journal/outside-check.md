@@ -465,3 +465,48 @@ The script went by fixed names and started the first two, so the real workers ne
 That accounts for the first three violations. The fourth is on `ledger-5`, for the last batch, and was not looked into. No rule was changed. The half-written folders are still left for the operator to delete.
 
 In the full run, the head with the old disk logged 272 errors that no peer keeps a batch. Its peers had a small `keep_bytes`. It became `ready` all the same.
+
+## Seventh round: after the refactoring
+
+The whole tree had been refactored since the sixth round. It had gained one table of routes and rights, `node --data`, a limit on ids and an auditor's own history, and the three checkers [had become one](one-checker.md).
+Reading the manual against the rules gave no new rule, and five more rows under [what is not checked](../testing/outside/README.md#not-checked).
+
+Two runs had the same timetable and seed 7: 20 million entries and 420 s at the full rates, on 17 virtual machines with 52 cores. As before, the timetable is not in this repository.
+Four of six auditors were 100 ms away, and nine nodes ran with `--data`. The ledger began with three split nodes. Under load a relay, a whole ledger node and a split one were added, the whole one was split, and a relay and a ledger node were removed.
+Each of those six commands was killed once and run again. Only one ledger node had a bad disk at any time.
+
+The sixth round had met `stream` with a full disk by chance, so this one aimed at it. In each of 27 windows the leader's machine waited for two batches within 30 ms, which is how a burst ends, and then filled its disk for 0.8 to 2 s.
+It left either nothing or less than the log's reserve. A window in which the lead moved or was vacant had no fill. Twice more, every ledger disk filled at once.
+
+| | `94786d4` | `ab3a9f1` |
+|---|---|---|
+| Faults, with clocks and full disks counted by machine | 212 | 204 |
+| Of those, the leader's disk alone was full | 21 | 16 |
+| Batches, changes | 1,597, 42,336,164 | 1,731, 46,004,087 |
+| Proofs, and those that said `stale` | 5,948,411, 386,999 | 6,451,856, 288,458 |
+| Requests refused with 503, and unanswered | 241,802, 20,787 | 186,592, 21,078 |
+| Receipts, backups | 924, 15 | 913, 15 |
+| Times that `stream` was killed and started again | 91 | 99 |
+| Batches that only relays had at the end | 903 | 998 |
+| Longest gap in roots, in proofs | 15.5 s, 26.1 s | 15.3 s, 30.7 s |
+| Closes that waited over 250 ms | 57 | 50 |
+| From the end of the load until every node was level | 0.5 s | 0.5 s |
+| Violations | **4**, all `StreamBroken` | 0 |
+
+**`stream` gave up on a full disk.** Four times it printed that a sound batch was rejected because the disk was full, and exited 1, which tells the writer to mend that batch. The reason was true, and nothing wrong was saved.
+Once every disk was full. The other three times only the leader's was, but it had been full within the last 20 s too, and a node offers its lead only once in that time. The spool had [the same fault](#the-run-of-a35d22c), and its fix was not carried over to `stream`.
+
+The spool reads a rejected batch from its file again, but `stream` keeps no rows outside the submit. So since `1ee3a1a` its submitter takes a 507 for an outage: it fences nothing, waits a second and tries again.
+Other submitters still get `disk_full`. The test `it_waits_until_the_ledger_has_room` fails without that.
+
+In the second run four streams that began in or just before a full disk took 1.4 to 2.4 s, where most take under half a second, and all ended rightly. The record does not show whether they met a 507.
+Neither fill of every disk fell on a stream in that run, so only the test covers that case. The sixth round's false rejection came up in neither run.
+
+In both runs no log had a panic or the secret, and no node halted or exited by itself. The only errors in the logs were of full disks. No node with `--data` left a new file in its own folder.
+The script copied the newest roster there before each wiped or old disk, as the manual says. Afterwards the auditor with `history_days`, which had been through a power cut, rebuilt batch 900 with `--offline`. In the second run that root was also held against the record, and matched.
+
+**The long gaps.** The longest in roots followed the power cut of every worker's own machine, and the next that of everything but the recorder and the distant auditors. In most others of over 4.5 s, most polls found no majority `ready`.
+The two exceptions, of 7.7 s in the first run and 5.5 s in the second, began with a partition. Each gap in proofs of over 2.5 s came when both servers were down or starting, on three cores each.
+
+**Not reached.** The runs did not hold their load. They saved fewer changes than the sixth round, since the backlog was not made good, and sent 6.2 and 6.7 of 8.4 million requests, since the recorder sends none while no server has room.
+No disk was damaged, no key or certificate changed, and no node was short of memory.

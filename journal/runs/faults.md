@@ -58,41 +58,40 @@ has the rest, and [what the rules leave unchecked](../torture.md#not-covered).
 
 ## From outside
 
-[`outside/`](../../testing/outside/README.md) lists the promises in this manual, each with the rule that checks it or why none does. **The last run at full load, of `8c011bf`, failed, and has not been repeated since the fix.**
+[The checker](../../testing/checker/README.md) lists each promise with its rule, and [`outside/`](../../testing/outside/README.md#not-checked) those that it does not reach. **The last run at full load, of `ab3a9f1`, had no violation.**
 
-It was made once, on 17 virtual machines of 2 to 8 cores, with 2 proof servers, 5 relays, 9 auditors of which 6 were 100 ms away, TLS, 50,000 changes every 500 ms and 20,000 requests for proofs a second.
-It began with three ledger nodes, two of them split. Under load two more were added, one was split and one removed, and a relay was added and another removed.
+It was made once, on 17 virtual machines of 2 to 8 cores, with 2 proof servers, 2 or 3 relays, 6 auditors of which 4 were 100 ms away, TLS, 50,000 changes every 500 ms and 20,000 requests for proofs a second on offer.
+It began with three split ledger nodes. Under load two more were added, one was split and one removed, and a relay was added and another removed.
 Batches went in streamed, whole, as files, through the spool and through `rootbook stream`.
 
 ```sh
-outside record -c c REC --entries 20000000 --seconds 420 --seed 4
+outside record -c c REC --entries 20000000 --seconds 420 --seed 7
 outside check REC
 ```
 
 | | |
 |---|---|
-| Batches, proofs, receipts, backups | 1,813, 7,830,757, 1,115, 15 |
-| **Violations** | **1**: `stream` stopped at a sound batch with a false reason, after it had repeated a saved one to a leader whose disk was full |
-| Longest gap in roots | 14.7 s, after a power cut that took a worker from every split node |
-| Longest gap in proofs | 0.5 s |
-| Faults | 176 |
-| Leader killed, paused, stopped | 8, 16, 2 |
-| Workers killed, paused, stopped | 13, 6, 1 |
-| Workers' disks: wiped, rolled back, damaged | 3, 4, 3 |
-| Other nodes killed, paused, stopped | 21, 26, 11 |
-| Other disks: wiped, rolled back, damaged | 7, 6, 4 |
-| Disks slow, full | 2, 4 |
-| Commands that change members, killed and run again | 5 |
-| Power cuts: one machine, both relay machines, all workers' own machines, all ledger machines | 4, 1, 1, 2 |
-| Partitions: one-way, two-way; lossy links | 2, 5; 1 |
-| Clock jumps, of up to a day | 18 |
+| Batches, proofs, receipts, backups | 1,731, 6,451,856, 913, 15 |
+| **Violations** | **0** |
+| Longest gap in roots | 15.3 s, after a power cut that took a worker from every split node |
+| Longest gap in proofs | 30.7 s, after a power cut that took both proof servers |
+| Faults | 204 |
+| Leader killed, paused, stopped | 11, 11, 7 |
+| Workers killed, paused, stopped | 18, 12, 3 |
+| Workers' disks: wiped, rolled back | 2, 1 |
+| Other nodes killed, paused, stopped | 26, 19, 9 |
+| Other disks: wiped, rolled back | 6, 5 |
+| Disks slow, full | 4, 25 |
+| Commands that change members, killed and run again | 6 |
+| Power cuts: one machine, all relays, all workers' own machines, all ledger machines, all nodes but the distant auditors | 5, 1, 1, 1, 1 |
+| Partitions: one-way, two-way; lossy links | 5, 7; 2 |
+| Clock jumps, of up to a day | 16 |
 
-No root, proof or receipt was wrong, and no log had a panic or the secret. A small rehearsal on one machine also found a deadlock in a hub's archive, and pruned deltas that were still served.
-All three faults are fixed in `fee5f9d`, where that rehearsal had no violation. At `ff585c7` it [failed through its own script](../outside-check.md#after-the-fixes), and so says little.
+No log had a panic or the secret. The same timetable had [failed at `94786d4`](../outside-check.md#seventh-round-after-the-refactoring), where `stream` gave up on a full disk. That was fixed in between.
 
-The last run at full load with no violation was of `39fbce7`, from before split nodes. It had 149 faults, and replaced a ledger machine.
+The last run with damaged disks was of `8c011bf`. Its [one violation](../outside-check.md#the-run), since fixed, did not come from them.
 
-The last run with the following was of `e58a3d3`, from before open batches: 30 auditors, a change of signing key, a proof server short of memory, a power cut of everything, and then
+The last run with the following was of `e58a3d3`, from before open batches: 30 auditors, a change of signing key, a proof server short of memory, a power cut of every node, and then
 [most disks put back and `restore`](../outside-check.md#the-run-of-e58a3d3). It had no violation in 153 faults.
 
 **The one run at 300 million entries with 30 auditors failed, and has not been repeated.** It was of an earlier commit, `e6f2fd2`. No root, proof or receipt was wrong, but afterwards `totals` and
