@@ -77,3 +77,35 @@ nearly all wrapped literals.
 
 Older pages of this journal keep the old words. So do the settings `fold_cycle_*` and the files `.folding` and
 `unjudged`, which 0.3.0 has.
+
+## The move to today's layout
+
+There were 23 crates side by side, five of them test tools, and 262 files that imported each other in circles. There are now 17 under `crates/`, the test
+tools are under `testing/`, and CI fails on a circle.
+
+| Choice | Why |
+|---|---|
+| `books`, `exchange` and `submit` stay crates of their own | `rootbook_exchange` is the name that programs use. Ledger nodes read CSV and the format of a submit too, and should not link a client for it. |
+| A word was renamed in one pass over the whole tree only if it had one sense | The pass still went wrong twice. Raft's `Canvass` was a vote request and no rollback check, and `Hub` became a second `FeedServer`. |
+| Aliases first, newtypes after | Each crate could name its numbers without breaking those above it. The compiler then found the rest. |
+
+**The source did not shrink.** Lines of Rust under `crates/*/src`, without tests or test tools:
+
+| 0.3.0 | Before the move, `7193b1c` | After, `2b45810` |
+|---|---|---|
+| 48,300 | 67,900 | 71,200 |
+
+The aim was less than 0.3.0's. But the fixes to cold starts, open batches, split nodes, changes of members, backfill and short slices had all come since, and none
+replaced as much as it added. The move itself added 3,300: the route table, the two types, an auditor's own history, `--data`, design notes that left the manual
+for module headers, and the imports of the files that were split to break circles. We had guessed that repeats and code for old nodes would pay for that. There was almost none of either to delete.
+
+**The times did not move.** Three runs in turn on an idle Zen 3 with 32 cores, at 20 million entries, by `bench/cluster/pinned.sh --seconds 20 --proof-rate 5000` and `proofs.sh`. No answer was wrong.
+
+| | `7193b1c` | `6d4cafb` |
+|---|---|---|
+| Streamed root, p50 / worst of 40, in ms | 6.7 / 25, 6.5 / 16, 5.8 / 12 | 5.8 / 8, 6.0 / 8, 6.7 / 10 |
+| Whole | 30.7 / 52, 32.2 / 40, 28.5 / 34 | 29.7 / 35, 30.9 / 37, 31.1 / 39 |
+| A proof at 20,000 a second, p50 / p99 | 1.4 / 5.4, 1.4 / 5.5, 1.4 / 24 | 1.4 / 4.6, 1.4 / 5.3, 1.4 / 5.9 |
+| Thousands of proofs a second, flat out | 168, 152, 137 | 146, 152, 130 |
+
+The last row drifts by a fifth with the host: `7193b1c` gave 120 to 134 on another machine of the same kind.

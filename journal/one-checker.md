@@ -68,6 +68,7 @@ These are looser:
   until one look shows all, and fail the limit otherwise.
 - In disaster seed 1874, with a planted bug, an auditor cosigned an excused second header 1 ms after it was sent, in the tick
   that ends the run. The old checker failed its seed 2810 with that rule too. Such a cosignature is now judged with the header.
+  A second reading agreed: a second header that is not excused still fails the run, and none is excused if an auditor held the first.
 
 A review by reading found three more, which were put back: the rejection that comes before an earlier submit is saved, the 410s
 that a restore made the simulator forget, and new assets that each had only one slot.
