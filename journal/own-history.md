@@ -57,5 +57,29 @@ Measured twice each, in a debug build over loopback, on 32 cores at a load of ab
 | 64 slices of one row | 10; 1,859 | 0.12 to 0.15 s; 0.43 to 0.45 s | 0.16 ms | 28 s |
 
 The second row is what a batch costs whatever it holds: a signature, the table of every slice, and a hop to a worker. The first includes part of that.
-So a receipt from late in a day at full load would miss the minute, more so from a cold disk or with a large slice's changes to sort. The floor is 6.7 GB
-to move, 135 million tags to hash and 172,800 signatures. This was not profiled. Pinning more often (`pins.every_ms`) shortens it in proportion, at one pin's disk each.
+So a receipt from late in a day at full load would have missed the minute, more so from a cold disk or with a large slice's changes to sort. The floor is 6.7 GB
+to move, 135 million tags to hash and 172,800 signatures. Pinning more often (`pins.every_ms`) shortens it in proportion, at one pin's disk each.
+
+### At 300 million entries, and a cheaper replay
+
+The replay hashed every change to its path and sorted them all, though a day changes each entry about 29 times. It now keeps the newest change of each tag in a hash map,
+hashes and sorts only those, and reads a long run of deltas as four spans side by side. All of these are release builds on a Zen 5, over loopback, with 50,000 rows a batch.
+
+| What | Before | The map alone | The map and four streams |
+|---|---|---|---|
+| 300 million entries, 10 batches from the base | 3.9, 3.5, 3.7 s | | 3.8, 3.2, 3.8 s |
+| The same, 2,000 batches from it | 5.2, 4.7, 4.1 s | | 4.9, 5.0, 4.8 s |
+| The same, for eight assets, once | 10.6 s | | 10.9 s |
+| 10 million entries, 1,800 batches, at a load of 100 | 1.30, 1.16 s | 0.73, 0.82 s | 0.75, 0.66 s |
+| Only the netting of a made-up day: 172,800 times 780 of 4.7 million tags | 71, 73, 79 s, in 1.3 GB | 34, 38, 45 s, in 0.9 GB | |
+
+The first three rows took turns on an idle machine, with the data in memory, one ledger node, one proof server and no auditor. Both builds gave the same receipts.
+The last row is a copy of the two loops, six runs at once beside a build.
+
+**The map gains only once entries repeat.** After 2,000 batches at full size few have, and it is no faster, or a little slower. A profile there is mostly the base: a third is hashing its
+4.7 million records, and a fifth is page faults. **The streams have not been shown to gain anything** at these distances. They are there for the day's 172,800 signatures and tables, which took 28 s on one stream by the table above.
+
+A whole day was not run: it is 430 GB of deltas. By the last row, one asset should take 40 to 50 s from a warm archive, and several assets in different slices over a minute. The map
+spends about 250 ns on a change, which is its cache misses, so prefetching is the next thing to try.
+
+Two earlier tries at full size measured nothing. The disk was too small, so first the pin was refused and then the archive was pruned.
