@@ -87,3 +87,23 @@ Left, since this reading changed no names:
 - **`Driver::show` and `Driver::unshown`** are unrelated: one is about the node's view, and the other about its tree.
 - **`Record::Rows`** is also the close, and `Replica::assign_fault` returns `Ok` when this node is the one at fault.
 - **The page leaves out** short slices, pipelined batches and a split node's path, although the functions that it names branch on all three.
+
+## A third reading
+
+A third model that had never seen the project followed both paths from the page alone, and built nothing. It reached the end of both, and found every function
+named, on the path, and no statement wrong. The page gave each next step. But it searched the code to confirm four calls that the functions named do not show:
+the first three below, and openraft's calls in batch 3. This too was one quick pass with no test written.
+
+| Step | Objection | Done |
+|---|---|---|
+| Batch 1 | "Leads to" hid the file that spawns `Submit::run`, and `run` itself writes no frames. | `Submitter::start` and `send` are named. |
+| Batch 10 | `follow` does not call `assign_fault`. Its caller does. | It says that a mismatch ends `follow`. |
+| Proof 5 | "Leads to" hid the store's reader, and the slow path was missing. | `Pinned::prove` and `prove_slowly` are named. |
+| Batch 4, 6 | Nothing named where actions are performed, or said when the close's own rows are applied. | It gives both. |
+| Proof 1, 3 | `prove_all` does not call `fetch_caught_up`, and `next_round` only waits. | `ask` and `hold_rounds` are named. |
+
+Of what the second reading left, the glossary now has the other senses of "publish", short slices and pipelining, and points to a split node's code.
+Comments tell `unshown` from `show`, and say at the follower's call what `assign_fault` returns. `Record::Rows` already said that it carries the close.
+
+Left: those names are unchanged, and the walks still do not follow short slices, pipelined batches or a split node. Batch 3 does not name the adapter through
+which openraft calls the two functions that it names.

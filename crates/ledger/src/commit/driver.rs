@@ -51,7 +51,7 @@ struct Driver {
     borrowing: Option<(LogId, BoxFuture<'static, Borrowed>)>,
     peers_stream: Option<Follower>,
     newest: SignedHeader,
-    /// Published, but still staged in the tree.
+    /// Published, but still staged in the tree. `take_tree` empties it, and `show` does not.
     unshown: Vec<Arc<Published>>,
     /// When each pending command was read, since it may raise a fence.
     read_at: BTreeMap<LogId, Instant>,

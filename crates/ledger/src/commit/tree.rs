@@ -17,7 +17,9 @@ use crate::rules::execute::{Damaged, Executed, Execution, Executor};
 use crate::split::{RemoteTree, gather};
 
 pub enum Tree {
+    /// The whole tree is in this process.
     Own(Box<Replica>),
+    /// A split node's tree, which its workers hold.
     Remote(Box<RemoteTree>),
 }
 

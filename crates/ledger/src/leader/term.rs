@@ -70,6 +70,7 @@ impl Leader {
         self.sequencer.lock()
     }
 
+    /// Hands `record` to Raft. The caller holds the sequencer, so entries are logged in its order.
     pub fn propose(&self, _in_order: &Sequencer, record: Record) -> Proposed {
         self.log.propose(self.term, record.encode()).boxed()
     }

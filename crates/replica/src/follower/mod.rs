@@ -193,6 +193,7 @@ impl<R: StoredRecord> Follower<R> {
                     // From here on no crash, outage or repair can carry the node past this batch.
                     files.mark_unjudged(batch.number()).await;
                 }
+                // An error blames the ledger. Otherwise the fault is this node's, so it repairs.
                 self.replica.assign_fault(&self.feed, &batch, &mismatches).await?;
                 Ok(Phase::Repairing)
             }
