@@ -105,5 +105,4 @@ the first three below, and openraft's calls in batch 3. This too was one quick p
 Of what the second reading left, the glossary now has the other senses of "publish", short slices and pipelining, and points to a split node's code.
 Comments tell `unshown` from `show`, and say at the follower's call what `assign_fault` returns. `Record::Rows` already said that it carries the close.
 
-Left: those names are unchanged, and the walks still do not follow short slices, pipelined batches or a split node. Batch 3 does not name the adapter through
-which openraft calls the two functions that it names.
+Left: those names are unchanged, and the walks still do not follow short slices, pipelined batches or a split node. Batch 3 now names openraft's adapter.
