@@ -1,0 +1,13 @@
+# A slow clock at the exchange dates batches early
+
+**Status:** open
+
+**Found by** a model that read the journal for what it left open.
+
+**How it showed** A batch came with a close time from before it closed, and `--at` then gave the books after it for a moment before it.
+
+**Cause** A header's time is the exchange's word, bounded below only by the previous header.
+
+**Why no fix is possible** The ledger gets the same bytes from an exchange with a slow clock as from a spool that drains after an outage. The second must keep its times, or `--at` would be wrong after every outage.
+
+**Test** `testing/known/limits/slow-exchange-clock-dates-batches-early.py`, expected to fail.
