@@ -27,12 +27,38 @@ pub struct Pinned {
     pub time_ms: u64,
     pub root: Root,
     pub until_ms: u64,
-    /// How many servers have the slice that fewest have.
+    /// How many servers have the slice that fewest have. Once any has the cosignatures, one
+    /// without them is no copy, since it could give no receipt.
     pub copies: usize,
     pub cosigners: usize,
     pub is_cosigned: bool,
     pub bytes: u64,
     pub trouble: Option<String>,
+}
+
+impl Pinned {
+    /// From what each server that has the batch says of it.
+    fn of(held: &[(&str, &Listed)], slicing: Slicing) -> Self {
+        let (pins, &Listed { batch, id, time_ms, root, .. }) =
+            (held.iter().map(|it| it.1), held[0].1);
+        let is_cosigned = pins.clone().any(|pin| pin.is_cosigned);
+        let whole = pins.clone().filter(|pin| pin.is_cosigned == is_cosigned);
+        let copies = |slice| whole.clone().filter(|pin| pin.holds(slice)).count();
+        let trouble =
+            |(name, pin): &(&str, &Listed)| Some(format!("{name}: {}", pin.trouble.as_ref()?));
+        Self {
+            batch,
+            id,
+            time_ms,
+            root,
+            until_ms: pins.clone().map(|pin| pin.until_ms).max().unwrap_or(0),
+            copies: slicing.all().slices().map(copies).min().unwrap_or(0),
+            cosigners: pins.clone().map(|pin| pin.cosigners).max().unwrap_or(0),
+            is_cosigned,
+            bytes: pins.map(|pin| pin.bytes).sum(),
+            trouble: held.iter().find_map(trouble),
+        }
+    }
 }
 
 /// What the nodes that answer say of their pins.
@@ -77,26 +103,7 @@ impl Survey {
                 by_batch.entry(pin.batch).or_default().push((server.name(), pin));
             }
         }
-        let row = |held: Vec<(&str, &Listed)>| {
-            let (pins, &Listed { batch, id, time_ms, root, .. }) =
-                (held.iter().map(|it| it.1), held[0].1);
-            let copies = |slice| pins.clone().filter(|pin| pin.holds(slice)).count();
-            let trouble =
-                |(name, pin): &(&str, &Listed)| Some(format!("{name}: {}", pin.trouble.as_ref()?));
-            Pinned {
-                batch,
-                id,
-                time_ms,
-                root,
-                until_ms: pins.clone().map(|pin| pin.until_ms).max().unwrap_or(0),
-                copies: slicing.all().slices().map(copies).min().unwrap_or(0),
-                cosigners: pins.clone().map(|pin| pin.cosigners).max().unwrap_or(0),
-                is_cosigned: pins.clone().any(|pin| pin.is_cosigned),
-                bytes: pins.clone().map(|pin| pin.bytes).sum(),
-                trouble: held.iter().find_map(trouble),
-            }
-        };
-        by_batch.into_values().map(row).collect()
+        by_batch.into_values().map(|held| Pinned::of(&held, slicing)).collect()
     }
 
     /// Whether every slice has a proof server that answers.
@@ -196,4 +203,31 @@ pub(crate) async fn require_pins_copied(transport: &Transport, name: &str) -> Re
         }
     }
     Ok(!own.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_server_that_lacks_the_cosignatures_of_another_is_no_copy() {
+        let listed = |is_cosigned| Listed {
+            batch: BatchNumber::GENESIS,
+            id: BatchId(0),
+            time_ms: 0,
+            root: "00".repeat(32).parse().unwrap(),
+            cosigners: usize::from(is_cosigned),
+            is_cosigned,
+            until_ms: 0,
+            promised_ms: 0,
+            slices: vec![Slicing::DEFAULT.all()],
+            bytes: 0,
+            trouble: None,
+        };
+        for (first, second, copies) in [(false, false, 2), (true, false, 1), (true, true, 2)] {
+            let held = [("prover-1", &listed(first)), ("prover-2", &listed(second))];
+            let pinned = Pinned::of(&held, Slicing::DEFAULT);
+            assert_eq!((pinned.copies, pinned.is_cosigned), (copies, first));
+        }
+    }
 }
