@@ -9,7 +9,7 @@ use bytes::{Buf, Bytes};
 use rootbook_books::{ArrivingFile, Cause, DecimalMark, Ending, Error, RowLines};
 use rootbook_io::{Lane, Workers};
 use rootbook_protocol::BatchId;
-use rootbook_rpc::header::{CONTENT_TYPE, EXPECT, LOCATION};
+use rootbook_rpc::header::{CONTENT_RANGE, CONTENT_TYPE, EXPECT, LOCATION};
 use rootbook_rpc::{self as rpc, BodyReader, Refusal, Response, StatusCode, reply};
 use rootbook_submit::api::{Answer, TIME_HEADER};
 use rootbook_submit::frames::Close;
@@ -25,6 +25,7 @@ use crate::node::Node;
 /// Columns and titles that are not ours make a file longer than its rows need.
 const MOST_BYTES_A_ROW: usize = 1 << 10;
 const MOST_OTHER_BYTES: usize = 1 << 20;
+const FORM_TYPE: &[u8] = b"application/x-www-form-urlencoded";
 
 /// What a call says besides its rows.
 struct Asked {
@@ -62,11 +63,18 @@ impl Asked {
                 ));
             }
         }
+        if call.headers().contains_key(CONTENT_RANGE) {
+            let whole =
+                "a batch cannot be sent in parts: send the whole file, with no Content-Range";
+            return Err(Refusal::bad_request(whole));
+        }
         let no_after = "give ?after= with the last saved id, or after=any to follow any";
         // curl gives a length for `-T FILE`. It gives one with this type for whatever it has read
         // with `--data`, which may be a pipe whose writer died, or have lost its line breaks.
-        let media_type = call.headers().get(CONTENT_TYPE);
-        let is_form = media_type.is_some_and(|it| it == "application/x-www-form-urlencoded");
+        let is_form =
+            call.headers().get_all(CONTENT_TYPE).iter().any(|media_type| {
+                media_type.as_bytes().to_ascii_lowercase().starts_with(FORM_TYPE)
+            });
         let is_file = rpc::declared_bytes(call).is_some() && !is_form;
         Ok(Self {
             id: rpc::parse(id, "the batch's id")?,

@@ -7,7 +7,7 @@ use rootbook_client::submit::api::{Answer, Ticket, TicketQuery};
 use rootbook_client::submit::request::Request;
 use rootbook_client::submit::{Outcome, Reason};
 use rootbook_protocol::BatchId;
-use rootbook_rpc::{Body, CallError, Route};
+use rootbook_rpc::{Body, CallError, Method, Route, StatusCode};
 use tokio::time::sleep;
 
 use crate::books::{Line, changes};
@@ -84,4 +84,22 @@ async fn a_submit_that_guessed_its_ticket_meets_no_older_fence() {
     );
     let _ = cluster.save(BatchId(2), &deposits("BTC", 3)).await;
     cluster.expect_all_level().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_whose_headers_show_that_it_may_be_cut_is_not_saved() {
+    let cluster = Cluster::start(1).await;
+    let leader = cluster.peer(cluster.leader().await);
+    let put = async |name, value| {
+        let file = "account,asset,change\nkim,BTC,12";
+        let call = leader.request(Method::PUT, "/v1/batches/1?after=any", file);
+        call.header(name, value).send_unchecked().await.unwrap().status()
+    };
+    let statuses = [
+        put("content-range", "bytes 0-30/34").await,
+        put("content-type", "application/x-www-form-urlencoded; charset=UTF-8").await,
+        put("content-type", "Application/X-WWW-Form-Urlencoded").await,
+    ];
+    assert_eq!(statuses, [StatusCode::BAD_REQUEST; 3]);
+    assert_eq!(put("content-type", "text/csv; charset=UTF-8").await, StatusCode::OK);
 }
