@@ -1,9 +1,10 @@
 -- Cuts the changes to `balances` into batches, with no lock on trading. See clients/postgres/README.md.
+-- Run it in one transaction. Running it again upgrades what is installed.
 --
 -- A batch is a snapshot of the database, and holds the transactions that it sees and the one before did
 -- not. A time or a sequence number would not do: transactions do not commit in their order.
 
-create table rootbook.batches (
+create table if not exists rootbook.batches (
     id bigint primary key,
     snapshot pg_snapshot not null,
     closed_at timestamptz not null,
@@ -11,17 +12,87 @@ create table rootbook.batches (
     closed_by xid8 not null default pg_current_xact_id()
 );
 
-create table rootbook.changes (
+create table if not exists rootbook.changes (
     xact xid8 not null default pg_current_xact_id(),
     account text not null,
     asset text not null,
     change numeric not null
 );
-create index on rootbook.changes (xact);
+
+create table if not exists rootbook.settings (
+    is_the_row boolean primary key default true check (is_the_row),
+    -- The ledger's, which `follow` copies here.
+    max_rows integer not null default 100000,
+    -- The tables that `watch` last gave triggers.
+    watched regclass[]
+);
+insert into rootbook.settings default values on conflict do nothing;
+
+-- Every trade queues behind a request for these locks, so it soon gives way and tries again.
+create or replace procedure rootbook.lock_out_trades() language plpgsql
+set search_path from current set lock_timeout = 0 as $$
+declare
+    patience_ms integer := 100;
+begin
+    loop
+        begin
+            perform set_config('lock_timeout', patience_ms::text, true);
+            lock table balances in share row exclusive mode;
+            lock table rootbook.batches, rootbook.changes;
+            return;
+        exception when lock_not_available then
+            raise notice 'waiting for the transactions that are open on balances';
+        end;
+        -- Under `deadlock_timeout`, so that no trade is chosen as a deadlock's victim.
+        patience_ms := least(2 * patience_ms, 900);
+        perform pg_sleep(patience_ms / 500.0);
+    end loop;
+end $$;
+call rootbook.lock_out_trades();
+
+create index if not exists changes_xact_idx on rootbook.changes (xact);
+-- A publication of all tables forbids deleting from one that has neither this nor a key.
+alter table rootbook.changes replica identity full;
+alter table rootbook.batches add column if not exists lacks_changes boolean not null default false;
+
+-- A closed batch cannot change, so what the ledger would reject must not commit.
+create or replace function rootbook.require_fit(account text, asset text, balance numeric)
+returns numeric immutable language plpgsql as $$
+begin
+    if balance = 0 or octet_length(convert_to(account, 'UTF8')) between 1 and 128 and asset ~ '^[A-Za-z0-9._-]{1,20}$'
+        and balance between 0 and 340282366920938463463.374607431768211455 and min_scale(balance) <= 18
+    then
+        return balance;
+    end if;
+    raise 'the ledger cannot hold this row' using errcode = 'check_violation', hint =
+        'An account has 1 to 128 bytes, an asset 1 to 20 of A-Z 0-9 . _ -, and a balance at most 18 decimals.';
+end $$;
+
+-- The same goes for a transaction that no batch could hold. Its changes are cheap to count, and its entries
+-- are counted only when there may be too many, at most once for each tenth of the limit.
+create or replace procedure rootbook.require_room(added bigint) language plpgsql as $$
+declare
+    most integer := (select max_rows from rootbook.settings);
+    counted bigint := added + coalesce(nullif(current_setting('rootbook.counted', true), ''), '0')::bigint;
+begin
+    if counted > most then
+        select count(*) into counted from (
+            select from rootbook.changes where xact = pg_current_xact_id() group by account, asset having sum(change) <> 0
+        ) as entries;
+        if counted > most then
+            raise 'this transaction changes more than the % entries that a batch can hold', most
+                using errcode = 'program_limit_exceeded', hint = 'Commit it in parts, a second apart.';
+        end if;
+        counted := least(counted, most - most / 10);
+    end if;
+    perform set_config('rootbook.counted', counted::text, true);
+end $$;
 
 -- It runs with its owner's rights, so roles that trade need no grant, and cannot write changes of their own.
-create function rootbook.record() returns trigger language plpgsql
+create or replace function rootbook.record() returns trigger language plpgsql
 security definer set search_path = pg_catalog, pg_temp as $$
+declare
+    added bigint;
 begin
     if tg_op = 'TRUNCATE' then
         raise 'the ledger would not see this: delete the rows instead';
@@ -29,50 +100,105 @@ begin
     insert into rootbook.changes (account, asset, change)
     select account, asset, sum(balance)
     from (
-        select account, asset, balance from rootbook.entries(new) where tg_op <> 'DELETE'
+        select account, asset, rootbook.require_fit(account, asset, balance) as balance
+        from rootbook.entries(new) where tg_op <> 'DELETE' and balance is not null
         union all
         select account, asset, -balance from rootbook.entries(old) where tg_op <> 'INSERT'
     ) as sides
     group by account, asset having sum(balance) <> 0;
+    get diagnostics added = row_count;
+    call rootbook.require_room(added);
     return null;
 end $$;
 
-create trigger rootbook after insert or update or delete on balances
-    for each row execute function rootbook.record();
-create trigger rootbook_truncate before truncate on balances execute function rootbook.record();
-
--- Call it in a transaction of its own, with no savepoint. It must see the last batch to number the next, so
--- snapshots are in the order of their ids. Of two calls at once, one does nothing.
-create function rootbook.close() returns bigint language sql
-begin atomic
-    insert into rootbook.batches
-    select coalesce(max(id) + 1, 0), pg_current_snapshot(), statement_timestamp() from rootbook.batches
-    on conflict do nothing returning id;
-end;
-
 -- Another server numbers its transactions anew, so a copied snapshot would lose changes and repeat others.
-create function rootbook.snapshot(batch bigint) returns pg_snapshot stable language plpgsql as $$
+create or replace function rootbook.snapshot(batch bigint) returns pg_snapshot stable language plpgsql as $$
 declare
-    found_snapshot pg_snapshot;
-    is_copied boolean;
+    found_snapshot pg_snapshot := (select snapshot from rootbook.batches where id = batch);
+    -- The oldest tells even once a copy has closed batches of its own.
+    copied bigint := (
+        select id from rootbook.batches
+        where id = any (array[batch, (select min(id) from rootbook.batches)]) and xmin <> closed_by::xid limit 1
+    );
 begin
-    select snapshot, xmin <> closed_by::xid into found_snapshot, is_copied from rootbook.batches where id = batch;
-    if not found then
+    if copied is not null then
+        raise 'batch % was closed in another database: see "Moving the database" in clients/postgres/README.md', copied;
+    elsif found_snapshot is null then
         raise 'batch % is not closed yet, or has been forgotten', batch;
-    elsif is_copied then
-        raise 'batch % was closed in another database: see "Moving the database" in clients/postgres/README.md', batch;
     end if;
     return found_snapshot;
 end $$;
 
-create function rootbook.changes_after(seen pg_snapshot) returns setof rootbook.changes stable language sql
+-- `balances` and its partitions.
+create or replace function rootbook.tables() returns regclass[] stable language sql
+begin atomic
+    with recursive tables (id) as (
+        select 'balances'::regclass::oid union select inhrelid from pg_inherits join tables on inhparent = id
+    )
+    select array_agg(id::regclass order by id::regclass::text) from tables;
+end;
+
+-- Dropping, detaching or attaching a partition changes the books and fires no trigger.
+create or replace function rootbook.is_watched() returns boolean stable language sql
+begin atomic
+    select watched @> tables and watched <@ tables and 2 * cardinality(tables) = (
+        select count(*) from pg_trigger
+        where tgrelid = any (tables::oid[]) and tgname in ('rootbook', 'rootbook_truncate') and tgenabled in ('O', 'A')
+    )
+    from rootbook.settings, rootbook.tables() as tables;
+end;
+
+create or replace function rootbook.next_id() returns bigint stable language plpgsql as $$
+begin
+    if not rootbook.is_watched() then
+        raise 'the partitions or triggers of balances have changed: see "When follow stops" in clients/postgres/README.md';
+    end if;
+    return (select coalesce(max(id) + 1, 0) from rootbook.batches);
+end $$;
+
+-- Call it in a transaction of its own, with no savepoint. It must see the last batch to number the next, so
+-- snapshots are in the order of their ids. Of two calls at once, one does nothing.
+create or replace function rootbook.close() returns bigint language sql
+begin atomic
+    insert into rootbook.batches values (rootbook.next_id(), pg_current_snapshot(), statement_timestamp())
+    on conflict do nothing returning id;
+end;
+
+-- Gives each table its triggers. If they may have missed something, it closes a batch that `follow` will not send.
+create or replace procedure rootbook.watch() language plpgsql as $$
+declare
+    has_missed boolean;
+    one regclass;
+    closed bigint;
+begin
+    call rootbook.lock_out_trades();
+    has_missed := exists (select from rootbook.batches) and rootbook.is_watched() is false
+        and (select watched is not null from rootbook.settings);
+    foreach one in array rootbook.tables() loop
+        -- A partition gets its parent's row trigger, but not its statement trigger.
+        if one = 'balances'::regclass or not (select relispartition from pg_class where oid = one) then
+            execute format('create or replace trigger rootbook after insert or update or delete on %s
+                for each row execute function rootbook.record()', one);
+        end if;
+        execute format('create or replace trigger rootbook_truncate before truncate on %s
+            execute function rootbook.record()', one);
+    end loop;
+    update rootbook.settings set watched = rootbook.tables();
+    if has_missed then
+        closed := rootbook.close();
+        update rootbook.batches set lacks_changes = true where id = closed;
+    end if;
+end $$;
+call rootbook.watch();
+
+create or replace function rootbook.changes_after(seen pg_snapshot) returns setof rootbook.changes stable language sql
 begin atomic
     select * from rootbook.changes
     where xact >= pg_snapshot_xmax(seen) or xact = any (array(select pg_snapshot_xip(seen)));
 end;
 
 -- The books as of a batch: today's, less all that came after it.
-create function rootbook.books(batch bigint)
+create or replace function rootbook.books(batch bigint)
 returns table (account text, asset text, balance numeric) stable language sql
 begin atomic
     select account, asset, trim_scale(sum(balance))
@@ -84,33 +210,61 @@ begin atomic
     group by account, asset having sum(balance) <> 0;
 end;
 
--- What `rootbook stream` reads, for up to 20 closed batches after the setting `rootbook.sent`, which it moves on.
-create function rootbook.next_lines() returns setof json language plpgsql as $$
+-- When a batch closed, as a header has it. It tells apart two batches with one id.
+create or replace function rootbook.closed_ms(batch bigint) returns bigint stable language sql
+begin atomic
+    select floor(extract(epoch from closed_at) * 1000)::bigint
+    from rootbook.snapshot(batch) left join rootbook.batches on id = batch;
+end;
+
+drop function if exists rootbook.next_lines();
+
+-- What `rootbook stream` reads for the next few batches, and the last of those. The caller keeps its own place,
+-- since a pooler may give each call another session, or even another server.
+create or replace function rootbook.next_lines(inout sent bigint, inout sent_ms bigint, out lines text)
+stable language plpgsql as $$
 declare
-    sent bigint := current_setting('rootbook.sent');
     previous pg_snapshot := rootbook.snapshot(sent);
     batch rootbook.batches;
-    row_count bigint;
+    batch_lines text;
 begin
+    if rootbook.closed_ms(sent) <> sent_ms then
+        raise 'this database has another batch % than the one that was sent', sent;
+    end if;
+    lines := '';
     for batch in select * from rootbook.batches where id > sent order by id limit 20 loop
-        return next json_build_object('open', batch.id);
-        return query
-            select json_build_object('account', account, 'asset', asset, 'change', trim_scale(sum(change))::text)
+        if batch.lacks_changes then
+            exit when lines <> '';
+            raise 'batch % may lack changes: see "When follow stops" in clients/postgres/README.md', batch.id;
+        end if;
+        select concat_ws(E'\n', json_build_object('open', batch.id), string_agg(line::text, E'\n'),
+            json_build_object('close', batch.id, 'rows', count(*), 'closed_at', batch.closed_at), '')
+        into batch_lines
+        from (
+            select json_build_object('account', account, 'asset', asset, 'change', trim_scale(sum(change))::text) as line
             from rootbook.changes_after(previous)
             where xact < pg_snapshot_xmax(batch.snapshot) and pg_visible_in_snapshot(xact, batch.snapshot)
-            group by account, asset having sum(change) <> 0;
-        get diagnostics row_count = row_count;
-        return next json_build_object('close', batch.id, 'rows', row_count, 'closed_at', batch.closed_at);
+            group by account, asset having sum(change) <> 0
+        ) as entries;
+        lines := lines || batch_lines;
         previous := batch.snapshot;
-        perform set_config('rootbook.sent', batch.id::text, false);
+        sent := batch.id;
+        exit when octet_length(lines) > 1000000;
     end loop;
+    sent_ms := rootbook.closed_ms(sent);
+    perform pg_sleep(0.02) where lines = '';
 end $$;
 
 -- Frees what only the batches up to a saved one needed. That one can still be dumped and followed.
-create procedure rootbook.forget(saved bigint) language plpgsql as $$
+create or replace procedure rootbook.forget(saved bigint) language plpgsql as $$
 declare
     seen pg_snapshot := rootbook.snapshot(saved);
 begin
+    -- Nobody changes what it deletes, but at a stricter level it would seem to conflict with trades.
+    if current_setting('transaction_isolation') = 'serializable' then
+        commit;
+        set transaction isolation level read committed;
+    end if;
     delete from rootbook.changes where xact < pg_snapshot_xmax(seen) and pg_visible_in_snapshot(xact, seen);
     delete from rootbook.batches where id < saved;
 end $$;

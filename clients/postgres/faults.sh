@@ -1,0 +1,180 @@
+# shellcheck shell=bash
+# Cases for `test`, which sources this. Each has a database and a ledger of its own, and closes batches by hand.
+
+faults=(
+  another_batch_with_the_saved_id
+  a_swapped_server_behind_a_pooler
+  a_copy_with_batches_of_its_own
+  a_changed_partition
+  a_failed_dump
+  a_killed_follow
+  an_unfit_row
+  a_large_transaction
+  an_open_transaction_at_install
+  forgetting_under_other_settings
+)
+
+sql() { psql -XAtq --set ON_ERROR_STOP=1 -c "$1"; }
+close() { sql 'select rootbook.close()' >/dev/null; }
+# fails_with WORDS COMMAND...
+fails_with() {
+  local said
+  if said=$("${@:2}" 2>&1) || [[ $said != *"$1"* ]]; then
+    echo "${*:2} should fail with \"$1\", but said: $said" >&2
+    exit 1
+  fi
+}
+create_table() {
+  sql "create table balances (user_id text, currency text, amount numeric not null) ${1:-}"
+  [[ -z ${1:-} ]] || sql "create table usdt partition of balances for values in ('usdt');
+                          create table luna partition of balances for values in ('luna')"
+  sql "insert into balances select n, 'usdt', 100 from generate_series(1, 15) as n union values (1, 'luna', 7)"
+}
+go_live() {
+  create_table "$@"
+  step 1 >/dev/null 2>&1
+  close
+  init_flags=(--ledgers 1 --provers 1 --auditors 0 --max-rows 10)
+  step 3 >/dev/null
+  rootbook up c >up.log 2>&1 &
+  await 'grep -qs ^ready up.log'
+}
+# Follows until the newest batch is saved, which must match the table with no help from the recipe.
+catch_up() {
+  ./follow c >/dev/null 2>follow.log &
+  local following=$!
+  close
+  await '(($(saved) == $(newest)))'
+  kill -- "-$following"
+  wait "$following" || true
+  sql 'copy (select user_id as account, currency as asset, amount as balance from balances) to stdout (format csv, header)' |
+    rootbook reconcile -c c - --id "$(newest)" >/dev/null
+}
+follow_stops() { fails_with "$1" timeout 60 ./follow c; }
+
+# As after a failover, the two batches with the saved id are both empty, and those before them differ.
+another_batch_with_the_saved_id() {
+  go_live
+  echo account,asset,change >empty.csv
+  for id in 1 2; do rootbook submit -c c empty.csv --id "$id" >/dev/null; done
+  sql "update balances set amount = 0 where user_id = '2'"
+  close && close && close
+  follow_stops "was not shown to be this database's batch 2"
+  (($(saved) == 2))
+  ./mend c >/dev/null
+  catch_up
+  # An empty batch that stands in for another loses nothing.
+  rootbook submit -c c empty.csv --id $(($(newest) + 1)) >/dev/null
+  close
+  catch_up
+}
+
+# A pooler keeps the connection open while the batch that was sent becomes another.
+a_swapped_server_behind_a_pooler() {
+  go_live
+  timeout 60 ./follow c >follow.log 2>&1 &
+  local following=$!
+  close
+  await '(($(saved) == 1))'
+  sql "update rootbook.batches set closed_at = closed_at + '1 s', closed_by = pg_current_xact_id() where id = 1"
+  if wait "$following"; then exit 1; fi
+  grep -q 'another batch 1 than the one that was sent' follow.log
+}
+
+a_copy_with_batches_of_its_own() {
+  create_table
+  step 1 >/dev/null 2>&1
+  close
+  createdb second
+  pg_dump | psql --quiet --set ON_ERROR_STOP=1 second >/dev/null
+  PGDATABASE=second
+  close
+  fails_with 'closed in another database' sql 'select rootbook.snapshot(1)'
+}
+
+a_changed_partition() {
+  go_live 'partition by list (currency)'
+  fails_with 'delete the rows instead' sql 'truncate luna'
+  for change in 'alter table balances detach partition luna' \
+    "alter table balances attach partition luna for values in ('luna')" \
+    'alter table luna disable trigger rootbook; update luna set amount = 8' 'drop table luna'; do
+    sql "$change"
+    fails_with 'partitions or triggers of balances have changed' close
+    sql 'call rootbook.watch()'
+    follow_stops 'may lack changes'
+    ./mend c >/dev/null
+    catch_up
+  done
+}
+
+a_failed_dump() {
+  sql 'create table balances (user_id text, currency text, amount numeric not null)'
+  step 1 >/dev/null 2>&1
+  close
+  sql "drop function rootbook.books;
+       create function rootbook.books(bigint) returns table (account text, asset text, balance int) stable language sql
+       as 'select n::text, ''BTC'', 9999 / (9999 - n) from generate_series(1, 9999) as n'"
+  step 3 >/dev/null 2>&1 || true
+  [[ ! -e c/trust.json ]]
+}
+
+a_killed_follow() {
+  go_live
+  ./follow c >/dev/null 2>follow.log &
+  local following=$!
+  close
+  await '(($(saved) == 1))'
+  kill -KILL "$following"
+  await '[[ $(sql "select count(*) from pg_stat_activity where datname = current_database() and backend_type = '\''client backend'\''") == 1 ]]'
+  close
+  (($(saved) == 1))
+}
+
+an_unfit_row() {
+  create_table
+  step 1 >/dev/null 2>&1
+  for row in "'1', 'btc', 1e-19" "'1', 'btc', 1e21" "'1', 'btc', 'NaN'" "repeat('é', 65), 'btc', 1" "'', 'btc', 1" \
+    "'1', 'b c', 1" "'1', repeat('a', 16), -1"; do
+    fails_with 'the ledger cannot hold this row' sql "insert into balances values ($row)"
+  done
+  sql "insert into balances values (repeat('é', 64), repeat('a', 20), 1.50000000000000000000000)"
+}
+
+a_large_transaction() {
+  go_live
+  catch_up
+  fails_with 'more than the 10 entries' sql 'update balances set amount = amount + 1'
+  sql "do 'begin for n in 1..50 loop update balances set amount = amount + 1 where user_id = ''1''; end loop; end'"
+  # Two that fit can still share a batch.
+  for half in '<' '>='; do sql "update balances set amount = amount + 1 where user_id::int $half 8"; done
+  close && close
+  follow_stops 'too many rows'
+  ./mend c >/dev/null
+  catch_up
+}
+
+an_open_transaction_at_install() {
+  create_table
+  mkfifo job
+  psql --quiet <job &
+  exec 3>job
+  echo "begin; update balances set amount = 1 where user_id = '1';" >&3
+  await '[[ $(sql "select 1 from pg_locks where relation = '\'balances\''::regclass and mode = '\'RowExclusiveLock\''") ]]'
+  step 1 >/dev/null 2>&1 3>&- &
+  local installing=$!
+  await '[[ $(sql "select 1 from pg_locks where not granted") ]]'
+  sql "set lock_timeout = '30s'; update balances set amount = 2 where user_id = '2'"
+  echo 'commit;' >&3
+  exec 3>&-
+  wait "$installing"
+}
+
+forgetting_under_other_settings() {
+  create_table
+  step 1 >/dev/null 2>&1
+  sql 'create publication everything for all tables' 2>/dev/null
+  sql "alter table balances replica identity full; update balances set amount = 1"
+  close
+  PGOPTIONS='-c default_transaction_isolation=serializable' sql 'call rootbook.forget(0)'
+  [[ $(sql 'select count(*) from rootbook.changes') == 0 ]]
+}
