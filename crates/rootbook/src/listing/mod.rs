@@ -3,7 +3,10 @@
 mod out_file;
 
 use std::borrow::Cow;
+use std::fs::File;
 use std::io::{self, BufWriter, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -80,7 +83,7 @@ impl Cell<'_> {
     fn in_csv(&self) -> Cow<'_, str> {
         let quoted = |mark, text: &str| format!("\"{mark}{}\"", text.replace('"', "\"\"")).into();
         match self {
-            Self::Text(text) => quoted(if survives_spreadsheet(text) { "" } else { "'" }, text),
+            Self::Text(text) => quoted(text_mark(text), text),
             Self::Ours(text) if text.contains([',', '"', '\n', '\r']) => quoted("", text),
             Self::Ours(text) => text.into(),
             Self::Count(count) => count.to_string().into(),
@@ -89,7 +92,11 @@ impl Cell<'_> {
     }
 }
 
-/// All else gets a leading apostrophe, as does an apostrophe, so dropping one always undoes it.
+/// What goes before a user's text in CSV. An apostrophe gets one too, so dropping one undoes it.
+pub fn text_mark(text: &str) -> &'static str {
+    if survives_spreadsheet(text) { "" } else { "'" }
+}
+
 fn survives_spreadsheet(text: &str) -> bool {
     /// Longer numbers are shown with an exponent.
     const MOST_DIGITS: usize = 11;
@@ -113,9 +120,16 @@ pub struct Listing {
 impl ListingFlags {
     /// Refuses an `--out` that is this input, which may be the only dump of its batch.
     pub fn spare(&self, input: &Path) -> Result<()> {
-        let paths = self.out.as_ref().map(|out| (out.canonicalize(), input.canonicalize()));
-        if let Some((Ok(out), Ok(read))) = paths {
-            ensure!(out != read, "--out would replace {}, so name another file", input.display());
+        let (read, name) = match input == Path::new("-") {
+            true => {
+                let stdin = io::stdin().as_fd().try_clone_to_owned();
+                (stdin.and_then(|stdin| File::from(stdin).metadata()), "standard input".into())
+            }
+            false => (input.metadata(), input.to_string_lossy()),
+        };
+        if let (Some(Ok(out)), Ok(read)) = (self.out.as_deref().map(Path::metadata), read) {
+            let is_same = out.is_file() && (out.dev(), out.ino()) == (read.dev(), read.ino());
+            ensure!(!is_same, "--out would replace {name}, so name another file");
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -10,7 +11,7 @@ use tempfile::{NamedTempFile, TempPath};
 /// Only its owner can read it, and it takes the path's place only once it is whole.
 pub struct OutFile {
     file: File,
-    /// None for a pipe or a device, which must be written to and never replaced.
+    /// None for a pipe, a device or an open descriptor, which must be written to and never replaced.
     draft: Option<TempPath>,
     target: PathBuf,
 }
@@ -21,12 +22,16 @@ impl OutFile {
         // A rename would replace a link, and leave the file that it names as it was.
         let target = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
         let is_special = fs::metadata(&target).is_ok_and(|about| !about.is_file());
-        let opened = match target.parent().filter(|_| !is_special) {
-            Some(folder) => NamedTempFile::new_in(folder).map(|draft| {
+        let shared = |stream: BorrowedFd| Ok((File::from(stream.try_clone_to_owned()?), None));
+        let opened = match (descriptor_named_by(path), target.parent().filter(|_| !is_special)) {
+            // Opening these again would give a position of our own, which later output overwrites.
+            (Some(1), _) => shared(io::stdout().as_fd()),
+            (Some(2), _) => shared(io::stderr().as_fd()),
+            (None, Some(folder)) => NamedTempFile::new_in(folder).map(|draft| {
                 let (file, draft) = draft.into_parts();
                 (file, Some(draft))
             }),
-            None => File::options().write(true).open(&target).map(|file| (file, None)),
+            _ => File::options().append(true).open(path).map(|file| (file, None)),
         };
         let (file, draft) = opened.with_context(|| format!("cannot write {}", path.display()))?;
         Ok(Self { file, draft, target })
@@ -46,4 +51,16 @@ impl OutFile {
         };
         install().with_context(|| format!("cannot write {}", self.target.display()))
     }
+}
+
+/// The number in `/dev/fd/N`, if `path` is that or leads to it, as `/dev/stdout` does.
+fn descriptor_named_by(path: &Path) -> Option<u32> {
+    const MOST_LINKS: usize = 40;
+    let descriptors = fs::canonicalize("/dev/fd").ok()?;
+    let follow = |link: &PathBuf| Some(link.parent()?.join(fs::read_link(link).ok()?));
+    let mut hops = std::iter::successors(std::path::absolute(path).ok(), follow).take(MOST_LINKS);
+    hops.find_map(|hop| {
+        let is_descriptor = fs::canonicalize(hop.parent()?).ok()? == descriptors;
+        hop.file_name().filter(|_| is_descriptor)?.to_str()?.parse().ok()
+    })
 }

@@ -1,6 +1,8 @@
 //! A dump of the books against a published root, while the ledger moves on.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::process::Command;
 
 use rootbook_exchange::spool::{Format, Name, Spool};
 use rootbook_protocol::BatchId;
@@ -95,4 +97,32 @@ fn many_differences_are_those_that_two_plain_maps_have() {
     let total: u64 = counts.iter().map(|count| summary[count].as_u64().unwrap()).sum();
     assert_eq!(total, expected.len() as u64);
     assert_eq!(summary["differences"].as_array().unwrap().len(), 1000);
+}
+
+#[test]
+fn out_replaces_neither_standard_input_nor_what_standard_output_adds_to() {
+    let shell = Shell::with_cluster("--provers 1 --relays 1 --auditors 0");
+    let books = shell.read("books.csv");
+    shell.write("log", "earlier\n");
+    for out in ["/dev/stdout", "/dev/fd/2"] {
+        let log = File::options().append(true).open(shell.path("log")).unwrap();
+        let mut key = Command::new(env!("CARGO_BIN_EXE_rootbook"));
+        key.args(["key", "-c", "c", "--accounts", "books.csv", "--out", out]);
+        key.current_dir(shell.path("")).stdout(log.try_clone().unwrap()).stderr(log);
+        assert!(key.status().unwrap().success());
+    }
+    let ran = shell.redirect("books.csv", "key -c c --accounts - --out books.csv");
+    let log = shell.read("log");
+    let lists = log.matches("account,proof_key").count();
+    assert_eq!((log.starts_with("earlier\n"), lists, shell.read("books.csv")), (true, 2, books));
+    ran.fails_with("--out would replace");
+}
+
+#[test]
+fn rebuild_marks_an_asset_as_text_where_reconcile_does() {
+    let shell = Shell::with_cluster("--provers 1 --relays 1 --auditors 0");
+    let _up = shell.up();
+    shell.submit(BatchId(1), "kim,1E5,3").json(0);
+    let entries = shell.run("rebuild -c c --id 1 --out -").succeeds();
+    assert!(entries.contains(",'1E5,3\n") && entries.contains(",BTC,2\n"), "{entries}");
 }

@@ -13,7 +13,7 @@ use rootbook_protocol::AssetList;
 use serde_json::json;
 
 use super::{AskerFlags, BatchFlags, describe, every_slice, progress};
-use crate::listing::OutFile;
+use crate::listing::{OutFile, text_mark};
 use crate::output::{Output, counted, note};
 
 #[derive(Args)]
@@ -99,9 +99,7 @@ impl Sink for Rows {
             let mut tag = [0; 64];
             hex::encode_to_slice(record.tag.0, &mut tag).expect("there are two digits for a byte");
             self.text.extend(tag);
-            // A spreadsheet would run `-A1`. No asset has an apostrophe, so dropping it is exact.
-            let as_text = if asset.as_str().starts_with('-') { "'" } else { "" };
-            writeln!(self.text, ",{as_text}{asset},{}", record.amount)?;
+            writeln!(self.text, ",{}{asset},{}", text_mark(asset.as_str()), record.amount)?;
         }
         Ok(())
     }
