@@ -20,7 +20,7 @@ pub enum Reason {
     BadAsset { row: u32 },
     #[error("a balance cannot be negative")]
     NegativeBalance { row: u32 },
-    #[error("too many assets: the ledger holds at most {limit}")]
+    #[error("this row's asset is not listed, and too many assets are: the most is {limit}")]
     TooManyAssets { row: u32, limit: u32 },
     #[error("too many rows: this ledger takes at most {limit} in a batch")]
     TooManyRows { limit: u32 },
@@ -56,5 +56,17 @@ impl Reason {
             | Self::TooManyAssets { row, .. } => Some(row),
             _ => None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A debit of an unlisted asset gets this reason too, though it would list nothing.
+    #[test]
+    fn a_full_list_of_assets_is_blamed_only_for_lacking_the_rows_asset() {
+        let message = Reason::TooManyAssets { row: 0, limit: 2 }.to_string();
+        assert!(message.starts_with("this row's asset is not listed"), "{message}");
     }
 }
