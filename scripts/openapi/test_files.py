@@ -77,7 +77,7 @@ def test_a_faulty_call_says_why_and_leaves_its_id_free(cluster: Cluster, leader:
     vague = b"account;asset;change\nkim;BTC;1,234\n"
     assert error(b"").startswith("line 1: the file is empty")
     assert error(vague).startswith('line 2: "1,234" is ambiguous')
-    assert error(LONG + b"kim,BTC,five,\n").startswith('line 902: "five" is not')
+    assert error(LONG + b"kim,BTC,five,\n").startswith("line 902: the amount is not")
     assert error(iter([CREDIT[:-1]])).startswith("line 2: the pipe ended with no line break")
     assert error(CREDIT, rows=2).startswith("wrong count")
     assert error(HEADER + b"a,A,1\n" * (MAX_ROWS + 1), 413).startswith("line 1002: too many rows")

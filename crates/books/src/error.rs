@@ -42,6 +42,21 @@ pub enum Cause {
          with another user's file or a network drive; end the last row with one"
     )]
     MaybeCutShort,
+    #[error(
+        "this row lacks its last cells and its line break, so the file may be cut short; \
+         if it is whole, end the row with a line break"
+    )]
+    LastRowCutShort,
+    #[error(
+        "the header seems to run on into the rows, as when curl's --data removes the line breaks; \
+         send the file as it is, and end even a lone header with a line break"
+    )]
+    NoLineBreaks,
+    #[error(
+        "quotes join lines that look like rows of their own, as in an export that quotes nothing; \
+         export it as CSV with quoting or as JSON Lines, or leave out the column with the quotes"
+    )]
+    RowsInQuotes,
     #[error("this row has no end within 1 MiB; is a quote left open?")]
     EndlessRow,
     #[error(
@@ -70,7 +85,10 @@ pub enum Cause {
     BalancesAndChanges,
     #[error("a dump of the books holds a `balance`, not a `change`")]
     ChangesInDump,
-    #[error("this looks like a row, but the header is below it, on line {header_line}")]
+    #[error(
+        "this looks like a row, but the header is below it, on line {header_line}; \
+         move it down, or remove it if it is a title"
+    )]
     RowAboveHeader { header_line: u64 },
     #[error(
         "the header has {expected} columns but this row has {found}{}",
@@ -91,14 +109,31 @@ pub enum Cause {
         r"the account is \N, which a database writes for no value; quote it if that is its name"
     )]
     UnquotedNull,
+    #[error(
+        "the account has a backslash that may be a database's escape; \
+         export the file as CSV, or quote the account if it is exact"
+    )]
+    UnquotedEscape,
+    #[error(
+        "the account starts with an apostrophe, which rootbook's CSV lists add for spreadsheets; \
+         make the list with --format jsonl"
+    )]
+    MarkedAsText,
     #[error("the account is {0} bytes long, but {rule}", rule = NameError::Account)]
     Account(usize),
-    #[error("{} is not an asset: {}", shown(.0), NameError::Asset)]
-    Asset(String),
+    #[error("the value under `asset` is not an asset: {}", NameError::Asset)]
+    Asset,
+    #[error("the asset ends in a full stop; quote it if that belongs to it, or else remove it")]
+    UnquotedFullStop,
     #[error(transparent)]
     TooManyAssets(#[from] AssetListError),
-    #[error("{} is not a decimal number", shown(.0))]
-    NotANumber(String),
+    #[error("the amount is not a decimal number")]
+    NotANumber,
+    #[error(
+        "the amount and the cell after it may be one amount with a comma, since some rows leave \
+         out their last cells; quote the amount, or give every row all of its cells"
+    )]
+    SpiltAmount,
     #[error(
         "{} is ambiguous: its mark may start a fraction or group thousands; \
          write it another way, or give --decimal-mark",
@@ -111,8 +146,8 @@ pub enum Cause {
         shown(.value)
     )]
     MixedMarks { value: String, expected: char },
-    #[error("{} cannot be held exactly: {error}", shown(.value))]
-    Amount { value: String, error: AmountError },
+    #[error("the amount cannot be held exactly: {0}")]
+    Amount(AmountError),
     #[error("the balance {} is negative; record debt as an asset of its own", shown(.0))]
     NegativeBalance(String),
     #[error("duplicate of line {first_line}: each account and asset may have only one balance")]
@@ -147,7 +182,7 @@ impl Cause {
     }
 }
 
-/// A value from the file, cut short and with its control characters escaped.
+/// An amount, cut short. Any other text may be an account in the wrong column, and is never shown.
 fn shown(value: &str) -> String {
     match value.char_indices().nth(64) {
         Some((end, _)) => format!("{:?}...", &value[..end]),

@@ -33,6 +33,13 @@ pub fn unquoted(text: &str) -> Result<&str, Cause> {
     }
 }
 
+/// Whether PostgreSQL's `COPY` or `mysql -B` may have written it for another account.
+pub fn has_escape(text: &str) -> bool {
+    let is_escape =
+        |after: &str| after.is_empty() || after.starts_with(['b', 'f', 'n', 'r', 't', 'v', '0']);
+    text.split('\\').skip(1).any(is_escape)
+}
+
 /// With no early exit, it is checked many bytes at a time.
 fn is_plain(text: &str) -> bool {
     text.bytes().fold(true, |is_plain, byte| is_plain & byte.is_ascii_graphic())

@@ -22,6 +22,14 @@ pub struct Cells<'a> {
     unquoted: Vec<u8>,
 }
 
+/// One row of the file.
+pub struct Record<'a, 'row> {
+    pub cells: &'row [Cell<'a>],
+    /// As the file has it, with its line break.
+    pub text: &'a str,
+    pub lines: u64,
+}
+
 pub struct Cell<'a> {
     pub text: std::borrow::Cow<'a, str>,
     pub quoted: bool,
@@ -40,11 +48,11 @@ impl<'a> Cells<'a> {
     }
 
     /// The next row and the line that it starts on.
-    pub fn next_row(&mut self) -> Option<(u64, Result<&[Cell<'a>], Cause>)> {
+    pub fn next_row(&mut self) -> Option<(u64, Result<Record<'a, '_>, Cause>)> {
         if self.rest.is_empty() {
             return None;
         }
-        let line = self.next_line;
+        let (line, start) = (self.next_line, self.rest);
         if self.rest.starts_with(BYTE_ORDER_MARK) {
             return Some((line, Err(Cause::ByteOrderMark)));
         }
@@ -66,7 +74,8 @@ impl<'a> Cells<'a> {
         }
         self.rest = self.rest.strip_prefix('\n').unwrap_or_else(|| split_line(self.rest).1);
         self.next_line += 1;
-        Some((line, Ok(&self.row)))
+        let text = &start[..start.len() - self.rest.len()];
+        Some((line, Ok(Record { cells: &self.row, text, lines: self.next_line - line })))
     }
 
     /// Reads up to, but not including, the separator or line break that ends the cell.

@@ -6,6 +6,7 @@ mod account;
 mod blocks;
 mod cells;
 mod foreign;
+mod header;
 mod json_lines;
 mod number;
 mod row;
@@ -22,6 +23,7 @@ use rootbook_submit::{Kind, Row};
 
 use crate::{Cause, Error};
 pub(crate) use blocks::{Block, Blocks};
+use header::Header;
 pub use number::DecimalMark;
 use number::Notation;
 pub(crate) use row::Wanted;
@@ -109,9 +111,9 @@ impl Layout {
         {
             Some((kind, line)) => (Format::JsonLines, kind, line, text, 1),
             None => {
-                let (table, line, below) = Table::find(text, wanted)?;
+                let Header { table, line, below, next_line, .. } = Header::find(text, wanted)?;
                 let kind = table.kind;
-                (Format::Table(table), kind, line, below, line + 1)
+                (Format::Table(table), kind, line, below, next_line)
             }
         };
         // A row of JSON that is cut short lacks its brace.
@@ -176,8 +178,7 @@ impl Layout {
     /// Commas and JSON mean decimal points. Other files are written both ways, so the first amount
     /// that has only one reading decides.
     fn notation_of(&self, text: &str) -> Notation {
-        let Format::Table(Table { separator: separator @ (b';' | b'\t' | b'|'), .. }) = self.format
-        else {
+        let Format::Table(Table { separator: b';' | b'\t' | b'|', .. }) = self.format else {
             return Notation::Seen(DecimalMark::Point);
         };
         let mut shown = None;
@@ -185,7 +186,6 @@ impl Layout {
             shown = shown.or_else(|| DecimalMark::shown_by(raw.amount.trim()));
             Ok(())
         });
-        let assumed = (separator != b';').then_some(DecimalMark::Point);
-        shown.or(assumed).map_or(Notation::Unknown, Notation::Seen)
+        shown.map_or(Notation::Unknown, Notation::Seen)
     }
 }

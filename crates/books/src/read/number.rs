@@ -70,7 +70,7 @@ impl Notation {
         let Some(plain) = plain_decimal(size, mark) else {
             return Err(match plain_decimal(size, mark.other()) {
                 Some(_) => Cause::MixedMarks { value: value(), expected: mark.char() },
-                None => Cause::NotANumber(value()),
+                None => Cause::NotANumber,
             });
         };
         // `1,234` among decimal points is probably a thousand and more, but it may be a slip, and

@@ -45,8 +45,7 @@ impl<'a> RawRow<'a> {
             return Err(Cause::MissingValue(amount_column(kind)));
         }
         let (negative, size) = notation.rewrite(text)?;
-        let Amount(amount) =
-            size.parse().map_err(|error| Cause::Amount { value: text.to_owned(), error })?;
+        let Amount(amount) = size.parse().map_err(Cause::Amount)?;
         let sign = if negative && amount != 0 { Sign::Minus } else { Sign::Plus };
         if sign == Sign::Minus && kind == Kind::Balances {
             return Err(Cause::NegativeBalance(text.to_owned()));
@@ -65,7 +64,7 @@ impl<'a> RawRow<'a> {
     pub(super) fn asset(&self) -> Result<Asset, Cause> {
         match self.asset.trim() {
             "" => Err(Cause::MissingValue("asset")),
-            name => name.parse().map_err(|_| Cause::Asset(name.to_owned())),
+            name => name.parse().map_err(|_| Cause::Asset),
         }
     }
 }

@@ -1,0 +1,213 @@
+//! A file with two readings is refused with its line and cause, and one that is merely like it is read.
+
+use std::io::Cursor;
+
+use rootbook_books::{Accounts, Input, read_batch};
+use rootbook_protocol::Amount;
+
+fn input(file: &str) -> Input {
+    Input::from_stream(Cursor::new(file.to_owned()))
+}
+
+/// The rows as `account=amount` with spaces between, or the message.
+fn read(file: &str) -> String {
+    let rows = match read_batch(input(file), 1_000_000) {
+        Ok(file) => file.rows,
+        Err(error) => return error.to_string(),
+    };
+    let rows = rows.read().unwrap().into_iter();
+    Vec::from_iter(rows.map(|row| format!("{}={}", row.account, Amount(row.amount)))).join(" ")
+}
+
+/// The accounts with spaces between, or the message.
+fn listed(file: &str) -> String {
+    match Accounts::read(input(file)).and_then(Iterator::collect::<Result<Vec<_>, _>>) {
+        Ok(blocks) => {
+            Vec::from_iter(blocks.concat().iter().map(|it| it.account.as_str())).join(" ")
+        }
+        Err(error) => error.to_string(),
+    }
+}
+
+#[track_caller]
+fn assert_refused(got: String, line: u64, cause: &str) {
+    assert!(got.starts_with(&format!("line {line}: ")) && got.contains(cause), "{got:.200}");
+}
+
+#[test]
+fn a_file_that_lost_its_line_breaks_is_no_empty_batch() {
+    for file in [
+        "account,asset,change,note\nkim,BTC,-0.25,trade\n",
+        "account,asset,change,\nkim,BTC,1,\n",
+        "\"account\",\"asset\",\"change\",\"note\"\n\"kim\",\"BTC\",\"1\",\"\"\n",
+    ] {
+        assert_refused(read(&file.replace('\n', "")), 1, "line breaks");
+        assert_refused(read(&(file.replace('\n', "") + "\n")), 1, "line breaks");
+    }
+    assert_refused(read("change,account,asset,note5,kim,BTC,trade"), 1, "line breaks");
+    assert_eq!(read("account,asset,change,note"), "");
+    assert_eq!(read("account,asset,change,note,address1,address2,date\n"), "");
+    assert_eq!(read("account,asset,change,2025,2026,2027\nkim,BTC,1,2,3,4"), "kim=1");
+}
+
+#[test]
+fn only_commas_between_cells_settle_the_decimal_mark() {
+    for separator in ["\t", "|", ";"] {
+        let read =
+            |rows: &str| read(&format!("account asset change\n{rows}").replace(' ', separator));
+        assert_refused(read("kim BTC 1.250\nlee BTC -500\n"), 2, "ambiguous");
+        assert_eq!(read("kim BTC 1.250\nlee BTC 0.5\n"), "kim=1.25 lee=0.5");
+        assert!(read(&("kim BTC 5\n".repeat(110_000) + "lee BTC 0,5\n")).ends_with(" lee=0.5"));
+    }
+}
+
+#[test]
+fn an_amount_does_not_spill_into_a_column_that_other_rows_leave_out() {
+    let read = |rows: &str| read(&format!("account,asset,change,note\n{rows}"));
+    let far = "max,USDT,75,rent\n".repeat(70_000);
+    for amount in ["1,000", "-1,250.50", "1,5"] {
+        assert_refused(read(&format!("kim,USDT,250\nlee,USDT,{amount}\n")), 3, "one amount");
+        assert_refused(read(&format!("lee,USDT,{amount}\n{far}kim,USDT,250\n")), 2, "one amount");
+    }
+    assert_eq!(read("kim,USDT,250,\nlee,USDT,1,100\n"), "kim=250 lee=1");
+    assert_eq!(
+        read("kim,USDT,250\nlee,USDT,1,2027-01-05\nmax,USDT,2,\"100\"\n"),
+        "kim=250 lee=1 max=2"
+    );
+}
+
+#[test]
+fn quotes_in_two_memos_do_not_swallow_the_rows_between() {
+    for file in [
+        "account|asset|balance|memo\n1|BTC|1|\"urgent\n2|BTC|2|\n3|BTC|3|a 27\"\n",
+        "account\tasset\tbalance\tmemo\n1\tBTC\t1\t\"\n2\tBTC\t2\t\"\n",
+        "memo|account|asset|balance\n\"urgent|1|BTC|1\na 27\"|2|BTC|2\n",
+        "account|asset|balance\n\"kim|BTC|1\nlee\"|BTC|2\n",
+    ] {
+        assert_refused(read(file), 2, "look like rows");
+    }
+    let letter = "account,asset,balance,memo\n1,BTC,1,\"To:\n12 High St, Leeds, 4021, UK\"\n";
+    assert_eq!(read(letter), "1=1");
+}
+
+#[test]
+fn a_databases_escapes_are_no_part_of_an_account() {
+    for separator in ['\t', '|'] {
+        let read = |account| {
+            read(
+                &format!("account asset change\n{account} A 1\n")
+                    .replace(' ', &separator.to_string()),
+            )
+        };
+        for account in [r"CORP\\kim", r"a\tb", r"a\nb", r"a\"] {
+            assert_refused(read(account), 2, "backslash");
+        }
+        assert_eq!(read(r"CORP\kim"), r"CORP\kim=1");
+        assert_eq!(read(r#""CORP\\kim""#), r"CORP\\kim=1");
+    }
+}
+
+#[test]
+fn an_account_is_trimmed_only_where_every_separator_has_a_space() {
+    assert_refused(read("\"Name, first\",account,asset,balance\nKim, kim,A,5\n"), 2, "spaces");
+    assert_refused(read("asset,account, balance\nA, kim,5\n"), 2, "spaces");
+    assert_eq!(read("\"Name,first\", account, asset, balance,\nKim, kim, A, 5,\n"), "kim=5");
+}
+
+#[test]
+fn a_row_that_was_sorted_above_the_header_is_no_title() {
+    let read = |above: &str| read(&format!("{above}\naccount,note,asset,balance\nkim,,BTC,1\n"));
+    for row in
+        ["1,\"paid in\nby hand\",BTC,5", "1,,BTC,#VALUE!", "1,,btc,5 BTC", "1,,,5", "1,,B C,5"]
+    {
+        assert_refused(read(row), 1, "header is below");
+    }
+    for title in [
+        "Books,,,2027\n,,,",
+        "User,Memo,Coin,Amount",
+        "As of,,2027-01-05,UTC",
+        "Books, Tuesday, 5 January, 2027",
+    ] {
+        assert_eq!(read(title), "kim=1", "{title}");
+    }
+}
+
+#[test]
+fn a_cell_of_the_header_may_be_wrapped() {
+    let header = "Books\r\naccount,asset,balance,\"Last\nupdated\"\r\n";
+    assert_eq!(read(&format!("{header}kim,EUR,5,x\r\n")), "kim=5");
+    assert_refused(read(&format!("{header}kim,EUR,,x\r\n")), 4, "no `balance`");
+    assert_refused(read("account|asset|balance|\"memo\n1|BTC|1|27\"\n"), 1, "look like rows");
+}
+
+#[test]
+fn a_list_of_accounts_has_the_header_that_a_dump_would() {
+    let dump = "asset,account,balance\nBTC,kim,1\nETH,lee,2\n";
+    for title in
+        ["Account,All,\nAs of,2027-01-05,\n,,", "Balances,,\nAccount,All,", "Account,Balance"]
+    {
+        assert_eq!(listed(&format!("{title}\n{dump}")), "kim lee", "{title}");
+    }
+    assert_refused(listed("Account,All\n,\nname,account\nKim,kim\n"), 3, "header is here again");
+    assert_eq!(listed("account,type\nkim,account\n"), "kim");
+}
+
+#[test]
+fn an_account_that_we_marked_as_text_is_not_read_back_as_another() {
+    for header in
+        ["account,asset,difference,dump,ledger,line,path", "account,proof_key", "account,link"]
+    {
+        assert_refused(listed(&format!("{header}\n\"kim\",A\n\"'007\",A\n")), 3, "apostrophe");
+    }
+    assert_eq!(listed("account,name\n't Hart,Kim\n"), "'t Hart");
+}
+
+#[test]
+fn no_message_repeats_an_account_that_is_in_the_wrong_column() {
+    let number = "4".repeat(30);
+    for (row, account) in [
+        ("BTC,kim@example.com,1", "kim"),
+        ("1,BTC,kim@example.com", "kim"),
+        (&format!("1,BTC,{number}"), &number),
+    ] {
+        let message = read(&format!("account,asset,change\n{row}\n"));
+        assert!(message.starts_with("line 2: ") && !message.contains(account), "{message}");
+    }
+}
+
+#[test]
+fn a_full_stop_does_not_make_a_new_asset() {
+    assert_refused(read("account,asset,change\nkim,BTC.,1\n"), 2, "full stop");
+    assert_eq!(read("account,asset,change\nkim,\"BTC.\",1\nlee,BTC.B,2\n"), "kim=1 lee=2");
+}
+
+#[test]
+fn a_file_that_was_cut_before_its_last_column_is_refused() {
+    let start = "account,asset,change,note\n";
+    assert_refused(read(&format!("{start}kim,BTC,5,rent\nlee,BTC,12")), 3, "cut short");
+    assert_eq!(read(&format!("{start}kim,BTC,5\nlee,BTC,12")), "kim=5 lee=12");
+}
+
+/// See `journal/bugs/file-cut-in-its-last-amount.md`.
+#[test]
+#[should_panic(expected = "kim=12")]
+fn known_issue_a_closed_file_that_was_cut_in_its_last_amount_is_read() {
+    let whole = "account,asset,change\nkim,BTC,1250\n";
+    assert_refused(read(&whole[..whole.len() - 3]), 2, "");
+}
+
+/// See `journal/bugs/file-cut-between-rows.md`.
+#[test]
+#[should_panic(expected = "kim=5")]
+fn known_issue_a_file_that_was_cut_between_rows_is_read() {
+    let whole = "account,asset,change\nkim,BTC,5\nlee,BTC,-5\n";
+    assert_refused(read(&whole[..whole.find("lee").unwrap()]), 3, "");
+}
+
+/// See `journal/bugs/valid-file-is-not-what-was-meant.md`.
+#[test]
+#[should_panic(expected = "two accounts")]
+fn known_issue_one_name_in_two_normal_forms_is_two_accounts() {
+    let got = listed("account\nJos\u{e9}\nJose\u{301}\n");
+    assert!(got != "Jos\u{e9} Jose\u{301}", "two accounts");
+}
