@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 /// All nodes are asked at once, so this bounds the whole survey.
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// Auditors report twice a second.
-const SILENT_AFTER_MS: u64 = 3_000;
+pub const SILENT_AFTER: Duration = Duration::from_secs(3);
 /// Nodes answer at slightly different moments, so a smaller lag may be none.
 const READY_WITHIN_BATCHES: u64 = 4;
 
@@ -50,6 +50,11 @@ struct Report {
 
 /// Asks every node that listens for its position, and the feed servers for the auditors'.
 pub async fn status(transport: &Transport) -> ClusterStatus {
+    status_within(transport, SILENT_AFTER).await
+}
+
+/// Like [`status`], where an auditor is down unless its report is no older than `age`.
+pub async fn status_within(transport: &Transport, age: Duration) -> ClusterStatus {
     let roster = transport.roster();
     let members = || roster.members().iter().filter(|member| member.role != Role::Exchange);
     let asked = members().map(|member| async {
@@ -68,7 +73,7 @@ pub async fn status(transport: &Transport) -> ClusterStatus {
         .zip(answers)
         .map(|(member, answer)| NodeStatus {
             part: member.part.clone(),
-            ..answer.unwrap_or_else(|| reported(member, &reports))
+            ..answer.unwrap_or_else(|| reported(member, &reports, age))
         })
         .collect();
 
@@ -105,13 +110,13 @@ async fn ask(transport: &Transport, member: &Member) -> NodeStatus {
     }
 }
 
-fn reported(auditor: &Member, reports: &[Report]) -> NodeStatus {
+fn reported(auditor: &Member, reports: &[Report], age: Duration) -> NodeStatus {
     let own = reports.iter().filter(|report| report.name == auditor.name);
     let Some(report) = own.min_by_key(|report| report.age_ms) else {
         return down(auditor, "no report from it".into());
     };
     // A halt outlives the auditor's process, and must not be mistaken for an outage.
-    let status = if report.age_ms <= SILENT_AFTER_MS || report.state == State::Halted {
+    let status = if Duration::from_millis(report.age_ms) <= age || report.state == State::Halted {
         let status = NodeStatus::new(&auditor.name, auditor.role, report.state);
         NodeStatus { detail: report.detail.clone(), ..status }
     } else {

@@ -19,7 +19,7 @@ pub enum MemberState {
     Leaving,
     /// It votes no more, but may yet lead if that entry is lost.
     Retired,
-    /// Only remembered, so that it is not admitted again while the roster lists it.
+    /// Only remembered, and for good, since a later leader's roster may be old enough to list it.
     Removed,
 }
 

@@ -39,23 +39,18 @@ impl Current {
 
     /// Ends once that is committed. Raft refuses it unless this node leads, has committed an entry
     /// of its own term, and has committed these members and no later ones.
-    async fn change(
-        &self,
-        raft: &Raft,
-        name: &str,
-        to: Option<MemberState>,
-    ) -> Result<(), Refusal> {
+    async fn change(&self, raft: &Raft, name: &str, to: MemberState) -> Result<(), Refusal> {
         tracing::info!(name, from = ?self.members.state_of(name), ?to, "changing the members");
         reached!("members: about to change one");
         let unchanged = [Precondition::LastMembershipLogId { last_membership_log_id: self.entry }];
-        let written = match self.members.state_of(name).zip(to) {
+        let written = match self.members.state_of(name) {
             // openraft has a call of its own for what it keeps about a node.
-            Some((from, to)) if from.votes() == to.votes() => {
+            Some(from) if from.votes() == to.votes() => {
                 let info = BTreeMap::from([(id_of(name), NodeInfo::new(name, to))]);
                 raft.change_membership_if(ChangeMembers::SetNodes(info), true, unchanged).await
             }
             _ => {
-                let next = convert::membership(&self.members.with(name, to));
+                let next = convert::membership(&self.members.with(name, Some(to)));
                 raft.append_membership(next, EntryPayload::Blank, unchanged).await
             }
         };
@@ -84,7 +79,7 @@ pub async fn remove(node: &Node, name: &str) -> Result<bool, Refusal> {
             return Ok(current.entry.map(Into::into) <= node.log.look(|state| state.committed));
         }
     };
-    current.change(&raft, name, Some(next)).await.map(|()| next == MemberState::Removed)
+    current.change(&raft, name, next).await.map(|()| next == MemberState::Removed)
 }
 
 /// Takes every step that is due while this node leads. It never ends.
@@ -106,23 +101,18 @@ pub async fn keep_moving(node: &Node, raft: &Raft) -> std::convert::Infallible {
     }
 }
 
-async fn next_step(
-    node: &Node,
-    raft: &Raft,
-    members: &Members,
-) -> Option<(String, Option<MemberState>)> {
+async fn next_step(node: &Node, raft: &Raft, members: &Members) -> Option<(String, MemberState)> {
     let roster = node.transport.roster();
     let listed = Vec::from_iter(roster.with_role(Role::Ledger).map(|member| member.name.as_str()));
     for (name, state) in members.iter() {
         let next = match state {
             MemberState::Learner if can_carry_on(node, raft, members, name).await => {
-                Some(MemberState::Voter)
+                MemberState::Voter
             }
             MemberState::Leaving if can_carry_on(node, raft, members, name).await => {
-                Some(MemberState::Retired)
+                MemberState::Retired
             }
-            MemberState::Retired => Some(MemberState::Removed),
-            MemberState::Removed if !listed.contains(&name) => None,
+            MemberState::Retired => MemberState::Removed,
             _ => continue,
         };
         return Some((name.to_owned(), next));
@@ -130,7 +120,7 @@ async fn next_step(
     // Not before it runs, or every recovery would wait for it.
     for name in listed.into_iter().filter(|name| members.named(id_of(name)).is_none()) {
         if readiness(node, name).await == Some(Readiness::Outside) {
-            return Some((name.to_owned(), Some(MemberState::Learner)));
+            return Some((name.to_owned(), MemberState::Learner));
         }
     }
     None

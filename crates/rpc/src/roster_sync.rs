@@ -12,8 +12,8 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::{Refusal, Request, Response, query, read_body, reply};
 
-/// Room for some 4,000 members.
-pub const MAX_ROSTER_BYTES: usize = 1 << 20;
+/// Room for some 5,000 members, and the trust file that lists them.
+pub const MAX_ROSTER_BYTES: usize = 2 << 20;
 
 /// A roster that was posted, and where to say why it is refused.
 pub type RosterOffer = (Bytes, oneshot::Sender<Result<(), String>>);
@@ -33,6 +33,10 @@ impl RosterSync {
 
     pub fn edition(&self) -> u64 {
         self.shown.lock().0
+    }
+
+    pub fn text(&self) -> Option<Bytes> {
+        self.shown.lock().1.clone()
     }
 
     pub fn offers(&self) -> mpsc::Receiver<RosterOffer> {

@@ -100,6 +100,11 @@ impl Transport {
         Self { shared: Arc::new(shared), listen_address: None }
     }
 
+    /// The same member, with a roster and connections of its own.
+    pub fn with_roster(&self, roster: Roster) -> Self {
+        Self::new(self.network().clone(), self.name(), self.security(), roster)
+    }
+
     /// Makes [`listen`](Self::listen) bind `address`, where that is not the one that others dial.
     pub fn with_listen_address(self, address: &str) -> Self {
         Self { listen_address: Some(address.into()), ..self }

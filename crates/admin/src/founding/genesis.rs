@@ -24,7 +24,7 @@ use crate::folder::Folder;
 use crate::summary::{Commitment, Summary, SummedSlice};
 use crate::{RealPlatform, membership};
 
-const PENDING: &str = "genesis.json";
+pub(crate) const PENDING: &str = "genesis.json";
 /// In the data folder of a node that gave up its genesis, and cannot remove [`PENDING`].
 const FORGONE: &str = "genesis-forgone";
 /// Long enough that a service manager does not take the restarts for a crash loop, and give up.

@@ -41,7 +41,7 @@ impl Cluster {
         Ok(Authority::new(self.folder(EXCHANGE).key(file)?))
     }
 
-    fn has_next_authority(&self) -> Result<bool> {
+    pub(crate) fn has_next_authority(&self) -> Result<bool> {
         self.folder(EXCHANGE).has(NEXT_AUTHORITY_KEY)
     }
 
@@ -76,7 +76,12 @@ impl Cluster {
             exchange.write(folder::AUTHORITY, both, Readers::Anyone)?;
         }
         for name in names {
-            roster.set_second_key(name, self.next_key(&self.folder(name), NEXT_KEY)?.public())?;
+            let folder = self.folder(name);
+            // `move` and `restore` take a next key off the roster, since an old machine may have it.
+            if roster.second_key(name).is_none() && folder.has(NEXT_KEY)? {
+                fs::remove_file(folder.file(NEXT_KEY))?;
+            }
+            roster.set_second_key(name, self.next_key(&folder, NEXT_KEY)?.public())?;
         }
         self.publish(&roster, &self.trust()?)?;
         self.rotated(&roster, Vec::new())
@@ -95,10 +100,10 @@ impl Cluster {
                 next.push((member, folder.key(NEXT_KEY)?));
             }
         }
-        let mut unchecked = Vec::new();
+        let (mut unchecked, dialled) = (Vec::new(), self.folder(EXCHANGE).as_dialled(&old)?);
         for (member, key) in &next {
             let trial = self.credentials_for(member, key)?;
-            let trial = self.platform().transport(&member.name, &trial, old.clone())?;
+            let trial = self.platform().transport(&member.name, &trial, dialled.clone())?;
             let asked = listeners(&old).filter(|node| !unchecked.contains(&node.name));
             let silent = self.until_answered(&trial, asked.collect()).await.context(
                 "a node does not accept the next keys: copy ca.pem to it, and roster.toml if it is of 0.3.0",
@@ -145,7 +150,8 @@ impl Cluster {
         if self.has_next_authority()? {
             trial.authority_pem = self.authority()?.certificate_pem();
         }
-        let transport = self.platform().transport(EXCHANGE, &trial, roster.clone())?;
+        let transport =
+            self.platform().transport(EXCHANGE, &trial, exchange.as_dialled(&roster)?)?;
         let unchecked = self.until_answered(&transport, listeners(&roster).collect()).await;
         let unchecked =
             unchecked.context("a node has its old key: copy key.pem and cert.pem to it")?;
@@ -224,7 +230,9 @@ impl Cluster {
 
     /// Whether anything has the member's port, whatever its keys.
     pub(crate) async fn is_listening(&self, member: &Member) -> bool {
-        let Some(address) = &member.address else { return false };
+        let dialled = self.roster().and_then(|roster| self.folder(EXCHANGE).as_dialled(&roster));
+        let listed = dialled.as_ref().ok().and_then(|roster| roster.named(&member.name));
+        let Some(address) = &listed.unwrap_or(member).address else { return false };
         let network = self.platform().network();
         let connected = tokio::time::timeout(ANSWER_PATIENCE, network.connect(address));
         connected.await.is_ok_and(|stream| stream.is_ok())

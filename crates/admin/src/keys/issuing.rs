@@ -25,4 +25,13 @@ impl Cluster {
         }
         Ok(key)
     }
+
+    /// Gives `issuer/` a key that nobody has been given yet. One that `trust` does not list is from a
+    /// run that was cut short.
+    pub(crate) fn renew_issuer(&self, at_least: usize, trust: &mut Trust) -> Result<PublicKey> {
+        let mut keys = self.folder(ISSUER).keys(Purpose::Certifying)?;
+        keys.retain(|_, key| trust.ledger_keys.iter().any(|known| known.key == key.public()));
+        let next = keys.pop_last().map_or(0, |(newest, _)| newest + 1);
+        self.write_issuer(at_least.max(next), trust)
+    }
 }

@@ -14,10 +14,27 @@ use crate::folder::Purpose;
 pub(crate) const OFFLINE: &str = "offline";
 const HANDOVERS_LIMIT_BYTES: usize = 16 << 20;
 
+/// What [`Cluster::add_signing_key`] wrote.
+pub struct NextKey {
+    pub key: PublicKey,
+    pub file: String,
+    /// Whether this call made it.
+    pub is_new: bool,
+}
+
+/// How far the change to the newest key has come.
+pub enum Handover {
+    /// The trust file has no other in force.
+    None,
+    Due,
+    /// It signs, and the trust file does not say so yet.
+    Made,
+}
+
 impl Cluster {
-    /// Gives `offline/` and the ledger nodes' folders the next key, and returns its public half
-    /// and its file's name. A key that the trust file does not list yet is still the next.
-    pub fn add_signing_key(&self) -> Result<(PublicKey, String)> {
+    /// Gives `offline/` and the ledger nodes' folders the next key, unless there is one that the
+    /// ledger has yet to hand over to.
+    pub async fn add_signing_key(&self) -> Result<NextKey> {
         let _alone = self.lock()?;
         let trust = self.trust()?;
         let (number, newest) = self.newest_signing_key()?;
@@ -25,6 +42,14 @@ impl Cluster {
         let (number, key) = if is_listed {
             (number + 1, SigningKey::from_seed(self.platform().random()))
         } else {
+            let handovers = self.handovers(newest.public()).await;
+            let handovers =
+                handovers.context("a change of key is under way, and may be past `use`")?;
+            ensure!(
+                handover_to(newest.public(), &handovers).is_none(),
+                "the last change of key is unfinished, and its key signs already: run `signing-key \
+                 retire` first"
+            );
             (number, newest)
         };
         let spare = self.folder(if self.exchange_signs()? { EXCHANGE } else { OFFLINE }).made()?;
@@ -34,42 +59,33 @@ impl Cluster {
                 node.write_signing_key(number, &key)?;
             }
         }
-        Ok((key.public(), file))
+        Ok(NextKey { key: key.public(), file, is_new: is_listed })
     }
 
     /// Has the next header hand over to the newest key. The ledger refuses if any node lacks it.
-    /// Returns that key, and whether it is new: the trust file still has another in force.
-    pub async fn use_signing_key(&self) -> Result<(PublicKey, bool)> {
+    pub async fn use_signing_key(&self) -> Result<(PublicKey, Handover)> {
         let key = self.newest_signing_key()?.1.public();
         let trust = self.trust()?;
         let is_new =
             trust.ledger_keys.iter().any(|known| known.key != key && known.last_batch.is_none());
+        let is_made = self.handovers(key).await.is_ok_and(|all| handover_to(key, &all).is_some());
         self.submitter()?.change_signing_key(key).await?;
-        Ok((key, is_new))
+        let handover = match (is_new, is_made) {
+            (false, _) => Handover::None,
+            (true, false) => Handover::Due,
+            (true, true) => Handover::Made,
+        };
+        Ok((key, handover))
     }
 
     /// Once the ledger has handed over to the newest key, lists that in the trust file and ends the
     /// keys before it. Returns the batch of the handover. If any key `was_stolen`, all
-    /// certificates so far go too, and `issuer/` gets a new key: one for each signing key.
+    /// certificates so far go too, and `issuer/` gets a new key.
     pub async fn retire_signing_keys(&self, was_stolen: bool) -> Result<BatchNumber> {
         let (number, key) = self.newest_signing_key()?;
         let key = key.public();
-        let mut handovers = None;
-        let to_newest = |signed: &&SignedHeader| signed.header.next_key == key;
-        for node in self.transport()?.peers(Role::Ledger) {
-            let Ok(joined) = node.get(Route::Handovers.path()).bytes(HANDOVERS_LIMIT_BYTES).await
-            else {
-                continue;
-            };
-            let found = SignedHeader::decode_joined(&joined)?;
-            let is_enough = found.iter().any(|signed| to_newest(&signed));
-            handovers = Some(found);
-            if is_enough {
-                break;
-            }
-        }
-        let handovers = handovers.context("no ledger node answers")?;
-        let handover = handovers.iter().rfind(to_newest).context(
+        let handovers = self.handovers(key).await?;
+        let handover = handover_to(key, &handovers).context(
             "no header hands over to the newest key yet: run `signing-key use`, and submit a batch",
         )?;
 
@@ -78,7 +94,7 @@ impl Cluster {
         let last = trust.keyring().after(&handovers)?.check(handover)?.batch;
         trust.ledger_keys.retain(|known| known.key != key);
         let renews = was_stolen && !self.exchange_signs()?;
-        let certifier = renews.then(|| self.write_issuer(number, &mut trust)).transpose()?;
+        let certifier = renews.then(|| self.renew_issuer(number, &mut trust)).transpose()?;
         for old in trust.ledger_keys.iter_mut().filter(|known| Some(known.key) != certifier) {
             old.last_batch.get_or_insert(last);
             old.certifies &= !was_stolen;
@@ -86,6 +102,21 @@ impl Cluster {
         trust.ledger_keys.push(LedgerKey::new(key));
         self.publish(&self.roster()?, &trust)?;
         Ok(last)
+    }
+
+    /// From a ledger node that has the handover to `key`, if any that answers does.
+    async fn handovers(&self, key: PublicKey) -> Result<Vec<SignedHeader>> {
+        let mut handovers = None;
+        for node in self.transport()?.peers(Role::Ledger) {
+            let Ok(joined) = node.get(Route::Handovers.path()).bytes(HANDOVERS_LIMIT_BYTES).await
+            else {
+                continue;
+            };
+            if handover_to(key, handovers.insert(SignedHeader::decode_joined(&joined)?)).is_some() {
+                break;
+            }
+        }
+        handovers.context("no ledger node answers")
     }
 
     /// The keys that sign headers, by their numbers, from wherever in the folder they are.
@@ -122,4 +153,8 @@ impl Cluster {
             format!("the signing key in force is not here: copy the newest to {OFFLINE}/ from a ledger node")
         })
     }
+}
+
+fn handover_to(key: PublicKey, handovers: &[SignedHeader]) -> Option<&SignedHeader> {
+    handovers.iter().rfind(|signed| signed.header.next_key == key)
 }

@@ -133,7 +133,7 @@ impl Cluster {
                 // cosignatures.
                 let (roster, trust) = self.without_auditor(revoking, &names, newest().await?)?;
                 self.require_up_to_date(&roster, &trust)?;
-                self.hand_out(&self.signed(&roster)?)?;
+                self.hand_out(&self.signed(&roster, None)?)?;
                 self.spread().await?;
                 // Feed servers of 0.3.0 take no push, but look at their files.
                 tokio::time::sleep(2 * polling::PERIOD).await;

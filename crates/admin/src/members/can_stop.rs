@@ -4,16 +4,18 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use rootbook_client::status::status;
+use rootbook_client::status::{SILENT_AFTER, status, status_within};
 use rootbook_feed::calls::{Backfilled, backfilled};
 use rootbook_history::Catalog;
 use rootbook_rpc::newest::newest;
-use rootbook_rpc::{CallError, Member, Role, Roster, State, StatusCode, Transport};
+use rootbook_rpc::{CallError, Member, NodeStatus, Role, Roster, State, StatusCode, Transport};
+use tokio::time::{Instant, sleep};
 
 use crate::Cluster;
 use crate::members::auditors::set_requirement;
 
 const NEWEST_PATIENCE: Duration = Duration::from_secs(1);
+const REPORT_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Absence {
@@ -30,6 +32,8 @@ impl Cluster {
     }
 
     pub(crate) async fn can_spare(&self, name: &str, absence: Absence) -> Result<Result<()>> {
+        // Whom the others need is by their roster, which may be later than this folder's.
+        let (asked_at, caught_up) = (Instant::now(), self.catch_up().await);
         let (transport, mut trust, slicing) = (self.transport()?, self.trust()?, self.slicing()?);
         let roster = transport.roster();
         let node = roster.named(name).filter(|member| member.role != Role::Exchange);
@@ -39,7 +43,10 @@ impl Cluster {
         let name = node.name.as_str();
         // States are judged by the furthest node in reach, which may itself be cut off.
         let newest = newest(&transport, NEWEST_PATIENCE).await;
-        let states = status(&transport).await.nodes;
+        let states = match node.role.is_auditor() {
+            true => states_reported_since(&transport, name, asked_at).await,
+            false => status(&transport).await.nodes,
+        };
 
         let is_alike = |member: &&Member| member.role.kind() == node.role.kind();
         let is_ready = |member: &&Member| {
@@ -48,13 +55,14 @@ impl Cluster {
         let others = roster.members().iter().filter(is_alike).filter(|member| member.name != name);
         let (ready, unready): (Vec<_>, Vec<_>) = others.partition(is_ready);
         let is_feed_server = matches!(node.role, Role::Ledger | Role::Relay);
-        let ask = async |feed_server: &&Member| {
-            let answer = backfilled(&transport.peer(&feed_server.name)).await;
-            why_no_copy(name, answer).map(|why| format!("{} {why}", feed_server.name))
-        };
+        let ask = async |it: &&Member| backfilled(&transport.peer(&it.name)).await;
         let feed_servers = if is_feed_server { &ready[..] } else { &[] };
-        let no_copies =
-            Vec::from_iter(join_all(feed_servers.iter().map(ask)).await.into_iter().flatten());
+        let (mut no_copies, mut broken_links) = (Vec::new(), Vec::new());
+        for (one, answer) in feed_servers.iter().zip(join_all(feed_servers.iter().map(ask)).await) {
+            let unheard = answer.iter().flatten().flat_map(|it| &it.unheard);
+            broken_links.extend(unheard.map(|other| [one.name.clone(), other.clone()]));
+            no_copies.extend(why_no_copy(name, answer).map(|why| format!("{} {why}", one.name)));
+        }
         let require_copies = |needed: usize| {
             let why = no_copies.join("; ");
             ensure!(ready.len() - no_copies.len() >= needed, "history could be lost: {why}");
@@ -66,6 +74,7 @@ impl Cluster {
                 let gone = usize::from(absence == Absence::ForGood);
                 let majority = (roster.with_role(Role::Ledger).count() - gone) / 2 + 1;
                 ensure!(ready.len() >= majority, "roots need {majority} other ledger nodes");
+                require_in_touch(&ready, &broken_links, majority)?;
                 require_copies(majority)
             }
             Role::Relay => {
@@ -89,7 +98,9 @@ impl Cluster {
             }
         };
         let unready: Vec<_> = unready.iter().map(|member| member.name.as_str()).collect();
-        let result = match check().and_then(|()| Ok(newest.map(drop)?)) {
+        let result = match caught_up.and_then(|()| check()).and_then(|()| Ok(newest.map(drop)?)) {
+            // It cannot say which pins it has, and as it computes nothing, nothing waits for it.
+            Ok(()) if lacks_a_worker(&roster, name, &states) => Ok(()),
             Ok(()) => require_pins_copied(&transport, node).await,
             refused => refused,
         };
@@ -98,6 +109,57 @@ impl Cluster {
             false => anyhow::anyhow!("{reason}; not ready: {}", unready.join(", ")),
         }))
     }
+}
+
+/// Whether `head` is held up by a worker that is down.
+pub(crate) fn lacks_a_worker(roster: &Roster, head: &str, states: &[NodeStatus]) -> bool {
+    let is_in = |name: &str, state| states.iter().any(|it| it.name == name && it.state == state);
+    let is_broken = |set: &Vec<&Member>| set.iter().any(|it| is_in(&it.name, State::Down));
+    // One that is ready still holds its tree itself, or works with an older set.
+    !is_in(head, State::Ready) && roster.worker_sets(head).iter().any(is_broken)
+}
+
+/// An auditor says nothing when it stops, so only a report made since `asked_at` shows that it runs.
+async fn states_reported_since(
+    transport: &Transport,
+    leaving: &str,
+    asked_at: Instant,
+) -> Vec<NodeStatus> {
+    let ready = |states: &[NodeStatus]| {
+        let stays = |it: &&NodeStatus| it.role.is_auditor() && it.name != leaving;
+        states.iter().filter(stays).filter(|it| it.state == State::Ready).count()
+    };
+    let (expected, began) = (ready(&status(transport).await.nodes), Instant::now());
+    loop {
+        let states = status_within(transport, asked_at.elapsed().min(SILENT_AFTER)).await.nodes;
+        if ready(&states) >= expected || began.elapsed() >= SILENT_AFTER {
+            return states;
+        }
+        sleep(REPORT_PAUSE).await;
+    }
+}
+
+/// A ledger node is ready while it hears the leader, which may be the one that is about to stop.
+fn require_in_touch(
+    ready: &[&Member],
+    broken_links: &[[String; 2]],
+    majority: usize,
+) -> Result<()> {
+    let is_cut = |one: &Member, other: &Member| {
+        broken_links.iter().any(|ends| ends.contains(&one.name) && ends.contains(&other.name))
+    };
+    let could_lead = |one: &&Member| {
+        ready.iter().filter(|other| **other == *one || !is_cut(one, other)).count() >= majority
+    };
+    ensure!(
+        ready.iter().any(could_lead),
+        "roots need {majority} other ledger nodes that reach each other, and {}",
+        Vec::from_iter(
+            broken_links.iter().map(|[one, other]| format!("{one} does not hear {other}"))
+        )
+        .join(", ")
+    );
+    Ok(())
 }
 
 /// Why a feed server that gave this answer may lack history that the feed server `leaving` has.

@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::select_ok;
+use rootbook_client::status::status;
 use rootbook_io::{Retry, reached};
 use rootbook_rpc::{Role, Route, StatusCode};
 
 use crate::Cluster;
 use crate::cluster::EXCHANGE;
-use crate::members::can_stop::Absence;
+use crate::members::can_stop::{Absence, lacks_a_worker};
 
 const ANSWER_PATIENCE: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -51,8 +52,7 @@ impl Cluster {
     async fn until_spare(&self, name: &str, role: Role, retry: &mut Retry) -> Result<Option<bool>> {
         let roster = self.roster()?;
         let Some(member) = roster.named(name).filter(|member| member.role == role) else {
-            let former = self.folder(name).roster().ok();
-            let former = former.and_then(|roster| Some(roster.named(name)?.role));
+            let former = self.former_member(name).map(|member| member.role);
             let has_voted = role == Role::Ledger
                 && self.folder(EXCHANGE).signed_roster()?.ledger_nodes_ever().contains(name);
             ensure!(former == Some(role) || has_voted, "there is no {role} node named {name}");
@@ -66,7 +66,10 @@ impl Cluster {
         let peer = self.transport()?.peer(&member.name);
         while peer.get(Route::Status.path()).timeout(ANSWER_PATIENCE).send().await.is_ok() {
             match self.can_spare(name, Absence::ForGood).await? {
-                Ok(()) => return Ok(Some(true)),
+                Ok(()) => {
+                    let states = status(&self.transport()?).await.nodes;
+                    return Ok(Some(!lacks_a_worker(&roster, name, &states)));
+                }
                 Err(reason) => ensure!(retry.again().await, "{name} is needed: {reason}"),
             }
         }

@@ -2,6 +2,7 @@
 
 pub(crate) mod auditors;
 pub(crate) mod can_stop;
+pub(crate) mod changes;
 pub(crate) mod dismiss;
 pub(crate) mod feed_servers;
 pub(crate) mod moving;

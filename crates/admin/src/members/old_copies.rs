@@ -9,14 +9,18 @@ use rootbook_rpc::Roster;
 use crate::Cluster;
 use crate::cluster::EXCHANGE;
 use crate::cluster::ISSUER;
+use crate::folder::{ROSTER, TRUST};
 
 impl Cluster {
-    /// The members' copies, by folder. One that cannot be read is in force nowhere, and the next
-    /// change is what mends it.
+    /// The members' copies and the one in the roster, by file. One that cannot be read is in force
+    /// nowhere, and the next change is what mends it.
     pub(crate) fn copies_of_trust(&self, roster: &Roster) -> Vec<(String, Trust)> {
         let names = roster.members().iter().map(|member| member.name.as_str()).chain([ISSUER]);
-        let copy = |name: &str| Some((name.to_owned(), self.folder(name).trust().ok()?));
-        names.filter(|name| *name != EXCHANGE).filter_map(copy).collect()
+        let copy = |name: &str| Some((format!("{name}/{TRUST}"), self.folder(name).trust().ok()?));
+        // Only this one comes from the servers, so only it shows that the whole folder is old.
+        let signed = self.folder(EXCHANGE).signed_roster().ok().and_then(|it| it.trust());
+        let signed = signed.map(|trust| (format!("{EXCHANGE}/{ROSTER}"), trust));
+        names.filter(|name| *name != EXCHANGE).filter_map(copy).chain(signed).collect()
     }
 
     /// For a change that writes keys or folders before it publishes, and must be refused first.
@@ -26,12 +30,13 @@ impl Cluster {
     }
 
     pub(crate) fn require_up_to_date(&self, roster: &Roster, trust: &Trust) -> Result<()> {
-        for (name, copy) in self.copies_of_trust(roster) {
+        for (file, copy) in self.copies_of_trust(roster) {
             if let Some(key) = undone(&copy, trust, roster) {
                 bail!(
-                    "trust.json lacks what {name}/trust.json says of the key {key}, so it is an old \
+                    "trust.json lacks what {file} says of the key {key}, so it is an old \
                      copy: put the newest in its place, or repeat the command that was cut short. \
-                     If you edited it on purpose, copy it over each subfolder's trust.json"
+                     If you edited it on purpose, copy it over each subfolder's trust.json, and \
+                     delete the line `# trust file` from {EXCHANGE}/{ROSTER}"
                 );
             }
         }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use rootbook_protocol::SliceRange;
 use rootbook_rpc::Role;
 
@@ -27,8 +27,10 @@ impl Cluster {
         let has_answered = require_pins_copied(&self.transport()?, name).await?;
         let _alone = self.lock()?;
         let mut members = self.roster()?.members().to_vec();
-        let place = members.iter().position(|one| one.name == name && one.role == Role::Prover);
-        members.remove(place.with_context(|| format!("{name} is not a proof server"))?);
+        let role = members.iter().find(|one| one.name == name).map(|one| one.role);
+        let role = role.or_else(|| self.former_member(name).map(|one| one.role));
+        ensure!(role == Some(Role::Prover), "{name} is not a proof server");
+        members.retain(|one| one.name != name);
         let roster = self.roster()?.with_members(members)?;
         if let Some(gap) =
             self.slicing()?.gap(roster.with_role(Role::Prover).map(|one| one.slices()))

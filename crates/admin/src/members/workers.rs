@@ -1,5 +1,6 @@
 //! Splitting one ledger node over workers while the others carry on.
 
+use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -55,7 +56,6 @@ impl Cluster {
         let _alone = self.lock_if_up_to_date()?;
         let old = self.roster()?;
         let sets = old.worker_sets(head);
-        ensure!(at.len() + sets.len() > 0, "{head} is not split");
         let in_use = sets.iter().find(|set| !at.is_empty() && are_ready(set, &nodes));
         let (replaced, mut members) = without_other_workers(&old, head, in_use);
         let placements = self.place_workers(head, at, &members)?;
@@ -69,7 +69,9 @@ impl Cluster {
     async fn resume_split(&self, head: &str, at: &[String]) -> Result<Option<Split>> {
         let (roster, here) = (self.roster()?, self.nodes()?);
         let mut sets = roster.worker_sets(head);
-        let Some(newest) = sets.pop() else { return Ok(None) };
+        let Some(newest) = sets.pop() else {
+            return if at.is_empty() { self.resume_unsplit(head).map(Some) } else { Ok(None) };
+        };
         let wanted =
             at.iter().map(|at| parse_address(at).ok().map(|(host, port)| address(host, port)));
         if !newest.iter().map(|worker| worker.address.clone()).eq(wanted) {
@@ -87,6 +89,20 @@ impl Cluster {
         let _alone = self.lock_if_up_to_date()?;
         self.publish(&self.roster()?, &self.trust()?)?;
         Ok(Some(Split { workers, replaced: Vec::new(), in_use: !sets.is_empty() }))
+    }
+
+    /// The roster has no workers of `head`. If an earlier run took them off, this finishes handing it out.
+    fn resume_unsplit(&self, head: &str) -> Result<Split> {
+        let mut replaced = Vec::new();
+        for entry in fs::read_dir(self.path())? {
+            let former = entry?.file_name().to_str().and_then(|name| self.former_member(name));
+            replaced.extend(former.filter(|it| it.head() == Some(head)).map(|it| it.name));
+        }
+        ensure!(!replaced.is_empty(), "{head} is not split");
+        replaced.sort();
+        let _alone = self.lock_if_up_to_date()?;
+        self.publish(&self.roster()?, &self.trust()?)?;
+        Ok(Split { workers: Vec::new(), replaced, in_use: false })
     }
 
     /// Shuts out the old workers of `head` once it works with its new ones, and names them.

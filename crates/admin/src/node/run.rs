@@ -159,11 +159,16 @@ impl Node {
         };
         tracing::info!(name = self.config.name, role = %self.config.role, "starting");
         tracing::trace!("logging at every level");
-        let removal = host.disk.removal();
+        let (removal, replaced) = (host.disk.removal(), until_replaced(transport.clone()));
         tokio::select! {
             ended = prepared.run(host, transport, watched_trust, shutdown.clone()) => ended?,
             // Roles wait for a failing disk, but only a new start can make a folder again.
             reason = removal => bail!("{reason}: start the node again"),
+            () = replaced => bail!(
+                "the roster lists another key for {}, as after `move` or `restore`, so this process \
+                 has no say any more",
+                self.config.name
+            ),
             () = overdue => tracing::warn!("some work was still running, and is abandoned"),
         }
         tracing::info!("stopped");
@@ -197,6 +202,16 @@ impl Node {
         })
     }
 }
+
+/// A member whose own roster is old would take this process for the one that has its name now.
+async fn until_replaced(transport: Transport) {
+    let mut roster = transport.watch_roster();
+    let is_server = roster.borrow().named(transport.name()).is_some_and(|it| it.address.is_some());
+    while !(is_server && transport.is_shut_out()) {
+        roster.changed().await.expect("the transport outlives this call");
+    }
+}
+
 /// A start without `--data` would run from a copy that was left in `own`, which may be so old that
 /// it waits for no follower. And what `restore` has put there would be passed over.
 fn require_one_data_folder(own: &Path, data: &Path) -> Result<()> {

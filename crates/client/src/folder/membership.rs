@@ -15,12 +15,13 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rootbook_io::reached;
 use rootbook_rpc::{
-    CallError, Credentials, MAX_ROSTER_BYTES, NodeKey, Peer, Roster, Route, Transport,
+    CallError, Credentials, MAX_ROSTER_BYTES, Member, NodeKey, Peer, Role, Roster, Route, Transport,
 };
 use tokio::time::sleep;
 
 use super::cluster::EXCHANGE;
 use super::member::{self, Folder};
+use super::old_machines::keep_telling;
 use super::polling::{contents, on_change_of};
 use super::signed_roster::SignedRoster;
 use super::{ClusterFolder, Platform};
@@ -29,6 +30,8 @@ const FILES: [&str; 5] =
     [member::ROSTER, member::ADDRESSES, member::AUTHORITY, member::CERTIFICATE, member::KEY];
 const ASK_EVERY: Duration = Duration::from_secs(1);
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(200);
+/// An auditor's every so many questions go to any server.
+const WIDER_EVERY: usize = 8;
 const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
 
 impl ClusterFolder {
@@ -69,7 +72,7 @@ pub fn keep(
     let edition = folder.signed_roster().ok();
     let own = Membership { folder, transport: transport.clone(), credentials, edition };
     own.show();
-    let own = Arc::new(Mutex::new(own));
+    let (own, first_roster) = (Arc::new(Mutex::new(own)), transport.roster());
     async move {
         let take = |text: Bytes| {
             let own = own.clone();
@@ -89,6 +92,7 @@ pub fn keep(
             () = on_change_of(platform.clone(), observe, move || reading.lock().read_files()) => {}
             () = answering => {}
             never = keep_asking(&transport, first_turn.into(), take) => match never {},
+            never = keep_telling(&transport, first_roster) => match never {},
         }
     }
 }
@@ -114,7 +118,7 @@ impl Membership {
         require_whole(&offered.roster, self.transport.name())?;
         // With a folder that cannot be written, it is fetched again after a restart.
         let saved = self.folder.advance_roster(&offered);
-        if offered.number > self.number() {
+        if self.edition.as_ref().is_none_or(|held| !held.follows(&offered)) {
             reached!("roster: a later one comes from another machine");
             let _reading_the_files_says_why = self.renew_credentials(&offered.roster);
             self.put_in_force(offered)?;
@@ -141,9 +145,13 @@ impl Membership {
         let is_own = |key_pem| holder(key_pem).is_some_and(|it| it.name == self.transport.name());
         let new = self.folder.credentials()?;
         let old = self.credentials.as_ref().unwrap_or(&new);
-        // `move` and `restore` shut a process out by replacing its key with no overlap.
+        // `move` and `restore` shut a process out by replacing its key with no overlap. Neither
+        // does that to the monitor or the backup, which `certificates retire` cannot wait for.
+        let is_job = |it: &Member| it.role == Role::Exchange && it.name != EXCHANGE;
+        let may_change =
+            || is_own(&old.key_pem) || roster.named(self.transport.name()).is_some_and(is_job);
         ensure!(
-            old.key_pem == new.key_pem || (is_own(&old.key_pem) && is_own(&new.key_pem)),
+            old.key_pem == new.key_pem || (may_change() && is_own(&new.key_pem)),
             "the roster does not list both the running key and the one in {}",
             member::KEY
         );
@@ -157,13 +165,14 @@ impl Membership {
 
     fn put_in_force(&mut self, edition: SignedRoster) -> Result<()> {
         let roster = self.folder.as_dialled(&edition.roster)?;
+        self.edition = Some(edition);
+        // First, so that whoever sees the roster change finds its text.
+        self.show();
         if roster != *self.transport.roster() {
-            let (edition, members) = (edition.number, roster.members().len());
+            let (edition, members) = (self.number(), roster.members().len());
             tracing::info!(edition, members, "the roster has changed");
             self.transport.set_roster(roster);
         }
-        self.edition = Some(edition);
-        self.show();
         Ok(())
     }
 
@@ -175,28 +184,37 @@ impl Membership {
     }
 }
 
-/// Asks one server after another. An auditor keeps to the feed servers for as long as any of them
-/// answers.
+/// Asks one server after another. An auditor, which may have no way to the others, mostly keeps to
+/// the feed servers while any of them answers. But one that was shut out answers too, with no news.
 async fn keep_asking(
     transport: &Transport,
     mut turn: usize,
     take: impl Fn(Bytes) -> BoxFuture<'static, Result<()>>,
 ) -> Infallible {
-    let (mut failures, mut complaint) = (0, None);
+    let (mut questions, mut failures, mut complaint) = (0, 0, None);
     loop {
         let (roster, mut servers) = (transport.roster(), servers(transport));
         let is_auditor = roster.named(transport.name()).is_some_and(|own| own.role.is_auditor());
-        if is_auditor && failures < roster.feed_servers().count() {
+        let keeps_near = is_auditor && failures < roster.feed_servers().count();
+        questions += 1;
+        let is_wider = keeps_near && questions % WIDER_EVERY == 0;
+        if keeps_near && !is_wider {
             servers.retain(|server| {
                 roster.feed_servers().any(|feed_server| feed_server.name == server.name())
             });
         }
-        turn += 1;
-        let answer = match turn.checked_rem(servers.len()) {
-            Some(place) => ask_for_later(&servers[place], transport.roster_sync().edition()).await,
+        turn += usize::from(!is_wider);
+        let place = if is_wider { questions / WIDER_EVERY } else { turn };
+        // A file whose signature fails may have been cut short, so its own edition is wanted too.
+        let own = transport.roster_sync();
+        let after = own.edition().saturating_sub(own.text().is_none().into());
+        let answer = match place.checked_rem(servers.len()) {
+            Some(place) => ask_for_later(&servers[place], after).await,
             None => Ok(None),
         };
-        failures = if answer.is_err() { failures + 1 } else { 0 };
+        if !is_wider {
+            failures = if answer.is_err() { failures + 1 } else { 0 };
+        }
         if let Ok(Some(text)) = answer {
             let refusal = take(text).await.err().map(|error| format!("{error:#}"));
             if let Some(refusal) = refusal.as_ref().filter(|_| refusal != complaint) {

@@ -8,6 +8,7 @@ pub mod fields;
 pub mod files;
 pub mod member;
 pub mod membership;
+pub mod old_machines;
 mod platform;
 pub mod polling;
 mod seen;

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
-use rootbook_protocol::{PublicKey, Signature, SigningKey};
+use rootbook_protocol::{PublicKey, Signature, SigningKey, Trust};
 use rootbook_rpc::{NodeKey, Role, Roster};
 
 use super::{fields, x509};
@@ -17,6 +17,8 @@ const ANCESTORS: &str = "# follows: ";
 const MAX_ANCESTORS: usize = 10_000;
 const ID_DIGITS: usize = 16;
 const FORMER: &str = "# former ledger node: ";
+/// Then its JSON in hex, since a comment cannot hold every character.
+const TRUST: &str = "# trust file: ";
 /// The authority also signs certificates, which begin with the byte 0x30.
 const PURPOSE: &[u8] = b"rootbook roster\0";
 
@@ -29,8 +31,19 @@ pub struct SignedRoster {
 }
 
 impl SignedRoster {
+    /// It goes with the same trust file as the one before.
     pub fn sign(
         roster: &Roster,
+        number: u64,
+        before: Option<&Self>,
+        authority: &NodeKey,
+    ) -> Result<Self> {
+        Self::sign_with(roster, before.and_then(Self::trust).as_ref(), number, before, authority)
+    }
+
+    pub fn sign_with(
+        roster: &Roster,
+        trust: Option<&Trust>,
         number: u64,
         before: Option<&Self>,
         authority: &NodeKey,
@@ -42,6 +55,8 @@ impl SignedRoster {
         let ancestors =
             (!lineage.is_empty()).then(|| format!("{ANCESTORS}{}\n", lineage.join(" ")));
         let comments = ancestors.into_iter().chain(former.map(|name| format!("{FORMER}{name}\n")));
+        let trust = trust.map(serde_json::to_string).transpose()?;
+        let comments = comments.chain(trust.map(|json| format!("{TRUST}{}\n", hex::encode(json))));
         let body = String::from_iter(comments) + &toml::to_string(roster)?;
         let signature = SigningKey::from_seed(authority.seed()).sign(&message(number, &body));
         let text = format!("{OPENING}{number}{MIDDLE}{signature}\n{body}");
@@ -75,10 +90,19 @@ impl SignedRoster {
         self.text.lines().filter_map(|line| line.strip_prefix(FORMER)).chain(listed).collect()
     }
 
+    /// The trust file that was published with it. Nobody verifies by this: it only shows that a copy
+    /// of the cluster folder has an older one.
+    pub fn trust(&self) -> Option<Trust> {
+        let line = self.text.lines().find_map(|line| line.strip_prefix(TRUST))?;
+        serde_json::from_slice(&hex::decode(line).ok()?).ok()
+    }
+
     /// Whether this is `other`, or was derived from it. Numbers do not show that, since an old copy
-    /// of the cluster folder also signs by the clock. An unsigned roster comes before all others.
+    /// of the cluster folder also signs by the clock. An unsigned roster comes before all others,
+    /// and a file that was cut short comes before the whole one.
     pub fn follows(&self, other: &Self) -> bool {
-        other.lineage().next().is_none_or(|id| self.lineage().any(|own| own == id))
+        let is_cut = self.text.len() < other.text.len() && other.text.starts_with(&self.text);
+        other.lineage().next().is_none_or(|id| !is_cut && self.lineage().any(|own| own == id))
     }
 
     /// Its own id and then its ancestors', newest first. An id is the start of the signature, so a

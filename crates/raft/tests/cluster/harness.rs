@@ -255,7 +255,7 @@ impl Cluster {
         self.spread_roster();
     }
 
-    fn spread_roster(&self) {
+    pub fn spread_roster(&self) {
         self.processes().for_each(|(_, process)| process.transport.set_roster(self.roster()));
     }
 

@@ -63,10 +63,30 @@ async fn three_become_five_and_then_three_others_with_no_election_but_hand_overs
     let leader = cluster.leader().await;
     assert_eq!(cluster.status(leader).term, term + 1);
     cluster.commit(5).await;
-    cluster.until("both to be forgotten", || cluster.state_of(leader, first).is_none()).await;
+    assert_eq!(
+        [first, second].map(|it| cluster.state_of(leader, it)),
+        [Some(MemberState::Removed); 2]
+    );
     // Three are left, so two are a majority.
     cluster.kill(leader);
     cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_roster_is_old_does_not_admit_a_removed_node_again() {
+    let mut cluster = Cluster::new(3, 1).await;
+    cluster.add_voter().await;
+    let leader = cluster.leader().await;
+    let gone = (leader + 1) % 3;
+    cluster.kill(gone);
+    cluster.remove(gone).await;
+    pause(1000).await;
+
+    cluster.nodes[gone].is_listed = true;
+    cluster.spread_roster();
+    cluster.start(gone).await;
+    pause(5000).await;
+    assert_eq!(cluster.state_of(leader, gone), Some(MemberState::Removed));
 }
 
 #[tokio::test(start_paused = true)]

@@ -111,7 +111,7 @@ impl Enrol {
         let auditor =
             rootbook_protocol::Auditor { name: name.clone(), key, form, groups, last_batch: None };
         let part = slices.map(|slices| Part { slices, of: part_of });
-        let files = cluster.change(async |it| it.enrol(auditor, part, require)).await?;
+        let files = cluster.admit(async |it| it.enrol(auditor, part, require)).await?;
         let (cluster, files) = (cluster.open()?, files.display().to_string());
         let mut text =
             format!("Enrolled {name}. Send it the three files in {files}.\n{SPREAD_THE_FILES}");

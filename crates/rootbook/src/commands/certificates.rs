@@ -42,7 +42,7 @@ impl Certificates {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let (rotated, done, next) = match self {
             Self::Add(Add { cluster, names, authority }) => (
-                cluster.change(async |it| it.add_certificates(&names, authority)).await?,
+                cluster.admit(async |it| it.add_certificates(&names, authority)).await?,
                 "Listed a next key for",
                 match authority {
                     true => {

@@ -56,7 +56,7 @@ impl Add {
         add: impl FnOnce(&Cluster, &str) -> Result<(String, PathBuf)>,
         output: Output,
     ) -> Result<ExitCode> {
-        let (name, folder) = self.cluster.change(async |it| add(it, &self.at)).await?;
+        let (name, folder) = self.cluster.admit(async |it| add(it, &self.at)).await?;
         let (roster, folder) = (self.cluster.open()?.roster()?, folder.display().to_string());
         let workers = Vec::from_iter(roster.workers_of(&name).map(|worker| &worker.name));
         let mut text = format!("Added {name}. On its machine, run: rootbook node {folder}\n");

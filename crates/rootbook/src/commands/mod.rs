@@ -33,7 +33,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
-use rootbook_admin::Cluster;
+use rootbook_admin::{Cluster, Needs};
 use rootbook_books::{DecimalMark, Input};
 
 pub use self::run::Node;
@@ -56,7 +56,20 @@ impl ClusterFlag {
 
     /// Makes a change of members, and says on standard error who has yet to hear of it.
     async fn change<T>(&self, change: impl AsyncFnOnce(&Cluster) -> Result<T>) -> Result<T> {
-        let (changed, unreached) = self.open()?.change(change).await?;
+        self.change_if(Needs::MostLedgerNodes, change).await
+    }
+
+    /// For a change that shuts nobody out.
+    async fn admit<T>(&self, change: impl AsyncFnOnce(&Cluster) -> Result<T>) -> Result<T> {
+        self.change_if(Needs::MostOnceStarted, change).await
+    }
+
+    async fn change_if<T>(
+        &self,
+        needs: Needs,
+        change: impl AsyncFnOnce(&Cluster) -> Result<T>,
+    ) -> Result<T> {
+        let (changed, unreached) = self.open()?.change_if(needs, change).await?;
         if !unreached.is_empty() {
             note(format_args!(
                 "The roster has not reached {}. A node fetches it once it runs, but one of 0.3.0 \

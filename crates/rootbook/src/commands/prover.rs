@@ -46,7 +46,7 @@ impl Prover {
         match self {
             Self::Add(Add { cluster, at, slices, behind_proxy }) => {
                 let (name, folder) =
-                    cluster.change(async |it| it.add_prover(&at, slices, behind_proxy)).await?;
+                    cluster.admit(async |it| it.add_prover(&at, slices, behind_proxy)).await?;
                 let folder = folder.display().to_string();
                 let text = format!("Added {name}. On its machine, run: rootbook node {folder}");
                 output.print(json!({ "name": name, "folder": folder }), text)

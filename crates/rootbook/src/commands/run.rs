@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use rootbook_admin::{Cluster, Platform, Supervisor, stop_signal};
+use rootbook_admin::{Cluster, Needs, Platform, Supervisor, stop_signal};
 use rootbook_rpc::Role;
 use serde_json::json;
 
@@ -129,10 +129,14 @@ pub struct Move {
 impl Move {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let Self { cluster, name, to } = &self;
-        cluster.change(async |it| it.move_node(name, to)).await?;
+        let needs = match cluster.open()?.roster()?.named(name).map(|member| member.role) {
+            Some(Role::Ledger) => Needs::AnyServer,
+            _ => Needs::MostLedgerNodes,
+        };
+        cluster.change_if(needs, async |it| it.move_node(name, to)).await?;
         let text = format!(
             "{name} is now at {to}, with a new key.\nCopy {} there, with or without its data/, \
-             and start it.",
+             and start it. The old node stops once it is told. Wipe what is left of it.",
             cluster.path.join(name).display()
         );
         output.print(json!({ "name": name, "address": to }), text)

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
+use rootbook_admin::{Handover, NextKey};
 use serde_json::json;
 
 use super::ClusterFlag;
@@ -39,27 +40,37 @@ impl SigningKey {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         match self {
             Self::Add(Step { cluster }) => {
-                let (key, file) = cluster.open()?.add_signing_key()?;
+                let NextKey { key, file, is_new } = cluster.open()?.add_signing_key().await?;
+                let age = match is_new {
+                    true => "",
+                    false => {
+                        " An earlier `add` made it: if it may have leaked, finish this change, \
+                              and then make another."
+                    }
+                };
                 let text = format!(
-                    "Wrote {file}, with the public key {key}.\nCopy it to ledger nodes on other \
+                    "Wrote {file}, with the public key {key}.{age}\nCopy it to ledger nodes on other \
                      machines, restart every ledger node one at a time, then run `signing-key use`."
                 );
                 output.print(json!({ "key": key, "file": file }), text)
             }
             Self::Use(Step { cluster }) => {
                 let key = cluster.open()?.use_signing_key().await;
-                let (key, is_new) = key.context("the ledger has not confirmed the change")?;
-                let text = if is_new {
-                    format!(
+                let (key, handover) = key.context("the ledger has not confirmed the change")?;
+                let text = match handover {
+                    Handover::Due => format!(
                         "The next batch hands over to {key}. After it, run `signing-key retire`."
-                    )
-                } else {
-                    format!("No key is changing: {key} signs. To change it, run `signing-key add`.")
+                    ),
+                    Handover::Made => format!("{key} signs already. Now run `signing-key retire`."),
+                    Handover::None => format!(
+                        "No key is changing: {key} signs. To change it, run `signing-key add`."
+                    ),
                 };
                 output.print(json!({ "key": key }), text)
             }
             Self::Retire(Retire { cluster, stolen }) => {
-                let last_batch = cluster.open()?.retire_signing_keys(stolen).await?;
+                let last_batch =
+                    cluster.change(async |it| it.retire_signing_keys(stolen).await).await?;
                 let certificates = match stolen {
                     true => {
                         "All certificates are withdrawn: copy issuer/ to the web tier, and give users \

@@ -17,7 +17,7 @@ pub struct SplitKeys {
 
 impl SplitKeys {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
-        self.cluster.change(async |it| it.split_keys()).await?;
+        self.cluster.admit(async |it| it.split_keys()).await?;
         let text = "The monitor's key is in monitor/, the backup's in backup/, the web tier's in \
             issuer/, and the signing keys in offline/.\nCopy trust.json to nodes on \
             other machines, and publish trust.json. Then hand out those folders, and change the \

@@ -87,8 +87,9 @@ fn followers_and_receipts_cross_a_change_of_key() {
     shell.run("prove -c c kim BTC --proof-key old-key").succeeds();
     shell.run("prove -c c kim ETH --proof-key old-key").fails_with("withdrawn");
     shell.write("new-key", shell.run("key -c c/issuer kim").succeeds());
-    shell.run("signing-key retire -c c --stolen").succeeds();
     shell.run("prove -c c kim ETH --proof-key new-key").succeeds();
+    shell.run("signing-key retire -c c --stolen").succeeds();
+    shell.run("prove -c c kim ETH --proof-key new-key").fails_with("withdrawn");
     assert_eq!(shell.run("signing-key add -c c --json").json(0)["file"], "signing-key-3.pem");
 }
 
@@ -119,10 +120,9 @@ fn a_folder_that_lacks_the_key_in_force_neither_uses_the_old_one_nor_replaces_th
     let withdrawn = shell.read("c/ledger-1/trust.json");
     shell.run("signing-key retire -c c").fails_with("it is an old copy");
     assert_eq!(shell.read("c/ledger-1/trust.json"), withdrawn);
-    shell.run("signing-key add -c c").succeeds();
-    for folder in ["offline", "ledger-1"] {
-        assert_eq!(shell.read(&format!("c/{folder}/signing-key-2.pem")), in_force);
-    }
+    shell.run("signing-key add -c c").fails_with("signs already");
+    assert_eq!(shell.read("c/ledger-1/signing-key-2.pem"), in_force);
+    assert!(!shell.path("c/offline/signing-key-2.pem").exists());
     shell.write("c/offline/signing-key-2.pem", shell.read("c/offline/signing-key-1.pem"));
     shell.run("signing-key add -c c").fails_with("is not the key");
 }

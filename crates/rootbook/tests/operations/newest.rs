@@ -9,14 +9,8 @@ use crate::site::{LEDGERS, SMALL, Site};
 
 /// Has `folder` look for `others` where nothing listens.
 fn misdirect(shell: &Shell, folder: &str, others: &[&str]) {
-    let path = format!("{folder}/roster.toml");
-    let mut roster: toml::Table = shell.read(&path).parse().unwrap();
-    for member in roster["members"].as_array_mut().unwrap() {
-        if others.contains(&member["name"].as_str().unwrap()) {
-            member["address"] = format!("127.0.0.1:{}", own_ports()).into();
-        }
-    }
-    shell.write(&path, roster.to_string());
+    let nowhere = others.iter().map(|name| format!("{name} = \"127.0.0.1:{}\"\n", own_ports()));
+    shell.write(&format!("{folder}/addresses.toml"), String::from_iter(nowhere));
 }
 
 /// `backup` once asked a single ledger node, and exited 0 at that node's old batch.

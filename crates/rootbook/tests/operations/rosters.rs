@@ -11,7 +11,8 @@ use crate::shell::{Shell, eventually, own_ports};
 use crate::site::{SMALL, Site};
 
 const NEWEST: &str = "c/exchange/roster.toml";
-const WITH_SPARES: &str = "--provers 2 --relays 1 --auditors 2 --slice-bits 2 --compute-threads 2";
+pub const WITH_SPARES: &str =
+    "--provers 2 --relays 1 --auditors 2 --slice-bits 2 --compute-threads 2";
 
 /// Runs the node from a folder that no command writes to.
 pub fn send_far(site: &Site, name: &str) {
@@ -26,7 +27,7 @@ fn add_prover(shell: &Shell, cluster: &str) {
 }
 
 /// A proof server that alone has a pin, or its cosignatures, cannot be removed.
-fn wait_for_two_copies_of_genesis(shell: &Shell) {
+pub fn wait_for_two_copies_of_genesis(shell: &Shell) {
     eventually("both proof servers have pinned genesis", || {
         let listed = serde_json::from_str(&shell.run("pins -c c --json").stdout);
         let genesis = &listed.unwrap_or(Value::Null)["pins"][0];
@@ -182,7 +183,7 @@ async fn a_roster_that_an_old_copy_signed_while_out_of_touch_undoes_no_change_of
 }
 
 /// Only what is needed to sign, as a copy that is kept off site has.
-fn copy_without_nodes(site: &Site) -> Cluster {
+pub fn copy_without_nodes(site: &Site) -> Cluster {
     std::fs::create_dir(site.shell.path("copy")).unwrap();
     for part in ["exchange", "offline", "trust.json"] {
         site.copy(&format!("c/{part}"), &format!("copy/{part}"));
@@ -276,4 +277,15 @@ fn a_restore_from_an_old_copy_keeps_the_changes_that_a_follower_knows_of() {
     shell.run("restore -c copy b --absent prover-2").succeeds();
     assert!(copy.roster().unwrap().named("prover-1").is_none());
     assert_eq!(shell.read("c/relay-1/roster.toml"), shell.read("copy/exchange/roster.toml"));
+}
+
+#[test]
+fn an_auditors_roster_that_was_cut_short_is_mended() {
+    let site = Site::running(SMALL);
+    let (shell, file) = (&site.shell, "c/auditor-1/roster.toml");
+    site.stop("auditor-1", Signal::TERM);
+    let whole = shell.read(file);
+    shell.write(file, &whole[..whole.rfind("[[members]]").unwrap()]);
+    site.start("auditor-1");
+    eventually("it is whole", || shell.read(file) == whole);
 }

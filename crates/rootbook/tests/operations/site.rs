@@ -72,6 +72,17 @@ impl Site {
         child.wait().unwrap().code()
     }
 
+    pub fn signal(&self, name: &str, signal: Signal) {
+        kill_process(Pid::from_child(&self.running.borrow()[name]), signal).unwrap();
+    }
+
+    /// Returns the exit code.
+    pub fn wait_for_exit(&self, name: &str) -> Option<i32> {
+        let ended = || self.running.borrow_mut().get_mut(name).unwrap().try_wait().unwrap();
+        eventually(&format!("{name} ends"), || ended().is_some());
+        self.running.borrow_mut().remove(name).unwrap().wait().unwrap().code()
+    }
+
     /// Kills the ledger nodes, and moves their folders to `old/`.
     pub fn lose_ledger(&self, old: &str) {
         fs::create_dir(self.shell.path(old)).unwrap();

@@ -125,6 +125,8 @@ impl Rounds {
                 Some(answer) = self.answers.next() => self.hear(answer),
                 Ok(()) = self.held.changed(), if deadline.is_some() => {}
                 Some(()) = OptionFuture::from(deadline.map(sleep_until)) => {
+                    // Those that it took for the voters may all be gone, and others have taken over.
+                    self.voters.clear();
                     return (self.under_way.pop_front().expect("it had a deadline"), Freshness::Stale);
                 }
                 else => std::future::pending().await,

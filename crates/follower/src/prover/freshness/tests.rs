@@ -1,11 +1,12 @@
 //! The rule against mock ledger nodes, whose answers a test sets, holds back or refuses.
 
 use std::num::NonZero;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use futures::future::join_all;
 use rootbook_io::Tcp;
 use rootbook_protocol::BatchNumber;
+use rootbook_rpc::newest::VOTERS_HEADER;
 use rootbook_rpc::{Member, Refusal, Roster, reply};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -31,6 +32,8 @@ enum Mood {
 struct Node {
     state: watch::Sender<(BatchNumber, Mood)>,
     questions: watch::Sender<usize>,
+    /// Whom it names as the voters, if anybody.
+    voters: OnceLock<&'static str>,
 }
 
 struct Fixture {
@@ -61,6 +64,7 @@ impl Fixture {
             let node = Arc::new(Node {
                 state: watch::Sender::new((BatchNumber(seal), mood)),
                 questions: watch::Sender::new(0),
+                voters: OnceLock::new(),
             });
             started.push(node.clone());
             let answer = move |_, _| {
@@ -72,7 +76,11 @@ impl Fixture {
                         return Err(Refusal::unavailable("not voting"));
                     }
                     node.state.subscribe().wait_for(|now| now.1 != Delayed).await.unwrap();
-                    Ok(reply::bytes(seal.to_be_bytes().to_vec()))
+                    let mut answer = reply::bytes(seal.to_be_bytes().to_vec());
+                    if let Some(voters) = node.voters.get() {
+                        answer.headers_mut().insert(VOTERS_HEADER, voters.parse().unwrap());
+                    }
+                    Ok(answer)
                 }
             };
             tokio::spawn(server.serve(answer, CancellationToken::new()));
@@ -243,4 +251,17 @@ async fn eager_users_cannot_make_rounds_come_faster_than_the_limit() {
     assert!(start.elapsed() >= Duration::from_secs(100) / ROUNDS_PER_S.get());
     let period_us = |servers| RoundSettings::default().period(servers, 1).as_micros();
     assert_eq!([2, 10, 50].map(period_us), [200, 1_000, 5_000]);
+}
+
+#[tokio::test]
+async fn the_new_voters_are_found_once_the_former_are_gone() {
+    let (batch, nodes) = (BatchNumber(5), [(5, Answering), (5, Refusing), (5, Refusing)]);
+    let fixture = Fixture::start(batch, &nodes, 5 * SHORT).await;
+    let until_fresh = async || while fixture.checker.check().await != fresh(batch) {};
+    fixture.nodes[0].voters.set("ledger-0").unwrap();
+    tokio::time::timeout(LONG, until_fresh()).await.unwrap();
+
+    fixture.set_all(batch, Answering);
+    fixture.nodes[0].state.send_replace((batch, Refusing));
+    tokio::time::timeout(LONG, until_fresh()).await.unwrap();
 }

@@ -1,0 +1,68 @@
+//! `can-stop` counts only those who would do the job.
+
+use rustix::process::Signal;
+
+use crate::rosters::copy_without_nodes;
+use crate::shell::{Shell, eventually, own_ports};
+use crate::site::{SMALL, Site};
+
+fn wait_until_spare(shell: &Shell, name: &str) {
+    shell.run(&format!("can-stop -c c {name} --wait 60")).succeeds();
+}
+
+fn refusal(shell: &Shell, cluster: &str, name: &str) -> String {
+    shell.run(&format!("can-stop -c {cluster} {name} --json")).json(1)["reason"].to_string()
+}
+
+#[test]
+fn an_auditor_that_has_just_stopped_is_not_counted() {
+    let site = Site::running(&SMALL.replace("--auditors 1", "--auditors 3"));
+    wait_until_spare(&site.shell, "auditor-3");
+    site.stop("auditor-2", Signal::KILL);
+    // Its last report may still be on its way.
+    site.status();
+    assert!(refusal(&site.shell, "c", "auditor-3").contains("not ready: auditor-2"));
+}
+
+#[test]
+fn ledger_nodes_that_an_old_copy_of_the_folder_lacks_are_counted() {
+    let site = Site::running(SMALL);
+    copy_without_nodes(&site);
+    wait_until_spare(&site.shell, "ledger-1");
+    site.shell.run(&format!("ledger add -c c --at 127.0.0.1:{}", own_ports())).succeeds();
+    assert!(refusal(&site.shell, "copy", "ledger-1").contains("roots need 3"));
+}
+
+#[test]
+fn ledger_nodes_that_do_not_reach_each_other_are_no_majority() {
+    let site = Site::running(SMALL);
+    let shell = &site.shell;
+    let nodes = site.status().into_iter().filter(|node| node["role"] == "ledger");
+    let (leader, others): (Vec<_>, Vec<_>) = nodes.partition(|node| node["leader"] == true);
+    let [leader, one, other] =
+        [&leader[0], &others[0], &others[1]].map(|it| it["name"].as_str().unwrap());
+    wait_until_spare(shell, leader);
+    // A new address applies only to new connections.
+    site.stop(other, Signal::KILL);
+    shell.write(&format!("c/{one}/addresses.toml"), format!("{other} = \"127.0.0.1:1\"\n"));
+    eventually("it is taken up", || {
+        shell.read(&format!("{one}.log")).contains("roster has changed")
+    });
+    site.start(other);
+    eventually("the link is missed", || {
+        shell
+            .run(&format!("can-stop -c c {leader}"))
+            .stdout
+            .contains(&format!("{one} does not hear {other}"))
+    });
+}
+
+#[test]
+fn a_ledger_node_that_has_lost_a_worker_can_be_spared() {
+    let site = Site::running(&format!("{SMALL} --ledger-ranges 2"));
+    wait_until_spare(&site.shell, "ledger-1");
+    site.stop("ledger-1-worker-1", Signal::KILL);
+    site.pay(1);
+    wait_until_spare(&site.shell, "ledger-1");
+    assert!(site.shell.run("ledger remove -c c ledger-1").succeeds().contains("keep its data/"));
+}

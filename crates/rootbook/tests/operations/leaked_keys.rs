@@ -1,0 +1,58 @@
+//! After the runbook for a leaked key, that key counts for nothing.
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::rosters::copy_without_nodes;
+use crate::shell::{eventually, own_ports};
+use crate::site::{LEDGERS, SMALL, Site};
+
+fn hand_over(site: &Site) {
+    site.shell.run("signing-key add -c c").succeeds();
+    for name in LEDGERS {
+        site.stop(name, Signal::TERM);
+        site.start(name);
+        site.wait_until_level();
+    }
+    eventually("the change is taken", || site.shell.run("signing-key use -c c").code == Some(0));
+    site.pay(1);
+    site.wait_until_level();
+}
+
+fn certifying(site: &Site) -> Vec<Value> {
+    let trust: Value = serde_json::from_str(&site.shell.read("c/trust.json")).unwrap();
+    let keys = trust["ledger_keys"].as_array().unwrap().iter();
+    keys.filter(|key| key["certifies"] != false).map(|key| key["key"].clone()).collect()
+}
+
+#[test]
+fn a_key_that_signs_already_is_not_passed_off_as_the_next() {
+    let site = Site::running(SMALL);
+    hand_over(&site);
+    site.shell.run("signing-key add -c c").fails_with("`signing-key retire` first");
+    assert!(site.shell.run("signing-key use -c c").succeeds().contains("signs already"));
+    site.shell.run("signing-key retire -c c").succeeds();
+    assert_eq!(site.shell.run("signing-key add -c c --json").json(0)["file"], "signing-key-3.pem");
+}
+
+#[test]
+fn each_retirement_of_stolen_keys_withdraws_the_issuers() {
+    let site = Site::running(SMALL);
+    hand_over(&site);
+    site.shell.run("signing-key retire -c c --stolen").succeeds();
+    let before = certifying(&site);
+    site.shell.run("signing-key retire -c c --stolen").succeeds();
+    // Only the signing key in force is left.
+    assert_eq!(certifying(&site).iter().filter(|key| before.contains(key)).count(), 1);
+    site.shell.run("key -c c kim").succeeds();
+}
+
+#[test]
+fn an_old_copy_of_the_folder_does_not_trust_a_stolen_key_again() {
+    let site = Site::running(SMALL);
+    copy_without_nodes(&site);
+    hand_over(&site);
+    site.shell.run("signing-key retire -c c --stolen").succeeds();
+    let add = format!("relay add -c copy --at 127.0.0.1:{}", own_ports());
+    site.shell.run(&add).fails_with("old copy");
+}

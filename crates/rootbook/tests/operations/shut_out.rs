@@ -1,0 +1,179 @@
+//! Whoever is moved, revoked or removed is out, or the command says to repeat it.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::rosters::{WITH_SPARES, copy_without_nodes, send_far, wait_for_two_copies_of_genesis};
+use crate::shell::{Shell, eventually, own_ports};
+use crate::site::{LEDGERS, SMALL, Site};
+
+const NEWEST: &str = "c/exchange/roster.toml";
+const REVOKE: &str = "auditor revoke --name auditor-2 --require 1 --last-batch 0";
+
+/// Like [`send_far`], and leaves its keys in the cluster folder.
+fn send_copy_far(site: &Site, name: &str) {
+    send_far(site, name);
+    fs::create_dir(site.shell.path(&format!("c/{name}"))).unwrap();
+    for file in site.shell.list(&format!("far-{name}")).iter().filter(|file| *file != "data") {
+        site.copy(&format!("far-{name}/{file}"), &format!("c/{name}/{file}"));
+    }
+}
+
+fn move_node(shell: &Shell, name: &str) {
+    shell.run(&format!("move -c c {name} --to 127.0.0.1:{}", own_ports())).succeeds();
+}
+
+#[test]
+fn a_moved_machine_stops_even_if_it_was_paused_and_cannot_start_again() {
+    let site = Site::running(SMALL);
+    for (name, is_paused) in [("ledger-2", false), ("relay-1", true)] {
+        let far = format!("../far-{name}");
+        send_copy_far(&site, name);
+        if is_paused {
+            site.signal(&far, Signal::STOP);
+        }
+        move_node(&site.shell, name);
+        if is_paused {
+            site.signal(&far, Signal::CONT);
+        }
+        assert_eq!(site.wait_for_exit(&far), Some(1));
+        site.shell.run(&format!("node far-{name}")).fails_with("not the key that the roster lists");
+        site.start(name);
+        site.assert_sound();
+    }
+}
+
+#[test]
+fn an_auditor_leaves_a_relay_that_was_removed_and_still_answers() {
+    let site = Site::running(SMALL);
+    let shell = &site.shell;
+    send_far(&site, "auditor-1");
+    send_far(&site, "relay-1");
+    // It loses touch with everybody who could bring it news.
+    let nowhere = ["ledger-1", "ledger-2", "ledger-3", "prover-1", "relay-2"];
+    let nowhere = String::from_iter(nowhere.map(|name| format!("{name} = \"127.0.0.1:1\"\n")));
+    site.stop("../far-relay-1", Signal::TERM);
+    shell.write("far-relay-1/addresses.toml", nowhere);
+    shell.run(&format!("relay add -c c --at 127.0.0.1:{}", own_ports())).succeeds();
+    site.stop("../far-auditor-1", Signal::TERM);
+    shell.run("relay remove -c c relay-1").succeeds();
+    shell.write("far-auditor-1/roster.toml", shell.read("far-relay-1/roster.toml"));
+    site.start("../far-relay-1");
+    eventually("the old relay answers", || {
+        shell.read("far-relay-1.log").matches("starting").count() == 2
+    });
+
+    site.start("../far-auditor-1");
+    eventually("it has the newest", || {
+        shell.read("far-auditor-1/roster.toml") == shell.read(NEWEST)
+    });
+}
+
+#[test]
+fn a_change_needs_most_ledger_nodes_unless_it_moves_one() {
+    let site = Site::running(WITH_SPARES);
+    let (shell, before) = (&site.shell, site.shell.read(NEWEST));
+    LEDGERS.iter().for_each(|name| send_copy_far(&site, name));
+    let add = format!("relay add --at 127.0.0.1:{}", own_ports());
+    for name in ["../far-ledger-1", "../far-ledger-2"] {
+        site.stop(name, Signal::TERM);
+    }
+    for others in [&[][..], &["../far-ledger-3", "relay-1", "prover-1", "prover-2"]] {
+        others.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+        for change in [REVOKE, &add] {
+            shell.run(&format!("{change} -c c")).fails_with("no word from ledger-1, ledger-2");
+        }
+        assert_eq!(shell.read(NEWEST), before);
+    }
+    site.start("relay-1");
+    move_node(shell, "ledger-1");
+}
+
+#[test]
+fn a_change_that_most_ledger_nodes_did_not_take_fails_until_they_do() {
+    let site = Site::running(WITH_SPARES);
+    let shell = &site.shell;
+    LEDGERS.iter().for_each(|name| send_copy_far(&site, name));
+    // Until they have the new ca.pem, they take no roster.
+    shell.run("certificates add -c c --authority").succeeds();
+    shell.run(&format!("{REVOKE} -c c")).fails_with("run this again");
+    LEDGERS.iter().for_each(|name| site.copy("c/exchange/ca.pem", &format!("far-{name}/ca.pem")));
+    shell.run(&format!("{REVOKE} -c c")).succeeds();
+    assert_eq!(shell.read("far-ledger-1/roster.toml"), shell.read(NEWEST));
+}
+
+#[test]
+fn a_removal_that_reached_only_the_exchanges_folder_can_be_repeated() {
+    let site = Site::running(&format!("{WITH_SPARES} --ledger-ranges 2"));
+    let shell = &site.shell;
+    wait_for_two_copies_of_genesis(shell);
+    for (change, gone) in
+        [("prover remove prover-2", "prover-2"), ("ledger unsplit ledger-1", "ledger-1-worker-")]
+    {
+        let mut roster: toml::Table = shell.read(NEWEST).parse().unwrap();
+        let members = roster["members"].as_array_mut().unwrap();
+        members.retain(|member| !member["name"].as_str().unwrap().starts_with(gone));
+        let newest = shell.read(NEWEST);
+        let comments = newest.split_inclusive('\n').take_while(|line| line.starts_with('#'));
+        shell.write(NEWEST, String::from_iter(comments) + &roster.to_string());
+
+        shell.run(&format!("{change} -c c")).succeeds();
+        assert!(!shell.read("c/relay-1/roster.toml").contains(gone));
+    }
+    shell.run("prover remove -c c prover-3").fails_with("not a proof server");
+}
+
+#[test]
+fn an_old_copy_of_the_folder_does_not_count_a_revoked_auditor_again() {
+    let site = Site::running(WITH_SPARES);
+    let (shell, add) = (&site.shell, format!("relay add -c copy --at 127.0.0.1:{}", own_ports()));
+    copy_without_nodes(&site);
+    shell.run(&format!("{REVOKE} -c c")).succeeds();
+    shell.run(&add).fails_with("old copy");
+    site.copy("c/trust.json", "copy/trust.json");
+    shell.run(&add).succeeds();
+}
+
+#[test]
+fn a_next_key_that_a_moved_machine_had_is_never_used() {
+    let shell = Shell::with_cluster(SMALL);
+    shell.run("certificates add -c c ledger-2").succeeds();
+    let left_behind = shell.read("c/ledger-2/next-key.pem");
+    move_node(&shell, "ledger-2");
+    shell.run("certificates add -c c ledger-2").succeeds();
+    assert_ne!(shell.read("c/ledger-2/next-key.pem"), left_behind);
+}
+
+#[test]
+fn a_node_behind_a_gateway_is_not_taken_for_down_when_its_key_is_retired() {
+    let site = Site::running(SMALL);
+    let (shell, gateway) = (&site.shell, format!("127.0.0.1:{}", own_ports()));
+    site.stop("relay-1", Signal::TERM);
+    shell.configure("relay-1", &format!("listen = \"{gateway}\""));
+    for name in LEDGERS.into_iter().chain(["exchange"]) {
+        shell.write(&format!("c/{name}/addresses.toml"), format!("relay-1 = \"{gateway}\"\n"));
+    }
+    site.start("relay-1");
+    send_copy_far(&site, "relay-1");
+    shell.run("certificates add -c c relay-1").succeeds();
+    assert!(!shell.run("certificates use -c c").succeeds().contains("not checked"));
+    shell.run("certificates retire -c c").fails_with("a node has its old key");
+}
+
+#[test]
+fn a_monitor_that_slept_through_the_overlap_takes_up_its_new_key() {
+    let site = Site::running(SMALL);
+    let (shell, address) = (&site.shell, format!("127.0.0.1:{}", own_ports()));
+    let monitor = shell.start_with_errors(&format!("monitor -c c --listen {address}"));
+    while !monitor.next_line().contains(&address) {}
+    monitor.signal(Signal::STOP);
+    for step in ["add monitor", "use", "retire"] {
+        shell.run(&format!("certificates {step} -c c")).succeeds();
+    }
+    monitor.signal(Signal::CONT);
+    let is_news =
+        |line: &String| line.contains("certificate has changed") || line.contains("ignored");
+    let news = std::iter::repeat_with(|| monitor.next_line()).find(is_news).unwrap();
+    assert!(news.contains("certificate has changed"), "{news}");
+}
