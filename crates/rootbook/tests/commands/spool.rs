@@ -203,7 +203,8 @@ fn a_batch_is_submitted_with_the_decimal_mark_that_it_was_added_with() {
     let _up = shell.up();
     let rows = "account\tasset\tchange\nkim\tETH\t1.250\n";
     shell.pipe(rows, "spool add s - --id 1 --decimal-mark comma").succeeds();
-    shell.pipe(rows, "spool add s - --id 2").succeeds();
+    shell.pipe(rows, "spool add s - --id 2").fails_with("ambiguous");
+    shell.pipe(rows, "spool add s - --id 2 --decimal-mark point").succeeds();
     shell.run("spool drain -c c s").succeeds();
     assert_eq!(shell.run("prove -c c kim ETH --batch 2").json(0)["balance"], "1251.25");
 }
