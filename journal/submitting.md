@@ -46,7 +46,7 @@ So there are three answers: after the fence, before `outcome` returned, and unkn
 A submit that begins within a round trip of the fence stays in doubt on a link slower than 5 ms, however often it asks. After eight answers its outcome
 is unknown, which is never false. A longer wait in `outcome` would settle more of those, but clients of 0.3.0 wait only 5 ms.
 
-## `seen` and `sent`
+## `seen`
 
 The promise is that a header is durable before its caller hears "saved", so the write cannot go to the background. What can is making the file.
 A script that does only the file operations gave these on a small cloud machine, in ms. On the build machine all three are under 0.2.
@@ -57,10 +57,9 @@ A script that does only the file operations gave these on a small cloud machine,
 | **Fill a draft that is already durable, sync, rename** | 1.12 | 1.78 | 2.69 |
 | Overwrite `seen` in place | 0.77 | 1.21 | 3.40 |
 
-The header is 723 bytes, so in place a power cut could tear it, and the exchange would then refuse to submit. The draft costs a second name that readers must
-look at after a power cut. The trust file is read, and the signature checked, only if `seen` is not what this process last found or wrote.
-
-`sent` is synced after the last row is read, while the connection is being made or the upload goes on. Syncing it sooner would make a faulty file look as if it may have been saved.
+The header is 723 bytes, so in place a power cut could tear it, and the exchange would then refuse to submit. The draft was chosen, but it left the newest header under
+a name that [operators did not copy](bugs/power-cut-leaves-seen-a-batch-behind.md). With the folder's sync it gains little, so the first way is back, and the third serves on a full disk.
+The trust file is read, and the signature checked, only if `seen` is not what this process last found or wrote.
 
 ## `stream`
 

@@ -1,11 +1,17 @@
+import errno
+import fcntl
 import json
+import os
 from pathlib import Path
 
 import pytest
+from model_ledger import ModelLedger
 from vectors import first_step
 
 from rootbook.exchange import Exchange
 from rootbook.exchange.folder import Folder
+from rootbook.headers import SignedHeader
+from rootbook.wire import decode
 
 
 @pytest.mark.parametrize("roster", [b"", b"[[mem", b"\xff", b'[[members]]\nrole = "ledger"\n'])
@@ -30,11 +36,12 @@ def test_a_damaged_record_of_the_newest_header_is_refused_and_kept(tmp_path: Pat
     def flipped(at: int) -> str:
         return f"{sound[:at]}{int(sound[at], 16) ^ 1:x}{sound[at + 1 :]}"
 
-    for damaged in ("", sound[:-2], sound[:-3], flipped(10), flipped(700)):
+    for damaged in ("", sound[:-2], sound[:-3], flipped(10), flipped(520), flipped(700)):
         seen.write_text(damaged)
         with pytest.raises(OSError, match="exchange/seen"):
             folder.seen()
-        folder.keep_seen(header)
+        with pytest.raises(OSError, match="exchange/seen"):
+            folder.keep_seen(header)
         assert seen.read_text() == damaged
 
     seen.unlink()
@@ -47,4 +54,48 @@ def test_a_damaged_record_of_the_newest_header_is_refused_and_kept(tmp_path: Pat
     seen.write_text(request["receipt"]["header"])
     assert folder.seen() is not None, "its key may be newer than the trust file"
     (tmp_path / "trust.json").write_text(json.dumps(request["trust"] | {"ledger": "ab" * 32}))
-    assert folder.seen() is None
+    assert Folder(tmp_path).seen() is None
+
+
+def with_first_header(cluster: Path) -> tuple[Folder, SignedHeader, SignedHeader]:
+    folder, ledger = Folder(cluster), ModelLedger(1)
+    ledger.publish({})
+    first, second = (decode(SignedHeader.read, batch.header) for batch in ledger.batches)
+    folder.path.mkdir()
+    folder.keep_seen(first)
+    return folder, first, second
+
+
+def test_a_paused_writer_cannot_put_an_older_header_back(tmp_path: Path) -> None:
+    folder, first, second = with_first_header(tmp_path)
+    with (folder.path / ".seen.lock").open("a") as paused:
+        fcntl.flock(paused, fcntl.LOCK_EX)
+        folder.keep_seen(second)
+        (folder.path / "seen").write_text(first.encoded.hex())
+    assert Folder(tmp_path).seen() == second
+    folder.keep_seen(first)
+    assert (folder.path / "seen").read_text().strip() == second.encoded.hex()
+    assert not list(folder.path.glob("seen.*"))
+
+
+def test_a_full_disk_still_takes_a_header(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    folder, _, second = with_first_header(tmp_path)
+    real_open = os.open
+
+    def open_no_new_file(path: Path, flags: int, mode: int = 0o777) -> int:
+        if flags & os.O_CREAT and not Path(path).exists():
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return real_open(path, flags, mode)
+
+    monkeypatch.setattr(os, "open", open_no_new_file)
+    folder.keep_seen(second)
+    assert Folder(tmp_path).seen() == second
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root makes files for others")
+def test_root_leaves_seen_to_the_owner_of_the_folder(tmp_path: Path) -> None:
+    folder, _, second = with_first_header(tmp_path)
+    (folder.path / ".seen.lock").unlink()
+    os.chown(folder.path, 1234, 1234)
+    folder.keep_seen(second)
+    assert {path.stat().st_uid for path in folder.path.iterdir()} == {1234}

@@ -165,3 +165,63 @@ def test_slow_tickets_never_end_a_submit_that_began_after_outcome(books: Books) 
     books.between.ticket_faults = [answer_late] * 3
     books.assert_saved_once(books.submit())
     assert len(late) >= 2
+
+
+def test_other_rows_do_not_stand_in_for_an_aborted_batch(books: Books) -> None:
+    async def story() -> list[Outcome]:
+        async with AsyncExchange(books.cluster.folder) as exchange:
+            rows = Changes([(books.account, "BTC", 1)])
+            first = exchange.open_batch(rows, id=books.id, after=books.after)
+            second = exchange.open_batch(Changes(), id=books.id + 1, after=books.id)
+            first.abort()
+            other = asyncio.create_task(exchange.submit(Changes(), id=books.id, after=books.after))
+            await asyncio.sleep(0)
+            return [await second.close(), await other]
+
+    second, other = asyncio.run(story())
+    assert second == Rejected("after_rejected", {"after": books.id})
+    assert isinstance(other, Saved)
+
+
+def test_an_open_batch_does_not_overtake_a_submit_whose_task_has_not_run(books: Books) -> None:
+    async def story() -> list[Outcome]:
+        async with AsyncExchange(books.cluster.folder) as exchange:
+            first = asyncio.create_task(exchange.submit(Changes(), id=books.id, after=books.after))
+            second = exchange.open_batch(Changes(), id=books.id + 1, after=books.id)
+            return [await second.close(), await first]
+
+    assert all(isinstance(outcome, Saved) for outcome in asyncio.run(story()))
+
+
+def test_a_close_that_is_cancelled_before_it_runs_holds_nobody_up(books: Books) -> None:
+    async def story() -> list[Outcome]:
+        async with AsyncExchange(books.cluster.folder) as exchange:
+            batch = exchange.open_batch(Changes(), id=books.id, after=books.after)
+            closing = asyncio.create_task(batch.close())
+            closing.cancel()
+            await asyncio.wait([closing])
+            ids = (books.id, books.id + 1)
+            return [await exchange.submit(Changes(), id=id, after=id - 1) for id in ids]
+
+    assert all(isinstance(outcome, Saved) for outcome in asyncio.run(story()))
+
+
+def test_many_open_batches_leave_the_leader_room_for_the_oldest(books: Books) -> None:
+    async def story() -> list[Outcome]:
+        async with AsyncExchange(books.cluster.folder) as exchange:
+            ids = range(books.id + 1, books.id + 25)
+            later = [exchange.open_batch(Changes(), id=id, after=id - 1) for id in ids]
+            await asyncio.sleep(1)
+            oldest = exchange.open_batch(Changes(), id=books.id, after=books.after)
+            return [await batch.close() for batch in (oldest, *later)]
+
+    assert all(isinstance(outcome, Saved) for outcome in asyncio.run(story()))
+
+
+def test_a_refused_resend_does_not_stop_the_next_batch(books: Books, exchange: Exchange) -> None:
+    assert isinstance(books.submit(), Saved)
+    rows = Changes([(books.account, "BTC", 1)] * 300)
+    with exchange.open_batch(rows, id=books.id + 1, after=books.id) as batch:
+        leader_once_it_holds(books, 300)
+        assert books.submit("2") == Rejected("saved_with_other_rows", {"batch": books.batch})
+        assert isinstance(batch.close(), Saved)

@@ -15,7 +15,7 @@ def test_the_documented_frames() -> None:
     rows.credit("1002", "BTC", Decimal("25E-2"))
     chunks = Chunks(rows.kind)
     chunks.add(rows.encoded(0, 2))
-    sent = opening(42, 3, rows.kind, b"\x07" * 16), *chunks.frames, chunks.closing(977, 0, 41)
+    sent = opening(42, 3, rows.kind, b"\x07" * 16), *chunks.frames, chunks.closing(977, 0, 41, 977)
     manual = (Path(__file__).parents[3] / "clients/README.md").read_text()
     assert b"".join(sent).hex() in "".join(manual.split())
 

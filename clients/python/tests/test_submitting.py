@@ -4,6 +4,7 @@ import asyncio
 import json
 import shutil
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from pathlib import Path
@@ -195,6 +196,45 @@ def test_the_newest_header_is_kept_and_shown(books: Books, tmp_path: Path) -> No
 
 def test_a_header_that_cannot_be_kept_is_still_saved(books: Books, tmp_path: Path) -> None:
     shutil.rmtree(tmp_path / "exchange")
+    books.assert_saved_once(books.submit())
+
+
+def test_a_header_that_another_process_kept_is_shown(books: Books, tmp_path: Path) -> None:
+    with Exchange(books.cluster.folder) as other:
+        assert isinstance(other.submit(Changes(), id=books.id, after=books.after), Saved)
+    header = (books.cluster.folder / "exchange/seen").read_text()
+    (tmp_path / "exchange/seen").write_text(header)
+    books.exchange.outcome(books.id)
+    assert books.between.calls[-1].headers["rootbook-seen"] == header.strip()
+
+
+def test_it_is_unknown_until_its_header_is_kept(books: Books, tmp_path: Path) -> None:
+    seen = tmp_path / "exchange/seen"
+
+    def damage_seen(call: Call) -> Reply:
+        seen.write_text("damaged")
+        return call.deliver()
+
+    books.between.faults = [damage_seen]
+    assert isinstance(books.submit(timeout=10), Unknown)
+    seen.unlink()
+    books.assert_saved_once(books.submit())
+
+
+def test_a_submit_that_slept_through_outcome_is_not_saved(
+    books: Books, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """After a suspension, only the wall clock shows that it began before the question."""
+
+    async def sleep_and_submit() -> Outcome:
+        async with AsyncExchange(books.cluster.folder) as exchange:
+            submit, wall = exchange.submit(Changes(), id=books.id, after=books.after), time.time
+            monkeypatch.setattr(time, "time", lambda: wall() + 3600)
+            return await submit
+
+    assert isinstance(books.exchange.outcome(books.id), Rejected)
+    assert isinstance(asyncio.run(sleep_and_submit()), Unknown)
+    monkeypatch.undo()
     books.assert_saved_once(books.submit())
 
 

@@ -5,9 +5,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::FutureExt;
-use futures::future::join;
-use parking_lot::Mutex;
 use rootbook_client::folder::{ClusterFolder, SeenKeeper};
 use rootbook_client::submit::{Dated, Outcome, Pending, Submitter, SubmitterSettings};
 use rootbook_protocol::BatchId;
@@ -27,7 +24,6 @@ pub struct Exchange {
     pub(crate) cluster: ClusterFolder,
     pub(crate) transport: Transport,
     submitter: Submitter,
-    seen: Arc<Mutex<SeenKeeper>>,
     /// Started by the first call, since opening needs no runtime.
     watcher: Arc<OnceLock<AbortOnDropHandle<()>>>,
 }
@@ -49,8 +45,8 @@ impl Exchange {
         let cluster = cluster.into();
         let transport = cluster.transport()?;
         let submitter = cluster.submitter_on(transport.clone(), settings)?;
-        let seen = Arc::new(Mutex::new(SeenKeeper::new(cluster.clone())));
-        Ok(Self { cluster, transport, submitter, seen, watcher: Arc::default() })
+        submitter.keep_headers_in(Arc::new(SeenKeeper::new(cluster.clone())));
+        Ok(Self { cluster, transport, submitter, watcher: Arc::default() })
     }
 
     /// Connects to the ledger now, so that the first batch need not.
@@ -66,7 +62,7 @@ impl Exchange {
         &self,
         batch: B,
     ) -> impl Future<Output = Outcome> + Send + use<B> {
-        self.outcome_of(self.submitter().submit(batch))
+        self.outliving(self.submitter().submit(batch))
     }
 
     /// Like [`Self::submit`], for one that `began` before its rows were ready. An `outcome` since
@@ -76,27 +72,24 @@ impl Exchange {
         began: Instant,
         batch: B,
     ) -> impl Future<Output = Outcome> + Send + use<B> {
-        self.outcome_of(self.submitter().submit_since(began, batch))
+        self.outliving(self.submitter().submit_since(began, batch))
     }
 
-    pub(crate) fn outcome_of(
+    /// Keeps the folder watched until `pending` has its outcome, even if the exchange is dropped.
+    pub(crate) fn outliving(
         &self,
-        mut pending: Pending,
+        pending: Pending,
     ) -> impl Future<Output = Outcome> + Send + use<> {
-        let exchange = self.clone();
-        // Borrowed, since it must live until the caller has the outcome.
+        let watcher = self.watcher.clone();
         async move {
-            let outcome = match (&mut pending).now_or_never() {
-                Some(outcome) => outcome,
-                None => join(&mut pending, exchange.prepare_seen()).await.0,
-            };
-            exchange.noted(outcome).await
+            let _watcher = watcher;
+            pending.await
         }
     }
 
     /// Says for certain what became of `id`, after ending every submit of it that is under way.
     pub async fn outcome(&self, id: u64) -> Outcome {
-        self.noted(self.submitter().outcome(BatchId(id)).await).await
+        self.submitter().outcome(BatchId(id)).await
     }
 
     /// Reads the secret and the certifying key. Get a new one after `signing-key retire --stolen`.
@@ -115,24 +108,5 @@ impl Exchange {
             AbortOnDropHandle::new(tokio::spawn(watching))
         });
         &self.submitter
-    }
-
-    async fn prepare_seen(&self) {
-        let seen = self.seen.clone();
-        // This only saves `noted` some time, and that reports any failure.
-        let _prepared = self.cluster.platform().blocking(move || seen.lock().prepare()).await;
-    }
-
-    /// The caller hears of a batch only once its header is durable. The outcome stands even if `seen`
-    /// cannot be written.
-    async fn noted(&self, outcome: Outcome) -> Outcome {
-        let (seen, Some(newest)) = (self.seen.clone(), self.submitter.newest_header()) else {
-            return outcome;
-        };
-        let keep = move || seen.lock().keep(newest);
-        if let Ok(Err(error)) = self.cluster.platform().blocking(keep).await {
-            tracing::warn!("{error:#}");
-        }
-        outcome
     }
 }

@@ -1,6 +1,7 @@
 //! A batch whose rows go to the ledger as they happen, so that little is left to do at its close.
 
 use std::marker::PhantomData;
+use std::ops::RangeInclusive;
 use std::time::SystemTime;
 
 use rootbook_client::submit::{self, Kind, Malformed, Outcome, Row, Sign};
@@ -23,17 +24,17 @@ impl Exchange {
     /// Opens batch `id` for credits and debits. It is saved only if `after` is then the last saved
     /// id. The batch before it need not be decided yet.
     pub fn open_changes(&self, id: u64, after: Option<u64>) -> OpenBatch<Changes> {
-        OpenBatch::new(self, Instant::now(), id, after, Kind::Changes)
+        OpenBatch::new(self, None, id, after, Kind::Changes)
     }
 
     /// Like [`Self::open_changes`], for new balances.
     pub fn open_balances(&self, id: u64, after: Option<u64>) -> OpenBatch<Balances> {
-        OpenBatch::new(self, Instant::now(), id, after, Kind::Balances)
+        OpenBatch::new(self, None, id, after, Kind::Balances)
     }
 
     /// Like [`Self::open_changes`], for rows of either kind that are still to be checked.
     pub fn open_batch(&self, id: u64, after: Option<u64>, kind: Kind) -> OpenBatch {
-        OpenBatch::new(self, Instant::now(), id, after, kind)
+        OpenBatch::new(self, None, id, after, kind)
     }
 
     /// Like [`Self::open_batch`], for one that `began` earlier. An `outcome` since then has ended it.
@@ -45,14 +46,24 @@ impl Exchange {
         after: Option<u64>,
         kind: Kind,
     ) -> OpenBatch {
-        OpenBatch::new(self, began, id, after, kind)
+        OpenBatch::new(self, Some(began..=began), id, after, kind)
     }
 }
 
 impl<K> OpenBatch<K> {
-    fn new(exchange: &Exchange, began: Instant, id: u64, after: Option<u64>, kind: Kind) -> Self {
-        let batch =
-            exchange.submitter().open_batch_since(began, BatchId(id), after.map(BatchId), kind);
+    /// With no `began`, it begins now.
+    pub(crate) fn new(
+        exchange: &Exchange,
+        began: Option<RangeInclusive<Instant>>,
+        id: u64,
+        after: Option<u64>,
+        kind: Kind,
+    ) -> Self {
+        let (submitter, id, after) = (exchange.submitter(), BatchId(id), after.map(BatchId));
+        let batch = match began {
+            Some(began) => submitter.open_batch_between(began, id, after, kind),
+            None => submitter.open_batch(id, after, kind),
+        };
         Self { exchange: exchange.clone(), batch, kind: PhantomData }
     }
 
@@ -63,12 +74,12 @@ impl<K> OpenBatch<K> {
 
     /// Closes the batch now, whether or not its outcome is awaited at once.
     pub fn close(self) -> impl Future<Output = Outcome> + Send + use<K> {
-        self.exchange.outcome_of(self.batch.close())
+        self.exchange.outliving(self.batch.close())
     }
 
     /// `time` goes in the header, unless it is before the previous header's or in the future.
     pub fn close_at(self, time: SystemTime) -> impl Future<Output = Outcome> + Send + use<K> {
-        self.exchange.outcome_of(self.batch.close_at(time))
+        self.exchange.outliving(self.batch.close_at(time))
     }
 
     /// Gives the batch up, as dropping it does.

@@ -100,7 +100,7 @@ impl Routes {
             Route::Results => Ok(reports::serve(node)),
             Route::FenceAge => {
                 let index = read_json(request, MAX_JSON_BYTES).await?;
-                Ok(reply::json(&fence_dating::tell(node, index).await))
+                Ok(fence_dating::tell(node, index).await)
             }
             Route::Clock => Ok(reply::json(&node.host.clock.unix_ms())),
             Route::Blinder => serve_blinder(node, first, second),

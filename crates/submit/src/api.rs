@@ -44,6 +44,11 @@ pub struct Ticket {
     pub max_rows: u32,
     /// If the id is fenced: at least this long has passed since `outcome` last called it rejected.
     pub fenced_ms_ago: Option<u64>,
+    /// No node that answers saw that fence raised, so it may be any older than it seems.
+    #[serde(default)]
+    pub fence_may_be_older: bool,
+    /// The last saved id.
+    pub last_id: Option<BatchId>,
     /// The newest batch in the leader's log, open or closed, unless it was dropped.
     pub held: Option<Held>,
 }

@@ -38,6 +38,14 @@ pub struct After {
     pub ticket: u64,
 }
 
+impl After {
+    /// For a batch that is known to be saved. No fence stops this ticket: any on that id is for
+    /// some other submit, such as a resend with the wrong rows.
+    pub fn saved(id: BatchId) -> Self {
+        Self { id, ticket: u64::MAX }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Close {
     /// Taken once for the whole submit, so one fence ends all of its attempts.

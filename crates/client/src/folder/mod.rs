@@ -12,7 +12,6 @@ pub mod old_machines;
 mod platform;
 pub mod polling;
 mod seen;
-mod sent;
 mod signed_roster;
 pub mod x509;
 

@@ -3,24 +3,29 @@
 //! Showing it is what stops a ledger on old disks from signing that batch again. So a file that is
 //! there but not whole is an error, and never "no header".
 
-use std::fmt::Display;
 use std::fs::{self, File, TryLockError};
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use rootbook_io::inherit_owner;
-use rootbook_protocol::{SignedHeader, Trust};
+use rootbook_protocol::{Header, PublicKey, SignedHeader, Trust};
 
 use super::ClusterFolder;
 use super::cluster::EXCHANGE;
 use super::files::{self, Readers};
+use crate::submit::HeaderKeeper;
 
 const SEEN: &str = "seen";
-/// The next `seen`, which is made while the ledger works on the batch.
+/// The next `seen`, until it is synced.
 const DRAFT: &str = ".seen.next";
+/// With a batch's number, the *side file* of a writer that could not get the lock.
+const SIDE_PREFIX: &str = "seen.";
 /// Locked from the reading of `seen` to its replacing, so that an older header never replaces a newer.
 const LOCK: &str = ".seen.lock";
 /// A writer that is paused must not hold up the others for ever.
@@ -29,109 +34,170 @@ const LOCK_PATIENCE: Duration = Duration::from_secs(5);
 impl ClusterFolder {
     /// `None` if there is no such file, or another ledger left it, such as a trial.
     pub fn seen(&self) -> Result<Option<SignedHeader>> {
-        let trust = self.trust()?;
-        let kept = self.header_in(SEEN, &trust).context(
-            "the exchange may know of a batch that the ledger has lost, so copy exchange/seen again, or remove it if there is no copy",
-        )?;
-        Ok(self.in_draft(&trust).into_iter().chain(kept).max_by_key(|seen| seen.header.batch))
+        SeenKeeper::new(self.clone()).newest()
     }
 
     /// Keeps `signed` for [`Self::seen`], unless that is as new.
     pub fn keep_seen(&self, signed: SignedHeader) -> Result<()> {
         SeenKeeper::new(self.clone()).keep(signed)
     }
-
-    /// Only a crash leaves a header there. One that is not whole was never reported as saved.
-    fn in_draft(&self, trust: &Trust) -> Option<SignedHeader> {
-        self.header_in(DRAFT, trust).ok().flatten()
-    }
-
-    fn header_in(&self, name: &str, trust: &Trust) -> Result<Option<SignedHeader>> {
-        let check = |text: &str| {
-            let (seen, keyring): (SignedHeader, _) = (text.trim().parse()?, trust.keyring());
-            // The trust file may be older than a change of key, and then only the ledger can tell.
-            let is_known = keyring.knows(seen.header.key_id);
-            ensure!(!is_known || keyring.check(&seen).is_ok(), "the ledger did not sign it");
-            Ok((seen.header.ledger == trust.ledger).then_some(seen))
-        };
-        let path = self.folder(EXCHANGE).file(name);
-        if files::is_there(&path)? { files::parse(&path, check) } else { Ok(None) }
-    }
 }
 
-/// Writes `seen` between a batch's answer and its caller, and so does all that it can beforehand.
+/// Reads and writes `seen`, and remembers enough to check and sync each header only once.
 pub struct SeenKeeper {
     cluster: ClusterFolder,
-    /// Blank, and durable under its name.
-    draft: Option<File>,
-    /// The file that the draft will replace. While it is open, the rename need not wait for its
-    /// block to be freed, which takes half as long as the sync.
-    replaced: Option<File>,
-    /// What the file was last found or made to hold, which needs no second check.
-    checked: Option<SignedHeader>,
+    /// A header whose signature needs no second check.
+    checked: Mutex<Option<SignedHeader>>,
+    /// The last header that was made durable here. Held while writing.
+    durable: Mutex<Option<SignedHeader>>,
+}
+
+impl HeaderKeeper for SeenKeeper {
+    fn newest(&self) -> Result<Option<SignedHeader>> {
+        // In the order in which a header moves, so that none is missed on its way.
+        let elsewhere = [self.in_side_files()?, self.in_draft()?];
+        let kept = self.header_in(&self.path(SEEN)).context(
+            "the exchange may know of a batch that the ledger has lost, so copy exchange/seen again, or remove it if there is no copy",
+        )?;
+        Ok(elsewhere.into_iter().fold(kept, later))
+    }
+
+    fn make_durable(self: Arc<Self>, saved: SignedHeader) -> BoxFuture<'static, Result<()>> {
+        let platform = self.cluster.platform().clone();
+        let kept = platform.blocking(move || self.keep(saved));
+        Box::pin(async { kept.await? })
+    }
 }
 
 impl SeenKeeper {
     pub fn new(cluster: impl Into<ClusterFolder>) -> Self {
-        Self { cluster: cluster.into(), draft: None, replaced: None, checked: None }
+        Self { cluster: cluster.into(), checked: Mutex::default(), durable: Mutex::default() }
     }
 
-    /// Lets the next [`Self::keep`] wait for one block to be written, and for no file to be made.
-    pub fn prepare(&mut self) -> Result<()> {
-        if self.draft.is_some() {
+    /// Keeps `signed` durably for [`ClusterFolder::seen`], unless that is as new. A folder that has
+    /// no `seen`, and that is not ours to write in, has no guard to keep up, and gets only a warning.
+    pub fn keep(&self, signed: SignedHeader) -> Result<()> {
+        match self.write(signed) {
+            Err(error) if is_read_only(&error) && !files::is_there(&self.path(SEEN))? => {
+                tracing::warn!("cannot write {}: {error:#}", self.path(SEEN).display());
+                Ok(())
+            }
+            kept => kept.with_context(|| format!("cannot write {}", self.path(SEEN).display())),
+        }
+    }
+
+    fn write(&self, signed: SignedHeader) -> Result<()> {
+        let mut durable = self.durable.lock();
+        if later(*durable, Some(signed)) == *durable && self.newest()? == *durable {
             return Ok(());
         }
-        let _alone = lock(&self.path(LOCK), Duration::ZERO)?;
-        let path = self.path(DRAFT);
-        if files::is_there(&path)?
-            && let Some(stranded) = self.cluster.in_draft(&self.cluster.trust()?)
+        let written = match lock(&self.path(LOCK), LOCK_PATIENCE) {
+            Ok(_alone) => self.write_alone(signed)?,
+            Err(_) => self.write_aside(signed)?,
+        };
+        (*durable, *self.checked.lock()) = (Some(written), Some(written));
+        Ok(())
+    }
+
+    /// It writes even what `seen` holds already, whose writer may have died before the last sync.
+    fn write_alone(&self, signed: SignedHeader) -> Result<SignedHeader> {
+        let newest = later(self.newest()?, Some(signed)).unwrap_or(signed);
+        let (seen, draft) = (self.path(SEEN), self.path(DRAFT));
+        let replace = || -> Result<()> {
+            if self.in_draft()? == Some(newest) {
+                File::open(&draft)?.sync_data()?;
+            } else {
+                let _making_it_says_why = fs::remove_file(&draft);
+                let file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
+                inherit_owner(&file, &draft)?;
+                fill(file, newest)?;
+            }
+            Ok(fs::rename(&draft, &seen)?)
+        };
+        if let Err(error) = replace() {
+            // A full disk still takes the same number of bytes in the same place.
+            let file = File::options().write(true).open(&seen);
+            file.and_then(|file| fill(file, newest)).or(Err(error))?;
+        }
+        File::open(self.cluster.folder(EXCHANGE).path)?.sync_all()?;
+        self.remove_side_files(|batch| batch <= newest.header.batch.0);
+        Ok(newest)
+    }
+
+    /// The lock's holder may be paused, and yet put an older header in `seen`.
+    fn write_aside(&self, signed: SignedHeader) -> Result<SignedHeader> {
+        let own = signed.header.batch.0;
+        let path = self.path(&format!("{SIDE_PREFIX}{own}"));
+        files::replace(&path, format!("{signed}\n"), Readers::Owner)?;
+        self.remove_side_files(|batch| batch < own);
+        Ok(signed)
+    }
+
+    fn side_files(&self) -> Result<Vec<(u64, PathBuf)>> {
+        let folder = self.cluster.folder(EXCHANGE).path;
+        let entries = match fs::read_dir(&folder).and_then(Iterator::collect::<io::Result<Vec<_>>>)
         {
-            self.keep_while_locked(stranded)?;
-        }
-        self.kept()?;
-        self.replaced = File::open(self.path(SEEN)).ok();
-        let blank = line(&" ".repeat(2 * SignedHeader::BYTES));
-        files::replace(&path, blank, Readers::Owner)?;
-        self.draft = Some(File::options().write(true).open(path)?);
-        Ok(())
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            listed => listed.with_context(|| format!("cannot list {}", folder.display()))?,
+        };
+        let numbered = |entry: fs::DirEntry| {
+            let batch = entry.file_name().to_str()?.strip_prefix(SIDE_PREFIX)?.parse().ok()?;
+            Some((batch, entry.path()))
+        };
+        Ok(entries.into_iter().filter_map(numbered).collect())
     }
 
-    /// Keeps `signed` durably for [`ClusterFolder::seen`], unless that is as new.
-    pub fn keep(&mut self, signed: SignedHeader) -> Result<()> {
-        // Without the lock, a header that may be overwritten is still better than none.
-        let alone = lock(&self.path(LOCK), LOCK_PATIENCE);
-        self.draft.take_if(|_| alone.is_err());
-        self.keep_while_locked(signed)
+    fn in_side_files(&self) -> Result<Option<SignedHeader>> {
+        let (mut newest, mut listed) = (None, self.side_files()?);
+        while !listed.is_empty() {
+            for (_, path) in &listed {
+                newest = later(newest, self.header_in(path)?);
+            }
+            // One that has gone meanwhile was replaced by a later one.
+            if std::mem::replace(&mut listed, self.side_files()?) == listed {
+                break;
+            }
+        }
+        Ok(newest)
     }
 
-    fn keep_while_locked(&mut self, signed: SignedHeader) -> Result<()> {
-        if self.kept()?.is_some_and(|kept| kept.header.batch >= signed.header.batch) {
-            return Ok(());
+    fn remove_side_files(&self, is_spare: impl Fn(u64) -> bool) {
+        for (_, path) in self.side_files().iter().flatten().filter(|(batch, _)| is_spare(*batch)) {
+            let _harmless_if_it_stays = fs::remove_file(path);
         }
-        let is_quick = self.draft.take().is_some_and(|draft| self.fill(&draft, signed).is_ok());
-        if !is_quick {
-            files::replace(&self.path(SEEN), line(&signed), Readers::Owner)?;
-        }
-        self.checked = Some(signed);
-        Ok(())
     }
 
-    fn fill(&self, draft: &File, signed: SignedHeader) -> Result<()> {
-        let (own, named) = (draft.metadata()?, fs::metadata(self.path(DRAFT))?);
-        let is_own = (own.dev(), own.ino(), own.nlink()) == (named.dev(), named.ino(), 1);
-        ensure!(is_own, "another writer has made a draft since");
-        draft.write_all_at(line(&signed).as_bytes(), 0)?;
-        draft.sync_data()?;
-        // A power cut may undo this, and the header is then found under the draft's name.
-        Ok(fs::rename(self.path(DRAFT), self.path(SEEN))?)
+    /// Only a crash leaves a header there. One that is not whole was never reported as saved.
+    fn in_draft(&self) -> Result<Option<SignedHeader>> {
+        match self.header_in(&self.path(DRAFT)) {
+            Err(error) if kind_of(&error).is_none_or(|kind| kind == ErrorKind::IsADirectory) => {
+                Ok(None)
+            }
+            read => read,
+        }
     }
 
-    fn kept(&mut self) -> Result<Option<SignedHeader>> {
-        let text = files::read(&self.path(SEEN));
-        if self.checked.is_none_or(|checked| !text.is_ok_and(|text| text == line(&checked))) {
-            self.checked = self.cluster.header_in(SEEN, &self.cluster.trust()?)?;
-        }
-        Ok(self.checked)
+    fn header_in(&self, path: &Path) -> Result<Option<SignedHeader>> {
+        let bytes = match fs::read(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => {
+                return Ok(None);
+            }
+            read => read.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let check = || {
+            let text = String::from_utf8_lossy(&bytes);
+            let seen: SignedHeader = text.trim_start_matches('\u{feff}').trim().parse()?;
+            if *self.checked.lock() != Some(seen) {
+                let trust = self.cluster.trust()?;
+                ensure!(is_whole(&seen, &trust), "the ledger did not sign it");
+                if seen.header.ledger != trust.ledger {
+                    return Ok(None);
+                }
+                *self.checked.lock() = Some(seen);
+            }
+            Ok(Some(seen))
+        };
+        check().with_context(|| format!("in {}", path.display()))
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -139,8 +205,41 @@ impl SeenKeeper {
     }
 }
 
-fn line(text: &impl Display) -> String {
-    format!("{text}\n")
+/// The trust file may be older than a change of key, and then only the ledger can tell who signed.
+/// Damage still shows, since every header but a handover names its own key as the next.
+fn is_whole(seen: &SignedHeader, trust: &Trust) -> bool {
+    let (header, keyring) = (seen.header, trust.keyring());
+    if keyring.knows(header.key_id) {
+        return keyring.check(seen).is_ok();
+    } else if !header.hands_over() {
+        return seen.is_signed_by(&header.next_key);
+    }
+    let has_only_its_id_changed = |key: PublicKey| {
+        SignedHeader { header: Header { key_id: key.id(), ..header }, ..*seen }.is_signed_by(&key)
+    };
+    let known = trust.ledger_keys.iter().map(|known| known.key);
+    !known.chain([header.next_key]).any(has_only_its_id_changed)
+}
+
+/// `one`, unless `other` is of a later batch.
+fn later(one: Option<SignedHeader>, other: Option<SignedHeader>) -> Option<SignedHeader> {
+    other.into_iter().chain(one).max_by_key(|seen| seen.header.batch)
+}
+
+fn fill(mut file: File, signed: SignedHeader) -> io::Result<()> {
+    let line = format!("{signed}\n");
+    file.write_all(line.as_bytes())?;
+    file.set_len(line.len() as u64)?;
+    file.sync_data()
+}
+
+fn kind_of(error: &anyhow::Error) -> Option<ErrorKind> {
+    error.downcast_ref::<io::Error>().map(io::Error::kind)
+}
+
+fn is_read_only(error: &anyhow::Error) -> bool {
+    use ErrorKind::{NotFound, PermissionDenied, ReadOnlyFilesystem};
+    matches!(kind_of(error), Some(NotFound | PermissionDenied | ReadOnlyFilesystem))
 }
 
 /// Holds [`LOCK`] until it is dropped.
@@ -157,7 +256,8 @@ impl Drop for Locked {
 fn lock(path: &Path, patience: Duration) -> io::Result<Locked> {
     let file = match File::create_new(path) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => {
-            File::options().write(true).open(path)?
+            // Another user may have made it. Only NFS needs it open for writing.
+            File::options().write(true).open(path).or_else(|_| File::open(path))?
         }
         made => made.and_then(|file| inherit_owner(&file, path).map(|()| file))?,
     };

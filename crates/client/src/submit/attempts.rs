@@ -7,16 +7,18 @@
 //!        └── a later leader, "retry" or a broken call, at any step
 //! ```
 
-use std::sync::Arc;
+use std::ops::RangeInclusive;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::channel::mpsc::{UnboundedSender, unbounded};
+use futures::channel::oneshot;
 use futures::future::pending;
 use rootbook_protocol::BatchId;
 use rootbook_rpc::{Body, CallError, Route, StatusCode};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::api::{Answer, NEXT_TICKET_HEADER};
+use super::api::{Answer, NEXT_TICKET_HEADER, Ticket};
 use super::frames::{Close, Frame, Open, SubmitName};
 use super::leader::{Leader, NO_ID};
 use super::outbox::{Chunks, Next, Outbox};
@@ -53,36 +55,64 @@ enum Step {
 }
 
 impl Submit {
-    pub async fn run(mut self, began: Instant) -> Outcome {
+    /// `told` gets the outcome before the next submit of the pipeline can have its own.
+    pub async fn run(mut self, began: RangeInclusive<Instant>, told: oneshot::Sender<Outcome>) {
         let (shared, outbox) = (self.shared.clone(), self.outbox.clone());
-        let (id, progress) = (self.id, self.place.progress.clone());
+        let got_room_after = OnceLock::new();
+        let in_its_turn = async {
+            self.place.wait_for_room().await;
+            got_room_after.get_or_init(|| shared.pipeline.last_decided());
+            self.decide(began).await
+        };
+        // Waiting for room in a pipeline that moves uses up no patience.
+        let out_of_patience = async {
+            outbox.closed.cancelled().await;
+            let mut since = Instant::now();
+            loop {
+                sleep(shared.settings.patience.saturating_sub(since.elapsed())).await;
+                let moved = got_room_after.get().copied();
+                match moved.unwrap_or_else(|| shared.pipeline.last_decided()) {
+                    Some(moved) if moved > since => since = moved,
+                    _ => break,
+                }
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = in_its_turn => shared.kept(outcome).await,
+            () = out_of_patience => Outcome::Unknown { cause: shared.finder.trouble() },
+        };
+        shared.pipeline.note(&outcome);
+        self.place.pass_on(&outcome).await;
+        let _nobody_waits = told.send(outcome);
+    }
+
+    async fn decide(&mut self, began: RangeInclusive<Instant>) -> Outcome {
+        let (shared, id, progress) = (self.shared.clone(), self.id, self.place.progress.clone());
         let unknown = |cause: &str| Outcome::Unknown { cause: cause.into() };
         // Runs beside the attempts, and ends only if the submit can have no ticket.
         let taking_ticket = async {
-            if shared.was_restored_since(began) {
+            if shared.was_restored_since(*began.end()) {
                 return unknown(
                     "the exchange's key was replaced meanwhile, as by a restore, or its \
                      roster.toml is older than its key",
                 );
             }
-            let Some(ticket) = take_ticket(&shared.finder, id, began).await else {
-                return unknown("it began just as `outcome` was asked, which may have ended it");
+            let Some(Ticket { ticket, last_id, .. }) =
+                take_ticket(&shared.finder, &shared.sleep, id, &began).await
+            else {
+                return unknown(
+                    "it was not sent, since `outcome` may have been asked after it began",
+                );
             };
-            progress.send_modify(|progress| progress.ticket = Some(ticket));
+            progress.send_modify(|it| (it.ticket, it.last_id) = (Some(ticket), last_id));
             pending().await
         };
-        let out_of_patience = async {
-            outbox.closed.cancelled().await;
-            sleep(shared.settings.patience).await;
-        };
-        let outcome = tokio::select! {
+        tokio::select! {
             biased;
             outcome = taking_ticket => outcome,
             outcome = self.keep_trying() => outcome,
-            () = out_of_patience => unknown(&shared.finder.trouble()),
-        };
-        self.place.pass_on(&outcome).await;
-        outcome
+        }
     }
 
     async fn keep_trying(&mut self) -> Outcome {
@@ -195,7 +225,7 @@ impl Submit {
             leader.peer.post(Route::SubmitFrames.path(), Body::stream(queued)).timeout(NO_TIMEOUT);
         // This leader's disk may have been put back since it gave the ticket, so it must see our
         // newest header.
-        let call = self.shared.finder.showing_header(call);
+        let Some(call) = self.shared.finder.showing_header(call) else { return Ok(Answer::Retry) };
         let reply = tokio::select! {
             biased;
             _too_many_rows = self.write(leader, Writer(frames)) => return Ok(Answer::Retry),
@@ -228,11 +258,15 @@ impl Submit {
         };
         self.place.progress.send_modify(|progress| progress.digest = Some(digest));
         let ticket = self.place.ticket().await;
-        let (after, after_rows) = match self.place.before() {
-            Some((id, its)) => {
-                (Some(After { id, ticket: its.ticket.unwrap_or(ticket) }), its.rows_to_follow())
+        let last_id = self.place.progress.borrow().last_id;
+        let (after, after_rows) = match (self.place.before(), self.after) {
+            // A full leader answers a repeat without logging it, and so may not have its digest.
+            (Some((id, its)), _) if its.are_all_saved() => (Some(After::saved(id)), None),
+            (Some((id, its)), _) => {
+                (Some(After { id, ticket: its.ticket.unwrap_or(ticket) }), its.digest)
             }
-            None => (self.after.map(|id| After { id, ticket }), None),
+            (None, Some(id)) if Some(id) == last_id => (Some(After::saved(id)), None),
+            (None, after) => (after.map(|id| After { id, ticket }), None),
         };
         body.put(Frame::Close(Close { ticket, rows, digest, closed_ms, after, after_rows }));
         drop(body);

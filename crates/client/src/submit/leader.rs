@@ -1,5 +1,6 @@
 //! Finds the leader, and hears at once when it has been replaced.
 
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -11,8 +12,8 @@ use rootbook_rpc::{Call, CallError, Peer, Role, Route, Transport};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::SubmitterSettings;
 use super::api::{LONGEST_WAIT, MIN_TERM_HEADER, SEEN_HEADER, Ticket, TicketQuery};
+use super::{HeaderKeeper, SubmitterSettings};
 
 /// Each round of asking waits this share of the outage so far, so a long one draws few calls.
 const PAUSE_DIVISOR: u32 = 30;
@@ -52,14 +53,15 @@ pub(super) struct LeaderFinder {
     known: watch::Sender<Option<Leader>>,
     /// Shown to the ledger before it can save anything, so that one which has lost its history halts.
     newest_header: Mutex<Option<SignedHeader>>,
+    pub keeper: OnceLock<Arc<dyn HeaderKeeper>>,
     /// The newest failure, for the caller who gives up.
     trouble: Mutex<Option<String>>,
 }
 
 impl LeaderFinder {
     pub fn new(transport: Transport, settings: SubmitterSettings) -> Self {
-        let (known, newest_header, trouble) = Default::default();
-        Self { transport, settings, known, newest_header, trouble }
+        let (known, newest_header, keeper, trouble) = Default::default();
+        Self { transport, settings, known, newest_header, keeper, trouble }
     }
 
     /// A leader, with a ticket for `id` that it issued during this call. Tries for ever.
@@ -163,11 +165,20 @@ impl LeaderFinder {
         *self.newest_header.lock()
     }
 
-    pub fn showing_header(&self, call: Call) -> Call {
-        match self.newest_header() {
+    /// `None` if the call must not be made, since the newest header cannot be read.
+    pub fn showing_header(&self, call: Call) -> Option<Call> {
+        // Another process may have kept a later header since the last call.
+        match self.keeper.get().map_or(Ok(None), |keeper| keeper.newest()) {
+            Ok(kept) => kept.into_iter().for_each(|kept| self.note_saved(kept)),
+            Err(error) => {
+                *self.trouble.lock() = Some(format!("{error:#}"));
+                return None;
+            }
+        }
+        Some(match self.newest_header() {
             Some(seen) => call.header(SEEN_HEADER, seen.to_string()),
             None => call,
-        }
+        })
     }
 
     pub fn note_trouble(&self, peer: &Peer, error: &CallError) {
@@ -208,8 +219,9 @@ impl LeaderFinder {
     }
 
     async fn ask(&self, peer: &Peer, id: BatchId, timeout: Duration) -> Option<Leader> {
-        let (asked_at, term) = (Instant::now(), self.known.borrow().as_ref().map(Leader::term));
-        match self.showing_header(ticket_call(peer, id, term)).timeout(timeout).json().await {
+        let term = self.known.borrow().as_ref().map(Leader::term);
+        let (call, asked_at) = (self.showing_header(ticket_call(peer, id, term))?, Instant::now());
+        match call.timeout(timeout).json().await {
             Ok(ticket) => Some(self.learn(peer, ticket, asked_at)),
             Err(error) => {
                 self.note_trouble(peer, &error);

@@ -5,6 +5,7 @@
 
 mod attempts;
 mod batch;
+mod keeper;
 mod leader;
 mod open;
 mod outbox;
@@ -12,10 +13,12 @@ mod outcome;
 mod pipeline;
 mod settings;
 mod shared;
+mod sleep;
 mod submitter;
 mod ticket;
 
 pub use batch::{Batch, Dated};
+pub use keeper::HeaderKeeper;
 pub use open::{OpenBatch, Pending};
 pub use outcome::Outcome;
 pub use rootbook_submit::*;

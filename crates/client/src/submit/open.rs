@@ -2,9 +2,10 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::SystemTime;
 
+use futures::channel::oneshot;
 use rootbook_io::Clock;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -52,18 +53,30 @@ impl OpenBatch {
 
 /// The outcome of a submit. Dropping it stops the retries and leaves the outcome unknown.
 ///
-/// A submit that begins while this lives is saved only behind these very rows.
+/// A submit that begins before this has given its outcome is saved only behind these very rows.
 #[must_use]
 pub struct Pending {
-    pub(super) task: AbortOnDropHandle<Outcome>,
-    pub(super) _untaken: Untaken,
+    pub(super) _task: AbortOnDropHandle<()>,
+    pub(super) told: oneshot::Receiver<Outcome>,
+    pub(super) ready: Option<Outcome>,
+    pub(super) untaken: Option<Untaken>,
 }
 
 impl Future for Pending {
     type Output = Outcome;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Outcome> {
-        let ended = Pin::new(&mut self.task).poll(context);
-        ended.map(|it| it.unwrap_or_else(|error| Outcome::Unknown { cause: error.to_string() }))
+        let outcome = match self.ready.take() {
+            Some(outcome) => outcome,
+            None => ready!(Pin::new(&mut self.told).poll(context))
+                .unwrap_or_else(|_| Outcome::Unknown { cause: "its task was cut short".into() }),
+        };
+        if self.untaken.as_mut().is_some_and(Untaken::gives_way) {
+            self.ready = Some(outcome);
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        self.untaken = None;
+        Poll::Ready(outcome)
     }
 }

@@ -1,30 +1,46 @@
 //! Ties each submit to the one before it, so that it is saved only behind those very rows.
 
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use rootbook_protocol::BatchId;
 use tokio::sync::watch;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::Outcome;
+
+/// How many submits of a pipeline use the network at once: twice what a ledger works on. Each takes
+/// connections, which the oldest must not have to compete for.
+const DEPTH: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Pipeline {
     /// The last submit that was closed, and those that were opened since.
     newest: Mutex<Vec<Running>>,
+    last_decided: Mutex<Option<Instant>>,
+    /// How many outcomes the caller has taken.
+    taken: Arc<AtomicU64>,
 }
 
 /// While this lives, the next submit is tied to this one. That goes by the caller, and not by
 /// whether an answer has come: a rejection that nobody has looked at must pass on too.
 pub(super) struct Untaken {
     _alive: Arc<()>,
+    before: Weak<()>,
+    taken: Arc<AtomicU64>,
+    /// What `taken` was when this last gave way.
+    gave_way_at: Option<u64>,
 }
 
 /// A submit's place in the pipeline. Dropping it tells the next that it has ended.
 pub(super) struct Place {
     pub progress: watch::Sender<Progress>,
     before: Option<Running>,
+    /// The submit whose end makes room for this one.
+    in_the_way: Option<watch::Receiver<Progress>>,
 }
 
 /// A submit, as the one behind it sees it.
@@ -34,11 +50,15 @@ struct Running {
     closed: CancellationToken,
     progress: watch::Receiver<Progress>,
     untaken: Weak<()>,
+    /// Of this submit and those before it, at most [`DEPTH`], oldest first.
+    window: VecDeque<watch::Receiver<Progress>>,
 }
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Progress {
     pub ticket: Option<u64>,
+    /// The last saved id, when it got that ticket.
+    pub last_id: Option<BatchId>,
     /// Of its chunks, from when its close is first sent.
     pub digest: Option<[u8; 32]>,
     /// The newest term whose leader has its close in the log.
@@ -80,20 +100,67 @@ impl Pipeline {
         let before =
             newest.iter().rfind(precedes).filter(|it| it.untaken.strong_count() > 0).cloned();
         let ((progress, watched), alive) = (watch::channel(Progress::default()), Arc::new(()));
-        newest.push(Running { id, closed, progress: watched, untaken: Arc::downgrade(&alive) });
-        (Place { progress, before }, Untaken { _alive: alive })
+        let mut window = before.as_ref().map(|it| it.window.clone()).unwrap_or_default();
+        let in_the_way = if window.len() == DEPTH { window.pop_front() } else { None };
+        window.push_back(watched.clone());
+        let untaken = Arc::downgrade(&alive);
+        newest.push(Running { id, closed, progress: watched, untaken, window });
+        let untaken = Untaken {
+            _alive: alive,
+            before: before.as_ref().map(|it| it.untaken.clone()).unwrap_or_default(),
+            taken: self.taken.clone(),
+            gave_way_at: None,
+        };
+        (Place { progress, before, in_the_way }, untaken)
+    }
+
+    pub fn note(&self, outcome: &Outcome) {
+        if !matches!(outcome, Outcome::Unknown { .. }) {
+            *self.last_decided.lock() = Some(Instant::now());
+        }
+    }
+
+    pub fn last_decided(&self) -> Option<Instant> {
+        *self.last_decided.lock()
+    }
+}
+
+impl Untaken {
+    /// Whether an outcome that is ready should first let the caller's other futures be polled.
+    ///
+    /// An adapter such as `buffered` holds back what it gets out of turn, and begins more submits
+    /// meanwhile, which would be tied to nothing. Earlier outcomes are ready by now, so each round
+    /// takes the oldest. A round that takes none shows that the caller awaits this one alone.
+    pub fn gives_way(&mut self) -> bool {
+        let taken = self.taken.load(SeqCst);
+        self.before.strong_count() > 0 && self.gave_way_at.replace(taken) != Some(taken)
+    }
+}
+
+impl Drop for Untaken {
+    fn drop(&mut self) {
+        self.taken.fetch_add(1, SeqCst);
     }
 }
 
 impl Progress {
-    /// What the next submit must find saved, unless that is known. The ledger may not have the digest
-    /// of a repeat that it has called saved, since a full leader answers without logging it.
-    pub fn rows_to_follow(&self) -> Option<[u8; 32]> {
-        self.digest.filter(|_| !matches!(self.ending, Ending::AllSaved))
+    /// Whether this submit and all before it are known to be saved.
+    pub fn are_all_saved(&self) -> bool {
+        matches!(self.ending, Ending::AllSaved)
     }
 }
 
+async fn until_ended(progress: &mut watch::Receiver<Progress>) {
+    while progress.changed().await.is_ok() {}
+}
+
 impl Place {
+    pub async fn wait_for_room(&mut self) {
+        if let Some(in_the_way) = &mut self.in_the_way {
+            until_ended(in_the_way).await;
+        }
+    }
+
     /// Waits until this submit has its ticket.
     pub async fn ticket(&self) -> u64 {
         let mut progress = self.progress.subscribe();
@@ -121,16 +188,19 @@ impl Place {
         }
     }
 
+    /// Outcomes come in order, but none other than "saved" waits for a batch that is still open.
     pub async fn pass_on(&mut self, outcome: &Outcome) {
-        let ending = match (outcome, &mut self.before) {
+        if let Some(before) = &mut self.before
+            && (before.closed.is_cancelled() || matches!(outcome, Outcome::Saved { .. }))
+        {
+            until_ended(&mut before.progress).await;
+        }
+        let ending = match (outcome, self.before()) {
             (Outcome::Rejected(_), _) => Ending::Rejected,
             (Outcome::Unknown { .. }, _) => Ending::Unknown,
             (Outcome::Saved { .. }, None) => Ending::AllSaved,
             // A repeat of a saved batch says "saved" whatever became of the one before.
-            (Outcome::Saved { .. }, Some(Running { progress, .. })) => {
-                while progress.changed().await.is_ok() {}
-                progress.borrow().ending
-            }
+            (Outcome::Saved { .. }, Some((_, its))) => its.ending,
         };
         self.progress.send_modify(|progress| progress.ending = ending);
     }

@@ -12,6 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::api::{Answer, OutcomeQuery};
 use super::leader::{Leader, LeaderFinder, NO_ID};
 use super::pipeline::Pipeline;
+use super::sleep::SleepWatch;
 use super::ticket::FENCE_MARGIN;
 use super::{Outcome, SubmitterSettings};
 
@@ -21,6 +22,7 @@ pub(super) struct Shared {
     pub clock: Arc<dyn Clock>,
     pub entropy: Arc<dyn Entropy>,
     pub pipeline: Pipeline,
+    pub sleep: SleepWatch,
     /// Runs [`LeaderFinder::watch`]. Started by the first batch, since making a submitter needs no runtime.
     pub watcher: OnceLock<AbortOnDropHandle<()>>,
     /// Fences from before this may be lost.
@@ -30,6 +32,19 @@ pub(super) struct Shared {
 impl Shared {
     pub fn was_restored_since(&self, began: Instant) -> bool {
         Some(began) < *self.restored_by.lock()
+    }
+
+    /// Nobody hears that a batch is saved until its header is durable.
+    pub async fn kept(&self, outcome: Outcome) -> Outcome {
+        if let Outcome::Saved { batch, .. } = outcome
+            && let Some((keeper, newest)) =
+                self.finder.keeper.get().zip(self.finder.newest_header())
+            && let Err(error) = keeper.clone().make_durable(newest).await
+        {
+            let cause = format!("the ledger has it as batch {batch}, but {error:#}");
+            return Outcome::Unknown { cause };
+        }
+        outcome
     }
 
     /// Asks `outcome` until there is an answer.

@@ -1,8 +1,10 @@
 //! The calls that an exchange makes.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::channel::oneshot;
 use rootbook_io::{Clock, Entropy, SystemClock, SystemEntropy};
 use rootbook_protocol::{BatchId, PublicKey, SignedHeader};
 use rootbook_rpc::{CallError, Route, Transport};
@@ -15,7 +17,8 @@ use super::frames::SubmitName;
 use super::leader::{LeaderFinder, NO_ID};
 use super::outbox::{Chunks, Outbox};
 use super::shared::Shared;
-use super::{Dated, Kind, OpenBatch, Outcome, Pending, SubmitterSettings};
+use super::sleep::SleepWatch;
+use super::{Dated, HeaderKeeper, Kind, OpenBatch, Outcome, Pending, SubmitterSettings};
 
 /// The exchange's way into the ledger. Clones share one pipeline.
 #[derive(Clone)]
@@ -45,7 +48,17 @@ impl Submitter {
     ) -> Self {
         let finder = Arc::new(LeaderFinder::new(transport, settings));
         let (pipeline, watcher, restored_by) = Default::default();
-        Self(Arc::new(Shared { finder, settings, clock, entropy, pipeline, watcher, restored_by }))
+        let sleep = SleepWatch::new(clock.clone());
+        Self(Arc::new(Shared {
+            finder,
+            settings,
+            clock,
+            entropy,
+            pipeline,
+            sleep,
+            watcher,
+            restored_by,
+        }))
     }
 
     /// Connects to the ledger now, so that the first batch need not.
@@ -57,21 +70,26 @@ impl Submitter {
     /// that to be saved.
     pub fn submit(&self, batch: impl Into<Dated>) -> Pending {
         // Read here: on a busy runtime, a whole `outcome` can pass before the task first runs.
-        self.submit_since(Instant::now(), batch)
+        self.submit_since(self.0.sleep.now(), batch)
     }
 
     /// Like [`Self::submit`], for one that `began` before its rows were ready. An `outcome` since
     /// then has ended it.
     pub fn submit_since(&self, began: Instant, batch: impl Into<Dated>) -> Pending {
         let Dated { batch, closed_ms } = batch.into();
-        self.start(began, BatchId(batch.id), batch.after.map(BatchId), Outbox::holding(&batch.rows))
-            .close_ms(closed_ms)
+        self.start(
+            began..=began,
+            BatchId(batch.id),
+            batch.after.map(BatchId),
+            Outbox::holding(&batch.rows),
+        )
+        .close_ms(closed_ms)
     }
 
     /// Opens batch `id`, to be saved only if `after` is then the last saved id. Its rows go to the
     /// ledger as they are pushed. The batch before it need not be decided yet.
     pub fn open_batch(&self, id: BatchId, after: Option<BatchId>, kind: Kind) -> OpenBatch {
-        self.open_batch_since(Instant::now(), id, after, kind)
+        self.open_batch_since(self.0.sleep.now(), id, after, kind)
     }
 
     /// Like [`Self::open_batch`], for one that `began` earlier. An `outcome` since then has ended it.
@@ -82,12 +100,24 @@ impl Submitter {
         after: Option<BatchId>,
         kind: Kind,
     ) -> OpenBatch {
+        self.open_batch_between(began..=began, id, after, kind)
+    }
+
+    /// Like [`Self::open_batch_since`], for one that `began` at some such time. After an `outcome`
+    /// within that time, it is not sent, and its outcome is unknown.
+    pub fn open_batch_between(
+        &self,
+        began: RangeInclusive<Instant>,
+        id: BatchId,
+        after: Option<BatchId>,
+        kind: Kind,
+    ) -> OpenBatch {
         self.start(began, id, after, Outbox::new(kind))
     }
 
     fn start(
         &self,
-        began: Instant,
+        began: RangeInclusive<Instant>,
         id: BatchId,
         after: Option<BatchId>,
         outbox: Outbox,
@@ -97,11 +127,13 @@ impl Submitter {
         self.watch_after(shared.settings.suspicion);
         let halves = [(); 2].map(|()| shared.entropy.next_u64().to_be_bytes());
         let name = SubmitName(std::array::from_fn(|at| halves.as_flattened()[at]));
-        let (place, _untaken) = shared.pipeline.join(id, after, outbox.closed.clone());
+        let (place, untaken) = shared.pipeline.join(id, after, outbox.closed.clone());
         let chunks = Chunks::new(outbox.clone(), shared.settings.linger);
         let submit = Submit { shared, id, after, name, outbox: outbox.clone(), chunks, place };
-        let task = AbortOnDropHandle::new(tokio::spawn(submit.run(began)));
-        OpenBatch { outbox, clock: self.0.clock.clone(), pending: Pending { task, _untaken } }
+        let (tell, told) = oneshot::channel();
+        let _task = AbortOnDropHandle::new(tokio::spawn(submit.run(began, tell)));
+        let pending = Pending { _task, told, ready: None, untaken: Some(untaken) };
+        OpenBatch { outbox, clock: self.0.clock.clone(), pending }
     }
 
     fn watch_after(&self, delay: Duration) {
@@ -118,7 +150,7 @@ impl Submitter {
     /// way, from any process, so "rejected" stays true until somebody submits it afresh.
     pub async fn outcome(&self, id: BatchId) -> Outcome {
         let outcome = timeout(self.0.settings.patience, self.0.fence(id)).await;
-        outcome.unwrap_or_else(|_| Outcome::Unknown { cause: self.trouble() })
+        self.0.kept(outcome.unwrap_or_else(|_| Outcome::Unknown { cause: self.trouble() })).await
     }
 
     /// The newest header that the ledger has answered with. Keep it across restarts and give it to
@@ -135,6 +167,12 @@ impl Submitter {
     /// Shows `saved` to the ledger with every call, until it answers with a newer header.
     pub fn remember(&self, saved: SignedHeader) {
         self.0.finder.note_saved(saved);
+    }
+
+    /// Has every call show the header that `keeper` holds, and every "saved" wait for it to hold
+    /// that batch's. Only the first keeper counts.
+    pub fn keep_headers_in(&self, keeper: Arc<dyn HeaderKeeper>) {
+        self.0.finder.keeper.get_or_init(|| keeper);
     }
 
     /// Says that the ledger may have been restored, which loses its fences. A later

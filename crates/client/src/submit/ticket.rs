@@ -9,7 +9,9 @@ use std::time::Duration;
 use rootbook_protocol::BatchId;
 use tokio::time::Instant;
 
+use super::api::Ticket;
 use super::leader::LeaderFinder;
+use super::sleep::SleepWatch;
 
 /// How long `outcome` waits between a rejection and returning.
 pub(super) const FENCE_MARGIN: RangeInclusive<Duration> =
@@ -26,16 +28,24 @@ enum Began {
     Unknown,
 }
 
-/// `None` if nobody can tell whether `outcome` has ended a submit that `began` then.
-pub(super) async fn take_ticket(finder: &LeaderFinder, id: BatchId, began: Instant) -> Option<u64> {
+/// `None` if nobody can tell whether `outcome` has ended a submit that `began` at some such time.
+pub(super) async fn take_ticket(
+    finder: &LeaderFinder,
+    sleep: &SleepWatch,
+    id: BatchId,
+    began: &RangeInclusive<Instant>,
+) -> Option<Ticket> {
     let mut first = None;
     for _ in 0..MOST_CALLS {
         let leader = finder.find(id).await;
-        let ticket = *first.get_or_insert(leader.ticket.ticket);
-        let asked = leader.asked_at - began;
-        match place(leader.ticket.fenced_ms_ago, asked, asked + leader.took) {
-            Began::AfterFence => return Some(ticket),
-            Began::BeforeOutcomeReturned => return Some(ENDED),
+        let first = *first.get_or_insert(leader.ticket);
+        let asked = leader.asked_at - *began.end();
+        let answered = (leader.asked_at + leader.took - *began.start())
+            .saturating_add(sleep.slept_since(*began.start()));
+        match place(leader.ticket.fenced_ms_ago, asked, answered) {
+            Began::AfterFence => return Some(first),
+            Began::BeforeOutcomeReturned if leader.ticket.fence_may_be_older => return None,
+            Began::BeforeOutcomeReturned => return Some(Ticket { ticket: ENDED, ..first }),
             Began::Unknown => {}
         }
     }

@@ -6,12 +6,16 @@
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, ErrorKind, Read};
+use std::ops::RangeInclusive;
+use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
+use rootbook_protocol::sha256;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -22,11 +26,15 @@ const FILE_BYTES: u64 = 64 << 20;
 /// The disk is left with this much, or with a twentieth of its size if that is less.
 const SPARE_DISK_BYTES: u64 = 1 << 30;
 const FULL_POLL: Duration = Duration::from_millis(5);
+/// How often silent input is looked at. Less than the 5 ms for which `outcome` waits, so that a
+/// batch that is written once it returns is plainly the later.
+const EMPTY_POLL: Timespec = Timespec { tv_sec: 0, tv_nsec: 2_000_000 };
 
 /// What one read of the input gave, and when. No bytes mean its end.
 pub struct InputBlock {
     pub bytes: Vec<u8>,
-    pub read_at: Instant,
+    /// Bytes can wait in a pipe for any time, so this is from when it was last seen empty.
+    pub written: RangeInclusive<Instant>,
     pub read_on: SystemTime,
 }
 
@@ -48,7 +56,8 @@ struct Queue {
     end: Option<io::Result<InputBlock>>,
 }
 
-/// Blocks, each after three numbers: its length, and its two times in nanoseconds.
+/// Blocks, each after a checksum and four numbers: its length, and its three times in nanoseconds.
+/// Nothing is synced, so only the checksum shows a write that the disk has lost.
 struct SpillFile {
     file: File,
     read: u64,
@@ -57,16 +66,20 @@ struct SpillFile {
 
 impl Backlog {
     /// Reads `input` on a thread of its own, which waits only when none of `folders` has room.
+    /// What it holds already counts as written since `epoch`.
     pub fn of(
-        input: impl Read + Send + 'static,
+        input: impl Read + AsFd + Send + 'static,
+        epoch: Instant,
         most_memory_bytes: usize,
         folders: Vec<PathBuf>,
     ) -> io::Result<Self> {
-        let ((memory, memory_bytes, files, end), epoch) = (Default::default(), Instant::now());
+        let (memory, memory_bytes, files, end) = Default::default();
         let queue = Queue { memory, memory_bytes, most_memory_bytes, files, folders, epoch, end };
         let shared = Arc::new(Shared { queue: Mutex::new(queue), filled: Notify::new() });
         let filling = Arc::downgrade(&shared);
-        std::thread::Builder::new().name("input".into()).spawn(move || fill(&filling, input))?;
+        std::thread::Builder::new()
+            .name("input".into())
+            .spawn(move || fill(&filling, input, epoch))?;
         Ok(Self(shared))
     }
 
@@ -82,20 +95,30 @@ impl Backlog {
 }
 
 /// Ends with the input, or once the backlog has been dropped.
-fn fill(backlog: &Weak<Shared>, mut input: impl Read) -> Option<()> {
+fn fill(backlog: &Weak<Shared>, mut input: impl Read + AsFd, mut empty_at: Instant) -> Option<()> {
     let (mut buffer, mut has_warned) = (vec![0; BLOCK_BYTES], false);
+    let mut wait = Timespec::default();
     loop {
+        let looked_at = Instant::now();
+        if poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&wait)) == Ok(0) {
+            // It was empty when the wait ran out, however late this thread has woken since.
+            let waited = Duration::from_nanos(wait.tv_nsec as u64);
+            (empty_at, wait) = (looked_at + waited, EMPTY_POLL);
+            backlog.upgrade()?;
+            continue;
+        }
+        wait = Timespec::default();
         let read = input.read(&mut buffer).map(|length| InputBlock {
             bytes: buffer[..length].to_vec(),
-            read_at: Instant::now(),
+            written: empty_at..=Instant::now(),
             read_on: SystemTime::now(),
         });
         let mut block = match read {
             Ok(block) if !block.bytes.is_empty() => block,
-            Err(error) if error.kind() == ErrorKind::Interrupted => continue,
             // Some runtimes hand a child a pipe that does not block.
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                std::thread::sleep(Duration::from_micros(200));
+            Err(error)
+                if matches!(error.kind(), ErrorKind::Interrupted | ErrorKind::WouldBlock) =>
+            {
                 continue;
             }
             end => {
@@ -137,9 +160,12 @@ impl Queue {
 
     fn spill(&mut self, block: &InputBlock) -> io::Result<()> {
         let since_1970 = block.read_on.duration_since(UNIX_EPOCH).unwrap_or_default();
-        let times = [block.read_at - self.epoch, since_1970].map(|time| time.as_nanos() as u64);
-        let head = [block.bytes.len() as u64, times[0], times[1]].map(u64::to_ne_bytes);
-        let record = [head.as_flattened(), &block.bytes].concat();
+        let (earliest, latest) = block.written.clone().into_inner();
+        let times = [earliest - self.epoch, latest - self.epoch, since_1970];
+        let [a, b, c] = times.map(|time| time.as_nanos() as u64);
+        let head = [block.bytes.len() as u64, a, b, c].map(u64::to_ne_bytes);
+        let checksum = sha256(&[head.as_flattened(), &block.bytes]);
+        let record = [&checksum, head.as_flattened(), &block.bytes].concat();
         let last = self.files.back_mut().filter(|last| last.written < FILE_BYTES);
         let mut appended = last.map_or(Err(ErrorKind::NotFound.into()), |it| it.append(&record));
         for folder in &self.folders {
@@ -159,6 +185,7 @@ impl Queue {
         }
         let Some(first) = self.files.front_mut() else { return self.end.take() };
         let block = first.take(self.epoch);
+        let block = block.map_err(|error| io::Error::other(format!("the spill file: {error}")));
         self.files.pop_front_if(|first| first.read == first.written);
         Some(block)
     }
@@ -177,14 +204,24 @@ impl SpillFile {
     }
 
     fn take(&mut self, epoch: Instant) -> io::Result<InputBlock> {
-        let mut head = [[0; 8]; 3];
-        self.file.read_exact_at(head.as_flattened_mut(), self.read)?;
-        let [length, since_epoch, since_1970] = head.map(u64::from_ne_bytes);
-        let (mut bytes, start) = (vec![0; length as usize], self.read + size_of_val(&head) as u64);
-        self.file.read_exact_at(&mut bytes, start)?;
-        self.read = start + length;
-        let read_on = UNIX_EPOCH + Duration::from_nanos(since_1970);
-        Ok(InputBlock { bytes, read_at: epoch + Duration::from_nanos(since_epoch), read_on })
+        let (mut checksum, mut head) = ([0; 32], [[0; 8]; 4]);
+        self.read_into(&mut checksum)?;
+        self.read_into(head.as_flattened_mut())?;
+        let [length, times @ ..] = head.map(u64::from_ne_bytes);
+        let mut bytes = vec![0; BLOCK_BYTES.min(length as usize)];
+        self.read_into(&mut bytes)?;
+        if sha256(&[head.as_flattened(), &bytes]) != checksum {
+            return Err(io::Error::other("its disk has lost or changed what was written"));
+        }
+        let [earliest, latest, since_1970] = times.map(Duration::from_nanos);
+        let written = epoch + earliest..=epoch + latest;
+        Ok(InputBlock { bytes, written, read_on: UNIX_EPOCH + since_1970 })
+    }
+
+    fn read_into(&mut self, bytes: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(bytes, self.read)?;
+        self.read += bytes.len() as u64;
+        Ok(())
     }
 }
 
@@ -211,12 +248,12 @@ mod tests {
     async fn a_writer_is_not_held_up_and_its_bytes_keep_their_order_and_times() {
         let (folder, (input, mut writer)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
         let folders = vec![folder.path().join("missing"), folder.path().to_owned()];
-        let backlog = Backlog::of(input, 1000, folders).unwrap();
+        let backlog = Backlog::of(input, Instant::now(), 1000, folders).unwrap();
         for bytes in [numbers(500_000), numbers(1), numbers(300_000)] {
             let before = (Instant::now(), SystemTime::now());
             writer.write_all(&bytes).unwrap();
             let last = assert_gives(&backlog, &bytes).await;
-            assert!((before.0..=Instant::now()).contains(&last.read_at));
+            assert!((before.0..=Instant::now()).contains(last.written.end()));
             assert!((before.1..=SystemTime::now()).contains(&last.read_on));
             assert!(backlog.0.queue.lock().files.is_empty());
         }
@@ -225,9 +262,24 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_spill_file_that_lost_its_writes_is_an_error() {
+        for (at, zeros) in [(0, 200), (100, 8)] {
+            let (folder, (input, mut writer)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
+            writer.write_all(&[1; 200]).unwrap();
+            let backlog =
+                Backlog::of(input, Instant::now(), 0, vec![folder.path().to_owned()]).unwrap();
+            backlog.0.filled.notified().await;
+            backlog.0.queue.lock().files[0].file.write_all_at(&vec![0; zeros], at).unwrap();
+            assert!(backlog.next().await.is_err());
+        }
+    }
+
+    #[tokio::test]
     async fn with_nowhere_to_spill_nothing_is_lost() {
         let bytes = numbers(200_000);
-        let backlog = Backlog::of(io::Cursor::new(bytes.clone()), 1000, Vec::new()).unwrap();
+        let file = tempfile::tempfile().unwrap();
+        file.write_all_at(&bytes, 0).unwrap();
+        let backlog = Backlog::of(file, Instant::now(), 1000, Vec::new()).unwrap();
         assert_gives(&backlog, &bytes).await;
     }
 }

@@ -5,6 +5,7 @@ mod backlog;
 
 use std::collections::VecDeque;
 use std::io::Read;
+use std::ops::RangeInclusive;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
@@ -15,7 +16,7 @@ use futures::future::BoxFuture;
 use rootbook_books::{Mark, RowLines, StreamReader};
 use rootbook_client::folder::ClusterFolder;
 use rootbook_client::submit::{Kind, Outcome, SubmitterSettings};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{Exchange, OpenBatch};
 use backlog::Backlog;
@@ -28,6 +29,8 @@ const BACKLOG_MEMORY_BYTES: usize = 32 << 20;
 const PIPE_BYTES: usize = 1 << 20;
 /// How long an outage lasts before it is reported, and between reports.
 const OUTAGE_PERIOD: Duration = Duration::from_secs(10);
+/// How long a rejection waits for those of the batches behind it.
+const SETTLING_PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct Stream {
     pub cluster: ClusterFolder,
@@ -70,6 +73,7 @@ impl Stream {
         input: impl Read + AsFd + Send + 'static,
         mut tell: impl FnMut(Event),
     ) -> Result<End> {
+        let started = Instant::now();
         #[cfg(target_os = "linux")]
         let _may_be_no_pipe = rustix::pipe::fcntl_setpipe_size(&input, PIPE_BYTES);
         // The rows of a rejected batch are gone, so its own submit must outlast every outage.
@@ -80,14 +84,14 @@ impl Stream {
         };
         let exchange = Exchange::of(self.cluster.clone(), settings)?;
         exchange.warm_up();
-        let backlog = Backlog::of(input, BACKLOG_MEMORY_BYTES, self.spill_folders)?;
+        let backlog = Backlog::of(input, started, BACKLOG_MEMORY_BYTES, self.spill_folders)?;
         let mut pipeline = Pipeline {
             reader: StreamReader::new(self.cluster.max_rows()?),
             exchange,
             highest_id: self.after,
             filling: None,
             closed: VecDeque::new(),
-            read: (Instant::now(), SystemTime::now()),
+            read: (started..=started, SystemTime::now()),
             has_input_ended: false,
         };
         let (mut end, mut report_at) = (None, Instant::now());
@@ -118,11 +122,14 @@ impl Stream {
                         Outcome::Rejected(_) => Some(End::Rejected),
                         Outcome::Unknown { .. } => Some(End::Unknown),
                     };
-                    tell(Event::Decided { id: oldest.id, outcome, lines: &oldest.lines });
+                    let Closed { id, lines, .. } = pipeline.closed.pop_front().expect("the oldest");
+                    if let Some(End::Rejected) = end {
+                        let _the_ledger_is_away = timeout(SETTLING_PATIENCE, pipeline.settle()).await;
+                    }
+                    tell(Event::Decided { id, outcome, lines: &lines });
                     if let Some(end) = end {
                         return Ok(end);
                     }
-                    pipeline.closed.pop_front();
                     report_at = Instant::now() + OUTAGE_PERIOD;
                 }
                 () = sleep_until(report_at) => {
@@ -147,15 +154,15 @@ struct Pipeline {
     /// A batch is saved only behind the one before, as long as that one's outcome is untaken when it
     /// is opened. So taking outcomes and opening batches must stay in one task.
     closed: VecDeque<Closed>,
-    /// When the bytes that are being parsed came in.
-    read: (Instant, SystemTime),
+    /// When the bytes that are being parsed were written, and read.
+    read: (RangeInclusive<Instant>, SystemTime),
     has_input_ended: bool,
 }
 
 struct Filling {
     id: u64,
     after: u64,
-    began: Instant,
+    began: RangeInclusive<Instant>,
     /// Opened by the first row, which shows the kind.
     batch: Option<OpenBatch>,
 }
@@ -175,11 +182,20 @@ enum Parsed {
 }
 
 impl Pipeline {
+    /// Awaits the batches behind a rejected one. Each leaves a fence, which would end the same batch
+    /// in the writer's next run if it came after that began.
+    async fn settle(&mut self) {
+        self.filling = None;
+        for closed in &mut self.closed {
+            let _never_newly_saved = (&mut closed.outcome).await;
+        }
+    }
+
     fn take(&mut self, block: std::io::Result<backlog::InputBlock>) -> Result<()> {
         let block = block.context("cannot read the input")?;
         self.reader.push(&block.bytes);
         (self.read, self.has_input_ended) =
-            ((block.read_at, block.read_on), block.bytes.is_empty());
+            ((block.written, block.read_on), block.bytes.is_empty());
         Ok(())
     }
 
@@ -192,7 +208,7 @@ impl Pipeline {
             });
             match mark {
                 Ok(Some(Mark::Open { id })) => {
-                    let (after, began) = (self.highest_id, self.read.0);
+                    let (after, began) = (self.highest_id, self.read.0.clone());
                     self.filling = Some(Filling { id: id.0, after, began, batch: None });
                     self.highest_id = after.max(id.0);
                 }
@@ -235,7 +251,8 @@ impl Pipeline {
 
 impl Filling {
     fn open(&mut self, exchange: &Exchange, kind: Kind) -> &mut OpenBatch {
-        let open = || exchange.open_batch_since(self.began, self.id, Some(self.after), kind);
+        let open =
+            || OpenBatch::new(exchange, Some(self.began.clone()), self.id, Some(self.after), kind);
         self.batch.get_or_insert_with(open)
     }
 

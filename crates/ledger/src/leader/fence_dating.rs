@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rootbook_raft::Term;
-use rootbook_rpc::{Peer, Role, Route};
+use rootbook_rpc::{Peer, Response, Role, Route, reply};
 use tokio::time::timeout;
 
-use crate::node::Node;
+use crate::node::{FenceAge, Node};
 
+/// An HTTP header on an answer, for [`FenceAge::is_first_hand`].
+const FIRST_HAND_HEADER: &str = "rootbook-first-hand";
 /// Beyond the time to dial it, a ticket waits no longer than this for a silent peer.
 const MOST_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -20,18 +22,25 @@ pub async fn consult_peers(node: &Node, index: u64, term: Term) {
     let ask = async |peer: Peer| {
         let call =
             peer.post_json(Route::FenceAge.path(), &index).repeatable().timeout(patience(node));
-        if let Ok(age) = call.json().await {
-            node.fence_ages.learn(index, age);
+        let Ok(reply) = call.send().await else { return };
+        let is_first_hand = reply.headers().contains_key(FIRST_HAND_HEADER);
+        if let Ok(least) = reply.json().await {
+            node.fence_ages.learn(index, FenceAge { least, is_first_hand });
         }
     };
     join_all(node.transport.peers(Role::Ledger).into_iter().map(ask)).await;
 }
 
 /// The age of the fence at `index`, which this node may be just about to see committed.
-pub async fn tell(node: &Node, index: u64) -> Duration {
+pub async fn tell(node: &Node, index: u64) -> Response {
     let applied = node.views.when(|view| view.applied.index >= index);
     let _may_be_far_behind = timeout(patience(node) / 2, applied).await;
-    node.fence_ages.age(index)
+    let age = node.fence_ages.age(index);
+    let mut response = reply::json(&age.least);
+    if age.is_first_hand {
+        response.headers_mut().insert(FIRST_HAND_HEADER, 1.into());
+    }
+    response
 }
 
 fn patience(node: &Node) -> Duration {

@@ -21,6 +21,8 @@ use crate::leader::requests::{header, whole_milliseconds};
 use crate::leader::term::deposed;
 use crate::leader::upload::Admission;
 use crate::node::Node;
+use crate::rules::record::Record;
+use crate::rules::result::CommandResult;
 
 /// Columns and titles that are not ours make a file longer than its rows need.
 const MOST_BYTES_A_ROW: usize = 1 << 10;
@@ -146,6 +148,10 @@ async fn submit(
     // Nobody knows when a call with no ticket began: it may have stalled in the network since before
     // its id was called rejected. So every fence on the id must stop it.
     let is_stopped = asked.ticket.is_none() && view.state.fences.may_cover(asked.id);
+    let after = asked.after.map(|id| match id == view.state.last_id {
+        true => After::saved(id),
+        false => After { id, ticket: own_ticket },
+    });
     let file = ArrivingFile::new(asked.ending, asked.decimal_mark, view.state.max_rows);
     let mut parser = Parser::new(node, file);
     drop(view);
@@ -177,10 +183,39 @@ async fn submit(
         rows: found,
         digest,
         closed_ms: asked.closed_ms,
-        after: asked.after.map(|id| After { id, ticket: own_ticket }),
+        after,
         after_rows: None,
     };
-    Ok((upload.close(close).await?.answer.await, parser.file.into_lines()))
+    let answer = match upload.close(close).await?.answer.await {
+        Answer::Rejected { reason } if is_by_fence(reason, is_stopped) => {
+            fence(node, asked.id).await
+        }
+        answer => answer,
+    };
+    Ok((answer, parser.file.into_lines()))
+}
+
+/// The log may take a stopped call for a retry of one whose true ticket was 0, and repeat that
+/// one's reason. Only what is checked before the fences is about this call.
+fn is_by_fence(reason: Reason, is_stopped: bool) -> bool {
+    match reason {
+        Reason::Fenced => true,
+        Reason::SavedWithOtherRows { .. } | Reason::IdTooLow { .. } | Reason::IdTooHigh { .. } => {
+            false
+        }
+        _ => is_stopped,
+    }
+}
+
+/// A call that a fence stops raises none of its own. Its writer will take the id for rejected, so
+/// every call with a later ticket must be ended first.
+async fn fence(node: &Node, id: BatchId) -> Answer {
+    let Ok((leader, _)) = node.require_leader() else { return Answer::Retry };
+    match leader.decide(Record::Fence { id }).await {
+        Ok(Some(CommandResult::Fence { .. })) => Answer::Rejected { reason: Reason::Fenced },
+        Ok(Some(CommandResult::Stopped { reason })) => Answer::Rejected { reason },
+        _ => Answer::Retry,
+    }
 }
 
 /// Turns a body's bytes into chunks, a part at a time, off the threads that serve sockets.

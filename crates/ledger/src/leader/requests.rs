@@ -47,7 +47,9 @@ pub async fn ticket(
         ticket: view.state.ticket.0,
         term: leader.term.0,
         max_rows: view.state.max_rows,
-        fenced_ms_ago: fence_age.map(|age| age.as_millis() as u64),
+        fenced_ms_ago: fence_age.map(|age| age.least.as_millis() as u64),
+        fence_may_be_older: fence_age.is_some_and(|age| !age.is_first_hand),
+        last_id: Some(view.state.last_id),
         held: leader.sequencer().held(),
     }))
 }

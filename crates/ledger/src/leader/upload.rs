@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::{self, BoxFuture, Either};
 use futures::{FutureExt, stream};
 use rootbook_io::{Lane, reached};
-use rootbook_protocol::{BatchId, Digest};
+use rootbook_protocol::{BatchId, Digest, Header};
 use rootbook_raft::{LogId, Refused, Term};
 use rootbook_rpc::{Body, BodyReader, Refusal, Response, StatusCode, reply};
 use rootbook_submit::api::{Answer, NEXT_TICKET_HEADER};
@@ -138,6 +138,9 @@ impl Upload {
         let (received_at, leader) = (Instant::now(), self.admission.leader.clone());
         let node = self.admission.node.clone();
         let close = self.admit(close).await?;
+        if let Some(repeat) = self.repeat_of_no_rows(close).await {
+            return Ok(repeat);
+        }
         let (position, was_logged_earlier) = match self.log_close(close).await {
             Err(full) if full.status == StatusCode::INSUFFICIENT_STORAGE => {
                 return self.refuse_for_room(close, full).await;
@@ -197,6 +200,30 @@ impl Upload {
         Ok((leader.hold_room(room, proposed).await?, false))
     }
 
+    /// No rows are the same rows in either kind, but a header's mark includes the kind. A repeat
+    /// changes nothing, so this one is answered without the log, whose rules would tell them apart.
+    async fn repeat_of_no_rows(&mut self, close: Close) -> Option<Closed> {
+        let (node, open) = (&self.admission.node, self.received.open);
+        if close.rows > 0
+            || open.id > node.view()?.state.last_id
+            || !(Submit { open, close })
+                .is_completed_by(ChunkTable::default(), &self.received.chunks)
+        {
+            return None;
+        }
+        let saved = node.history.archive.header_by_id(open.id).await.ok()??;
+        let kind = if open.kind == Kind::Changes { Kind::Balances } else { Kind::Changes };
+        let repeat = self.compare(Open { kind, ..open }, saved.header).await;
+        matches!(repeat, Answer::Saved { .. }).then(|| Closed::unlogged(repeat))
+    }
+
+    async fn compare(&mut self, open: Open, saved: Header) -> Answer {
+        let (node, chunks) = (&self.admission.node, self.received.chunks.clone());
+        let (workers, secret) = (node.host.workers.clone(), node.keys.secret);
+        let compare = move || repeat(&*workers, &secret, open, &chunks, &saved);
+        answer(node, Some(node.host.workers.run(Lane::Compute, compare).await)).await
+    }
+
     /// A saved id sent again changes nothing, so it can be answered when the log has no room.
     async fn refuse_for_room(&mut self, close: Close, full: Refusal) -> Result<Closed, Refusal> {
         self.abort();
@@ -205,15 +232,10 @@ impl Upload {
             let is_offered = node.leadership.offer_to_others().await;
             return Err(if is_offered { Refusal::unavailable(full.message) } else { full });
         };
-        let chunks = self.received.chunks.clone();
-        if !(Submit { open, close }).is_completed_by(ChunkTable::default(), &chunks) {
+        if !(Submit { open, close }).is_completed_by(ChunkTable::default(), &self.received.chunks) {
             return Err(gap(Gap));
         }
-        let (workers, secret) = (node.host.workers.clone(), node.keys.secret);
-        let compare = move || repeat(&*workers, &secret, open, &chunks, &saved.header);
-        let result = node.host.workers.run(Lane::Compute, compare).await;
-        let answer = future::ready(answer(node, Some(result)).await).boxed();
-        Ok(Closed { answer, next_ticket: None })
+        Ok(Closed::unlogged(self.compare(open, saved.header).await))
     }
 }
 
@@ -225,6 +247,10 @@ pub struct Closed {
 }
 
 impl Closed {
+    fn unlogged(answer: Answer) -> Self {
+        Self { answer: future::ready(answer).boxed(), next_ticket: None }
+    }
+
     /// Sends the status line now, which lets the client send the next batch, and the answer once there
     /// is one. `body` is read to its end, so that the connection lasts.
     pub fn respond(self, body: BodyReader) -> Response {

@@ -4,20 +4,34 @@
 //! yet, so it compares its own age with the fence's. For that, a fence must be dated after `outcome`
 //! was asked, or it would let such a submit through, and before it was answered, or it would end a
 //! later one. Each node that executed the fence read it between the two. One that was away read it
-//! later, and so takes the earliest date that any peer has.
+//! later, and so takes the earliest date that any peer has. Once all who saw it raised
+//! have restarted, its age is only a bound, and the submit is told so.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_raft::{LogId, Term};
+use rootbook_raft::{LogId, Status, Term};
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::rules::fences::MAX_FENCES;
 
-/// By the index of a committed entry.
-#[derive(Default)]
-pub struct FenceAges(Mutex<BTreeMap<u64, Sighting>>);
+pub struct FenceAges {
+    /// By the index of a committed entry.
+    sightings: Mutex<BTreeMap<u64, Sighting>>,
+    /// Entries up to this were in the log before the process started.
+    inherited: u64,
+    status: watch::Receiver<Status>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FenceAge {
+    /// May be too low, but never too high.
+    pub least: Duration,
+    /// Whether a node that saw the fence raised has dated it.
+    pub is_first_hand: bool,
+}
 
 /// An entry, and so every one before it, existed at `time`.
 struct Sighting {
@@ -26,6 +40,7 @@ struct Sighting {
     time: Instant,
     /// How old a peer knew it to be by then.
     age_then: Duration,
+    is_first_hand: bool,
 }
 
 impl Sighting {
@@ -35,32 +50,46 @@ impl Sighting {
 }
 
 impl FenceAges {
+    pub fn new(inherited: u64, status: watch::Receiver<Status>) -> Self {
+        Self { sightings: Mutex::default(), inherited, status }
+    }
+
     /// `position` is a fence that has taken effect, or the end of a checkpoint that may hold some.
     pub fn note(&self, position: LogId, time: Instant) {
-        let mut sightings = self.0.lock();
-        let sighting = Sighting { term: Some(position.term), time, age_then: Duration::ZERO };
+        let is_first_hand =
+            position.index > self.inherited && position.term == self.status.borrow().term;
+        let (term, mut sightings) = (Some(position.term), self.sightings.lock());
+        let sighting = Sighting { term, time, age_then: Duration::ZERO, is_first_hand };
         sightings.entry(position.index).or_insert(sighting);
         if sightings.len() > 2 * MAX_FENCES {
             sightings.pop_first();
         }
     }
 
-    /// May be too low, which only rejects a batch that could have been saved, but never too high.
-    pub fn age(&self, index: u64) -> Duration {
-        self.0.lock().range(index..).next().map_or(Duration::ZERO, |(_, sighting)| sighting.age())
+    pub fn age(&self, index: u64) -> FenceAge {
+        let sightings = self.sightings.lock();
+        sightings.range(index..).next().map_or_else(FenceAge::default, |(&at, sighting)| FenceAge {
+            least: sighting.age(),
+            is_first_hand: at == index && sighting.is_first_hand,
+        })
     }
 
     /// Whether the entry at `index` is of `term`, whose leader has then seen it from its start.
     pub fn was_raised_in(&self, index: u64, term: Term) -> bool {
-        self.0.lock().get(&index).is_some_and(|sighting| sighting.term == Some(term))
+        self.sightings.lock().get(&index).is_some_and(|sighting| sighting.term == Some(term))
     }
 
-    /// Takes a peer's word, if that makes the fence older.
-    pub fn learn(&self, index: u64, age: Duration) {
-        if age > self.age(index) {
-            self.0
-                .lock()
-                .insert(index, Sighting { term: None, time: Instant::now(), age_then: age });
+    /// Takes a peer's word, as far as it makes the fence older or its age surer.
+    pub fn learn(&self, index: u64, told: FenceAge) {
+        let own = self.age(index);
+        if told.least > own.least || (told.is_first_hand && !own.is_first_hand) {
+            let sighting = Sighting {
+                term: None,
+                time: Instant::now(),
+                age_then: told.least.max(own.least),
+                is_first_hand: told.is_first_hand || own.is_first_hand,
+            };
+            self.sightings.lock().insert(index, sighting);
         }
     }
 }
@@ -73,16 +102,19 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_fence_whose_time_is_lost_never_looks_older_than_it_is() {
-        let ages = FenceAges::default();
+        let phase = rootbook_raft::Phase::DiskFull;
+        let status = Status { phase, term: Term(1), leading: false, leader: None };
+        let ages = FenceAges::new(0, watch::channel(status).1);
+        let age = |index| ages.age(index).least;
         let note = |index| ages.note(LogId { term: Term(1), index }, Instant::now());
         note(10);
         tokio::time::advance(SECOND).await;
-        assert_eq!((ages.age(10), ages.age(11)), (SECOND, Duration::ZERO));
+        assert_eq!((age(10), age(11)), (SECOND, Duration::ZERO));
 
         (100..100 + 2 * MAX_FENCES as u64).for_each(note);
-        assert_eq!(ages.age(10), Duration::ZERO);
-        ages.learn(10, SECOND);
-        ages.learn(10, Duration::ZERO);
-        assert_eq!((ages.age(10), ages.age(100)), (SECOND, Duration::ZERO));
+        assert_eq!(age(10), Duration::ZERO);
+        ages.learn(10, FenceAge { least: SECOND, is_first_hand: true });
+        ages.learn(10, FenceAge::default());
+        assert_eq!((age(10), age(100)), (SECOND, Duration::ZERO));
     }
 }

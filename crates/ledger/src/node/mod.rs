@@ -19,7 +19,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
 use self::clocks::Clocks;
-pub use self::fence_ages::FenceAges;
+pub use self::fence_ages::{FenceAge, FenceAges};
 pub use self::history::PublishedBatches;
 use self::reports::Reports;
 use self::timings::{Stage, Timings};
@@ -76,6 +76,7 @@ impl Node {
             Arc::new(Semaphore::new(settings.max_waiting.clamp(1, Semaphore::MAX_PERMITS)));
         let (reports, leadership, views, halted) = Default::default();
         let clocks = Clocks::new(host.clone(), transport.clone(), log.clone());
+        let fence_ages = FenceAges::new(log.last().index, log.status());
         let timings = Timings::new(&host.metrics);
         let archived = history.archive.head().map(|head| head.batch());
         let witnesses = Witnesses::new(memory, archived, &settings);
@@ -92,7 +93,7 @@ impl Node {
             admissions,
             timings,
             clocks,
-            fence_ages: FenceAges::default(),
+            fence_ages,
             witnesses,
             workers,
             trust,

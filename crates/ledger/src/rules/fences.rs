@@ -5,6 +5,7 @@
 //! ticket. So delayed copies and retries stop at the fence, and a submit begun after it does not.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use rootbook_protocol::{BatchId, Digest, sha256};
 use rootbook_submit::Reason;
@@ -16,6 +17,8 @@ use crate::rules::command::{Submit, Ticket};
 pub const MAX_FENCES: usize = 1024;
 /// Each pipeline needs only its newest.
 const MAX_BROKEN_LINKS: usize = 64;
+/// Only a mistyped id leaves a wide one.
+const MAX_GAPS: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fences {
@@ -25,6 +28,9 @@ pub struct Fences {
     /// The highest id whose own fence `floor` replaced. A checkpoint that does not say means any.
     #[serde(default = "any_id")]
     floor_id: BatchId,
+    /// The widest runs of ids below `floor_id` of which none has had its fence replaced.
+    #[serde(default)]
+    gaps: Vec<Range<u64>>,
     /// The newest submits that were rejected, or that repeated a saved batch behind such a one.
     /// An id below the last saved one has no fence, so only these pass its rejection on.
     #[serde(default)]
@@ -50,6 +56,15 @@ struct Fence {
     /// Only rejections have raised it: `outcome` was never asked about the id.
     #[serde(default)]
     is_unasked: bool,
+    /// Where `outcome` last raised it, if a rejection has raised it since.
+    #[serde(default)]
+    asked_at: Option<u64>,
+}
+
+impl Fence {
+    fn asked(&self) -> Option<u64> {
+        (!self.is_unasked).then_some(self.asked_at.unwrap_or(self.index))
+    }
 }
 
 /// Kept so that a retry whose first answer was lost, and `outcome`, can still give the reason.
@@ -84,7 +99,11 @@ impl Fences {
 
     /// Whether `id` may ever have been called rejected, if it can still be saved.
     pub fn may_cover(&self, id: BatchId) -> bool {
-        self.by_id.contains_key(&id) || (self.floor > 0 && id <= self.floor_id)
+        self.by_id.contains_key(&id) || self.may_be_crowded_out(id)
+    }
+
+    fn may_be_crowded_out(&self, id: BatchId) -> bool {
+        self.floor > 0 && id <= self.floor_id && !self.gaps.iter().any(|gap| gap.contains(&id.0))
     }
 
     pub fn rejection(&self, id: BatchId) -> Option<Rejection> {
@@ -101,22 +120,36 @@ impl Fences {
 
     /// The index of a fence that is no older than any that `outcome` has raised on `id`.
     pub fn asked_by(&self, id: BatchId) -> Option<u64> {
-        let own = self.by_id.get(&id).filter(|fence| !fence.is_unasked).map(|fence| fence.index);
-        own.or((self.floor > 0 && id <= self.floor_id).then_some(self.floor))
+        let own = self.by_id.get(&id).and_then(Fence::asked);
+        own.or(self.may_be_crowded_out(id).then_some(self.floor))
     }
 
     /// `rejection` is `None` for `outcome`, which keeps the id's last one.
     pub fn raise(&mut self, id: BatchId, index: u64, rejection: Option<Rejection>) {
-        let is_unasked = rejection.is_some() && self.by_id.get(&id).is_none_or(|it| it.is_unasked);
+        let asked_at = rejection.and(self.by_id.get(&id)).and_then(Fence::asked);
+        let is_unasked = rejection.is_some() && asked_at.is_none();
         let rejection = rejection.or(self.rejection(id));
-        self.by_id.insert(id, Fence { index, rejection, is_unasked });
+        self.by_id.insert(id, Fence { index, rejection, is_unasked, asked_at });
         if self.by_id.len() > MAX_FENCES
             && let Some((&oldest, fence)) = self.by_id.iter().min_by_key(|(_, fence)| fence.index)
         {
-            self.floor_id = if self.floor == 0 { oldest } else { self.floor_id.max(oldest) };
-            self.floor = fence.index;
-            self.by_id.remove(&oldest);
+            self.crowd_out(oldest, fence.index);
         }
+    }
+
+    fn crowd_out(&mut self, id: BatchId, index: u64) {
+        if self.floor == 0 || id > self.floor_id {
+            self.gaps.push(if self.floor == 0 { 0 } else { self.floor_id.0 + 1 }..id.0);
+            self.floor_id = id;
+        } else if let Some(gap) = self.gaps.iter_mut().find(|gap| gap.contains(&id.0)) {
+            let above = id.0 + 1..std::mem::replace(&mut gap.end, id.0);
+            self.gaps.push(above);
+        }
+        self.gaps.retain(|gap| !gap.is_empty());
+        self.gaps.sort_by_key(|gap| gap.end - gap.start);
+        self.gaps.drain(..self.gaps.len().saturating_sub(MAX_GAPS));
+        self.floor = index;
+        self.by_id.remove(&id);
     }
 
     /// Lets nothing be saved that is pipelined behind this submit.
@@ -134,6 +167,7 @@ impl Fences {
     /// No id below a saved one can be saved or followed, so its fence has nothing left to stop.
     pub fn drop_below(&mut self, saved_id: BatchId) {
         self.by_id = self.by_id.split_off(&saved_id);
+        self.gaps.retain(|gap| gap.end > saved_id.0);
     }
 }
 
@@ -167,6 +201,20 @@ mod tests {
     }
 
     #[test]
+    fn a_high_id_that_is_crowded_out_does_not_cover_the_ids_below_it() {
+        for high in [u64::MAX, 1_000_000] {
+            let (mut fences, ids) = (Fences::default(), (1..=2 * MAX_FENCES as u64).map(|n| 3 * n));
+            let mut raised = [high].into_iter().chain(ids).map(BatchId);
+            raised.clone().zip(1..).for_each(|(id, index)| fences.raise(id, index, None));
+            assert!(raised.all(|id| fences.may_cover(id) && fences.asked_by(id).is_some()));
+            fences.drop_below(BatchId(10_000));
+            let fresh = BatchId(10_001);
+            assert!(!fences.may_cover(fresh) && fences.asked_by(fresh).is_none());
+            assert!(fences.may_cover(BatchId(high)));
+        }
+    }
+
+    #[test]
     fn a_rejection_is_no_question_and_hides_none() {
         let rejection = Some(Rejection { reason: Reason::Unreadable, ticket: Ticket(0), asked: 0 });
         let mut fences = Fences::default();
@@ -178,7 +226,11 @@ mod tests {
             (Some(20), rejection)
         );
         fences.raise(BatchId(7), 30, rejection);
-        assert_eq!(fences.asked_by(BatchId(7)), Some(30));
+        fences.raise(BatchId(7), 40, rejection);
+        assert_eq!(fences.asked_by(BatchId(7)), Some(20));
+        assert!(fences.stops(BatchId(7), Ticket(39)));
+        fences.raise(BatchId(7), 50, None);
+        assert_eq!(fences.asked_by(BatchId(7)), Some(50));
     }
 
     #[test]

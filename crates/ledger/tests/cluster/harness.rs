@@ -201,7 +201,11 @@ impl Cluster {
 
     /// A second process of the exchange, which has seen nothing yet.
     pub fn other_submitter(&self) -> Submitter {
-        Submitter::new(self.transport("second"), SubmitterSettings::default())
+        Submitter::with_clock(
+            self.transport("second"),
+            SubmitterSettings::default(),
+            Arc::new(StoppedClock),
+        )
     }
 
     pub fn nodes(&self) -> std::ops::Range<usize> {

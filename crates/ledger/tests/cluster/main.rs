@@ -12,6 +12,8 @@ mod failover;
 mod fences;
 mod inodes;
 mod open_batches;
+mod pipelines;
+mod reasons;
 mod rules;
 mod slow_disks;
 mod split;

@@ -12,7 +12,7 @@ use rootbook_protocol::BatchId;
 use tracing::Level;
 
 use super::ClusterFlag;
-use super::submit::{PATIENCE_FOR_FAULTY_FILE, UNKNOWN, Verdict};
+use super::submit::{UNKNOWN, Verdict};
 use super::threads::on_few_threads;
 use crate::output::{Output, note_at, note_exchange_warnings};
 
@@ -87,11 +87,9 @@ impl Stream {
             End::BadLine { id: None, fault } => fault.into(),
             End::BadLine { id: Some(id), fault } => {
                 // It may be a spoilt copy of a batch that is saved.
-                let exchange =
-                    Exchange::with_patience(&self.cluster.path, PATIENCE_FOR_FAULTY_FILE)?;
+                let exchange = Exchange::open(&self.cluster.path)?;
                 let earlier = exchange.outcome(id).await;
-                Verdict::of_faulty_file(fault.to_string(), earlier, true)
-                    .print(BatchId(id), output);
+                Verdict::of_faulty_file(fault.to_string(), earlier).print(BatchId(id), output);
                 fault.into()
             }
         };

@@ -24,8 +24,6 @@ use crate::output::{Output, note, note_exchange_warnings, with_causes};
 
 /// The exit code that says nothing of a batch.
 pub(super) const UNKNOWN: u8 = 2;
-/// Long enough for an election, and short enough for a refusal.
-pub(super) const PATIENCE_FOR_FAULTY_FILE: Duration = Duration::from_secs(2);
 /// Reading this much takes less time than starting threads to send it meanwhile.
 const SMALL_FILE_BYTES: u64 = 512 << 10;
 
@@ -44,19 +42,15 @@ pub struct Ask {
 impl Ask {
     pub fn run(self, output: Output) -> ExitCode {
         let ask = async {
-            let outcome = self.exchange(self.patience())?.outcome(self.id.0).await;
+            let outcome = self.exchange()?.outcome(self.id.0).await;
             Ok(Verdict::of(outcome, Reason::to_string))
         };
         Verdict::or_unknown(on_this_thread(ask)).print(self.id, output)
     }
 
-    fn patience(&self) -> Duration {
-        Duration::from_secs(self.timeout.into())
-    }
-
-    fn exchange(&self, patience: Duration) -> Result<Exchange> {
+    fn exchange(&self) -> Result<Exchange> {
         note_exchange_warnings();
-        Exchange::with_patience(&self.cluster.path, patience)
+        Exchange::with_patience(&self.cluster.path, Duration::from_secs(self.timeout.into()))
     }
 }
 
@@ -90,12 +84,12 @@ impl Submit {
         // The file may be slow to come, and whoever gives up on us meanwhile asks `outcome`.
         let (began, began_ms) = (Instant::now(), SystemClock.unix_ms());
         let (name, cluster) = (name_of(&self.file), self.ask.cluster.open()?);
-        let roster = cluster.roster()?;
+        // Before the file, since it watches for a suspension of this machine from now on.
+        let (roster, exchange) = (cluster.roster()?, self.ask.exchange()?);
         let (max_rows, input) = (cluster.max_rows()?, self.notation.open(&self.file)?);
         let got_ms = input.ending().got_ms(began_ms);
         let send_rows = || -> Result<_> {
             let reader = BatchReader::start(input)?;
-            let exchange = self.ask.exchange(self.ask.patience())?;
             let mut batch = exchange.open_batch_since(
                 began,
                 self.ask.id.0,
@@ -108,7 +102,11 @@ impl Submit {
         };
         let (batch, lines) = match send_rows().map_err(anyhow::Error::downcast) {
             Ok(sent) => sent,
-            Err(Ok(fault @ Line { .. })) => return self.refuse(format!("{name}: {fault}")).await,
+            // The file may be a spoilt copy of one that is saved, so the ledger is asked about its id.
+            Err(Ok(fault @ Line { .. })) => {
+                let earlier = exchange.outcome(self.ask.id.0).await;
+                return Ok(Verdict::of_faulty_file(format!("{name}: {fault}"), earlier));
+            }
             Err(Ok(error)) => return Err(error).context(name),
             Err(Err(error)) => return Err(error),
         };
@@ -118,26 +116,11 @@ impl Submit {
             cluster.roster()?.with_role(Role::Ledger).any(|node| roster.admit(&node.key).is_some()),
             "the ledger's keys were all replaced while {name} was read, as by a restore, so it was not sent"
         );
-        // The last rows are still on their way meanwhile.
-        // Trading goes on with a folder that is read-only or full, as it does without `seen`.
-        if let Err(error) = cluster.note_sending(self.ask.id) {
-            note(with_causes(&error));
-        }
         let outcome = batch.close_at(UNIX_EPOCH + Duration::from_millis(closed_ms)).await;
         Ok(Verdict::of(outcome, |reason| match reason.row() {
             Some(_) => format!("{name}: {}", lines.explain(reason)),
             None => reason.to_string(),
         }))
-    }
-
-    /// The file may be a spoilt copy of one that is saved, so the ledger is asked about its id.
-    async fn refuse(&self, fault: String) -> Result<Verdict> {
-        let Ask { cluster, id, .. } = &self.ask;
-        let exchange = self.ask.exchange(self.ask.patience().min(PATIENCE_FOR_FAULTY_FILE))?;
-        let earlier = exchange.outcome(id.0).await;
-        let may_be_saved =
-            matches!(earlier, Outcome::Unknown { .. }) && cluster.open()?.may_have_saved(*id)?;
-        Ok(Verdict::of_faulty_file(fault, earlier, may_be_saved))
     }
 }
 
@@ -153,19 +136,15 @@ impl Verdict {
         verdict.unwrap_or_else(|error| Self::Unknown(with_causes(&error)))
     }
 
-    pub fn of_faulty_file(fault: String, earlier: Outcome, may_be_saved: bool) -> Self {
+    pub fn of_faulty_file(fault: String, earlier: Outcome) -> Self {
         match earlier {
             Outcome::Rejected(_) => Self::Rejected(fault),
             Outcome::Saved { batch, .. } => Self::Unknown(format!(
                 "this id is saved, as batch {batch}, but its rows cannot be compared with {fault}"
             )),
-            Outcome::Unknown { cause } if may_be_saved => {
+            Outcome::Unknown { cause } => {
                 Self::Unknown(format!("this id may be saved ({cause}), and {fault}"))
             }
-            Outcome::Unknown { .. } => Self::Rejected(format!(
-                "{fault}. Nothing was sent, and the ledger is out of reach: if this id was \
-                 submitted in another way, only `rootbook outcome` says what became of that"
-            )),
         }
     }
 

@@ -58,7 +58,9 @@ fn a_spoilt_file_is_not_rejected_while_its_first_submit_is_unanswered() {
         shell.run("submit -c c 1.csv --id 1 --timeout 1 --json").json(2)["outcome"],
         "unknown"
     );
-    shell.run("submit -c c 1.csv --id 2 --timeout 1 --json").json(1);
+    // Another machine may have saved an id that this one has never sent.
+    let unknown = shell.run("submit -c c 1.csv --id 2 --timeout 1 --json").json(2);
+    assert!(unknown["reason"].to_string().contains("line 2"), "{unknown}");
 }
 
 /// A descriptor that can itself write hides any other writer, as another user's file does.

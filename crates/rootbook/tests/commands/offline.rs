@@ -3,7 +3,7 @@
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use rootbook_protocol::{BatchId, Credential, Encoded, Evidence, Secret, SigningKey, Trust};
+use rootbook_protocol::{Credential, Encoded, Evidence, Secret, SigningKey, Trust};
 use rootbook_rpc::NodeKey;
 use serde_json::json;
 
@@ -107,11 +107,12 @@ fn a_usage_error_is_no_outcome() {
 }
 
 #[test]
-fn with_every_node_down_a_bad_file_is_rejected_and_a_good_one_is_unknown() {
+fn with_every_node_down_a_bad_file_has_its_fault_named_and_any_file_is_unknown() {
     let shell = Shell::with_cluster(&format!("{SMALL} --max-rows 2"));
     for (rows, reason) in [("a,A,1\nb,A,x", "line 3"), ("a,A,1\nb,A,1\nc,A,1", "too many rows")] {
-        let printed = shell.submit(BatchId(1), rows).json(1);
-        assert_eq!(printed["outcome"], "rejected");
+        let file = format!("account,asset,change\n{rows}\n");
+        let printed = shell.pipe(&file, "submit -c c - --id 1 --timeout 1 --json").json(2);
+        assert_eq!(printed["outcome"], "unknown");
         assert!(printed["reason"].as_str().unwrap().contains(reason), "{printed}");
     }
     let printed =

@@ -2,9 +2,10 @@
 
 use std::io::Write;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use rootbook_protocol::{BatchId, BatchNumber};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 use serde_json::{Value, json};
 
 use crate::shell::{BOOKS, Ran, Running, Shell};
@@ -251,4 +252,37 @@ fn it_waits_until_the_ledger_has_room() {
     assert_eq!(stream.wait(), Some(0));
     let status = shell.run("status -c c --json").json(0);
     assert_eq!((&status["id"], &status["root"]), (&json!(12), &root_after(&shell, 12, 100)));
+}
+
+#[test]
+fn a_batch_that_waited_in_the_pipe_while_outcome_was_asked_is_not_saved() {
+    let shell = Shell::with_cluster(ALONE);
+    let _up = shell.up();
+    let (stream, mut input) = shell.start_piped("stream -c c --after 0 --json");
+    input.write_all(leg(1, 0).as_bytes()).unwrap();
+    expect_saved(&stream, 1..=1);
+    stream.signal(Signal::STOP);
+    let paused = Pid::from_raw(stream.id() as i32);
+    waitpid(paused, WaitOptions::UNTRACED).unwrap();
+    input.write_all(leg(2, 0).as_bytes()).unwrap();
+    drop(input);
+    shell.run("outcome -c c --id 2 --json").json(1);
+    // Only a batch that is read well after the question could pass for a later one.
+    std::thread::sleep(Duration::from_millis(300));
+    stream.signal(Signal::CONT);
+    assert_eq!(stream.wait(), Some(2));
+    assert_eq!(last_id(&shell), 1);
+}
+
+/// A close that is decided later would leave its fence in the way of the next run.
+#[test]
+fn the_batches_behind_a_rejected_one_are_decided_before_it_ends() {
+    let shell = Shell::with_cluster(ALONE);
+    let _up = shell.up();
+    let overdraft = batch(BatchId(1), &change("a", "BTC", "-1"));
+    let later: String = (2..=8).map(|id| batch(BatchId(id), "")).collect();
+    shell.write("input", overdraft + &later);
+    assert_eq!(outcomes(&shell.redirect("input", "stream -c c --after 0 --json")), "1 rejected");
+    let last = shell.run("outcome -c c --id 8 --json").json(1);
+    assert_eq!(last["reason"], "it must follow id 7, which was rejected");
 }

@@ -144,10 +144,9 @@ fn a_header_that_a_crash_left_in_the_draft_of_seen_counts_and_half_of_one_does_n
     site.shell.write("c/exchange/.seen.next", &second);
     assert_eq!(batch_seen(), 2);
 
-    let [mut one, mut other] = [(); 2].map(|()| SeenKeeper::new(cluster.clone()));
-    one.prepare().unwrap();
+    let [one, other] = [(); 2].map(|()| SeenKeeper::new(cluster.clone()));
+    one.keep(first.trim().parse().unwrap()).unwrap();
     assert_eq!(site.shell.read("c/exchange/seen"), second);
-    other.prepare().unwrap();
     one.keep(third.trim().parse().unwrap()).unwrap();
     other.keep(second.trim().parse().unwrap()).unwrap();
     assert_eq!(site.shell.read("c/exchange/seen"), third);

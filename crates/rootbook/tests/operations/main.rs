@@ -19,6 +19,7 @@ mod rights;
 mod rollback;
 mod rosters;
 mod rotation;
+mod seen;
 mod shut_out;
 mod site;
 mod slow_reader;

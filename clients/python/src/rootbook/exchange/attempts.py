@@ -28,15 +28,21 @@ class Start:
     """What tells whether `outcome` may have ended a submit since it began."""
 
     time: float
+    wall_time: float
     was_restored: Callable[[], bool]
+
+    def slept(self) -> float:
+        """The monotonic clock stands still while the machine is suspended."""
+        return max(0, (time.time() - self.wall_time) - (time.monotonic() - self.time))
 
 
 async def submit(nodes: Nodes, upload: Upload, began: Start) -> Answer | Unknown:
     taken = await _take_ticket(nodes, upload.id, began)
     if taken is None:
-        return Unknown("the ledger answered too slowly to tell whether `outcome` had ended this")
+        return Unknown("it was not sent, since `outcome` may have been asked after it began")
     # Every attempt carries this one number, so that a fence on one stops them all.
     number, ticket = taken
+    upload.follows_saved |= ticket.last_id is not None and ticket.last_id == upload.after
     waits = pauses()
     while not began.was_restored():
         try:
@@ -53,10 +59,10 @@ async def _take_ticket(nodes: Nodes, id: int, began: Start) -> tuple[int, Ticket
     first = ticket = await nodes.find_leader(id)
     for _ in range(_TRIES_TO_DATE_A_FENCE):
         age = ticket.fenced_ms_ago
-        if age is None or age >= 1000 * (ticket.answered - began.time):
+        if age is None or age >= 1000 * (ticket.answered - began.time + began.slept()):
             return first.number, ticket
         if age + 1 <= 1000 * (ticket.asked - began.time) + _LEAST_OUTCOME_WAIT_MS:
-            return _STOPPED_BY_ANY_FENCE, ticket
+            return None if ticket.may_be_older else (_STOPPED_BY_ANY_FENCE, ticket)
         ticket = await nodes.find_leader(id)
     return None
 

@@ -44,17 +44,32 @@ class Exchange:
         timeout: float = PATIENCE_SECONDS,
     ) -> Outcome:
         """See `AsyncExchange.submit`. After Ctrl-C, the outcome is unknown."""
-        return self._run(
-            self._inner.submit(rows, id=id, after=after, closed_at=closed_at, timeout=timeout)
-        )
+        enter = self._inner._prepare(rows, id, after, closed_at, timeout)
+
+        async def submitting() -> Outcome:
+            return await enter()
+
+        return self._run(submitting())
 
     def open_batch(self, rows: R, *, id: int, after: int | None) -> "OpenBatch[R]":
         """See `AsyncExchange.open_batch`."""
+        opened: list[AsyncOpenBatch[R]] = []
 
         async def opening() -> AsyncOpenBatch[R]:
-            return self._inner.open_batch(rows, id=id, after=after)
+            opened.append(self._inner.open_batch(rows, id=id, after=after))
+            return opened[0]
 
-        return OpenBatch(self, self._run(opening()))
+        async def aborting() -> None:
+            for batch in opened:
+                batch.abort()
+
+        try:
+            return OpenBatch(self, self._run(opening()))
+        except BaseException:
+            # After Ctrl-C nobody has the batch, and the next id would wait for it.
+            with suppress(RuntimeError):
+                self._run(aborting())
+            raise
 
     def outcome(self, id: int, *, timeout: float = PATIENCE_SECONDS) -> Outcome:
         """See `AsyncExchange.outcome`."""

@@ -39,9 +39,9 @@ class Chunks:
         self.rows += len(rows)
         self._table += len(chunk).to_bytes(4) + checksum
 
-    def closing(self, ticket: int, closed_ms: int, after: int | None) -> bytes:
+    def closing(self, ticket: int, closed_ms: int, after: int | None, after_ticket: int) -> bytes:
         table = digest(bytes([self._kind]) + self.rows.to_bytes(4) + self._table)
-        follows = (False, 0, 0) if after is None else (True, after, ticket)
+        follows = (False, 0, 0) if after is None else (True, after, after_ticket)
         # The 33 zeros say that no batch before this one is still undecided.
         return _checked(
             ">cQI32s?Q?QQ33x", b"C", ticket, self.rows, table, True, closed_ms, *follows

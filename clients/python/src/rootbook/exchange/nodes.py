@@ -13,7 +13,9 @@ import aiohttp
 from ..errors import Refused
 from ..headers import SignedHeader
 from ..strict_json import hex_bytes, parse, u64
-from .folder import Folder, Node, later
+from .folder import Folder, Node
+from .outcomes import Unknown
+from .seen import later
 
 _TICKET_SECONDS = 2
 _ANSWER_SECONDS = 20
@@ -51,6 +53,8 @@ class Ticket:
     term: int
     max_rows: int
     fenced_ms_ago: int | None
+    may_be_older: bool
+    last_id: int | None
     held: Held | None
     asked: float
     answered: float
@@ -88,11 +92,17 @@ class Nodes:
             roster = self._folder.read("roster.toml")
         return lambda: self._key != key and self._key not in roster
 
-    async def answered(self, header: SignedHeader | None) -> None:
+    def answered(self) -> None:
         self._troubles.clear()
-        if header is not None:
-            self._seen = later(self._seen, header)
-            await asyncio.to_thread(self._folder.keep_seen, header)
+
+    async def keep(self, header: SignedHeader) -> SignedHeader | Unknown:
+        """Nobody hears that a batch is saved until its header is durable."""
+        self._seen = later(self._seen, header)
+        try:
+            await asyncio.to_thread(self._folder.keep_seen, self._seen)
+        except OSError as error:
+            return Unknown(f"the ledger has it as batch {header.batch}, but {error}")
+        return header
 
     async def find_leader(self, id: int, min_term: int | None = None) -> Ticket:
         """Asks until a node leads, for as long as it takes."""
@@ -168,10 +178,13 @@ class Nodes:
             self._session = aiohttp.ClientSession(
                 timeout=aiohttp.ClientTimeout(sock_read=_ANSWER_SECONDS)
             )
-        if self._seen is not None:
-            headers = {**headers, "rootbook-seen": self._seen.encoded.hex()}
         status = None
         try:
+            # Another process may have kept a later header since the last call.
+            if (kept := self._folder.seen()) is not None:
+                self._seen = later(self._seen, kept)
+            if self._seen is not None:
+                headers = {**headers, "rootbook-seen": self._seen.encoded.hex()}
             async with self._session.post(
                 f"https://{node.address}{path}",
                 data=body,
@@ -200,8 +213,6 @@ class Nodes:
         try:
             self._nodes, self._tls = self._folder.ledger_nodes(), self._folder.tls()
             self._key = self._folder.own_key()
-            if (kept := self._folder.seen()) is not None:
-                self._seen = later(self._seen, kept)
         except OSError as error:
             self._troubles["the folder"] = str(error)
 
@@ -211,8 +222,18 @@ def _read_ticket(node: Node, answer: dict[str, Any], asked: float) -> Ticket:
     fenced, held = answer.get("fenced_ms_ago"), None
     if isinstance(told := answer.get("held"), dict):
         held = Held(hex_bytes(told.get("submit")), u64(told.get("rows")))
+    last_id, may_be_older = answer.get("last_id"), answer.get("fence_may_be_older") is True
     return Ticket(
-        node, number, term, max_rows, fenced and u64(fenced), held, asked, time.monotonic()
+        node,
+        number,
+        term,
+        max_rows,
+        fenced and u64(fenced),
+        may_be_older,
+        last_id and u64(last_id),
+        held,
+        asked,
+        time.monotonic(),
     )
 
 

@@ -1,12 +1,11 @@
-"""Whole and open batches, and the order in which they are closed."""
+"""Whole and open batches."""
 
 import asyncio
 import os
 import time
-from collections.abc import Awaitable, Callable, Coroutine
-from dataclasses import dataclass, field
+from collections.abc import Awaitable, Callable, Coroutine, Generator
 from datetime import datetime
-from typing import Generic, Self, TypeVar
+from typing import Any, Generic, Self, TypeVar
 
 from ..headers import SignedHeader
 from . import attempts
@@ -14,6 +13,7 @@ from .attempts import Answer, Start
 from .folder import Folder
 from .nodes import Nodes
 from .outcomes import Outcome, Rejected, Saved, Unknown
+from .queue import Place, Queue
 from .rows import Balances, Changes
 from .upload import Upload, check_id, unix_ms
 
@@ -22,62 +22,42 @@ PATIENCE_SECONDS = 30.0
 R = TypeVar("R", Changes, Balances)
 
 
-@dataclass(eq=False, slots=True)
-class _Place:
-    """A submit, as the one behind it in the queue sees it."""
+class _Call(Coroutine[object, object, Outcome]):
+    """A coroutine with a `finally` that runs even if it is cancelled or dropped unstarted."""
 
-    upload: Upload
-    before: "_Place | None"
-    has_queued: asyncio.Event = field(default_factory=asyncio.Event)
-    """Set once it waits for its turn, or never will."""
-    ending: type[Outcome] = Unknown
-    """`Saved` only if this one and all before it were."""
+    def __init__(self, steps: Coroutine[object, object, Outcome], end: Callable[[], None]) -> None:
+        self._steps = steps
+        self._ends = [end]
 
+    def send(self, value: object) -> object:
+        return self._step(self._steps.send, value)
 
-class _Queue:
-    """Lets one batch at a time close, so that none is saved behind one that was not."""
+    def throw(self, *error: Any) -> object:
+        return self._step(self._steps.throw, *error)
 
-    def __init__(self, nodes: Nodes) -> None:
-        self._nodes = nodes
-        self._turn = asyncio.Lock()
-        self._under_way: list[_Place] = []
+    def close(self) -> None:
+        self._steps.close()
+        self._end()
 
-    def enter(self, upload: Upload) -> _Place:
-        self._under_way.append(place := _Place(upload, self._newest(upload.after)))
-        return place
+    def __await__(self) -> Generator[Any, None, Outcome]:
+        try:
+            return (yield from self._steps.__await__())
+        finally:
+            self._end()
 
-    def leave(self, place: _Place) -> None:
-        self._under_way.remove(place)
-        place.before = None
-        place.has_queued.set()
+    def __del__(self) -> None:
+        self._end()
 
-    async def close_in_turn(
-        self, place: _Place, send: Callable[[], Awaitable[Answer | Unknown]]
-    ) -> Answer | Unknown:
-        upload, before = place.upload, place.before
-        # The batch that an open one follows may have been submitted again since it was opened.
-        if (newest := self._newest(upload.after)) and newest.has_queued.is_set():
-            before = newest
-        if before is not None:
-            await before.has_queued.wait()
-        place.has_queued.set()
-        async with self._turn:
-            earlier = Saved if before is None else before.ending
-            if earlier is Unknown:
-                return Unknown("an earlier batch in the queue has no outcome")
-            # A saved id can only be a repeat, and its rows are still to be compared.
-            if earlier is Rejected and isinstance(
-                await attempts.outcome(self._nodes, upload.id), Rejected
-            ):
-                answer: Answer | Unknown = Rejected("after_rejected", {"after": upload.after})
-            else:
-                upload.closed.set()
-                answer = await send()
-            place.ending = earlier if isinstance(answer, SignedHeader) else type(answer)
-            return answer
+    def _step(self, step: Callable[..., object], *arguments: object) -> object:
+        try:
+            return step(*arguments)
+        except BaseException:
+            self._end()
+            raise
 
-    def _newest(self, id: int | None) -> _Place | None:
-        return next((one for one in reversed(self._under_way) if one.upload.id == id), None)
+    def _end(self) -> None:
+        while self._ends:
+            self._ends.pop()()
 
 
 class AsyncExchange:
@@ -85,7 +65,7 @@ class AsyncExchange:
 
     def __init__(self, cluster: str | os.PathLike[str]) -> None:
         self._nodes = Nodes(Folder(cluster))
-        self._queue = _Queue(self._nodes)
+        self._queue = Queue(self._nodes)
         self._sending: set[asyncio.Task[Answer | Unknown]] = set()
 
     async def __aenter__(self) -> Self:
@@ -117,36 +97,53 @@ class AsyncExchange:
         only if that one and all before it were. The outcome of one that is cancelled is unknown.
         """
         # Read here: on a busy loop, a whole `outcome` can pass before the coroutine first runs.
-        began, closed_ms = self._start(), unix_ms(closed_at)
+        return self._prepare(rows, id, after, closed_at, timeout)()
 
-        async def submitting() -> Outcome:
-            upload = Upload(rows, id, after)
-            upload.end_rows(closed_ms)
+    def _prepare(
+        self,
+        rows: Changes | Balances,
+        id: int,
+        after: int | None,
+        closed_at: datetime | None,
+        timeout: float,
+    ) -> Callable[[], Coroutine[object, object, Outcome]]:
+        """Begins a submit, on any thread. What it gives takes its place in the loop's queue."""
+        began, upload = self._start(), Upload(rows, id, after)
+        upload.end_rows(unix_ms(closed_at))
+
+        async def submitting(place: Place) -> Outcome:
+            closing = self._queue.close_in_turn(
+                place, lambda: attempts.submit(self._nodes, upload, began)
+            )
+            return await _settle(self._nodes, closing, timeout)
+
+        def enter() -> _Call:
             place = self._queue.enter(upload)
-            try:
-                closing = self._queue.close_in_turn(
-                    place, lambda: attempts.submit(self._nodes, upload, began)
-                )
-                return await _settle(self._nodes, closing, timeout)
-            finally:
-                self._queue.leave(place)
+            return _Call(submitting(place), lambda: self._queue.leave(place))
 
-        return submitting()
+        return enter
 
     def open_batch(self, rows: R, *, id: int, after: int | None) -> "AsyncOpenBatch[R]":
         """Begins a submit whose rows are still to come. What is added to `rows` is sent."""
-        upload = Upload(rows, id, after)
-        sending = asyncio.create_task(attempts.submit(self._nodes, upload, self._start()))
+        began, upload = self._start(), Upload(rows, id, after)
+        sending = asyncio.create_task(
+            self._queue.send_early(upload, lambda: attempts.submit(self._nodes, upload, began))
+        )
         self._sending.add(sending)
         sending.add_done_callback(self._sending.discard)
         return AsyncOpenBatch(rows, self._nodes, self._queue, self._queue.enter(upload), sending)
 
     async def outcome(self, id: int, *, timeout: float = PATIENCE_SECONDS) -> Outcome:
         """Says that the id is saved, with whatever rows, or else ends every submit of it."""
-        return await _settle(self._nodes, attempts.outcome(self._nodes, check_id(id)), timeout)
+
+        async def asking() -> Answer | Unknown:
+            answer = await attempts.outcome(self._nodes, check_id(id))
+            return await self._nodes.keep(answer) if isinstance(answer, SignedHeader) else answer
+
+        return await _settle(self._nodes, asking(), timeout)
 
     def _start(self) -> Start:
-        return Start(time.monotonic(), self._nodes.watch_for_restore())
+        return Start(time.monotonic(), time.time(), self._nodes.watch_for_restore())
 
 
 class AsyncOpenBatch(Generic[R]):
@@ -156,8 +153,8 @@ class AsyncOpenBatch(Generic[R]):
         self,
         rows: R,
         nodes: Nodes,
-        queue: _Queue,
-        place: _Place,
+        queue: Queue,
+        place: Place,
         sending: asyncio.Task[Answer | Unknown],
     ) -> None:
         self.rows: R = rows
@@ -185,13 +182,10 @@ class AsyncOpenBatch(Generic[R]):
         self._place.upload.end_rows(closed_ms)
 
         async def closing() -> Outcome:
-            try:
-                in_turn = self._queue.close_in_turn(self._place, lambda: self._sending)
-                return await _settle(self._nodes, in_turn, timeout)
-            finally:
-                self._end()
+            in_turn = self._queue.close_in_turn(self._place, lambda: self._sending)
+            return await _settle(self._nodes, in_turn, timeout)
 
-        return closing()
+        return _Call(closing(), self._end)
 
     def abort(self) -> None:
         """Drops the batch, unless it has been closed. Nothing of it is ever saved."""
@@ -212,8 +206,5 @@ async def _settle(nodes: Nodes, asking: Awaitable[Answer | Unknown], timeout: fl
         return Unknown(nodes.troubles())
     if isinstance(answer, Unknown):
         return answer
-    if isinstance(answer, Rejected):
-        await nodes.answered(None)
-        return answer
-    await nodes.answered(answer)
-    return Saved(answer.batch, answer.post_root)
+    nodes.answered()
+    return answer if isinstance(answer, Rejected) else Saved(answer.batch, answer.post_root)

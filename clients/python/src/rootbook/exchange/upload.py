@@ -15,6 +15,7 @@ from .rows import Rows
 _CHUNK_ROWS = 512
 _GATHER_SECONDS = 0.005
 _KEEP_ALIVE_SECONDS = 2
+_STOPPED_BY_NO_FENCE = (1 << 64) - 1
 
 
 class Upload:
@@ -22,6 +23,8 @@ class Upload:
         self.id = check_id(id)
         self.after = None if after is None else check_id(after)
         self.closed = asyncio.Event()
+        self.follows_saved = False
+        """Whether `after` is known to be saved, so that no rejection of that id concerns this."""
         self._rows = rows
         self._name = secrets.token_bytes(16)
         self._chunks = frames.Chunks(rows.kind)
@@ -30,6 +33,10 @@ class Upload:
 
     def row_count(self) -> int:
         return len(self._rows) if self._last_count is None else self._last_count
+
+    def has_rows_of(self, other: "Upload") -> bool:
+        ours, theirs = (sorted(one._rows.encoded(0, one.row_count())) for one in (self, other))
+        return self._rows.kind == other._rows.kind and ours == theirs
 
     def end_rows(self, closed_ms: int) -> None:
         """Fixes what the batch holds. Its close is sent only once `closed` is set too."""
@@ -52,7 +59,8 @@ class Upload:
                 yield chunks.frames[sent]
                 sent, spoke = sent + 1, time.monotonic()
             if is_closed:
-                yield chunks.closing(ticket, self._closed_ms, self.after)
+                after_ticket = _STOPPED_BY_NO_FENCE if self.follows_saved else ticket
+                yield chunks.closing(ticket, self._closed_ms, self.after, after_ticket)
                 return
             if time.monotonic() - spoke > _KEEP_ALIVE_SECONDS:
                 yield frames.KEEP_ALIVE

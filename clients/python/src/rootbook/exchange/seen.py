@@ -1,0 +1,197 @@
+"""`exchange/seen`, shared with the commands by the rules of clients/README.md."""
+
+import errno
+import fcntl
+import logging
+import os
+import re
+import secrets
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from ..errors import Refused, require
+from ..headers import SignedHeader
+from ..signatures import key_id, signature_holds
+from ..store import sync_folder
+from ..strict_json import hex_bytes
+from ..trust import Trust
+from ..wire import decode
+
+log = logging.getLogger(__name__)
+
+_LOCK_SECONDS = 5.0
+_SIDE_FILE = re.compile(r"seen\.([0-9]+)")
+_NOT_OURS_TO_WRITE = (errno.EACCES, errno.EPERM, errno.EROFS, errno.ENOENT)
+_KEY_ID = slice(-40, -32)
+"""In a header's signed bytes, where only the next key follows it."""
+
+
+class Seen:
+    def __init__(self, folder: Path) -> None:
+        self._folder, self._path, self._draft = folder, folder / "seen", folder / ".seen.next"
+        self._checked: SignedHeader | None = None
+
+    def read(self) -> SignedHeader | None:
+        """A damaged file is an error. It may have held the only sign of a rolled-back ledger."""
+        try:
+            # In the order in which a header moves, so that none is missed on its way.
+            return _newest(self._in_side_files(), self._in_draft(), self._header_in(self._path))
+        except (OSError, ValueError, Refused) as error:
+            raise OSError(f"cannot use {self._path}: {error}") from error
+
+    def keep(self, header: SignedHeader) -> None:
+        """Raises `OSError` unless it is then durable, or this is a folder that keeps no `seen`."""
+        self._checked = header
+        try:
+            with self._lock() as is_alone:
+                if is_alone:
+                    self._keep_alone(header)
+                else:
+                    self._keep_aside(header)
+        except OSError as error:
+            if error.errno not in _NOT_OURS_TO_WRITE or os.path.lexists(self._path):
+                raise OSError(f"cannot write {self._path}: {error}") from error
+            log.warning("cannot write %s: %s", self._path, error)
+
+    def _keep_alone(self, header: SignedHeader) -> None:
+        newest = later(self.read(), header)
+        # Even if it holds this already, since its writer may have died before the syncs.
+        try:
+            if self._in_draft() == newest:
+                self._draft.replace(self._path)
+            self._replace(self._path, self._draft, newest)
+        except OSError as error:
+            # A full disk still takes the same number of bytes in the same place.
+            try:
+                _write(os.open(self._path, os.O_WRONLY | os.O_NOFOLLOW), newest)
+                sync_folder(self._folder)
+            except OSError:
+                raise error from None
+        self._remove_side_files(newest.batch + 1)
+
+    def _keep_aside(self, header: SignedHeader) -> None:
+        """The lock's holder may be paused, and yet put an older header in `seen`."""
+        draft = self._folder / f".seen-{secrets.token_hex(8)}"
+        self._replace(self._folder / f"seen.{header.batch}", draft, header)
+        self._remove_side_files(header.batch)
+
+    def _replace(self, path: Path, draft: Path, header: SignedHeader) -> None:
+        draft.unlink(missing_ok=True)
+        try:
+            _write(self._create(draft), header)
+            draft.replace(path)
+        finally:
+            draft.unlink(missing_ok=True)
+        sync_folder(self._folder)
+
+    def _create(self, path: Path) -> int:
+        """A file that root makes goes to the folder's owner, who could not read it otherwise."""
+        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
+        if os.geteuid() == 0:
+            with suppress(OSError):
+                owner = self._folder.stat()
+                os.fchown(descriptor, owner.st_uid, owner.st_gid)
+        return descriptor
+
+    @contextmanager
+    def _lock(self) -> Iterator[bool]:
+        path, deadline = self._folder / ".seen.lock", time.monotonic() + _LOCK_SECONDS
+        try:
+            lock = self._create(path)
+        except FileExistsError:
+            lock = os.open(path, os.O_WRONLY if os.access(path, os.W_OK) else os.O_RDONLY)
+        try:
+            is_alone = False
+            with suppress(OSError):
+                while not is_alone and time.monotonic() < deadline:
+                    try:
+                        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                        is_alone = True
+                    except BlockingIOError:
+                        time.sleep(0.001)
+            yield is_alone
+        finally:
+            # A child that was forked meanwhile has a copy of the descriptor.
+            with suppress(OSError):
+                fcntl.flock(lock, fcntl.LOCK_UN)
+            os.close(lock)
+
+    def _side_files(self) -> dict[Path, int]:
+        with suppress(FileNotFoundError):
+            names = ((path, _SIDE_FILE.fullmatch(path.name)) for path in self._folder.iterdir())
+            return {path: int(name[1]) for path, name in names if name}
+        return {}
+
+    def _in_side_files(self) -> SignedHeader | None:
+        newest, paths = None, self._side_files()
+        while paths:
+            newest = _newest(newest, *map(self._header_in, paths))
+            # One that has gone was replaced by a later one.
+            earlier, paths = paths, self._side_files()
+            if paths == earlier:
+                break
+        return newest
+
+    def _remove_side_files(self, below: int) -> None:
+        with suppress(OSError):
+            for path, batch in self._side_files().items():
+                if batch < below:
+                    path.unlink(missing_ok=True)
+
+    def _in_draft(self) -> SignedHeader | None:
+        """Only a crash leaves a header there. One that is not whole was never reported as saved."""
+        with suppress(ValueError, Refused, IsADirectoryError):
+            return self._header_in(self._draft)
+        return None
+
+    def _header_in(self, path: Path) -> SignedHeader | None:
+        try:
+            written = path.read_text("utf-8-sig")
+        except FileNotFoundError:
+            if path.is_symlink():
+                raise
+            return None
+        header = decode(SignedHeader.read, hex_bytes(written.strip()))
+        if header != self._checked:
+            if not self._is_ours(header):
+                return None
+            self._checked = header
+        return header
+
+    def _is_ours(self, header: SignedHeader) -> bool:
+        try:
+            keyring = Trust.load(self._folder.parent / "trust.json").keyring
+        except FileNotFoundError:
+            return True
+        keys = [header.next_key, *(known.key for known in keyring.keys)]
+        if signers := [key for key in keys if key_id(key) == header.key_id]:
+            require(any(_signed(key, header) for key in signers), "its signature is wrong")
+        else:
+            # The trust file may be older than a change of key, and then only the ledger can tell.
+            require(not any(_signed(key, header) for key in keys), "its key's id is damaged")
+        return header.ledger == keyring.ledger
+
+
+def _signed(key: bytes, header: SignedHeader) -> bool:
+    """Whether `key` signed the header, had that named it."""
+    message = bytearray(header.message)
+    message[_KEY_ID] = key_id(key)
+    return signature_holds(key, bytes(message), header.signature)
+
+
+def _write(descriptor: int, header: SignedHeader) -> None:
+    with os.fdopen(descriptor, "w") as file:
+        print(header.encoded.hex(), file=file, flush=True)
+        file.truncate()
+        os.fsync(descriptor)
+
+
+def _newest(*headers: SignedHeader | None) -> SignedHeader | None:
+    return max(filter(None, headers), key=lambda header: header.batch, default=None)
+
+
+def later(kept: SignedHeader | None, new: SignedHeader) -> SignedHeader:
+    """Which header to show the ledger. Another ledger's would protect nothing."""
+    return kept if kept and kept.ledger == new.ledger and kept.batch >= new.batch else new

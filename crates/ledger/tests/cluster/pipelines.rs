@@ -1,0 +1,60 @@
+//! The Rust library's pipeline keeps its order, at any length.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::stream::{FuturesOrdered, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
+use rootbook_client::submit::{Batch, Outcome, Reason, Submitter, SubmitterSettings};
+use rootbook_protocol::BatchId;
+use tokio::time::{Instant, sleep};
+
+use crate::books::{Line, changes};
+use crate::harness::Cluster;
+
+const DEPOSIT: &[Line] = &[(1, "BTC", 5)];
+const OVERDRAFT: &[Line] = &[(2, "BTC", -101)];
+
+/// As `buffered` does, which holds back an outcome that it gets out of turn.
+#[tokio::test(start_paused = true)]
+async fn a_batch_begun_before_a_rejection_is_handed_over_is_not_saved() {
+    let mut cluster = Cluster::start(3).await;
+    let mut window = FuturesOrdered::new();
+    window.push_back(cluster.submit(BatchId(1), changes(DEPOSIT)));
+    assert!(window.next().now_or_never().is_none());
+    window.push_back(cluster.submit(BatchId(2), changes(OVERDRAFT)));
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(window.next().await.unwrap(), cluster.book(BatchId(1), DEPOSIT));
+    let behind = cluster.submit(BatchId(3), changes(DEPOSIT)).await;
+    assert_eq!(behind, Outcome::Rejected(Reason::AfterRejected { after: 2 }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn outcomes_that_are_awaited_together_come_in_order() {
+    let cluster = Cluster::start(1).await;
+    let start = |id| cluster.submit(BatchId(id), changes(DEPOSIT)).map(move |_| id);
+    let pending = Vec::from_iter((1..=5).map(start));
+    sleep(Duration::from_secs(1)).await;
+    let order: Vec<_> = FuturesUnordered::from_iter(pending.into_iter().rev()).collect().await;
+    assert_eq!(order, [1, 2, 3, 4, 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_pipeline_takes_few_connections_and_waits_as_long_as_it_moves() {
+    let cluster = Cluster::start(1).await;
+    cluster.leader().await;
+    cluster.wires.delay_all(Duration::from_millis(10));
+    let patience = Duration::from_secs(1);
+    let settings = SubmitterSettings { patience, ..Default::default() };
+    let submitter = Submitter::new(cluster.transport("second"), settings);
+    let submit = |id| submitter.submit(Batch { id, after: None, rows: changes(DEPOSIT) });
+    let outcomes = join_all((1..=150).map(submit)).await;
+    assert!(outcomes.iter().all(|outcome| matches!(outcome, Outcome::Saved { .. })));
+    assert!(cluster.wires.take_traffic("second").connections < 50);
+
+    cluster.wires.cut_off("second");
+    let began = Instant::now();
+    let outcomes = join_all((151..=300).map(submit)).await;
+    assert!(outcomes.iter().all(|outcome| matches!(outcome, Outcome::Unknown { .. })));
+    assert!(began.elapsed() < 2 * patience);
+}

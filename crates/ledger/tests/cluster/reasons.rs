@@ -1,0 +1,140 @@
+//! A sound batch is not rejected, every reason is true, and what nobody can tell is unknown.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use rootbook_client::submit::api::{Answer, Ticket, TicketQuery};
+use rootbook_client::submit::{Batch, Kind, Outcome, Reason, RowsBuilder, Submitter};
+use rootbook_io::Clock;
+use rootbook_protocol::BatchId;
+use rootbook_rpc::{Method, Route};
+use serde_json::Value;
+use tokio::time::sleep;
+
+use crate::books::{Line, changes};
+use crate::harness::Cluster;
+
+const DEPOSIT: &[Line] = &[(1, "BTC", 5)];
+const OVERDRAFT: &[Line] = &[(1, "BTC", -101)];
+const FENCED: Outcome = Outcome::Rejected(Reason::Fenced);
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Gives "saved" or a rejection's code, and its ticket.
+async fn put(cluster: &Cluster, id: u64, query: &str, change: i32) -> (String, Value) {
+    let (path, file) =
+        (format!("/v1/batches/{id}?{query}"), format!("account,asset,change\n1,BTC,{change}\n"));
+    let call = cluster.peer(cluster.leader().await).request(Method::PUT, &path, file);
+    let answer: Value = call.send_unchecked().await.unwrap().json().await.unwrap();
+    let code = answer["reason"]["code"].as_str().or(answer["outcome"].as_str());
+    (code.unwrap().to_owned(), answer["ticket"].clone())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_that_is_called_fenced_ends_the_calls_under_way() {
+    let cluster = Cluster::start(3).await;
+    assert_eq!(put(&cluster, 1, "after=0", -1).await.0, "overdraft");
+    let stalled = cluster.request(BatchId(1), changes(DEPOSIT)).await;
+    let (code, ticket) = put(&cluster, 1, "after=0", 1).await;
+    assert_eq!(code, "fenced");
+    let late = cluster.deliver(&stalled).await.unwrap();
+    assert_eq!(late, Answer::Rejected { reason: Reason::Fenced });
+    assert_eq!(put(&cluster, 1, &format!("after=0&ticket={ticket}"), 1).await.0, "saved");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_is_not_told_the_old_reason_of_the_first_command() {
+    let cluster = Cluster::start(1).await;
+    assert_eq!(put(&cluster, 2, "after=1", 1).await.0, "not_after");
+    assert_eq!(put(&cluster, 1, "after=0", 1).await.0, "saved");
+    assert_eq!(put(&cluster, 2, "after=1", 1).await.0, "fenced");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_follows_a_saved_id_however_often_that_was_rejected() {
+    let cluster = Cluster::start(1).await;
+    let (_, first) = put(&cluster, 1, "after=0", -1).await;
+    let (_, second) = put(&cluster, 2, "after=1", 1).await;
+    let (_, first) = put(&cluster, 1, &format!("after=0&ticket={first}"), -2).await;
+    assert_eq!(put(&cluster, 1, &format!("after=0&ticket={first}"), 1).await.0, "saved");
+    assert_eq!(put(&cluster, 2, &format!("after=1&ticket={second}"), 1).await.0, "saved");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_resend_does_not_stop_another_writers_next_batch() {
+    let mut cluster = Cluster::start(3).await;
+    for (id, is_taken) in [(1, true), (3, false)] {
+        let mut saved = Box::pin(cluster.submit(BatchId(id), changes(DEPOSIT)));
+        let expected = cluster.book(BatchId(id), DEPOSIT);
+        if is_taken {
+            assert_eq!(saved.as_mut().await, expected);
+        }
+        let next = cluster.submitter.open_batch(BatchId(id + 1), Some(BatchId(id)), Kind::Changes);
+        sleep(SECOND).await;
+        let resent =
+            cluster.other_submitter().submit(Batch { id, after: None, rows: changes(&[]) });
+        assert_eq!(resent.await, Outcome::Rejected(Reason::SavedWithOtherRows { batch: id }));
+        assert_eq!(next.close().await, cluster.book(BatchId(id + 1), &[]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_rows_are_the_same_rows_in_either_kind() {
+    let mut cluster = Cluster::start(3).await;
+    let saved = cluster.submit(BatchId(1), RowsBuilder::new(Kind::Balances).finish()).await;
+    assert_eq!(saved, cluster.book(BatchId(1), &[]));
+    let repeat = cluster.submit(BatchId(1), changes(&[]));
+    let _ = cluster.save(BatchId(2), DEPOSIT).await;
+    assert_eq!(repeat.await, saved);
+    let other = cluster.submit(BatchId(2), changes(&[])).await;
+    assert_eq!(other, Outcome::Rejected(Reason::SavedWithOtherRows { batch: 2 }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rejection_does_not_make_an_old_question_look_new() {
+    let cluster = Cluster::start(3).await;
+    assert_eq!(cluster.submitter.outcome(BatchId(1)).await, FENCED);
+    sleep(SECOND).await;
+    assert!(matches!(cluster.submit(BatchId(1), changes(OVERDRAFT)).await, Outcome::Rejected(_)));
+    let (leader, query) = (cluster.leader().await, TicketQuery { id: BatchId(1), term: None });
+    let call = cluster.peer(leader).post_json(Route::Ticket.path(), &query);
+    assert!(call.json::<Ticket>().await.unwrap().fenced_ms_ago >= Some(1000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_submit_is_unknown_if_a_restart_has_lost_the_time_of_the_question() {
+    let mut cluster = Cluster::start(3).await;
+    assert_eq!(cluster.submitter.outcome(BatchId(1)).await, FENCED);
+    sleep(SECOND).await;
+    cluster.kill_all();
+    let waiting = cluster.submit(BatchId(1), changes(DEPOSIT));
+    sleep(SECOND).await;
+    cluster.start_all().await;
+    assert!(matches!(waiting.await, Outcome::Unknown { .. }));
+    let _ = cluster.save(BatchId(1), DEPOSIT).await;
+}
+
+struct SetClock(AtomicU64);
+
+impl Clock for SetClock {
+    fn unix_ms(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+/// To a machine that was suspended for a minute, only the wall clock shows that its submit is old.
+#[tokio::test(start_paused = true)]
+async fn a_submit_that_slept_through_the_question_is_not_saved() {
+    let mut cluster = Cluster::start(3).await;
+    let clock = Arc::new(SetClock(AtomicU64::new(0)));
+    let sleeper =
+        Submitter::with_clock(cluster.transport("second"), Default::default(), clock.clone());
+    assert_eq!(cluster.submitter.outcome(BatchId(1)).await, FENCED);
+    sleep(SECOND).await;
+    let batch = || Batch { id: 1, after: None, rows: changes(DEPOSIT) };
+    let slept = sleeper.submit(batch());
+    clock.0.store(60_000, Relaxed);
+    assert!(matches!(slept.await, Outcome::Unknown { .. }));
+    sleep(SECOND).await;
+    assert_eq!(sleeper.submit(batch()).await, cluster.book(BatchId(1), DEPOSIT));
+}
