@@ -18,7 +18,7 @@ const READY_WITHIN_BATCHES: u64 = 4;
 /// Serializes as `rootbook status --json` prints it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct ClusterStatus {
-    /// The newest published batch that any node holds.
+    /// The newest batch that a ledger node holds, or that any server does if none of those says.
     pub batch: Option<BatchNumber>,
     pub root: Option<String>,
     pub id: Option<BatchId>,
@@ -35,6 +35,17 @@ pub fn auditors(nodes: &[NodeStatus]) -> BTreeMap<&str, bool> {
             matches!(node.state, State::Ready | State::Stale);
     }
     auditors
+}
+
+/// The server that holds the newest batch, whatever its role.
+pub fn furthest(nodes: &[NodeStatus]) -> Option<&NodeStatus> {
+    servers(nodes).max_by_key(|node| node.batch)
+}
+
+/// Those whose position is known, and counts.
+fn servers(nodes: &[NodeStatus]) -> impl Iterator<Item = &NodeStatus> {
+    let is_sound = |node: &&NodeStatus| node.state != State::Halted && node.batch.is_some();
+    nodes.iter().filter(|node| !node.role.is_auditor()).filter(is_sound)
 }
 
 /// One entry of a feed server's `GET /v1/reports`.
@@ -69,19 +80,25 @@ pub async fn status_within(transport: &Transport, age: Duration) -> ClusterStatu
     });
     let (answers, reports) = join(join_all(asked), join_all(heard)).await;
     let reports: Vec<Report> = reports.into_iter().flatten().flatten().collect();
-    let mut nodes: Vec<_> = members()
+    let nodes = members()
         .zip(answers)
         .map(|(member, answer)| NodeStatus {
             part: member.part.clone(),
             ..answer.unwrap_or_else(|| reported(member, &reports, age))
         })
         .collect();
+    summarize(nodes)
+}
 
-    let sound = nodes.iter().filter(|node| node.state != State::Halted && !node.role.is_auditor());
-    let newest = sound.max_by_key(|node| (node.batch, node.id));
+fn summarize(mut nodes: Vec<NodeStatus>) -> ClusterStatus {
+    // An operator goes by the id to tell whether the ledger's disks are old, so a follower's must not
+    // pass for theirs.
+    let newest =
+        servers(&nodes).max_by_key(|node| (node.role == Role::Ledger, node.batch, node.id));
     let (batch, root, id) =
         newest.map_or((None, None, None), |node| (node.batch, node.root.clone(), node.id));
-    nodes.iter_mut().for_each(|node| note_lag(node, batch));
+    let furthest = furthest(&nodes).and_then(|node| node.batch);
+    nodes.iter_mut().for_each(|node| note_lag(node, furthest));
     ClusterStatus { batch, root, id, nodes }
 }
 
@@ -146,6 +163,21 @@ fn serialize_nodes<S: serde::Serializer>(nodes: &[NodeStatus], out: S) -> Result
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_id_is_a_followers_only_if_no_ledger_node_gives_one() {
+        let node = |role, state, batch: Option<u64>| NodeStatus {
+            batch: batch.map(BatchNumber),
+            id: batch.map(BatchId),
+            ..NodeStatus::new("node", role, state)
+        };
+        let relay = node(Role::Relay, State::Stale, Some(6));
+        for (ledger, id) in [(Some(3), 3), (None, 6)] {
+            let found = summarize(vec![node(Role::Ledger, State::Joining, ledger), relay.clone()]);
+            assert_eq!(found.id, Some(BatchId(id)));
+            assert_eq!(furthest(&found.nodes), Some(&relay));
+        }
+    }
 
     #[test]
     fn a_nodes_lag_is_counted_from_the_newest_batch_whatever_it_says_itself() {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use rootbook_client::status::status;
+use rootbook_client::status::{furthest, status};
 use rootbook_feed::calls::cosignatures_of;
 use rootbook_feed::{ClientSettings, FeedClient, FeedError, LiveTrust, Sources};
 use rootbook_io::{Host, NoDisk, Workers};
@@ -83,7 +83,7 @@ impl Past {
         if self.last_kept.is_some() {
             return self.newest().await;
         }
-        Ok(match status(&self.transport).await.batch {
+        Ok(match furthest(&status(&self.transport).await.nodes).and_then(|node| node.batch) {
             Some(batch) => self.header(batch).await?.header,
             // A halted node has no position, but may still serve its archive.
             None => *self

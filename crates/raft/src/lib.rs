@@ -145,6 +145,11 @@ impl Consensus {
         newest.filter(|_| !self.node.stopping.is_cancelled())
     }
 
+    /// A random number that changes whenever the log is read from its disk anew.
+    pub fn boot(&self) -> u64 {
+        self.node.log.look(|state| state.boot)
+    }
+
     /// The newest entry in this node's log, synced or not.
     pub fn last(&self) -> LogId {
         self.node.log.look(|state| state.chain.last()).unwrap_or(LogId::GENESIS)

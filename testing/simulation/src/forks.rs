@@ -61,8 +61,8 @@ impl Fork<'_> {
             }
             // It keeps no headers, and nobody asks it.
             Role::Worker => false,
-            Role::Relay => was_in_reach && stores(&|_| true),
-            Role::Prover => was_in_reach && shown,
+            Role::Relay => stores(&|_| true),
+            Role::Prover => shown && (was_in_reach || stores(&|_| true)),
             _ => was_in_reach && shown && self.was_followed(),
         }
     }
@@ -101,7 +101,7 @@ impl Fork<'_> {
         self.was_followed() && trust.require.iter().all(|needed| cosigners >= needed.at_least)
     }
 
-    /// A ledger that has never had a follower waits for none.
+    /// A ledger that has never had a follower waits for no auditor.
     fn was_followed(&self) -> bool {
         self.observer.losses.iter().all(|loss| loss.was_followed)
     }

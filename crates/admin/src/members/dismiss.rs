@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
-use rootbook_rpc::{Peer, Role, Route};
+use rootbook_client::status::{ClusterStatus, furthest, status};
+use rootbook_rpc::{NodeStatus, Peer, Role, Route, State};
 
 use crate::Cluster;
 
@@ -15,7 +16,9 @@ impl Cluster {
     /// Gives those of `names` that some ledger node was waiting for, and fails if there are none.
     /// It holds until that node's next start.
     pub async fn dismiss(&self, names: &BTreeSet<String>) -> Result<BTreeSet<String>> {
-        let ledgers = self.transport()?.peers(Role::Ledger);
+        let transport = self.transport()?;
+        require_nobody_ahead(status(&transport).await, names)?;
+        let ledgers = transport.peers(Role::Ledger);
         let tell = |ledger: &Peer| {
             ledger.post_json(Route::Dismiss.path(), names).timeout(PATIENCE).json::<Vec<String>>()
         };
@@ -31,5 +34,44 @@ impl Cluster {
             "no ledger node says that it waits for any of those{silent}"
         );
         Ok(dismissed)
+    }
+}
+
+/// Ledger nodes ask only those in their own roster, which may be as old as their disks.
+fn require_nobody_ahead(mut found: ClusterStatus, dismissed: &BTreeSet<String>) -> Result<()> {
+    let is_ready = |node: &NodeStatus| node.role == Role::Ledger && node.state == State::Ready;
+    found.nodes.retain(|node| !dismissed.contains(&node.name));
+    if let Some(NodeStatus { name, batch: Some(later), .. }) = furthest(&found.nodes)
+        && let Some(own) = found.batch.filter(|own| own < later)
+        && !found.nodes.iter().any(is_ready)
+    {
+        bail!(
+            "{name} holds batch {later}, and the ledger nodes only batch {own}. Unless they are \
+             still catching up, their disks are old: restore the ledger"
+        );
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use rootbook_protocol::BatchNumber;
+
+    use super::*;
+
+    #[test]
+    fn nobody_is_dismissed_while_another_member_is_ahead_of_the_ledger() {
+        let node = |name, role, batch| NodeStatus {
+            batch: Some(BatchNumber(batch)),
+            ..NodeStatus::new(name, role, State::Joining)
+        };
+        let check = |relays_batch, dismissed: &str| {
+            let nodes = vec![node("l", Role::Ledger, 3), node("r", Role::Relay, relays_batch)];
+            let found = ClusterStatus { batch: Some(BatchNumber(3)), root: None, id: None, nodes };
+            require_nobody_ahead(found, &[dismissed.to_owned()].into())
+        };
+        assert!(check(6, "gone").unwrap_err().to_string().starts_with("r holds batch 6"));
+        check(3, "gone").unwrap();
+        check(6, "r").unwrap();
     }
 }

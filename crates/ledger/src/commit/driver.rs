@@ -101,6 +101,9 @@ impl Driver {
             Some(replica) => node.history.restore(replica, state.batch).await?,
             None => node.history.reach(state.batch).await?,
         };
+        // A peer's checkpoint stands in for entries that this node never had. Until the archive has
+        // synced what they led to, a crash would leave it with neither.
+        node.history.until_durable(state.batch).await;
         let reports = reports::of_all_voters(&node);
         let mut driver = Self {
             node,
@@ -150,6 +153,9 @@ impl Driver {
                 is_behind.then(|| waiting.unwrap_or_else(|| node.log.waiting_for_disk(cause)));
 
             self.borrow_if_behind();
+            if self.may_lead && self.machine.must_step_down() {
+                self.set_may_lead(false);
+            }
 
             let job = or_never(self.job.as_mut());
             let borrowed = or_never(self.borrowing.as_mut().map(|(_, borrowed)| borrowed));
@@ -239,7 +245,10 @@ impl Driver {
                 // Only the end of the term refuses a seal, and the next leader then logs it.
                 drop(node.log.propose(term, Record::Seal(seal).encode()));
             }
-            Action::Cancel { term } => drop(node.log.propose(term, Record::Cancel.encode())),
+            Action::Cancel { term } => {
+                node.leadership.current().filter(|it| it.term == term).inspect(|it| it.close());
+                drop(node.log.propose(term, Record::Cancel.encode()));
+            }
             Action::Apply { seal, command, candidate } => {
                 self.apply(seal, command, candidate).await?
             }
@@ -433,8 +442,8 @@ impl Driver {
     }
 
     fn set_may_lead(&mut self, may_lead: bool) {
-        self.may_lead = may_lead;
-        self.node.log.set_may_lead(may_lead);
+        self.may_lead = may_lead && !self.machine.must_step_down();
+        self.node.log.set_may_lead(self.may_lead);
     }
 }
 

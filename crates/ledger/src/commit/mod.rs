@@ -16,8 +16,8 @@
 //! `Machine` decides steps 4 and 6 to 8, and `Driver` carries them out. What a crash leaves:
 //!
 //! - **Before the close is committed:** rows that nobody can read. The exchange sends them again.
-//! - **Before the seal is committed:** a command that the next leader seals, or cancels if it has
-//!   restarted since it logged it. Nothing is signed.
+//! - **Before the seal is committed:** a command that the next leader seals, or cancels if it, or
+//!   too many of those who agree, have restarted since it was logged. Nothing is signed.
 //! - **After that:** the rows, the close and the seal on a majority of disks. A node that restarts
 //!   replays them to the same header. [`checkpoints`] trims them only once the archive has synced it.
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::stream::{self, AbortHandle, Abortable, BoxStream, SelectAll, abortable};
 use futures::{Stream, StreamExt, TryStreamExt};
 use rootbook_raft::{MemberState, Members};
-use rootbook_rpc::{Body, Peer, Response, Route, StatusCode, reply};
+use rootbook_rpc::{Body, Peer, Reply, Response, Route, StatusCode, reply};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -23,6 +23,8 @@ const KEEP_ALIVE: Duration = Duration::from_millis(250);
 const SILENCE: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
+/// Has [`Consensus::boot`](rootbook_raft::Consensus::boot), which tells a restart from a broken link.
+const BOOT_HEADER: &str = "rootbook-boot";
 
 /// This node's reports, in groups. A node whose history may be an old one tells nothing, so that
 /// nothing is sealed on its word.
@@ -43,7 +45,9 @@ pub fn serve(node: &Arc<Node>) -> Response {
         let lines = news.iter().map(|it| serde_json::to_string(it).expect("a report has no maps"));
         Some((Ok((Vec::from_iter(lines).join("\n") + "\n").into()), own))
     });
-    reply::typed(reply::JSON, Body::stream(lines))
+    let mut response = reply::typed(reply::JSON, Body::stream(lines));
+    response.headers_mut().insert(BOOT_HEADER, node.log.boot().into());
+    response
 }
 
 /// Who the voters are whenever that changes, and what each reports, this node among them.
@@ -95,12 +99,18 @@ fn of_voter(node: &Arc<Node>, voter: usize, name: &str) -> BoxStream<'static, Ev
         return events(voter, own(node.clone()).flat_map(stream::iter)).boxed();
     }
     let (node, peer) = (node.clone(), node.transport.peer(name).dedicated());
-    let one_call = move |()| {
-        let reports = stream::once(listen(node.clone(), peer.clone())).flatten();
+    let calls = stream::unfold((node, peer, None), move |(node, peer, last_boot)| async move {
         let pause = stream::once(async { sleep(RETRY_PAUSE).await }).flat_map(|()| stream::empty());
-        events(voter, reports).chain(pause)
-    };
-    stream::repeat(()).flat_map(one_call).boxed()
+        let Some(reply) = call(&node, &peer).await else {
+            return Some((pause.boxed(), (node, peer, last_boot)));
+        };
+        let boot = reply.headers().get(BOOT_HEADER).cloned();
+        let restarted = (boot.is_none() || boot != last_boot)
+            .then(|| Event::Restarted { voter, log_end: node.log.last() });
+        let heard = stream::iter(restarted).chain(events(voter, listen(reply))).chain(pause);
+        Some((heard.boxed(), (node, peer, boot)))
+    });
+    calls.flatten().boxed()
 }
 
 /// `reports`, and then that they are void: the voter may come back with another disk.
@@ -117,15 +127,18 @@ fn events(
     })
 }
 
-/// One call's reports, until it fails.
-async fn listen(node: Arc<Node>, peer: Peer) -> BoxStream<'static, Report> {
+async fn call(node: &Node, peer: &Peer) -> Option<Reply> {
     let reply = peer.get(Route::Results.path()).timeout(CALL_TIMEOUT).send().await;
     let mut outdated = node.reports.outdated.lock();
     outdated.remove(peer.name());
     if reply.as_ref().is_err_and(|error| error.status() == Some(StatusCode::NOT_FOUND)) {
         outdated.insert(peer.name().into());
     }
-    let Ok(reply) = reply else { return stream::empty().boxed() };
+    reply.ok()
+}
+
+/// One call's reports, until it fails.
+fn listen(reply: Reply) -> BoxStream<'static, Report> {
     let mut uncut = Vec::new();
     let lines = reply.into_stream(SILENCE).map_ok(move |bytes| {
         uncut.extend_from_slice(&bytes);

@@ -72,7 +72,16 @@ impl Leader {
 
     /// Hands `record` to Raft. The caller holds the sequencer, so entries are logged in its order.
     pub fn propose(&self, _in_order: &Sequencer, record: Record) -> Proposed {
+        if self.over.is_cancelled() {
+            return ready(Err(Refused::NotLeader)).boxed();
+        }
         self.log.propose(self.term, record.encode()).boxed()
+    }
+
+    /// Ends the term early. No request proposes anything once this has returned.
+    pub fn close(&self) {
+        let _in_order = self.sequencer();
+        self.over.cancel();
     }
 
     /// Logs the entry that `step` gives, if any, and does not wait for it.

@@ -11,7 +11,7 @@ use rootbook_io::Knowledge::{Has, HasNone, Unknown};
 use rootbook_io::{Lane, reached};
 use rootbook_protocol::{BatchNumber, SignedHeader};
 use rootbook_rpc::{CallError, Peer, Refusal, Role, Route, State, StatusCode};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::contradiction::{Finding, Signature, examine, signature};
 use super::marks::mark;
@@ -19,11 +19,12 @@ use super::routes::RollbackAnswer;
 use super::rule::{Answers, Awaited, CosignerQuorum, Reach, Rule, Why};
 use super::shown::{examine_shown, remember};
 use super::survey::Survey;
+use super::witnesses::Shown;
 use crate::node::Node;
 use crate::status::Status;
 
-/// Every ledger node must be heard, so a short `canvass_ms` must not cut them off.
-const PEER_PATIENCE: Duration = Duration::from_secs(2);
+/// How often a node that has passed the check, and has all its marks, asks everybody again.
+const WATCH_EVERY: Duration = Duration::from_secs(1);
 
 /// Hears witnesses for as long as the node takes part.
 pub async fn rollback_check(node: &Node) -> Infallible {
@@ -51,7 +52,7 @@ async fn check_the_start(node: &Node) -> Infallible {
     }
     node.witnesses.vouched.cancel();
     node.log.set_dependable();
-    keep_marks(node).await
+    keep_watch(node).await
 }
 
 /// Every published batch is on one node of any majority, and the log's recovery has heard that node.
@@ -60,7 +61,7 @@ async fn until_most_peers_vouch(node: &Node) {
     let ask = async |peer: Peer| {
         let status = peer
             .get(Route::Status.path())
-            .timeout(node.witnesses.patience)
+            .timeout(node.witnesses.call_patience())
             .json::<Status>()
             .await
             .ok()?;
@@ -81,8 +82,9 @@ async fn until_most_peers_vouch(node: &Node) {
     }
 }
 
-/// Notes on the disk how far the history has spread, for the next start.
-async fn keep_marks(node: &Node) -> Infallible {
+/// Examines the headers of those who were not heard at the start, or who only report theirs. Notes
+/// on the disk how far the history has spread, for the next start.
+async fn keep_watch(node: &Node) -> Infallible {
     loop {
         let (trust, roster) = (node.trust(), node.transport.roster());
         let quorum = CosignerQuorum::after(
@@ -91,11 +93,12 @@ async fn keep_marks(node: &Node) -> Infallible {
             &roster,
         );
         let furthest = if quorum.is_some() { Reach::Audited } else { Reach::Followed };
-        if node.witnesses.reach() >= furthest {
-            node.witnesses.pause().await;
-            continue;
-        }
         let (survey, peers) = join(survey(node), ask_peers(node)).await;
+        for (name, seen) in survey.headers.iter().chain(&peers.ever_shown) {
+            if !node.is_at(seen) {
+                node.witnesses.unexamined.add(name, Shown { seen: *seen, was_told: false });
+            }
+        }
         let holds = |name: &str| match survey.followers.get(name) {
             Some(Has(seen)) => signature(node, seen) == Signature::Ours,
             _ => false,
@@ -111,7 +114,11 @@ async fn keep_marks(node: &Node) -> Infallible {
         {
             *node.witnesses.reach.lock() = reach;
         }
-        node.witnesses.pause().await;
+        if node.witnesses.reach() >= furthest {
+            sleep(WATCH_EVERY).await;
+        } else {
+            node.witnesses.pause().await;
+        }
     }
 }
 
@@ -206,7 +213,7 @@ async fn examine_answers(node: &Node, survey: Survey, peers: Peers) -> Result<An
     // A report from before the start can contradict the history, but cannot vouch for it.
     let headers = shown.iter().map(|one| (one, true));
     let older = survey.headers.iter().chain(&peers.ever_shown).map(|one| (one, false));
-    let mut ours = BTreeSet::new();
+    let (mut ours, roster) = (BTreeSet::new(), node.transport.roster());
     for ((name, seen), is_recent) in headers.chain(older) {
         let (batch, hash) = (seen.header.batch, seen.header.hash());
         match if ours.contains(&hash) { Finding::Ours } else { examine(node, *seen).await? } {
@@ -216,6 +223,8 @@ async fn examine_answers(node: &Node, survey: Survey, peers: Peers) -> Result<An
                     answers.shown = Has(batch);
                 }
             }
+            // One that is shut out could otherwise hold up every start with a made-up header.
+            Finding::Uncheckable if roster.named(name).is_none() => {}
             Finding::Uncheckable | Finding::Contradiction => {
                 reached!("rollback check: a later header cannot be checked");
                 remember(node, name, *seen);
@@ -237,7 +246,6 @@ async fn examine_answers(node: &Node, survey: Survey, peers: Peers) -> Result<An
         _ = answers.followers.insert(name, held);
     }
     // During a change of certificates, some relays may have yet to hear of this node's key.
-    let roster = node.transport.roster();
     if roster
         .with_role(Role::Relay)
         .all(|relay| answers.followers.get(&relay.name).is_none_or(|held| *held == Unknown))
@@ -248,7 +256,8 @@ async fn examine_answers(node: &Node, survey: Survey, peers: Peers) -> Result<An
 }
 
 async fn survey(node: &Node) -> Survey {
-    Survey::take(&node.transport, node.witnesses.patience, node.witnesses.started.elapsed()).await
+    let witnesses = &node.witnesses;
+    Survey::take(&node.transport, witnesses.call_patience(), witnesses.started.elapsed()).await
 }
 
 /// What the other ledger nodes say, all together.
@@ -278,8 +287,7 @@ async fn ask_peers(node: &Node) -> Peers {
 }
 
 async fn ask_peer(node: &Node, peer: &Peer) -> Result<RollbackAnswer, CallError> {
-    let (uptime, patience) =
-        (node.witnesses.started.elapsed(), node.witnesses.patience.max(PEER_PATIENCE));
+    let (uptime, patience) = (node.witnesses.started.elapsed(), node.witnesses.call_patience());
     match peer.post_json(Route::RollbackAnswer.path(), &uptime).timeout(patience).json().await {
         Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => {}
         answer => return answer,

@@ -21,7 +21,8 @@ pub struct RollbackAnswer {
     pub reach: Reach,
     /// What witnesses have shown since the caller started. The exchange may call only one node.
     pub shown: Vec<(String, SignedHeader)>,
-    /// All that they have shown. What is older can contradict a history, but cannot vouch for it.
+    /// All that they have shown, and the node's own newest. These can contradict a history, but
+    /// cannot vouch for it.
     pub ever_shown: Vec<(String, SignedHeader)>,
 }
 
@@ -33,7 +34,10 @@ pub async fn handle(node: &Node, route: Route, request: Request) -> Result<Respo
             if witnesses.contradiction() != HasNone {
                 return Err(Refusal::unavailable("a header that it lacks has halted the node"));
             }
-            let [shown, ever_shown] = [uptime, Duration::MAX].map(|it| witnesses.shown_within(it));
+            let [shown, mut ever_shown] =
+                [uptime, Duration::MAX].map(|it| witnesses.shown_within(it));
+            let own = node.history.archive.head().map(|head| head.signed);
+            ever_shown.extend(own.map(|own| (node.transport.name().to_owned(), own)));
             Ok(reply::json(&RollbackAnswer { reach: witnesses.reach(), shown, ever_shown }))
         }
         Route::Contradiction => {

@@ -41,8 +41,8 @@ pub struct Rule<'a> {
     pub reach: Reach,
     /// Our newest batch.
     pub newest: BatchNumber,
-    /// A witness at this batch kept up until the stop, and speaks for relays and proof servers that
-    /// are silent. With `None`, nobody speaks for another.
+    /// A witness at this batch kept up until the stop, and speaks for auditors that are
+    /// silent. With `None`, nobody speaks for another.
     pub level: Option<BatchNumber>,
     /// The operator's word that these hold nothing later.
     pub dismissed: &'a BTreeSet<String>,
@@ -66,8 +66,8 @@ impl Rule<'_> {
     pub fn awaited(&self, answers: &Answers) -> Awaited {
         let mut awaited = BTreeMap::new();
         awaited.extend(answers.silent_ledgers.iter().map(|name| (name.clone(), Why::Silent)));
+        awaited.extend(self.possible_holders(answers));
         if self.reach > Reach::Unfollowed {
-            awaited.extend(self.possible_holders(answers));
             awaited.extend(self.possible_cosigners(answers));
         }
         awaited.extend(answers.objections.clone());
@@ -75,22 +75,22 @@ impl Rule<'_> {
         Awaited(awaited)
     }
 
-    /// Those who may hold a later header, unless somebody is known to have kept up.
+    /// Those who may hold a later header. Nobody speaks for a relay or proof server: a witness that
+    /// is level may be from the same snapshot, and disks that know of no follower may be old.
     fn possible_holders(&self, answers: &Answers) -> Vec<(String, Why)> {
         let held = answers.followers.values().chain([&answers.shown]);
         let furthest =
             held.filter_map(|held| if let Has(batch) = held { Some(*batch) } else { None });
         let furthest = furthest.max();
-        if self.level.is_some_and(|level| furthest >= Some(level)) {
-            return Vec::new();
-        }
-        // Auditors get headers only from the others, so they need not all be heard as well, unless
-        // the others have nothing to tell.
-        let awaits_auditors = self.level.is_none() || furthest.is_none();
+        let is_followed = self.reach > Reach::Unfollowed;
+        // Auditors are other firms' machines, and any one of them could otherwise hold up a start.
+        let awaits_auditors = is_followed && self.level.is_none_or(|level| furthest < Some(level));
         let awaited = |member: &Member| {
             let why = match (member.role, answers.of(&member.name)) {
                 (Role::Relay | Role::Prover, Unknown) => Why::Silent,
-                (Role::Relay | Role::Prover, HasNone) if furthest.is_none() => Why::Empty,
+                (Role::Relay | Role::Prover, HasNone) if is_followed && furthest.is_none() => {
+                    Why::Empty
+                }
                 (role, Unknown) if role.is_auditor() && awaits_auditors => Why::Silent,
                 _ => return None,
             };

@@ -48,6 +48,7 @@ pub async fn examine_shown(node: &Node) -> Infallible {
     loop {
         drop(unexamined.subscribe().wait_for(|waiting| !waiting.is_empty()).await);
         let mut heard = Vec::from_iter(unexamined.borrow().values().copied());
+        heard.sort_by_key(|shown| shown.seen.header.batch);
         heard.dedup();
         let mut ends = join_all(heard.iter().map(|shown| hear(node, *shown))).await.into_iter();
         let count = heard.len();

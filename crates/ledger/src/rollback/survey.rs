@@ -59,7 +59,9 @@ impl Survey {
         let reports: Vec<Reported> = reports.into_iter().flatten().flatten().collect();
         for Reported { name, report, .. } in &reports {
             survey.headers.extend(report.header.map(|header| (name.clone(), header)));
-            survey.numbers.extend(report.batch.map(|batch| (name.clone(), batch)));
+            // A feed server keeps a revoked auditor's last report, and nothing signs the number.
+            let number = report.batch.filter(|_| roster.named(name).is_some());
+            survey.numbers.extend(number.map(|batch| (name.clone(), batch)));
         }
         for auditor in roster.members().iter().filter(|member| member.role.is_auditor()) {
             let is_recent = |one: &&Reported| Duration::from_millis(one.age_ms) <= max_age;

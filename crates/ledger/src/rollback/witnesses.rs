@@ -19,9 +19,12 @@ use crate::halt::Halt;
 /// A node that nobody has vouched for asks again this often in each `canvass_ms`.
 const ROUNDS_PER_ROLLBACK_CHECK: u32 = 4;
 
+/// A first call takes three round trips, so a short `canvass_ms` must not cut off those far away.
+const LEAST_CALL_PATIENCE: Duration = Duration::from_secs(2);
+
 /// What others have said of this node's history since it started.
 pub struct Witnesses {
-    /// How long a call to a follower may take.
+    /// How long witnesses that cannot be called get to speak up.
     pub(super) patience: Duration,
     pub(super) started: Instant,
     /// The newest batch in the archive at the start.
@@ -126,6 +129,10 @@ impl Witnesses {
     /// stream that it opened would go on with whatever it then copied from old disks.
     pub fn require_vouched(&self) -> Result<(), Refusal> {
         self.have_vouched().then_some(()).ok_or_else(|| Refusal::unavailable(self.why_waiting()))
+    }
+
+    pub(super) fn call_patience(&self) -> Duration {
+        self.patience.max(LEAST_CALL_PATIENCE)
     }
 
     pub(super) async fn pause(&self) {

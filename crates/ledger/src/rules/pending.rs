@@ -162,6 +162,11 @@ impl Pending {
         self.items.iter().filter(|item| !item.is_dropped())
     }
 
+    /// Whether the item at `position` has yet to take effect, or to be dropped for good.
+    pub fn has(&self, position: LogId) -> bool {
+        self.items.iter().any(|item| item.position() == position)
+    }
+
     /// The commands that await a seal, oldest first.
     pub fn unsealed(&self) -> impl Iterator<Item = LogId> {
         self.items.iter().filter(|item| item.is_unsealed()).map(Item::position)

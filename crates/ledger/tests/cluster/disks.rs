@@ -4,16 +4,14 @@ use std::io::ErrorKind;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use rootbook_client::submit::api::TicketQuery;
 use rootbook_client::submit::{Batch, Outcome, Reason};
-use rootbook_io::{Aftermath, DiskFault, DiskImage, Host, MemoryDisk};
-use rootbook_protocol::{BatchId, BatchNumber, Encoded, PROVABLE_ROOTS};
-use rootbook_rpc::{NodeStatus, Route, State, reply};
+use rootbook_io::{Aftermath, DiskFault, DiskImage, MemoryDisk};
+use rootbook_protocol::{BatchId, PROVABLE_ROOTS};
+use rootbook_rpc::State;
 use tokio::time::sleep;
-use tokio_util::sync::CancellationToken;
 
 use crate::books::{changes, traffic};
-use crate::harness::{Cluster, eventually, key};
+use crate::harness::{Cluster, eventually};
 
 #[tokio::test(start_paused = true)]
 async fn a_power_cut_everywhere_resumes_at_the_last_root_with_the_whole_window() {
@@ -161,210 +159,20 @@ async fn one_old_disk_loses_nothing() {
     cluster.expect_all_level().await;
 }
 
+/// The checkpoint that it copied was durable at once, and the batches behind it only in memory.
 #[tokio::test(start_paused = true)]
-async fn a_ledger_with_every_disk_rolled_back_halts_before_it_signs_a_fork() {
+async fn an_emptied_node_is_not_ready_until_its_archive_has_synced_what_it_copied() {
     let mut cluster = Cluster::start(3).await;
-    cluster.trade(2).await;
-    let old: Vec<_> = cluster.machines.iter().map(|machine| machine.disk.image()).collect();
-    cluster.trade(2).await;
-    cluster.kill_all();
-    for (machine, image) in cluster.machines.iter_mut().zip(old) {
-        machine.disk = machine.disk.restore(image);
-    }
-    cluster.start_all().await;
-
-    let outcome = cluster.submit(BatchId(5), changes(&[])).await;
-    assert!(matches!(outcome, Outcome::Unknown { .. }), "{outcome:?}");
-    for _restarted in [false, true] {
-        let mut halted = 0;
-        for node in cluster.nodes() {
-            let status = cluster.until(node, "answering", |_| true).await.node;
-            assert!(status.batch <= Some(BatchNumber(2)));
-            halted += usize::from(status.state == State::Halted);
-        }
-        assert!(halted >= 2);
-        cluster.kill_all();
-        cluster.nodes().for_each(|node| cluster.boot(node));
-    }
-}
-
-/// A relay speaks up twice a second, and the first batch after a start once got in before it.
-#[tokio::test(start_paused = true)]
-async fn a_rolled_back_ledger_asks_the_relays_before_it_takes_a_batch() {
-    let mut cluster = Cluster::start(3).await;
-    let old: Vec<_> = cluster.machines.iter().map(|machine| machine.disk.image()).collect();
-    cluster.trade(2).await;
-    relay_the_head(&cluster).await;
-    cluster.kill_all();
-    for (machine, image) in cluster.machines.iter_mut().zip(old) {
-        machine.disk = machine.disk.restore(image);
-    }
-    cluster.nodes().for_each(|node| cluster.boot(node));
-
-    let outcome =
-        cluster.other_submitter().submit(Batch { id: 3, after: None, rows: changes(&[]) }).await;
-    assert!(matches!(outcome, Outcome::Unknown { .. }), "{outcome:?}");
-    let mut halted = 0;
-    for node in cluster.nodes() {
-        let status = cluster.until(node, "answering", |_| true).await.node;
-        assert_eq!(status.batch, Some(BatchNumber(0)));
-        halted += usize::from(status.state == State::Halted);
-    }
-    assert!(halted >= 2);
-}
-
-/// Has the relay answer with the ledger's present head until the token is cancelled.
-async fn relay_the_head(cluster: &Cluster) -> CancellationToken {
-    let head = cluster.headers(cluster.leader().await).await.last().unwrap().encode();
-    let (relay, stop) =
-        (cluster.transport("relay").listen().await.unwrap(), CancellationToken::new());
-    let answer = move |_, _| std::future::ready(Ok(reply::bytes(head.clone())));
-    tokio::spawn(relay.serve(answer, stop.clone()));
-    stop
-}
-
-/// It has a mark that a relay follows it, and the relay is gone.
-async fn once_followed() -> Cluster {
-    let mut cluster = Cluster::start(3).await;
-    cluster.trade(2).await;
-    let relay = relay_the_head(&cluster).await;
-    for node in cluster.nodes() {
-        cluster.until(node, "aware of the relay", |status| status.relayed).await;
-    }
-    relay.cancel();
-    cluster
-}
-
-/// It had been vouched for long ago, and once passed that on to the nodes that restarted.
-#[tokio::test(start_paused = true)]
-async fn a_node_that_was_left_behind_does_not_vouch_for_a_rolled_back_majority() {
-    let mut cluster = once_followed().await;
-    cluster.cut_off(2);
-    let old = [0, 1].map(|node| cluster.machines[node].disk.image());
-    cluster.trade(2).await;
-    for (node, image) in old.into_iter().enumerate() {
-        cluster.kill(node);
-        cluster.machines[node].disk = cluster.machines[node].disk.restore(image);
-    }
-    // The node that stayed up is to lead, since nothing holds it back at the door.
-    for node in [0, 1] {
-        let consensus = &mut cluster.machines[node].settings.consensus;
-        (consensus.election_min_ms, consensus.election_max_ms) = (2000, 2100);
-        cluster.boot(node);
-    }
-    cluster.wires.heal();
-    let outcome =
-        cluster.other_submitter().submit(Batch { id: 9, after: None, rows: changes(&[]) }).await;
-    assert!(matches!(outcome, Outcome::Unknown { .. }), "{outcome:?}");
-    assert_eq!(cluster.leader().await, 2);
-}
-
-/// It asked them once, took their silence to mean that no follower had ever existed, and went on
-/// with no witness.
-#[tokio::test(start_paused = true)]
-async fn a_node_that_has_lost_its_mark_does_not_take_slow_peers_for_unfollowed() {
-    let mut cluster = once_followed().await;
-    let newest = cluster.submitter.newest_header().unwrap();
-    cluster.kill_all();
-    rootbook_io::Disk::remove(&cluster.machines[0].disk, "relayed").unwrap();
-    cluster.machines[0].settings.canvass_ms = 8;
-    cluster.wires.delay_all(Duration::from_millis(5));
-    cluster.nodes().for_each(|node| cluster.boot(node));
-    cluster
-        .until(0, "at the newest batch", |status| status.node.batch == Some(BatchNumber(2)))
-        .await;
-    sleep(Duration::from_secs(10)).await;
-    assert!(!cluster.status(0).await.unwrap().witnessed);
-
-    let call = cluster
-        .peer(0)
-        .post_json(Route::Ticket.path(), &TicketQuery { id: BatchId(3), term: None });
-    let _may_not_lead = call.header("rootbook-seen", newest.to_string()).send().await;
-    cluster.until(0, "vouched for", |status| status.witnessed).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_header_that_is_shown_to_the_leader_alone_ends_the_wait_after_a_restart() {
-    let mut cluster = once_followed().await;
-    let newest = cluster.submitter.newest_header().unwrap();
-    cluster.kill_all();
-    cluster.start_all().await;
-    sleep(Duration::from_secs(5)).await;
-    let leader = cluster.leader().await;
-    assert!(!cluster.status(leader).await.unwrap().witnessed);
-    let call = cluster
-        .peer(leader)
-        .post_json(Route::Ticket.path(), &TicketQuery { id: BatchId(3), term: None });
-    call.header("rootbook-seen", newest.to_string()).send().await.unwrap();
-    for node in cluster.nodes() {
-        cluster.until(node, "vouched for", |status| status.witnessed).await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_follower_that_shows_another_header_for_a_batch_halts_the_node() {
-    let mut cluster = Cluster::start(3).await;
-    cluster.trade(3).await;
-    let mut other = cluster.headers(0).await[2].header;
-    other.post_root.0[0] ^= 1;
-    let call = cluster.transport("auditor").peer("ledger-0").get("/v1/head");
-    call.header("rootbook-seen", other.sign(&key(1)).to_string()).send().await.unwrap();
-    cluster.until(0, "halted", |status| status.node.state == State::Halted).await;
-}
-
-/// The halted node's stream once went on with its heartbeats.
-#[tokio::test(start_paused = true)]
-async fn the_relay_of_a_halted_ledger_is_stale() {
-    let mut cluster = Cluster::start(1).await;
-    cluster.trade(3).await;
-    let trust = tokio::sync::watch::channel(cluster.trust.clone().into()).1;
-    let (host, transport) = (Host::inline(MemoryDisk::new()), cluster.transport("relay"));
-    let shutdown = CancellationToken::new();
-    tokio::spawn(rootbook_feed::relay::run(host, transport, trust, Default::default(), shutdown));
-    let relay = cluster.transport("auditor").peer("relay");
-    let state = async || relay.get("/v1/status").json::<NodeStatus>().await.unwrap().state;
-    sleep(Duration::from_secs(2)).await;
-    assert_eq!(state().await, State::Ready);
-
-    let mut other = cluster.headers(0).await[2].header;
-    other.post_root.0[0] ^= 1;
-    let call = cluster.transport("auditor").peer("ledger-0").get("/v1/head");
-    call.header("rootbook-seen", other.sign(&key(1)).to_string()).send().await.unwrap();
-    sleep(Duration::from_secs(2)).await;
-    assert_eq!(state().await, State::Stale);
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_thief_of_a_retired_key_cannot_halt_a_node() {
-    let mut cluster = Cluster::found(1);
-    cluster.machines[0].keys.signing.push(key(2));
-    cluster.trust.ledger_keys[0].last_batch = Some(BatchNumber(1));
-    cluster.start_all().await;
-    cluster.submitter.change_signing_key(key(2).public()).await.unwrap();
-    cluster.trade(3).await;
-    let mut other = cluster.headers(0).await[1].header;
-    other.post_root.0[0] ^= 1;
-    let call = cluster.transport("auditor").peer("ledger-0").get("/v1/head");
-    call.header("rootbook-seen", other.sign(&key(1)).to_string()).send().await.unwrap();
-    tokio::time::sleep(Duration::from_secs(5)).await;
-    assert_eq!(cluster.status(0).await.unwrap().node.state, State::Ready);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_follower_that_is_merely_ahead_of_a_node_does_not_halt_it() {
-    let mut cluster = Cluster::start(3).await;
-    let slow = cluster.others(cluster.leader().await)[0];
-    cluster.cut_off(slow);
-    cluster.trade(2).await;
-    let mut seen = *cluster.headers(cluster.leader().await).await.last().unwrap();
-    let auditor = cluster.transport("auditor").peer(&cluster.machines[slow].name);
-    let present =
-        |seen: String| auditor.get("/v1/head").header("rootbook-seen", seen).bytes(1 << 20);
-    cluster.wires.heal();
-    present(seen.to_string()).await.unwrap();
-    seen.header.batch += 5;
-    present(seen.to_string()).await.unwrap();
-    sleep(Duration::from_secs(5)).await;
+    cluster.trade(30).await;
+    cluster.kill(0);
+    cluster.machines[0].disk = MemoryDisk::new();
+    cluster.boot(0);
+    cluster.until(0, "answering", |_| true).await;
+    cluster.archives_are_stuck.store(true, Ordering::Relaxed);
+    sleep(Duration::from_secs(20)).await;
+    let status = cluster.status(0).await.unwrap();
+    assert_eq!((status.node.state, status.archived), (State::Joining, None));
+    cluster.archives_are_stuck.store(false, Ordering::Relaxed);
     cluster.expect_all_level().await;
 }
 

@@ -113,13 +113,12 @@ impl Cluster {
             ("exchange", Role::Exchange),
             ("second", Role::Exchange),
             ("auditor", Role::OpenAuditor),
-            ("relay", Role::Relay),
         ];
         let member = |((name, role), number): ((&str, Role), u8)| Member {
             name: name.into(),
             role,
             key: [number; 32],
-            address: matches!(role, Role::Ledger | Role::Relay).then(|| name.into()),
+            address: (role == Role::Ledger).then(|| name.into()),
             public_url: None,
             part: None,
         };
@@ -187,6 +186,24 @@ impl Cluster {
             public_url: None,
             part: Some(Part { slices: worker.range, of: Some(machine.name.clone()) }),
         }));
+        self.set_members(members);
+    }
+
+    /// Lists a relay, which the test must run. Every start of the ledger then awaits it.
+    pub fn list_relay(&mut self) {
+        let (name, key) = (String::from("relay"), [200; 32]);
+        let address = Some(name.clone());
+        let relay = Member { name, role: Role::Relay, key, address, public_url: None, part: None };
+        self.set_members([self.roster.members(), &[relay]].concat());
+    }
+
+    pub fn unlist(&mut self, name: &str) {
+        self.set_members(
+            self.roster.members().iter().filter(|it| it.name != name).cloned().collect(),
+        );
+    }
+
+    fn set_members(&mut self, members: Vec<Member>) {
         self.roster = Roster::new(members).unwrap();
         let workers = self.machines.iter().flat_map(|it| &it.workers).map(|it| &it.running);
         let running = self.machines.iter().map(|it| &it.running).chain(workers).flatten();

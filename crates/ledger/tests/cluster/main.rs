@@ -14,6 +14,7 @@ mod inodes;
 mod open_batches;
 mod pipelines;
 mod reasons;
+mod rollback;
 mod rules;
 mod slow_disks;
 mod split;

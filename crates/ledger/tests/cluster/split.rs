@@ -266,6 +266,8 @@ async fn a_worker_takes_orders_from_its_own_head_alone_and_shows_an_auditor_noth
 #[tokio::test(start_paused = true)]
 async fn a_worker_gives_a_relay_no_piece_until_its_head_is_vouched_for() {
     let mut cluster = start(&[1, 1, 1]).await;
+    cluster.list_relay();
+    let _relay = crate::rollback::relay_the_head(&cluster).await;
     let worker = cluster.machines[0].workers[0].name.clone();
     let piece = async |cluster: &Cluster, caller: &str, form: &str| {
         let call = cluster.transport(caller).peer(&worker).get(&format!("/v1/pieces/{form}/0"));

@@ -163,6 +163,7 @@ fn a_machine_that_is_replaced_from_the_original_folder_copies_from_its_peers() {
         .iter()
         .for_each(|name| _ = shell.run(&format!("genesis c/{name} books.csv")).succeeds());
     let [_first, _second, lost] = ledgers.map(|name| shell.start(&format!("node c/{name}")));
+    ledgers.iter().for_each(|name| shell.go_on_without_servers(name));
     shell.submit(BatchId(1), "kim,BTC,1").json(0);
 
     lost.stop(Signal::KILL);

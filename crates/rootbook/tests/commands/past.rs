@@ -45,7 +45,11 @@ fn cluster(provers: usize, flags: &str) -> Shell {
 
 pub fn start(shell: &Shell, node: &str) -> Running {
     let running = shell.start(&format!("node c/{node}"));
-    shell.wait_for_node(node, "ready", None);
+    if node.starts_with("ledger") {
+        shell.go_on_without_servers(node);
+    } else {
+        shell.wait_for_node(node, "ready", None);
+    }
     running
 }
 

@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use rootbook_protocol::{BatchId, BatchNumber};
+use rootbook_protocol::BatchId;
 use rustix::process::Signal;
 
 use crate::shell::Shell;
@@ -43,7 +43,7 @@ fn the_command_is_a_witness_when_no_follower_is_running() {
         fs::rename(shell.path(name), data(name)).unwrap();
     }
     let _nodes = LEDGERS.map(|name| shell.start(&format!("node c/{name}")));
-    LEDGERS.iter().for_each(|name| shell.wait_for_node(name, "ready", Some(BatchNumber(0))));
+    LEDGERS.iter().for_each(|name| shell.go_on_without_servers(name));
     let rows = "account,asset,change\n1002,BTC,1\n";
     let second = shell.pipe(rows, "submit -c c - --id 2 --timeout 5 --json");
     assert_eq!(second.json(2)["outcome"], "unknown");

@@ -192,6 +192,22 @@ impl Shell {
         )
     }
 
+    /// Until the ledger node `name` is ready, dismisses the relays and proof servers that are down.
+    pub fn go_on_without_servers(&self, name: &str) {
+        eventually(&format!("{name} is ready without the servers"), || {
+            let status = self.run("status -c c --json").json(0);
+            let nodes = status["nodes"].as_array().unwrap();
+            let is_server = |node: &&Value| node["role"] == "relay" || node["role"] == "prover";
+            let down = nodes.iter().filter(is_server).filter(|node| node["state"] == "down");
+            let down = Vec::from_iter(down.map(|node| node["name"].as_str().unwrap()));
+            let is_ready = nodes.iter().any(|it| it["name"] == name && it["state"] == "ready");
+            if !is_ready && !down.is_empty() {
+                let _not_yet_awaited = self.run(&format!("dismiss -c c {}", down.join(",")));
+            }
+            is_ready
+        });
+    }
+
     pub fn wait_for_node(&self, name: &str, state: &str, batch: Option<BatchNumber>) {
         eventually(&format!("{name} is {state} at {batch:?}"), || {
             let status = self.run("status -c c --json").json(0);

@@ -44,7 +44,7 @@ fn relay_leg(n: u64) -> String {
 fn every_batch_applies_once_and_in_order_through_kills_of_the_submitter_and_the_ledger() {
     const ROUNDS: u64 = 6;
     const LEGS_IN_ROUND: u64 = 25;
-    let shell = Shell::with_cluster(&format!("{SMALL} --genesis-id 100"));
+    let shell = Shell::with_cluster("--provers 0 --relays 0 --auditors 0 --genesis-id 100");
     let id_of = |leg| 100 + leg * leg;
     // The spool was begun before the dump, which includes these two.
     add(&shell, BatchId(97), BatchId(90), "1001,BTC,1000");

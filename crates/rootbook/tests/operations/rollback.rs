@@ -160,3 +160,15 @@ fn an_auditor_that_has_lost_its_disk_is_unheard_until_the_operator_dismisses_it(
     site.shell.run("dismiss -c c auditor-1,auditor-2").succeeds();
     until_every_ledger_node(&site, "is ready", |node| node["state"] == "ready");
 }
+
+#[test]
+fn followers_from_the_same_snapshot_do_not_speak_for_a_silent_proof_server() {
+    let site = Site::running(SMALL);
+    let old = [&LEDGERS[..], &["relay-1", "auditor-1"]].concat();
+    put_back(&site, &[&old[..], &["exchange"]].concat(), || site.assert_sound());
+    start(&site, &old);
+    until_they_await(&site, ": no answer from prover-1");
+    refusal(&site);
+    site.start("prover-1");
+    until_all_halt(&site);
+}

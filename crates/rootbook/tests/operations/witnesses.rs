@@ -175,6 +175,10 @@ fn a_submit_that_gives_up_says_whom_the_ledger_awaits() {
 fn nodes_that_wait_for_a_witness_are_not_ready_until_one_comes() {
     let site = followed();
     site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    for name in ["relay-1", "prover-1"] {
+        site.rename(&format!("c/{name}/data"), name);
+        site.start(name);
+    }
     start_at_batch_1(&site, &LEDGERS);
     for node in site.status().iter().filter(|node| node["role"] == "ledger") {
         assert!(node["state"] == "joining", "{node}");
@@ -247,8 +251,7 @@ fn rolled_back_disks_sign_nothing_while_no_witness_answers() {
 }
 
 #[test]
-fn with_no_follower_running_peers_are_witness_enough_and_the_exchange_speaks_for_all_but_auditors()
-{
+fn with_no_follower_running_peers_are_witness_enough_but_the_exchange_is_not() {
     let site = followed();
     FOLLOWERS.iter().for_each(|name| _ = site.stop(name, Signal::KILL));
     for name in LEDGERS {
@@ -261,12 +264,11 @@ fn with_no_follower_running_peers_are_witness_enough_and_the_exchange_speaks_for
     LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::KILL));
     LEDGERS.iter().for_each(|name| site.start(name));
     assert_signs_nothing(&site);
-    let awaits_it = |node: &&Value| {
-        node["detail"].as_str().is_some_and(|it| it.ends_with(": no answer from auditor-1"))
-    };
-    eventually("they await the auditor alone", || {
-        site.status().iter().filter(awaits_it).count() == 3
+    let all = ": no answer from auditor-1,prover-1,relay-1";
+    let awaits_them = |node: &&Value| node["detail"].as_str().is_some_and(|it| it.ends_with(all));
+    eventually("they await every follower", || {
+        site.status().iter().filter(awaits_them).count() == 3
     });
-    site.shell.run("dismiss -c c auditor-1").succeeds();
+    site.shell.run("dismiss -c c auditor-1,prover-1,relay-1").succeeds();
     site.pay(1);
 }

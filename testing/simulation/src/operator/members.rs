@@ -188,13 +188,17 @@ impl Operator<'_> {
         Ok(())
     }
 
-    /// The first that no folder or host has had, if there is room for another node.
+    /// The name that the product will choose, if there is room for another node. It takes over the
+    /// folder that a failed command left without a roster.
     fn free_name(&self, kind: &str) -> Option<String> {
         let is_free = |name: &String| {
             let folders = [name.clone(), format!("{name}-part-1")];
-            folders
-                .iter()
-                .all(|folder| matches!(Path::new(CLUSTER).join(folder).try_exists(), Ok(false)))
+            let is_unused = |folder: &String| {
+                let path = Path::new(CLUSTER).join(folder);
+                let lacks = |path: &Path| matches!(path.try_exists(), Ok(false));
+                lacks(&path) || kind != "auditor" && lacks(&path.join("roster.toml"))
+            };
+            folders.iter().all(is_unused)
         };
         let name = (1..).map(|number| format!("{kind}-{number}")).find(is_free);
         name.filter(|_| self.world.nodes().len() < MOST_NODES)

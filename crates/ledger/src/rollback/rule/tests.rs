@@ -111,6 +111,31 @@ fn it_goes_on_only_if_no_user_can_hold_a_later_receipt() {
     });
 }
 
+#[test]
+fn it_never_goes_on_without_a_relay_or_proof_server() {
+    for_every_input(|_, answers, awaited| {
+        for name in SERVERS.into_iter().filter(|name| answers.of(name) == Unknown) {
+            assert_eq!(awaited.0.get(name), Some(&Why::Silent), "{answers:?}");
+        }
+    });
+}
+
+#[test]
+fn every_auditor_is_awaited_unless_somebody_is_level() {
+    let mut answers = everybody(Has(BatchNumber(NEWEST.0 - 1)));
+    answers.followers.insert("b".into(), Unknown);
+    assert_eq!(awaited(|_| {}, &answers, Reach::Audited), "no answer from b");
+    answers.shown = Has(NEWEST);
+    assert_eq!(awaited(|_| {}, &answers, Reach::Audited), "");
+}
+
+#[test]
+fn a_first_start_goes_on_with_empty_servers_and_no_auditor() {
+    let mut answers = everybody(Unknown);
+    answers.followers.extend(SERVERS.map(|name| (name.to_owned(), HasNone)));
+    assert_eq!(awaited(|_| {}, &answers, Reach::Unfollowed), "");
+}
+
 /// The rule that the manual of 0.3.0 gave, for a cold start and for `restore`.
 #[test]
 fn it_is_never_laxer_than_the_first_release() {

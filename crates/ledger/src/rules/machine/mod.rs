@@ -43,6 +43,12 @@ pub enum Event {
     },
     /// Whose reports count from now on.
     Voters(Vec<usize>),
+    /// That voter has started since it was last heard, perhaps on an old disk. This node's log ended
+    /// here when it learnt of that.
+    Restarted {
+        voter: usize,
+        log_end: LogId,
+    },
     /// That voter's reports no longer count, until it repeats them.
     Lost {
         voter: usize,
@@ -82,7 +88,7 @@ pub enum Action {
         term: Term,
         seal: Seal,
     },
-    /// Log a [`Record::Cancel`].
+    /// Log a [`Record::Cancel`], and no more requests if the term has begun to take them.
     Cancel {
         term: Term,
     },
@@ -147,12 +153,16 @@ struct Leading {
     /// It has proposed the seal of every command up to here, or cancelled it.
     sealed: LogId,
     takes_requests: bool,
+    /// It has cancelled this command after it began to take requests. A pipelined batch counts on the
+    /// one before staying in the log for the whole term, so the term must end.
+    cancelled: Option<LogId>,
 }
 
 pub struct Machine {
     pending: Pending,
-    /// Unsealed commands up to here may come from an old disk, so a leader cancels them.
-    log_end_at_start: LogId,
+    /// Unsealed commands up to here may come from an old disk, so a leader cancels them. At first it
+    /// is the end of the log.
+    doubted_up_to: LogId,
     last_appended: LogId,
     committed: LogId,
     progress: Progress,
@@ -174,11 +184,11 @@ pub struct Machine {
 
 impl Machine {
     /// From a checkpoint at `applied`, with the tree at `newest`, which may be a later batch.
-    pub fn new(applied: LogId, log_end_at_start: LogId, state: State, newest: Header) -> Self {
+    pub fn new(applied: LogId, doubted_up_to: LogId, state: State, newest: Header) -> Self {
         assert!(newest.batch >= state.batch, "a restore reaches the checkpoint");
         Self {
             pending: Pending::default(),
-            log_end_at_start,
+            doubted_up_to,
             last_appended: applied,
             committed: applied,
             progress: Progress { applied, settled: applied, state: Arc::new(state) },
@@ -209,6 +219,12 @@ impl Machine {
         self.pending.decided()
     }
 
+    /// Whether this node leads a term that takes no more requests, and whose cancel is committed.
+    pub fn must_step_down(&self) -> bool {
+        let cancelled = self.leading.as_ref().and_then(|leading| leading.cancelled);
+        cancelled.is_some_and(|position| !self.pending.has(position))
+    }
+
     /// Only takes note. What follows from it comes out of [`Self::next_action`].
     pub fn handle(&mut self, event: Event) {
         match event {
@@ -225,7 +241,12 @@ impl Machine {
             }
             Event::Leading(term) if term != self.leading.as_ref().map(|it| it.term) => {
                 let sealed = LogId::GENESIS;
-                self.leading = term.map(|term| Leading { term, sealed, takes_requests: false });
+                self.leading = term.map(|term| Leading {
+                    term,
+                    sealed,
+                    takes_requests: false,
+                    cancelled: None,
+                });
             }
             Event::Leading(_) => {}
             Event::Reported { voter, report } => {
@@ -235,6 +256,7 @@ impl Machine {
                 }
             }
             Event::Voters(voters) => self.quorum.set_voters(&voters),
+            Event::Restarted { voter, log_end } => self.quorum.note_restart(voter, log_end),
             Event::Lost { voter } => self.quorum.forget(voter),
             Event::Worked(executed) => self.finish_job(executed),
             Event::Repaired(newest) => {
@@ -318,11 +340,15 @@ impl Machine {
     fn seal(&mut self) -> Option<Action> {
         // Until it has read its own first entry, it may not have read all earlier seals.
         let leading = self.leading.as_mut().filter(|it| it.term == self.last_appended.term)?;
-        let position = self.pending.unsealed().find(|position| *position > leading.sealed)?;
+        let is_next = |position: &LogId| *position > leading.sealed && leading.cancelled.is_none();
+        let position = self.pending.unsealed().find(is_next)?;
         // Old disks may hold a close that lost its batch number to another. Only the exchange may know
-        // of that, and it shows its header when it sends the batch again.
-        if position <= self.log_end_at_start {
-            reached!("ledger: a leader cancels commands from before its start");
+        // of that, and it shows its header when it sends the batch again. A node that stayed
+        // up holds such a close too, if the others have since gone back to old disks.
+        if position <= self.doubted_up_to || self.quorum.rests_on_restarts(position) {
+            reached!("ledger: a leader cancels commands from before a start");
+            self.doubted_up_to = self.doubted_up_to.max(position);
+            leading.cancelled = leading.takes_requests.then_some(position);
             leading.sealed = self.last_appended;
             return Some(Action::Cancel { term: leading.term });
         }
@@ -376,7 +402,7 @@ impl Machine {
         let settled = self.progress.settled;
         let leading =
             self.leading.as_mut().filter(|it| !it.takes_requests && it.term == settled.term)?;
-        if self.pending.unsealed().any(|position| position <= self.log_end_at_start) {
+        if self.pending.unsealed().any(|position| position <= self.doubted_up_to) {
             return None;
         }
         leading.takes_requests = true;

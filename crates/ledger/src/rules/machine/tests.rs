@@ -228,3 +228,29 @@ fn a_checkpoint_may_pass_an_aborted_batch_but_never_an_open_one() {
     after(machine, [Event::Committed(at(1, 3))]);
     assert_eq!((machine.progress().applied, machine.progress().state.ticket.0), (at(1, 1), 0));
 }
+
+#[test]
+fn a_voter_that_restarted_after_a_command_does_not_make_its_majority() {
+    let start = || {
+        let mut machine = machine();
+        let elected = [Event::Leading(Some(Term(1))), Event::Appended(at(1, 1), Record::NewTerm)];
+        after(&mut machine, elected.into_iter().chain([Event::Committed(at(1, 1))]));
+        let restarted = Event::Restarted { voter: 1, log_end: at(1, 2) };
+        after(&mut machine, [rows(at(1, 2), BatchId(1), 0..1, true), restarted]);
+        machine
+    };
+    let agree = |voters: [usize; 2]| voters.map(|voter| reported(voter, at(1, 2), RIGHT));
+    assert_eq!(after(&mut start(), agree([0, 2])), [format!("seal 2@1 {RIGHT:?}")]);
+
+    let machine = &mut start();
+    assert_eq!(after(machine, agree([0, 1])), ["cancel"]);
+    let behind = [0, 2].map(|voter| reported(voter, at(1, 3), RIGHT));
+    let logged = [rows(at(1, 3), BatchId(2), 0..1, true), Event::Committed(at(1, 3))];
+    assert!(after(machine, logged.into_iter().chain(behind)).is_empty());
+    after(machine, [Event::Appended(at(1, 4), Record::Cancel)]);
+    assert!(!machine.must_step_down());
+    after(machine, [Event::Committed(at(1, 4))]);
+    assert!(machine.must_step_down());
+    after(machine, [Event::Leading(None)]);
+    assert!(!machine.must_step_down());
+}

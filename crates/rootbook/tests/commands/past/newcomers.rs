@@ -34,7 +34,7 @@ fn a_new_server_copies_the_pins_that_were_promised_before_the_schedule_was_short
     for server in ["prover-1", "prover-2"] {
         configure(&shell, server, "settings.pins.keep_ms = 86_400_000");
     }
-    let _ledger = shell.start("node c/ledger-1");
+    let _ledger = start(&shell, "ledger-1");
     let [first, _second] = ["prover-1", "prover-2"].map(|node| start(&shell, node));
     (0..=5).for_each(|batch| wait_for_pin(&shell, BatchNumber(batch), 2));
     shell.run("can-stop -c c prover-1 --wait 60").succeeds();

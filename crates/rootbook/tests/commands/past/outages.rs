@@ -49,7 +49,7 @@ fn a_pin_that_only_a_stopped_server_knows_to_be_extended_is_kept() {
     // The ledger node's copy of the order would give it away.
     ledger.stop(Signal::TERM);
     let _absent_in_old_releases = fs::remove_dir_all(shell.path("c/ledger-1/data/pins"));
-    let _ledger = shell.start("node c/ledger-1");
+    let _ledger = start(&shell, "ledger-1");
     let _second = start(&shell, "prover-2");
 
     wait_until(ends_ms);
@@ -73,6 +73,7 @@ fn a_first_proof_server_that_starts_late_pins_genesis_though_every_ledger_disk_w
     configure(&shell, "prover-1", FORGETFUL);
     let _others = ["relay-1", "auditor-1"].map(|node| shell.start(&format!("node c/{node}")));
     let ledgers = LEDGERS.map(|node| shell.start(&format!("node c/{node}")));
+    LEDGERS.iter().for_each(|node| shell.go_on_without_servers(node));
     let newest = fold_past(&shell, &LEDGERS, BatchNumber(2), BatchId(0));
     assert_eq!(shell.run("rebuild -c c --batch 0 --json").json(0)["root"], ROOT);
 

@@ -1,0 +1,13 @@
+# A ledger node that was added and never ran stops batches after a restart
+
+**Status:** open
+
+**Found by** a model that tested with the simulator's seeds.
+
+**How it showed** After `ledger add`, and before that machine ran, the three voters restarted. They waited for it until it was dismissed.
+
+**Cause** The rollback check awaits the roster's ledger nodes, and not only the log's members.
+
+**Why no fix is possible** The voters' disks are the same if they were put back to just after `ledger add`, and the new node has since been admitted, holds later headers and is silent. Going on unaided in one case signs a second header in the other, so safety wins. `status` names the remedy: `dismiss` it, and then start or remove it.
+
+**Test** `testing/known/limits/never-started-ledger-node-blocks-a-restart.py`, expected to fail.
