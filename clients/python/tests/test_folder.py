@@ -78,6 +78,16 @@ def test_a_paused_writer_cannot_put_an_older_header_back(tmp_path: Path) -> None
     assert not list(folder.path.glob("seen.*"))
 
 
+def test_a_slow_writer_takes_up_the_header_that_another_left_meanwhile(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    folder, first, second = with_first_header(tmp_path)
+    side_file = folder.path / f"seen.{second.batch}"
+    monkeypatch.setattr(os, "fsync", lambda _: side_file.write_text(second.encoded.hex()))
+    folder.keep_seen(first)
+    assert (folder.path / "seen").read_text().strip() == second.encoded.hex()
+
+
 def test_a_full_disk_still_takes_a_header(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     folder, _, second = with_first_header(tmp_path)
     real_open = os.open

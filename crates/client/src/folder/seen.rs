@@ -92,7 +92,14 @@ impl SeenKeeper {
             return Ok(());
         }
         let written = match lock(&self.path(LOCK), LOCK_PATIENCE) {
-            Ok(_alone) => self.write_alone(signed)?,
+            Ok(_alone) => {
+                let written = self.write_alone(signed)?;
+                // Others may have given up on the lock meanwhile.
+                match self.in_side_files()? {
+                    Some(overtaking) => self.write_alone(overtaking)?,
+                    None => written,
+                }
+            }
             Err(_) => self.write_aside(signed)?,
         };
         (*durable, *self.checked.lock()) = (Some(written), Some(written));

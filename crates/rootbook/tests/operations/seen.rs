@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
-use std::process::Command;
+use std::process::{Command, Output};
 use std::time::Duration;
 
 use rootbook_admin::Cluster;
@@ -23,6 +23,19 @@ fn one_node() -> (Shell, Running) {
 
 fn batch_seen(shell: &Shell) -> anyhow::Result<u64> {
     Ok(Cluster::open(&shell.path("c"))?.seen()?.unwrap().header.batch.0)
+}
+
+/// Submits an empty batch, with the C functions of `fault` in place of the system's.
+fn submit_under(shell: &Shell, fault: &str, id: u64) -> Output {
+    shell.write("fault.c", fault);
+    shell.write("empty.csv", "account,asset,change\n");
+    let run = |command: &mut Command, line: &str| {
+        command.args(line.split(' ')).current_dir(shell.path("")).output().unwrap()
+    };
+    assert!(run(&mut Command::new("cc"), "-shared -fPIC -o fault.so fault.c").status.success());
+    let mut faulty = Command::new(env!("CARGO_BIN_EXE_rootbook"));
+    faulty.env("LD_PRELOAD", shell.path("fault.so"));
+    run(&mut faulty, &format!("submit -c c empty.csv --id {id}"))
 }
 
 #[test]
@@ -71,17 +84,25 @@ fn nothing_is_called_saved_before_the_folder_is_synced() {
     const NO_FOLDER_SYNCS: &str = "#include <errno.h>\n#include <sys/stat.h>\n\
         int fsync(int file) { struct stat it; fstat(file, &it); errno = EIO; return -S_ISDIR(it.st_mode); }";
     let (shell, _node) = one_node();
-    shell.write("fault.c", NO_FOLDER_SYNCS);
-    shell.write("2.csv", "account,asset,change\n");
-    let run = |command: &mut Command, line: &str| {
-        command.args(line.split(' ')).current_dir(shell.path("")).output().unwrap()
-    };
-    assert!(run(&mut Command::new("cc"), "-shared -fPIC -o fault.so fault.c").status.success());
-    let mut faulty = Command::new(env!("CARGO_BIN_EXE_rootbook"));
-    let ran = run(faulty.env("LD_PRELOAD", shell.path("fault.so")), "submit -c c 2.csv --id 2");
+    let ran = submit_under(&shell, NO_FOLDER_SYNCS, 2);
     let said = String::from_utf8_lossy(&ran.stdout);
     assert!(ran.status.code() == Some(2) && said.contains("exchange/seen"), "{ran:?}");
-    shell.run("submit -c c 2.csv --id 2").succeeds();
+    shell.run("submit -c c empty.csv --id 2").succeeds();
+}
+
+#[test]
+fn a_slow_writer_takes_up_the_header_that_another_left_meanwhile() {
+    const OVERTAKEN: &str = r#"#include <stdio.h>
+        int fdatasync(int file) { rename("later", "c/exchange/seen.3"); return 0; }"#;
+    let (shell, _node) = one_node();
+    let first = shell.read("c/exchange/seen");
+    shell.pipe("account,asset,change\n", "submit -c c - --id 2").succeeds();
+    shell.submit(BatchId(3), "kim,BTC,1").json(0);
+    let later = shell.read("c/exchange/seen");
+    shell.write("later", &later);
+    shell.write("c/exchange/seen", first);
+    assert!(submit_under(&shell, OVERTAKEN, 2).status.success());
+    assert_eq!(shell.read("c/exchange/seen"), later);
 }
 
 #[test]

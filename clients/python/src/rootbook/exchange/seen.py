@@ -48,6 +48,9 @@ class Seen:
             with self._lock() as is_alone:
                 if is_alone:
                     self._keep_alone(header)
+                    # Others may have given up on the lock meanwhile.
+                    if overtaking := self._in_side_files():
+                        self._keep_alone(overtaking)
                 else:
                     self._keep_aside(header)
         except OSError as error:
