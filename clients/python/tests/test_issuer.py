@@ -1,4 +1,5 @@
 import json
+from hashlib import sha256
 from pathlib import Path
 
 import pytest
@@ -92,4 +93,12 @@ def test_a_wrong_secret_issues_no_key(tmp_path: Path) -> None:
     folder = init(tmp_path)
     (folder / "issuer/secret").write_text("11" * 32)
     with pytest.raises(Refused, match="does not match secret-check"):
+        Issuer(folder)
+
+
+def test_another_ledgers_secret_issues_no_key(tmp_path: Path) -> None:
+    folder = init(tmp_path)
+    (folder / "issuer/secret").write_text("11" * 32)
+    (folder / "issuer/secret-check").write_text(sha256(b"\x11" * 32).hexdigest())
+    with pytest.raises(Refused, match="is not this ledger's secret"):
         Issuer(folder)

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use rootbook_io::{Disk, ReadOnlyDisk};
+use rootbook_protocol::{LedgerId, SignedHeader};
+use rootbook_replica::{ACCEPTED_FILE, AcceptedHeaders};
 use rootbook_rpc::Role;
 use serde::Serialize;
 
@@ -47,7 +49,7 @@ pub fn check(path: &Path, data: Option<&Path>) -> Result<Checked> {
 fn check_node(folder: &Folder) -> Result<(String, Vec<Damage>)> {
     let Config { name, role, .. } = Config::read(folder)?;
     let data = folder.data();
-    let spots = if files::is_there(&data)? { damaged_spots(&data, role) } else { Ok(Vec::new()) };
+    let spots = if files::is_there(&data)? { damaged_spots(folder, role) } else { Ok(Vec::new()) };
     let damage = |rootbook_io::Damage { file, offset, problem }| Damage {
         node: name.clone(),
         file: data.join(file),
@@ -59,9 +61,9 @@ fn check_node(folder: &Folder) -> Result<(String, Vec<Damage>)> {
     Ok((name, damage))
 }
 
-fn damaged_spots(data: &Path, role: Role) -> Result<Vec<rootbook_io::Damage>> {
-    let disk: Arc<dyn Disk> = Arc::new(ReadOnlyDisk::lock(data)?);
-    let mut spots = Vec::new();
+fn damaged_spots(folder: &Folder, role: Role) -> Result<Vec<rootbook_io::Damage>> {
+    let disk: Arc<dyn Disk> = Arc::new(ReadOnlyDisk::lock(&folder.data())?);
+    let mut spots = foreign_parts(&*disk, folder.trust()?.ledger)?;
     if role == Role::Ledger {
         spots.extend(rootbook_raft::check(&disk)?);
     }
@@ -75,4 +77,19 @@ fn damaged_spots(data: &Path, role: Role) -> Result<Vec<rootbook_io::Damage>> {
         spots.extend(rootbook_history::check(&*disk)?);
     }
     Ok(spots)
+}
+
+/// Checksums pass on another ledger's disk too.
+fn foreign_parts(disk: &dyn Disk, ledger: LedgerId) -> Result<Vec<rootbook_io::Damage>> {
+    let is_foreign = |headers: &[SignedHeader]| headers.iter().any(|it| it.header.ledger != ledger);
+    // A file that cannot be read is reported by its own check.
+    let accepted = disk.read(ACCEPTED_FILE).ok().flatten().unwrap_or_default();
+    let parts = [
+        is_foreign(&rootbook_feed::newest_headers(disk)?).then(|| "archive".into()),
+        is_foreign(AcceptedHeaders::read(&accepted).recent()).then(|| ACCEPTED_FILE.into()),
+        rootbook_history::foreign_pin(disk, ledger)?,
+    ];
+    let problem = "it belongs to another ledger";
+    let damage = |file| rootbook_io::Damage { file, offset: 0, problem: problem.into() };
+    Ok(parts.into_iter().flatten().map(damage).collect())
 }

@@ -47,6 +47,7 @@ pub async fn run(
     shutdown: CancellationToken,
 ) -> Result<(), RelayError> {
     let archive = Archive::open(&host, settings.archive).await?;
+    archive.require_ledger(trust.borrow().ledger)?;
     archive.set_floor(BatchNumber::MAX);
     reached!("start: the relay's archive is open");
 

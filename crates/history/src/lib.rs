@@ -20,6 +20,8 @@ pub use archived::Archived;
 pub use catalog::{Catalog, Front, Listed, Order, ScheduleTime};
 pub use error::PastError;
 pub use past::Past;
-pub use pins::{Duty, Keeper, Pin, PinSettings, PinStatus, Pins, answer_for_workers, check};
+pub use pins::{
+    Duty, Keeper, Pin, PinSettings, PinStatus, Pins, answer_for_workers, check, foreign_pin,
+};
 pub use rebuild::{Entry, Rebuild, Sink};
 pub use recorder::Recorder;

@@ -31,6 +31,9 @@ pub enum Halt {
         "a sealed header needs the signing key {key}, which it lacks, and no peer has signed it"
     )]
     MissingKey { key: KeyId },
+    /// This one ends the process.
+    #[error("its secret is not this ledger's: copy the `secret` files from a sound ledger node")]
+    WrongSecret,
     #[error("log entry {position} was written by a later version")]
     UnreadableEntry { position: LogId },
     #[error("{0}")]

@@ -11,7 +11,7 @@ use rootbook_protocol::BatchNumber;
 use rootbook_raft::Consensus;
 use rootbook_replica::{Pieces, Replica};
 use rootbook_rpc::{PortKind, Transport};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
@@ -124,22 +124,16 @@ pub async fn run_on(
     tasks.spawn(port.serve(handler, stop.clone()));
     let backfill = backfill_until_halted(node.clone(), feed, trust);
     tasks.spawn(stop.clone().run_until_cancelled_owned(backfill).map(drop));
-    tasks.spawn(
-        stop.clone()
-            .run_until_cancelled_owned(commit_until_halted(
-                node.clone(),
-                replica,
-                events,
-                fold_limit,
-            ))
-            .map(drop),
-    );
+    let (refuse, refused) = oneshot::channel();
+    let committing = commit_until_halted(node.clone(), replica, events, fold_limit, refuse);
+    tasks.spawn(stop.clone().run_until_cancelled_owned(committing).map(drop));
 
     let wind_down = async {
         let logged = tokio::select! {
             biased;
             () = shutdown.cancelled() => Ok(()),
             () = stop.cancelled() => Ok(()),
+            Ok(cause) = refused => Err(Error::Start(io::Error::other(cause))),
             cause = node.until_log_fails() => Err(Error::Log(cause)),
         };
         // The port stays open until a leader has handed over.
@@ -172,6 +166,7 @@ async fn commit_until_halted(
     replica: Replica,
     events: rootbook_raft::Events,
     fold_limit: watch::Sender<BatchNumber>,
+    refuse: oneshot::Sender<Halt>,
 ) {
     let reader = replica.reader();
     tokio::select! {
@@ -180,6 +175,7 @@ async fn commit_until_halted(
         ended = driver::run(node.clone(), replica, events) => match ended {
             // A failed disk contradicts nothing: `run` ends, and a restart repairs it.
             Ok(()) | Err(Halt::Archive(WriteError::Stopped(_))) => {}
+            Err(cause @ Halt::WrongSecret) => drop(refuse.send(cause)),
             Err(halt) => node.halt(&halt),
         },
         never = node.leadership.watch(&node.log) => match never {},

@@ -10,7 +10,7 @@ def trial():
         copy(s.c / "issuer", thief / "issuer")
         shutil.copy(s.c / "trust.json", thief)
         (thief / "issuer/secret").write_text("77" * 32 + "\n")
-        for check in (thief / "issuer").glob("*check*"):
+        for check in (thief / "issuer").glob("secret-*"):
             check.unlink()
         shown = s.prove_with(json.loads(must("key", "-c", thief, "alice", "--json").stdout)["proof_key"])
         need(shown.returncode == 0, shown.stderr)

@@ -133,7 +133,7 @@ impl NewLedger<'_> {
 
     /// The node's folder, which is made afresh if that was lost too.
     fn write_folder(&self, member: &Member) -> Result<Folder> {
-        let (folder, exchange) = (self.cluster.folder(&member.name), self.cluster.folder(EXCHANGE));
+        let folder = self.cluster.folder(&member.name);
         if !files::is_there(&folder.path)? {
             files::make_private_folder(&folder.path)?;
         }
@@ -145,7 +145,7 @@ impl NewLedger<'_> {
         if member.role == Role::Worker {
             return Ok(folder);
         }
-        folder.write_secret(&exchange.secret()?)?;
+        folder.write_secret(&self.cluster.secret()?, self.cluster.trust()?.ledger)?;
         for (number, key) in self.cluster.signing_keys()? {
             folder.write_signing_key(number, &key)?;
         }

@@ -142,6 +142,11 @@ async fn salvage_archive(
     mirror: &Mirror,
 ) -> Result<Option<SignedHeader>> {
     let old = Mirror::open_to_read(&**cluster.platform(), folder, cluster.trust()?).await?;
+    let ledger = cluster.trust()?.ledger;
+    ensure!(
+        old.newest().is_none_or(|it| it.header().ledger == ledger),
+        "it belongs to another ledger"
+    );
     while let Some(own) = mirror.newest()
         && let Ok(next) = old.archive.batch(own.batch() + 1, Form::Open, None).await
         && next.header().check_follows(own.header()).is_ok()

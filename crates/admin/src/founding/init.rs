@@ -124,7 +124,7 @@ impl<'a> Founding<'a> {
     }
 
     fn write_ledger_keys(&self, folder: &Folder) -> Result<()> {
-        folder.write_secret(&self.secret)?;
+        folder.write_secret(&self.secret, self.trust.ledger)?;
         folder.write_signing_key(1, &self.signing_key).map(drop)
     }
 

@@ -11,7 +11,7 @@ impl Cluster {
     /// Sees that `issuer/` has a key of this number or a later one, and that `trust` lists it.
     pub(crate) fn write_issuer(&self, number: usize, trust: &mut Trust) -> Result<PublicKey> {
         let issuer = self.folder(ISSUER).made()?;
-        issuer.write_secret(&self.secret()?)?;
+        issuer.write_secret(&self.secret()?, trust.ledger)?;
         let key = match issuer.keys(Purpose::Certifying)?.pop_last() {
             Some((newest, key)) if newest >= number => key.public(),
             _ => {

@@ -74,7 +74,7 @@ impl Cluster {
         let folder = Folder::at(draft.path().to_owned());
         placement.write_folder(&folder, &key, &authority, None, self.max_rows()?)?;
         if role == Role::Ledger {
-            folder.write_secret(&self.secret()?)?;
+            folder.write_secret(&self.secret()?, trust.ledger)?;
             self.newest_signing_key()?;
             for (number, key) in self.signing_keys()? {
                 folder.write_signing_key(number, &key)?;

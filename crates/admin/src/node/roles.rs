@@ -53,7 +53,8 @@ impl Prepared {
                 let roster = folder.roster()?;
                 let newest = roster.worker_sets(&config.name).pop().unwrap_or_default();
                 settings.workers = newest.iter().map(|worker| worker.name.clone()).collect();
-                let (secret, signing) = (folder.secret()?, folder.signing_keys()?);
+                let (secret, signing) =
+                    (folder.secret_of(folder.trust()?.ledger)?, folder.signing_keys()?);
                 Self::Ledger(rootbook_ledger::Keys { secret, signing }, settings)
             }
             (Role::Prover, Some(public), _) => {

@@ -84,7 +84,7 @@ impl ClusterFolder {
     /// One of 0.3.0 has no check until `split-keys`, so it is held against the ledger nodes' copies.
     pub fn secret(&self) -> Result<Secret> {
         let exchange = self.folder(EXCHANGE);
-        let secret = exchange.secret()?;
+        let secret = exchange.secret_of(self.trust()?.ledger)?;
         if !exchange.has(member::SECRET_CHECK)? && exchange.has(member::ROSTER)? {
             let copies = self.ledger_secrets()?;
             ensure!(
@@ -181,7 +181,7 @@ impl ClusterFolder {
         };
         for folder in [self.folder(ISSUER), self.top()] {
             if let Some(key) = folder.keys(Purpose::Certifying)?.into_values().rfind(is_trusted) {
-                return Ok((folder.secret()?, key));
+                return Ok((folder.secret_of(trust.ledger)?, key));
             }
         }
         // Until `split-keys`, in a folder of 0.3.0.

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use rootbook_protocol::{Digest, Secret, SigningKey, Trust};
+use rootbook_protocol::{Digest, LedgerId, Secret, SigningKey, Trust};
 use rootbook_rpc::{Credentials, NodeKey, Roster, Transport};
 
 use super::files::{self, Readers};
@@ -27,6 +27,7 @@ pub const KEY: &str = "key.pem";
 pub const NEXT_KEY: &str = "next-key.pem";
 pub const SECRET: &str = "secret";
 pub const SECRET_CHECK: &str = "secret-check";
+pub const SECRET_LEDGER: &str = "secret-ledger";
 pub const DATA: &str = "data";
 const HAND_OVER_WAIT: Duration = Duration::from_secs(3);
 
@@ -172,7 +173,21 @@ impl Folder {
         Ok(secret)
     }
 
-    pub fn write_secret(&self, secret: &Secret) -> Result<()> {
+    /// [`Self::secret`], which must also be this ledger's. Folders of earlier releases cannot tell.
+    pub fn secret_of(&self, ledger: LedgerId) -> Result<Secret> {
+        let (secret, check) = (self.secret()?, self.file(SECRET_LEDGER));
+        if files::is_there(&check)? {
+            ensure!(
+                files::parse(&check, |text| text.trim().parse::<Digest>())? == tie(ledger, &secret),
+                "{} is not this ledger's secret: copy the `secret` files from a ledger node",
+                self.file(SECRET).display()
+            );
+        }
+        Ok(secret)
+    }
+
+    pub fn write_secret(&self, secret: &Secret, ledger: LedgerId) -> Result<()> {
+        self.write(SECRET_LEDGER, format!("{}\n", tie(ledger, secret)), Readers::Anyone)?;
         self.write_secret_check(secret)?;
         self.write(SECRET, secret.to_hex() + "\n", Readers::Owner)
     }
@@ -265,6 +280,10 @@ impl Folder {
             .transport(name, &self.credentials()?, self.as_dialled(&self.roster()?)?)
             .with_context(|| format!("in {}", self.path.display()))
     }
+}
+
+fn tie(ledger: LedgerId, secret: &Secret) -> Digest {
+    Digest::of(&[ledger.0, secret.0].concat())
 }
 
 fn certifies(certificate_pem: &str, key: &NodeKey) -> bool {

@@ -31,6 +31,7 @@ pub(crate) use batch_file::Wanted;
 pub use handle::Archive;
 pub(crate) use held::Held;
 pub(crate) use offline::check;
+pub use offline::newest_headers;
 
 const FOLDER: &str = "archive";
 

@@ -3,7 +3,7 @@
 use std::io;
 
 use rootbook_io::Disk;
-use rootbook_protocol::BatchNumber;
+use rootbook_protocol::{BatchNumber, SignedHeader};
 
 use super::batch_file::{self, Wanted};
 use super::header_file::{self, Slot};
@@ -22,6 +22,19 @@ pub(crate) fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
         check_headers(slots(disk, newest.next())?, &mut found);
     }
     Ok(found)
+}
+
+/// The header of a stopped node's newest batch file, and every later one. Headers are written first,
+/// so a crash can leave one that was signed without its batch. No signature is checked. Blocks.
+pub fn newest_headers(data: &dyn Disk) -> io::Result<Vec<SignedHeader>> {
+    let disk = &*data.folder(FOLDER)?;
+    let newest = disk.list()?.iter().filter_map(|name| batch_file::number(name)).max();
+    let first = newest.unwrap_or(BatchNumber::GENESIS);
+    let mut extents = header_file::extents(disk)?;
+    extents.sort_by_key(|extent| extent.start);
+    let slots =
+        extents.into_iter().flat_map(|it| header_file::read(disk, it.start.max(first)..it.end));
+    Ok(slots.filter_map(|slot| slot.header().copied()).collect())
 }
 
 /// The slots before `end`, with long runs that no file holds cut short. So one stray file with a

@@ -1,5 +1,6 @@
 //! Reading the archive: from memory if it is there, and otherwise from disk, checked.
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -7,7 +8,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use rootbook_io::{Disk, Lane};
 use rootbook_protocol::{
-    AssetList, BatchId, BatchNumber, Form, Published, SignedHeader, SliceRange,
+    AssetList, BatchId, BatchNumber, Form, LedgerId, Published, SignedHeader, SliceRange,
 };
 
 use super::header_file::{self, Slot};
@@ -16,6 +17,16 @@ use crate::batch::slice_count;
 use crate::{Batch, MAX_HEADERS};
 
 impl Archive {
+    /// Fails if this is another ledger's, such as a trial's. Nothing else on its disk would show that.
+    pub fn require_ledger(&self, ledger: LedgerId) -> io::Result<()> {
+        match self.head() {
+            Some(head) if head.header().ledger != ledger => Err(io::Error::other(
+                "its data folder belongs to another ledger: give it its own, or an empty one",
+            )),
+            _ => Ok(()),
+        }
+    }
+
     pub async fn published(&self, batch: BatchNumber) -> Result<Arc<Published>, ReadError> {
         Ok(self.held(batch, Wanted::Front).await?.published.clone())
     }

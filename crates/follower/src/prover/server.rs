@@ -260,5 +260,5 @@ pub fn catching_up() -> Refusal {
 }
 
 fn halted() -> Refusal {
-    Refusal::unavailable("the proof server has halted: the ledger signed a contradiction")
+    Refusal::unavailable("the proof server has halted: its operator can tell why")
 }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use rootbook_feed::Damage;
 use rootbook_io::Disk;
-use rootbook_protocol::BatchNumber;
+use rootbook_protocol::{BatchNumber, LedgerId};
 use tokio::sync::Notify;
 
 use super::pin::Pin;
@@ -66,6 +66,20 @@ pub fn recover(
         }
     }
     Ok((pins, recover_orders(&**disk, batches)?))
+}
+
+/// A front in a data folder's pins that is another ledger's. Blocks.
+pub fn foreign_pin(data: &dyn Disk, ledger: LedgerId) -> io::Result<Option<String>> {
+    let disk = data.folder(FOLDER)?;
+    for batch in BTreeSet::from_iter(disk.list()?.iter().filter_map(|name| batch_of(name))) {
+        if let Found::Sound { contents, .. } = small_file::read(&*disk, &front_name(batch))?
+            && let Ok((_, front)) = Pin::decode_front_file(&contents)
+            && front.published.header().ledger != ledger
+        {
+            return Ok(Some(format!("{FOLDER}/{}", front_name(batch))));
+        }
+    }
+    Ok(None)
 }
 
 fn recover_orders(disk: &dyn Disk, on_disk: BTreeSet<BatchNumber>) -> io::Result<Orders> {

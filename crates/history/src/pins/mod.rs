@@ -39,7 +39,7 @@ use serde_json::json;
 use tokio::sync::{Notify, watch};
 
 use self::folder::Orders;
-pub use self::folder::check;
+pub use self::folder::{check, foreign_pin};
 pub use self::keeper::{Duty, Keeper};
 pub use self::of_workers::answer_for_workers;
 pub use self::pin::Pin;
@@ -83,7 +83,12 @@ struct Findings {
 impl Pins {
     pub async fn open(host: &Host, trust: LiveTrust) -> io::Result<Self> {
         let (data, workers) = (host.disk.clone(), host.workers.clone());
+        let ledger = trust.borrow().ledger;
         let recover = move || {
+            if let Some(file) = foreign_pin(&*data, ledger)? {
+                let problem = format!("data/{file} belongs to another ledger: remove its folder");
+                return Err(io::Error::other(problem));
+            }
             let (disk, to_write) = (data.folder(folder::FOLDER)?, Arc::default());
             let (pins, orders) = folder::recover(&disk, &to_write)?;
             let (pins, orders) = (Mutex::new(pins), Mutex::new(orders));

@@ -104,6 +104,10 @@ impl Driver {
         // A peer's checkpoint stands in for entries that this node never had. Until the archive has
         // synced what they led to, a crash would leave it with neither.
         node.history.until_durable(state.batch).await;
+        // Another secret would credit entries that are nobody's, which no auditor could tell.
+        if replica.as_ref().is_some_and(|replica| !replica.is_made_with(&node.keys.secret)) {
+            return Err(Halt::WrongSecret);
+        }
         let reports = reports::of_all_voters(&node);
         let mut driver = Self {
             node,

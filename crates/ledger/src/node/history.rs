@@ -7,7 +7,9 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use rootbook_feed::{Archive, FeedClient, FeedError, Follower, LiveTrust, ReadError, Sources};
 use rootbook_io::{Host, Lane, Retry};
-use rootbook_protocol::{BatchId, BatchNumber, Form, Header, SignedHeader};
+use rootbook_protocol::{
+    BatchId, BatchNumber, Encoded, Form, Header, Reader, Secret, SignedHeader, SliceHead,
+};
 use rootbook_replica::{Replica, RestoreError, oldest_segment};
 use rootbook_rpc::Transport;
 use tokio::time::sleep;
@@ -32,6 +34,8 @@ impl PublishedBatches {
     ) -> io::Result<Self> {
         let client = settings.feed.client;
         let archive = Archive::open(host, settings.feed.archive).await?;
+        // Its log would pass for this ledger's, and could replace that of the sound nodes.
+        archive.require_ledger(trust.borrow().ledger)?;
         // On a full disk the log cannot start until old deltas give way, nor the tree before the log.
         if let Some(head) = archive.head().filter(|_| settings.workers.is_empty()) {
             let data = host.disk.clone();
@@ -67,6 +71,22 @@ impl PublishedBatches {
         self.archive.set_floor(replica.reader().oldest_segment().unwrap_or(BatchNumber::GENESIS));
         tracing::info!(batch = newest.header.batch.0, root = %newest.header.post_root, "restored");
         Ok(newest)
+    }
+
+    /// For a head, which has no tree to hold its secret against: whether `secret` gives the blinder in
+    /// the newest delta. The archive must be past genesis.
+    pub async fn is_blinded_with(&self, secret: &Secret) -> bool {
+        let head = self.archive.head().expect("the archive has a delta");
+        let newest_slice = || async {
+            match self.archive.slice(head.batch(), Form::Open, 0).await {
+                Ok(slice) => Ok(slice),
+                Err(_damaged) => self.peers.slice(&*self.peers.head().await?, Form::Open, 0).await,
+            }
+        };
+        let slice = Retry::every(self.retry).run(newest_slice).await.expect("it has no deadline");
+        SliceHead::read(&mut Reader::new(&slice)).is_ok_and(|it| {
+            it.blinder == Some(secret.blinder(&head.header().ledger, it.batch, it.slice))
+        })
     }
 
     /// For a head, which has no tree: brings the archive to the sealed `batch`, and gives its header.

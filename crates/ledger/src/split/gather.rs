@@ -43,9 +43,18 @@ pub async fn gather(
         |(name, range): (String, SliceRange), link, goal| level(node, name, range, link, goal);
     let mut busy = FuturesUnordered::from_iter(ranges.into_iter().map(|it| call(it, None, first)));
     let (mut goal, mut idle) = (first, Vec::<Level>::new());
+    let mut is_secret_known = false;
     loop {
         if let Some(view) = node.view().filter(|it| it.newest.header.batch > goal.header.batch) {
             goal = view.newest;
+        }
+        if !is_secret_known && goal.header.batch > 0 {
+            is_secret_known = node.history.is_blinded_with(&node.keys.secret).await;
+            // The view may have moved on meanwhile.
+            if is_secret_known {
+                continue;
+            }
+            return Err(Halt::WrongSecret);
         }
         for Level { worker, .. } in idle.extract_if(.., |it| it.signed.header != goal.header) {
             busy.push(call((worker.name, worker.range), Some(worker.link), goal));

@@ -57,24 +57,25 @@ async fn the_scrub_repairs_a_flipped_bit_before_a_batch_meets_it() {
 #[tokio::test(start_paused = true)]
 async fn a_follower_that_disagrees_halts_and_the_rest_carry_on() {
     let mut cluster = Cluster::start(3).await;
-    cluster.kill(2);
-    cluster.machines[2].keys.secret.0[0] ^= 1;
     cluster.trade(1).await;
-    cluster.boot(2);
-    cluster.trade(3).await;
-    expect_halted(&cluster, 2, BatchNumber(0)).await;
-    cluster.expect_level(0).await;
+    cluster.expect_all_level().await;
+    let leader = cluster.leader().await;
+    let follower = cluster.others(leader)[0];
+    let neighbours = damage(&cluster, follower);
+    for id in 2..5 {
+        let _ = cluster.save(BatchId(id), &neighbours).await;
+    }
+    expect_halted(&cluster, follower, BatchNumber(1)).await;
+    cluster.expect_level(leader).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn two_nodes_that_differ_publish_nothing_until_a_third_decides() {
     let mut cluster = Cluster::found(3);
-    cluster.machines[0].keys.secret.0[0] ^= 1;
     cluster.start_all().await;
     cluster.expect_all_level().await;
     cluster.cut_off(2);
-    // The wrong node looks at another path, and sees an overdraft.
-    let lines = [(1, "BTC", -1)];
+    let lines = damage(&cluster, 0);
     assert!(matches!(cluster.submit(BatchId(1), changes(&lines)).await, Outcome::Unknown { .. }));
     assert_eq!(cluster.status(1).await.unwrap().node.batch, Some(BatchNumber(0)));
     cluster.wires.heal();

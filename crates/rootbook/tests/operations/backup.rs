@@ -304,7 +304,9 @@ fn a_batch_that_only_a_log_holds_is_applied_on_the_operators_word_alone() {
 fn a_restore_holds_the_secret_against_the_signed_history() {
     let site = with_stale_backup();
     site.lose_ledger("old");
-    fs::remove_file(site.shell.path("c/exchange/secret-check")).unwrap();
+    for check in ["c/exchange/secret-check", "c/exchange/secret-ledger"] {
+        fs::remove_file(site.shell.path(check)).unwrap();
+    }
     let (secret, roster) =
         (site.shell.read("c/exchange/secret"), site.shell.read("c/exchange/roster.toml"));
     site.shell.write("c/exchange/secret", format!("1{}", &secret[1..]));

@@ -13,6 +13,7 @@ mod known_later;
 mod leaked_keys;
 mod members;
 mod newest;
+mod other_ledgers;
 mod released;
 mod replacing;
 mod rights;

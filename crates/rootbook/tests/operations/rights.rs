@@ -63,7 +63,7 @@ fn assert_issuer_is_limited(site: &Site) {
     let shell = &site.shell;
     assert_eq!(
         shell.list("c/issuer"),
-        ["certifying-key-1.pem", "secret", "secret-check", "trust.json"]
+        ["certifying-key-1.pem", "secret", "secret-check", "secret-ledger", "trust.json"]
     );
     assert!(shell.list("c/exchange").iter().all(|file| !file.starts_with("signing-key")));
     site.copy("c/issuer", "web");

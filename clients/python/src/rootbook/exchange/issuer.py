@@ -97,7 +97,8 @@ class Issuer:
         ):
             for key in map(load_key, _newest_first(folder, prefix)):
                 if (public := key.public_key().public_bytes_raw()) in trusted:
-                    return _Certifier(version, keyring.ledger, _secret(folder), key, key_id(public))
+                    secret = _secret(folder, keyring.ledger)
+                    return _Certifier(version, keyring.ledger, secret, key, key_id(public))
         raise Refused(f"{self._path} has no signing key that trust.json lets certify")
 
 
@@ -118,13 +119,19 @@ def _newest_first(folder: Path, prefix: str) -> list[Path]:
     return [folder / name for _, name in numbered]
 
 
-def _secret(folder: Path) -> bytes:
+def _secret(folder: Path, ledger: bytes) -> bytes:
     """Keys from a wrong secret would prove that nobody holds anything."""
     secret = _hex_file(folder / "secret")
     with suppress(FileNotFoundError):  # A folder of 0.3.0 has nothing to check it by.
         require(
             _hex_file(folder / "secret-check") == digest(secret),
             f"{folder / 'secret'} does not match secret-check: copy both from a ledger node",
+        )
+    with suppress(FileNotFoundError):
+        require(
+            _hex_file(folder / "secret-ledger") == digest(ledger + secret),
+            f"{folder / 'secret'} is not this ledger's secret: "
+            "copy the `secret` files from a ledger node",
         )
     return secret
 
