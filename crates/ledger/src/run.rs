@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::commit::{checkpoints, driver, slow_archive};
 use crate::halt::Halt;
 use crate::node::{Keys, Node, PublishedBatches, pins};
+use crate::offline::restore::require_unmixed;
 use crate::rollback::{self, Memory};
 use crate::split::WorkersPieces;
 use crate::{Settings, routes, status};
@@ -59,6 +60,8 @@ pub async fn run_on(
     settings: Settings,
     shutdown: CancellationToken,
 ) -> Result<(), Error> {
+    let disk = host.disk.clone();
+    host.workers.run(Lane::Disk, move || require_unmixed(&*disk)).await?;
     reached!("ledger start: opens its archive");
     let history = PublishedBatches::open(&host, &transport, trust.clone(), &settings).await?;
     let cosignature_store = CosignatureStore::open_beside(

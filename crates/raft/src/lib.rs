@@ -47,7 +47,7 @@ use tracing::Instrument;
 pub use self::events::Events;
 pub use self::health::DiskWait;
 use self::log::{Kind, Manifest};
-pub use self::log::{StoredLog, bootstrap, check};
+pub use self::log::{StoredLog, bootstrap, bootstrap_at, check, has_log_files};
 pub use self::members::{MemberState, Members};
 use self::node::Node;
 use self::proposals::Proposal;

@@ -9,20 +9,21 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use rootbook_io::reached;
+use rootbook_ledger::Rejections;
 use rootbook_protocol::Header;
 use rootbook_replica::{SEGMENTS_FOLDER, segment_name};
 use rootbook_rpc::{Member, NodeKey, Role};
 
+use super::work::{WorkFolder, discard};
 use crate::Cluster;
 use crate::addresses::{listen_address, parse_address};
 use crate::cluster::EXCHANGE;
 use crate::config::Config;
-use crate::files::{self, DraftFolder};
+use crate::files::{self, DraftFolder, Readers};
 use crate::folder::{self, Folder};
 use crate::members::rosters::push;
 
-const NEW_KEYS: &str = "keys";
-/// Beside them, the exchange's old key. No member has this name.
+/// Beside the new keys, the exchange's old key. No member has this name.
 const FORMER_EXCHANGE: &str = "exchange.old";
 const ARCHIVE: &str = "archive";
 /// With a number, names a folder that holds what a restore replaced.
@@ -31,7 +32,7 @@ const OLD_DATA: &str = "data.old-";
 pub struct NewLedger<'a> {
     pub cluster: &'a Cluster,
     /// Holds the batches that the nodes start with, and their keys until they are installed.
-    pub work: &'a Folder,
+    pub work: &'a WorkFolder,
     /// Workers come first, so that a head with a log never meets one with an old disk.
     pub members: &'a [Member],
 }
@@ -39,18 +40,16 @@ pub struct NewLedger<'a> {
 impl NewLedger<'_> {
     /// Whether an earlier run has begun to shut out the old ledger.
     pub fn has_keys(&self) -> Result<bool> {
-        files::is_there(&self.work.file(NEW_KEYS))
+        self.work.keys().is_there()
     }
 
     /// Replaces the keys of the ledger nodes, their workers and the exchange, with no overlap. An old node can then
     /// reach no follower, and this exchange can ask it to sign nothing.
     pub fn shut_out_old_ledger(&self) -> Result<()> {
-        let (cluster, keys) = (self.cluster, Folder::at(self.work.file(NEW_KEYS)));
+        let (cluster, keys) = (self.cluster, self.work.keys());
         let old = cluster.roster()?;
         cluster.require_up_to_date(&old, &cluster.trust()?)?;
-        if !self.has_keys()? {
-            files::make_private_folder(&keys.path)?;
-        }
+        let keys = keys.made()?;
         let former = Folder::at(keys.file(FORMER_EXCHANGE)).made()?;
         if !former.has(folder::KEY)? {
             former.write_credentials(&cluster.folder(EXCHANGE).credentials()?)?;
@@ -61,9 +60,12 @@ impl NewLedger<'_> {
                 let key = cluster.next_key(&keys, &member.name)?;
                 member.key = key.public();
                 if member.name == EXCHANGE {
-                    cluster
-                        .folder(EXCHANGE)
-                        .write_credentials(&cluster.credentials_for(member, &key)?)?;
+                    // The certificate is replaced before the key, and this stands in meanwhile.
+                    let exchange = cluster.folder(EXCHANGE);
+                    exchange.write_credentials(&exchange.credentials()?)?;
+                    exchange.write(folder::NEXT_KEY, key.to_pem(), Readers::Owner)?;
+                    exchange.write_credentials(&cluster.credentials_for(member, &key)?)?;
+                    fs::remove_file(exchange.file(folder::NEXT_KEY))?;
                 }
             }
         }
@@ -72,8 +74,7 @@ impl NewLedger<'_> {
 
     /// Pushes the new roster with the exchange's old key, the only one that a follower knows.
     pub async fn tell_followers(&self) -> Result<()> {
-        let (exchange, keys) =
-            (self.cluster.folder(EXCHANGE), Folder::at(self.work.file(NEW_KEYS)));
+        let (exchange, keys) = (self.cluster.folder(EXCHANGE), self.work.keys());
         let (former, edition) = (Folder::at(keys.file(FORMER_EXCHANGE)), exchange.signed_roster()?);
         let roster = exchange.as_dialled(&edition.roster)?;
         let transport =
@@ -83,11 +84,11 @@ impl NewLedger<'_> {
     }
 
     /// The new keys leave the work folder first, so no later restore takes them for unused.
-    pub fn install(&self, newest: &Header) -> Result<()> {
-        let (cluster, keys) = (self.cluster, Folder::at(self.work.file(NEW_KEYS)));
+    pub fn install(&self, newest: &Header, rejections: &Rejections) -> Result<()> {
+        let (cluster, keys) = (self.cluster, self.work.keys());
         let read = |member: &Member| keys.key(&member.name);
         let node_keys = self.members.iter().map(read).collect::<Result<Vec<_>>>()?;
-        fs::remove_dir_all(&keys.path)?;
+        discard(&keys.path)?;
 
         let folders = self.members.iter().map(|member| self.write_folder(member));
         let folders = folders.collect::<Result<Vec<_>>>()?;
@@ -100,12 +101,20 @@ impl NewLedger<'_> {
 
         let voters = self.members.iter().filter(|member| member.role == Role::Ledger);
         let voters = Vec::from_iter(voters.map(|member| member.name.clone()));
+        let start_log = |data: &Path| {
+            let place = Folder::at(data.to_owned()).with_data(Some(data));
+            let disk = place.claim_data(|data| cluster.platform().lock(data))?;
+            let max_rows = cluster.max_rows()?;
+            anyhow::Ok(rootbook_ledger::start_log(&disk, newest, max_rows, &voters, rejections)?)
+        };
+        // From here on it is the only source of what the old disks held.
+        start_log(&self.work.copy().data())?;
+        self.work.settle(newest.batch)?;
         for (((member, key), folder), draft) in
             self.members.iter().zip(&node_keys).zip(&folders).zip(drafts)
         {
             if member.role == Role::Ledger {
-                let disk = cluster.platform().lock(draft.path())?;
-                rootbook_ledger::start_log(&disk, newest, cluster.max_rows()?, &voters)?;
+                start_log(draft.path())?;
             }
             set_aside(folder, draft.path())
                 .with_context(|| format!("cannot set {}'s old data aside", member.name))?;
@@ -114,12 +123,12 @@ impl NewLedger<'_> {
             // Last, so that a node never joins with the new key and the old disk.
             self.admit(member, key, folder)?;
         }
-        Ok(fs::remove_dir_all(&self.work.path)?)
+        self.work.discard()
     }
 
     /// A worker gets the segments of its slices, a head the archive, and any other node both.
     fn copy_share(&self, member: &Member, to: &Path) -> Result<()> {
-        let from = self.work.file(folder::DATA);
+        let from = self.work.copy().data();
         if let Some(range) = member.slices() {
             let names = Vec::from_iter(range.slices().map(segment_name));
             let is_own = |name: &OsStr| names.iter().any(|own| name == &**own);

@@ -11,10 +11,11 @@ use rootbook_feed::{
 };
 use rootbook_io::{Disk, Host, Retry};
 use rootbook_ledger::{DeltaRebuilder, Sealed};
-use rootbook_protocol::{BatchNumber, Published, Secret, SignedHeader, SigningKey, Trust};
+use rootbook_protocol::{BatchNumber, Form, Published, Secret, SignedHeader, SigningKey, Trust};
 use rootbook_replica::{BoundedRestoreError, Replica};
 use rootbook_rpc::{Role, Roster, Transport};
 use tokio::sync::watch;
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -23,6 +24,8 @@ use crate::config::Machine;
 use crate::folder::Folder;
 
 const POLL: Duration = Duration::from_millis(20);
+/// A node waits for its disk for ever, but a command must end.
+const DISK_PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct Mirror {
     pub archive: Archive,
@@ -61,9 +64,7 @@ impl Mirror {
         // It keeps the deltas that its oldest segment needs, and no others.
         let settings = ArchiveSettings { keep_bytes: 0, ..ArchiveSettings::default() };
         let (archive, stop) = (Archive::open(&host, settings).await?, CancellationToken::new());
-        let (writer, stopped) = (archive.clone(), stop.clone());
-        let writing =
-            AbortOnDropHandle::new(tokio::spawn(async move { writer.run(stopped).await }));
+        let writing = AbortOnDropHandle::new(tokio::spawn(write(archive.clone(), stop.clone())));
 
         let mut settings =
             rootbook_replica::Settings { scrub_records_per_s: 0, ..Default::default() };
@@ -105,7 +106,7 @@ impl Mirror {
             reached = self.replica.restore_within(feed, &self.archive, batch, patience) => reached,
             _ = async { tokio::join!(folding, limiting) } => bail!("the copy was closed"),
         };
-        self.archive.flush().await?;
+        self.written(self.archive.flush().await)?;
         if let Err(BoundedRestoreError::Outdated) = reached {
             bail!(
                 "it is older than any delta that the cluster keeps, so take a new one in an empty folder"
@@ -114,10 +115,44 @@ impl Mirror {
         reached?;
         self.archive
             .set_floor(self.replica.reader().oldest_segment().unwrap_or(BatchNumber::GENESIS));
-        tokio::select! {
+        let checked = tokio::select! {
             checked = self.check_headers(patience) => checked,
             never = self.archive.mend(feed) => match never {},
+        };
+        self.written(self.archive.settle().await).and(checked)
+    }
+
+    /// Fetches again the deltas that are damaged where a replay did not read them.
+    pub async fn mend(&self, feed: &FeedClient, patience: Duration) -> Result<()> {
+        let first = self.replica.reader().oldest_segment().unwrap_or(BatchNumber::GENESIS);
+        let newest = self.newest().context("it holds no batch")?.batch();
+        for batch in first.through(newest) {
+            let retry = Retry::every(POLL).within(patience);
+            tokio::select! {
+                read = retry.run(|| self.archive.batch(batch, Form::Open, None)) => drop(read?),
+                never = self.archive.mend(feed) => match never {},
+            }
         }
+        self.written(self.archive.settle().await)
+    }
+
+    /// Names the disk's fault, if that is why the writer has stopped.
+    fn written(&self, flushed: Result<(), WriteError>) -> Result<()> {
+        flushed.map_err(|error| self.archive.trouble().map_or(error.into(), anyhow::Error::msg))
+    }
+
+    /// Forgets all that is only in memory.
+    pub async fn reopen(self, platform: &dyn Platform) -> Result<Self> {
+        let (disk, trust) = (self.host.disk.clone(), Trust::clone(&self.trust));
+        self.close().await?;
+        Self::on(platform, disk, trust).await
+    }
+
+    /// The headers of its newest batch file, and of any later batch whose file a crash has taken.
+    pub fn newest_headers(&self) -> Result<Vec<SignedHeader>> {
+        let mut headers = rootbook_feed::newest_headers(&*self.host.disk)?;
+        headers.extend(self.newest().map(|newest| newest.signed));
+        Ok(headers)
     }
 
     /// Reads every byte, and rebuilds the newest batch from them alone.
@@ -194,6 +229,27 @@ impl Mirror {
         self.append(batch).await
     }
 
+    /// The headers that lead to `next`, which nobody has kept, from their batches' rows. The tree must
+    /// be at the newest batch.
+    pub fn find_headers(
+        &mut self,
+        secret: &Secret,
+        rows: &[Rows],
+        next: &SignedHeader,
+        keys: &BTreeMap<usize, SigningKey>,
+    ) -> Result<Vec<SignedHeader>> {
+        let key_with = |id| {
+            let key = keys.values().find(|key| key.public().id() == id);
+            key.with_context(|| format!("offline/ lacks the signing key {id}"))
+        };
+        let next_key = key_with(next.header.key_id)?.public();
+        let mut keyring = self.trust.keyring();
+        keyring.learn(next_key);
+        keyring.check(next)?;
+        let found = self.delta_rebuilder(secret)?.headers_before(rows, &next.header, next_key)?;
+        found.into_iter().map(|header| Ok(header.sign(key_with(header.key_id)?))).collect()
+    }
+
     /// Adds the next batch from an old log. The tree must be at the newest batch.
     pub async fn reenact_sealed(
         &mut self,
@@ -219,16 +275,38 @@ impl Mirror {
         })
     }
 
-    async fn append(&self, batch: Batch) -> Result<()> {
-        self.archive.append(batch).await?;
-        Ok(self.archive.flush().await?)
+    pub async fn append(&self, batch: Batch) -> Result<()> {
+        self.written(self.archive.append(batch).await)?;
+        self.written(self.archive.flush().await)
     }
 
     /// Once this returns, all is on disk and nothing more is written.
     pub async fn close(self) -> Result<()> {
-        self.archive.flush().await?;
+        self.written(self.archive.flush().await)?;
         self.replica.stop_upkeep().await;
         self.stop.cancel();
         Ok(self.writing.await??)
+    }
+}
+
+/// Runs the archive's writer until `stop`, or until its disk has kept failing.
+async fn write(archive: Archive, stop: CancellationToken) -> Result<(), WriteError> {
+    let stop = stop.child_token();
+    let give_up = async {
+        let mut retry = Retry::every(5 * POLL).within(DISK_PATIENCE);
+        loop {
+            if archive.trouble().is_none() {
+                sleep(5 * POLL).await;
+                retry = retry.within(DISK_PATIENCE);
+            } else if !retry.again().await {
+                stop.cancel();
+                return std::future::pending().await;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        written = archive.run(stop.clone()) => written,
+        never = give_up => never,
     }
 }

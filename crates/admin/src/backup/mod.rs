@@ -9,6 +9,7 @@ mod mirror;
 mod old_disks;
 mod restore;
 mod witnesses;
+mod work;
 
 use std::path::Path;
 use std::time::Duration;
@@ -46,7 +47,8 @@ impl Backup {
 
 impl Cluster {
     /// Brings the backup in `path` to the newest batch, or starts one there. A run that is cut
-    /// short leaves an earlier backup whole, and the next run keeps what it fetched.
+    /// short leaves an earlier backup whole, and the next run keeps what it fetched. It succeeds only if
+    /// what is then on disk passes the check that a restore makes.
     pub async fn back_up(&self, path: &Path, patience: Duration) -> Result<Backup> {
         let (folder, trust) = (Folder::at(path.to_owned()), self.trust()?);
         let transport = self.transport_of(BACKUP)?;
@@ -68,12 +70,16 @@ impl Cluster {
         let batch = newest(&transport, patience).await?;
         let signed = mirror.feed(transport.clone(), Sources::Ledgers).headers(batch, 1).await?[0];
         let feed = mirror.feed(transport, Sources::RelaysThenLedgers);
-        let reached = mirror.advance(&feed, batch, patience).await;
-        let reached =
-            reached.with_context(|| format!("cannot bring {} up to date", path.display()))?;
+        let advanced = async {
+            mirror.advance(&feed, batch, patience).await?;
+            mirror.mend(&feed, patience).await
+        };
+        advanced.await.with_context(|| format!("cannot bring {} up to date", path.display()))?;
         mirror.require(&signed).await?;
-        mirror.close().await?;
-        Ok(Backup::at(&reached))
+        let verified = mirror.reopen(&**self.platform()).await?.verify().await;
+        let unusable =
+            || format!("{} cannot be used, so take a new one in an empty folder", path.display());
+        Ok(Backup::at(&*verified.with_context(unusable)?))
     }
 }
 

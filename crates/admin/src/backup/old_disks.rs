@@ -27,7 +27,7 @@ impl OldLogs {
         witnesses: &mut Witnesses,
     ) -> Result<()> {
         let read = async {
-            let mut headers = Vec::from_iter(salvage_archive(&folder, cluster, mirror).await?);
+            let mut headers = salvage_archive(&folder, cluster, mirror).await?;
             let data = folder.claim_data(|data| cluster.platform().lock_to_read(data))?;
             match Memory::read(&*data)?.contradiction {
                 Has(shown) => headers.push(shown),
@@ -46,6 +46,10 @@ impl OldLogs {
         self.0.push((name, log));
         self.0.sort_by_key(|(_, log)| Reverse(log.last));
         Ok(())
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &OldLog> {
+        self.0.iter().map(|(_, log)| log)
     }
 
     /// Fails if damage has cut a log short. Another that seems to go as far is no excuse, since it
@@ -80,7 +84,7 @@ impl OldLogs {
             let ids = Vec::from_iter(unproven.map(|one| one.id.to_string()));
             ensure!(
                 ids.is_empty(),
-                "only {name}'s log holds the ids {}, and it cannot show whether they were saved or rejected. Give the last id that the exchange was told is saved, with --last-saved-id",
+                "only {name}'s log holds the ids {}, and it cannot show whether they were saved or rejected. Give the last id that the exchange was told is saved, and its root, with --last-saved-id and --last-saved-root",
                 ids.join(", ")
             );
         }
@@ -135,12 +139,12 @@ impl OldLogs {
     }
 }
 
-/// Gives the newest header in the disk's archive.
+/// Gives the newest headers in the disk's archive.
 async fn salvage_archive(
     folder: &Folder,
     cluster: &Cluster,
     mirror: &Mirror,
-) -> Result<Option<SignedHeader>> {
+) -> Result<Vec<SignedHeader>> {
     let old = Mirror::open_to_read(&**cluster.platform(), folder, cluster.trust()?).await?;
     let ledger = cluster.trust()?.ledger;
     ensure!(
@@ -151,8 +155,8 @@ async fn salvage_archive(
         && let Ok(next) = old.archive.batch(own.batch() + 1, Form::Open, None).await
         && next.header().check_follows(own.header()).is_ok()
     {
-        mirror.archive.append(next).await?;
+        mirror.append(next).await?;
     }
-    let newest = old.newest().map(|newest| newest.signed);
+    let newest = old.newest_headers()?;
     old.close().await.map(|()| newest)
 }

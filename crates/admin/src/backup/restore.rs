@@ -5,7 +5,7 @@
 //! old ledger again. `journal/backup.md` has the argument.
 
 use std::collections::BTreeSet;
-use std::fs;
+use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,30 +15,29 @@ use futures::future::join_all;
 use rootbook_client::submit::Rows;
 use rootbook_feed::{FeedClient, Sources};
 use rootbook_io::{Retry, reached};
-use rootbook_ledger::{Sealed, Why};
-use rootbook_protocol::{BatchId, BatchNumber, Published, SignedHeader};
+use rootbook_ledger::{Rejections, Sealed, Why};
+use rootbook_protocol::{BatchId, BatchNumber, Published, Root, SignedHeader};
 use rootbook_rpc::{Member, NodeStatus, Role, State};
 use serde::Serialize;
+use tokio::time::timeout;
 
 use super::install::{NewLedger, copy_batches};
 use super::mirror::Mirror;
 use super::old_disks::OldLogs;
 use super::witnesses::Witnesses;
+use super::work::{WorkFolder, discard};
 use super::{Backup, verify_backup};
-use crate::files::{self, DraftFolder, Readers};
+use crate::files;
 use crate::folder::{self, Folder};
 use crate::{Cluster, Platform};
 
-/// Holds the copy and the new keys between runs, so that a restore can wait for an operator.
-const WORK_FOLDER: &str = ".restoring";
-/// There while the copy has batches from an old log that have not been held against everybody's
-/// word.
-const UNCHECKED: &str = "unchecked";
+const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 pub struct Restoring {
     pub backup: PathBuf,
-    /// The operator's override: these followers are gone, with whatever only they held.
+    /// The operator's override: these followers are gone, with whatever only they held, and these
+    /// ledger nodes will never run again.
     pub absent: BTreeSet<String>,
     /// Signed headers from elsewhere, such as receipts.
     pub headers: Vec<SignedHeader>,
@@ -49,6 +48,8 @@ pub struct Restoring {
     /// The operator's word on the batches that only an old log holds: those up to this id were
     /// saved.
     pub last_saved_id: Option<BatchId>,
+    /// The root that the exchange was told for that id. An id alone may have had other rows once.
+    pub last_saved_root: Option<Root>,
     pub patience: Duration,
 }
 
@@ -65,31 +66,48 @@ pub struct Restored {
 
 impl Cluster {
     /// After a failure, mend what it names and call it again.
-    pub async fn restore(&self, restoring: Restoring) -> Result<Restored> {
+    pub async fn restore(&self, mut restoring: Restoring) -> Result<Restored> {
         self.catch_up().await?;
         let _alone = self.lock()?;
         let roster = self.roster()?;
         let trust = self.trust()?;
+        let is_ledger =
+            |name: &String| roster.named(name).is_some_and(|it| it.role == Role::Ledger);
+        let gone_ledgers = restoring.absent.extract_if(.., is_ledger).collect();
         for name in &restoring.absent {
-            let is_follower =
-                |one: &Member| !matches!(one.role, Role::Ledger | Role::Worker | Role::Exchange);
+            let is_follower = |one: &Member| !matches!(one.role, Role::Worker | Role::Exchange);
             let is_follower = roster.named(name).is_some_and(is_follower)
                 || trust.auditors.iter().any(|auditor| auditor.name == *name);
-            ensure!(is_follower, "--absent: {name} is not a relay, proof server or auditor");
+            ensure!(
+                is_follower,
+                "--absent: {name} is not a ledger node, relay, proof server or auditor"
+            );
         }
         let ledgers = roster.with_role(Role::Worker).chain(roster.with_role(Role::Ledger));
-        let ledgers = ledgers.cloned().collect();
-        let restore = Restore { cluster: self, work: self.folder(WORK_FOLDER), ledgers, restoring };
-        restore.run().await
+        let (work, ledgers) = (WorkFolder::of(self), ledgers.cloned().collect());
+        let restore = Restore { cluster: self, work, ledgers, gone_ledgers, restoring };
+        restore.run().await.inspect_err(|_| {
+            // It may hold a header that was signed for a wrong history. The next run tries again.
+            let _best_effort = discard(&restore.work.copy().path);
+        })
     }
 }
 
 struct Restore<'a> {
     cluster: &'a Cluster,
-    work: Folder,
+    work: WorkFolder,
     /// With their workers.
     ledgers: Vec<Member>,
+    gone_ledgers: BTreeSet<String>,
     restoring: Restoring,
+}
+
+/// How far a round has brought the copy.
+struct CaughtUp {
+    newest: Arc<Published>,
+    /// Of the batches that only a log has sealed.
+    ids_only_in_log: Vec<BatchId>,
+    rejections: Rejections,
 }
 
 /// Only the final round signs a header that nobody has seen, since only then can nobody show
@@ -102,7 +120,7 @@ enum Round {
 
 impl Restore<'_> {
     /// A trial round changes nothing. The final round runs once the old ledger is shut out.
-    async fn run(self) -> Result<Restored> {
+    async fn run(&self) -> Result<Restored> {
         let new = NewLedger { cluster: self.cluster, work: &self.work, members: &self.ledgers };
         let is_resumed = new.has_keys()?;
         if !is_resumed {
@@ -123,10 +141,11 @@ impl Restore<'_> {
         new.tell_followers().await?;
         // Whoever answers the new exchange key has the new roster, so has heard the last of the old
         // ledger. Only now is what they say final.
-        let (newest, ids_only_in_log) = self.catch_up(&mut mirror, Round::Final).await?;
+        let CaughtUp { newest, ids_only_in_log, rejections } =
+            self.catch_up(&mut mirror, Round::Final).await?;
         mirror.close().await?;
         reached!("restore: about to write the nodes' folders");
-        new.install(newest.header())?;
+        new.install(newest.header(), &rejections)?;
         let ledgers = self.ledgers.iter().map(|member| member.name.clone()).collect();
         Ok(Restored {
             at: Backup::at(&newest),
@@ -158,34 +177,23 @@ impl Restore<'_> {
         Ok(())
     }
 
-    /// What an earlier run gathered is kept, unless the backup has more or it may be wrong.
+    /// Starts from the backup, unless an unfinished run has got further and set the old disks aside.
     async fn copy(&self, backup_batch: BatchNumber) -> Result<Mirror> {
-        let (data, trust) = (self.work.file(folder::DATA), self.cluster.trust()?);
-        if files::is_there(&data)? {
-            let earlier = Mirror::open(self.platform(), &self.work, trust.clone()).await?;
-            let is_ahead = earlier.newest().is_some_and(|newest| newest.batch() >= backup_batch);
-            if is_ahead && !self.work.has(UNCHECKED)? {
-                return Ok(earlier);
-            }
-            earlier.close().await?;
-            fs::remove_dir_all(&data)?;
-        }
-        let original = self.restoring.backup.join(folder::DATA);
-        let lock = |data: &_| self.platform().lock_to_read(data);
-        let _unchanging = Folder::at(self.restoring.backup.clone()).claim_data(lock)?;
-        let draft = DraftFolder::of(&data)?;
-        copy_batches(&original, draft.path())?;
-        draft.finish()?;
-        Mirror::open(self.platform(), &self.work, trust).await
+        self.work.make()?;
+        let original = match self.work.settled()? {
+            Some((batch, settled)) if batch > backup_batch => settled,
+            _ => Folder::at(self.restoring.backup.clone()),
+        };
+        let _unchanging = original.claim_data(|data| self.platform().lock_to_read(data))?;
+        discard(&self.work.copy().path)?;
+        let copy = self.work.copy().made()?;
+        files::make_private_folder(&copy.data())?;
+        copy_batches(&original.data(), &copy.data())?;
+        Mirror::open(self.platform(), &copy, self.cluster.trust()?).await
     }
 
-    /// Brings `mirror` to the newest batch that anybody has heard of, or fails. Also gives the ids
-    /// of those after it, which only a log has sealed.
-    async fn catch_up(
-        &self,
-        mirror: &mut Mirror,
-        round: Round,
-    ) -> Result<(Arc<Published>, Vec<BatchId>)> {
+    /// Brings `mirror` to the newest batch that anybody has heard of, or fails.
+    async fn catch_up(&self, mirror: &mut Mirror, round: Round) -> Result<CaughtUp> {
         let newest = |mirror: &Mirror| mirror.newest().context("the backup holds no batch");
         let mut witnesses = self.hear_everyone(round, newest(mirror)?.batch()).await?;
         let logs = self.salvage(mirror, &mut witnesses).await?;
@@ -204,6 +212,12 @@ impl Restore<'_> {
         let sealed = &sealed[..sealed.partition_point(|one| one.batch <= published)];
         let unproven = &sealed[sealed.partition_point(|one| one.batch <= shown)..];
         logs.require_no_rival((name, unproven), newest(mirror)?.header(), &witnesses)?;
+        if let Some(Sealed { id, .. }) = unproven.last() {
+            ensure!(
+                self.restoring.last_saved_root.is_some(),
+                "only {name}'s log holds id {id}, perhaps with other rows than were saved. Give the root that the exchange was told for its last saved id, with --last-saved-root"
+            );
+        }
         let last = if round == Round::Final { published } else { batch };
         let replayed = &sealed[..sealed.partition_point(|one| one.batch <= last)];
         self.replay_log(mirror, &feed, name, replayed).await?;
@@ -211,6 +225,18 @@ impl Restore<'_> {
             reached = Ok(());
         }
         let own = newest(mirror)?.batch();
+        // A new client, since `feed` refuses what contradicts the copy.
+        let relays = mirror.feed(self.cluster.transport()?, Sources::RelaysThenLedgers);
+        if own < fetched_up_to
+            && let Ok(relayed) = relays.headers(own, 1).await
+        {
+            let held = newest(mirror)?.signed;
+            ensure!(
+                relayed[0].header == held.header,
+                "{} has another header for batch {own} than the relays. If it is from before an earlier restore, take it away",
+                witnesses.showing(&held)
+            );
+        }
         ensure!(
             own >= fetched_up_to,
             "{who} knows of batch {batch}, but no relay gives the delta of batch {}, and signing that again would fork the history. Bring back a relay or a backup that has it, or give the rows of the last {} with --batch",
@@ -219,16 +245,7 @@ impl Restore<'_> {
         );
         reached?;
         let still_lost = &lost_batches[lost_batches.len() - batch.saturating_since(own) as usize..];
-        for (rows, number) in still_lost.iter().zip(BatchNumber::each(own + 1..)) {
-            let signed = witnesses.headers.iter().find(|(_, signed)| signed.header.batch == number);
-            let signed = match signed {
-                Some((_, signed)) => *signed,
-                None => feed.headers(number, 1).await.with_context(|| {
-                    format!("nobody shows the header of batch {number}: give it with --headers")
-                })?[0],
-            };
-            mirror.reenact(&self.cluster.secret()?, signed, rows.clone()).await?;
-        }
+        self.redo(mirror, &feed, &mut witnesses, (own + 1, still_lost)).await?;
         let newest = mirror.advance(&feed, batch, *patience).await?;
         witnesses.check_against(mirror).await?;
         mirror.require_secret(&self.cluster.secret()?)?;
@@ -240,29 +257,104 @@ impl Restore<'_> {
             );
         }
 
+        self.require_last_saved_root(mirror, round).await?;
+
         self.require_old_ledger_stopped(newest.batch()).await?;
         let keys = self.cluster.signing_keys()?;
         let has_key = keys.values().any(|key| key.public() == newest.header().next_key);
         ensure!(has_key, "offline/ lacks the signing key {}", newest.header().next_key);
-        if self.work.has(UNCHECKED)? {
-            fs::remove_file(self.work.file(UNCHECKED))?;
-            fs::File::open(&self.work.path)?.sync_all()?;
+        let only_in_log = replayed.iter().filter(|one| one.batch > shown);
+        let ids_only_in_log = only_in_log.map(|one| one.id).collect();
+        Ok(CaughtUp { newest, ids_only_in_log, rejections: Rejections::of(logs.all()) })
+    }
+
+    /// Adds the batches from `first` on, from the rows that were submitted.
+    async fn redo(
+        &self,
+        mirror: &mut Mirror,
+        feed: &FeedClient,
+        witnesses: &mut Witnesses,
+        (first, lost): (BatchNumber, &[Rows]),
+    ) -> Result<()> {
+        let (secret, keys) = (self.cluster.secret()?, self.cluster.signing_keys()?);
+        for (nth, number) in BatchNumber::each(first..).take(lost.len()).enumerate() {
+            let missing =
+                || format!("nobody shows the header of batch {number}: give it with --headers");
+            let known = witnesses.headers.iter().map(|(_, signed)| *signed);
+            let next =
+                known.filter(|it| it.header.batch >= number).min_by_key(|it| it.header.batch);
+            let signed = match next {
+                Some(next) if next.header.batch == number => next,
+                _ if let Ok(relayed) = feed.headers(number, 1).await => relayed[0],
+                // The exchange keeps only its newest header, but each names the one before.
+                next => {
+                    let next = next.with_context(missing)?;
+                    let rows = &lost[nth..][..(next.header.batch - number) as usize];
+                    let found =
+                        mirror.find_headers(&secret, rows, &next, &keys).with_context(missing)?;
+                    witnesses.headers.extend(found.iter().map(|it| ("--batch".to_owned(), *it)));
+                    found[0]
+                }
+            };
+            mirror.reenact(&secret, signed, lost[nth].clone()).await?;
         }
-        Ok((newest, replayed.iter().filter(|one| one.batch > shown).map(|one| one.id).collect()))
+        Ok(())
+    }
+
+    /// A seal that was voided, or that is from before an earlier restore, has a saved batch's id and
+    /// other rows.
+    async fn require_last_saved_root(&self, mirror: &Mirror, round: Round) -> Result<()> {
+        let Restoring { last_saved_id: Some(id), last_saved_root: Some(root), .. } = self.restoring
+        else {
+            return Ok(());
+        };
+        match mirror.archive.header_by_id(id).await? {
+            Some(signed) => ensure!(
+                signed.header.post_root == root,
+                "what is at hand gives id {id} the root {}, and not {root}. Bring the exchange's `seen`, or a newer disk, and take away any disk from before an earlier restore",
+                signed.header.post_root
+            ),
+            None => {
+                ensure!(round == Round::Trial, "id {id} was saved, but no batch at hand has it")
+            }
+        }
+        Ok(())
     }
 
     /// A relay may reach a node that this machine cannot.
     async fn require_old_ledger_stopped(&self, newest: BatchNumber) -> Result<()> {
-        let listening =
-            join_all(self.ledgers.iter().map(|one| self.cluster.is_listening(one))).await;
-        if let Some((alive, _)) = self.ledgers.iter().zip(listening).find(|(_, is_up)| *is_up) {
-            let harm = if alive.role == Role::Worker {
-                "holds the old tree"
-            } else {
-                "could go on signing"
-            };
-            bail!("{} is still running, and {harm}: stop it, and run this again", alive.name);
+        let network = self.platform().network();
+        let knock = async |member: &Member| {
+            let address = member.address.as_deref().unwrap_or_default();
+            let connected = timeout(CONNECT_PATIENCE, network.connect(address)).await;
+            connected
+                .map_or(Err(ErrorKind::TimedOut), |it| it.map(drop).map_err(|error| error.kind()))
+        };
+        let mut silent = Vec::new();
+        for (member, answer) in
+            self.ledgers.iter().zip(join_all(self.ledgers.iter().map(knock)).await)
+        {
+            let Member { name, role, .. } = member;
+            match answer {
+                Ok(()) if *role == Role::Worker => {
+                    bail!(
+                        "{name} is still running, and holds the old tree: stop it, and run this again"
+                    )
+                }
+                Ok(()) => bail!(
+                    "{name} is still running, and could go on signing: stop it, and run this again"
+                ),
+                // Only a machine that is in reach says that nothing has the port.
+                Err(ErrorKind::ConnectionRefused) => {}
+                Err(_) if *role == Role::Worker || self.gone_ledgers.contains(name) => {}
+                Err(_) => silent.push(&**name),
+            }
         }
+        ensure!(
+            silent.is_empty(),
+            "nothing answers at the address of {}. A ledger node that is only cut off is still running, and could go on signing. Name those that are off for good with --absent",
+            silent.join(", ")
+        );
         let mut retry = Retry::every(RETRY_PAUSE).within(self.restoring.patience);
         // One that reads another relay is ready for as long as that runs, and shows nothing.
         let roster = self.cluster.roster()?;
@@ -322,6 +414,7 @@ impl Restore<'_> {
     async fn salvage(&self, mirror: &Mirror, witnesses: &mut Witnesses) -> Result<OldLogs> {
         let backup = &self.restoring.backup;
         let mut disks = vec![(backup.display().to_string(), Folder::at(backup.clone()))];
+        disks.extend(self.work.settled()?.map(|(_, it)| (it.path.display().to_string(), it)));
         for member in self.ledgers.iter().filter(|member| member.role == Role::Ledger) {
             let folder = self.cluster.folder(&member.name);
             // One that is running has been asked instead.
@@ -352,7 +445,6 @@ impl Restore<'_> {
         let Some(first) = sealed.first() else { return Ok(()) };
         reached!("restore: replays an old log");
         mirror.advance(feed, first.batch - 1, self.restoring.patience).await?;
-        self.work.write(UNCHECKED, "", Readers::Owner)?;
         let (secret, keys) = (self.cluster.secret()?, self.cluster.signing_keys()?);
         for one in sealed {
             let replayed = mirror.reenact_sealed(&secret, one, &keys).await;

@@ -81,6 +81,12 @@ impl Witnesses {
         shown.chain(held).chain(self.numbers.iter().map(|(who, batch)| (*batch, &**who))).max()
     }
 
+    /// Whoever shows `signed`.
+    pub fn showing(&self, signed: &SignedHeader) -> String {
+        let showing = self.headers.iter().filter(|(_, theirs)| theirs.header == signed.header);
+        Vec::from_iter(BTreeSet::from_iter(showing.map(|(who, _)| &**who))).join(", ")
+    }
+
     /// Fails unless everybody is on the history in `mirror`, which must be as long as theirs.
     pub async fn check_against(&self, mirror: &Mirror) -> Result<()> {
         for (who, signed) in &self.headers {

@@ -91,7 +91,9 @@ fn end_pending(folder: &Folder) -> Result<()> {
         return Ok(());
     }
     let file = folder.file(PENDING);
-    std::fs::remove_file(&file).with_context(|| format!("cannot remove {}", file.display()))
+    let removed =
+        std::fs::remove_file(&file).and_then(|()| std::fs::File::open(&folder.path)?.sync_all());
+    removed.with_context(|| format!("cannot remove {}", file.display()))
 }
 
 /// Most disks of a new cluster must be made by genesis, or the nodes wait for an operator as they start.

@@ -1,7 +1,7 @@
 //! Reading and durably writing the small files of a cluster folder.
 
 use std::ffi::OsStr;
-use std::fs::{self, DirBuilder, File, Permissions};
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
@@ -12,6 +12,7 @@ use tempfile::{Builder, TempDir};
 
 /// What an empty volume has at its top.
 pub const LOST_AND_FOUND: &str = "lost+found";
+const DRAFT: &str = ".draft-of-rootbook-";
 
 /// Who may read a file.
 #[derive(Clone, Copy)]
@@ -24,7 +25,7 @@ pub fn is_there(path: &Path) -> Result<bool> {
     rootbook_io::is_there(path).with_context(|| format!("cannot reach {}", path.display()))
 }
 
-/// Whether `path` is missing, an empty folder or an empty volume.
+/// Whether `path` is missing, an empty folder or an empty volume. An unfinished draft is nothing.
 pub fn is_free(path: &Path) -> Result<bool> {
     if !is_there(path)? {
         return Ok(true);
@@ -34,7 +35,7 @@ pub fn is_free(path: &Path) -> Result<bool> {
         Err(error) if error.kind() == ErrorKind::NotADirectory => Ok(false),
         names => {
             let names: Vec<_> = names.with_context(|| format!("cannot list {}", path.display()))?;
-            Ok(names.iter().all(|name| name == LOST_AND_FOUND))
+            Ok(names.iter().all(|name| name == LOST_AND_FOUND || is_draft(name)))
         }
     }
 }
@@ -110,22 +111,45 @@ fn parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
+/// Locks `folder`, and removes the drafts that killed runs have left in it.
+fn take_over(folder: &Path) -> Result<File> {
+    let lock = File::open(folder)?;
+    ensure!(
+        !matches!(lock.try_lock(), Err(TryLockError::WouldBlock)),
+        "another process is using it"
+    );
+    for entry in fs::read_dir(folder)?.collect::<Result<Vec<_>, _>>()? {
+        if is_draft(&entry.file_name()) {
+            fs::remove_dir_all(entry.path())?;
+        }
+    }
+    Ok(lock)
+}
+
+fn is_draft(name: &OsStr) -> bool {
+    name.as_encoded_bytes().starts_with(DRAFT.as_bytes())
+}
+
 /// A folder that is built under another name, and either appears whole or not at all.
 pub struct DraftFolder<'a> {
     target: &'a Path,
     folder: TempDir,
+    /// Shows that the draft inside `target` is not one that a killed run has left.
+    _lock: Option<File>,
 }
 
 impl<'a> DraftFolder<'a> {
     /// `target` must be missing or empty.
     pub fn of(target: &'a Path) -> Result<Self> {
         ensure!(is_free(target)?, "{} already exists and is not empty", target.display());
-        Self::joining(target)
+        let lock = is_there(target)?.then(|| take_over(target)).transpose();
+        let lock = lock.with_context(|| format!("cannot write in {}", target.display()))?;
+        Ok(Self { _lock: lock, ..Self::joining(target)? })
     }
 
     /// Its contents join whatever `target` holds, and must have other names.
     pub fn joining(target: &'a Path) -> Result<Self> {
-        Self::with_prefix(target, ".draft-")
+        Self::with_prefix(target, DRAFT)
     }
 
     /// Like [`Self::joining`], for a caller that later looks for what a killed run has left.
@@ -142,7 +166,7 @@ impl<'a> DraftFolder<'a> {
             Ok(folder)
         });
         let folder = folder.with_context(|| format!("cannot write in {}", place.display()))?;
-        Ok(Self { target, folder })
+        Ok(Self { target, folder, _lock: None })
     }
 
     /// For a member's folder, in which an operator may later put keys of their own.

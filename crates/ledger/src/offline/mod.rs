@@ -1,5 +1,6 @@
 //! What `init` and `restore` do to a data folder, with no node running.
 
 pub mod genesis;
+mod lost_headers;
 pub mod old_log;
 pub mod restore;

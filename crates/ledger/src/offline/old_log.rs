@@ -2,6 +2,7 @@
 //! the last of them though they were published.
 
 use std::io;
+use std::sync::Arc;
 
 use rootbook_io::Disk;
 use rootbook_protocol::{BatchId, BatchNumber, Header, HeaderHash, PublicKey};
@@ -9,6 +10,7 @@ use rootbook_raft::{Entry, LogId, StoredLog};
 use rootbook_submit::RowsChunk;
 
 use crate::rules::command::Command;
+use crate::rules::fences::Fences;
 use crate::rules::pending::Pending;
 use crate::rules::record::{Record, Seal};
 use crate::rules::result::CommandResult;
@@ -22,6 +24,7 @@ pub struct OldLog {
     pub last: Option<LogId>,
     /// Where it ended before it was damaged.
     pub lost_up_to: Option<LogId>,
+    pub(crate) fences: Fences,
 }
 
 pub struct Sealed {
@@ -37,28 +40,28 @@ impl OldLog {
     /// Reads a node's `data/` folder, and changes no file. Blocks.
     pub fn read(data: &dyn Disk) -> io::Result<Self> {
         let StoredLog { checkpoint, entries, last, lost_up_to } = StoredLog::read(data)?;
+        let (sealed, fences) = Default::default();
         let mut log =
-            Self { checkpoint_batch: BatchNumber::GENESIS, sealed: Vec::new(), last, lost_up_to };
+            Self { checkpoint_batch: BatchNumber::GENESIS, sealed, last, lost_up_to, fences };
         let Some(checkpoint) = checkpoint else { return Ok(log) };
         let too_new = || io::Error::other("its log is from a later version");
-        let State { batch, mut next_key, .. } = State::decode(&checkpoint).ok_or_else(too_new)?;
-        log.checkpoint_batch = batch;
+        let mut state = Arc::new(State::decode(&checkpoint).ok_or_else(too_new)?);
+        log.checkpoint_batch = state.batch;
 
         let mut pending = Pending::default();
         for Entry { id, command } in entries {
             pending.append(id, Record::decode(command).ok_or_else(too_new)?);
         }
         pending.commit(u64::MAX);
-        while let Some(Seal { result, .. }) = pending.decided() {
+        while let Some(Seal { position, result }) = pending.decided() {
             let (command, chunks) = pending.pop_decided();
-            match result {
-                CommandResult::Publish { id, batch, header } => {
-                    log.sealed.push(Sealed { batch, id, header, command, chunks, next_key });
-                }
-                CommandResult::ChangeKey { key } => next_key = key,
-                _ => {}
+            state = state.after(position.index, &command, result);
+            if let CommandResult::Publish { id, batch, header } = result {
+                let next_key = state.next_key;
+                log.sealed.push(Sealed { batch, id, header, command, chunks, next_key });
             }
         }
+        log.fences = state.fences.clone();
         Ok(log)
     }
 

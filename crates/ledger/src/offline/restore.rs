@@ -4,17 +4,34 @@ use std::io;
 use std::sync::Arc;
 
 use rootbook_feed::Batch;
-use rootbook_io::{Disk, Workers};
-use rootbook_protocol::{Header, PublicKey, Published, Secret, SignedHeader, SigningKey};
+use rootbook_io::{Disk, Knowledge, Workers};
+use rootbook_protocol::{BatchId, Header, PublicKey, Published, Secret, SignedHeader, SigningKey};
+use rootbook_raft::{Checkpoint, LogId};
 use rootbook_replica::Replica;
 use rootbook_submit::request::{Attempt, Request};
 use rootbook_submit::{MAX_ROWS, Rows, RowsChunk};
 
-use crate::Sealed;
-use crate::rollback::{Reach, mark};
-use crate::rules::command::{Command, Submit};
-use crate::rules::execute::{Execution, Executor};
+use super::lost_headers::{self, Unfound};
+use super::old_log::{OldLog, Sealed};
+use crate::rollback::{Memory, Reach, mark};
+use crate::rules::command::{Command, Submit, Ticket};
+use crate::rules::execute::{Candidate, Execution, Executor};
+use crate::rules::fences::Fences;
 use crate::rules::state::State;
+
+/// An empty file, which is there until a restored node's first start.
+const UNSTARTED: &str = "unstarted";
+/// Where a restored log begins. A fence stops only tickets below its index.
+const FIRST: LogId = LogId { index: 1, ..LogId::GENESIS };
+
+/// The ids that old logs have called rejected.
+pub struct Rejections(Vec<Fences>);
+
+impl Rejections {
+    pub fn of<'a>(logs: impl Iterator<Item = &'a OldLog>) -> Self {
+        Self(logs.map(|log| log.fences.clone()).collect())
+    }
+}
 
 /// Completes a data folder whose segments and archive reach `newest`. Blocks.
 ///
@@ -24,10 +41,31 @@ pub fn start_log(
     newest: &Header,
     max_rows: u32,
     voters: &[String],
+    rejections: &Rejections,
 ) -> io::Result<()> {
     // This folder too may be put back one day, and the history that it continues has had followers.
     mark(&**data, Reach::Audited)?;
-    rootbook_raft::bootstrap(data, voters, &State::at(newest, max_rows).encode())
+    data.replace(UNSTARTED, &[])?;
+    let mut state = State::at(newest, max_rows);
+    state.ticket = Ticket(FIRST.index);
+    rejections.0.iter().for_each(|old| state.fences.inherit(old, newest.id, FIRST.index));
+    rootbook_raft::bootstrap_at(data, voters, Checkpoint { applied: FIRST, state: state.encode() })
+}
+
+/// Fails if a restored folder was copied over an old one. The old log's files would pass for the new
+/// log's, and spread to the other nodes. Blocks.
+pub(crate) fn require_unmixed(data: &dyn Disk) -> io::Result<()> {
+    if data.read(UNSTARTED)?.is_none() {
+        return Ok(());
+    }
+    let has_contradiction = !matches!(Memory::read(data)?.contradiction, Knowledge::HasNone);
+    if has_contradiction || rootbook_raft::has_log_files(data)? {
+        return Err(io::Error::other(
+            "its data folder holds files from before the restore: empty it, and copy it out again",
+        ));
+    }
+    data.remove(UNSTARTED)?;
+    data.sync()
 }
 
 /// Makes the delta of the batch after `previous` again, and moves `replica` on to it. It gives `None`,
@@ -43,9 +81,7 @@ impl DeltaRebuilder<'_> {
     /// From the rows that were submitted.
     pub fn submitted(self, signed: SignedHeader, rows: Rows) -> Option<Batch> {
         let Header { id, time_ms, next_key, .. } = signed.header;
-        let request = Request { id, attempt: Attempt { ticket: 0, term: 0 }, after: None, rows };
-        let (command, chunks) =
-            (Command::Submit(Submit::of(&request, time_ms)), request.rows.to_chunks().collect());
+        let (command, chunks) = submit(id, time_ms, rows);
         self.rebuild(command, chunks, next_key, |header| {
             (*header == signed.header).then_some(signed)
         })
@@ -57,19 +93,49 @@ impl DeltaRebuilder<'_> {
         self.rebuild(sealed.command, sealed.chunks.clone(), sealed.next_key, sign)
     }
 
+    /// The headers between `previous` and `next`, one for each of `rows`. It leaves the tree as it was.
+    pub fn headers_before(
+        mut self,
+        rows: &[Rows],
+        next: &Header,
+        next_key: PublicKey,
+    ) -> Result<Vec<Header>, Unfound> {
+        let (first, mut drafts) = (self.previous, Vec::new());
+        for rows in rows {
+            let (command, chunks) = submit(BatchId(self.previous.id.0 + 1), 0, rows.clone());
+            let Some(candidate) = self.stage(command, chunks, next_key) else { break };
+            self.previous = candidate.header;
+            drafts.push((candidate.header, candidate.staged.rows_digest));
+        }
+        self.replica.discard_after(first.batch);
+        if drafts.len() < rows.len() || self.previous.post_root != next.pre_root {
+            return Err(Unfound::OtherRows);
+        }
+        lost_headers::find(self.secret, &first, &drafts, next)
+    }
+
+    fn stage(
+        &mut self,
+        command: Command,
+        chunks: Vec<RowsChunk>,
+        next_key: PublicKey,
+    ) -> Option<Box<Candidate>> {
+        let Self { workers, secret, previous, .. } = *self;
+        let state = Arc::new(State::at(&Header { next_key, ..previous }, MAX_ROWS));
+        let execution = Execution { command, chunks, applied: 0, state, previous, saved: None };
+        let mut executor = Executor { workers, secret, replica: self.replica, on_applied: &|| {} };
+        executor.execute(&execution).ok()?.candidate
+    }
+
     fn rebuild(
-        self,
+        mut self,
         command: Command,
         chunks: Vec<RowsChunk>,
         next_key: PublicKey,
         sign: impl FnOnce(&Header) -> Option<SignedHeader>,
     ) -> Option<Batch> {
-        let Self { workers, secret, replica, previous } = self;
-        let state = Arc::new(State::at(&Header { next_key, ..previous }, MAX_ROWS));
-        let execution = Execution { command, chunks, applied: 0, state, previous, saved: None };
-        let executed =
-            Executor { workers, secret, replica, on_applied: &|| {} }.execute(&execution);
-        let candidate = executed.ok().and_then(|executed| executed.candidate);
+        let candidate = self.stage(command, chunks, next_key);
+        let Self { replica, previous, .. } = self;
         let Some((signed, staged)) = candidate.and_then(|it| Some((sign(&it.header)?, it.staged)))
         else {
             replica.discard_after(previous.batch);
@@ -79,4 +145,9 @@ impl DeltaRebuilder<'_> {
         let published = Arc::new(Published { signed, table: staged.table });
         Some(Batch::whole(published, staged.assets, staged.open))
     }
+}
+
+fn submit(id: BatchId, time_ms: u64, rows: Rows) -> (Command, Vec<RowsChunk>) {
+    let request = Request { id, attempt: Attempt { ticket: 0, term: 0 }, after: None, rows };
+    (Command::Submit(Submit::of(&request, time_ms)), request.rows.to_chunks().collect())
 }

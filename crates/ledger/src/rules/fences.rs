@@ -152,6 +152,24 @@ impl Fences {
         self.by_id.remove(&id);
     }
 
+    /// For a log that begins at `index`, after `saved_id`: takes on the fences of a lost one. Their
+    /// ages are lost, so they count as unasked.
+    pub fn inherit(&mut self, old: &Self, saved_id: BatchId, index: u64) {
+        if old.floor > 0 && old.floor_id > saved_id {
+            if self.floor == 0 {
+                self.gaps = old.gaps.clone();
+            }
+            // Of two floors' gaps, only those that both have stay open.
+            self.gaps.retain(|gap| old.gaps.contains(gap) || gap.start > old.floor_id.0);
+            self.floor_id = self.floor_id.max(old.floor_id);
+            self.floor = index;
+        }
+        for &id in old.by_id.keys().filter(|id| **id > saved_id) {
+            self.raise(id, index, None);
+            self.by_id.entry(id).and_modify(|fence| fence.is_unasked = true);
+        }
+    }
+
     /// Lets nothing be saved that is pipelined behind this submit.
     pub fn break_link(&mut self, Submit { open, close }: &Submit) {
         self.broken.push_front(Link { id: open.id, ticket: close.ticket, rows: close.digest });
@@ -212,6 +230,19 @@ mod tests {
             assert!(!fences.may_cover(fresh) && fences.asked_by(fresh).is_none());
             assert!(fences.may_cover(BatchId(high)));
         }
+    }
+
+    #[test]
+    fn a_new_log_covers_every_id_that_any_old_one_did() {
+        let ids = |step: u64| (1..=2 * MAX_FENCES as u64).map(move |n| BatchId(step * n));
+        let mut new = Fences::default();
+        for step in [3, 5] {
+            let mut old = Fences::default();
+            ids(step).zip(7..).for_each(|(id, index)| old.raise(id, index, None));
+            new.inherit(&old, BatchId(0), 1);
+        }
+        assert!(ids(3).chain(ids(5)).all(|id| new.may_cover(id) && new.stops(id, Ticket(0))));
+        assert!(!new.may_cover(BatchId(1 << 20)) && !new.stops(BatchId(3), Ticket(1)));
     }
 
     #[test]

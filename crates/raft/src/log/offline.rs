@@ -9,12 +9,23 @@ use rootbook_io::{Damage, Disk};
 use super::chain::Slot;
 use super::file::FOLDER;
 use super::manifest::Manifest;
+use super::record::Stamp;
 use super::recover::Recovered;
 use crate::{Checkpoint, Entry, LogId};
 
 /// Writes the log that a new cluster starts from into a node's `data/` folder: a checkpoint at
 /// [`LogId::GENESIS`] that holds `state`. Every voter must get the same `voters` and `state`.
 pub fn bootstrap(data: &Arc<dyn Disk>, voters: &[String], state: &[u8]) -> io::Result<()> {
+    let state = Bytes::copy_from_slice(state);
+    bootstrap_at(data, voters, Checkpoint { applied: LogId::GENESIS, state })
+}
+
+/// [`bootstrap`], for a log that begins at another place.
+pub fn bootstrap_at(
+    data: &Arc<dyn Disk>,
+    voters: &[String],
+    checkpoint: Checkpoint,
+) -> io::Result<()> {
     let distinct = voters.iter().enumerate().all(|(at, name)| !voters[..at].contains(name));
     if voters.is_empty() || !distinct {
         let message = "a log needs at least one voter, each with a name of its own";
@@ -24,8 +35,12 @@ pub fn bootstrap(data: &Arc<dyn Disk>, voters: &[String], state: &[u8]) -> io::R
     if !disk.list()?.is_empty() {
         return Err(io::Error::new(io::ErrorKind::AlreadyExists, "this node already has a log"));
     }
-    let checkpoint = Checkpoint { applied: LogId::GENESIS, state: Bytes::copy_from_slice(state) };
     Manifest { members: voters.to_vec().into(), checkpoint }.write(&*disk)
+}
+
+/// False until a node has run on the log in this `data/` folder.
+pub fn has_log_files(data: &dyn Disk) -> io::Result<bool> {
+    Ok(data.folder(FOLDER)?.list()?.iter().any(|name| Stamp::from_file_name(name).is_some()))
 }
 
 /// Reads the whole log in a stopped node's `data/` folder. A torn tail is not damage.

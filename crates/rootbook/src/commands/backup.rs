@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use rootbook_admin::{Cluster, RealPlatform, Restoring, read_trust, verify_backup};
 use rootbook_books::read_batch;
-use rootbook_protocol::BatchId;
+use rootbook_protocol::{BatchId, Root};
 
 use super::{ClusterFlag, NotationFlag};
 use crate::input::{name_of, read_some_headers};
@@ -85,8 +85,8 @@ pub struct Restore {
     /// A backup, or a stopped ledger node's folder
     #[arg(value_name = "FOLDER")]
     backup: PathBuf,
-    /// Go on without these relays, proof servers or auditors. If one holds a later header, the
-    /// history forks
+    /// Go on without an answer from these nodes. If a follower holds a later header, or a ledger
+    /// node still runs, the history forks
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     absent: Vec<String>,
     /// Signed headers that the history must include: a receipt, or an auditor's heads
@@ -103,6 +103,9 @@ pub struct Restore {
     /// log holds, those up to it are applied, and no others
     #[arg(long, value_name = "N")]
     last_saved_id: Option<BatchId>,
+    /// The root that the exchange was told for that id. No batch is taken from a log alone without it
+    #[arg(long, value_name = "HEX", requires = "last_saved_id")]
+    last_saved_root: Option<Root>,
     #[command(flatten)]
     notation: NotationFlag,
     #[command(flatten)]
@@ -119,6 +122,7 @@ impl Restore {
             lost_batches: Vec::new(),
             accepts_damaged_log: self.accept_damaged_log,
             last_saved_id: self.last_saved_id,
+            last_saved_root: self.last_saved_root,
             patience: self.patience.get(),
         };
         for path in &self.headers {
@@ -142,10 +146,8 @@ impl Restore {
         if !restored.ids_only_in_log.is_empty() {
             let ids = Vec::from_iter(restored.ids_only_in_log.iter().map(BatchId::to_string));
             text += &format!(
-                "\nOnly an old disk's log held these ids, which are applied on your word: {}. Start \
-                 no node unless the batch and root above are what the exchange was told for id {}.",
-                ids.join(", "),
-                restored.at.id
+                "\nOnly an old disk's log held these ids, which lead to the root that you gave: {}.",
+                ids.join(", ")
             );
         }
         output.print(restored, text)

@@ -49,6 +49,12 @@ fn save_in_one_log(site: &Site, restarts: u32, rows: &str) -> Value {
     told
 }
 
+/// Restores from `backup`, on the word that id 1 was saved as `told`.
+fn restore_line(backup: &str, told: &Value) -> String {
+    let root = told["root"].as_str().unwrap();
+    format!("restore -c c {backup} --last-saved-id 1 --last-saved-root {root}")
+}
+
 /// `c/ledger-1/data` is from before a restore that dropped its batch 1, and has the higher term.
 /// Only `c/ledger-2/data` has the batch 1 that was saved since.
 fn with_logs_from_before_and_after_a_restore() -> (Site, Value) {
@@ -74,8 +80,8 @@ fn a_disk_from_before_an_earlier_restore_excuses_no_damaged_log() {
 
 #[test]
 fn a_restore_does_not_choose_between_two_logs_that_sealed_one_batch_differently() {
-    let (site, _) = with_logs_from_before_and_after_a_restore();
-    let line = "restore -c c b --last-saved-id 1";
+    let (site, told) = with_logs_from_before_and_after_a_restore();
+    let line = &restore_line("b", &told);
     site.shell.run(line).fails_with("sealed batch 1 differently");
     site.rename("c/ledger-1", "first");
     site.shell.run(line).succeeds();
@@ -208,9 +214,9 @@ fn a_restore_names_the_log_that_stands_in_the_way_of_the_last_saved_id() {
     site.shell.run("restore -c c first/ledger-1").succeeds();
     LEDGERS.iter().for_each(|name| site.start(name));
     site.wait_until_level();
-    save_in_one_log(&site, 1, "kim,BTC,1");
+    let told = save_in_one_log(&site, 1, "kim,BTC,1");
 
-    let line = "restore -c c first/ledger-1 --last-saved-id 1";
+    let line = &restore_line("first/ledger-1", &told);
     site.shell.run(line).fails_with("ledger-2's log holds id 1, but that of first/ledger-1");
     site.rename("first/ledger-1/data/raft", "raft");
     site.shell.run(line).succeeds();
@@ -218,18 +224,18 @@ fn a_restore_names_the_log_that_stands_in_the_way_of_the_last_saved_id() {
     assert_eq!(site.shell.submit(BatchId(1), "kim,BTC,1").json(0)["batch"], 1);
 }
 
-/// Nothing on the disks tells its rows from those that were saved, so this follows the runbook.
+/// Nothing on the disks tells its rows from those that were saved.
 #[test]
-fn the_root_shows_rows_from_before_an_earlier_restore_while_there_is_still_a_way_back() {
+fn rows_from_before_an_earlier_restore_do_not_pass_for_the_last_saved_id() {
     let (site, told) = with_logs_from_before_and_after_a_restore();
     site.rename("c/ledger-2", "lost");
     // It is another node's, and `restore` writes one that is missing.
     fs::remove_file(site.shell.path("c/ledger-1/node.toml")).unwrap();
-    let restored = site.shell.run("restore -c c b --last-saved-id 1 --json").json(0);
-    assert_eq!(restored["ids_only_in_log"], json!([1]));
-    assert!(restored["root"].is_string() && restored["root"] != told["root"]);
+    site.shell.run("restore -c c b --last-saved-id 1").fails_with("with --last-saved-root");
+    site.shell.run(&restore_line("b", &told)).fails_with("gives id 1 the root");
+    assert!(!site.shell.path("c/ledger-2/data").exists());
 
-    LEDGERS.iter().for_each(|name| site.rename(&format!("c/{name}/data"), name));
+    site.rename("c/ledger-1/data", "first");
     assert_eq!(site.shell.run("restore -c c b --json").json(0)["batch"], 0);
     LEDGERS.iter().for_each(|name| site.start(name));
     assert_eq!(site.shell.submit(BatchId(1), "kim,BTC,1").json(0)["root"], told["root"]);

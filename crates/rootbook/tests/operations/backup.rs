@@ -12,16 +12,16 @@ use serde_json::Value;
 use crate::shell::{Ran, Shell, eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site};
 
-fn back_up(site: &Site) -> BatchNumber {
+pub fn back_up(site: &Site) -> BatchNumber {
     BatchNumber(site.shell.run("backup -c c b --json").json(0)["batch"].as_u64().unwrap())
 }
 
-fn restore(site: &Site, flags: &str) -> Ran {
+pub fn restore(site: &Site, flags: &str) -> Ran {
     site.shell.run(&format!("restore -c c b --json {flags}"))
 }
 
 /// A backup of batch 1, and a cluster that is level at batch 3.
-fn with_stale_backup() -> Site {
+pub fn with_stale_backup() -> Site {
     let site = Site::running(SMALL);
     site.pay(1);
     assert_eq!(back_up(&site), 1);
@@ -30,7 +30,7 @@ fn with_stale_backup() -> Site {
     site
 }
 
-fn resume(site: &Site, flags: &str) {
+pub fn resume(site: &Site, flags: &str) {
     assert_eq!(restore(site, flags).json(0)["batch"], site.saved());
     LEDGERS.iter().for_each(|name| site.start(name));
     site.assert_sound();
@@ -250,7 +250,7 @@ fn a_read_only_backup_is_checked_and_restored_where_it_lies() {
 
 /// Batches 4 and 5 are published, and then all is lost but `c/ledger-2`, which has them in its log
 /// alone: its archive and checkpoint are written behind. `c/exchange/seen` is of batch 5.
-fn with_batches_only_in_a_log() -> Site {
+pub fn with_batches_only_in_a_log() -> Site {
     let site = with_stale_backup();
     ["relay-1", "prover-1", "ledger-2"].iter().for_each(|name| _ = site.stop(name, Signal::TERM));
     let config = site.shell.read("c/ledger-2/node.toml");
@@ -259,6 +259,10 @@ fn with_batches_only_in_a_log() -> Site {
     site.start("ledger-2");
     site.shell.wait_for_node("ledger-2", "ready", Some(BatchNumber(3)));
     site.pay(2);
+    for id in [4, 5] {
+        let told = site.shell.run(&format!("outcome -c c --id {id} --json")).json(0);
+        site.shell.write(&format!("root-{id}"), told["root"].as_str().unwrap());
+    }
     site.shell.wait_for_node("ledger-2", "ready", Some(BatchNumber(5)));
     LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
     for lost in ["c/ledger-1", "c/ledger-3", "c/ledger-2/data/archive"] {
@@ -269,14 +273,20 @@ fn with_batches_only_in_a_log() -> Site {
     site
 }
 
+/// The flags for what the exchange was told of `id`.
+pub fn last_saved(site: &Site, id: u64) -> String {
+    format!("--last-saved-id {id} --last-saved-root {}", site.shell.read(&format!("root-{id}")))
+}
+
 /// A restore once stopped at batch 3, and the next submit got a second header for batch 4.
 #[test]
 fn an_old_log_gives_the_published_batches_that_nobody_else_knows_of() {
     let site = with_batches_only_in_a_log();
     site.rename("c/exchange/seen", "seen");
     site.rename("c/ledger-2", "disk");
-    site.shell.run("restore -c c disk --last-saved-id 6").fails_with("ends at id 5");
-    let restored = site.shell.run("restore -c c disk --last-saved-id 5 --json").json(0);
+    let line = format!("restore -c c disk --json {}", last_saved(&site, 5));
+    site.shell.run(&line.replace("id 5", "id 6")).fails_with("ends at id 5");
+    let restored = site.shell.run(&line).json(0);
     assert_eq!(restored["ids_only_in_log"], serde_json::json!([4, 5]));
     // The ledger halts if the header that the exchange was given is not its own.
     site.rename("seen", "c/exchange/seen");
@@ -293,7 +303,7 @@ fn a_batch_that_only_a_log_holds_is_applied_on_the_operators_word_alone() {
     let roster = site.shell.read("c/exchange/roster.toml");
     restore(&site, "").fails_with("only ledger-2's log holds the ids 4, 5");
     assert_eq!(site.shell.read("c/exchange/roster.toml"), roster);
-    let restored = restore(&site, "--last-saved-id 4").json(0);
+    let restored = restore(&site, &last_saved(&site, 4)).json(0);
     assert_eq!((&restored["id"], &restored["ids_only_in_log"]), (&4.into(), &vec![4].into()));
     LEDGERS.iter().for_each(|name| site.start(name));
     assert_eq!(site.shell.run("outcome -c c --id 5 --json").json(1)["outcome"], "rejected");

@@ -16,6 +16,7 @@ mod newest;
 mod other_ledgers;
 mod released;
 mod replacing;
+mod restore_faults;
 mod rights;
 mod rollback;
 mod rosters;

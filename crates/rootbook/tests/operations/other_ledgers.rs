@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use crate::shell::{Shell, eventually};
 use crate::site::{SMALL, Site};
 
-fn assert_refuses(site: &Site, name: &str, cause: &str) {
+pub fn assert_refuses(site: &Site, name: &str, cause: &str) {
     let mut node = site.shell.start_with_errors(&format!("node c/{name}"));
     eventually("the node ends", || !node.is_running());
     while !node.next_line().contains(cause) {}

@@ -65,13 +65,19 @@ impl Operator<'_> {
                     .push(books::encode(&self.world.setup.books, &saved[batch as usize - 1]));
             }
         }
+        let last_saved_id = remedies.gives_last_saved_id.then_some(BatchId(observer.last_ids().0));
+        let mut sent = observer.headers.values().map(|(signed, _)| signed.header);
+        let last_saved = sent.rfind(|header| Some(header.id) == last_saved_id);
+        // The operator has stopped them, and the network may hide that.
+        let stopped = self.nodes(Role::Ledger).into_iter().map(|node| node.name);
         Ok(Restoring {
             backup: if is_from_node { node.folder() } else { PathBuf::from(BACKUP) },
-            absent: remedies.absent.clone(),
+            absent: remedies.absent.iter().cloned().chain(stopped).collect(),
             headers,
             lost_batches,
             accepts_damaged_log: remedies.accepts_damaged_log,
-            last_saved_id: remedies.gives_last_saved_id.then_some(BatchId(observer.last_ids().0)),
+            last_saved_id,
+            last_saved_root: last_saved.map(|header| header.post_root),
             patience: PATIENCE,
         })
     }

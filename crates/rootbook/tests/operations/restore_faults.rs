@@ -1,0 +1,267 @@
+//! Backups and restores that meet a fault, or what an earlier run or ledger has left.
+
+use std::fs;
+use std::net::TcpStream;
+use std::time::Duration;
+
+use rootbook_admin::Cluster;
+use rootbook_protocol::{BatchId, BatchNumber};
+use rootbook_rpc::Method;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tokio::net::TcpSocket;
+use tokio::runtime::Runtime;
+
+use crate::backup::{
+    back_up, last_saved, restore, resume, with_batches_only_in_a_log, with_stale_backup,
+};
+use crate::other_ledgers::assert_refuses;
+use crate::shell::{Shell, eventually};
+use crate::site::{LEDGERS, SMALL, Site};
+
+fn remove(site: &Site, name: &str) {
+    let path = site.shell.path(name);
+    if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }.unwrap();
+}
+
+/// No file can be written where a folder stands.
+fn block(site: &Site, name: &str) {
+    fs::create_dir(site.shell.path(name)).unwrap();
+}
+
+fn stop(site: &Site, names: &[&str]) {
+    names.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+}
+
+#[test]
+fn a_backup_whose_disk_takes_no_more_fails_and_stays_whole() {
+    let site = with_stale_backup();
+    block(&site, "b/data/archive/000000000002.draft");
+    let mut backup = site.shell.start_with_errors("backup -c c b");
+    while !backup.next_line().contains("cannot write the archive") {}
+    eventually("it ends", || !backup.is_running());
+    assert_eq!(backup.wait(), Some(1));
+    remove(&site, "b/data/archive/000000000002.draft");
+    assert_eq!(site.shell.run("backup b --verify --json").json(0)["batch"], 1);
+    assert_eq!(back_up(&site), 3);
+}
+
+#[test]
+fn a_backup_is_not_done_until_its_headers_are_on_disk() {
+    let site = with_stale_backup();
+    back_up(&site);
+    remove(&site, "b/data/archive/000000000000.headers");
+    block(&site, "b/data/archive/000000000000.headers");
+    site.shell.run("backup -c c b").fails_with("cannot write the archive");
+    remove(&site, "b/data/archive/000000000000.headers");
+    back_up(&site);
+    site.shell.run("backup b --verify").succeeds();
+}
+
+#[test]
+fn a_backup_mends_the_files_that_it_did_not_need_to_read() {
+    let site = Site::running(SMALL);
+    let rows = Vec::from_iter((0..300).map(|asset| format!("kim,A{asset},1")));
+    site.shell.submit(BatchId(1), &rows.join("\n")).json(0);
+    back_up(&site);
+    for file in ["second.assets", "first.assets", "000000000001.batch"].repeat(4) {
+        let name = format!("b/data/archive/{file}");
+        let mut bytes = fs::read(site.shell.path(&name)).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        site.shell.write(&name, bytes);
+        back_up(&site);
+        site.shell.run("backup b --verify").succeeds();
+    }
+}
+
+/// A node writes a header before its batch's file, and may die between the two.
+#[test]
+fn a_header_without_its_batch_is_not_signed_again() {
+    let site = with_stale_backup();
+    stop(&site, &["relay-1", "prover-1"]);
+    site.pay(1);
+    let file = "data/archive/000000000004.batch";
+    eventually("it is archived", || site.shell.path(&format!("c/ledger-1/{file}")).exists());
+    site.lose_ledger("old");
+    for lost in [&format!("old/ledger-1/{file}"), "old/ledger-1/data/raft", "c/exchange/seen"] {
+        remove(&site, lost);
+    }
+    ["relay-1", "prover-1"].iter().for_each(|name| site.start(name));
+    site.rename("old/ledger-1", "c/ledger-1");
+    restore(&site, "--last-saved-id 3 --timeout 4").fails_with("ledger-1's disk knows of batch 4");
+    site.shell.write("4.csv", "account,asset,change\nkim,BTC,1\n");
+    resume(&site, "--batch 4.csv");
+}
+
+#[test]
+fn a_second_run_takes_nothing_on_the_first_runs_word() {
+    let site = with_batches_only_in_a_log();
+    remove(&site, "c/exchange/seen");
+    remove(&site, "c/ledger-2/secret-check");
+    block(&site, "c/ledger-2/secret-check");
+    restore(&site, &last_saved(&site, 5)).fails_with("secret-check");
+    remove(&site, "c/ledger-2/secret-check");
+    let restored = restore(&site, &last_saved(&site, 4)).json(0);
+    assert_eq!((&restored["id"], &restored["ids_only_in_log"]), (&json!(4), &json!([4])));
+}
+
+#[test]
+fn a_second_run_has_the_batches_of_a_disk_that_the_first_has_set_aside() {
+    let site = with_batches_only_in_a_log();
+    remove(&site, "c/ledger-2/cert.pem");
+    block(&site, "c/ledger-2/cert.pem");
+    restore(&site, "").fails_with("cert.pem");
+    // As if it had been killed before any node had its new data.
+    for name in ["c/ledger-2/cert.pem", "c/ledger-1/data", "c/ledger-2/data"] {
+        remove(&site, name);
+    }
+    resume(&site, "");
+    assert!(site.shell.list("c").iter().all(|name| !name.starts_with(".restoring")));
+}
+
+#[test]
+fn a_run_trusts_no_copy_that_a_killed_one_has_left() {
+    let site = with_stale_backup();
+    site.lose_ledger("old");
+    for copy in ["c/.restoring/data", "c/.restoring/copy/data", "c/.restoring.discarded/copy"] {
+        fs::create_dir_all(site.shell.path(copy)).unwrap();
+        site.copy("b/data/archive", copy);
+    }
+    resume(&site, "");
+}
+
+#[test]
+fn a_disk_with_another_history_is_named_and_then_forgotten() {
+    let site = with_stale_backup();
+    stop(&site, &["relay-1", "prover-1"]);
+    site.shell.submit(BatchId(4), "eve,BTC,9").json(0);
+    let file = site.shell.path("c/ledger-1/data/archive/000000000004.batch");
+    eventually("it is archived", || file.exists());
+    site.lose_ledger("away");
+    remove(&site, "c/exchange/seen");
+    ["relay-1", "prover-1"].iter().for_each(|name| site.start(name));
+    resume(&site, "");
+    site.assert_sound();
+    site.lose_ledger("old");
+
+    site.rename("away/ledger-1", "c/ledger-1");
+    restore(&site, "--timeout 4").fails_with("ledger-1's disk has another header for batch 4");
+    remove(&site, "c/ledger-1");
+    resume(&site, "");
+}
+
+#[test]
+fn a_run_that_fails_between_the_exchanges_certificate_and_key_can_be_repeated() {
+    let site = with_stale_backup();
+    site.lose_ledger("old");
+    let certificate = site.shell.path("c/exchange/cert.pem");
+    let before = fs::read(&certificate).unwrap();
+    let run = site.shell.start("restore -c c b");
+    let deadline = std::time::Instant::now() + Duration::from_secs(60);
+    // No pause, since the key follows within two syncs.
+    while fs::read(&certificate).unwrap() == before {
+        assert!(std::time::Instant::now() < deadline, "the certificate was not replaced");
+    }
+    drop(run);
+    resume(&site, "");
+}
+
+#[test]
+fn lost_batches_whose_headers_nobody_kept_are_made_from_their_rows() {
+    let site = with_stale_backup();
+    stop(&site, &["relay-1", "prover-1"]);
+    site.shell.submit(BatchId(7), "kim,BTC,1").json(0);
+    let told = site.shell.submit(BatchId(9), "eve,ETH,2").json(0);
+    site.lose_ledger("old");
+    ["relay-1", "prover-1"].iter().for_each(|name| site.start(name));
+    site.shell.write("7.csv", "account,asset,change\nkim,BTC,1\n");
+    site.shell.write("9.csv", "account,asset,change\neve,ETH,2\n");
+    restore(&site, "--batch 9.csv --batch 9.csv").fails_with("not the rows");
+    assert_eq!(restore(&site, "--batch 7.csv --batch 9.csv").json(0)["root"], told["root"]);
+    LEDGERS.iter().for_each(|name| site.start(name));
+    assert_eq!(site.shell.run("outcome -c c --id 7 --json").json(0)["batch"], 4);
+    site.shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(5)));
+}
+
+#[test]
+fn a_restored_folder_that_was_copied_over_an_old_one_is_refused() {
+    let site = with_stale_backup();
+    site.lose_ledger("old");
+    restore(&site, "").json(0);
+    site.rename("c/ledger-1", "new");
+    site.rename("old/ledger-1", "c/ledger-1");
+    site.copy("new/.", "c/ledger-1");
+    ["ledger-2", "ledger-3"].iter().for_each(|name| site.start(name));
+    assert_refuses(&site, "ledger-1", "files from before the restore");
+    remove(&site, "c/ledger-1/data");
+    site.copy("new/.", "c/ledger-1");
+    site.start("ledger-1");
+    site.assert_sound();
+    site.stop("ledger-1", Signal::KILL);
+    site.start("ledger-1");
+    site.assert_sound();
+}
+
+#[test]
+fn a_ledger_node_that_is_out_of_reach_is_not_taken_for_stopped() {
+    let site = with_stale_backup();
+    site.lose_ledger("old");
+    let config: toml::Table = site.shell.read("old/ledger-2/node.toml").parse().unwrap();
+    let address = config["listen"].as_str().unwrap().parse().unwrap();
+    // A port whose queue is full answers nothing, as behind a cut.
+    let runtime = Runtime::new().unwrap();
+    let _inside = runtime.enter();
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).and_then(|()| socket.bind(address)).unwrap();
+    let _port = socket.listen(1).unwrap();
+    let connect = || TcpStream::connect_timeout(&address, Duration::from_secs(1)).ok();
+    let _queue = Vec::from_iter(std::iter::from_fn(connect));
+
+    restore(&site, "").fails_with("nothing answers at the address of ledger-2");
+    assert_eq!(restore(&site, "--absent ledger-2").json(0)["batch"], 3);
+}
+
+#[test]
+fn the_rejections_in_a_surviving_log_outlast_a_restore() {
+    let site = with_stale_backup();
+    assert_eq!(site.shell.run("outcome -c c --id 4 --json").json(1)["outcome"], "rejected");
+    stop(&site, &LEDGERS);
+    restore(&site, "").json(0);
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.wait_until_level();
+    assert_eq!(put_without_ticket(&site, 4)["reason"]["code"], "fenced");
+    // A submit that begins now is another.
+    site.assert_sound();
+    assert_eq!(put_without_ticket(&site, 5)["outcome"], "saved");
+}
+
+fn put_without_ticket(site: &Site, id: u64) -> Value {
+    let (runtime, cluster) =
+        (Runtime::new().unwrap(), Cluster::open(&site.shell.path("c")).unwrap());
+    let put = async |name: &str| {
+        let (peer, path) =
+            (cluster.transport().unwrap().peer(name), format!("/v1/batches/{id}?after=any"));
+        let call = peer.request(Method::PUT, &path, "account,asset,change\neve,BTC,9\n");
+        let answer: Value = call.send_unchecked().await.ok()?.json().await.ok()?;
+        ["saved", "rejected"].map(Value::from).contains(&answer["outcome"]).then_some(answer)
+    };
+    let mut answer = None;
+    eventually("the leader answers", || {
+        answer = LEDGERS.iter().find_map(|name| runtime.block_on(put(name)));
+        answer.is_some()
+    });
+    answer.unwrap()
+}
+
+#[test]
+fn a_genesis_that_was_killed_can_be_repeated() {
+    let shell = Shell::with_cluster(&format!("{SMALL} --no-data"));
+    fs::create_dir(shell.path("volume")).unwrap();
+    let (first, _books) = shell.start_piped("genesis c/ledger-1 - --data volume");
+    eventually("it has begun", || !shell.list("volume").is_empty());
+    let line = "genesis c/ledger-1 books.csv --data volume";
+    assert_eq!(shell.run(line).code, Some(1));
+    first.stop(Signal::KILL);
+    shell.run(line).succeeds();
+    assert_eq!(shell.list("volume"), ["archive", "raft", "segments"]);
+}

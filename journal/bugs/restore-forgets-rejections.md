@@ -1,0 +1,13 @@
+# A restore forgot rejections
+
+**Found by** a model that tested the core's known issues (known-core).
+
+**How it showed.** A `PUT` with no ticket, of an id that was called rejected, was saved after a restore, though a surviving log held the fence.
+
+**Cause.** The new log began with no fences.
+
+**Fix.** It takes on those of every surviving log. It begins at index 1, since a fence stops only tickets below its index.
+
+**Test.** `crates/rootbook/tests/operations/restore_faults.rs`: `the_rejections_in_a_surviving_log_outlast_a_restore`.
+
+**Cost.** With no surviving log, nothing knows which ids were rejected. A fence on every id would refuse every such `PUT` for good. A call that was under way is still stopped, by the exchange's new key.
