@@ -20,6 +20,7 @@ mod ranges;
 mod read_only;
 mod reconcile;
 mod released;
+mod released_log;
 mod restarts;
 mod retention;
 mod rollback;

@@ -18,10 +18,14 @@ const LEDGERS: [&str; 3] = ["ledger-1", "ledger-2", "ledger-3"];
 const FOLLOWERS: [&str; 4] = ["relay-1", "prover-1", "auditor-1", "auditor-2"];
 const ROOT_AT_130: &str = "f257be65fca452b543f68bee79d6159fe4006fe904b8fb25e07c2bd7ad023a41";
 
-/// The fixture's files, with its cluster moved to free ports.
 fn unpacked() -> Shell {
+    fixture("0.3.0")
+}
+
+/// A release's files, with its cluster moved to free ports.
+pub fn fixture(release: &str) -> Shell {
     let shell = Shell::new();
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.3.0");
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(release);
     for file in fs::read_dir(folder).unwrap().map(Result::unwrap) {
         fs::copy(file.path(), shell.path("").join(file.file_name())).unwrap();
     }
