@@ -42,6 +42,16 @@ impl Exchange {
 
     /// For a folder that is open already, with a say in every setting.
     pub fn of(cluster: impl Into<ClusterFolder>, settings: SubmitterSettings) -> Result<Self> {
+        // Nothing tells it what became of the ledger before now.
+        Self::of_process(cluster, settings).inspect(|exchange| exchange.submitter.note_restore())
+    }
+
+    /// For a command that is one submit, and opens its folder as it starts.
+    #[doc(hidden)]
+    pub fn of_process(
+        cluster: impl Into<ClusterFolder>,
+        settings: SubmitterSettings,
+    ) -> Result<Self> {
         let cluster = cluster.into();
         let transport = cluster.transport()?;
         let submitter = cluster.submitter_on(transport.clone(), settings)?;
@@ -66,7 +76,7 @@ impl Exchange {
     }
 
     /// Like [`Self::submit`], for one that `began` before its rows were ready. An `outcome` since
-    /// then has ended it. Open the exchange before `began`, or it cannot tell of a restore since.
+    /// then has ended it. Open the exchange before `began`, or the outcome is unknown.
     pub fn submit_since<B: Into<Dated>>(
         &self,
         began: Instant,

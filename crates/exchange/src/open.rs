@@ -38,7 +38,7 @@ impl Exchange {
     }
 
     /// Like [`Self::open_batch`], for one that `began` earlier. An `outcome` since then has ended it.
-    /// Open the exchange before `began`, or it cannot tell of a restore since.
+    /// Open the exchange before `began`, or the outcome is unknown.
     pub fn open_batch_since(
         &self,
         began: Instant,

@@ -14,6 +14,7 @@ use rootbook_protocol::Header;
 use rootbook_replica::{SEGMENTS_FOLDER, segment_name};
 use rootbook_rpc::{Member, NodeKey, Role};
 
+use super::old_history::{ARCHIVE, carry_over};
 use super::work::{WorkFolder, discard};
 use crate::Cluster;
 use crate::addresses::{listen_address, parse_address};
@@ -25,7 +26,6 @@ use crate::members::rosters::push;
 
 /// Beside the new keys, the exchange's old key. No member has this name.
 const FORMER_EXCHANGE: &str = "exchange.old";
-const ARCHIVE: &str = "archive";
 /// With a number, names a folder that holds what a restore replaced.
 const OLD_DATA: &str = "data.old-";
 
@@ -33,6 +33,7 @@ pub struct NewLedger<'a> {
     pub cluster: &'a Cluster,
     /// Holds the batches that the nodes start with, and their keys until they are installed.
     pub work: &'a WorkFolder,
+    pub backup: &'a Path,
     /// Workers come first, so that a head with a log never meets one with an old disk.
     pub members: &'a [Member],
 }
@@ -95,7 +96,10 @@ impl NewLedger<'_> {
         let places = Vec::from_iter(folders.iter().map(|folder| folder.file(folder::DATA)));
         let drafts = places.par_iter().zip(self.members).map(|(data, member)| {
             let draft = DraftFolder::joining(data)?;
-            self.copy_share(member, draft.path()).map(|()| draft)
+            self.copy_share(member, draft.path())?;
+            self.keep_history(member, data, draft.path())
+                .with_context(|| format!("cannot keep the older deltas for {}", member.name))?;
+            Ok(draft)
         });
         let drafts = drafts.collect::<Result<Vec<_>>>()?;
 
@@ -138,6 +142,24 @@ impl NewLedger<'_> {
         } else {
             copy_batches(&from, to)
         }
+    }
+
+    /// A ledger node keeps what its own old disk had. The first also gets what the backup has, which
+    /// may be a node's folder from elsewhere.
+    fn keep_history(&self, member: &Member, old: &Path, new: &Path) -> Result<()> {
+        if member.role != Role::Ledger {
+            return Ok(());
+        }
+        carry_over(old, new, true)?;
+        let backup = self.backup.canonicalize()?;
+        let is_backup = |one: &Member| {
+            self.cluster.folder(&one.name).path.canonicalize().is_ok_and(|it| it == backup)
+        };
+        let first = self.members.iter().find(|one| one.role == Role::Ledger);
+        if first == Some(member) && !self.members.iter().any(is_backup) {
+            carry_over(&backup.join(folder::DATA), new, false)?;
+        }
+        Ok(())
     }
 
     /// The node's folder, which is made afresh if that was lost too.

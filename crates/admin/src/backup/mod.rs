@@ -7,6 +7,7 @@
 mod install;
 mod mirror;
 mod old_disks;
+mod old_history;
 mod restore;
 mod witnesses;
 mod work;
@@ -54,16 +55,18 @@ impl Cluster {
         let transport = self.transport_of(BACKUP)?;
         let _watching = AbortOnDropHandle::new(tokio::spawn(self.keep_current(transport.clone())));
         let has = |name| files::is_there(&folder.file(name));
-        if has(folder::TRUST)? && has(folder::DATA)? {
+        if has(folder::TRUST)?
+            && (has(folder::DATA)? || files::is_free_but_for(path, folder::TRUST)?)
+        {
             ensure!(!has(folder::CONFIG)?, "{} is a node's folder", path.display());
             let is_ours = folder.trust()?.ledger == trust.ledger;
             ensure!(is_ours, "{} is a backup of another ledger", path.display());
         } else {
             let draft = files::DraftFolder::of(path)?;
-            files::make_private_folder(&draft.path().join(folder::DATA))?;
             Folder::at(draft.path().to_owned()).write_trust(&trust)?;
             draft.finish()?;
         }
+        Folder::at(folder.data()).made()?;
         let mut mirror = Mirror::open(&**self.platform(), &folder, trust.clone()).await?;
         folder.write_trust(&trust)?;
 

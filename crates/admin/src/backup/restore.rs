@@ -121,7 +121,9 @@ enum Round {
 impl Restore<'_> {
     /// A trial round changes nothing. The final round runs once the old ledger is shut out.
     async fn run(&self) -> Result<Restored> {
-        let new = NewLedger { cluster: self.cluster, work: &self.work, members: &self.ledgers };
+        let Self { cluster, work, ledgers: members, restoring: Restoring { backup, .. }, .. } =
+            self;
+        let new = NewLedger { cluster, work, backup, members };
         let is_resumed = new.has_keys()?;
         if !is_resumed {
             self.refuse_if_needless().await?;

@@ -27,6 +27,11 @@ pub fn is_there(path: &Path) -> Result<bool> {
 
 /// Whether `path` is missing, an empty folder or an empty volume. An unfinished draft is nothing.
 pub fn is_free(path: &Path) -> Result<bool> {
+    is_free_but_for(path, LOST_AND_FOUND)
+}
+
+/// [`is_free`], whether or not it holds `file`.
+pub fn is_free_but_for(path: &Path, file: &str) -> Result<bool> {
     if !is_there(path)? {
         return Ok(true);
     }
@@ -35,7 +40,7 @@ pub fn is_free(path: &Path) -> Result<bool> {
         Err(error) if error.kind() == ErrorKind::NotADirectory => Ok(false),
         names => {
             let names: Vec<_> = names.with_context(|| format!("cannot list {}", path.display()))?;
-            Ok(names.iter().all(|name| name == LOST_AND_FOUND || is_draft(name)))
+            Ok(names.iter().all(|name| name == file || name == LOST_AND_FOUND || is_draft(name)))
         }
     }
 }

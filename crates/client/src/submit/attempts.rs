@@ -94,8 +94,8 @@ impl Submit {
         let taking_ticket = async {
             if shared.was_restored_since(*began.end()) {
                 return unknown(
-                    "the exchange's key was replaced meanwhile, as by a restore, or its \
-                     roster.toml is older than its key",
+                    "a restore may have come meanwhile: the exchange was opened since, or its key was \
+                     replaced, or its roster.toml is older than its key",
                 );
             }
             let Some(Ticket { ticket, last_id, .. }) =

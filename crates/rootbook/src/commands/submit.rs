@@ -50,7 +50,11 @@ impl Ask {
 
     fn exchange(&self) -> Result<Exchange> {
         note_exchange_warnings();
-        Exchange::with_patience(&self.cluster.path, Duration::from_secs(self.timeout.into()))
+        let patience = Duration::from_secs(self.timeout.into());
+        Exchange::of_process(
+            self.cluster.open()?,
+            SubmitterSettings { patience, ..Default::default() },
+        )
     }
 }
 

@@ -5,6 +5,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use rootbook_admin::Cluster;
+use rootbook_exchange::{Batch, Changes, Exchange, Outcome};
 use rootbook_protocol::{BatchId, BatchNumber};
 use rootbook_rpc::Method;
 use rustix::process::Signal;
@@ -17,7 +18,7 @@ use crate::backup::{
 };
 use crate::other_ledgers::assert_refuses;
 use crate::shell::{Shell, eventually};
-use crate::site::{LEDGERS, SMALL, Site};
+use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
 
 fn remove(site: &Site, name: &str) {
     let path = site.shell.path(name);
@@ -254,6 +255,24 @@ fn put_without_ticket(site: &Site, id: u64) -> Value {
 }
 
 #[test]
+fn a_submit_that_began_before_its_exchange_was_opened_does_not_cross_a_restore() {
+    let site = with_stale_backup();
+    let began = tokio::time::Instant::now();
+    assert_eq!(site.shell.run("outcome -c c --id 4 --json").json(1)["outcome"], "rejected");
+    site.lose_ledger("old");
+    restore(&site, "").json(0);
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.wait_until_level();
+    let exchange = Exchange::open(site.shell.path("c")).unwrap();
+    let rows = Changes::new().finish();
+    let batch = Batch { id: 4, after: None, rows };
+    let outcome =
+        Runtime::new().unwrap().block_on(async { exchange.submit_since(began, batch).await });
+    assert!(matches!(outcome, Outcome::Unknown { .. }), "{outcome:?}");
+    site.assert_sound();
+}
+
+#[test]
 fn a_genesis_that_was_killed_can_be_repeated() {
     let shell = Shell::with_cluster(&format!("{SMALL} --no-data"));
     fs::create_dir(shell.path("volume")).unwrap();
@@ -264,4 +283,41 @@ fn a_genesis_that_was_killed_can_be_repeated() {
     first.stop(Signal::KILL);
     shell.run(line).succeeds();
     assert_eq!(shell.list("volume"), ["archive", "raft", "segments"]);
+}
+
+#[test]
+fn a_first_backup_that_was_killed_as_it_began_can_be_repeated() {
+    let site = Site::running(SMALL);
+    fs::create_dir_all(site.shell.path("b/.draft-of-rootbook-killed")).unwrap();
+    back_up(&site);
+    remove(&site, "b/data");
+    back_up(&site);
+    site.shell.run("backup -c c c").fails_with("already exists");
+}
+
+#[test]
+fn a_surviving_disks_older_deltas_and_cosignatures_outlast_a_restore() {
+    let shell = Shell::with_cluster(&SMALL.replace("--relays 1", "--relays 0"));
+    LEDGERS
+        .iter()
+        .for_each(|it| shell.configure(it, "settings.replica.store.fold_cycle_batches = 4"));
+    let site = Site::run_by(THIS_BUILD, shell);
+    let old = "data/archive/000000000001.batch";
+    eventually("a backup no longer needs the first delta", || {
+        site.pay(10);
+        back_up(&site);
+        let is_needed = site.shell.path(&format!("b/{old}")).exists();
+        is_needed.then(|| remove(&site, "b")).is_none()
+    });
+    site.wait_until_level();
+    site.lose_ledger("old");
+    let cosignatures = site.shell.list("old/ledger-2/data/board");
+    site.rename("old/ledger-2", "c/ledger-2");
+    restore(&site, "--absent auditor-1").json(0);
+    assert_eq!(site.shell.list("c/ledger-2/data/board"), cosignatures);
+    remove(&site, "c/ledger-2/data.old-1");
+    site.shell.run("check c/ledger-2").succeeds();
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.assert_sound();
+    eventually("the others copy it", || site.shell.path(&format!("c/ledger-3/{old}")).exists());
 }
