@@ -23,8 +23,9 @@ create table if not exists rootbook.settings (
     is_the_row boolean primary key default true check (is_the_row),
     -- The ledger's, which `follow` copies here.
     max_rows integer not null default 100000,
-    -- The tables that `watch` last gave triggers.
-    watched regclass[]
+    -- The tables that `watch` last gave triggers, and the name that the topmost had.
+    watched regclass[],
+    watched_name text
 );
 insert into rootbook.settings default values on conflict do nothing;
 
@@ -138,10 +139,17 @@ begin atomic
     select array_agg(id::regclass order by id::regclass::text) from tables;
 end;
 
--- Dropping, detaching or attaching a partition changes the books and fires no trigger.
+-- Triggers, and functions such as this one, stay with a table when another takes its name.
+create or replace function rootbook.table_name() returns text stable language sql
+begin atomic
+    select format('%I.%I', nspname, relname)
+    from pg_class join pg_namespace on pg_namespace.oid = relnamespace where pg_class.oid = 'balances'::regclass;
+end;
+
+-- Swapping the table, or dropping, detaching or attaching a partition, changes the books and fires no trigger.
 create or replace function rootbook.is_watched() returns boolean stable language sql
 begin atomic
-    select watched @> tables and watched <@ tables and 2 * cardinality(tables) = (
+    select watched_name = rootbook.table_name() and watched @> tables and watched <@ tables and 2 * cardinality(tables) = (
         select count(*) from pg_trigger
         where tgrelid = any (tables::oid[]) and tgname in ('rootbook', 'rootbook_truncate') and tgenabled in ('O', 'A')
     )
@@ -150,8 +158,8 @@ end;
 
 create or replace function rootbook.next_id() returns bigint stable language plpgsql as $$
 begin
-    if not rootbook.is_watched() then
-        raise 'the partitions or triggers of balances have changed: see "When follow stops" in clients/postgres/README.md';
+    if rootbook.is_watched() is not true then
+        raise 'the name, partitions or triggers of balances have changed: see "When follow stops" in clients/postgres/README.md';
     end if;
     return (select coalesce(max(id) + 1, 0) from rootbook.batches);
 end $$;
@@ -169,8 +177,12 @@ create or replace procedure rootbook.watch() language plpgsql as $$
 declare
     has_missed boolean;
     one regclass;
+    stray name;
     closed bigint;
 begin
+    if 'balances'::regclass <> all (rootbook.tables()) then
+        raise 'balances is another table than the recipe was installed on: run step 1 again';
+    end if;
     call rootbook.lock_out_trades();
     has_missed := exists (select from rootbook.batches) and rootbook.is_watched() is false
         and (select watched is not null from rootbook.settings);
@@ -183,7 +195,14 @@ begin
         execute format('create or replace trigger rootbook_truncate before truncate on %s
             execute function rootbook.record()', one);
     end loop;
-    update rootbook.settings set watched = rootbook.tables();
+    -- What is done to a table that has left is no trade. To drop its triggers would wait for its readers.
+    for one, stray in
+        select tgrelid, tgname from pg_trigger
+        where tgfoid = 'rootbook.record'::regproc and tgrelid <> all (rootbook.tables()::oid[]) and tgenabled <> 'D'
+    loop
+        execute format('alter table %s disable trigger %I', one, stray);
+    end loop;
+    update rootbook.settings set watched = rootbook.tables(), watched_name = rootbook.table_name();
     if has_missed then
         closed := rootbook.close();
         update rootbook.batches set lacks_changes = true where id = closed;
@@ -197,9 +216,9 @@ begin atomic
     where xact >= pg_snapshot_xmax(seen) or xact = any (array(select pg_snapshot_xip(seen)));
 end;
 
--- The books as of a batch: today's, less all that came after it.
+-- The books as of a batch: today's, less all that came after it. It fails if a policy could hide a row.
 create or replace function rootbook.books(batch bigint)
-returns table (account text, asset text, balance numeric) stable language sql
+returns table (account text, asset text, balance numeric) stable language sql set row_security = off
 begin atomic
     select account, asset, trim_scale(sum(balance))
     from (

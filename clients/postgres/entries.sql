@@ -1,7 +1,7 @@
 -- The one part of the recipe that knows your schema. This is for a table
 -- `balances (user_id, currency, amount)` whose amount falls below zero when a user borrows.
 
-create schema rootbook;
+create schema if not exists rootbook;
 
 -- The ledger holds nothing negative, so debt is an asset of its own. Each row of yours may give any
 -- number of entries: with a `borrowed` column, give that as the debt.

@@ -6,6 +6,10 @@ faults=(
   a_swapped_server_behind_a_pooler
   a_copy_with_batches_of_its_own
   a_changed_partition
+  a_swapped_table
+  a_table_that_has_left
+  hidden_rows
+  a_server_that_falls_silent
   a_failed_dump
   a_killed_follow
   an_unfit_row
@@ -105,6 +109,60 @@ a_changed_partition() {
     ./mend c >/dev/null
     catch_up
   done
+}
+
+a_swapped_table() {
+  go_live
+  catch_up
+  sql "create table rebuilt (like balances); insert into rebuilt select * from balances;
+       alter table balances rename to retired; alter table rebuilt rename to balances"
+  sql "update balances set amount = 40 where user_id = '1'"
+  fails_with 'partitions or triggers of balances have changed' close
+  fails_with 'run step 1 again' sql 'call rootbook.watch()'
+  step 1 >/dev/null 2>&1
+  follow_stops 'may lack changes'
+  ./mend c >/dev/null
+  sql "update balances set amount = 41 where user_id = '1'; delete from retired where user_id = '2'"
+  catch_up
+  sql 'drop table retired cascade' 2>/dev/null
+  catch_up
+}
+
+# It is no part of the books any more, so what is done to it is no trade.
+a_table_that_has_left() {
+  go_live
+  sql "create table archive () inherits (balances); call rootbook.watch();
+       insert into archive values ('1', 'btc', 5); alter table archive no inherit balances"
+  sql 'call rootbook.watch()'
+  ./mend c >/dev/null
+  sql 'update archive set amount = 6'
+  catch_up
+  sql 'truncate archive'
+}
+
+hidden_rows() {
+  sql "create role tenant; alter database $PGDATABASE owner to tenant; grant create on schema public to tenant"
+  local -x PGOPTIONS='-c role=tenant'
+  create_table
+  sql "create policy own on balances using (user_id = '1'); alter table balances enable row level security"
+  step 1 >/dev/null 2>&1
+  close
+  [[ $(sql 'select count(*) from rootbook.books(0)') == 16 ]]
+  sql 'alter table balances force row level security'
+  fails_with 'row-level security' sql 'select * from rootbook.books(0)'
+  [[ $(PGOPTIONS='' sql 'select count(*) from rootbook.books(0)') == 16 ]]
+}
+
+a_server_that_falls_silent() {
+  go_live
+  python3 "$recipe/silent_proxy.py" "$PGHOST/.s.PGSQL.5432" >port &
+  local proxy=$!
+  await '[[ -s port ]]'
+  PGHOST=127.0.0.1 PGPORT=$(<port) step 2 2>close.log
+  PGHOST=127.0.0.1 PGPORT=$(<port) ./follow c >follow.log 2>&1 &
+  await '(($(saved) >= 2))'
+  kill -USR1 "$proxy"
+  await 'grep -q "timed out" close.log && grep -q "timed out" follow.log'
 }
 
 a_failed_dump() {
