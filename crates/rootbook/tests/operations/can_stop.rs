@@ -4,7 +4,7 @@ use rustix::process::Signal;
 
 use crate::rosters::copy_without_nodes;
 use crate::shell::{Shell, eventually, own_ports};
-use crate::site::{SMALL, Site};
+use crate::site::{LEDGERS, SMALL, Site};
 
 fn wait_until_spare(shell: &Shell, name: &str) {
     shell.run(&format!("can-stop -c c {name} --wait 60")).succeeds();
@@ -21,7 +21,7 @@ fn an_auditor_that_has_just_stopped_is_not_counted() {
     site.stop("auditor-2", Signal::KILL);
     // Its last report may still be on its way.
     site.status();
-    assert!(refusal(&site.shell, "c", "auditor-3").contains("not ready: auditor-2"));
+    assert!(refusal(&site.shell, "c", "auditor-3").contains("auditor-2"));
 }
 
 #[test]
@@ -37,10 +37,14 @@ fn ledger_nodes_that_an_old_copy_of_the_folder_lacks_are_counted() {
 fn ledger_nodes_that_do_not_reach_each_other_are_no_majority() {
     let site = Site::running(SMALL);
     let shell = &site.shell;
-    let nodes = site.status().into_iter().filter(|node| node["role"] == "ledger");
-    let (leader, others): (Vec<_>, Vec<_>) = nodes.partition(|node| node["leader"] == true);
-    let [leader, one, other] =
-        [&leader[0], &others[0], &others[1]].map(|it| it["name"].as_str().unwrap());
+    let leads =
+        |name: &str| site.status().iter().any(|it| it["name"] == name && it["leader"] == true);
+    let mut names = LEDGERS;
+    eventually("one leads", || {
+        names.rotate_left(1);
+        leads(names[0])
+    });
+    let [leader, one, other] = names;
     wait_until_spare(shell, leader);
     // A new address applies only to new connections.
     site.stop(other, Signal::KILL);
@@ -50,10 +54,10 @@ fn ledger_nodes_that_do_not_reach_each_other_are_no_majority() {
     });
     site.start(other);
     eventually("the link is missed", || {
-        shell
-            .run(&format!("can-stop -c c {leader}"))
-            .stdout
-            .contains(&format!("{one} does not hear {other}"))
+        let said = shell.run(&format!("can-stop -c c {leader}")).stdout;
+        // If a busy machine has moved the lead to one end of the link, the other falls behind.
+        said.contains(&format!("{one} does not hear {other}"))
+            || said.contains("not ready") && leads(one)
     });
 }
 

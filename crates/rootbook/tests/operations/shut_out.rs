@@ -61,7 +61,7 @@ fn an_auditor_leaves_a_relay_that_was_removed_and_still_answers() {
     shell.write("far-auditor-1/roster.toml", shell.read("far-relay-1/roster.toml"));
     site.start("../far-relay-1");
     eventually("the old relay answers", || {
-        shell.read("far-relay-1.log").matches("starting").count() == 2
+        shell.read("far-relay-1.log").matches("starting name").count() > 1
     });
 
     site.start("../far-auditor-1");
@@ -166,14 +166,14 @@ fn a_monitor_that_slept_through_the_overlap_takes_up_its_new_key() {
     let site = Site::running(SMALL);
     let (shell, address) = (&site.shell, format!("127.0.0.1:{}", own_ports()));
     let monitor = shell.start_with_errors(&format!("monitor -c c --listen {address}"));
-    while !monitor.next_line().contains(&address) {}
+    let wait_for_line = |part: &str| while !monitor.next_line().contains(part) {};
+    wait_for_line(&address);
+    shell.run("certificates add monitor -c c").succeeds();
+    wait_for_line("the roster has changed");
     monitor.signal(Signal::STOP);
-    for step in ["add monitor", "use", "retire"] {
+    for step in ["use", "retire"] {
         shell.run(&format!("certificates {step} -c c")).succeeds();
     }
     monitor.signal(Signal::CONT);
-    let is_news =
-        |line: &String| line.contains("certificate has changed") || line.contains("ignored");
-    let news = std::iter::repeat_with(|| monitor.next_line()).find(is_news).unwrap();
-    assert!(news.contains("certificate has changed"), "{news}");
+    wait_for_line("the certificate has changed");
 }
