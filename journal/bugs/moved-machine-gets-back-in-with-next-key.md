@@ -6,6 +6,6 @@
 
 **Cause.** `move` took that key off the roster and left the file, which `add` reused.
 
-**Fix.** `add` reuses the file only while the roster lists a second key. That covers `restore` too.
+**Fix.** `add` reuses the file only while the roster lists it as the second key. That covers `restore` too.
 
 **Test.** `crates/rootbook/tests/operations/shut_out.rs`, `a_next_key_that_a_moved_machine_had_is_never_used`.

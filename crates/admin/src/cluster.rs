@@ -47,9 +47,13 @@ impl Cluster {
 
     /// Keeps two changes from each overwriting the other.
     pub(crate) fn lock(&self) -> Result<File> {
-        let path = self.folder(EXCHANGE).path;
-        let locked = File::open(&path).and_then(|folder| folder.lock().map(|()| folder));
-        locked.with_context(|| format!("cannot lock {}", path.display()))
+        lock(&self.folder(EXCHANGE).path)
+    }
+
+    /// Keeps two removals from each counting on the other's member. It is held while one waits for
+    /// that to be spare, so it is not [`Self::lock`], which an urgent change needs.
+    pub(crate) fn lock_for_removal(&self) -> Result<File> {
+        lock(self.path())
     }
 
     /// The first proof server with HTTPS has it from the cluster's own authority. If `roster` has
@@ -93,4 +97,9 @@ impl Cluster {
         };
         Ok(self.nodes()?.into_iter().filter(is_here).collect())
     }
+}
+
+fn lock(path: &Path) -> Result<File> {
+    let locked = File::open(path).and_then(|folder| folder.lock().map(|()| folder));
+    locked.with_context(|| format!("cannot lock {}", path.display()))
 }

@@ -194,8 +194,9 @@ impl Public {
     pub fn write_certificate(&mut self, folder: &Folder, issued: &Credentials) -> Result<()> {
         let (certificate, key) = (ISSUED_PUBLIC_CERTIFICATE, "public-key.pem");
         (self.certificate, self.key) = (Some(certificate.into()), Some(key.into()));
-        folder.write(certificate, &issued.certificate_pem, Readers::Anyone)?;
-        folder.write(key, &issued.key_pem, Readers::Owner)
+        // The certificate last, since it is what tells a repeat that there is nothing left to do.
+        folder.write(key, &issued.key_pem, Readers::Owner)?;
+        folder.write(certificate, &issued.certificate_pem, Readers::Anyone)
     }
 
     pub fn exposure(&self, folder: &Folder) -> Result<Exposure> {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
+use rootbook_client::folder::SignedRoster;
 use rootbook_io::Retry;
 use rootbook_rpc::{Authority, CallError, Member, NodeKey, Role, Roster, Route, Transport};
 use serde::Serialize;
@@ -50,6 +51,7 @@ impl Cluster {
     pub fn add_certificates(&self, names: &[String], with_authority: bool) -> Result<Rotated> {
         let _alone = self.lock_if_up_to_date()?;
         let (mut roster, exchange) = (self.roster()?, self.folder(EXCHANGE));
+        let edition = exchange.signed_roster()?;
         let eligible = roster.members().iter().filter(|member| !member.role.is_auditor());
         let eligible: Vec<_> = eligible.map(|member| member.name.clone()).collect();
         ensure!(names.is_empty() || !with_authority, "a new authority is for every member");
@@ -65,20 +67,31 @@ impl Cluster {
                 folder.path.display()
             );
             ensure!(
-                roster.second_key(name).is_none() || folder.has(NEXT_KEY)?,
+                roster.second_key(name).is_none() || self.unused_key(&edition, name)?.is_some(),
                 "{name} has an old key still: run `certificates retire` first"
             );
         }
         if with_authority {
-            self.next_key(&exchange, NEXT_AUTHORITY_KEY)?;
+            // A copy of the folder may keep that file from the last change.
+            if self.next_key(&exchange, NEXT_AUTHORITY_KEY)?.public()
+                == exchange.key(AUTHORITY_KEY)?.public()
+            {
+                exchange.write(
+                    NEXT_AUTHORITY_KEY,
+                    self.platform().new_key().to_pem(),
+                    Readers::Owner,
+                )?;
+            }
             let old = Authority::new(exchange.key(AUTHORITY_KEY)?).certificate_pem();
             let both = old + &self.authority()?.certificate_pem();
             exchange.write(folder::AUTHORITY, both, Readers::Anyone)?;
         }
         for name in names {
             let folder = self.folder(name);
-            // `move` and `restore` take a next key off the roster, since an old machine may have it.
-            if roster.second_key(name).is_none() && folder.has(NEXT_KEY)? {
+            // Any other is left over, and a machine that `move` or `restore` replaced may have it.
+            if folder.has(NEXT_KEY)?
+                && Some(folder.key(NEXT_KEY)?.public()) != roster.second_key(name)
+            {
                 fs::remove_file(folder.file(NEXT_KEY))?;
             }
             roster.set_second_key(name, self.next_key(&folder, NEXT_KEY)?.public())?;
@@ -93,12 +106,9 @@ impl Cluster {
         let old = self.roster()?;
         ensure!(changing(&old).count() > 0, "no key is changing: run `certificates add` first");
         self.spread().await?;
-        let mut next = Vec::new();
+        let (edition, mut next) = (self.folder(EXCHANGE).signed_roster()?, Vec::new());
         for member in changing(&old) {
-            let folder = self.folder(&member.name);
-            if folder.has(NEXT_KEY)? {
-                next.push((member, folder.key(NEXT_KEY)?));
-            }
+            next.extend(self.key_to_use(&edition, member)?.map(|key| (member, key)));
         }
         let (mut unchecked, dialled) = (Vec::new(), self.folder(EXCHANGE).as_dialled(&old)?);
         for (member, key) in &next {
@@ -141,12 +151,16 @@ impl Cluster {
     pub async fn retire_certificates(&self) -> Result<Rotated> {
         let _alone = self.lock_if_up_to_date()?;
         let (old, exchange) = (self.roster()?, self.folder(EXCHANGE));
-        for Member { name, .. } in changing(&old) {
-            let is_unused = self.folder(name).has(NEXT_KEY)?;
+        let edition = exchange.signed_roster()?;
+        for member @ Member { name, .. } in changing(&old) {
+            let is_unused = self.key_to_use(&edition, member)?.is_some();
             ensure!(!is_unused, "{name} is not using its next key: run `certificates use` first");
         }
-        let old_keys = Vec::from_iter(changing(&old).filter_map(|one| old.second_key(&one.name)));
-        let (roster, mut trial) = (old.without_keys(&old_keys), exchange.credentials()?);
+        let (mut roster, mut trial) =
+            (Roster::new(old.members().to_vec())?, exchange.credentials()?);
+        for Member { name, .. } in old.members().iter().filter(|it| it.role.is_auditor()) {
+            old.second_key(name).map_or(Ok(()), |key| roster.set_second_key(name, key))?;
+        }
         if self.has_next_authority()? {
             trial.authority_pem = self.authority()?.certificate_pem();
         }
@@ -163,6 +177,32 @@ impl Cluster {
         }
         self.publish(&roster, &self.trust()?)?;
         Ok(rotated)
+    }
+
+    /// The member's second key, if it comes after the first. Rosters of earlier releases do not say,
+    /// so there the file does.
+    fn unused_key(&self, edition: &SignedRoster, name: &str) -> Result<Option<[u8; 32]>> {
+        let in_file = self.stored_next_key(name)?.map(|key| key.public());
+        let second = edition.roster.second_key(name);
+        Ok(edition.next_key(name).or(second.filter(|_| second == in_file)))
+    }
+
+    fn stored_next_key(&self, name: &str) -> Result<Option<NodeKey>> {
+        let folder = self.folder(name);
+        folder.has(NEXT_KEY)?.then(|| folder.key(NEXT_KEY)).transpose()
+    }
+
+    /// What `use` has yet to finish putting in force. Fails if this copy of the folder lacks it.
+    fn key_to_use(&self, edition: &SignedRoster, member: &Member) -> Result<Option<NodeKey>> {
+        let (name, unused) = (&member.name, self.unused_key(edition, &member.name)?);
+        let new = unused.unwrap_or(member.key);
+        let stored = self.stored_next_key(name)?.filter(|key| key.public() == new);
+        ensure!(
+            stored.is_some() || unused.is_none(),
+            "this copy of the cluster folder lacks the next key of {name}: use the copy that has \
+             it, or run `certificates add {name}` here for another"
+        );
+        Ok(stored)
     }
 
     /// A certificate from the newest authority, with every authority that is trusted now.

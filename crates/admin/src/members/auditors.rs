@@ -2,9 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
 use rootbook_client::folder::polling;
+use rootbook_feed::calls::cosignatures_of;
+use rootbook_io::Retry;
 use rootbook_protocol::{Auditor, BatchNumber, Form, PublicKey, Slicing, Trust};
 use rootbook_rpc::newest::{PATIENCE, newest};
 use rootbook_rpc::{Member, NodeKey, Part, Roster};
@@ -15,6 +19,8 @@ use crate::files::{self, DraftFolder, Readers};
 use crate::folder::{self, Folder};
 use crate::identity::{add_member, dialling_member, role_of};
 use crate::keys::split_keys::RESERVED;
+
+const COSIGNING_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Whom [`Cluster::revoke`] shuts out.
 #[derive(Clone, Debug, Default)]
@@ -131,8 +137,10 @@ impl Cluster {
             None => {
                 // Until the feed servers have shut it out, receipts may come to rest on its
                 // cosignatures.
-                let (roster, trust) = self.without_auditor(revoking, &names, newest().await?)?;
+                let so_far = newest().await?;
+                let (roster, trust) = self.without_auditor(revoking, &names, so_far)?;
                 self.require_up_to_date(&roster, &trust)?;
+                self.until_other_key_cosigns(revoking.key, so_far).await?;
                 self.hand_out(&self.signed(&roster, None)?)?;
                 self.spread().await?;
                 // Feed servers of 0.3.0 take no push, but look at their files.
@@ -142,6 +150,37 @@ impl Cluster {
         };
         let (roster, trust) = self.without_auditor(revoking, &names, last_batch)?;
         self.publish(&roster, &trust).map(|()| last_batch)
+    }
+
+    /// `status` has one row for both of an auditor's keys, and the one that stays cosigns no batch from
+    /// before it joined.
+    async fn until_other_key_cosigns(
+        &self,
+        going: Option<PublicKey>,
+        batch: BatchNumber,
+    ) -> Result<()> {
+        let transport = self.transport()?;
+        let roster = transport.roster();
+        let Some(Member { name, key, .. }) = going.and_then(|key| roster.admit(&key.0)) else {
+            return Ok(());
+        };
+        let Some(staying) = roster.without_keys(&[key]).named(&name).map(|it| PublicKey(it.key))
+        else {
+            return Ok(());
+        };
+        let servers = Vec::from_iter(roster.feed_servers().map(|it| transport.peer(&it.name)));
+        let mut retry = Retry::every(polling::PERIOD).within(COSIGNING_PATIENCE);
+        loop {
+            let held = join_all(servers.iter().map(|server| cosignatures_of(server, batch))).await;
+            if held.into_iter().flatten().flatten().any(|one| one.auditor == staying) {
+                return Ok(());
+            }
+            ensure!(
+                retry.again().await,
+                "the other key of {name} has not cosigned batch {batch}: start its node, and run this \
+                 again once that has caught up. If this key has leaked, give --last-batch"
+            );
+        }
     }
 
     fn without_auditor(

@@ -33,6 +33,7 @@ impl Cluster {
     /// Takes a ledger node's vote away, and then shuts it out. After a failure, call it again. Says
     /// whether it was running, since otherwise it may have the only copy of some history.
     pub async fn remove_ledger(&self, name: &str, patience: Duration) -> Result<bool> {
+        let _in_turn = self.lock_for_removal()?;
         let mut retry = Retry::every(RETRY_PAUSE).within(patience);
         let is_running = self.until_spare(name, Role::Ledger, &mut retry).await?;
         // Only the log can say that one which the roster lacks has no vote.
@@ -43,6 +44,7 @@ impl Cluster {
 
     /// Like [`Self::remove_ledger`].
     pub async fn remove_relay(&self, name: &str, patience: Duration) -> Result<bool> {
+        let _in_turn = self.lock_for_removal()?;
         let mut retry = Retry::every(RETRY_PAUSE).within(patience);
         let is_running = self.until_spare(name, Role::Relay, &mut retry).await?;
         self.shut_out(name).map(|()| is_running == Some(true))

@@ -24,6 +24,7 @@ impl Cluster {
     /// Shuts a proof server out, unless that would leave some slice with no other, or end a pin. Says
     /// whether it answered, since otherwise it may have had the only copy of one.
     pub async fn remove_prover(&self, name: &str) -> Result<bool> {
+        let _in_turn = self.lock_for_removal()?;
         let has_answered = require_pins_copied(&self.transport()?, name).await?;
         let _alone = self.lock()?;
         let mut members = self.roster()?.members().to_vec();

@@ -37,6 +37,7 @@ impl Cluster {
     /// goes on as it is, and it takes them up at its next start. So workers that it is using stay,
     /// until [`Self::finish_split`]. With no address they go, and it will hold its tree itself.
     pub async fn split(&self, head: &str, at: &[String]) -> Result<Split> {
+        let _in_turn = self.lock_for_removal()?;
         let is_ledger = self.roster()?.named(head).is_some_and(|it| it.role == Role::Ledger);
         ensure!(is_ledger, "{head} is not a ledger node");
         if let Some(split) = self.resume_split(head, at).await? {

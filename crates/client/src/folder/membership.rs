@@ -145,6 +145,12 @@ impl Membership {
         let is_own = |key_pem| holder(key_pem).is_some_and(|it| it.name == self.transport.name());
         let new = self.folder.credentials()?;
         let old = self.credentials.as_ref().unwrap_or(&new);
+        let is_auditor = roster.named(self.transport.name()).is_some_and(|it| it.role.is_auditor());
+        ensure!(
+            old.key_pem == new.key_pem || !is_auditor,
+            "an auditor cosigns with the key that it started with: restart it to take up {}",
+            member::KEY
+        );
         // `move` and `restore` shut a process out by replacing its key with no overlap. Neither
         // does that to the monitor or the backup, which `certificates retire` cannot wait for.
         let is_job = |it: &Member| it.role == Role::Exchange && it.name != EXCHANGE;

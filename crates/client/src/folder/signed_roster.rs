@@ -17,6 +17,7 @@ const ANCESTORS: &str = "# follows: ";
 const MAX_ANCESTORS: usize = 10_000;
 const ID_DIGITS: usize = 16;
 const FORMER: &str = "# former ledger node: ";
+const NEXT: &str = "# second key is the next: ";
 /// Then its JSON in hex, since a comment cannot hold every character.
 const TRUST: &str = "# trust file: ";
 /// The authority also signs certificates, which begin with the byte 0x30.
@@ -55,6 +56,13 @@ impl SignedRoster {
         let ancestors =
             (!lineage.is_empty()).then(|| format!("{ANCESTORS}{}\n", lineage.join(" ")));
         let comments = ancestors.into_iter().chain(former.map(|name| format!("{FORMER}{name}\n")));
+        let is_next = |name: &&str| {
+            before.zip(roster.second_key(name)).is_some_and(|(before, second)| {
+                before.roster.admit(&second).is_none() || before.next_key(name) == Some(second)
+            })
+        };
+        let next = roster.members().iter().map(|member| member.name.as_str()).filter(is_next);
+        let comments = comments.chain(next.map(|name| format!("{NEXT}{name}\n")));
         let trust = trust.map(serde_json::to_string).transpose()?;
         let comments = comments.chain(trust.map(|json| format!("{TRUST}{}\n", hex::encode(json))));
         let body = String::from_iter(comments) + &toml::to_string(roster)?;
@@ -88,6 +96,12 @@ impl SignedRoster {
     pub fn ledger_nodes_ever(&self) -> BTreeSet<&str> {
         let listed = self.roster.with_role(Role::Ledger).map(|member| member.name.as_str());
         self.text.lines().filter_map(|line| line.strip_prefix(FORMER)).chain(listed).collect()
+    }
+
+    /// The member's second key, if that is known to be one that it has yet to use, and not its last.
+    pub fn next_key(&self, name: &str) -> Option<[u8; 32]> {
+        let mut names = self.text.lines().filter_map(|line| line.strip_prefix(NEXT));
+        self.roster.second_key(name).filter(|_| names.any(|next| next == name))
     }
 
     /// The trust file that was published with it. Nobody verifies by this: it only shows that a copy

@@ -134,3 +134,25 @@ fn one_part_of_an_auditor_is_revoked_by_its_own_name() {
     shell.run(revoke).succeeds();
     assert_eq!(ends(), 2);
 }
+
+#[test]
+fn an_old_key_is_not_revoked_until_the_new_one_cosigns_which_takes_a_restart() {
+    let site = Site::running(THREE);
+    let shell = &site.shell;
+    let old = trust(shell)["auditors"][0]["key"].as_str().unwrap().to_owned();
+    let made = shell.run("auditor keygen next --name auditor-1 --open --json").json(0);
+    let key = made["key"].as_str().unwrap();
+    shell.run(&format!("auditor enrol -c c --name auditor-1 --open --key {key}")).succeeds();
+    let revoke = format!("auditor revoke -c c --name auditor-1 --key {old}");
+    shell.run(&revoke).fails_with("has not cosigned");
+
+    ["cert.pem", "key.pem"]
+        .iter()
+        .for_each(|file| site.copy(&format!("next/{file}"), "c/auditor-1"));
+    eventually("it asks for a restart", || shell.read("auditor-1.log").contains("restart it"));
+    site.stop("auditor-1", Signal::TERM);
+    site.start("auditor-1");
+    site.pay(1);
+    eventually("the old key is revoked", || shell.run(&revoke).code == Some(0));
+    site.assert_sound();
+}

@@ -70,3 +70,13 @@ fn a_ledger_node_that_has_lost_a_worker_can_be_spared() {
     wait_until_spare(&site.shell, "ledger-1");
     assert!(site.shell.run("ledger remove -c c ledger-1").succeeds().contains("keep its data/"));
 }
+
+#[test]
+fn two_removals_at_once_do_not_count_on_each_other() {
+    let site = Site::running(&SMALL.replace("--relays 1", "--relays 2"));
+    let (shell, relays) = (&site.shell, ["relay-1", "relay-2"]);
+    relays.iter().for_each(|name| wait_until_spare(shell, name));
+    let removals = relays.map(|name| shell.start(&format!("relay remove -c c {name} --timeout 1")));
+    removals.into_iter().for_each(|removal| _ = removal.wait());
+    assert!(site.nodes().iter().any(|name| name.starts_with("relay")));
+}

@@ -6,7 +6,7 @@ use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{Authority, NodeKey};
 use rustix::process::Signal;
 
-use crate::shell::{Shell, eventually};
+use crate::shell::{Shell, eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site};
 
 fn step(site: &Site, line: &str) -> serde_json::Value {
@@ -215,4 +215,52 @@ fn an_auditor_and_the_signing_key_are_replaced_and_every_receipt_holds() {
     for receipt in &receipts {
         shell.pipe(receipt, "verify - --trust c/trust.json").succeeds();
     }
+}
+
+#[test]
+fn a_copy_that_lacks_the_next_key_does_not_retire_it_for_the_old() {
+    let site = Site::running(SMALL);
+    let shell = &site.shell;
+    step(&site, "certificates add relay-1");
+    let leaked = shell.read("c/relay-1/key.pem");
+    fs::remove_file(shell.path("c/relay-1/next-key.pem")).unwrap();
+    for line in ["certificates use -c c", "certificates retire -c c"] {
+        shell.run(line).fails_with("lacks the next key of relay-1");
+    }
+    for line in ["certificates add relay-1", "certificates use", "certificates retire"] {
+        step(&site, line);
+    }
+    let leaked = hex::encode(NodeKey::from_pem(&leaked).unwrap().public());
+    assert!(!shell.read("c/ledger-1/roster.toml").contains(&leaked));
+}
+
+#[test]
+fn a_next_key_file_that_outlived_its_use_is_not_taken_for_a_new_key() {
+    let shell = Shell::with_cluster(SMALL);
+    let step = |line: &str| shell.run(&format!("certificates {line} -c c"));
+    step("add ledger-1").succeeds();
+    let next = shell.read("c/ledger-1/next-key.pem");
+    step("use").succeeds();
+    shell.write("c/ledger-1/next-key.pem", &next);
+    step("add ledger-1").fails_with("has an old key still");
+    ["use", "retire"].iter().for_each(|line| _ = step(line).succeeds());
+
+    shell.write("c/ledger-1/next-key.pem", &next);
+    ["add ledger-1", "use", "retire"].iter().for_each(|line| _ = step(line).succeeds());
+    assert_ne!(shell.read("c/ledger-1/key.pem"), next);
+    assert!(shell.read("c/exchange/roster.toml").contains("name = \"ledger-1\""));
+}
+
+#[test]
+fn a_public_certificate_whose_key_could_not_be_written_is_issued_again() {
+    let shell = Shell::with_cluster(SMALL);
+    // This name leads to loopback, but is not known as that, so the server gets HTTPS.
+    shell.run(&format!("prover add -c c --at 127.1:{}", own_ports())).succeeds();
+    shell.run("certificates add -c c --authority").succeeds();
+    let key = shell.path("c/prover-2/public-key.pem");
+    fs::remove_file(&key).and_then(|()| fs::create_dir(&key)).unwrap();
+    shell.run("certificates use -c c").fails_with("public-key.pem");
+    fs::remove_dir(&key).unwrap();
+    shell.run("certificates use -c c").succeeds();
+    assert!(key.is_file());
 }

@@ -257,7 +257,12 @@ async fn eager_users_cannot_make_rounds_come_faster_than_the_limit() {
 async fn the_new_voters_are_found_once_the_former_are_gone() {
     let (batch, nodes) = (BatchNumber(5), [(5, Answering), (5, Refusing), (5, Refusing)]);
     let fixture = Fixture::start(batch, &nodes, 5 * SHORT).await;
-    let until_fresh = async || while fixture.checker.check().await != fresh(batch) {};
+    let until_fresh = async || {
+        // A server that is out of touch answers at once, which would starve its own rounds.
+        while fixture.checker.check().await != fresh(batch) {
+            sleep(SHORT).await;
+        }
+    };
     fixture.nodes[0].voters.set("ledger-0").unwrap();
     tokio::time::timeout(LONG, until_fresh()).await.unwrap();
 
