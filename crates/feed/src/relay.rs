@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, ready};
 use parking_lot::Mutex;
-use rootbook_io::{Host, reached};
+use rootbook_io::{Host, Lane, reached};
 use rootbook_protocol::{BatchNumber, Evidence, Form, SignedHeader};
 use rootbook_rpc::{Caller, Method, NodeStatus, Refusal, Request, Response, Role, Route, State};
 use rootbook_rpc::{Peer, Transport, reply};
@@ -25,7 +25,7 @@ use crate::seen::answer_rollback_check;
 use crate::{
     Archive, Chunks, CosignatureStore, FeedClient, FeedError, FeedServer, LiveTrust, Pieces,
 };
-use crate::{Sources, WriteError, seen_header};
+use crate::{Sources, WriteError, newest_headers, seen_header};
 
 /// A relay that has heard of a batch more than this far past its own calls itself stale.
 const FRESH_BATCHES: u64 = 2;
@@ -56,6 +56,12 @@ pub async fn run(
             .await?;
     let ledgers =
         FeedClient::new(&host, transport.clone(), trust.clone(), Sources::Ledgers, settings.client);
+    // A crash may have taken the files of batches that it had passed on, and left their headers.
+    let data = host.disk.clone();
+    match host.workers.run(Lane::Disk, move || newest_headers(&*data)).await {
+        Ok(kept) => kept.iter().for_each(|signed| _ = ledgers.remember(signed)),
+        Err(error) => tracing::warn!(%error, "cannot read its newest headers"),
+    }
     let pieces = Arc::new(Proxy { ledgers: ledgers.clone(), requests: AtomicUsize::new(0) });
     let server = FeedServer::relaying(
         &host,

@@ -17,7 +17,7 @@ use crate::backup::{
     back_up, last_saved, restore, resume, with_batches_only_in_a_log, with_stale_backup,
 };
 use crate::other_ledgers::assert_refuses;
-use crate::shell::{Shell, eventually};
+use crate::shell::{Ran, Shell, eventually};
 use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
 
 fn remove(site: &Site, name: &str) {
@@ -32,6 +32,17 @@ fn block(site: &Site, name: &str) {
 
 fn stop(site: &Site, names: &[&str]) {
     names.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+}
+
+/// With a short wait for what nobody has, which followers that have just started may also outlast.
+fn restore_briefly(site: &Site, flags: &str) -> Ran {
+    let mut ran = None;
+    eventually("every follower has answered", || {
+        !ran.insert(restore(site, &format!("{flags} --timeout 4")))
+            .stderr
+            .contains("Start what is down")
+    });
+    ran.unwrap()
 }
 
 #[test]
@@ -89,9 +100,22 @@ fn a_header_without_its_batch_is_not_signed_again() {
     }
     ["relay-1", "prover-1"].iter().for_each(|name| site.start(name));
     site.rename("old/ledger-1", "c/ledger-1");
-    restore(&site, "--last-saved-id 3 --timeout 4").fails_with("ledger-1's disk knows of batch 4");
+    restore_briefly(&site, "--last-saved-id 3").fails_with("ledger-1's disk knows of batch 4");
     site.shell.write("4.csv", "account,asset,change\nkim,BTC,1\n");
     resume(&site, "--batch 4.csv");
+}
+
+#[test]
+fn a_restarted_relay_shows_a_header_whose_batch_it_has_lost() {
+    let site = with_stale_backup();
+    stop(&site, &["prover-1", "auditor-1", "relay-1"]);
+    site.lose_ledger("old");
+    for lost in ["c/relay-1/data/archive/000000000003.batch", "c/exchange/seen"] {
+        remove(&site, lost);
+    }
+    site.start("relay-1");
+    site.shell.wait_for_node("relay-1", "stale", Some(BatchNumber(2)));
+    restore_briefly(&site, "--absent prover-1,auditor-1").fails_with("relay-1 knows of batch 3");
 }
 
 #[test]
@@ -146,7 +170,7 @@ fn a_disk_with_another_history_is_named_and_then_forgotten() {
     site.lose_ledger("old");
 
     site.rename("away/ledger-1", "c/ledger-1");
-    restore(&site, "--timeout 4").fails_with("ledger-1's disk has another header for batch 4");
+    restore_briefly(&site, "").fails_with("ledger-1's disk has another header for batch 4");
     remove(&site, "c/ledger-1");
     resume(&site, "");
 }
@@ -177,7 +201,7 @@ fn lost_batches_whose_headers_nobody_kept_are_made_from_their_rows() {
     ["relay-1", "prover-1"].iter().for_each(|name| site.start(name));
     site.shell.write("7.csv", "account,asset,change\nkim,BTC,1\n");
     site.shell.write("9.csv", "account,asset,change\neve,ETH,2\n");
-    restore(&site, "--batch 9.csv --batch 9.csv").fails_with("not the rows");
+    restore_briefly(&site, "--batch 9.csv --batch 9.csv").fails_with("not the rows");
     assert_eq!(restore(&site, "--batch 7.csv --batch 9.csv").json(0)["root"], told["root"]);
     LEDGERS.iter().for_each(|name| site.start(name));
     assert_eq!(site.shell.run("outcome -c c --id 7 --json").json(0)["batch"], 4);
