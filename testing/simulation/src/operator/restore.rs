@@ -55,6 +55,8 @@ impl Operator<'_> {
         // A stopped node's folder serves as a backup too.
         let node = self.nodes(Role::Ledger).remove(0);
         let is_from_node = now() < self.world.shape.storm && self.random.random_bool(0.2);
+        // The operator has stopped them, and the network may hide that.
+        let stopped = self.nodes(Role::Ledger).into_iter().map(|node| node.name.clone());
         let observer = self.world.observer.lock();
         let (mut headers, mut lost_batches) = (Vec::new(), Vec::new());
         if let Some(lost) = remedies.lost.clone() {
@@ -68,8 +70,6 @@ impl Operator<'_> {
         let last_saved_id = remedies.gives_last_saved_id.then_some(BatchId(observer.last_ids().0));
         let mut sent = observer.headers.values().map(|(signed, _)| signed.header);
         let last_saved = sent.rfind(|header| Some(header.id) == last_saved_id);
-        // The operator has stopped them, and the network may hide that.
-        let stopped = self.nodes(Role::Ledger).into_iter().map(|node| node.name);
         Ok(Restoring {
             backup: if is_from_node { node.folder() } else { PathBuf::from(BACKUP) },
             absent: remedies.absent.iter().cloned().chain(stopped).collect(),
