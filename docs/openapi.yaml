@@ -100,7 +100,7 @@ paths:
           schema: {type: string, pattern: "^([0-9]+|any)$"}
         - name: rows
           in: query
-          description: Save it only if it has this many rows.
+          description: Save it only if it has this many rows. Required for JSON Lines with no `Content-Length`.
           schema: {type: integer, minimum: 0}
         - name: ticket
           in: query
@@ -231,6 +231,7 @@ paths:
               required: [id]
               properties:
                 id: {$ref: "#/components/schemas/Id"}
+                ticket: {$ref: "#/components/schemas/Count", description: "One taken for this attempt. If the id has been asked about since, the answer is `retry`."}
             example: {id: 42}
       responses:
         "200": {$ref: "#/components/responses/Answer"}

@@ -61,7 +61,7 @@ def test_json_lines_in_chunks_are_the_same_batch_as_csv(leader: Server) -> None:
     id, table = last_id(leader) + 1, "\ufeffAsset;Account;Balance\r\nbtc;Zoë;1.234,5".encode()
     saved = put(leader, table, id, after=id - 1, rows=1).expect(200)
     line = b'{"account": "Zo\\u00eb", "asset": "BTC", "balance": "1234.5"}'
-    assert put(leader, iter([line[:9], line[9:]]), id, after="any").expect(200) == saved
+    assert put(leader, iter([line[:9], line[9:]]), id, after="any", rows=1).expect(200) == saved
     other = put(leader, CREDIT, id, after="any").expect(422)
     assert other["reason"] == {"code": "saved_with_other_rows", "batch": saved["batch"]}
     put(leader, HEADER, id + 1, after=id).expect(200)
@@ -79,6 +79,8 @@ def test_a_faulty_call_says_why_and_leaves_its_id_free(cluster: Cluster, leader:
     assert error(vague).startswith('line 2: "1,234" is ambiguous')
     assert error(LONG + b"kim,BTC,five,\n").startswith("line 902: the amount is not")
     assert error(iter([CREDIT[:-1]])).startswith("line 2: the pipe ended with no line break")
+    # curl's retry sends what is left in a pipe, and JSON Lines has no header to be missed.
+    assert "give ?rows=" in error(iter([b'{"account": "a", "asset": "A", "change": "1"}\n']))
     assert error(CREDIT, rows=2).startswith("wrong count")
     assert error(HEADER + b"a,A,1\n" * (MAX_ROWS + 1), 413).startswith("line 1002: too many rows")
     assert "after=any" in put(leader, CREDIT, id).expect(400)["error"]

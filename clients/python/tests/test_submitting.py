@@ -3,6 +3,8 @@
 import asyncio
 import json
 import shutil
+import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -293,3 +295,35 @@ def test_it_takes_up_new_certificates(running: Cluster) -> None:
             running.close()
             running.revive()
         assert isinstance(exchange.submit(Changes(), id=last + 2, after=last + 1), Saved)
+
+
+def test_a_late_copy_of_a_question_ends_no_later_submit(books: Books) -> None:
+    assert isinstance(books.exchange.outcome(books.id), Rejected)
+    question = next(call for call in books.between.calls if call.path == "/v1/outcome")
+
+    def ask_again_first(call: Call) -> Reply:
+        question.deliver()
+        return call.deliver()
+
+    books.between.faults = [ask_again_first]
+    books.assert_saved_once(books.submit())
+
+
+def test_a_thread_can_submit_after_the_main_thread_has_returned(
+    books: Books, tmp_path: Path
+) -> None:
+    roster = tmp_path / "exchange/roster.toml"
+    roster.write_text(roster.read_text().replace("127.0.0.1", "localhost"))
+    program = f"""
+import threading
+from rootbook.exchange import Changes, Exchange
+
+def work():
+    threading.main_thread().join()
+    print(type(exchange.submit(Changes(), id={books.id}, after={books.after})).__name__)
+
+exchange = Exchange({str(tmp_path)!r})
+threading.Thread(target=work).start()
+"""
+    assert subprocess.check_output([sys.executable, "-c", program], text=True) == "Saved\n"
+    assert (tmp_path / "exchange/seen").exists()

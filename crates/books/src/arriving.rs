@@ -55,6 +55,11 @@ impl ArrivingFile {
         Ok(layout.kind)
     }
 
+    /// Whether it has shown itself to be JSON Lines, of which any later lines are a file too.
+    pub fn is_headless(&self) -> bool {
+        self.layout.as_ref().is_some_and(Layout::is_json_lines)
+    }
+
     pub fn into_lines(self) -> RowLines {
         self.lines
     }

@@ -63,6 +63,9 @@ pub struct Held {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct OutcomeQuery {
     pub id: BatchId,
+    /// One taken for this attempt. If the id has been asked about since, this may be a late copy,
+    /// which must end no later submit, and gets [`Answer::Retry`].
+    pub ticket: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -51,10 +51,9 @@ impl Shared {
     pub async fn fence(&self, id: BatchId) -> Outcome {
         loop {
             let leader = self.finder.find(NO_ID).await;
-            let (asked_at, call) = (
-                Instant::now(),
-                leader.peer.post_json(Route::Outcome.path(), &OutcomeQuery { id }),
-            );
+            let query = OutcomeQuery { id, ticket: Some(leader.ticket.ticket) };
+            let (asked_at, call) =
+                (Instant::now(), leader.peer.post_json(Route::Outcome.path(), &query));
             let answer = tokio::select! {
                 biased;
                 answer = call.timeout(self.settings.attempt_timeout).json() => answer,

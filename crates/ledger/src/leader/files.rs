@@ -38,6 +38,7 @@ struct Asked {
     closed_ms: Option<u64>,
     decimal_mark: Option<DecimalMark>,
     ending: Ending,
+    has_length: bool,
 }
 
 impl Asked {
@@ -77,7 +78,8 @@ impl Asked {
             call.headers().get_all(CONTENT_TYPE).iter().any(|media_type| {
                 media_type.as_bytes().to_ascii_lowercase().starts_with(FORM_TYPE)
             });
-        let is_file = rpc::declared_bytes(call).is_some() && !is_form;
+        let has_length = rpc::declared_bytes(call).is_some();
+        let is_file = has_length && !is_form;
         Ok(Self {
             id: rpc::parse(id, "the batch's id")?,
             after: after.ok_or_else(|| Refusal::bad_request(no_after))?,
@@ -86,6 +88,7 @@ impl Asked {
             closed_ms: header(call, TIME_HEADER, whole_milliseconds)?,
             decimal_mark,
             ending: if is_file { Ending::Closed } else { Ending::Piped },
+            has_length,
         })
     }
 }
@@ -161,6 +164,12 @@ async fn submit(
         parser.give(body.next().await?);
     }
     let (mut parser, kind, mut chunks) = parser.parse().await?;
+    // curl cannot rewind a pipe, so its retry sends only what is left.
+    if parser.file.is_headless() && !asked.has_length && asked.rows.is_none() {
+        return Err(Refusal::bad_request(
+            "JSON Lines with no Content-Length may have lost its start: give ?rows= with the count",
+        ));
+    }
     let term = admission.term();
     let mut upload = admission.open(asked.id, kind, term, None)?;
     loop {

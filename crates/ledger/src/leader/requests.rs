@@ -8,7 +8,7 @@ use rootbook_protocol::Digest;
 use rootbook_raft::Term;
 use rootbook_rpc::{self as rpc, BodyReader, Refusal, Response, Route, StatusCode, reply};
 use rootbook_submit::api::{
-    AFTER_ROWS_HEADER, KeyChange, OutcomeQuery, TIME_HEADER, Ticket, TicketQuery,
+    AFTER_ROWS_HEADER, Answer, KeyChange, OutcomeQuery, TIME_HEADER, Ticket, TicketQuery,
 };
 use rootbook_submit::frames::{Close, Frame, FrameReader, Open};
 use rootbook_submit::request::{Request, RequestReader};
@@ -157,9 +157,14 @@ pub fn whole_milliseconds(text: &str) -> Option<u64> {
     (unix_ms >= 0.0).then_some(unix_ms as u64)
 }
 
-pub async fn outcome(node: &Node, OutcomeQuery { id }: OutcomeQuery) -> Result<Response, Refusal> {
+pub async fn outcome(node: &Node, query: OutcomeQuery) -> Result<Response, Refusal> {
+    let OutcomeQuery { id, ticket } = query;
     let _admission = node.admissions.try_acquire().map_err(|_| busy())?;
-    let (leader, _) = node.require_leader()?;
+    let (leader, view) = node.require_leader()?;
+    if ticket.is_some() && view.state.fences.asked_by(id) > ticket {
+        return Ok(reply::json(&Answer::Retry));
+    }
+    drop(view);
     let result = leader.decide(Record::Fence { id }).await?;
     Ok(reply::json(&answer(node, result).await))
 }

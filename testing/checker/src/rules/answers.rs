@@ -121,7 +121,7 @@ impl Id<'_> {
             let Batch { kind, rows } = &*submit.rows.batch(&self.facts.record.setup.books);
             let mut net = BTreeMap::new();
             rows.iter().for_each(|&(slot, amount)| *net.entry(slot).or_insert(0) += amount);
-            (*kind, net)
+            ((!rows.is_empty()).then_some(*kind), net)
         };
         self.applied.is_some_and(|it| it.rows == submit.rows || net(it) == net(submit))
     }

@@ -89,9 +89,9 @@ async def _attempt(nodes: Nodes, upload: Upload, number: int, ticket: Ticket) ->
 
 async def outcome(nodes: Nodes, id: int) -> Answer:
     began, waits = time.monotonic(), pauses()
-    body = json.dumps({"id": id}).encode()
     ticket = await nodes.find_leader(id)
     while True:
+        body = json.dumps({"id": id, "ticket": ticket.number}).encode()
         with suppress(Undecided):
             answer = _read(await nodes.call_leader(ticket, "/v1/outcome", body, JSON))
             break

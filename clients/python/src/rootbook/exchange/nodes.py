@@ -16,6 +16,7 @@ from ..strict_json import hex_bytes, parse, u64
 from .folder import Folder, Node
 from .outcomes import Unknown
 from .seen import later
+from .threads import Resolver, in_thread
 
 _TICKET_SECONDS = 2
 _ANSWER_SECONDS = 20
@@ -97,9 +98,9 @@ class Nodes:
 
     async def keep(self, header: SignedHeader) -> SignedHeader | Unknown:
         """Nobody hears that a batch is saved until its header is durable."""
-        self._seen = later(self._seen, header)
+        self._seen = newest = later(self._seen, header)
         try:
-            await asyncio.to_thread(self._folder.keep_seen, self._seen)
+            await in_thread(lambda: self._folder.keep_seen(newest))
         except OSError as error:
             return Unknown(f"the ledger has it as batch {header.batch}, but {error}")
         return header
@@ -176,7 +177,8 @@ class Nodes:
     ) -> dict[str, Any]:
         if self._session is None:
             self._session = aiohttp.ClientSession(
-                timeout=aiohttp.ClientTimeout(sock_read=_ANSWER_SECONDS)
+                connector=aiohttp.TCPConnector(resolver=Resolver()),
+                timeout=aiohttp.ClientTimeout(sock_read=_ANSWER_SECONDS),
             )
         status = None
         try:
