@@ -1,9 +1,9 @@
 import assert from "node:assert/strict";
-import { readdirSync, readFileSync } from "node:fs";
+import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { pathToFileURL } from "node:url";
-import { chromium } from "playwright-core";
+import { chromium, type Route } from "playwright-core";
 import { parseTrust, Refusal, verifyJointReceipt, verifyReceipt } from "../src/verifier/index.js";
 import { launchChromium, launchOptions } from "./chromium.js";
 import { Cluster, rootbook, type Row } from "./cluster.js";
@@ -299,6 +299,111 @@ test("a link that is cut, added to or changed says so, and one of 0.3.0 still wo
   assert.doesNotMatch(await visit.text("#summary"), /spelling/);
   assert.equal(await visit.paste(`${old}.`), "The books show no balance");
   assert.match(await visit.text("#summary"), /BTC\. No balance Check the spelling/);
+});
+
+test("a trust file among the receipts replaces none that is in use, and is never called the user's own", async (t) => {
+  const real = cluster.write("real.json", { ...cluster.trust(), ledger: "11".repeat(32) });
+  const files = { "a.json": cluster.receipt("kim", "BTC"), "b.json": JSON.stringify(cluster.trust()) };
+  const saved = await Visit.begin(t, browser, { offline: true });
+  await saved.open(COMMITTED_PAGE);
+  await saved.choose("your own trust file", real);
+  for (const offered of [files, { "b.json": files["b.json"] }]) {
+    await saved.drop(offered);
+    assert.equal(await saved.failure(), "other ledger");
+    assert.match(await saved.text("#outcome"), /b.json is a trust file, not a receipt, and was not used/);
+    assert.match(await saved.text("#trust"), /in use: real.json/);
+  }
+  await saved.page.reload();
+  await saved.drop(files);
+  assert.match(await saved.text("#summary"), /against a trust file that came with a receipt/);
+  assert.equal(await saved.page.locator("#summary .verdict .good").count(), 0);
+
+  const served = await Visit.begin(t, browser);
+  await served.open(cluster.url);
+  await served.drop(files);
+  assert.match(await served.text("#summary"), /against the exchange's trust file/);
+});
+
+test("a link that is cut just after its # does not show the account before it", async (t) => {
+  const visit = await Visit.begin(t, browser);
+  await visit.open(link);
+  await visit.page.goto(`${cluster.url}#`);
+  await visit.page.locator("#failure").waitFor();
+  assert.equal(await visit.failure(), "bad link");
+});
+
+test("a link whose # was escaped is called damaged, and leaves the address bar", async (t) => {
+  for (const escaped of [link.replace("#", "%23"), link.replace("#account=kim", "%23account=a/b/c")]) {
+    const visit = await Visit.begin(t, browser);
+    assert.equal(await visit.open(escaped), "This link is damaged");
+    assert.deepEqual([await visit.failure(), visit.page.url()], ["escaped link", cluster.url]);
+  }
+});
+
+test("spaces that could not be seen in an account are spelled out", async (t) => {
+  const visit = await Visit.begin(t, browser);
+  await visit.open(cluster.url);
+  for (const [account, shown] of Object.entries({
+    "kim ": "kim‹U+0020›",
+    " kim": "‹U+0020›kim",
+    "k  im": "k‹U+0020›‹U+0020›im",
+    "k im": "k im",
+  })) {
+    await visit.paste(cluster.link(account, "BTC"));
+    assert.equal(await visit.text(".account"), `Account ${shown}`);
+  }
+});
+
+test("a receipt that is not UTF-8 is refused", async (t) => {
+  const visit = await Visit.begin(t, browser);
+  await visit.open(cluster.url);
+  const [before = "", behind = ""] = cluster.receipt("a\uFFFD", "BTC").split("\uFFFD");
+  writeFileSync(scratch("bytes.json"), Buffer.concat([Buffer.from(before), Buffer.of(0xff), Buffer.from(behind)]));
+  await visit.choose("receipt", scratch("bytes.json"));
+  assert.equal(await visit.failure(), "bad file");
+});
+
+test("an open tab takes up the exchange's new trust file", async (t) => {
+  const visit = await Visit.begin(t, browser);
+  await visit.open(link);
+  await visit.page.route("**/v1/trust", (route) =>
+    route.fulfill({ json: { ...cluster.trust(), require: [{ at_least: 5 }] } }),
+  );
+  await visit.press("Check again");
+  assert.match(await visit.text("#auditors"), /At least 5 auditors/);
+});
+
+test("a result that is left open is doubted once it is old", async (t) => {
+  const visit = await Visit.begin(t, browser);
+  assert.equal(await visit.open(link), "Your balances are in the books");
+  await visit.page.evaluate("{ const { now } = Date; Date.now = () => now() + 86_400_000; }");
+  await visit.page.getByText("but may be out of date").waitFor();
+  assert.doesNotMatch(await visit.text("#summary"), /Up to date/);
+});
+
+test("a slow proof is awaited for as long as the server is alive", async (t) => {
+  const visit = await Visit.begin(t, browser);
+  const { page } = visit;
+  await page.clock.install();
+  await visit.open(cluster.url);
+  const hold = async () => {
+    let take: (route: Route) => void = () => undefined;
+    const held = new Promise<Route>((resolve) => (take = resolve));
+    await page.route("**/v1/proofs", take, { times: 1 });
+    await page.fill("#link", `${link}&batch=0`);
+    await page.press("#link", "Enter");
+    return held;
+  };
+  const slow = await hold();
+  await Promise.all([page.waitForResponse("**/healthz"), page.clock.fastForward(25_000)]);
+  await slow.continue();
+  assert.match(await visit.heading(), /^Your balances were in the books/);
+
+  await page.route("**/healthz", (route) => route.abort());
+  await hold();
+  await page.clock.fastForward(25_000);
+  await visit.heading();
+  assert.equal(await visit.failure(), "unreachable");
 });
 
 test("a faulty trust file of the user's is not replaced by the exchange's", async (t) => {

@@ -1,4 +1,4 @@
-import { asObject, parseJson } from "../verifier/json.js";
+import { asObject, decodeText, parseJson } from "../verifier/json.js";
 import { verifyReceipt } from "../verifier/receipt.js";
 import { Refusal, unlessRefused } from "../verifier/refusal.js";
 import { hasStrictEd25519, runInBrowser } from "../verifier/webcrypto.js";
@@ -23,6 +23,8 @@ export interface State {
   subject: Link | Offered[] | null;
   /** Once the user has offered a trust file, even a faulty one, the exchange's never stands in for it. */
   trustFile: TrustFile | "faulty" | null;
+  /** The name of a trust file that the latest action offered as a receipt, and that was passed over. */
+  unused: string | null;
 }
 
 export function linkOf({ subject }: State): Link | null {
@@ -38,14 +40,16 @@ async function demandCapableBrowser(): Promise<void> {
 
 async function readText(file: File, cause: "bad file" | "bad trust file"): Promise<string> {
   if (file.size > MOST_JSON_BYTES) throw new Failure(cause, `the file is over ${MOST_JSON_BYTES >> 20} MiB`);
-  return file.text().catch((error: unknown) => {
+  try {
+    return decodeText(new Uint8Array(await file.arrayBuffer()));
+  } catch (error) {
     throw new Failure(cause, String(error));
-  });
+  }
 }
 
-async function takeTrustFile(state: State, file: File): Promise<void> {
+async function takeTrustFile(state: State, file: File, origin: "chosen" | "enclosed"): Promise<void> {
   state.trustFile = "faulty";
-  state.trustFile = readTrustFile(await readText(file, "bad trust file"), file.name, true);
+  state.trustFile = readTrustFile(await readText(file, "bad trust file"), file.name, origin);
 }
 
 async function checkReceipt({ text }: Offered, trustFile: TrustFile): Promise<Result> {
@@ -68,7 +72,7 @@ async function checkReceipts(files: Offered[], trustFile: TrustFile): Promise<HT
 
 /** Takes what the user gives, checks it, and shows the outcome of the latest action only. */
 export class Checker {
-  private readonly state: State = { subject: null, trustFile: null };
+  private readonly state: State = { subject: null, trustFile: null, unused: null };
   private changes: Promise<unknown> = Promise.resolve();
   private latest = 0;
   private readonly retries: Retries = {
@@ -108,10 +112,13 @@ export class Checker {
   }
 
   useTrustFile(file: File): void {
-    this.update((state) => takeTrustFile(state, file));
+    this.update((state) => takeTrustFile(state, file, "chosen"));
   }
 
-  /** A receipt may come with the trust file to check it by, so each file is told by what it holds. */
+  /**
+   * A receipt may come with the trust file to check it by, so each file is told by what it holds. Whoever sent the
+   * receipt may have sent that too, so it counts only where there is no other.
+   */
   openFiles(files: File[]): void {
     this.update(async (state) => {
       const [receipts, trustFiles]: [Offered[], File[]] = [[], []];
@@ -124,11 +131,10 @@ export class Checker {
       }
       if (receipts.length > 0) state.subject = receipts;
       const [trustFile, another] = trustFiles;
-      if (another) {
-        state.trustFile = "faulty";
-        throw new Failure("several trust files");
-      }
-      if (trustFile) await takeTrustFile(state, trustFile);
+      if (another) throw new Failure("several trust files");
+      if (!trustFile) return;
+      if (this.home || state.trustFile !== null) state.unused = trustFile.name;
+      else await takeTrustFile(state, trustFile, receipts.length > 0 ? "enclosed" : "chosen");
     });
   }
 
@@ -139,7 +145,10 @@ export class Checker {
     };
     show(progress());
     // Changes apply in the order of the user's actions, however long each takes to read.
-    const changed = this.changes.then(demandCapableBrowser).then(() => change(this.state));
+    const changed = this.changes.then(demandCapableBrowser).then(() => {
+      this.state.unused = null;
+      return change(this.state);
+    });
     this.changes = changed.catch(() => undefined);
     changed
       .then(() => this.check())
@@ -160,11 +169,17 @@ export class Checker {
     return failureView(error, isOfFile ? null : this.retries);
   }
 
+  private takesServedTrustFile(): boolean {
+    const { trustFile } = this.state;
+    return trustFile === null || (trustFile !== "faulty" && trustFile.origin === "served");
+  }
+
   private async check(): Promise<HTMLElement> {
-    if (this.state.trustFile === null && this.home) {
-      const served = readTrustFile(await fetchTrustFile(this.home), this.home.host, false);
+    if (this.home && this.takesServedTrustFile()) {
+      // Each time, since auditors and keys change while a tab stays open.
+      const served = readTrustFile(await fetchTrustFile(this.home), this.home.host, "served");
       // The user may have chosen their own meanwhile.
-      this.state.trustFile ??= served;
+      if (this.takesServedTrustFile()) this.state.trustFile = served;
     }
     const { subject, trustFile } = this.state;
     if (subject === null && this.hasLostResult) {

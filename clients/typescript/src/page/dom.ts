@@ -28,7 +28,8 @@ export function button(label: string, style: "primary" | "plain", onClick: () =>
   return element;
 }
 
-const UNSEEN = /[\p{C}\p{Z}\p{Default_Ignorable_Code_Point}]/gu;
+// A space can be seen only where it stands alone between other characters.
+const UNSEEN = /(?! )[\p{C}\p{Z}\p{Default_Ignorable_Code_Point}]|(?<![^ ]) | (?![^ ])/gu;
 const LONGEST_QUOTE = 300;
 
 /**
@@ -39,11 +40,7 @@ export function quoted(text: string): HTMLElement {
   const kept = text.length > LONGEST_QUOTE ? `${text.slice(0, LONGEST_QUOTE)}…` : text;
   const spell = (character: string) =>
     `‹U+${(character.codePointAt(0) ?? 0).toString(16).toUpperCase().padStart(4, "0")}›`;
-  return html(
-    "bdi",
-    {},
-    kept.replace(UNSEEN, (character) => (character === " " ? character : spell(character))),
-  );
+  return html("bdi", {}, kept.replace(UNSEEN, spell));
 }
 
 export type Tone = "good" | "caution" | "bad" | "quiet";

@@ -26,6 +26,12 @@ export const EXPLANATIONS = {
       "Part of it is missing, changed or added, which often happens when a link is copied from a message. Nothing was sent.",
     next: "Copy the whole link, with no full stop or bracket after it, or get a new one from the exchange.",
   },
+  "escaped link": {
+    title: "This link is damaged",
+    meaning:
+      "Its # was changed to %23 on the way to you, so your browser sent all of it, with its key, to the exchange's server.",
+    next: "Copy the link as the exchange wrote it, or change the first %23 back to #, and paste it below.",
+  },
   "other account": {
     title: "This link's key is for another account",
     meaning:

@@ -7,6 +7,8 @@ import { hash, type Steps } from "../verifier/steps.js";
 import { Failure } from "./failure.js";
 
 const MOST_ASSETS = 1_000;
+/** Where a proof server sends a link whose `#` was escaped. */
+const ESCAPED = "#%23";
 
 export interface Link {
   /** The proof server's base address. It has no fragment, so it is safe to request. */
@@ -39,7 +41,9 @@ export function serverOf(address: string): URL {
 export function* parseLink(address: string): Steps<Link> {
   try {
     demand(/^https?:\/\//i.test(address) && URL.canParse(address), "it does not start with a proof server's address");
-    const fields = new URLSearchParams(new URL(address).hash.slice(1));
+    const { hash: fragment } = new URL(address);
+    if (fragment === ESCAPED) throw new Failure("escaped link");
+    const fields = new URLSearchParams(fragment.slice(1));
     const [key, batch] = [fields.get("key"), fields.get("batch")];
     demand(key !== null, "it has no key");
     const credential = decode(fromHex(key), readCredential);

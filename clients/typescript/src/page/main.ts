@@ -1,6 +1,6 @@
 import { Checker, linkOf, type State } from "./checker.js";
 import { byId, download, html } from "./dom.js";
-import { trustView } from "./trust-file.js";
+import { trustView, unusedNote } from "./trust-file.js";
 
 /** All that the tab's history is told, so that a reload can be explained. */
 const HAS_SUBJECT = "has subject";
@@ -14,7 +14,7 @@ const checker = new Checker(home, history.state === HAS_SUBJECT, show);
 function show(view: HTMLElement, state: State): void {
   const [{ subject, trustFile }, link] = [state, linkOf(state)];
   const file = trustFile === "faulty" ? null : trustFile;
-  outcome.replaceChildren(view);
+  outcome.replaceChildren(...(state.unused === null ? [] : [unusedNote(state.unused)]), view);
   if (subject !== null) history.replaceState(HAS_SUBJECT, "");
   byId("trust-in-use", HTMLElement).replaceChildren(
     html("div", { class: "prose" }, ...trustView(trustFile, home !== null)),
@@ -22,7 +22,7 @@ function show(view: HTMLElement, state: State): void {
   byId("assets-form", HTMLElement).hidden = link === null;
   // What the user typed stays, so that a slip can be mended.
   if (link && assets.value === "") assets.value = link.assets.join(", ");
-  saveTrust.hidden = file === null || file.isOwn;
+  saveTrust.hidden = file?.origin !== "served";
   saveTrust.onclick = () => {
     if (file) download("trust.json", file.text);
   };
@@ -41,8 +41,9 @@ function takeLinkFromAddressBar(): void {
   const { href, hash, pathname, search } = location;
   history.replaceState(null, "", pathname + search);
   byId("history-note", HTMLElement).hidden = hash === "";
-  if (hash === "") checker.update();
-  else openLink(href);
+  // A link that is cut just after its `#` has an empty `hash` too.
+  if (href.includes("#")) openLink(href);
+  else checker.update();
 }
 
 /**

@@ -6,12 +6,18 @@ import { button, card, download, html, note, quoted, verdict, type Child } from 
 import type { Retries } from "./notices.js";
 import { pathCard } from "./path.js";
 import { balancesOnly, type Receipt } from "./receipts.js";
-import { demandsNoAuditor, type TrustFile } from "./trust-file.js";
+import { demandsNoAuditor, enclosedNote, type TrustFile } from "./trust-file.js";
 import { amount, count, duration, moment } from "./words.js";
 
 /** Well past any honest delay or clock error, on an exchange that closes batches all day. */
 const SUSPECT_AGE_MS = 10 * 60_000;
+const AGE_CHECK_MS = 1_000;
 const FEW_ROWS = 12;
+const TRUST_FILES = {
+  chosen: "your own trust file",
+  enclosed: "a trust file that came with a receipt",
+  served: "the exchange's trust file",
+};
 
 export interface Result {
   proven: Proven;
@@ -19,6 +25,8 @@ export interface Result {
   trustFile: TrustFile;
   /** What was checked: the newest batch, one that the link names, or a saved receipt. */
   subject: "newest" | "named" | "file";
+  /** It was fresh when it was checked, and has been left open since. */
+  hasAged?: true;
 }
 
 function balanceRow({ asset, balance }: ProvenEntry): HTMLElement {
@@ -40,10 +48,14 @@ function balanceTable({ entries }: Proven): Child[] {
 }
 
 /** A server can lie about `stale`, but not about the signed time, so that is held against this device's clock. */
-function freshness({ proven, subject }: Result): { text: string; isDoubtful: boolean } {
+function freshness({ proven, subject, hasAged }: Result): { text: string; isDoubtful: boolean } {
   const ageMs = Date.now() - Number(proven.header.timeMs);
   const doubt = (text: string) => ({ text, isDoubtful: true });
   const calm = (text: string) => ({ text, isDoubtful: false });
+  if (hasAged)
+    return doubt(
+      `This batch was current when you checked, but is now over ${duration(SUSPECT_AGE_MS)} old. Check again for the newest.`,
+    );
   if (ageMs < -SUSPECT_AGE_MS)
     return doubt(
       `This batch is dated ${duration(-ageMs)} in the future. Either this device's clock is wrong, or the exchange's is.`,
@@ -84,17 +96,19 @@ export function summaryCard(result: Result, retries: Retries | null): HTMLElemen
   const held = entries.filter(({ balance }) => balance !== null).length;
   const { text, isDoubtful } = freshness(result);
   const isUnaudited = demandsNoAuditor(trustFile.trust);
+  const isEnclosed = trustFile.origin === "enclosed";
   const title = finding(result, held) + (isDoubtful ? ", but may be out of date" : "");
   const fact = (name: string, ...value: Child[]) => html("div", {}, html("dt", {}, name), html("dd", {}, ...value));
   return html(
     "section",
     { id: "summary", class: "card" },
     verdict(
-      isDoubtful || isUnaudited ? "caution" : held === 0 || subject === "named" ? "quiet" : "good",
+      isDoubtful || isUnaudited || isEnclosed ? "caution" : held === 0 || subject === "named" ? "quiet" : "good",
       title,
-      `Signed by the exchange, cosigned by ${count(cosigners, "auditor")}, and checked on this device against ${trustFile.isOwn ? "your own" : "the exchange's"} trust file.`,
+      `Signed by the exchange, cosigned by ${count(cosigners, "auditor")}, and checked on this device against ${TRUST_FILES[trustFile.origin]}.`,
     ),
     isDoubtful ? note("caution", text) : null,
+    isEnclosed ? enclosedNote(trustFile.source) : null,
     isUnaudited
       ? note("caution", "The trust file demands no auditor, so the exchange's word alone is enough to pass.")
       : null,
@@ -172,13 +186,26 @@ function receiptCard({ proven, receipt }: Result): HTMLElement {
   );
 }
 
+/** Polls the clock, since one long timer would stand still while the device sleeps. */
+function ageingSummary(result: Result, retries: Retries | null): HTMLElement {
+  const isFresh = result.subject === "newest" && !freshness(result).isDoubtful;
+  const summary = summaryCard(result, retries);
+  if (!isFresh) return summary;
+  const timer = setInterval(() => {
+    if (summary.isConnected && Date.now() - Number(result.proven.header.timeMs) <= SUSPECT_AGE_MS) return;
+    clearInterval(timer);
+    summary.replaceWith(summaryCard({ ...result, hasAged: true }, retries));
+  }, AGE_CHECK_MS);
+  return summary;
+}
+
 export function resultView(result: Result, retries: Retries | null): HTMLElement {
   const { proven, trustFile, subject } = result;
   const receipt = subject === "file" ? null : receiptCard(result);
   return html(
     "div",
     { class: "result" },
-    summaryCard(result, retries),
+    ageingSummary(result, retries),
     pathCard(proven),
     auditorsCard(proven, trustFile.trust),
     receipt,

@@ -11,6 +11,7 @@ import type { Link } from "./link.js";
 import { entryFields, MOST_JSON_BYTES, type Receipt } from "./receipts.js";
 
 const TIMEOUT_MS = 20_000;
+const LONGEST_PROOF_MS = 600_000;
 const COSIGNATURE_WAIT_MS = 5_000;
 const COSIGNATURE_POLL_MS = 250;
 
@@ -30,7 +31,12 @@ function readBounded(response: Response): Promise<string> {
 }
 
 /** The page's only use of the network. */
-async function ask(url: URL, refusals: Refusals, body?: string): Promise<string> {
+async function ask(
+  url: URL,
+  refusals: Refusals,
+  body?: string,
+  signal = AbortSignal.timeout(TIMEOUT_MS),
+): Promise<string> {
   let response: Response, text: string;
   try {
     response = await fetch(url, {
@@ -39,7 +45,7 @@ async function ask(url: URL, refusals: Refusals, body?: string): Promise<string>
       cache: "no-store",
       credentials: "omit",
       redirect: "error",
-      signal: AbortSignal.timeout(TIMEOUT_MS),
+      signal,
     });
     text = await readBounded(response);
   } catch (error) {
@@ -49,6 +55,23 @@ async function ask(url: URL, refusals: Refusals, body?: string): Promise<string>
   const cause =
     refusals[response.status] ?? (response.status >= 500 || response.status === 429 ? "unreachable" : "bad answer");
   throw new Failure(cause, `${url.host} answered ${response.status}: ${text}`);
+}
+
+/** An older batch may be slow to prove from disk, so this waits for as long as the server shows that it is alive. */
+async function askPatiently(server: URL, path: string, refusals: Refusals, body: string): Promise<string> {
+  const silence = new AbortController();
+  const deadline = performance.now() + LONGEST_PROOF_MS;
+  const watch = setInterval(() => {
+    if (performance.now() > deadline) silence.abort(new Error("the proof took too long"));
+    ask(new URL("healthz", server), {}).catch((error: unknown) => {
+      silence.abort(error);
+    });
+  }, TIMEOUT_MS);
+  try {
+    return await ask(new URL(path, server), refusals, body, silence.signal);
+  } finally {
+    clearInterval(watch);
+  }
 }
 
 export function fetchTrustFile(server: URL): Promise<string> {
@@ -85,8 +108,8 @@ export async function fetchReceipt(link: Link, trust: Trust): Promise<Receipt> {
   );
   const tags = asked.map(({ tag }) => tag);
   const text = await (link.batch === null
-    ? ask(new URL("v1/proofs?catch_up=true", server), {}, formatJson({ tags }))
-    : ask(new URL("v1/proofs", server), OF_A_BATCH, formatJson({ tags, batch: link.batch })));
+    ? askPatiently(server, "v1/proofs?catch_up=true", {}, formatJson({ tags }))
+    : askPatiently(server, "v1/proofs", OF_A_BATCH, formatJson({ tags, batch: link.batch })));
 
   const answer = asObject(parseJson(text), "the answer");
   const batch = asU64(answer.batch, "batch");

@@ -10,13 +10,22 @@ const LONG_INTEGER = /^[1-9]\d{15,19}$/;
 const NOT_PLAIN_DIGITS = /^(?!\d+$)-?(?:0|[1-9]\d*)(?:\.\d+)?(?:[eE][+-]?\d+)?$/;
 const WRAPPER = "\0integer";
 
+/** A file's text. A byte-order mark is left for `parseJson`, which callers also give text that they have read. */
+export function decodeText(bytes: Uint8Array): string {
+  try {
+    return new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes);
+  } catch {
+    throw new Refusal("the file is not UTF-8");
+  }
+}
+
 /** As `JSON.parse`, but an integer of 16 to 20 digits becomes an exact bigint, and no field may repeat. */
 export function parseJson(text: string): unknown {
   const namesWrapper = text.includes("\\u0000integer");
   // JSON.parse keeps only the last of a repeated field, so it then has fewer fields than the text has colons.
   let fieldsLost = 0;
   try {
-    const wrapped = text.replace(STRING_NUMBER_OR_COLON, (token) => {
+    const wrapped = text.replace(/^\uFEFF/, "").replace(STRING_NUMBER_OR_COLON, (token) => {
       if (token === ":") fieldsLost += 1;
       if (NOT_PLAIN_DIGITS.test(token)) return "1e999";
       return LONG_INTEGER.test(token) ? JSON.stringify({ [WRAPPER]: token }) : token;

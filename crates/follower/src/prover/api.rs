@@ -14,6 +14,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::prover::freshness::{ALLOWED_LAG, Freshness};
 use crate::prover::gate::OwnedPass;
+use crate::prover::page;
 use crate::prover::routing::{self, Leeway};
 use crate::prover::server::{Prover, catching_up};
 
@@ -27,7 +28,8 @@ pub async fn handle(prover: &Prover, request: Request) -> Result<Response, Refus
     let is_cacheable = request.method() == Method::GET;
     let answer = match (request.method(), request.uri().path()) {
         (&Method::POST, "/v1/proofs") => proofs(prover, request).await,
-        (&Method::GET, "/") => Ok(crate::prover::page::response()),
+        (&Method::GET, "/") => Ok(page::response()),
+        (&Method::GET, path) if path.starts_with("/%23") => Ok(page::for_escaped_link(path)),
         (&Method::GET, "/v1/trust") => Ok(reply::json(&**prover.trust.borrow())),
         (&Method::GET, "/v1/pins") => Ok(reply::json(&prover.pins.shown())),
         (&Method::GET, "/healthz") => Ok(reply::typed("text/plain", "alive\n")),
