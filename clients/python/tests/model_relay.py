@@ -47,11 +47,12 @@ def server_context(folder: Path) -> ssl.SSLContext:
 class ModelRelay(ThreadingHTTPServer):
     def __init__(self, ledger: ModelLedger, context: ssl.SSLContext) -> None:
         super().__init__(("127.0.0.1", 0), _Handler)
-        self.socket = context.wrap_socket(self.socket, server_side=True)
+        self.context = context
         self.address = f"127.0.0.1:{self.server_port}"
         self.ledger = ledger
         self.piece_batches = [0 for _ in SLICES]
         self.oldest_delta = 1
+        self.streams_refused = 0
         self.damages_slices = False
         self.stalls_within_batches = False
         self.down = threading.Event()
@@ -59,6 +60,10 @@ class ModelRelay(ThreadingHTTPServer):
         self.report: dict[str, Any] = {}
         self.evidence = b""
         threading.Thread(target=self.serve_forever, args=(0.01,), daemon=True).start()
+
+    def get_request(self) -> tuple[ssl.SSLSocket, object]:
+        connection, address = super().get_request()
+        return self.context.wrap_socket(connection, server_side=True), address
 
     def close(self) -> None:
         self.down.set()
@@ -109,6 +114,7 @@ class _Handler(BaseHTTPRequestHandler):
             case ["pieces", form, number]:
                 self._answer(200, ledger.piece(form, relay.piece_batches[int(number)], int(number)))
             case ["stream", _] if int(query["from"]) < relay.oldest_delta:
+                relay.streams_refused += 1
                 self._answer(410)
             case ["stream", form]:
                 self._answer(200)

@@ -2,6 +2,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -30,6 +31,7 @@ class Cluster:
         self.folder, self.form, self.ledger = folder, form, ModelLedger()
         context = server_context(folder)
         self.relays = [ModelRelay(self.ledger, context) for _ in range(2)]
+        self.keyring = KEYRING
         self._key = write_key(folder / "key.pem")
 
     @contextmanager
@@ -37,7 +39,8 @@ class Cluster:
         with closing(Store(self.folder / "data")) as store:
             tls = client_context(self.folder / "ca.pem", self.folder / "key.pem", store.folder)
             addresses = [relay.address for relay in self.relays]
-            settings = Settings(addresses, tls, KEYRING, self._key, self.form == "open", slices)
+            is_open = self.form == "open"
+            settings = Settings(addresses, tls, lambda: self.keyring, self._key, is_open, slices)
             follower = Follower(settings, store)
             thread = threading.Thread(target=follower.run, daemon=True)
             thread.start()
@@ -247,6 +250,109 @@ def test_a_fork_between_relays_halts_it(cluster: Cluster) -> None:
     cluster.relays[1].ledger = other
     with cluster.auditing():
         assert cluster.await_halt() == "fork"
+
+
+def test_a_restart_that_skips_nothing_keeps_its_since(cluster: Cluster) -> None:
+    cluster.grow(3)
+    with cluster.auditing():
+        cluster.await_cosignature(3)
+    cluster.grow(1)
+    for relay in cluster.relays:
+        relay.piece_batches = [1, 3, 2, 2]
+    with cluster.auditing():
+        cluster.await_cosignature(4)
+    assert cluster.relays[0].cosignatures[4].since == 0
+    cluster.grow(1)
+    with cluster.auditing(range(1, 3)):
+        cluster.await_cosignature(5)
+    assert cluster.relays[0].cosignatures[5].since == 3
+
+
+def test_after_a_restart_a_fork_that_is_still_short_halts_it(cluster: Cluster) -> None:
+    cluster.grow(4)
+    with cluster.auditing():
+        cluster.await_cosignature(4)
+    del cluster.ledger.batches[1:]
+    cluster.ledger.publish({39: 77})
+    with cluster.auditing():
+        assert cluster.await_halt() == "fork"
+
+
+def test_a_full_disk_does_not_hide_a_halt(cluster: Cluster) -> None:
+    with cluster.auditing() as store:
+        cluster.await_cosignature(0)
+        staged = store.evidence_path.with_suffix(".new")
+        staged.symlink_to("/dev/full")
+        cluster.ledger.publish({1: 0, 2: 9}, unlisted={3: 1_000_000})
+        assert cluster.await_halt() == "bad slice: subtree"
+        assert store.evidence() is None
+        staged.unlink()
+        eventually(store.evidence)
+
+
+def test_it_waits_for_a_silent_relay_before_it_skips_batches(cluster: Cluster) -> None:
+    short, long = cluster.relays
+    long.down.set()
+    short.oldest_delta = 5
+    with cluster.auditing():
+        cluster.await_cosignature(0)
+        cluster.grow(6)
+        short.piece_batches = [4 for _ in SLICES]
+        refused = short.streams_refused
+        eventually(lambda: short.streams_refused >= refused + 3 or 6 in short.cosignatures)
+        long.down.clear()
+        cluster.await_cosignature(6)
+    assert short.cosignatures[6].since == 0
+
+
+def test_it_does_not_wait_for_a_dead_relay_for_ever(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("rootbook.follower._SILENT_RELAY_SECONDS", 0.1)
+    short, dead = cluster.relays
+    dead.down.set()
+    short.oldest_delta = 5
+    with cluster.auditing():
+        cluster.await_cosignature(0)
+        cluster.grow(6)
+        short.piece_batches = [4 for _ in SLICES]
+        cluster.await_cosignature(6)
+
+
+def test_it_leaves_a_cut_off_relay_though_the_key_has_changed(cluster: Cluster) -> None:
+    cluster.relays[0].ledger = ModelLedger()
+    with cluster.auditing():
+        cluster.await_cosignature(0)
+        ahead = ModelLedger()
+        ahead.publish({39: 5}, hand_over=True)
+        ahead.publish({39: 6})
+        cluster.ledger = cluster.relays[1].ledger = ahead
+        cluster.await_cosignature(2)
+
+
+def test_it_takes_up_a_new_authority_while_it_runs(cluster: Cluster) -> None:
+    with cluster.auditing():
+        cluster.await_cosignature(0)
+        context = server_context(cluster.folder)
+        for relay in cluster.relays:
+            relay.context = context
+        cluster.grow(1)
+        cluster.await_cosignature(1)
+
+
+def test_it_drops_a_key_that_is_retired_while_it_runs(
+    cluster: Cluster, caplog: pytest.LogCaptureFixture
+) -> None:
+    caplog.set_level("INFO")
+    cluster.ledger.publish({39: 5}, hand_over=True)
+    cluster.grow(1)
+    with cluster.auditing():
+        cluster.await_cosignature(2)
+        retired = tuple(replace(key, last_batch=1) for key in KEYRING.keys)
+        cluster.keyring = replace(KEYRING, keys=retired)
+        cluster.grow(1)
+        eventually(lambda: "header 3 is not signed by a key that is trusted" in caplog.text)
+    assert 3 not in cluster.relays[0].cosignatures
 
 
 def test_a_data_folder_serves_one_auditor(tmp_path: Path) -> None:

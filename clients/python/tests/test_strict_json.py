@@ -14,3 +14,10 @@ def test_half_of_a_surrogate_pair_is_no_text() -> None:
     assert text(parse(r'"\ud83d\ude00"')) == "\U0001f600"
     with pytest.raises(Refused, match="not Unicode"):
         text(parse(r'"\ud83d"'))
+
+
+def test_a_file_is_utf_8_with_or_without_a_mark() -> None:
+    assert parse("[1]".encode("utf-8-sig")) == parse("\ufeff[1]") == [1]
+    for other in "[1]".encode("utf-16"), b'"\xff"':
+        with pytest.raises(Refused, match="not UTF-8"):
+            parse(other)

@@ -7,7 +7,7 @@ import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { okOf, receiptSteps, toJson } from "./vectors.js";
 
-function run(args: string[], input = "") {
+function run(args: string[], input: string | Buffer = "") {
   const main = fileURLToPath(new URL("../src/cli/main.js", import.meta.url));
   return spawnSync(process.execPath, [main, ...args], { input, encoding: "utf8" });
 }
@@ -30,6 +30,13 @@ test("verify tells a valid receipt, an invalid one and a mistake apart", (t) => 
   );
   assert.deepEqual([invalid.status, invalid.stdout], [1, ""]);
   assert.equal(run(["verify", "-"]).status, 2);
+
+  const receipt = join(folder, "receipt.json");
+  writeFileSync(trust, `\uFEFF${toJson(step.request.trust)}`);
+  writeFileSync(receipt, `\uFEFF${toJson(step.request.receipt)}`);
+  assert.equal(run(["verify", "--trust", trust, receipt]).status, 0);
+  const other = run(["verify", "--trust", trust, "-"], Buffer.from([0x22, 0xff, 0x22]));
+  assert.deepEqual([other.status, other.stderr], [1, "refused: the file is not UTF-8\n"]);
 });
 
 test("conform answers each line, even a bad one", () => {

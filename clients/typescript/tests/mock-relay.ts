@@ -22,6 +22,8 @@ export class MockRelay {
   state: string | null = null;
   pieces: Slices;
   oldestDelta = 1;
+  streamsRefused = 0;
+  isDown = false;
   /** Batches after this one have not reached the relay. */
   cutOffAt = Infinity;
   damagesSlices = false;
@@ -47,6 +49,15 @@ export class MockRelay {
     return `localhost:${(this.server.address() as AddressInfo).port}`;
   }
 
+  /** Goes over to another authority, and gives its certificate. */
+  changeAuthority(): string {
+    const server = Identity.fromSeed(new Uint8Array(32).fill(0x34));
+    const cert = selfSignedCertificate(server, "localhost");
+    this.server.setSecureContext({ key: server.toPem(), cert });
+    this.dropConnections();
+    return cert;
+  }
+
   dropConnections(): void {
     this.server.closeAllConnections();
   }
@@ -65,9 +76,15 @@ export class MockRelay {
     const [call, first, second] = url.pathname.split("/").slice(2);
     const from = Number(url.searchParams.get("from"));
     const body = await buffer(request);
+    if (this.isDown) {
+      response.writeHead(503).end();
+      return;
+    }
     if (call === "stream") {
-      if (from < this.oldestDelta) response.writeHead(410).end();
-      else this.stream(response, first as Form, from);
+      if (from < this.oldestDelta) {
+        this.streamsRefused++;
+        response.writeHead(410).end();
+      } else this.stream(response, first as Form, from);
       return;
     }
     if (call === "headers" && !this.keepsHeaders) {

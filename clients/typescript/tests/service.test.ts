@@ -1,11 +1,13 @@
 import assert from "node:assert/strict";
-import { mkdtempSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Identity, judgeEvidence, Keyring, runAuditor } from "../src/auditor/index.js";
+import { Identity, judgeEvidence, Keyring, runAuditor, type AuditorOptions } from "../src/auditor/index.js";
 import { Store } from "../src/auditor/store.js";
+import { encodeStretch } from "../src/auditor/stretch.js";
+import { concat } from "../src/verifier/bytes.js";
 import { verifySignature } from "../src/verifier/index.js";
 import type { Form } from "../src/verifier/trust.js";
 import { CA_PEM, MockRelay } from "./mock-relay.js";
@@ -36,11 +38,11 @@ async function setUp(t: TestContext, form: Form = "blind") {
   let controller = new AbortController();
   let running = Promise.resolve();
   const logged: string[] = [];
-  const start = (trust = TRUST) => {
+  const start = (trust: AuditorOptions["trust"] = TRUST, caPem: AuditorOptions["caPem"] = CA_PEM) => {
     controller = new AbortController();
     const options = {
       relays,
-      caPem: CA_PEM,
+      caPem,
       trust,
       identity,
       form,
@@ -272,4 +274,105 @@ test("stops following a thief's key once the key that handed over to it is retir
   start(trustUpTo(1));
   await until(() => cosigned(first, 3n) ?? logged.some((line) => line.includes("is not trusted")));
   assert.equal(cosigned(first, 3n), undefined);
+});
+
+test("stops following a thief's key that is retired while it runs", async (t) => {
+  const { ledger, first, logged, start } = await setUp(t);
+  ledger.publish([[1, 2]], Identity.fromSeed(new Uint8Array(32).fill(0x44)));
+  ledger.publish([[1, 3]]);
+  let trust = TRUST;
+  start(() => trust);
+  await until(() => cosigned(first, 2n));
+  trust = trustUpTo(1);
+  ledger.publish([[1, 4]]);
+  await until(() => cosigned(first, 3n) ?? logged.some((line) => line.includes("is not trusted")));
+  assert.equal(cosigned(first, 3n), undefined);
+});
+
+test("takes up a new authority while it runs", async (t) => {
+  const { ledger, first, second, start } = await setUp(t);
+  let caPem = CA_PEM;
+  start(TRUST, () => caPem);
+  await until(() => cosigned(first, 0n));
+  for (const relay of [first, second]) caPem = relay.changeAuthority();
+  ledger.publish([[1, 2]]);
+  await until(() => cosigned(first, 1n));
+});
+
+for (const isRestarted of [false, true]) {
+  test(`a fork that is still short halts it${isRestarted ? " after a restart" : ""}`, async (t) => {
+    const { ledger, first, second, start, stop } = await setUp(t);
+    for (const amount of [2, 3, 4]) ledger.publish([[1, amount]]);
+    start();
+    await until(() => cosigned(first, 3n));
+    if (isRestarted) await stop();
+    const other = new ModelLedger(2, 60);
+    other.publish([[1, 9]]);
+    for (const relay of [first, second]) relay.ledger = other;
+    if (isRestarted) start();
+    await until(() => first.evidence);
+    assert.deepEqual(verdictAt(first), { fault: "fork" });
+  });
+}
+
+test("a restart that skips nothing keeps its since", async (t) => {
+  const { ledger, first, second, start, stop } = await setUp(t);
+  for (const amount of [2, 3]) ledger.publish([[1, amount]]);
+  start();
+  await until(() => cosigned(first, 2n));
+  await stop();
+  for (const relay of [first, second]) relay.pieces = ledger.pieces();
+  ledger.publish([[1, 4]]);
+  start();
+  await until(() => cosigned(first, 3n));
+  assert.equal(cosigned(first, 3n)?.since, 0n);
+});
+
+test("a full disk does not hide a halt", async (t) => {
+  const { ledger, first, dataFolder, start } = await setUp(t);
+  const evidence = join(dataFolder, "evidence.bin");
+  symlinkSync("/dev/full", `${evidence}.new`);
+  ledger.publish([[2, 0]]);
+  ledger.publish([[2, 0]]);
+  start();
+  await until(() => first.evidence && first.state === "halted");
+  assert.ok(!existsSync(evidence));
+  rmSync(`${evidence}.new`);
+  await until(() => existsSync(evidence));
+});
+
+test("waits for a silent relay before it skips batches", async (t) => {
+  const { ledger, first, second, start } = await setUp(t);
+  Object.assign(first, { oldestDelta: 4 });
+  second.isDown = true;
+  start();
+  await until(() => cosigned(first, 0n));
+  for (const amount of [2, 3, 4]) ledger.publish([[1, amount]]);
+  first.pieces = ledger.pieces();
+  const refused = first.streamsRefused;
+  await until(() => first.streamsRefused >= refused + 2 || cosigned(first, 3n));
+  second.isDown = false;
+  await until(() => cosigned(first, 3n));
+  assert.equal(cosigned(first, 3n)?.since, 0n);
+});
+
+test("the header file is refused if it is damaged anywhere, and is read in its first version", async (t) => {
+  const { first, dataFolder, start, stop } = await setUp(t);
+  start();
+  await until(() => cosigned(first, 0n));
+  await stop();
+  const path = join(dataFolder, "header.bin");
+  const [whole, { header, stretches }] = [readFileSync(path), new Store(dataFolder)];
+  assert.ok(header);
+  for (const [at, byte] of whole.entries()) {
+    for (const damaged of [Buffer.from(whole).fill(byte ^ 64, at, at + 1), whole.subarray(0, at)]) {
+      writeFileSync(path, damaged);
+      assert.throws(() => new Store(dataFolder), /cannot read/);
+    }
+  }
+  for (const kept of [[], stretches]) {
+    writeFileSync(path, concat([header.bytes, ...kept.map(encodeStretch)]));
+    const store = new Store(dataFolder);
+    assert.deepEqual([store.header, store.stretches], [header, kept]);
+  }
 });

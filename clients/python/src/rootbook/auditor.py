@@ -1,13 +1,14 @@
 """The auditor's decisions (spec section 5), with no network and no disk."""
 
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from .assets import extended_assets
 from .chain import Chain, check_link, halt
 from .errors import Halted, Refused, StateDamaged, require
 from .evidence import Fault, bad_slice_evidence, verify_evidence
 from .headers import SignedHeader
+from .keyring import Keyring
 from .published import PublishedBatch
 from .replay import BrokenRule, SliceDelta, SliceState
 from .wire import digest, sized
@@ -40,6 +41,15 @@ class Auditor:
         """Step 2, for a header from any source."""
         with self._latching_halts():
             self._chain.observe(header)
+
+    def learn(self, handovers: Sequence[SignedHeader]) -> None:
+        """Takes up the keys that they lead to, or none if the list is not trusted."""
+        with suppress(Refused):
+            self._chain.keyring = self._chain.keyring.after_handovers(handovers)
+
+    def trust_only(self, keyring: Keyring) -> None:
+        """Drops every key that it has learnt, since the one that led to it may be retired."""
+        self._chain.keyring = keyring
 
     def screen(self, published: PublishedBatch) -> None:
         """Steps 1 to 4, which need no slices."""

@@ -1,5 +1,7 @@
 """The headers that an auditor holds, and the faults that headers alone can show."""
 
+from collections.abc import Iterable
+
 from .errors import Halted
 from .evidence import Fault, encode_evidence
 from .headers import SignedHeader
@@ -9,9 +11,10 @@ _HEADERS_HELD = 100_000
 
 
 class Chain:
-    def __init__(self, keyring: Keyring) -> None:
+    def __init__(self, keyring: Keyring, accepted: Iterable[SignedHeader] = ()) -> None:
+        """`accepted` are from before a join. They show forks, but introduce no key."""
         self.keyring = keyring
-        self._held: dict[int, SignedHeader] = {}
+        self._held = {header.batch: header for header in accepted}
 
     def observe(self, header: SignedHeader) -> None:
         """Refuses an untrusted header, and halts on a fork with a held one."""

@@ -24,6 +24,7 @@ from .store import Store
 from .strict_json import hex_bytes, parse
 from .tree import relax_cycle_collector
 from .trust import Trust
+from .watched import Watched
 from .wire import decode_joined
 
 _REFUSED, _UNUSABLE, _HALTED = 1, 2, 3
@@ -121,16 +122,18 @@ def _evidence(arguments: argparse.Namespace) -> int:
 def _audit(arguments: argparse.Namespace) -> int:
     line = "%(asctime)s %(levelname)s %(message)s"
     logging.basicConfig(level=logging.INFO, format=line, handlers=[Outlet(sys.stderr.fileno())])
-    keyring, key = Trust.load(arguments.trust).keyring, load_key(arguments.key)
+    keyring = Watched(arguments.trust, lambda content: Trust.from_json(parse(content)).keyring)
+    key = load_key(arguments.key)
     relax_cycle_collector()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with closing(Store(arguments.data)) as store:
         tls = client_context(arguments.ca, arguments.key, store.folder)
         is_open = arguments.form == "open"
         settings = Settings(arguments.relay, tls, keyring, key, is_open, arguments.slices)
+        follower = Follower(settings, store)
         with suppress(KeyboardInterrupt):
-            Follower(settings, store).run()
-        return 0 if store.evidence() is None else _HALTED
+            follower.run()
+        return 0 if follower.evidence is None else _HALTED
 
 
 def _conform(_: argparse.Namespace) -> int:

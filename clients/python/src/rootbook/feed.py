@@ -1,12 +1,14 @@
 """A client of one relay's feed (spec section 9)."""
 
 import ssl
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
 from contextlib import closing, contextmanager
 from http.client import HTTPException, HTTPResponse, HTTPSConnection
 from urllib.parse import urlsplit
 
 from .errors import Refused, require
+from .headers import SignedHeader
+from .wire import decode_joined
 
 BINARY = "application/octet-stream"
 
@@ -26,7 +28,7 @@ class FeedError(Exception):
 class Relay:
     """Keeps one connection alive between calls, so each thread needs its own."""
 
-    def __init__(self, address: str, context: ssl.SSLContext) -> None:
+    def __init__(self, address: str, tls: Callable[[], ssl.SSLContext]) -> None:
         try:
             parts = urlsplit("//" + address.removeprefix("https://"))
             host, port = parts.hostname, parts.port
@@ -35,7 +37,12 @@ class Relay:
         if not host or not port:
             raise Refused(f"the relay address {address!r} is not HOST:PORT")
         self.address = address
-        self._connection = HTTPSConnection(host, port, timeout=_SILENCE_SECONDS, context=context)
+        self._host, self._port, self._tls = host, port, tls
+        self._connection = self._dial()
+
+    def _dial(self) -> HTTPSConnection:
+        context = self._tls()
+        return HTTPSConnection(self._host, self._port, timeout=_SILENCE_SECONDS, context=context)
 
     def close(self) -> None:
         self._connection.close()
@@ -44,13 +51,16 @@ class Relay:
         with self._call("GET", path) as response:
             return response.read()
 
+    def handovers(self) -> list[SignedHeader]:
+        return decode_joined(SignedHeader.read, self.get("/v1/handovers"))
+
     def post(self, path: str, body: bytes, content_type: str = BINARY) -> None:
         with self._call("POST", path, body, content_type) as response:
             response.read()
 
     def frames(self, path: str) -> Generator[tuple[int, bytes], None, None]:
         """Yields each frame's kind and payload, and raises `FeedError` when the stream ends."""
-        with closing(self._connection), self._call("GET", path) as response:
+        with closing(self), self._call("GET", path) as response:
             while True:
                 prefix = _read_exactly(response, 5)
                 length = int.from_bytes(prefix[1:])
@@ -62,6 +72,8 @@ class Relay:
         self, method: str, path: str, body: bytes | None = None, content_type: str = BINARY
     ) -> Iterator[HTTPResponse]:
         headers = {} if body is None else {"Content-Type": content_type}
+        if self._connection.sock is None:
+            self._connection = self._dial()
         try:
             self._connection.request(method, path, body, headers)
             with self._connection.getresponse() as response:

@@ -5,8 +5,8 @@ import ssl
 import threading
 import time
 from collections import deque
-from collections.abc import Iterator, Sequence
-from contextlib import closing
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from itertools import cycle
 
@@ -30,6 +30,8 @@ _HEARTBEAT, _PUBLISHED, _ASSETS, _SLICE = range(4)
 _GONE = 410
 _RETRY_SECONDS = 0.25
 _STALL_SECONDS = 5
+_SILENT_RELAY_SECONDS = 300
+_SAVE_EVIDENCE_SECONDS = 1
 
 log = logging.getLogger(__name__)
 
@@ -37,8 +39,8 @@ log = logging.getLogger(__name__)
 @dataclass(frozen=True, slots=True)
 class Settings:
     relays: Sequence[str]
-    tls: ssl.SSLContext
-    keyring: Keyring
+    tls: Callable[[], ssl.SSLContext]
+    keyring: Callable[[], Keyring]
     key: Ed25519PrivateKey
     is_open: bool
     slices: range | None = None
@@ -46,6 +48,7 @@ class Settings:
 
 class Follower:
     def __init__(self, settings: Settings, store: Store) -> None:
+        self.evidence = store.evidence()
         self._settings = settings
         self._store = store
         self._relays = [Relay(address, settings.tls) for address in settings.relays]
@@ -55,7 +58,8 @@ class Follower:
         self._auditor: Auditor | None = None
         self._repair_to = store.repair_limit()
         self._uncosigned: deque[SignedHeader] = deque(maxlen=RESENT_COSIGNATURES)
-        self._gone_from: set[Relay] = set()
+        self._trusted = settings.keyring()
+        self._gone_at: dict[Relay, float] = {}
         self._observed: dict[Uploader, SignedHeader] = {}
         self._newest_elsewhere = 0
         self._last_status: tuple[str, str | None] | None = None
@@ -65,7 +69,7 @@ class Follower:
 
     def run(self) -> None:
         """Runs until `stop`. Once halted it only reports, so that the operator can see why."""
-        evidence = self._store.evidence()
+        evidence = self.evidence
         self._report("joining" if evidence is None else "halted")
         for uploader in self._uploaders:
             uploader.start()
@@ -76,20 +80,34 @@ class Follower:
             if evidence is None:
                 self._audit_until_stopped()
             else:
-                self._stay_halted("halted before this restart", evidence)
+                self._stay_halted("halted before this restart", evidence, is_saved=True)
         except Halted as halted:
-            self._store.save_evidence(halted.evidence)
-            self._stay_halted(halted.fault, halted.evidence)
+            self._stay_halted(halted.fault, halted.evidence, is_saved=False)
         finally:
             self.stop()
             for uploader in self._uploaders:
                 uploader.stop()
 
-    def _stay_halted(self, why: str, evidence: bytes) -> None:
-        self._report("halted", f"{why}; the evidence is in {self._store.evidence_path.name}")
+    def _stay_halted(self, why: str, evidence: bytes, is_saved: bool) -> None:
+        """Others are told whether or not the disk takes the evidence."""
+        self.evidence = evidence
+        failure = None if is_saved else self._save_evidence(evidence)
         for uploader in self._uploaders:
             uploader.send_evidence(evidence)
+        while failure is not None:
+            self._report("halted", f"{why}; the evidence is not saved yet: {failure}")
+            if self._stopping.wait(_SAVE_EVIDENCE_SECONDS):
+                return
+            failure = self._save_evidence(evidence)
+        self._report("halted", f"{why}; the evidence is in {self._store.evidence_path.name}")
         self._stopping.wait()
+
+    def _save_evidence(self, evidence: bytes) -> OSError | None:
+        try:
+            self._store.save_evidence(evidence)
+        except OSError as error:
+            return error
+        return None
 
     def _audit_until_stopped(self) -> None:
         for relay in cycle(self._relays):
@@ -99,10 +117,9 @@ class Follower:
             except (FeedError, Refused) as error:
                 self._report("stale" if self._auditor else "joining", f"{relay.address}: {error}")
                 if isinstance(error, FeedError) and error.status == _GONE:
-                    # A second 410 means that every other relay has had its turn in between.
-                    if relay in self._gone_from:
+                    self._gone_at.setdefault(relay, time.monotonic())
+                    if self._is_gone_for_good():
                         self._auditor = None
-                    self._gone_from.add(relay)
             except StateDamaged as damage:
                 if self._auditor:
                     self._repair_to = self._auditor.last.header.batch
@@ -112,18 +129,24 @@ class Follower:
             if self._stopping.wait(_RETRY_SECONDS):
                 return
 
+    def _is_gone_for_good(self) -> bool:
+        """A silent relay may have the batch, and a batch that is skipped is never audited."""
+        waited = time.monotonic() - min(self._gone_at.values())
+        return len(self._gone_at) == len(self._relays) or waited > _SILENT_RELAY_SECONDS
+
     def _join(self, relay: Relay) -> Auditor:
         settings = self._settings
+        self._trusted = settings.keyring()
         self._auditor = auditor = join(
             relay,
-            settings.keyring,
+            self._trusted,
             settings.is_open,
             settings.slices,
-            self._durable,
+            self._store,
             self._repair_to,
         )
-        log.info("joined from pieces of batches %d to %d", auditor.last.header.batch, auditor.since)
-        self._gone_from.clear()
+        log.info("joined at batch %d, to cosign from %d", auditor.last.header.batch, auditor.since)
+        self._gone_at.clear()
         self._uncosigned.clear()
         self._cosign_last(auditor)
         return auditor
@@ -133,11 +156,14 @@ class Follower:
             f"/v1/stream/{form_name(auditor.is_open)}?from={auditor.last.header.batch + 1}"
             f"&slices={auditor.slices[0]}-{auditor.slices[-1]}"
         )
+        self._take_up_trust(auditor)
+        auditor.learn(relay.handovers())
         asset_list, newest_here, caught_up_at = None, 0, time.monotonic()
         with closing(relay.frames(path)) as frames:
             for kind, payload in frames:
                 if self._stopping.is_set():
                     return
+                require(self._settings.keyring() == self._trusted, "the trusted keys have changed")
                 if kind == _HEARTBEAT:
                     newest_here = decode(lambda reader: reader.uint(8), payload)
                 else:
@@ -147,7 +173,7 @@ class Follower:
                     asset_list, slices = _read_delta(frames, len(auditor.slices), asset_list)
                     auditor.accept(published, asset_list, slices)
                     self._cosign_last(auditor)
-                    self._gone_from.clear()
+                    self._gone_at.clear()
                 self._observe_heads(auditor)
                 batch = auditor.last.header.batch
                 if kind != _HEARTBEAT or batch >= self._newest_elsewhere:
@@ -157,6 +183,13 @@ class Follower:
                     self._report("ready")
                 else:
                     self._report("stale", "catching up")
+
+    def _take_up_trust(self, auditor: Auditor) -> None:
+        if (keyring := self._settings.keyring()) != self._trusted:
+            self._trusted = keyring
+            auditor.trust_only(keyring)
+            self._newest_elsewhere = 0
+            self._observed.clear()
 
     def _is_retracing(self, auditor: Auditor) -> bool:
         return self._durable is not None and auditor.last.header.batch < self._durable.batch
@@ -192,11 +225,13 @@ class Follower:
             if head is None or self._observed.get(uploader) is head:
                 continue
             self._observed[uploader] = head
-            try:
-                auditor.observe(head)
-            except Refused:
-                continue  # It may be signed by a key whose handover is yet to be replayed.
-            self._newest_elsewhere = max(self._newest_elsewhere, head.batch)
+            with suppress(Refused):
+                try:
+                    auditor.observe(head)
+                except Refused:
+                    auditor.learn(uploader.handovers)
+                    auditor.observe(head)
+                self._newest_elsewhere = max(self._newest_elsewhere, head.batch)
 
     def _report(self, state: str, detail: str | None = None) -> None:
         header = self._durable

@@ -1,6 +1,7 @@
 """The auditor's key, and the TLS client identity that is made from it (spec section 9)."""
 
 import ssl
+from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -10,6 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, load_pem_private_key
 
 from .errors import Refused
+from .watched import Watched
 
 
 def load_key(path: Path) -> Ed25519PrivateKey:
@@ -22,15 +24,20 @@ def load_key(path: Path) -> Ed25519PrivateKey:
     return key
 
 
-def client_context(authority: Path, key_path: Path, folder: Path) -> ssl.SSLContext:
+def client_context(authority: Path, key_path: Path, folder: Path) -> Callable[[], ssl.SSLContext]:
+    """Each call of the result gives a context for the authorities that the file then lists."""
     # The ssl module loads certificates only from files.
     certificate_path = folder / "client.pem"
     certificate_path.write_bytes(_self_signed(load_key(key_path)).public_bytes(Encoding.PEM))
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
-    context.load_verify_locations(cadata=authority.read_text("ascii", "ignore"))
-    context.load_cert_chain(certificate_path, key_path)
-    return context
+
+    def trusting(authorities: bytes) -> ssl.SSLContext:
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        context.load_verify_locations(cadata=authorities.decode("ascii", "ignore"))
+        context.load_cert_chain(certificate_path, key_path)
+        return context
+
+    return Watched(authority, trusting)
 
 
 def _self_signed(key: Ed25519PrivateKey) -> x509.Certificate:

@@ -11,6 +11,7 @@ from .keyring import Keyring
 from .published import PublishedBatch
 from .replay import load_piece
 from .slices import Slice, form_name
+from .store import Store
 from .wire import decode, decode_joined
 
 _HEADERS_PER_CALL = 4096
@@ -21,12 +22,12 @@ def join(
     keyring: Keyring,
     is_open: bool,
     slices: range | None,
-    remembered: SignedHeader | None,
+    store: Store,
     no_later_than: int | None,
 ) -> Auditor:
-    """Builds an auditor that halts unless the relay's history passes through `remembered`."""
-    handovers = decode_joined(SignedHeader.read, relay.get("/v1/handovers"))
-    chain = Chain(keyring.after_handovers(handovers))
+    """Builds an auditor that halts unless the relay's history passes through the stored headers."""
+    chain = Chain(keyring.after_handovers(relay.handovers()), store.headers)
+    remembered = store.last_header()
     if remembered is not None:
         chain.observe(remembered)
         chain.hold(remembered)
@@ -52,7 +53,13 @@ def join(
     oldest, _ = batches[min(batches)]
     if remembered is not None:
         _walk_headers(relay, chain, remembered, oldest.header.batch)
-    return Auditor(chain, is_open, oldest, states)
+    auditor = Auditor(chain, is_open, oldest, states)
+    for stretch in store.stretches[-1:]:
+        # Replay must arrive at the stretch's last header before anything is cosigned.
+        is_unbroken = auditor.since <= stretch.last.batch
+        if is_unbroken and (stretch.is_open, stretch.slices) == (is_open, slices):
+            auditor.since = min(auditor.since, stretch.since)
+    return auditor
 
 
 def _fetch_batch(

@@ -2,15 +2,19 @@
 
 import fcntl
 import os
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
 
-from .errors import Refused
+from .errors import Refused, require
 from .headers import SignedHeader
-from .wire import Reader, decode_joined
+from .wire import Reader, decode_joined, digest, preamble
 
 _STRETCHES_KEPT = 64
+_HEADERS_KEPT = 100
+_MARK = b"audited\x02"
+_CHECKSUM_BYTES = 32
 
 
 @dataclass(frozen=True, slots=True)
@@ -47,21 +51,19 @@ class Store:
         except BlockingIOError as error:
             self._lock.close()
             raise Refused(f"another auditor is using {folder}") from error
-        self._last_header, self.stretches = self._load()
+        self.headers, self.stretches = self._load()
 
     def close(self) -> None:
         self._lock.close()
 
     def last_header(self) -> SignedHeader | None:
-        return self._last_header
+        return self.headers[-1] if self.headers else None
 
-    def _load(self) -> tuple[SignedHeader | None, tuple[Stretch, ...]]:
+    def _load(self) -> tuple[tuple[SignedHeader, ...], tuple[Stretch, ...]]:
         try:
-            stored = self._header_path.read_bytes()
-            header = SignedHeader.read(Reader(stored))
-            return header, tuple(decode_joined(Stretch.read, stored[len(header.encoded) :]))
+            return _decode(self._header_path.read_bytes())
         except FileNotFoundError:
-            return None, ()
+            return (), ()
         except Refused as error:
             self.close()
             raise Refused(f"{self._header_path} is damaged: {error}") from error
@@ -70,9 +72,10 @@ class Store:
         """Makes its last header the last accepted one."""
         earlier = [stretch for stretch in self.stretches if stretch.scope != newest.scope]
         stretches = (*earlier, newest)[-_STRETCHES_KEPT:]
-        encoded = b"".join(stretch.scope + stretch.last.encoded for stretch in stretches)
-        self._replace_durably(self._header_path, newest.last.encoded + encoded)
-        self._last_header, self.stretches = newest.last, stretches
+        older = [header for header in self.headers if header.batch < newest.last.batch]
+        headers = (*older, newest.last)[-_HEADERS_KEPT:]
+        self._replace_durably(self._header_path, _encode(headers, stretches))
+        self.headers, self.stretches = headers, stretches
 
     def repair_limit(self) -> int | None:
         """The batch that a repair under way must not pass without replaying the next."""
@@ -100,6 +103,24 @@ class Store:
             os.fsync(file.fileno())
         staged.replace(path)
         sync_folder(self.folder)
+
+
+def _encode(headers: Sequence[SignedHeader], stretches: Sequence[Stretch]) -> bytes:
+    parts = [_MARK, bytes([len(headers)]), *(header.encoded for header in headers)]
+    body = b"".join(parts + [stretch.scope + stretch.last.encoded for stretch in stretches])
+    return body + digest(body)
+
+
+def _decode(stored: bytes) -> tuple[tuple[SignedHeader, ...], tuple[Stretch, ...]]:
+    # The first version has one header, and no mark, count or checksum.
+    count = 1
+    if not stored.startswith(preamble("H")):
+        body, checksum = stored[:-_CHECKSUM_BYTES], stored[-_CHECKSUM_BYTES:]
+        require(body.startswith(_MARK) and digest(body) == checksum, "its checksum is wrong")
+        count, stored = body[len(_MARK)], body[len(_MARK) + 1 :]
+    reader = Reader(stored)
+    headers = tuple(SignedHeader.read(reader) for _ in range(count))
+    return headers, tuple(decode_joined(Stretch.read, stored[reader.offset :]))
 
 
 def _read_if_there(path: Path) -> bytes | None:

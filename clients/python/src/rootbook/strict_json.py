@@ -12,7 +12,15 @@ _HALF_A_PAIR = re.compile("[\ud800-\udfff]")
 
 def parse(document: str | bytes) -> object:
     try:
-        return json.loads(document, object_pairs_hook=_without_repeats, parse_int=_plain_digits)
+        # Given bytes, `json` would guess at UTF-16 and UTF-32.
+        decoded = document if isinstance(document, str) else document.decode()
+        return json.loads(
+            decoded.removeprefix("\ufeff"),
+            object_pairs_hook=_without_repeats,
+            parse_int=_plain_digits,
+        )
+    except UnicodeDecodeError as error:
+        raise Refused("the file is not UTF-8") from error
     except (ValueError, RecursionError) as error:
         raise Refused(f"not JSON: {error}") from error
 

@@ -21,11 +21,15 @@ log = logging.getLogger(__name__)
 
 
 class Uploader(threading.Thread):
-    """Posts cosignatures, reports and evidence. `head` is the relay's newest header, unchecked."""
+    """Posts cosignatures, reports and evidence.
+
+    `head` is the relay's newest header, and `handovers` lead to its key. Both are unchecked.
+    """
 
     def __init__(self, relay: Relay) -> None:
         super().__init__(name=f"uploader {relay.address}", daemon=True)
         self.head: SignedHeader | None = None
+        self.handovers: list[SignedHeader] = []
         self.report: Mapping[str, object] = {"state": "joining"}
         self._relay = relay
         self._wake = threading.Event()
@@ -60,7 +64,7 @@ class Uploader(threading.Thread):
                 if time.monotonic() >= report_due:
                     report_due = time.monotonic() + _REPORT_SECONDS
                     self._post("/v1/reports", json.dumps(self.report).encode(), "application/json")
-                    self.head = SignedHeader.read(Reader(self._relay.get("/v1/head")))
+                    self._fetch_head()
                 self._post_evidence()
                 self._post_cosignatures()
             except (FeedError, Refused) as error:
@@ -74,6 +78,12 @@ class Uploader(threading.Thread):
                 last_failure = ""
                 self._wake.wait(report_due - time.monotonic())
         self._relay.close()
+
+    def _fetch_head(self) -> None:
+        head = SignedHeader.read(Reader(self._relay.get("/v1/head")))
+        if self.head is None or head.key_id != self.head.key_id:
+            self.handovers = self._relay.handovers()
+        self.head = head
 
     def _post_evidence(self) -> None:
         if self._evidence is not None:

@@ -27,8 +27,8 @@ export interface Batch {
 
 /** Section 5 of the spec for every slice, with no input or output of its own. */
 export class Auditor {
-  /** The newest piece's batch, before which nothing can be cosigned. */
-  readonly since: bigint;
+  /** Where replay began, before which nothing can be cosigned. */
+  since: bigint;
   private last: Published;
   private halt: Halt | null = null;
   private readonly held = new Map<bigint, Binary>();
@@ -47,6 +47,7 @@ export class Auditor {
     const batches = [...new Set(pieces.map(({ published }) => published))];
     for (const published of batches) {
       demand(published.rows.length === pieces.length, "there must be one piece for each slice");
+      keyring.checkHeader(published.header);
       this.hold(published.header);
       if (!isCoherent(published)) throw haltFor("incoherent", published.header.batch, [published.bytes]);
     }
@@ -69,16 +70,36 @@ export class Auditor {
   observe(header: SignedHeader): void {
     this.demandRunning();
     this.keyring.checkHeader(header);
+    this.compare(header);
+  }
+
+  private compare(header: SignedHeader): void {
     const held = this.held.get(header.batch);
     if (held !== undefined && !held.startsWith(toBinary(header.message))) {
       throw this.stop(haltFor("fork", header.batch, [fromBinary(held), header.bytes]));
     }
   }
 
-  /** Binds the auditor to a header that replay has yet to reach, such as one accepted before a restart. */
-  hold(header: SignedHeader): void {
-    this.observe(header);
+  private hold(header: SignedHeader): void {
+    this.compare(header);
     this.held.set(header.batch, toBinary(header.bytes));
+  }
+
+  /** Binds the auditor to what it accepted before it joined. It must cosign nothing before the last of those. */
+  resume(accepted: readonly SignedHeader[], stretch: Stretch | undefined): void {
+    for (const header of accepted) this.hold(header);
+    const isUnbroken = stretch?.form === this.form && this.since <= stretch.last.batch;
+    if (isUnbroken && stretch.since < this.since) this.since = stretch.since;
+  }
+
+  /** Takes up the keys that they lead to, or none if the list is not trusted. */
+  learn(handovers: readonly SignedHeader[]): void {
+    this.keyring = unlessRefused(() => this.keyring.withHandovers(handovers)) ?? this.keyring;
+  }
+
+  /** Drops every key that it has learnt, since the one that led to it may be retired. */
+  trustOnly(keyring: Keyring): void {
+    this.keyring = keyring;
   }
 
   /** Steps 1 to 4, which the slices must not hold up. */

@@ -36,12 +36,16 @@ export class Join {
     const saved = this.store.header;
     const sliceCount = await this.fromAnyRelay(async (relay) => {
       const head = decode(await relay.get("/v1/head", this.signal), readPublished);
-      const handovers = decodeJoined(await relay.get("/v1/handovers", this.signal), readSignedHeader);
+      const handovers = await relay.handovers(this.signal);
       const keyring = Keyring.of(this.trust).withHandovers(handovers);
       // The trust file may since have retired the key that led to the saved header's signer.
       if (saved) keyring.checkHeader(saved);
       this.keyring = saved ? keyring.introducedBy(saved) : keyring;
       this.keyring.checkHeader(head.header);
+      // A fork may be too short yet for replay to meet it, and its pieces may be out of reach.
+      const held = this.store.headers.find(({ batch }) => batch === head.header.batch);
+      if (held && !equal(held.hash, head.header.hash))
+        throw haltFor("fork", held.batch, [held.bytes, head.header.bytes]);
       return head.rows.length;
     });
 
@@ -49,10 +53,8 @@ export class Join {
     while (pieces.length < sliceCount)
       pieces.push(await this.fromAnyRelay((relay) => this.fetchPiece(relay, pieces.length)));
     const auditor = new Auditor(this.keyring, this.form, pieces, HEADERS_KEPT);
-    if (saved) {
-      auditor.hold(saved);
-      await this.bridge(saved, auditor);
-    }
+    auditor.resume(this.store.headers, this.store.stretches.at(-1));
+    if (saved) await this.bridge(saved, auditor);
     return auditor;
   }
 

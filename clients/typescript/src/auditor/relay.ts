@@ -1,5 +1,7 @@
 import type { IncomingMessage } from "node:http";
 import { Agent, request } from "node:https";
+import { decodeJoined } from "../verifier/reader.js";
+import { readSignedHeader, type SignedHeader } from "./header.js";
 import type { Identity } from "./identity.js";
 import { selfSignedCertificate } from "./x509.js";
 
@@ -42,16 +44,20 @@ export class Relay {
   /** @param address `HOST:PORT`. */
   constructor(
     readonly address: string,
-    caPem: string,
+    private readonly caPem: () => string,
     identity: Identity,
   ) {
     this.origin = new URL(address.startsWith("https://") ? address : `https://${address}`);
     const cert = selfSignedCertificate(identity, "auditor");
-    this.agent = new Agent({ ca: caPem, cert, key: identity.toPem(), minVersion: "TLSv1.3", keepAlive: true });
+    this.agent = new Agent({ cert, key: identity.toPem(), minVersion: "TLSv1.3", keepAlive: true });
   }
 
   get(path: string, signal: AbortSignal): Promise<Buffer> {
     return collect(this.stream(path, signal));
+  }
+
+  async handovers(signal: AbortSignal): Promise<SignedHeader[]> {
+    return decodeJoined(await this.get("/v1/handovers", signal), readSignedHeader);
   }
 
   async post(path: string, body: Uint8Array | string, signal: AbortSignal): Promise<void> {
@@ -62,6 +68,7 @@ export class Relay {
   async *stream(path: string, signal: AbortSignal, body?: Uint8Array | string): AsyncGenerator<Buffer> {
     const call = request(new URL(path, this.origin), {
       agent: this.agent,
+      ca: this.caPem(),
       method: body === undefined ? "GET" : "POST",
       headers: body === undefined ? {} : { "content-type": typeof body === "string" ? "application/json" : OCTETS },
     });

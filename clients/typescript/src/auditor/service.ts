@@ -2,7 +2,7 @@ import { setMaxListeners } from "node:events";
 import { setImmediate as yieldToOthers, setTimeout as sleep } from "node:timers/promises";
 import { equal, toHex } from "../verifier/bytes.js";
 import { formatJson } from "../verifier/json.js";
-import { decodeJoined } from "../verifier/reader.js";
+import { decode, decodeJoined } from "../verifier/reader.js";
 import { demand, Refusal } from "../verifier/refusal.js";
 import type { Form, Trust } from "../verifier/trust.js";
 import { OwnDamage, type Auditor } from "./auditor.js";
@@ -11,9 +11,11 @@ import { Halt } from "./evidence.js";
 import { readSignedHeader } from "./header.js";
 import type { Identity } from "./identity.js";
 import { Join } from "./join.js";
+import { Keyring } from "./keyring.js";
 import { Outbox } from "./outbox.js";
+import { readPublished } from "./published.js";
 import { FeedError, hasStatus, Relay } from "./relay.js";
-import { Store } from "./store.js";
+import { StorageFailure, Store } from "./store.js";
 import { readStream } from "./stream.js";
 
 const REPORT_MS = 500;
@@ -21,16 +23,23 @@ const RETRY_MS = 500;
 const IDLE_BEATS_A_CHECK = 3;
 const FORK_CHECK_MS = 2_000;
 const GAP_CHECK_MS = 5_000;
+const SILENT_RELAY_MS = 300_000;
 
 export interface AuditorOptions {
   /** Each as `HOST:PORT`. */
   relays: readonly string[];
-  caPem: string;
-  trust: Trust;
+  /** A function is asked again for each call, so that the authority can change while the auditor runs. */
+  caPem: string | (() => string);
+  /** A function must give the same object until the trust file changes. */
+  trust: Trust | (() => Trust);
   identity: Identity;
   form: Form;
   dataFolder: string;
   log: (message: string) => void;
+}
+
+function current<T extends Trust | string>(source: T | (() => T)): T {
+  return typeof source === "function" ? source() : source;
 }
 
 function isPassing(error: unknown): error is Error {
@@ -42,6 +51,7 @@ class Service {
   private readonly outboxes: Outbox[];
   private readonly stopping = new AbortController();
   private readonly halting = new AbortController();
+  private trust: Trust;
   private auditor: Auditor | null = null;
   private halt: Halt | null = null;
   private state: "joining" | "ready" | "stale" | "halted" = "joining";
@@ -49,11 +59,12 @@ class Service {
   private failure: Error | null = null;
 
   constructor(private readonly options: AuditorOptions) {
-    const { relays, caPem, identity, trust, dataFolder, log } = options;
+    const { relays, caPem, identity, dataFolder, log } = options;
+    const trust = (this.trust = current(options.trust));
     demand(relays.length > 0, "an auditor needs at least one relay");
     this.store = new Store(dataFolder);
     demand(equal(this.store.header?.ledger ?? trust.ledger, trust.ledger), "the data folder is of another ledger");
-    this.outboxes = relays.map((address) => new Outbox(new Relay(address, caPem, identity), log));
+    this.outboxes = relays.map((address) => new Outbox(new Relay(address, () => current(caPem), identity), log));
     setMaxListeners(0, this.stopping.signal, this.halting.signal);
   }
 
@@ -61,7 +72,7 @@ class Service {
     if (signal.aborted) return;
     signal.addEventListener("abort", this.stop);
     const earlierHalt = this.store.loadHalt();
-    if (earlierHalt) this.enterHalt(earlierHalt);
+    if (earlierHalt) this.enterHalt(earlierHalt, true);
     const tasks = this.outboxes.flatMap((outbox) => [
       this.report(outbox),
       this.watchForForks(outbox.relay),
@@ -94,24 +105,42 @@ class Service {
     this.detail = detail;
   }
 
-  private enterHalt(halt: Halt): void {
+  private enterHalt(halt: Halt, isSaved = false): void {
     if (this.halt) return;
     this.halt = halt;
     this.auditor = null;
     this.halting.abort();
-    this.store.saveHalt(halt);
-    this.options.log(`the evidence is in ${this.store.evidencePath}`);
     this.show("halted", halt.message);
+    if (isSaved) this.options.log(`the evidence is in ${this.store.evidencePath}`);
+    else this.saveEvidence(halt).catch(this.fail);
+  }
+
+  /** Others are told whether or not the disk takes the evidence. */
+  private async saveEvidence(halt: Halt): Promise<void> {
+    let failure = "";
+    do {
+      try {
+        this.store.saveHalt(halt);
+        this.options.log(`the evidence is in ${this.store.evidencePath}`);
+        return;
+      } catch (error) {
+        if (!(error instanceof StorageFailure)) throw error;
+        if (error.message !== failure) this.options.log(`the evidence is not saved yet: ${error.message}`);
+        failure = error.message;
+      }
+      await this.pause(RETRY_MS);
+    } while (!this.stopping.signal.aborted);
   }
 
   private async audit(): Promise<void> {
-    const { trust, form } = this.options;
+    const { form } = this.options;
     const relays = this.outboxes.map(({ relay }) => relay);
     const { signal } = this.halting;
     while (!signal.aborted) {
       try {
         this.auditor = null;
-        this.auditor = await new Join(relays, trust, form, this.store, signal).run();
+        this.trust = current(this.options.trust);
+        this.auditor = await new Join(relays, this.trust, form, this.store, signal).run();
         this.show("joining", `replaying from batch ${this.auditor.header.batch}`);
         this.commit(this.auditor);
         await this.followAnyRelay(this.auditor);
@@ -125,8 +154,12 @@ class Service {
     }
   }
 
-  /** Throws once a whole round of relays makes no progress, and one says the batch is no longer kept. */
+  /**
+   * Throws once the next batch is no longer kept. A silent relay may have it, and a batch that is skipped is never
+   * audited, so such a relay is given some minutes.
+   */
   private async followAnyRelay(auditor: Auditor): Promise<void> {
+    const goneAt = new Map<Relay, number>();
     for (;;) {
       const start = auditor.header.batch;
       let gone: Error | null = null;
@@ -136,18 +169,30 @@ class Service {
           await this.follow(outbox.relay, auditor);
         } catch (error) {
           if (!isPassing(error)) throw error;
-          if (hasStatus(error, 410)) gone = error;
+          if (hasStatus(error, 410)) {
+            gone = error;
+            goneAt.set(outbox.relay, goneAt.get(outbox.relay) ?? performance.now());
+          }
           outbox.lostTouch();
           this.show(this.state === "joining" ? "joining" : "stale", error.message);
         }
       }
-      if (auditor.header.batch > start) continue;
-      if (gone) throw gone;
+      if (auditor.header.batch > start) {
+        goneAt.clear();
+        continue;
+      }
+      const waitedMs = performance.now() - Math.min(...goneAt.values());
+      if (gone && (goneAt.size === this.outboxes.length || waitedMs > SILENT_RELAY_MS)) throw gone;
       await this.pause(RETRY_MS);
     }
   }
 
   private async follow(relay: Relay, auditor: Auditor): Promise<never> {
+    if (this.hasNewTrust()) {
+      this.trust = current(this.options.trust);
+      auditor.trustOnly(Keyring.of(this.trust));
+    }
+    auditor.learn(await relay.handovers(this.halting.signal));
     const path = `/v1/stream/${this.options.form}?from=${auditor.header.batch + 1n}`;
     let head = 0n;
     let idleBeats = 0;
@@ -156,6 +201,7 @@ class Service {
       relay.stream(path, this.halting.signal),
       auditor.checkPublished.bind(auditor),
     )) {
+      demand(!this.hasNewTrust(), "the trust file has changed");
       if (typeof item === "bigint") {
         head = item;
         // A relay cut off from the ledger still sends heartbeats, so silence alone would never unseat it.
@@ -175,6 +221,10 @@ class Service {
       if (auditor.header.batch >= head && this.canCosign(auditor)) this.show("ready", null);
     }
     throw new FeedError(`${relay.address} ended the stream`);
+  }
+
+  private hasNewTrust(): boolean {
+    return current(this.options.trust) !== this.trust;
   }
 
   /** Asks in the background, since waiting on a dead relay would hold up the stream. */
@@ -205,17 +255,25 @@ class Service {
     const { signal } = this.halting;
     while (!signal.aborted) {
       try {
-        const ours = this.auditor?.header;
-        const bytes = ours && (await relay.get(`/v1/headers?from=${ours.batch}&count=1`, signal));
-        if (bytes && !equal(bytes, ours.bytes)) {
-          for (const header of decodeJoined(bytes, readSignedHeader)) this.auditor?.observe(header);
-        }
+        if (this.auditor) await this.compareWith(relay, this.auditor);
       } catch (error) {
         if (error instanceof Halt) this.enterHalt(error);
         else if (!isPassing(error)) throw error;
       }
       await this.pause(FORK_CHECK_MS);
     }
+  }
+
+  /** Takes the newest batch that both have, since two histories differ in every batch after their fork. */
+  private async compareWith(relay: Relay, auditor: Auditor): Promise<void> {
+    const { signal } = this.halting;
+    const ours = auditor.header;
+    let theirs = decode(await relay.get("/v1/head", signal), readPublished).header;
+    if (theirs.batch > ours.batch)
+      theirs = decode(await relay.get(`/v1/headers?from=${ours.batch}&count=1`, signal), readSignedHeader);
+    if (equal(theirs.bytes, ours.bytes)) return;
+    if (!equal(theirs.keyId, ours.keyId)) auditor.learn(await relay.handovers(signal));
+    auditor.observe(theirs);
   }
 
   /** Apart from the outbox, so that a long absence does not delay the newest cosignature. */

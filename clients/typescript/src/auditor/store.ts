@@ -1,12 +1,17 @@
+import { createHash } from "node:crypto";
 import { closeSync, fsyncSync, mkdirSync, openSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { readSignedHeader, type SignedHeader } from "./header.js";
-import { concat } from "../verifier/bytes.js";
+import { concat, equal, preamble, uint } from "../verifier/bytes.js";
 import { decodeJoined, Reader } from "../verifier/reader.js";
+import { demand } from "../verifier/refusal.js";
 import { Halt } from "./evidence.js";
 import { encodeStretch, readStretch, type Stretch } from "./stretch.js";
 
 const STRETCHES_KEPT = 64;
+const HEADERS_KEPT = 100;
+const MARK = Buffer.from("audited\x02");
+const CHECKSUM_BYTES = 32;
 
 /** Never worth retrying: an auditor that cannot keep its promises on disk must not go on. */
 export class StorageFailure extends Error {
@@ -32,11 +37,41 @@ function readIfThere(path: string): Buffer | null {
   }
 }
 
+function checksumOf(body: Uint8Array): Uint8Array {
+  return createHash("sha256").update(body).digest();
+}
+
+function encode(headers: readonly SignedHeader[], stretches: readonly Stretch[]): Uint8Array {
+  const body = concat([
+    MARK,
+    uint(1, headers.length),
+    ...headers.map(({ bytes }) => bytes),
+    ...stretches.map(encodeStretch),
+  ]);
+  return concat([body, checksumOf(body)]);
+}
+
+function decode(stored: Buffer): [SignedHeader[], Stretch[]] {
+  // The first version has one header, and no mark, count or checksum.
+  let [count, rest] = [1, stored];
+  if (!equal(stored.subarray(0, 4), preamble("H"))) {
+    const body = stored.subarray(0, -CHECKSUM_BYTES);
+    const isWhole = equal(body.subarray(0, MARK.length), MARK) && equal(checksumOf(body), stored.subarray(body.length));
+    demand(isWhole, "it is damaged: its checksum is wrong");
+    [count, rest] = [body.readUInt8(MARK.length), body.subarray(MARK.length + 1)];
+  }
+  const reader = new Reader(rest);
+  const headers = Array.from({ length: count }, () => readSignedHeader(reader));
+  const length = headers.reduce((sum, { bytes }) => sum + bytes.length, 0);
+  return [headers, decodeJoined(rest.subarray(length), readStretch)];
+}
+
 /** What an auditor must remember across a crash. The tree is not here: it comes from pieces. */
 export class Store {
   /** Oldest first. */
   stretches: readonly Stretch[] = [];
-  private saved: SignedHeader | null = null;
+  /** The last accepted ones, oldest first. */
+  headers: readonly SignedHeader[] = [];
   private readonly headerPath: string;
   private readonly repairPath: string;
   readonly evidencePath: string;
@@ -50,15 +85,14 @@ export class Store {
     const stored = readIfThere(this.headerPath);
     if (!stored) return;
     try {
-      this.saved = readSignedHeader(new Reader(stored));
-      this.stretches = decodeJoined(stored.subarray(this.saved.bytes.length), readStretch);
+      [this.headers, this.stretches] = decode(stored);
     } catch (error) {
       throw new StorageFailure(`cannot read ${this.headerPath}: ${String(error)}`);
     }
   }
 
   get header(): SignedHeader | null {
-    return this.saved;
+    return this.headers.at(-1) ?? null;
   }
 
   /** While true, no piece after the saved header may be used, or a suspect batch would be skipped. */
@@ -68,11 +102,14 @@ export class Store {
 
   /** Makes its last header the last accepted one. */
   save(newest: Stretch): void {
-    const hasAdvanced = newest.last.batch !== this.saved?.batch;
+    const hasAdvanced = newest.last.batch !== this.header?.batch;
     const earlier = this.stretches.filter(({ form, since }) => form !== newest.form || since !== newest.since);
     const stretches = [...earlier, newest].slice(-STRETCHES_KEPT);
-    this.write(this.headerPath, concat([newest.last.bytes, ...stretches.map(encodeStretch)]));
-    this.saved = newest.last;
+    const headers = [...this.headers.filter(({ batch }) => batch < newest.last.batch), newest.last].slice(
+      -HEADERS_KEPT,
+    );
+    this.write(this.headerPath, encode(headers, stretches));
+    this.headers = headers;
     this.stretches = stretches;
     if (hasAdvanced) rmSync(this.repairPath, { force: true });
   }

@@ -1,17 +1,19 @@
 #!/usr/bin/env node
+import { X509Certificate } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
-import { text } from "node:stream/consumers";
+import { buffer } from "node:stream/consumers";
 import { parseArgs } from "node:util";
 import { Identity, runAuditor } from "../auditor/index.js";
 import { parseTrust, Refusal } from "../verifier/index.js";
-import { formatJson } from "../verifier/json.js";
+import { decodeText, formatJson } from "../verifier/json.js";
 import { run } from "../verifier/noble.js";
 import { verifyReceipt } from "../verifier/receipt.js";
 import { summary } from "../verifier/summary.js";
-import { asForm } from "../verifier/trust.js";
+import { asForm, type Trust } from "../verifier/trust.js";
 import { Conformance } from "./conform.js";
 import { logTo } from "./log.js";
+import { watched } from "./watched.js";
 
 const LAST_WORDS_MS = 2_000;
 const USAGE = `Usage:
@@ -29,17 +31,27 @@ function required<T>(value: T | undefined, name: string): T {
   return value;
 }
 
-function readOption(path: string | undefined, name: string): string {
-  return readFileSync(required(path, name), "utf8");
+function readOption(path: string | undefined, name: string): Buffer {
+  return readFileSync(required(path, name));
+}
+
+function readTrust(content: Buffer): Trust {
+  return parseTrust(decodeText(content));
+}
+
+function readAuthorities(content: Buffer): string {
+  // Throws unless there is one. Given none, Node would believe the system's authorities.
+  new X509Certificate(content);
+  return content.toString();
 }
 
 async function verify(args: string[]): Promise<void> {
   const { values, positionals } = parseArgs({ args, options: { trust: STRING }, allowPositionals: true });
   if (positionals.length > 1) throw new Error("verify takes one receipt");
-  const trust = parseTrust(readOption(values.trust, "--trust"));
-  const receipt = positionals[0] === "-" ? await text(process.stdin) : readOption(positionals[0], "RECEIPT");
+  const trust = readTrust(readOption(values.trust, "--trust"));
+  const receipt = positionals[0] === "-" ? await buffer(process.stdin) : readOption(positionals[0], "RECEIPT");
   try {
-    console.log(formatJson(summary(run(verifyReceipt(trust, receipt)))));
+    console.log(formatJson(summary(run(verifyReceipt(trust, decodeText(receipt))))));
   } catch (error) {
     if (!(error instanceof Refusal)) throw error;
     console.error(`refused: ${error.message}`);
@@ -59,14 +71,15 @@ async function audit(args: string[]): Promise<void> {
       data: STRING,
     },
   });
+  const log = logTo(process.stderr);
   const options = {
     relays: required(values.relay, "--relay"),
-    caPem: readOption(values.ca, "--ca"),
-    trust: parseTrust(readOption(values.trust, "--trust")),
-    identity: Identity.fromPem(readOption(values.key, "--key")),
+    caPem: watched(required(values.ca, "--ca"), readAuthorities, log),
+    trust: watched(required(values.trust, "--trust"), readTrust, log),
+    identity: Identity.fromPem(readOption(values.key, "--key").toString()),
     form: asForm(required(values.form, "--form")),
     dataFolder: required(values.data, "--data"),
-    log: logTo(process.stderr),
+    log,
   };
   const interrupt = new AbortController();
   for (const signal of ["SIGINT", "SIGTERM"]) {
