@@ -6,7 +6,7 @@ import { readFileSync } from "node:fs";
 import { request } from "node:https";
 import { createRequire } from "node:module";
 
-import { BASE_PORT, MONITOR, exchange, halt, init, kill, run, survey, until } from "./cluster.mjs";
+import { BASE_PORT, MONITOR, ROOTBOOK, exchange, halt, init, kill, run, start, survey, until } from "./cluster.mjs";
 
 const { chromium } = createRequire(new URL("../../clients/typescript/", import.meta.url))("playwright-core");
 const MARKUP = `<img src=x onerror="document.title='run'"><b>${"unbroken".repeat(12)}</b>`;
@@ -48,9 +48,21 @@ await until("each auditor has a latency", async () => {
 await look("well");
 
 exchange.file = null;
-await shows("#verdict", "Ready, and waiting for a batch");
-assert.equal(await page.getAttribute("#verdict", "class"), "good");
+await shows("#verdict", "Ready, but no batch arrives");
+assert.equal(await page.getAttribute("#verdict", "class"), "slow");
 await look("idle");
+
+// Four of the six must cosign, and no batch is waiting to show that they cannot.
+const stopped = ["auditor-4", "auditor-5", "auditor-6"];
+stopped.slice(1).forEach(kill);
+for (const name of stopped.slice(1)) await shows("body", `${name} is not heard from`);
+await until("four auditors are enough", async () => (await page.getAttribute("#verdict", "class")) === "slow");
+kill(stopped[0]);
+await shows("#verdict", "Too few auditors are at work, so no new batch can have receipts");
+assert.equal(await page.getAttribute("#verdict", "class"), "bad");
+for (const name of stopped) start(name, ROOTBOOK, "node", `c/${name}`);
+await shows("#verdict", "Ready, but no batch arrives");
+
 exchange.file = "overdraft.csv";
 await shows("#verdict", "was rejected: ");
 exchange.file = "batch.csv";

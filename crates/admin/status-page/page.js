@@ -118,6 +118,7 @@ function troubles(survey) {
     provers.length > 0 && !canProve(provers) && ["bad", "Users cannot get proofs"],
     relays.length > 0 && !relays.some(isServing) && ["bad", "No relay answers"],
     isOverdue && ["bad", "The newest roots lack cosignatures"],
+    survey.can_cosign === false && ["bad", "Too few auditors are at work, so no new batch can have receipts"],
     ...among("slow", "down"),
     ...among("slow", "stale", "joining"),
   ].filter(Boolean);
@@ -134,7 +135,9 @@ function draw(survey) {
   const auditors = survey.nodes.filter((node) => node.role === "auditor");
   const servers = survey.nodes.filter((node) => node.role !== "auditor");
   const isIdle = survey.root_age_ms > OLD_ROOT_MS;
-  const [worst = ["good", isIdle ? "Ready, and waiting for a batch" : "All is well"], ...others] = troubles(survey);
+  // An exchange that is idle looks the same from here as one whose writer has stopped.
+  const calm = isIdle ? ["slow", "Ready, but no batch arrives"] : ["good", "All is well"];
+  const [worst = calm, ...others] = troubles(survey);
   const listed = others.slice(0, TROUBLES_SHOWN).map(([, text]) => text);
   if (others.length > listed.length) listed.push(`and ${others.length - listed.length} more`);
   if (isIdle) listed.push(`No new batch for ${duration(survey.root_age_ms)}`);

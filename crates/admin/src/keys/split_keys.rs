@@ -4,6 +4,7 @@ use std::fs;
 
 use anyhow::{Result, ensure};
 use rootbook_io::reached;
+use rootbook_protocol::Trust;
 use rootbook_rpc::{BACKUP, MONITOR, Role, Transport};
 
 use crate::Cluster;
@@ -67,5 +68,11 @@ impl Cluster {
             true => own.transport(&**self.platform(), name),
             false => self.transport(),
         }
+    }
+
+    /// The trust file that came with that member's roster, since its own copy may be older.
+    pub(crate) fn trust_of(&self, name: &str) -> Result<Trust> {
+        let roster = self.folder(name).signed_roster().ok();
+        roster.and_then(|roster| roster.trust()).map_or_else(|| self.trust(), Ok)
     }
 }

@@ -7,6 +7,7 @@ use futures::future::join_all;
 use rootbook_client::status::{SILENT_AFTER, status, status_within};
 use rootbook_feed::calls::{Backfilled, backfilled};
 use rootbook_history::Catalog;
+use rootbook_protocol::{Slicing, Trust};
 use rootbook_rpc::newest::newest;
 use rootbook_rpc::{CallError, Member, NodeStatus, Role, Roster, State, StatusCode, Transport};
 use tokio::time::{Instant, sleep};
@@ -16,6 +17,13 @@ use crate::members::auditors::set_requirement;
 
 const NEWEST_PATIENCE: Duration = Duration::from_secs(1);
 const REPORT_PAUSE: Duration = Duration::from_millis(200);
+
+/// Whether these auditors alone meet the trust file.
+pub(crate) fn can_cosign(mut trust: Trust, running: &[&Member], slicing: Slicing) -> Result<bool> {
+    trust.auditors.retain(|auditor| running.iter().any(|one| one.key == auditor.key.0));
+    let roster = Roster::new(running.iter().copied().cloned().collect())?;
+    Ok(set_requirement(&mut trust, None, &roster, slicing).is_ok())
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Absence {
@@ -34,7 +42,7 @@ impl Cluster {
     pub(crate) async fn can_spare(&self, name: &str, absence: Absence) -> Result<Result<()>> {
         // Whom the others need is by their roster, which may be later than this folder's.
         let (asked_at, caught_up) = (Instant::now(), self.catch_up().await);
-        let (transport, mut trust, slicing) = (self.transport()?, self.trust()?, self.slicing()?);
+        let (transport, trust, slicing) = (self.transport()?, self.trust()?, self.slicing()?);
         let roster = transport.roster();
         let node = roster.named(name).filter(|member| member.role != Role::Exchange);
         let node = node.with_context(|| format!("there is no node named {name}"))?;
@@ -68,7 +76,7 @@ impl Cluster {
             ensure!(ready.len() - no_copies.len() >= needed, "history could be lost: {why}");
             Ok(())
         };
-        let mut check = || match node.role {
+        let check = || match node.role {
             Role::Ledger => {
                 // That many also let the node rejoin: both others of three, or three of five.
                 let gone = usize::from(absence == Absence::ForGood);
@@ -86,11 +94,8 @@ impl Cluster {
                 None => Ok(()),
             },
             _ => {
-                trust.auditors.retain(|auditor| ready.iter().any(|one| one.key == auditor.key.0));
-                let left = Roster::new(ready.iter().copied().cloned().collect())?;
-                let enough = set_requirement(&mut trust, None, &left, slicing).is_ok();
                 ensure!(
-                    enough,
+                    can_cosign(trust, &ready, slicing)?,
                     "the other auditors that are ready do not meet the trust file, so new \
                      receipts would wait for this one"
                 );

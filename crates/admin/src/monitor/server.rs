@@ -6,13 +6,16 @@ use std::time::Duration;
 use crate::{Cluster, plain_port};
 use anyhow::Result;
 use rootbook_io::Metrics;
+use rootbook_protocol::Slicing;
 use rootbook_rpc::{CallError, Member, Method, Probe, PublicServer, Refusal, Request, Response};
-use rootbook_rpc::{MONITOR, Transport, header, reply, segments};
+use rootbook_rpc::{MONITOR, State, Transport, header, reply, segments};
+use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::sync::CancellationToken;
 
+use crate::members::can_stop::can_cosign;
 use crate::monitor::{Survey, metrics};
 
 const SURVEY_PERIOD: Duration = Duration::from_secs(1);
@@ -31,6 +34,14 @@ struct Routes {
     transport: Transport,
     /// However many watch, the nodes are asked once a period.
     survey: watch::Sender<Arc<Survey>>,
+}
+
+#[derive(Serialize)]
+struct Shown<'a> {
+    #[serde(flatten)]
+    survey: &'a Survey,
+    /// Whether the auditors that run meet the trust file. An idle ledger has no root to show that.
+    can_cosign: Option<bool>,
 }
 
 impl Monitor {
@@ -81,7 +92,9 @@ impl Routes {
             ["page.js"] => {
                 reply::typed("text/javascript", include_str!("../../status-page/page.js"))
             }
-            ["status.json"] => reply::json(&*survey),
+            ["status.json"] => {
+                reply::json(&Shown { can_cosign: self.can_cosign(&survey).ok(), survey: &survey })
+            }
             ["metrics"] => reply::typed(Metrics::CONTENT_TYPE, metrics::encode(&survey)),
             ["healthz"] => reply::typed("text/plain", "alive\n"),
             ["targets"] => reply::json(&self.targets(&request)?),
@@ -96,6 +109,21 @@ impl Routes {
             (header::CACHE_CONTROL, "no-store"),
         ];
         Ok(reply::with_headers(headers, response))
+    }
+
+    fn can_cosign(&self, survey: &Survey) -> Result<bool> {
+        let roster = self.transport.roster();
+        let auditors = || roster.members().iter().filter(|member| member.role.is_auditor());
+        let runs = |member: &&Member| {
+            let own = survey.status.nodes.iter().find(|node| node.name == member.name);
+            own.is_some_and(|node| !matches!(node.state, State::Down | State::Halted))
+        };
+        // The monitor's folder does not say how many slices there are, and only those up to the end
+        // of somebody's range can differ in who covers them.
+        let ends = auditors().filter_map(|member| Some(member.slices()?.last() + 1));
+        let slicing = Slicing::new(ends.max().unwrap_or(1).next_power_of_two().ilog2() as u8)?;
+        let running: Vec<_> = auditors().filter(runs).collect();
+        can_cosign(self.cluster.trust_of(MONITOR)?, &running, slicing)
     }
 
     /// For Prometheus's HTTP service discovery. It reaches nodes the way that it reached this list.

@@ -14,7 +14,7 @@ use serde::Serialize;
 const TIMEOUT: Duration = Duration::from_secs(2);
 const TIMED_BATCHES: u64 = 100;
 
-/// Serializes as `GET /status.json` gives it.
+/// Most of `GET /status.json`.
 #[derive(Debug, Serialize)]
 pub struct Survey {
     #[serde(flatten)]

@@ -59,6 +59,9 @@ struct Fence {
     /// Where `outcome` last raised it, if a rejection has raised it since.
     #[serde(default)]
     asked_at: Option<u64>,
+    /// A batch has been saved since its rejection. Only the status depends on this.
+    #[serde(default)]
+    is_passed: bool,
 }
 
 impl Fence {
@@ -110,10 +113,10 @@ impl Fences {
         self.by_id.get(&id)?.rejection
     }
 
-    /// The lowest id above `saved_id` that was rejected, which is the one that stopped a pipeline.
-    /// An id that was too high is left out, since no later batch would ever get past it.
+    /// The lowest id above `saved_id` that was rejected since the last save, which is the one that
+    /// stopped a pipeline. An id that was too high is left out, since no batch was waiting on it.
     pub fn first_rejected_after(&self, saved_id: BatchId) -> Option<(BatchId, Reason)> {
-        let later = self.by_id.iter().filter(|(id, _)| **id > saved_id);
+        let later = self.by_id.iter().filter(|(id, fence)| **id > saved_id && !fence.is_passed);
         let mut rejected = later.filter_map(|(id, fence)| Some((*id, fence.rejection?.reason)));
         rejected.find(|(_, reason)| !matches!(reason, Reason::IdTooHigh { .. }))
     }
@@ -128,8 +131,9 @@ impl Fences {
     pub fn raise(&mut self, id: BatchId, index: u64, rejection: Option<Rejection>) {
         let asked_at = rejection.and(self.by_id.get(&id)).and_then(Fence::asked);
         let is_unasked = rejection.is_some() && asked_at.is_none();
+        let is_passed = rejection.is_none() && self.by_id.get(&id).is_some_and(|it| it.is_passed);
         let rejection = rejection.or(self.rejection(id));
-        self.by_id.insert(id, Fence { index, rejection, is_unasked, asked_at });
+        self.by_id.insert(id, Fence { index, rejection, is_unasked, asked_at, is_passed });
         if self.by_id.len() > MAX_FENCES
             && let Some((&oldest, fence)) = self.by_id.iter().min_by_key(|(_, fence)| fence.index)
         {
@@ -185,6 +189,7 @@ impl Fences {
     /// No id below a saved one can be saved or followed, so its fence has nothing left to stop.
     pub fn drop_below(&mut self, saved_id: BatchId) {
         self.by_id = self.by_id.split_off(&saved_id);
+        self.by_id.values_mut().for_each(|fence| fence.is_passed = true);
         self.gaps.retain(|gap| gap.end > saved_id.0);
     }
 }
@@ -230,6 +235,20 @@ mod tests {
             assert!(!fences.may_cover(fresh) && fences.asked_by(fresh).is_none());
             assert!(fences.may_cover(BatchId(high)));
         }
+    }
+
+    #[test]
+    fn a_rejection_is_shown_only_until_a_batch_is_saved_even_with_a_lower_id() {
+        let (mut fences, mistyped, reason) = (Fences::default(), BatchId(1132), Reason::Fenced);
+        let rejection = Some(Rejection { reason, ticket: Ticket(0), asked: 0 });
+        fences.raise(mistyped, 1, rejection);
+        assert_eq!(fences.first_rejected_after(BatchId(132)), Some((mistyped, reason)));
+        fences.drop_below(BatchId(133));
+        fences.raise(mistyped, 3, None);
+        assert_eq!(fences.first_rejected_after(BatchId(133)), None);
+        assert_eq!(fences.rejection(mistyped), rejection);
+        fences.raise(mistyped, 4, rejection);
+        assert_eq!(fences.first_rejected_after(BatchId(133)), Some((mistyped, reason)));
     }
 
     #[test]
