@@ -54,7 +54,7 @@ pub enum Cause {
     NoLineBreaks,
     #[error(
         "quotes join lines that look like rows of their own, as in an export that quotes nothing; \
-         export it as CSV with quoting or as JSON Lines, or leave out the column with the quotes"
+         export it with all text quoted or as JSON Lines, or leave out the column with the quotes"
     )]
     RowsInQuotes,
     #[error("this row has no end within 1 MiB; is a quote left open?")]

@@ -45,6 +45,8 @@ fn a_file_that_lost_its_line_breaks_is_no_empty_batch() {
         assert_refused(read(&(file.replace('\n', "") + "\n")), 1, "line breaks");
     }
     assert_refused(read("change,account,asset,note5,kim,BTC,trade"), 1, "line breaks");
+    assert_refused(read("change,account,asset,note 5,kim,BTC,trade\n"), 1, "line breaks");
+    assert_eq!(read("change,account,asset,note,address,city\n"), "");
     assert_eq!(read("account,asset,change,note"), "");
     assert_eq!(read("account,asset,change,note,address1,address2,date\n"), "");
     assert_eq!(read("account,asset,change,2025,2026,2027\nkim,BTC,1,2,3,4"), "kim=1");
@@ -88,6 +90,14 @@ fn quotes_in_two_memos_do_not_swallow_the_rows_between() {
     }
     let letter = "account,asset,balance,memo\n1,BTC,1,\"To:\n12 High St, Leeds, 4021, UK\"\n";
     assert_eq!(read(letter), "1=1");
+}
+
+#[test]
+fn any_text_may_be_in_a_cell_of_an_export_that_quotes_its_assets() {
+    let read = |row: &str| read(&format!("account,asset,balance,memo\n{row}\n"));
+    assert_eq!(read("\"kim\",\"BTC\",1,\"Kim\nFlat 2,Block,14,High St\""), "kim=1");
+    let account = "a,B,1,\nb,B,2,\nc";
+    assert_eq!(read(&format!("\"{account}\",\"BTC\",\"5\",\"\"")), format!("{account}=5"));
 }
 
 #[test]
@@ -178,6 +188,7 @@ fn no_message_repeats_an_account_that_is_in_the_wrong_column() {
 #[test]
 fn a_full_stop_does_not_make_a_new_asset() {
     assert_refused(read("account,asset,change\nkim,BTC.,1\n"), 2, "full stop");
+    assert_refused(read("account,asset,change\nkim,BTC. ,1\n"), 2, "full stop");
     assert_eq!(read("account,asset,change\nkim,\"BTC.\",1\nlee,BTC.B,2\n"), "kim=1 lee=2");
 }
 

@@ -114,10 +114,15 @@ impl<'a> Header<'a> {
         // Without its line breaks, a file's first row adds at least three cells to its header.
         let is_wide = table.named_columns >= table.needed_columns() + 3;
         let mut names = self.text.split(char::from(table.separator));
+        let is_amount = |name: &str| match table.amount {
+            // The first of a row's cells is joined to the last of the line before.
+            Some(0) => name.ends_with(|char: char| char.is_ascii_digit()),
+            _ => DecimalMark::reads(name),
+        };
         let is_flat = is_wide
             && is_blank(self.below)
             && (!self.text.ends_with(['\n', '\r'])
-                || names.any(|name| DecimalMark::reads(name.trim().trim_matches('"'))));
+                || names.any(|name| is_amount(name.trim().trim_matches('"'))));
         if is_flat { Err(Cause::NoLineBreaks) } else { Ok(()) }
     }
 

@@ -50,7 +50,7 @@ impl Table {
             let Record { cells, text, lines } = record.map_err(|cause| cause.at(line))?;
             if cells.iter().all(Cell::is_blank) {
                 continue;
-            } else if lines > 1 && self.rows_within(text) > 1 {
+            } else if lines > 1 && !self.quotes_asset(cells) && self.rows_within(text) > 1 {
                 return Err(Cause::RowsInQuotes.at(line));
             }
             let row = self.pick(line, cells).map_err(|cause| cause.at(line))?;
@@ -99,7 +99,10 @@ impl Table {
             return Err(Cause::UnquotedEscape);
         } else if self.is_our_list && account.starts_with('\'') {
             return Err(Cause::MarkedAsText);
-        } else if self.asset.is_some_and(|at| !row[at].quoted && row[at].text.ends_with('.')) {
+        } else if self
+            .asset
+            .is_some_and(|at| !row[at].quoted && row[at].text.trim_end().ends_with('.'))
+        {
             return Err(Cause::UnquotedFullStop);
         }
         let text = |column: Option<usize>| column.map_or("", |column| &row[column].text);
@@ -111,6 +114,11 @@ impl Table {
             return Err(Cause::RepeatedHeader);
         }
         Ok(RawRow { line, account, asset: text(self.asset), amount: text(self.amount) })
+    }
+
+    /// No asset has a quote of its own, so this shows an export that quotes its cells.
+    fn quotes_asset(&self, row: &[Cell]) -> bool {
+        self.asset.and_then(|at| row.get(at)).is_some_and(|cell| cell.quoted)
     }
 
     /// Whether the amount and the cell after it also read as one number.
