@@ -27,7 +27,6 @@ create table if not exists rootbook.settings (
     watched regclass[],
     watched_name text
 );
-insert into rootbook.settings default values on conflict do nothing;
 
 -- Every trade queues behind a request for these locks, so it soon gives way and tries again.
 create or replace procedure rootbook.lock_out_trades() language plpgsql
@@ -184,6 +183,7 @@ begin
         raise 'balances is another table than the recipe was installed on: run step 1 again';
     end if;
     call rootbook.lock_out_trades();
+    insert into rootbook.settings default values on conflict do nothing;
     has_missed := exists (select from rootbook.batches) and rootbook.is_watched() is false
         and (select watched is not null from rootbook.settings);
     foreach one in array rootbook.tables() loop

@@ -5,6 +5,7 @@ faults=(
   another_batch_with_the_saved_id
   a_swapped_server_behind_a_pooler
   a_copy_with_batches_of_its_own
+  a_copy_without_the_settings
   a_changed_partition
   a_swapped_table
   a_table_that_has_left
@@ -94,6 +95,16 @@ a_copy_with_batches_of_its_own() {
   PGDATABASE=second
   close
   fails_with 'closed in another database' sql 'select rootbook.snapshot(1)'
+}
+
+# As when logical replication copies only `balances`.
+a_copy_without_the_settings() {
+  create_table
+  step 1 >/dev/null 2>&1
+  sql 'delete from rootbook.settings'
+  fails_with 'have changed' close
+  sql 'call rootbook.watch()'
+  close
 }
 
 a_changed_partition() {
