@@ -15,6 +15,7 @@ mod mapping;
 mod memory_disk;
 mod metrics;
 mod named;
+mod names;
 mod network;
 mod no_disk;
 mod os_disk;

@@ -1,7 +1,7 @@
 //! Byte streams between hosts.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -11,6 +11,8 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
+
+use crate::names::Names;
 
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -52,7 +54,11 @@ const HEAD_START: Duration = Duration::from_millis(100);
 
 impl Network for Tcp {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>> {
-        Box::pin(async move { without_delay(connect_to_any(lookup_host(address).await?).await?) })
+        static NAMES: Names = Names::new();
+        Box::pin(async move {
+            let found = NAMES.resolve(address, |it| Ok(it.to_socket_addrs()?.collect())).await?;
+            without_delay(connect_to_any(found.into_iter()).await?)
+        })
     }
 
     fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {

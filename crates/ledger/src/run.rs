@@ -10,7 +10,7 @@ use rootbook_io::{Host, Lane, reached};
 use rootbook_protocol::BatchNumber;
 use rootbook_raft::Consensus;
 use rootbook_replica::{Pieces, Replica};
-use rootbook_rpc::{PortKind, Transport};
+use rootbook_rpc::{PortKind, Roster, Transport};
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
@@ -33,6 +33,8 @@ pub enum Error {
     /// Likewise.
     #[error("the replicated log has failed: {0}")]
     Log(String),
+    #[error("the roster no longer lists the workers that it started with: start it again")]
+    OtherWorkers,
 }
 
 /// Runs until `shutdown`, or until its disk fails. A node that halts keeps
@@ -138,6 +140,7 @@ pub async fn run_on(
             () = stop.cancelled() => Ok(()),
             Ok(cause) = refused => Err(Error::Start(io::Error::other(cause))),
             cause = node.until_log_fails() => Err(Error::Log(cause)),
+            () = until_a_worker_leaves(&node) => Err(Error::OtherWorkers),
         };
         // The port stays open until a leader has handed over.
         node.log.shutdown().await;
@@ -149,6 +152,14 @@ pub async fn run_on(
         tokio::join!(biased; archiving, cosignature_store.run(stop.clone()), wind_down);
     tasks.join_all().await;
     archived.map_err(Error::Archive).and(logged)
+}
+
+/// A head's workers are fixed at its start, by a roster that may have been an old one.
+async fn until_a_worker_leaves(node: &Node) {
+    let has_left = |roster: &Arc<Roster>| {
+        node.settings.workers.iter().any(|name| roster.named(name).is_none())
+    };
+    drop(node.transport.watch_roster().wait_for(has_left).await);
 }
 
 /// Copies the history that other feed servers have, until the node halts and its feed ends. Then it

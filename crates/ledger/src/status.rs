@@ -61,15 +61,6 @@ pub fn status(node: &Node) -> Status {
             node.history.archive.want_of_inodes().or(Some("its disk is full".into())),
         ),
         (_, None) => (State::Joining, Some("restoring its tree".into())),
-        _ if node
-            .settings
-            .workers
-            .iter()
-            .any(|name| node.transport.roster().named(name).is_none()) =>
-        {
-            let reason = "the roster no longer lists the workers that it started with: restart it";
-            (State::Joining, Some(reason.into()))
-        }
         _ if let Some(reason) = node.workers.why_waiting() => (State::Joining, Some(reason)),
         _ if let Some(reason) = node.reports.upgrades_needed() => (State::Stale, Some(reason)),
         _ if log.leader.is_none() => (State::Stale, Some("it knows of no leader".into())),

@@ -147,7 +147,7 @@ impl Consensus {
 
     /// A random number that changes whenever the log is read from its disk anew.
     pub fn boot(&self) -> u64 {
-        self.node.log.look(|state| state.boot)
+        self.node.boot()
     }
 
     /// The newest entry in this node's log, synced or not.
@@ -214,6 +214,12 @@ impl Consensus {
     /// vote, and no voter is let go on its account.
     pub fn set_dependable(&self) {
         self.node.controls.send_modify(|controls| controls.is_dependable = true);
+    }
+
+    /// Says that this node's log is from an old disk. It may since have gained a later term than the
+    /// newer disks have, so in a peer's recovery it now ranks below every other log.
+    pub fn set_log_old(&self) {
+        self.node.controls.send_modify(|controls| controls.is_log_old = true);
     }
 
     /// Counts against this node's disk while it is held. A leader that waits for

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::adapter::{self, Data, Raft};
+use crate::health::lives::Lives;
 use crate::health::{Costs, DiskWaits, Links};
 use crate::log::{Kind, Log};
 use crate::rpc::messages::{Readiness, VoterStatus};
@@ -32,6 +33,7 @@ pub struct Node {
     pub links: Arc<Links>,
     pub spares: Arc<Spares>,
     pub costs: Costs,
+    pub lives: Lives,
     /// What this node tells the other voters.
     pub voter_status: watch::Sender<VoterStatus>,
     /// The streams that peers have open, by name and route. Dropping a guard closes one.
@@ -48,6 +50,7 @@ pub struct Node {
 pub struct Controls {
     pub may_lead: bool,
     pub is_dependable: bool,
+    pub is_log_old: bool,
     pub purge_index: u64,
 }
 
@@ -66,6 +69,7 @@ impl Node {
             links: Arc::new(Links::new(&settings, &host.metrics)),
             spares: Arc::default(),
             costs: Costs::new(),
+            lives: Lives::default(),
             voter_status: watch::Sender::default(),
             settings,
             log,
@@ -157,6 +161,15 @@ impl Node {
             tracing::error!(reason, "the replicated log has halted");
         }
         self.stop(reason);
+    }
+
+    /// The next start recovers, as from any old disk.
+    pub fn halt_as_put_back(&self) {
+        self.halt("a peer has heard a later start of this node, so its machine was put back with its memory");
+    }
+
+    pub fn boot(&self) -> u64 {
+        self.log.look(|state| state.boot)
     }
 
     pub fn stop(&self, reason: &str) {

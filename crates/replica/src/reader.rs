@@ -115,6 +115,11 @@ impl<R: StoredRecord> Reader<R> {
         self.0.view.load().as_ref()?.slice(slice).cloned()
     }
 
+    /// Asks for these slices to be rebuilt, since one of them may be damaged.
+    pub fn distrust(&self, slices: impl IntoIterator<Item = usize>, cause: &str) {
+        slices.into_iter().for_each(|slice| self.found_damage(slice, &cause));
+    }
+
     /// Asks for a slice to be repaired.
     pub fn report_damage(&self, slice: usize) {
         self.found_damage(slice, &"it gave a proof that does not verify");

@@ -3,10 +3,14 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::TryFutureExt;
+use http::HeaderValue;
+use http::header::CONNECTION;
 use parking_lot::Mutex;
-use rootbook_io::Listener;
+use rootbook_io::{Listener, Stream};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -22,6 +26,9 @@ pub type Caller = Arc<Member>;
 const HTTP: Http = Http { buffer_bytes: 512 * 1024, half_close: false };
 /// The last quarter of a port is for members that hold fewer connections than this.
 const FEW_CONNECTIONS: usize = 8;
+/// How many callers that the roster lacks may be offering one. Any more are refused unheard.
+const STRANGERS_AT_ONCE: usize = 4;
+const STRANGER_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A bound port, from [`Transport::listen`].
 pub struct Server {
@@ -66,7 +73,9 @@ impl Server {
         let Self { listener, transport, limits, kind } = self;
         let slots = Slots::new(limits.connections, listener.room());
         let limits = Limits { connections: slots.count(), ..limits };
-        let port = Arc::new(Port { transport, limits, kind, handler, slots: Mutex::default() });
+        let strangers = Semaphore::new(STRANGERS_AT_ONCE);
+        let port =
+            Arc::new(Port { transport, limits, kind, handler, slots: Mutex::default(), strangers });
         accept_all(listener, slots, limits, shutdown, |stream, room| {
             port.clone().serve_connection(stream, room)
         })
@@ -81,6 +90,7 @@ struct Port<H> {
     handler: H,
     /// Each of a member's connections holds a clone of its entry.
     slots: Mutex<BTreeMap<String, Arc<()>>>,
+    strangers: Semaphore,
 }
 
 impl<H, F> Port<H>
@@ -95,6 +105,12 @@ where
             Ok(Err(error)) => return tracing::debug!(%error, "a handshake failed"),
             Err(_) => return tracing::debug!("a handshake timed out"),
         };
+        if member.is_none()
+            && room.is_ok()
+            && let Ok(_turn) = self.strangers.try_acquire()
+        {
+            return self.hear_stranger(stream).await;
+        }
         let (caller, _slot) = match room.and_then(|_newcomer| self.admit(member)) {
             Ok(admitted) => admitted,
             Err(refusal) => return turn_away(stream, self.counted(refusal)).await,
@@ -108,6 +124,23 @@ where
             }
             () = speak_http(stream, self.limits, HTTP, handler) => {}
         }
+    }
+
+    /// This node's folder may have been put back to before the caller joined. So a roster is taken
+    /// from anybody, as it counts only by its signature. The answer is a refusal all the same.
+    async fn hear_stranger(&self, stream: impl Stream + 'static) {
+        let handler = async |request: Request| {
+            if let Ok((Route::OfferRoster, _)) = Route::find(request.method(), request.uri().path())
+            {
+                let _not_for_a_stranger_to_know =
+                    self.transport.roster_sync().answer(request).await;
+            }
+            let mut response = self.counted(not_listed()).into_response();
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            Ok(response)
+        };
+        let talk = speak_http(stream, self.limits, HTTP, handler);
+        let _best_effort = timeout(STRANGER_PATIENCE, talk).await;
     }
 
     async fn answer(&self, caller: &Caller, request: Request) -> Result<Response, Refusal> {
@@ -131,7 +164,7 @@ where
     }
 
     fn admit(&self, member: Option<Member>) -> Result<(Caller, Arc<()>), Refusal> {
-        let member = member.ok_or_else(|| Refusal::forbidden("this key is not in the roster"))?;
+        let member = member.ok_or_else(not_listed)?;
         let limit = self.limits.connections_per_member;
         let mut slots = self.slots.lock();
         let held = |slot: &Arc<()>| Arc::strong_count(slot) - 1;
@@ -143,4 +176,8 @@ where
         }
         Ok((Arc::new(member), slot.clone()))
     }
+}
+
+fn not_listed() -> Refusal {
+    Refusal::forbidden("this key is not in the roster")
 }

@@ -15,7 +15,8 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rootbook_io::reached;
 use rootbook_rpc::{
-    CallError, Credentials, MAX_ROSTER_BYTES, Member, NodeKey, Peer, Role, Roster, Route, Transport,
+    CallError, Credentials, MAX_ROSTER_BYTES, Member, NodeKey, Peer, Role, Roster, Route,
+    StatusCode, Transport,
 };
 use tokio::time::sleep;
 
@@ -215,7 +216,7 @@ async fn keep_asking(
         let own = transport.roster_sync();
         let after = own.edition().saturating_sub(own.text().is_none().into());
         let answer = match place.checked_rem(servers.len()) {
-            Some(place) => ask_for_later(&servers[place], after).await,
+            Some(place) => ask_or_offer(transport, &servers[place], after).await,
             None => Ok(None),
         };
         if !is_wider {
@@ -231,6 +232,25 @@ async fn keep_asking(
         sleep(if (1..servers.len()).contains(&failures) { ASK_ANOTHER_AFTER } else { ASK_EVERY })
             .await;
     }
+}
+
+/// A server that refuses this one may be on a folder from before it joined, and would never ask it.
+/// A ledger node must know of it, since it may hold headers that the node has lost.
+async fn ask_or_offer(
+    transport: &Transport,
+    server: &Peer,
+    after: u64,
+) -> Result<Option<Bytes>, CallError> {
+    let answer = ask_for_later(server, after).await;
+    let is_server =
+        transport.roster().named(transport.name()).is_some_and(|it| it.address.is_some());
+    if answer.as_ref().is_err_and(|error| error.status() == Some(StatusCode::FORBIDDEN))
+        && let Some(text) = transport.roster_sync().text().filter(|_| is_server)
+    {
+        let offer = server.post(Route::OfferRoster.path(), text).timeout(ANSWER_PATIENCE);
+        let _refused_even_if_taken = offer.send().await;
+    }
+    answer
 }
 
 /// Every other member that has a port.

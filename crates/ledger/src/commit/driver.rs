@@ -29,7 +29,7 @@ use crate::rules::machine::{Action, Event, Machine};
 use crate::rules::record::{Record, Seal};
 use crate::rules::result::CommandResult;
 use crate::rules::state::State;
-use crate::split::gather_ahead;
+use crate::split::{gather_ahead, have_workers_rebuild};
 
 /// A node that has had nothing to do for this long has caught up as far as it can.
 const IDLE: Duration = Duration::from_millis(50);
@@ -74,7 +74,11 @@ pub async fn run(node: Arc<Node>, replica: Replica, mut events: Events) -> Resul
         let mut driver =
             Driver::restore(node.clone(), replica.take(), hurry.clone(), checkpoint).await?;
         reached!("start: the ledger's books are restored");
-        next = driver.follow(&mut events).await?;
+        let ended = driver.follow(&mut events).await;
+        if let Err(Halt::Disagreed { .. }) = ended {
+            have_workers_rebuild(&node).await;
+        }
+        next = ended?;
         if node.workers.is_split() {
             node.workers.note_loss();
         } else {

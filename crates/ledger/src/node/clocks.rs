@@ -17,35 +17,77 @@ use rootbook_submit::api::is_in_future;
 use tokio::time::{Instant, sleep};
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
-const READING_LASTS: Duration = Duration::from_secs(60);
+const ASK_AT_FIRST_EVERY: Duration = Duration::from_millis(50);
+/// A first call takes three round trips.
+const ASK_PATIENCE: Duration = Duration::from_secs(2);
+/// Longer than a round of questions, so this matters only to a node that was itself paused.
+const READING_LASTS: Duration = Duration::from_secs(5);
 
-/// Keeps what each peer's clock last showed, and when. The monotonic clock carries that forward.
+/// A time, which the monotonic clock carries forward.
+#[derive(Clone, Copy)]
+struct Reading {
+    unix_ms: u64,
+    taken: Instant,
+}
+
+impl Reading {
+    fn new(unix_ms: u64) -> Self {
+        Self { unix_ms, taken: Instant::now() }
+    }
+
+    fn now_ms(self) -> u64 {
+        self.unix_ms.saturating_add(self.taken.elapsed().as_millis() as u64)
+    }
+}
+
 pub struct Clocks {
     host: Host,
     transport: Transport,
     log: Consensus,
-    readings: Mutex<BTreeMap<String, (u64, Instant)>>,
+    /// Of each peer that answered the last question.
+    readings: Mutex<BTreeMap<String, Reading>>,
+    /// As of the last round of questions that most nodes answered.
+    median: Mutex<Option<Reading>>,
 }
 
 impl Clocks {
     pub fn new(host: Host, transport: Transport, log: Consensus) -> Self {
-        Self { host, transport, log, readings: Mutex::default() }
+        Self { host, transport, log, readings: Mutex::default(), median: Mutex::default() }
     }
 
     fn now_ms(&self, name: &str) -> Knowledge<u64> {
         match self.readings.lock().get(name) {
-            Some(&(unix_ms, taken)) if taken.elapsed() < READING_LASTS => {
-                Knowledge::Has(unix_ms.saturating_add(taken.elapsed().as_millis() as u64))
-            }
+            Some(it) if it.taken.elapsed() < READING_LASTS => Knowledge::Has(it.now_ms()),
             _ => Knowledge::Unknown,
         }
+    }
+
+    /// Silent nodes leave a range in which the median may lie. It is taken to have moved no more than
+    /// it must have, so one wrong clock among those that answer counts for nothing, fast or slow.
+    fn median_ms(&self, peers: &[String]) -> Option<u64> {
+        let own = Knowledge::Has(self.host.clock.unix_ms());
+        let clocks = Vec::from_iter(peers.iter().map(|name| self.now_ms(name)).chain([own]));
+        let if_fast = clocks.iter().map(|clock| match clock {
+            Knowledge::Has(_) => *clock,
+            _ => Knowledge::Has(u64::MAX),
+        });
+        let (earliest, latest) =
+            (reached_by_most(&clocks)?, reached_by_most(&Vec::from_iter(if_fast))?);
+        Some(self.median.lock().map_or(earliest, |last| last.now_ms().clamp(earliest, latest)))
     }
 
     /// Keeps the readings fresh, so that no batch waits for one.
     pub async fn watch(&self) -> Infallible {
         loop {
-            join_all(self.log.peers().into_iter().map(|name| self.ask(name))).await;
-            sleep(ASK_EVERY).await;
+            // Until it has read its log, a node knows of no voters.
+            let has_voters = self.log.members().borrow().voters().next().is_some();
+            let peers = self.log.peers();
+            join_all(peers.iter().map(|name| self.ask(name.clone()))).await;
+            if let Some(unix_ms) = self.median_ms(&peers).filter(|_| has_voters) {
+                *self.median.lock() = Some(Reading::new(unix_ms));
+            }
+            let is_known = self.median.lock().is_some();
+            sleep(if is_known { ASK_EVERY } else { ASK_AT_FIRST_EVERY }).await;
         }
     }
 
@@ -73,9 +115,7 @@ impl Clocks {
         let peers = self.log.peers();
         let mut asking: FuturesUnordered<_> = peers.iter().map(|it| self.ask(it.clone())).collect();
         loop {
-            let own = Knowledge::Has(self.host.clock.unix_ms());
-            let clocks = peers.iter().map(|name| self.now_ms(name)).chain([own]);
-            if let Some(unix_ms) = reached_by_most(&Vec::from_iter(clocks)) {
+            if let Some(unix_ms) = self.median_ms(&peers) {
                 return Ok(unix_ms);
             }
             reached!("clocks: a batch waits for a peer's clock");
@@ -86,10 +126,12 @@ impl Clocks {
     }
 
     async fn ask(&self, name: String) {
-        let call = self.transport.peer(&name).get(Route::Clock.path()).timeout(ASK_EVERY);
-        if let Ok(unix_ms) = call.json().await {
-            self.readings.lock().insert(name, (unix_ms, Instant::now()));
-        }
+        let call = self.transport.peer(&name).get(Route::Clock.path()).timeout(ASK_PATIENCE);
+        match call.json().await {
+            Ok(unix_ms) => self.readings.lock().insert(name, Reading::new(unix_ms)),
+            // It may have been stopped to have its clock set.
+            Err(_) => self.readings.lock().remove(&name),
+        };
     }
 }
 

@@ -11,7 +11,7 @@ use rootbook_protocol::{
     BatchId, BatchNumber, Encoded, Form, Header, Reader, Secret, SignedHeader, SliceHead,
 };
 use rootbook_replica::{Replica, RestoreError, oldest_segment};
-use rootbook_rpc::Transport;
+use rootbook_rpc::{Role, Transport};
 use tokio::time::sleep;
 
 use crate::Settings;
@@ -22,6 +22,7 @@ const SIGNATURE_TRIES: u32 = 100;
 pub struct PublishedBatches {
     pub archive: Archive,
     peers: FeedClient,
+    has_peers: bool,
     retry: Duration,
 }
 
@@ -50,6 +51,7 @@ impl PublishedBatches {
         Ok(Self {
             archive,
             peers: FeedClient::new(host, transport.clone(), trust, Sources::Ledgers, client),
+            has_peers: !transport.peers(Role::Ledger).is_empty(),
             retry: Duration::from_millis(client.retry_ms),
         })
     }
@@ -138,15 +140,19 @@ impl PublishedBatches {
     /// A sealed header's signature from this node's archive or a peer's. A node that replays its
     /// log needs this once the key of the time has been destroyed.
     pub async fn signed_earlier(&self, header: &Header) -> Result<SignedHeader, Halt> {
-        for _ in 0..SIGNATURE_TRIES {
+        let mut tries = 0;
+        while tries < SIGNATURE_TRIES {
             let found = match self.archive.header(header.batch).await {
-                Ok(signed) => Some(signed),
-                Err(_) => self.peers.published(header.batch).await.ok().map(|found| found.signed),
+                Ok(signed) => Ok(signed),
+                Err(_) => self.peers.headers(header.batch, 1).await.map(|found| found[0]),
             };
             match found {
-                Some(signed) if signed.header == *header => return Ok(signed),
-                _ => sleep(self.retry).await,
+                Ok(signed) if signed.header == *header => return Ok(signed),
+                // A silent peer may have it.
+                Err(FeedError::Unavailable(_)) if self.has_peers => {}
+                _ => tries += 1,
             }
+            sleep(self.retry).await;
         }
         Err(Halt::MissingKey { key: header.key_id })
     }

@@ -176,12 +176,11 @@ impl Node {
     }
 
     pub fn halt(&self, halt: &Halt) {
+        if matches!(halt, Halt::Contradicted { .. } | Halt::UnreadableContradiction) {
+            self.log.set_log_old();
+        }
         if self.halted.borrow().is_none() {
-            let mut reason = halt.to_string();
-            // The fault may be in a worker's memory, which outlasts a restart of its head.
-            if matches!(halt, Halt::Disagreed { .. }) && self.workers.is_split() {
-                reason += ". Restart its workers too";
-            }
+            let reason = halt.to_string();
             tracing::error!("this ledger node has halted: {reason}");
             self.halted.send_replace(Some(reason.clone()));
             self.log.halt(&reason);

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use rootbook_io::Knowledge::HasNone;
+use rootbook_io::Knowledge::{Has, HasNone, Unknown};
 use rootbook_protocol::SignedHeader;
 use rootbook_rpc::{Refusal, Request, Response, Route, read_json, reply};
 use serde::{Deserialize, Serialize};
@@ -31,12 +31,16 @@ pub async fn handle(node: &Node, route: Route, request: Request) -> Result<Respo
     match route {
         Route::RollbackAnswer => {
             let uptime: Duration = read_json(request, MAX_JSON_BYTES).await?;
-            if witnesses.contradiction() != HasNone {
+            let contradiction = witnesses.contradiction();
+            if contradiction == Unknown {
                 return Err(Refusal::unavailable("a header that it lacks has halted the node"));
             }
             let [shown, mut ever_shown] =
                 [uptime, Duration::MAX].map(|it| witnesses.shown_within(it));
             let own = node.history.archive.head().map(|head| head.signed);
+            // The header that halted this node halts the caller too, unless its disk is newer.
+            let halted_on = if let Has(seen) = contradiction { Some(seen) } else { None };
+            let own = own.into_iter().chain(halted_on);
             ever_shown.extend(own.map(|own| (node.transport.name().to_owned(), own)));
             Ok(reply::json(&RollbackAnswer { reach: witnesses.reach(), shown, ever_shown }))
         }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use rootbook_io::reached;
 use rootbook_protocol::{AssetList, Digest, Encoded, SignedHeader, SliceRange, Slicing};
@@ -92,6 +93,18 @@ pub async fn gather_ahead(node: Arc<Node>) -> Infallible {
         drop(gather(node, head.signed).await);
     }
     std::future::pending().await
+}
+
+/// After a wrong result. The fault may be in a worker's memory, which outlasts a restart of its head.
+/// If a worker misses this, the head's next wrong result tells it again.
+pub async fn have_workers_rebuild(node: &Node) {
+    let roster = node.transport.roster();
+    let own = node.settings.workers.iter().filter_map(|name| roster.named(name));
+    let calls = own.filter_map(|worker| {
+        let path = format!("{}?slices={}&rebuild=true", Route::Work.path(), worker.slices()?);
+        Some(node.transport.peer(&worker.name).get(&path).timeout(CALL_TIMEOUT).send())
+    });
+    join_all(calls).await;
 }
 
 /// Waits until the roster deals every slice to just one of the node's workers.

@@ -22,7 +22,7 @@ mod remote_tree;
 mod states;
 mod worker;
 
-pub use gather::{gather, gather_ahead};
+pub use gather::{gather, gather_ahead, have_workers_rebuild};
 pub use pieces::{WorkersPieces, serve_blinder};
 pub use remote_tree::RemoteTree;
 pub use states::WorkerStates;

@@ -284,6 +284,9 @@ impl Worker {
                     )));
                 } else if query(&uri, "slices")? != Some(self.range) {
                     return Err(Refusal::unavailable(format!("it holds slices {}", self.range)));
+                } else if query(&uri, "rebuild")? == Some(true) {
+                    self.reader.distrust(self.range.slices(), "its head's result was wrong");
+                    return Ok(reply::empty());
                 }
                 upgrade(request, move |stream| {
                     let hurry = self.hurry.clone();

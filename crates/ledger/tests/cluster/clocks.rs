@@ -156,3 +156,29 @@ async fn a_client_may_send_no_time_but_not_one_that_is_unreadable() {
     assert!(matches!(send(BatchId(2), None).await, Ok(Answer::Saved { .. })));
     assert_eq!((newest_time_ms(&cluster).await - wall.true_ms()) / 1000, 0);
 }
+
+/// Its last reading once counted for a minute more, and made a majority with the next wrong clock.
+#[tokio::test(start_paused = true)]
+async fn a_stopped_nodes_wrong_clock_does_not_second_another() {
+    let (mut cluster, wall, walls) = start_with_errors([0; 3]).await;
+    let [first, second] = cluster.others(cluster.leader().await)[..] else { unreachable!() };
+    walls[first].error_ms.store(DAY_MS, Relaxed);
+    sleep(Duration::from_secs(3)).await;
+    cluster.kill(first);
+    sleep(Duration::from_secs(1)).await;
+    walls[second].error_ms.store(DAY_MS, Relaxed);
+    sleep(Duration::from_secs(3)).await;
+    wall.error_ms.store(DAY_MS, Relaxed);
+    assert_eq!(error_s(&mut cluster, &wall).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_slow_clock_dates_no_batch_early_while_another_node_is_down() {
+    let (mut cluster, wall, walls) = start_with_errors([0; 3]).await;
+    let [slow, dead] = cluster.others(cluster.leader().await)[..] else { unreachable!() };
+    walls[slow].error_ms.store(-DAY_MS, Relaxed);
+    sleep(Duration::from_secs(3)).await;
+    cluster.kill(dead);
+    sleep(Duration::from_secs(70)).await;
+    assert_eq!(error_s(&mut cluster, &wall).await, 0);
+}

@@ -4,10 +4,11 @@ use std::io::ErrorKind;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use rootbook_client::submit::api::Answer;
 use rootbook_client::submit::{Batch, Outcome, Reason};
 use rootbook_io::{Aftermath, DiskFault, DiskImage, MemoryDisk};
 use rootbook_protocol::{BatchId, PROVABLE_ROOTS};
-use rootbook_rpc::State;
+use rootbook_rpc::{State, StatusCode};
 use tokio::time::sleep;
 
 use crate::books::{changes, traffic};
@@ -246,4 +247,47 @@ async fn a_node_whose_disk_fills_up_drops_out_and_comes_back() {
     cluster.machines[full].disk.set_capacity(None);
     assert!(!cluster.has_exited(full));
     expect_back_in_service(&mut cluster, full).await;
+}
+
+/// The lead once went back and forth between the first two, until both had offered it just now.
+#[tokio::test(start_paused = true)]
+async fn the_lead_gets_past_two_nodes_of_five_that_are_short_of_room() {
+    let mut cluster = Cluster::start(5).await;
+    while cluster.leader().await > 1 {
+        let leader = cluster.leader().await;
+        cluster.kill(leader);
+        cluster.leader().await;
+        cluster.boot(leader);
+        cluster.expect_all_level().await;
+    }
+    for machine in &cluster.machines[..2] {
+        machine.disk.set_capacity(Some(machine.disk.used_bytes() + (512 << 10)));
+    }
+    let lines = vec![(1, "BTC", 1); 20_000];
+    for _ in 0..3 {
+        sleep(Duration::from_secs(1)).await;
+        let request = cluster.request(BatchId(1), changes(&lines)).await;
+        match cluster.deliver(&request).await {
+            Ok(answer) => return assert!(matches!(answer, Answer::Saved { .. }), "{answer:?}"),
+            Err(error) => assert_eq!(error.status(), Some(StatusCode::SERVICE_UNAVAILABLE)),
+        }
+    }
+    panic!("the lead never reached a node with room");
+}
+
+/// The first start gave away all of the room that the log had set aside.
+#[tokio::test(start_paused = true)]
+async fn saved_ids_are_answered_after_several_restarts_on_disks_that_stay_full() {
+    let mut cluster = Cluster::found(3);
+    cluster.machines.iter_mut().for_each(|it| it.settings.consensus.file_bytes = 4 << 20);
+    cluster.start_all().await;
+    cluster.trade(2).await;
+    let saved = cluster.save(BatchId(3), &traffic(BatchId(3))).await;
+    for _ in 0..3 {
+        sleep(Duration::from_secs(3)).await;
+        cluster.kill_all();
+        cluster.machines.iter().for_each(|it| it.disk.set_capacity(Some(it.disk.used_bytes())));
+        cluster.start_all().await;
+        assert_eq!(cluster.submitter.outcome(BatchId(3)).await, saved);
+    }
 }

@@ -247,6 +247,31 @@ async fn a_leader_that_stayed_up_seals_no_old_close_on_the_word_of_restarted_pee
     cluster.trade(2).await;
 }
 
+/// The old disks had logged a later term before they halted, so the third's log once outranked both.
+#[tokio::test(start_paused = true)]
+async fn two_newer_disks_go_on_while_the_third_node_is_still_halted_on_an_old_one() {
+    let mut cluster = Cluster::start(3).await;
+    let images = |cluster: &Cluster| [0, 1, 2].map(|node| cluster.machines[node].disk.image());
+    cluster.trade(2).await;
+    let old = images(&cluster);
+    cluster.trade(2).await;
+    cluster.kill_all();
+    let newer = images(&cluster);
+    for (machine, image) in cluster.machines.iter_mut().zip(old) {
+        machine.disk = machine.disk.restore(image);
+    }
+    cluster.start_all().await;
+    assert!(matches!(cluster.submitter.outcome(BatchId(4)).await, Outcome::Unknown { .. }));
+    cluster.until(2, "halted", |status| status.node.state == State::Halted).await;
+
+    for (node, image) in newer.into_iter().enumerate().take(2) {
+        cluster.kill(node);
+        cluster.machines[node].disk = cluster.machines[node].disk.restore(image);
+        cluster.boot(node);
+    }
+    cluster.trade(1).await;
+}
+
 fn report_of(header: Option<SignedHeader>, batch: BatchNumber) -> Report {
     Report { state: State::Ready, batch: Some(batch), root: None, header, detail: None }
 }

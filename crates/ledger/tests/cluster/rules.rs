@@ -292,6 +292,25 @@ async fn the_chain_hands_over_to_a_key_that_every_node_holds() {
     assert_eq!(signers, [1, 1, 2, 2, 2].map(|number| key(number).public().id()));
 }
 
+/// It once asked its peers for the batch, which they had pruned, and not for its header.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_was_away_over_a_change_of_key_takes_the_old_keys_signature_from_a_peer() {
+    let mut cluster = Cluster::found(3);
+    for machine in &mut cluster.machines {
+        machine.keys.signing.push(key(2));
+        machine.settings.log_kept_entries = 100_000;
+    }
+    cluster.start_all().await;
+    cluster.trade(1).await;
+    cluster.expect_all_level().await;
+    cluster.submitter.change_signing_key(key(2).public()).await.unwrap();
+    cluster.kill(2);
+    crate::disks::leave_far_behind(&mut cluster, 2).await;
+    cluster.machines[2].keys.signing = vec![key(2)];
+    cluster.boot(2);
+    cluster.expect_all_level().await;
+}
+
 /// Feed servers find changes of key by bisection, which would miss a change and its undoing.
 #[tokio::test(start_paused = true)]
 async fn a_retired_signing_key_never_comes_back() {

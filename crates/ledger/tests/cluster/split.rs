@@ -337,13 +337,24 @@ async fn a_worker_that_computes_wrongly_halts_its_node_until_that_is_restarted()
     let _ = cluster.save(BatchId(2), &neighbours).await;
     expect_halted(&cluster, leader, BatchNumber(1)).await;
 
-    let detail = cluster.status(leader).await.unwrap().node.detail.unwrap();
-    assert!(detail.ends_with("Restart its workers too"), "{detail}");
-    cluster.kill(leader);
-    cluster.boot(leader);
+    sleep(MOMENT).await;
+    cluster.kill_head(leader);
+    cluster.boot_head(leader);
     cluster.expect_all_level().await;
     cluster.cut_off(cluster.others(leader)[0]);
     let _ = cluster.save(BatchId(3), &neighbours).await;
+}
+
+/// As when its folder is put back to before a change of workers, and it then fetches the roster.
+#[tokio::test(start_paused = true)]
+async fn a_head_whose_workers_leave_the_roster_exits_to_be_started_on_the_new_ones() {
+    let mut cluster = start(&[2, 2, 2]).await;
+    (0..2).for_each(|worker| cluster.kill_worker(0, worker));
+    cluster.split(0, 1);
+    assert!(eventually(async || cluster.has_exited(0).then_some(())).await.is_some());
+    cluster.kill_head(0);
+    cluster.boot(0);
+    expect_results_from(&mut cluster, 0).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -18,12 +18,14 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use rootbook_rpc::{Peer, Transport};
+use tokio::time::sleep;
 
 use super::convert::{self, RaftSnapshot};
 use super::{NodeInfo, Types, Vote};
 use crate::Settings;
 use crate::health::Links;
 use crate::log::Manifest;
+use crate::members::id_of;
 use crate::rpc::messages::{HandOver, Question, RequestVote, Snapshot};
 use crate::rpc::spares::Spares;
 use crate::rpc::{ask, pipeline};
@@ -121,7 +123,21 @@ impl NetVote<Types> for Link {
         request: VoteRequest<Types>,
         _hint: RPCOption,
     ) -> Sent<VoteResponse<Types>> {
-        Ok(self.ask(RequestVote::from(request)).await?.into())
+        // Trying again would not help a slow voter, since a new term needs a new sync. So one that is
+        // still heard gets time for a sync that is under way, its own, and the way there and back.
+        let asked = ask(&self.peer, RequestVote::from(request), 3 * self.settings.stall());
+        let is_gone = async {
+            sleep(self.settings.stall()).await;
+            while self.links.heard().contains_key(&id_of(self.peer.name())) {
+                sleep(self.settings.heartbeat()).await;
+            }
+        };
+        let ballot = tokio::select! {
+            biased;
+            ballot = asked => ballot,
+            () = is_gone => Err(io::ErrorKind::TimedOut.into()),
+        };
+        Ok(ballot.map_err(unreachable)?.into())
     }
 }
 

@@ -4,6 +4,7 @@
 mod costs;
 pub mod disk_waits;
 mod links;
+pub mod lives;
 pub mod pings;
 mod recent;
 

@@ -13,7 +13,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rootbook_io::{Gauge, Labelled, Stream};
-use rootbook_rpc::{Peer, Route};
+use rootbook_rpc::{Peer, Route, StatusCode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use tokio_util::sync::CancellationToken;
@@ -71,8 +71,13 @@ async fn keep_one(node: &Node, id: u64, peer: Peer) -> Infallible {
 
 async fn ping(node: &Node, id: u64, peer: &Peer) -> io::Result<Infallible> {
     let (links, settings) = (&node.links, &node.settings);
-    let path = Route::RaftStream.with(&[&PING_ROUTE]);
-    let connection = peer.upgrade(&path, settings.stall()).await.map_err(io::Error::other)?;
+    let path =
+        Route::RaftStream.with(&[&PING_ROUTE]) + &node.lives.query_for(peer.name(), node.boot());
+    let connection = peer.upgrade(&path, settings.stall()).await;
+    if connection.as_ref().is_err_and(|error| error.status() == Some(StatusCode::GONE)) {
+        node.halt_as_put_back();
+    }
+    let connection = connection.map_err(io::Error::other)?;
     let (reader, mut writer) = tokio::io::split(connection);
     let unanswered = Mutex::new(VecDeque::new());
     links.update(id, |link| (link.silence, link.last_outage) = (Duration::ZERO, Instant::now()));

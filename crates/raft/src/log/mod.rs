@@ -82,8 +82,12 @@ impl Log {
             file.rewrite(range)?;
         }
         // Each start begins a new file, and a quiet log would keep every one at its full size.
+        // On a disk that something else has filled, that is all the room there is. Half is then kept
+        // for later starts, which could otherwise elect nobody.
+        let is_full = self.disk.free_bytes().is_ok_and(|free| free < self.settings.reserve_bytes);
         for (file, end) in found.used {
-            file.trim(end)?;
+            let unused = file.handle.size()?.saturating_sub(end);
+            file.trim(if is_full { end + unused / 2 } else { end })?;
         }
         self.disk.sync()?;
         if found.manifest.is_none() && found.files.is_empty() {

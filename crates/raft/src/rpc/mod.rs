@@ -6,6 +6,7 @@
 mod admit;
 pub mod frame;
 pub mod messages;
+mod patience;
 pub mod pipeline;
 mod server;
 pub mod spares;

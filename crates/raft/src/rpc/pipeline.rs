@@ -1,29 +1,26 @@
 //! The leader's end of a replication stream: it sends on while earlier entries are being synced.
 
 use std::io;
-use std::time::Duration;
 
 use futures::stream::{self, Stream, StreamExt};
 use futures::{FutureExt, channel, future};
 use rootbook_rpc::Peer;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::frame;
 use super::messages::{Append, Appended};
+use super::patience::Patience;
 use super::spares::Spares;
 use crate::Settings;
 use crate::log::Logged;
 
-/// A message gets one more [`Settings::stall_ms`] for each this many bytes.
-const BYTES_PER_STALL: u64 = 8 << 20;
-
 type Answers = channel::mpsc::UnboundedSender<io::Result<Appended>>;
 
-/// A message that is sent and not yet answered.
+/// A message that is sent, or being sent, and not yet answered.
 struct Outstanding<'window> {
-    patience: Duration,
+    bytes: u64,
     _room: SemaphorePermit<'window>,
 }
 
@@ -56,7 +53,8 @@ async fn pump(
     let window = Semaphore::new(window_bytes(settings) as usize);
     let (sent, outstanding) = mpsc::unbounded_channel();
     let sending = send(writer, settings, requests, &window, sent);
-    future::try_join(sending, receive(reader, outstanding, answers)).await?;
+    let receiving = receive(reader, settings, &connection.patience, outstanding, answers);
+    future::try_join(sending, receiving).await?;
     connection.give_back().await;
     Ok(())
 }
@@ -76,15 +74,17 @@ async fn send<'window>(
         let bytes: u64 = entries.iter().map(Logged::size).sum();
         let room = window.acquire_many(bytes.min(window_bytes(settings)) as u32).await;
         let _room = room.expect("the window is never closed");
-        let patience = settings.stall() * (1 + bytes / BYTES_PER_STALL) as u32;
-        timeout(patience, frame::write(&mut writer, frame::encode(&append, &entries))).await??;
-        sent.send(Outstanding { patience, _room }).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        // First, so that the wait for its answer bounds the write too.
+        sent.send(Outstanding { bytes, _room }).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        frame::write(&mut writer, frame::encode(&append, &entries)).await?;
     }
     Ok(())
 }
 
 async fn receive(
     reader: impl AsyncRead + Unpin,
+    settings: &Settings,
+    patience: &Patience,
     mut outstanding: mpsc::UnboundedReceiver<Outstanding<'_>>,
     answers: &Answers,
 ) -> io::Result<()> {
@@ -103,7 +103,10 @@ async fn receive(
             closed = closed => return closed,
         };
         let Some(oldest) = next else { return Ok(()) };
-        let (answer, _) = timeout(oldest.patience, frame::read(&mut reader)).await??;
+        let (allowed, began) = (patience.allowed(settings.stall(), oldest.bytes), Instant::now());
+        let answered = timeout(allowed, frame::read(&mut reader)).await;
+        let (answer, _) = answered.inspect_err(|_| patience.note_time_out())??;
+        patience.note_answer(oldest.bytes, began.elapsed(), allowed);
         answers.unbounded_send(Ok(answer)).map_err(|_| io::ErrorKind::BrokenPipe)?;
     }
 }

@@ -16,15 +16,15 @@ use tokio_util::sync::CancellationToken;
 
 use super::frame;
 use super::messages::{
-    Append, Appended, AskLog, Ballot, Barrier, Fetch, HandOver, HowReady, HowSlow, MayLead,
-    PING_ROUTE, Question, REPLICATE_ROUTE, RequestVote, Snapshot, Vote, Vouch,
+    Append, Appended, AskLog, Ballot, Barrier, Fetch, HandOver, HowReady, HowSlow, LogSummary,
+    MayLead, PING_ROUTE, Question, REPLICATE_ROUTE, RequestVote, Snapshot, Vote, Vouch,
 };
 use crate::adapter::convert;
-use crate::health::pings;
+use crate::health::{lives, pings};
 use crate::log::Logged;
 use crate::node::Node;
 use crate::transfer::slow_disk;
-use crate::{Checkpoint, recovery};
+use crate::{Checkpoint, LogId, recovery};
 
 const MAX_QUESTION_BYTES: usize = Checkpoint::MAX_STATE_BYTES + (64 << 10);
 /// How many of a stream's messages may wait for one sync. The leader's window bounds their bytes.
@@ -45,6 +45,11 @@ impl Node {
             return self.accept_stream(caller, route, request, follow);
         }
         if route == PING_ROUTE {
+            if lives::says_over(&request, self.boot())? {
+                self.halt_as_put_back();
+                return Err(Refusal::unavailable("this node is stopping"));
+            }
+            self.lives.admit(&caller.name, &request)?;
             return self.accept_stream(caller, route, request, async |node, connection| {
                 let _closed = pings::answer(&node, connection).await;
             });
@@ -64,7 +69,12 @@ impl Node {
             Barrier::ROUTE => answer(body, |Barrier| self.read_index()).await,
             Vouch::ROUTE => answer(body, |Vouch| self.vouch_for(&caller.name)).await,
             AskLog::ROUTE => {
-                let summary = self.log.look_durably(recovery::summary);
+                let is_old = self.controls.borrow().is_log_old;
+                let summary = self.log.look_durably(move |state| {
+                    let summary = recovery::summary(state);
+                    let last = summary.last.map(|last| if is_old { LogId::GENESIS } else { last });
+                    LogSummary { last, ..summary }
+                });
                 answer(body, |AskLog| async { summary.await.map_err(Refusal::unavailable) }).await
             }
             Fetch::ROUTE => {

@@ -13,18 +13,20 @@ use rootbook_rpc::{Peer, Route};
 use tokio::io::AsyncReadExt;
 
 use super::messages::REPLICATE_ROUTE;
+use super::patience::Patience;
 use crate::Settings;
 
 /// Locked only to dial, since the far end keeps just the newest stream.
 type Slot = Arc<tokio::sync::Mutex<Option<Box<dyn Stream>>>>;
 
-/// By voter name.
+/// By voter name, with what its streams have shown of the link.
 #[derive(Default)]
-pub struct Spares(Mutex<BTreeMap<String, Slot>>);
+pub struct Spares(Mutex<BTreeMap<String, (Slot, Arc<Patience>)>>);
 
 /// A stream that is in use. Dropping it closes the connection.
 pub struct Borrowed {
     pub stream: Box<dyn Stream>,
+    pub patience: Arc<Patience>,
     slot: Slot,
 }
 
@@ -37,14 +39,14 @@ impl Borrowed {
 
 impl Spares {
     pub async fn borrow(&self, peer: &Peer, settings: &Settings) -> io::Result<Borrowed> {
-        let slot = self.slot(peer);
+        let (slot, patience) = self.slot(peer);
         let stream = take_or_dial(&mut *slot.lock().await, peer, settings).await?;
-        Ok(Borrowed { stream, slot })
+        Ok(Borrowed { stream, patience, slot })
     }
 
     /// Opens a stream, unless one is open already.
     pub async fn fill(&self, peer: &Peer, settings: &Settings) -> io::Result<()> {
-        let slot = self.slot(peer);
+        let (slot, _) = self.slot(peer);
         let mut spare = slot.lock().await;
         // The map holds one reference, and this call the other.
         let is_borrowed = Arc::strong_count(&slot) > 2;
@@ -56,12 +58,13 @@ impl Spares {
 
     /// For a voter whose machine may have vanished, which closes nothing.
     pub fn forget(&self, name: &str) {
-        if let Some(mut spare) = self.0.lock().get(name).and_then(|slot| slot.try_lock().ok()) {
+        if let Some(mut spare) = self.0.lock().get(name).and_then(|(slot, _)| slot.try_lock().ok())
+        {
             *spare = None;
         }
     }
 
-    fn slot(&self, peer: &Peer) -> Slot {
+    fn slot(&self, peer: &Peer) -> (Slot, Arc<Patience>) {
         self.0.lock().entry(peer.name().to_owned()).or_default().clone()
     }
 }

@@ -25,7 +25,10 @@ pub async fn hand_over(node: &Node, raft: &Raft) -> bool {
     let mut targets = Vec::from_iter(
         targets.map(|(name, state)| (state == MemberState::Leaving, id_of(name), name)),
     );
-    targets.sort_by_key(|(is_leaving, id, _)| (*is_leaving, Reverse(progress.get(id).copied())));
+    // Ties go to the next name after this node's, so that a lead which is passed on reaches everybody.
+    targets.sort_by_key(|&(is_leaving, id, name)| {
+        (is_leaving, Reverse(progress.get(&id).copied()), name < node.name())
+    });
     let willing = join_all(targets.iter().map(async |&(_, id, name)| {
         let peer = node.transport.peer(name);
         ask(&peer, MayLead, node.links.patience() / 2).await.unwrap_or(false).then_some(id)

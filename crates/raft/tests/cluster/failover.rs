@@ -7,6 +7,7 @@ use rootbook_raft::Work;
 use tokio::time::Instant;
 
 use crate::harness::{Cluster, for_each_seed, pause};
+use crate::machine::{LARGE, command};
 
 const MS: Duration = Duration::from_millis(1);
 
@@ -197,4 +198,26 @@ async fn the_lead_leaves_a_slow_processor_and_comes_to_rest_if_leading_is_what_i
     assert_eq!(work(30, 20, true).await, 0);
     assert_eq!(work(30, 50, false).await, 0);
     assert_eq!(work(120, 50, true).await, 2);
+}
+
+/// A vote once had 3 s for the voter's sync and the round trip together.
+#[tokio::test(start_paused = true)]
+async fn a_leader_is_elected_at_the_longest_round_trips_and_syncs_together() {
+    let mut cluster = Cluster::new(3, 0).await;
+    cluster.all().for_each(|node| cluster.stop_and_move_away(node, 400 * MS));
+    cluster.start_all().await;
+    let old = settled(&mut cluster).await;
+    cluster.set_every_disk_delay(3000);
+    cluster.kill(old);
+    cluster.commit(1).await;
+}
+
+/// Each try once had the same 3 s, and began again at the first byte.
+#[tokio::test(start_paused = true)]
+async fn an_entry_that_takes_many_seconds_to_send_is_committed() {
+    let mut cluster = Cluster::new(3, 0).await;
+    let leader = settled(&mut cluster).await;
+    cluster.switch.set_time_per_kb(10 * MS);
+    cluster.process(leader).log.propose(cluster.status(leader).term, command(LARGE)).await.unwrap();
+    cluster.until("its commit", || cluster.applied(leader).numbers.contains(&LARGE)).await;
 }

@@ -26,11 +26,15 @@ impl Applied {
     }
 }
 
+/// The number of a command with a body of 1 MiB.
+pub const LARGE: u64 = (1 << 40) + 1;
+
 /// Every fourth is flagged, and the bodies differ in size.
 pub fn command(number: u64) -> Command {
+    let bytes = if number == LARGE { 1 << 20 } else { number * 37 % 700 };
     Command {
         head: Bytes::copy_from_slice(&number.to_be_bytes()),
-        body: vec![number as u8; (number * 37 % 700) as usize].into(),
+        body: vec![number as u8; bytes as usize].into(),
         flagged: number.is_multiple_of(4),
     }
 }

@@ -27,6 +27,8 @@ pub struct Switch {
     cuts: watch::Sender<BTreeSet<(usize, usize)>>,
     /// Beyond [`DELAY`], from the first machine to the second.
     distances: Arc<Mutex<BTreeMap<(usize, usize), Duration>>>,
+    /// How long each kB takes on any connection.
+    slowness: Arc<Mutex<Duration>>,
     /// On connections that asked for a stream of entries, by the machine that they went to.
     delivered_bytes: Arc<Mutex<BTreeMap<usize, usize>>>,
 }
@@ -51,6 +53,10 @@ impl Switch {
     pub fn set_round_trip(&self, one: usize, other: usize, round_trip: Duration) {
         let distance = round_trip / 2 - DELAY;
         self.distances.lock().extend([((one, other), distance), ((other, one), distance)]);
+    }
+
+    pub fn set_time_per_kb(&self, time: Duration) {
+        *self.slowness.lock() = time;
     }
 
     fn distance(&self, link: (usize, usize)) -> Duration {
@@ -79,7 +85,8 @@ impl Switch {
             loop {
                 let mut buffer = Vec::with_capacity(BUFFER_BYTES);
                 from.read_buf(&mut buffer).await?;
-                sleep(DELAY).await;
+                let slowness = *self.slowness.lock();
+                sleep(DELAY + slowness * (buffer.len() / 1000) as u32).await;
                 cuts.wait_for(|cuts| !cuts.contains(&link)).await.map_err(io::Error::other)?;
                 let is_end = buffer.is_empty();
                 let due = Instant::now() + self.distance(link);

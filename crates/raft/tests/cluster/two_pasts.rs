@@ -1,11 +1,13 @@
 //! Most disks are swapped under a node that runs on, and that knows of commits which they lack.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use rootbook_io::DiskImage;
 use rootbook_raft::Phase;
+use rootbook_rpc::Route;
 
-use crate::harness::{Cluster, pause};
+use crate::harness::{Cluster, name, pause};
 
 fn images(cluster: &Cluster) -> Vec<DiskImage> {
     cluster.nodes.iter().map(|node| node.disk.image()).collect()
@@ -72,5 +74,22 @@ async fn a_follower_stops_rather_than_splice_another_past_onto_its_commits() {
 
     cluster.kill(spared);
     cluster.start(spared).await;
+    cluster.assert_nothing_lost().await;
+}
+
+/// To a peer, a machine that is put back with its memory is an earlier boot calling after a later.
+#[tokio::test(start_paused = true)]
+async fn a_process_stops_once_a_peer_has_heard_a_later_start_of_its_node() {
+    let mut cluster = Cluster::new(3, 0).await;
+    cluster.assert_nothing_lost().await;
+    let [thawed, peer] = cluster.after(cluster.leader().await);
+    let as_later_start = Route::RaftStream.with(&[&"ping"]) + "?boot=1";
+    let peer = cluster.process(thawed).transport.peer(&name(peer));
+    peer.upgrade(&as_later_start, Duration::from_secs(1)).await.unwrap();
+    let has_stopped = || matches!(cluster.status(thawed).phase, Phase::Halted { .. });
+    cluster.until("it to stop", has_stopped).await;
+
+    cluster.kill(thawed);
+    cluster.start(thawed).await;
     cluster.assert_nothing_lost().await;
 }

@@ -190,7 +190,7 @@ fn a_command_that_was_killed_gives_the_same_workers_when_it_is_run_again() {
 }
 
 #[test]
-fn a_split_can_be_repeated_and_an_unsplit_head_says_that_it_must_be_restarted() {
+fn a_split_can_be_repeated_and_an_unsplit_head_exits_to_be_restarted() {
     let shell = Shell::with_cluster(&format!("{SMALL} --ledger-ranges 2"));
     let _up = shell.up();
     let (port, can_stop) = (own_ports(), || shell.run("can-stop -c c ledger-1").code == Some(0));
@@ -205,6 +205,7 @@ fn a_split_can_be_repeated_and_an_unsplit_head_says_that_it_must_be_restarted() 
 
     shell.run("ledger unsplit -c c ledger-1").succeeds();
     crate::shell::eventually("the head asks for a restart", || {
-        nodes(&shell)[0]["detail"].as_str().is_some_and(|detail| detail.contains("restart"))
+        shell.read("c/ledger-1/node.log").contains("that it started with: start it again")
     });
+    shell.wait_for_node("ledger-1", "down", None);
 }

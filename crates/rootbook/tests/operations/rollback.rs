@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::shell::eventually;
+use crate::shell::{eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site};
 
 const SERVERS: [&str; 2] = ["relay-1", "prover-1"];
@@ -171,4 +171,21 @@ fn followers_from_the_same_snapshot_do_not_speak_for_a_silent_proof_server() {
     refusal(&site);
     site.start("prover-1");
     until_all_halt(&site);
+}
+
+/// Its key is not in the old rosters, and every server that those list has gone back too.
+#[test]
+fn a_ledger_node_that_was_added_since_the_snapshot_halts_the_old_ones() {
+    let site = Site::running(SMALL);
+    let old = [&LEDGERS[..], &SERVERS, &["auditor-1"]].concat();
+    put_back(&site, &old, || {
+        site.shell.run(&format!("ledger add -c c --at 127.0.0.1:{}", own_ports())).succeeds();
+        site.start("ledger-4");
+        site.assert_sound();
+    });
+    start(&site, &old);
+    eventually("the old nodes halt", || {
+        let has_halted = |node: &&Value| node["role"] == "ledger" && node["state"] == "halted";
+        site.status().iter().filter(has_halted).count() >= LEDGERS.len()
+    });
 }
