@@ -28,8 +28,8 @@ So the exchange's form is refused when some slice has one or two entries of an a
 subtract their own. Counting holders means reading every entry, which is why `totals` rebuilds the batch and does not ask a
 node for its running sums. It also makes the figures checked against the root, not only against the commitment.
 
-The difference between two statements cannot be guarded from inside one run. The manual says so, and the endorsed form is
-free of it.
+The difference between two statements cannot be guarded from inside one run, so the exchange's form now
+[always takes a flag](bugs/two-statements-show-one-change.md). The endorsed form is free of it.
 
 ## Batches with no cosignatures
 

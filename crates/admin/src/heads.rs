@@ -4,9 +4,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use anyhow::{Context, Result, ensure};
-use rootbook_feed::{ClientSettings, FeedClient, Sources};
-use rootbook_io::{Host, NoDisk};
+use anyhow::{Context, Result, bail, ensure};
+use rootbook_feed::{ClientSettings, FeedClient, FeedError, Sources};
+use rootbook_follower::auditor::kept_header;
+use rootbook_io::{Host, NoDisk, ReadOnlyDisk};
 use rootbook_protocol::{BatchNumber, Encoded, Evidence, Finding, Header, Keyring, SignedHeader};
 use rootbook_replica::{ACCEPTED_FILE, AcceptedHeaders, Comparison, EVIDENCE_FILE};
 use tokio::sync::watch;
@@ -37,7 +38,13 @@ pub struct Compared {
 
 impl Heads {
     pub fn open(path: &Path, data: Option<&Path>) -> Result<Self> {
-        let folder = Folder::at(path.to_owned()).with_data(data);
+        let heads = Self::read(Folder::at(path.to_owned()).with_data(data))?;
+        ensure!(!heads.held.recent().is_empty(), "{} has accepted no batch yet", heads.name);
+        Ok(heads)
+    }
+
+    /// There may be none.
+    pub(crate) fn read(folder: Folder) -> Result<Self> {
         let Config { name, role, .. } = Config::read(&folder)?;
         ensure!(role.is_auditor(), "{name} is not an auditor");
         let file = folder.data().join(ACCEPTED_FILE);
@@ -47,7 +54,6 @@ impl Heads {
                 &read.with_context(|| format!("cannot read {}", file.display()))?,
             ),
         };
-        ensure!(!held.recent().is_empty(), "{name} has accepted no batch yet");
         Ok(Self { folder, name, held })
     }
 
@@ -65,6 +71,41 @@ impl Heads {
         let comparison = self.held.compare(signed, &self.keyring()?)?;
         ensure!(!matches!(comparison, Comparison::Contradicted(_)), "it is of another history");
         Ok(())
+    }
+
+    /// Fails unless a header from the feed is of the history that the auditor has accepted. A fork
+    /// halts the auditor.
+    pub(crate) async fn require_same_history(&self, shown: &SignedHeader) -> Result<()> {
+        let (name, batch) = (&self.name, shown.header.batch);
+        let feed = self.feed(Sources::RelaysThenLedgers)?;
+        let checked = match self.compare_with_kept(shown, &self.keyring()?) {
+            Some(Comparison::Contradicted(evidence)) => Err(FeedError::Contradiction(*evidence)),
+            Some(_) => Ok(()),
+            None => self.held.check_history(shown, &feed).await,
+        };
+        match checked {
+            Ok(()) => Ok(()),
+            Err(FeedError::Contradiction(evidence)) => {
+                let other = format!("batch {batch} is not of the history that {name} accepted");
+                // The header may be under a key that only the feed can introduce.
+                let handovers = feed.handovers().await.unwrap_or_default();
+                let keyring = self.keyring()?;
+                let keyring = keyring.clone().after(&handovers).unwrap_or(keyring);
+                let (_, file) = self.keep_evidence(&evidence, &keyring).context(other.clone())?;
+                bail!("{other}. The auditor halts, with evidence in {}", file.display())
+            }
+            Err(error) => bail!("cannot tie batch {batch} to the headers of {name}: {error}"),
+        }
+    }
+
+    /// `None` unless the auditor still has its own header of that batch, among the older ones.
+    fn compare_with_kept(&self, shown: &SignedHeader, keyring: &Keyring) -> Option<Comparison> {
+        let data = ReadOnlyDisk::unlocked(&self.folder.data());
+        let ours = kept_header(&data, shown.header.batch, keyring)?;
+        Some(match ours.header == shown.header {
+            true => Comparison::Same,
+            false => Comparison::Contradicted(Box::new(Evidence::Fork(Box::new([ours, *shown])))),
+        })
     }
 
     fn keyring(&self) -> Result<Keyring> {
@@ -88,7 +129,11 @@ impl Heads {
             // They may be of two histories, so a header speaks only for the one that it names.
             let is_named =
                 |before: &mut &SignedHeader| before.header.hash() == signed.header.previous;
-            match self.held.compare(signed, &keyring) {
+            let comparison = self.held.compare(signed, &keyring).map(|found| match found {
+                Comparison::NotHeld => self.compare_with_kept(signed, &keyring).unwrap_or(found),
+                _ => found,
+            });
+            match comparison {
                 Ok(Comparison::Contradicted(evidence)) => {
                     return self.halt(compared, &evidence, &keyring);
                 }
@@ -110,7 +155,7 @@ impl Heads {
             keyring.introduce(signed.header.key_id, signed.header.next_key);
         }
         for signed in unheld {
-            let feed = self.feed()?;
+            let feed = self.feed(Sources::FeedServers)?;
             match self.held.bridge(signed, &feed).await {
                 Ok(Comparison::Contradicted(evidence)) => {
                     return self.halt(compared, &evidence, &feed.keyring());
@@ -126,27 +171,25 @@ impl Heads {
         Ok(compared)
     }
 
-    fn feed(&self) -> Result<FeedClient> {
+    fn feed(&self, sources: Sources) -> Result<FeedClient> {
         let (host, trust) = (Host::inline(NoDisk), Arc::new(self.folder.trust()?));
         let (transport, trust) =
             (self.folder.transport(&RealPlatform, &self.name)?, watch::channel(trust).1);
-        Ok(FeedClient::new(
-            &host,
-            transport,
-            trust,
-            Sources::FeedServers,
-            ClientSettings::default(),
-        ))
+        Ok(FeedClient::new(&host, transport, trust, sources, ClientSettings::default()))
+    }
+
+    fn halt(&self, so_far: Compared, evidence: &Evidence, keyring: &Keyring) -> Result<Compared> {
+        Ok(Compared { fault: Some(self.keep_evidence(evidence, keyring)?), ..so_far })
     }
 
     /// Earlier evidence is never replaced, so the new goes beside it.
-    fn halt(&self, so_far: Compared, evidence: &Evidence, keyring: &Keyring) -> Result<Compared> {
+    fn keep_evidence(&self, evidence: &Evidence, keyring: &Keyring) -> Result<(Finding, PathBuf)> {
         let finding = evidence.check(keyring).context("the contradiction does not hold")?;
         let mut file = self.folder.data().join(EVIDENCE_FILE);
         if files::is_there(&file)? {
             file.set_extension(finding.batch.unwrap_or_default().to_string());
         }
         files::replace(&file, evidence.encode(), Readers::Owner)?;
-        Ok(Compared { fault: Some((finding, file)), ..so_far })
+        Ok((finding, file))
     }
 }

@@ -2,17 +2,23 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rootbook_follower::auditor::TOTALS_FILE;
 use rootbook_io::{Disk, ReadOnlyDisk};
-use rootbook_protocol::{BatchNumber, Header, Opening, Owed, SigningKey, Trust};
+use rootbook_protocol::{BatchNumber, Header, Opening, Owed, SignedHeader, SigningKey, Trust};
 use rootbook_rpc::{Role, Transport};
+use tokio::time::{Instant, sleep};
 
 use crate::RealPlatform;
 use crate::config::Config;
 use crate::folder::{self, Folder};
 use crate::heads::Heads;
+
+/// For a running auditor to save the totals of a batch that it has just accepted.
+const SAVING_PATIENCE: Duration = Duration::from_secs(3);
+const SAVING_PAUSE: Duration = Duration::from_millis(50);
 
 pub struct OpenAuditor {
     pub transport: Transport,
@@ -26,7 +32,7 @@ pub struct OpenAuditor {
 pub struct SavedTotals {
     pub header: Header,
     pub totals: Vec<Owed>,
-    /// Later than the header's batch while batches are coming, or after a crash.
+    /// When it was asked. It is later than the header's batch after a crash, or on a full disk.
     pub newest_accepted: BatchNumber,
 }
 
@@ -44,18 +50,32 @@ impl OpenAuditor {
         Ok(Self { transport, trust, key, data, folder })
     }
 
+    /// Fails unless a header from the feed is of the history that the auditor has accepted. A fork
+    /// halts the auditor.
+    pub async fn require_same_history(&self, shown: &SignedHeader) -> Result<()> {
+        Heads::read(self.folder.clone())?.require_same_history(shown).await
+    }
+
     /// The totals that the auditor saved last, checked against the header that the ledger signed.
-    pub fn saved_totals(&self) -> Result<SavedTotals> {
-        let bytes = self.data.read(TOTALS_FILE)?.context(
-            "the auditor has saved no totals yet. It does once it has accepted a batch, if it holds every slice",
-        )?;
+    pub async fn saved_totals(&self) -> Result<SavedTotals> {
+        let heads = || Heads::open(&self.folder.path, Some(&self.folder.data()));
         let damaged =
             || format!("data/{TOTALS_FILE} is damaged: start the auditor to write it again");
-        let opening: Opening = serde_json::from_slice(&bytes).with_context(damaged)?;
-        let (heads, signed) =
-            (Heads::open(&self.folder.path, Some(&self.folder.data()))?, opening.published.signed);
-        heads.require_own(&signed).with_context(damaged)?;
+        let read = || -> Result<Opening> {
+            let bytes = self.data.read(TOTALS_FILE)?.context(
+                "the auditor has saved no totals yet. It does once it has accepted a batch, if it holds every slice",
+            )?;
+            serde_json::from_slice(&bytes).with_context(damaged)
+        };
+        let (mut opening, newest_accepted) = (read()?, heads()?.newest().batch);
+        let deadline = Instant::now() + SAVING_PATIENCE;
+        while opening.published.batch() < newest_accepted && Instant::now() < deadline {
+            sleep(SAVING_PAUSE).await;
+            opening = read()?;
+        }
+        let signed = opening.published.signed;
+        heads()?.require_own(&signed).with_context(damaged)?;
         let totals = opening.sums(&signed.header).with_context(damaged)?;
-        Ok(SavedTotals { header: signed.header, totals, newest_accepted: heads.newest().batch })
+        Ok(SavedTotals { header: signed.header, totals, newest_accepted })
     }
 }

@@ -5,27 +5,33 @@
 //! So wherever the run of deltas starts, at first or after an outage longer than the feed keeps
 //! them, that batch is pinned. The order to pin it is durable before its delta is, so no crash
 //! leaves a run with no base.
+//!
+//! New batches wait for no repair. Deltas that a short disk or damage took, and cosignatures that came
+//! late, are fetched from the feed in the background.
 
 use std::convert::Infallible;
 use std::error::Error;
 use std::time::Duration;
 
 use rootbook_feed::{Archive, ArchiveSettings, ClientSettings, CosignatureStore};
-use rootbook_feed::{FeedClient, FeedError, LiveTrust};
+use rootbook_feed::{FeedClient, FeedError, LiveTrust, Sources};
 use rootbook_io::{Host, Retry};
-use rootbook_protocol::{BatchNumber, Form, PROVABLE_ROOTS, SignedHeader};
+use rootbook_protocol::{BatchNumber, Form, Header, PROVABLE_ROOTS, SignedHeader};
 use rootbook_replica::Reader;
 use rootbook_rpc::Transport;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use crate::catalog::Order;
+use crate::catalog::{Catalog, Order};
 use crate::past::cosignatures_at;
 use crate::pins::{Duty, Keeper, PinSettings, Pins};
 
 const DAY_MS: u64 = 24 * 3_600_000;
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+const LEAST_SWEEP_PAUSE: Duration = Duration::from_secs(2);
+/// Listing the deltas takes longer as they grow, so each pause is also this many times that.
+const SWEEP_PAUSE_FACTOR: u32 = 100;
 
 type Failure = Box<dyn Error + Send + Sync>;
 
@@ -91,6 +97,8 @@ impl Recorder {
             cosignatures.run(stop.clone()),
             stop.run_until_cancelled(self.record(&archive, &cosignatures, &pins)),
             stop.run_until_cancelled(archive.mend(feed)),
+            stop.run_until_cancelled(self.sweep(&archive, &pins)),
+            stop.run_until_cancelled(cosignatures.mend(&archive, transport)),
             stop.run_until_cancelled(keeper.run()),
             stop.run_until_cancelled(cosignatures.follow_feed_servers(
                 transport,
@@ -111,7 +119,7 @@ impl Recorder {
         let mut retry = Retry::doubling(FIRST_PAUSE, LONGEST_PAUSE);
         loop {
             let outcome = match archive.head().filter(|_| !must_start) {
-                Some(head) => self.follow(head.signed, archive, cosignatures).await,
+                Some(head) => self.follow(head.signed, archive).await,
                 None => self.start(archive, cosignatures, pins).await,
             };
             match outcome {
@@ -139,11 +147,10 @@ impl Recorder {
         let batch = newest.expect("it is greater than something");
         let first = self.feed.batch(batch, Form::Open, None).await?;
         let time_ms = first.published.header().time_ms;
-        let until_ms = time_ms.saturating_add(self.keep_ms() + DAY_MS);
-        pins.take_orders(vec![Order { batch, revision: 1, until_ms }]).await?;
+        self.order_base(first.published.header(), pins).await?;
         archive.append(first).await?;
         archive.learn_time(time_ms).await;
-        self.fetch_cosignatures(batch, cosignatures).await;
+        let _ = cosignatures.add(cosignatures_at(&self.transport, batch).await).await;
         match last {
             Some(last) => {
                 tracing::warn!(last = last.0, next = batch.0, "this auditor's history has a gap")
@@ -153,39 +160,61 @@ impl Recorder {
         Ok(())
     }
 
+    /// The keeper holds the pin for longer, if the headers' time leaps or `keep_days` is raised.
+    async fn order_base(&self, header: &Header, pins: &Pins) -> std::io::Result<()> {
+        let until_ms = header.time_ms.saturating_add(self.keep_ms() + DAY_MS);
+        pins.take_orders(vec![Order { batch: header.batch, revision: 1, until_ms }]).await
+    }
+
     /// Appends each batch after `last`. Returns once the feed no longer has the next.
-    async fn follow(
-        &self,
-        last: SignedHeader,
-        archive: &Archive,
-        cosignatures: &CosignatureStore,
-    ) -> Result<(), Failure> {
+    async fn follow(&self, last: SignedHeader, archive: &Archive) -> Result<(), Failure> {
         let (mut batches, mut accepted) =
             (self.feed.follow(last, Form::Open, None), self.reader.subscribe());
-        // A crash may have kept the last few deltas and lost their cosignatures.
-        let newest = last.header.batch;
-        for back in 0..PROVABLE_ROOTS {
-            let Some(batch) = newest.checked_sub(back) else { break };
-            self.fetch_cosignatures(batch, cosignatures).await;
-        }
         loop {
             let batch = match batches.next().await {
                 Err(FeedError::Gone) => return Ok(()),
                 next => next?,
             };
-            let (number, header) = (batch.number(), *batch.published.header());
-            accepted.wait_for(|newest| *newest >= Some(number)).await?;
+            accepted.wait_for(|newest| *newest >= Some(batch.number())).await?;
             archive.append(batch).await?;
-            // Feed servers stream the cosignatures of recent batches only.
-            let held = cosignatures.cosignatures(&header);
-            if self.trust.borrow().count_cosigners(&header, &held).is_err() {
-                self.fetch_cosignatures(number, cosignatures).await;
-            }
         }
     }
 
-    async fn fetch_cosignatures(&self, batch: BatchNumber, store: &CosignatureStore) {
-        let _the_sound_ones_are_kept =
-            store.add(cosignatures_at(&self.transport, batch).await).await;
+    /// Fetches missing deltas again. If the feed has lost them too, those after them get a new base.
+    async fn sweep(&self, archive: &Archive, pins: &Pins) -> Infallible {
+        // Not the auditor's own client, whose keyring must learn nothing from old headers.
+        let (transport, trust) = (self.transport.clone(), self.trust.clone());
+        let feed =
+            FeedClient::new(&self.host, transport, trust, Sources::FeedServers, self.feed_settings);
+        loop {
+            let (began, first) = (Instant::now(), pins.catalog().orders.first().copied());
+            let gaps = archive.gaps_from(first.map_or(BatchNumber::MAX, |it| it.batch)).await;
+            let pause = LEAST_SWEEP_PAUSE.max(began.elapsed() * SWEEP_PAUSE_FACTOR);
+            let swept = async {
+                if let Some(gone) = archive.refill(&feed, gaps).await? {
+                    self.require_base(gone, archive, pins).await?;
+                }
+                Ok::<_, Failure>(())
+            };
+            if let Err(error) = swept.await {
+                tracing::debug!(%error, "cannot fill a gap in this auditor's own history yet");
+            }
+            sleep(pause).await;
+        }
+    }
+
+    /// Pins the newest batch, unless `gone` or a later one is pinned. Only for that one is the
+    /// auditor's own tree sure to be a base.
+    async fn require_base(
+        &self,
+        gone: BatchNumber,
+        archive: &Archive,
+        pins: &Pins,
+    ) -> std::io::Result<()> {
+        let Catalog { pins: listed, orders, .. } = pins.catalog();
+        let bases = listed.iter().map(|it| it.batch).chain(orders.iter().map(|it| it.batch));
+        let Some(head) = archive.head().filter(|_| bases.max() < Some(gone)) else { return Ok(()) };
+        tracing::warn!(last = gone.0, next = head.batch().0, "this auditor's history has a gap");
+        self.order_base(head.header(), pins).await
     }
 }

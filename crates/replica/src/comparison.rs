@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rootbook_feed::{FeedClient, FeedError};
+use rootbook_feed::{FeedClient, FeedError, MAX_HEADERS};
 use rootbook_protocol::{BatchNumber, Evidence, Form, Keyring, SignedHeader, TrustError};
 
 use crate::batch_info::require_same;
@@ -60,6 +60,26 @@ impl AcceptedHeaders {
             Some((_, ours)) => require_same(*ours, *shown)
                 .map_or_else(Comparison::Contradicted, |()| Comparison::Same),
         })
+    }
+
+    /// As [`Self::bridge`], for a header of any age, and one that is ahead too.
+    ///
+    /// One answer of the feed links it to the nearest header held, if it can. Further away, the feed
+    /// must only have that header too.
+    pub async fn check_history(
+        &self,
+        shown: &SignedHeader,
+        feed: &FeedClient,
+    ) -> Result<(), FeedError> {
+        let batch = shown.header.batch;
+        let next = self.by_batch.range(batch..).next();
+        let Some((&at, &ours)) = next.or(self.by_batch.last_key_value()) else { return Ok(()) };
+        let shown = match at.0.abs_diff(batch.0) < MAX_HEADERS as u64 {
+            true => *shown,
+            false => feed.headers(at, 1).await?[0],
+        };
+        let (earlier, later) = if batch <= at { (shown, ours) } else { (ours, shown) };
+        Sources::new(feed, None, Form::Blind).join(earlier, later).await
     }
 
     /// Links a trusted header to the next one held, through the feed's headers in between.

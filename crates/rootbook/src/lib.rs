@@ -6,6 +6,7 @@ mod help;
 mod input;
 mod listing;
 mod logging;
+mod not_known;
 mod output;
 mod paths;
 mod privacy;
@@ -18,6 +19,7 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use commands::Command;
 pub use commands::{Node, on_every_core};
+use not_known::{NOT_KNOWN, NotKnown};
 pub use output::Output;
 
 /// Not the customary 2, which from `submit` means that the outcome is unknown.
@@ -73,6 +75,6 @@ fn mentions_json() -> bool {
 fn finish(output: Output, ended: Result<ExitCode>) -> ExitCode {
     output.finish(ended.unwrap_or_else(|error| {
         output.fail(&error);
-        ExitCode::FAILURE
+        if error.is::<NotKnown>() { ExitCode::from(NOT_KNOWN) } else { ExitCode::FAILURE }
     }))
 }

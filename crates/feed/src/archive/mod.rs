@@ -18,6 +18,7 @@ mod header_file;
 mod held;
 mod offline;
 mod read;
+mod refill;
 mod repair;
 mod retention;
 mod space;

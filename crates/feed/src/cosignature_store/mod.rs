@@ -11,6 +11,7 @@ mod follow;
 mod group_files;
 mod groups;
 mod handle;
+mod mend;
 mod offline;
 mod window;
 mod writer;

@@ -4,6 +4,7 @@
 //! every feed server told. An auditor only dials out, and no feed server can hold it up.
 
 mod backlog;
+mod header_ring;
 mod outbox;
 mod settings;
 mod totals_file;
@@ -24,6 +25,7 @@ use rootbook_rpc::Transport;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+pub use header_ring::kept_header;
 use outbox::{MOST_UNSENT, Outbox};
 pub use settings::Settings;
 pub use totals_file::TOTALS_FILE;
@@ -70,10 +72,13 @@ pub async fn run(
             let history = OptionFuture::from(
                 (keep_days > 0).then(|| Box::pin(recorder.run(shutdown.clone()))),
             );
-            tokio::join!(auditor.run(shutdown), totals, history);
+            let headers = auditor.keep_headers();
+            tokio::join!(auditor.run(shutdown), headers, totals, history);
         }
         Form::Blind => {
-            Auditor::<BlindRecord>::new(host, transport, trust, key, settings).run(shutdown).await;
+            let auditor = Auditor::<BlindRecord>::new(host, transport, trust, key, settings);
+            let headers = auditor.keep_headers();
+            tokio::join!(auditor.run(shutdown), headers);
         }
     }
     Ok(())
@@ -111,6 +116,10 @@ impl<R: StoredRecord> Auditor<R> {
 
     pub fn reader(&self) -> Reader<R> {
         self.follower.reader()
+    }
+
+    fn keep_headers(&self) -> impl Future<Output = ()> + use<R> {
+        header_ring::keep(self.outbox.host.clone(), self.outbox.recent.clone())
     }
 
     pub async fn run(self, shutdown: CancellationToken) {

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 pub const TOTALS_FILE: &str = "totals";
-const LEAST_PAUSE: Duration = Duration::from_secs(1);
+const LEAST_PAUSE: Duration = Duration::from_millis(50);
 /// The file grows with the number of assets, so each pause is also this many times the write.
 const PAUSE_FACTOR: u32 = 20;
 

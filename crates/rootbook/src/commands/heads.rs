@@ -11,11 +11,9 @@ use serde::Deserialize;
 use serde_json::json;
 
 use crate::input::{MOST_HEADERS_MIB, headers_in, name_of, read_whole};
+use crate::not_known::NOT_KNOWN;
 use crate::output::{Output, counted};
 use crate::paths::DataFlag;
-
-/// As from `submit`: ask again.
-const NOT_KNOWN: u8 = 2;
 
 #[derive(Args)]
 pub struct Show {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args};
 use rootbook_admin::{Cluster, read_trust};
-use rootbook_client::prove::{ProofClient, ProofServer, ProvenJointly};
+use rootbook_client::prove::{FetchError, ProofClient, ProofServer, ProveError, ProvenJointly};
 use rootbook_io::Tcp;
 use rootbook_protocol::{Account, Asset, Credential};
 use serde_json::Value;
@@ -86,7 +86,18 @@ impl Prove {
         };
         let ProvenJointly { receipt, statements } = match &client {
             Some(client) if !self.when.needs_a_search() => {
-                client.prove_all(&credential, &self.assets, self.when.batch).await?
+                match client.prove_all(&credential, &self.assets, self.when.batch).await {
+                    Err(error @ ProveError::Fetch { error: FetchError::TooOld(_), .. })
+                        if self.may_read_the_archive() =>
+                    {
+                        let from_archive = async {
+                            let asker = self.own.asker(self.cluster.as_deref()).await?;
+                            self.when.prove(asker, (None, &trust), &credential, &self.assets).await
+                        };
+                        from_archive.await.context(error)?
+                    }
+                    proven => proven?,
+                }
             }
             _ => {
                 ensure!(
@@ -114,6 +125,11 @@ impl Prove {
             note(in_words(&statements, &receipt));
         }
         Ok(code)
+    }
+
+    /// Whoever names a proof server wants that server's answer.
+    fn may_read_the_archive(&self) -> bool {
+        self.when.batch.is_some() && self.url.is_empty() && self.from.is_none()
     }
 
     fn cluster(&self) -> Result<Cluster> {

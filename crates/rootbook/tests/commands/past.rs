@@ -1,5 +1,6 @@
 //! A regulator asks about batches that have left the latest roots.
 
+mod asking;
 mod bases;
 mod newcomers;
 mod outages;
@@ -96,7 +97,9 @@ fn a_pin_outlives_the_window_a_crash_damage_and_every_server_that_saw_it() {
     assert_eq!((&pinned["batch"], &pinned["cosigners"]), (&json!(2), &json!(1)));
     submit(&shell, 3..=9);
     shell.wait_for_node("prover-1", "ready", Some(BatchNumber(9)));
-    shell.run("prove -c c 1001 BTC --batch 3").fails_with("too old for the latest roots");
+    shell
+        .run("prove -c c 1001 BTC --batch 3 --from prover-1")
+        .fails_with("too old for the latest roots");
     assert_proves(&shell, BatchNumber(2), "prover-1");
 
     // The cosignature now exists only in the pin.
@@ -228,7 +231,8 @@ fn any_archived_batch_rebuilds_and_has_totals_that_verify_offline() {
     shell.run("rebuild -c c --at 2001-01-01T00:00:00Z").fails_with("no batch closed before");
     shell.run("rebuild -c c --at 2999-01-01T00:00:00Z").fails_with("is still to come");
     let now = jiff::Timestamp::now();
-    assert_eq!(shell.run(&format!("rebuild -c c --at {now} --json")).json(0)["batch"], 12);
+    let unsettled = shell.run(&format!("rebuild -c c --at {now} --json")).json(2);
+    assert!(unsettled["error"].as_str().unwrap().contains("--batch 12"), "{unsettled}");
     shell.run("rebuild --auditor c/auditor-2").fails_with("not an open auditor");
 
     let owed = |btc: &str, usdt: &str, rare: Option<&str>| {
@@ -241,9 +245,12 @@ fn any_archived_batch_rebuilds_and_has_totals_that_verify_offline() {
         shell.run("totals -c c --json").json(0)["totals"],
         owed("14.5", "2051.75", Some("7"))
     );
-    shell.run("totals -c c --batch 1 --out opened.json").succeeds();
-    shell.run("totals -c c --batch 2 --out rare.json").fails_with("single balances of RARE,");
-    assert!(!shell.path("rare.json").exists());
+    // No slice has few holders, but with a second statement it would show single changes.
+    shell.run("totals -c c --batch 1 --out opened.json").fails_with("--reveal-balances");
+    assert!(!shell.path("opened.json").exists());
+    shell.run("totals -c c --batch 1 --out opened.json --reveal-balances").succeeds();
+    let rare = shell.run("totals -c c --batch 2 --out rare.json --reveal-balances");
+    assert!(rare.stderr.contains("single balances of RARE,"), "{rare:?}");
     shell.run("totals --auditor c/auditor-1 --batch 2 --out endorsed.json").succeeds();
     let said = shell.run("totals -c c --batch 0 --out genesis.json --reveal-balances").succeeds();
     assert!(said.contains("may see single balances") && !said.contains("published"), "{said}");
@@ -260,7 +267,7 @@ fn any_archived_batch_rebuilds_and_has_totals_that_verify_offline() {
             (&json!(batch), &totals, &endorsers)
         );
         let mut statement: Value = serde_json::from_str(&shell.read(file)).unwrap();
-        assert_eq!(statement["links"].as_array().unwrap().is_empty(), batch == 0);
+        assert_eq!(statement["links"], json!([]), "the batch has its own cosignatures");
         statement["totals"][0]["total"] = json!("1");
         shell
             .pipe(&statement.to_string(), "verify - --trust c/trust.json")
@@ -364,9 +371,11 @@ fn a_relay_that_is_cut_off_does_not_decide_which_batch_was_the_last() {
     shell.wait_for_node("relay-1", "stale", Some(BatchNumber(1)));
 
     let at_now = format!("--at {}", jiff::Timestamp::now());
-    for flags in [&at_now, "--id 2", ""] {
+    for flags in ["--id 2", ""] {
         assert_eq!(shell.run(&format!("totals -c c {flags} --json")).json(0)["batch"], 2);
     }
+    let unsettled = shell.run(&format!("totals -c c {at_now} --json")).json(2);
+    assert!(unsettled["error"].as_str().unwrap().contains("--batch 2"), "{unsettled}");
     drop(ledger);
     shell.run(&format!("totals -c c {at_now}")).fails_with("the newest batch is not known");
 }
@@ -510,7 +519,7 @@ fn one_account_is_proved_at_an_old_id_or_time_with_no_pin() {
     shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(9)));
     wait_until_old(&shell, BatchNumber(3), "prover-1");
     let at = format!("--at {between}");
-    for (when, batch) in [("--id 3", 3), (&*at, 2), ("--id 9", 9)] {
+    for (when, batch) in [("--id 3", 3), ("--batch 3", 3), (&*at, 2), ("--id 9", 9)] {
         let receipt = shell.run(&format!("prove -c c 1001 BTC USDT ETH {when}")).succeeds();
         let shown = shell.pipe(&receipt, "verify - --trust c/trust.json --json").json(0);
         let balances = [0, 1, 2].map(|place| &shown["entries"][place]["balance"]);

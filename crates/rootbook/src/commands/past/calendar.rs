@@ -38,6 +38,11 @@ pub fn unix_ms(time: Timestamp) -> u64 {
     time.as_millisecond().max(0) as u64
 }
 
+/// A header's time is before `time` exactly if it is before this.
+pub fn unix_ms_rounded_up(time: Timestamp) -> u64 {
+    (time.as_nanosecond().max(0) as u128).div_ceil(1_000_000) as u64
+}
+
 /// A date alone is refused: it could mean either end of that day.
 pub fn parse_time(text: &str) -> Result<Timestamp> {
     text.parse().ok().context(

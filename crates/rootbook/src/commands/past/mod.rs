@@ -14,17 +14,18 @@ use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
 use jiff::Timestamp;
 use rootbook_admin::{Cluster, OpenAuditor};
-use rootbook_history::{Past, Rebuild as Rebuilding};
+use rootbook_history::{Past, PastError, Rebuild as Rebuilding};
 use rootbook_io::Threads;
-use rootbook_protocol::{BatchId, BatchNumber, Header, SigningKey, Trust};
+use rootbook_protocol::{BatchId, BatchNumber, Header, SignedHeader, Trust};
 use tokio::sync::watch;
 
 pub use self::calendar::ClosedAtFlag;
-use self::calendar::unix_ms;
+use self::calendar::{unix_ms, unix_ms_rounded_up};
 pub use self::pins::{Pin, Pins, Unpin};
 pub use self::rebuild::Rebuild;
 pub use self::totals::{Totals, verify_statement};
-use crate::output::{note, time};
+use crate::not_known::NotKnown;
+use crate::output::time;
 
 #[derive(Args)]
 struct AskerFlags {
@@ -58,7 +59,7 @@ pub struct Asker {
 
 enum Identity {
     Exchange(Cluster),
-    Auditor(Box<SigningKey>),
+    Auditor { own: Box<OpenAuditor>, is_offline: bool },
 }
 
 impl AskerFlags {
@@ -77,19 +78,21 @@ impl AuditorFlags {
 
     /// The auditor if these flags name one, or else the exchange.
     pub async fn asker(&self, cluster: Option<&Path>) -> Result<Asker> {
-        let Some(OpenAuditor { transport, trust, key, data, .. }) = self.open()? else {
+        let Some(own) = self.open()? else {
             return Asker::exchange(Cluster::open(cluster.context("give -c DIR")?)?);
         };
+        let trust = own.trust.clone();
         let (workers, live_trust) = (Arc::new(Threads::new(0)?), unchanging(&trust));
         let past = if self.offline {
-            Past::offline(data, workers, live_trust).await?.context(
+            Past::offline(own.data.clone(), workers, live_trust).await?.context(
                 "this auditor has kept no history, only its newest totals. To keep it from now on, \
                  set `history_days` under [settings] in its node.toml, and restart it",
             )?
         } else {
-            Past::new(workers, transport, live_trust)
+            Past::new(workers, own.transport.clone(), live_trust)
         };
-        Ok(Asker { past, trust, identity: Identity::Auditor(Box::new(key)) })
+        let identity = Identity::Auditor { own: Box::new(own), is_offline: self.offline };
+        Ok(Asker { past, trust, identity })
     }
 }
 
@@ -98,6 +101,21 @@ impl Asker {
         let trust = cluster.trust()?;
         let past = Past::new(Arc::new(Threads::new(0)?), cluster.transport()?, unchanging(&trust));
         Ok(Self { past, trust, identity: Identity::Exchange(cluster) })
+    }
+
+    /// An auditor answers only from the history that it has accepted, whatever the relays now serve.
+    async fn require_own(&self, signed: &SignedHeader) -> Result<()> {
+        match &self.identity {
+            Identity::Auditor { own, is_offline: false } => own.require_same_history(signed).await,
+            Identity::Auditor { .. } | Identity::Exchange(_) => Ok(()),
+        }
+    }
+
+    async fn rebuild(&self, header: &Header) -> Result<Rebuilding> {
+        let rebuild = self.past.rebuild(header.batch).await?;
+        self.require_own(&rebuild.published().signed).await?;
+        ensure!(rebuild.published().header() == header, PastError::Contradicted);
+        Ok(rebuild)
     }
 }
 
@@ -131,12 +149,16 @@ impl BatchFlags {
             (.., Some(at)) => {
                 let now = Timestamp::now();
                 ensure!(*at <= now, "--at: {at} is still to come");
-                let (found, is_final) = past.before(unix_ms(*at), unix_ms(now)).await?;
-                if !is_final {
-                    note(
-                        "no later batch is published yet, so one that is still in a spool may have closed before that time too",
-                    );
-                }
+                let (found, is_final) = past.before(unix_ms_rounded_up(*at), unix_ms(now)).await?;
+                let batch = found.batch;
+                ensure!(
+                    is_final,
+                    NotKnown(format!(
+                        "no batch has closed at or after {at} yet, so one that is still in a spool \
+                         may belong before it. Ask again after the next batch, or name the newest \
+                         with --batch {batch}"
+                    ))
+                );
                 found
             }
             _ => past.newest().await?,

@@ -31,9 +31,9 @@ impl Rebuild {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let is_piped = self.out.as_deref() == Some(Path::new("-"));
         ensure!(!(is_piped && output.json), "--out - and --json both want standard output");
-        let past = self.asker.open().await?.past;
-        let header = self.batch.find(&past).await?;
-        let rebuild = past.rebuild(header.batch).await?;
+        let asker = self.asker.open().await?;
+        let header = self.batch.find(&asker.past).await?;
+        let rebuild = asker.rebuild(&header).await?;
         match &self.out {
             None => each_slice(&rebuild, |_| (), |()| Ok(())).await?,
             Some(_) if is_piped => write_rows(&rebuild, &mut io::stdout()).await?,

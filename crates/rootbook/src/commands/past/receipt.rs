@@ -1,4 +1,4 @@
-//! `prove --at` and `--id`: one account's receipt at any batch that can be rebuilt.
+//! `prove` from the archive: one account's receipt at any batch that can be rebuilt.
 
 use std::sync::Arc;
 
@@ -13,23 +13,21 @@ impl BatchFlags {
     /// Asks any proof servers first, since they are quicker for a batch that is recent or pinned.
     pub async fn prove(
         &self,
-        Asker { past, .. }: Asker,
+        asker: Asker,
         (client, trust): (Option<&ProofClient>, &Trust),
         credential: &Credential,
         assets: &[Asset],
     ) -> Result<ProvenJointly> {
-        let batch = self.find(&past).await?.batch;
+        let past = &asker.past;
+        let batch = self.find(past).await?.batch;
         if let Some(client) = client {
             match client.prove_all(credential, assets, Some(batch)).await {
                 Err(error) if error.is_for_want_of_a_server() => {}
                 proven => return Ok(proven?),
             }
         }
-        let attested = past.attested(batch).await?;
-        let not_cosigned = || format!("batch {batch} has no receipt that the trust file accepts");
-        trust
-            .count_cosigners(&attested.header.header, &attested.cosignatures)
-            .with_context(not_cosigned)?;
+        let attested = past.attested(batch, trust).await?;
+        asker.require_own(&attested.header).await?;
 
         let tag = |asset| credential.proof_key.nonce(asset).tag(credential.account(), asset);
         let scratch = tempfile::tempdir().context("cannot make a temporary folder")?;

@@ -4,7 +4,7 @@ use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use rootbook_admin::{OpenAuditor, SavedTotals};
 use rootbook_history::{Entry, PastError, Rebuild, Sink};
@@ -16,6 +16,7 @@ use super::rebuild::each_slice;
 use super::{AskerFlags, BatchFlags, Identity, describe};
 use crate::input::{name_of, read_text};
 use crate::listing::OutFile;
+use crate::not_known::NOT_KNOWN;
 use crate::output::{Output, counted, harmless, note};
 
 /// A slice's total of one entry is that balance, and of two it tells each holder the other's.
@@ -31,7 +32,7 @@ pub struct Totals {
     /// slice's totals. An auditor's shows only the sums, under its signature
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
-    /// Write the exchange's statement even if it gives away single balances of rare assets
+    /// Write the exchange's statement, which can give away single balances and changes
     #[arg(long, requires = "out", conflicts_with = "auditor")]
     reveal_balances: bool,
     /// Add to another auditor's statement, and take the batch from it
@@ -45,7 +46,7 @@ impl Totals {
         let wants_newest = self.batch.batch.is_none() && !self.batch.needs_a_search();
         let (own, is_plain) = (&self.asker.own, wants_newest && self.out.is_none());
         match own.open()? {
-            Some(auditor) if own.offline && is_plain => print_saved(&auditor, output),
+            Some(auditor) if own.offline && is_plain => print_saved(&auditor, output).await,
             Some(_) if !own.offline => self.rebuild_and_sum(output).await.inspect_err(|error| {
                 if let Some(PastError::Unavailable(_)) = error.downcast_ref() {
                     note("with --offline, the auditor answers from its own folder");
@@ -62,13 +63,20 @@ impl Totals {
             Some(joined) => asker.past.header(joined.batch).await?.header,
             None => self.batch.find(&asker.past).await?,
         };
-        let rebuild = asker.past.rebuild(header.batch).await?;
+        let rebuild = asker.rebuild(&header).await?;
         let Some(path) = &self.out else {
             let totals = sum(&tally(&rebuild).await?, rebuild.assets());
             let text = "The entries give the root that the ledger signed, and add up to:";
             return output.print(fields(&header, &totals), in_words(text, &header, &totals));
         };
 
+        ensure!(
+            self.reveal_balances || matches!(asker.identity, Identity::Auditor { .. }),
+            "the exchange's statement opens each slice's totals. Those can be single balances, and \
+             any two statements can show what one account gained or lost. An open auditor can write \
+             one that shows only the sums: `rootbook totals --auditor FOLDER --out FILE`. For a \
+             reader who may see single balances, add --reveal-balances"
+        );
         let out = OutFile::start(path)?;
         // First, since feed servers keep a batch's cosignatures for less time than a large rebuild
         // takes.
@@ -77,12 +85,11 @@ impl Totals {
         let mut statement = TotalsStatement::new(sum(&tallies, rebuild.assets()), links, attested);
         match &asker.identity {
             Identity::Exchange(cluster) => {
-                if !self.reveal_balances {
-                    require_crowds(&tallies, rebuild.assets())?;
-                }
+                note_exposed(&tallies, rebuild.assets());
                 statement.opening = Some(open(&rebuild, tallies, &cluster.secret()?));
             }
-            Identity::Auditor(key) => {
+            Identity::Auditor { own, .. } => {
+                let key = &own.key;
                 statement.endorsements = joined.map_or(Vec::new(), |joined| joined.endorsements);
                 statement.endorsements.retain(|earlier| earlier.auditor != key.public());
                 statement.endorsements.push(Endorsement::new(&header, &statement.totals, key));
@@ -108,12 +115,17 @@ impl Totals {
     }
 }
 
-fn print_saved(auditor: &OpenAuditor, output: Output) -> Result<ExitCode> {
-    let SavedTotals { header, totals, newest_accepted } = auditor.saved_totals()?;
+async fn print_saved(auditor: &OpenAuditor, output: Output) -> Result<ExitCode> {
+    let SavedTotals { header, totals, newest_accepted } = auditor.saved_totals().await?;
     if newest_accepted > header.batch {
-        note(format_args!(
-            "the auditor has accepted up to batch {newest_accepted} since it saved these"
-        ));
+        let text = format!(
+            "The auditor has accepted batch {newest_accepted}, but has not saved its totals. The last \
+             that it saved are:"
+        );
+        let mut fields = fields(&header, &totals);
+        fields["newest_accepted"] = json!(newest_accepted);
+        output.print(fields, in_words(&text, &header, &totals))?;
+        return Ok(ExitCode::from(NOT_KNOWN));
     }
     let text = "The auditor's newest totals, which the ledger's signed header commits to:";
     output.print(fields(&header, &totals), in_words(text, &header, &totals))
@@ -152,7 +164,7 @@ fn sum(tallies: &[Tally], assets: &AssetList) -> Vec<Owed> {
     sums.expect("a sink is given only known assets")
 }
 
-fn require_crowds(tallies: &[Tally], assets: &AssetList) -> Result<()> {
+fn note_exposed(tallies: &[Tally], assets: &AssetList) {
     const NAMED: usize = 5;
     let is_exposed = |index: usize| {
         tallies.iter().any(|tally| (1..FEWEST_TO_HIDE_AMONG).contains(&tally.holders[index]))
@@ -160,17 +172,15 @@ fn require_crowds(tallies: &[Tally], assets: &AssetList) -> Result<()> {
     let names = assets.names().into_iter().enumerate().filter(|(index, _)| is_exposed(*index));
     let exposed: Vec<_> = names.map(|(_, name)| name.to_string()).collect();
     if exposed.is_empty() {
-        return Ok(());
+        return;
     }
     let more = exposed.len().saturating_sub(NAMED);
     let more = if more > 0 { format!(" and {more} more") } else { String::new() };
-    bail!(
-        "the statement would give away single balances of {}{more}, because some slice has fewer \
-         than {FEWEST_TO_HIDE_AMONG} holders. An open auditor can write one that shows only the \
-         sums: `rootbook totals --auditor FOLDER --out FILE`. For a reader who may see those \
-         balances, add --reveal-balances",
+    note(format_args!(
+        "the statement gives away single balances of {}{more}, because some slice has fewer than \
+         {FEWEST_TO_HIDE_AMONG} holders",
         exposed[..exposed.len().min(NAMED)].join(", "),
-    )
+    ));
 }
 
 fn open(rebuild: &Rebuild, tallies: Vec<Tally>, secret: &Secret) -> Opening {

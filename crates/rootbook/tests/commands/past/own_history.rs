@@ -2,6 +2,7 @@
 
 use rootbook_protocol::{BatchId, BatchNumber};
 
+use super::asking::stream;
 use super::bases::close_on;
 use super::outages::fold_past;
 use super::*;
@@ -37,6 +38,8 @@ fn by_default_it_states_its_newest_totals_running_or_stopped() {
     };
     let at_genesis = shell.run("totals -c c --json").json(0);
     eventually("it states those of genesis", || states(&at_genesis));
+    let file = "c/auditor-1/data/totals";
+    let older = shell.read(file);
     submit(&shell, 1..=3);
     let expected = shell.run("totals -c c --json").json(0);
     shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(3)));
@@ -47,8 +50,12 @@ fn by_default_it_states_its_newest_totals_running_or_stopped() {
     assert!(states(&expected));
     shell.run(&format!("totals {OFFLINE} --batch 1")).fails_with("history_days");
 
-    let file = "c/auditor-1/data/totals";
     let mut saved: Value = serde_json::from_str(&shell.read(file)).unwrap();
+    // As after a kill between accepting a batch and saving its totals.
+    shell.write(file, older);
+    let behind = shell.run(&totals).json(2);
+    assert_eq!([&behind["batch"], &behind["newest_accepted"]], [0, 3]);
+
     saved["slices"].as_array_mut().unwrap().rotate_left(1);
     shell.write(file, saved.to_string());
     shell.run(&totals).fails_with("damaged");
@@ -76,6 +83,14 @@ fn its_own_history_outlasts_a_crash_and_every_other_node() {
         let when = format!("--batch {batch}");
         eventually("it has the cosignatures", || offline_receipt(&shell, &when).is_some());
     }
+    eventually("the pin of batch 4 has them too", || {
+        let pins = shell.run(&format!("pins {OFFLINE} --json")).json(0);
+        pins["pins"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|it| it["batch"] == 4 && it["is_cosigned"] == true)
+    });
     drop((ledger, blind));
     assert_eq!(totals(OFFLINE, 1), expected[1]);
     assert_eq!(auditor.stop(Signal::TERM), Some(0));
@@ -100,7 +115,14 @@ fn its_own_history_outlasts_a_crash_and_every_other_node() {
         shell.run(&format!("totals {OFFLINE} {later}")).fails_with("ends at batch 5");
     }
 
+    // Without cosignatures of its own, the batch is tied to the next pin.
     shell.run("check c/auditor-1").succeeds();
+    fs::remove_dir_all(shell.path("c/auditor-1/data/board")).unwrap();
+    shell.run(&format!("totals {OFFLINE} --id 3 --out linked.json")).succeeds();
+    let linked: Value = serde_json::from_str(&shell.read("linked.json")).unwrap();
+    assert_eq!(linked["links"].as_array().unwrap().len(), 1);
+    shell.run("verify linked.json --trust c/trust.json").succeeds();
+
     let folder = "c/auditor-1/data/pins";
     for name in shell.list(folder).iter().filter(|name| name.ends_with(".slice")) {
         let mut bytes = fs::read(shell.path(&format!("{folder}/{name}"))).unwrap();
@@ -147,4 +169,86 @@ fn an_outage_longer_than_the_feed_keeps_leaves_a_gap_that_is_listed_and_refused(
     for batch in [3, 4] {
         shell.run(&format!("totals {OFFLINE} --batch {batch}")).fails_with("no longer reaches");
     }
+}
+
+fn lose_deltas(shell: &Shell, node: &str, batches: std::ops::RangeInclusive<u64>) {
+    let archive = format!("c/{node}/data/archive");
+    let is_lost = |name: &&String| {
+        name.strip_suffix(".batch").is_some_and(|it| batches.contains(&it.parse().unwrap()))
+    };
+    for name in shell.list(&archive).iter().filter(is_lost) {
+        fs::remove_file(shell.path(&format!("{archive}/{name}"))).unwrap();
+    }
+}
+
+/// A disk that is short of room loses its oldest deltas in the same way.
+#[test]
+fn lost_deltas_are_fetched_again_or_else_those_after_them_get_a_new_base() {
+    let shell = cluster(0, "--auditors 1 --closed-at 2020-03-01T00:00:00Z");
+    configure(&shell, "auditor-1", "settings.history_days = 30");
+    configure(&shell, "ledger-1", FOLDS_AT_ONCE);
+    let [ledger, auditor] = ["ledger-1", "auditor-1"].map(|node| start(&shell, node));
+    wait_until_kept(&shell, json!([[0, 0]]));
+    (1..=4).for_each(|id| close_on(&shell, BatchId(id), "03-01"));
+    wait_until_kept(&shell, json!([[0, 4]]));
+    auditor.stop(Signal::TERM);
+    lose_deltas(&shell, "auditor-1", 0..=2);
+    let auditor = start(&shell, "auditor-1");
+    wait_until_kept(&shell, json!([[0, 4]]));
+    shell.run(&format!("totals {OFFLINE} --batch 2")).succeeds();
+
+    // The ledger node must not need the delta that it is about to lose.
+    let mut last = 4;
+    eventually("every piece has moved on", || {
+        last += 1;
+        close_on(&shell, BatchId(last), "03-01");
+        super::outages::has_folded_past(&shell, "ledger-1", BatchNumber(4))
+    });
+    wait_until_kept(&shell, json!([[0, last]]));
+    auditor.stop(Signal::TERM);
+    ledger.stop(Signal::TERM);
+    ["auditor-1", "ledger-1"].iter().for_each(|node| lose_deltas(&shell, node, 2..=2));
+    let _auditor = shell.start("node c/auditor-1");
+    let _ledger = start(&shell, "ledger-1");
+    eventually("the newest batch can be rebuilt again", || {
+        last += 1;
+        close_on(&shell, BatchId(last), "03-01");
+        shell.run(&format!("totals {OFFLINE} --id {}", last - 1)).code == Some(0)
+    });
+}
+
+#[test]
+fn late_and_damaged_cosignatures_are_fetched_and_a_silent_relay_holds_nothing_up() {
+    let shell =
+        Shell::with_cluster("--ledgers 1 --relays 2 --slice-bits 1 --provers 0 --auditors 2");
+    configure(&shell, "auditor-1", "settings.history_days = 30");
+    shell.write("key", shell.run("key -c c 1001").succeeds());
+    let [_ledger, _relay, silent, auditor, late] =
+        ["ledger-1", "relay-1", "relay-2", "auditor-1", "auditor-2"].map(|it| start(&shell, it));
+    wait_until_kept(&shell, json!([[0, 0]]));
+    late.stop(Signal::TERM);
+    stream(&shell, 1..=330);
+    wait_until_kept(&shell, json!([[0, 330]]));
+    auditor.stop(Signal::TERM);
+    let _late = start(&shell, "auditor-2");
+    shell.wait_for_node("auditor-2", "ready", Some(BatchNumber(330)));
+
+    silent.signal(Signal::STOP);
+    let auditor = shell.start("node c/auditor-1");
+    submit(&shell, 331..=331);
+    wait_until_kept(&shell, json!([[0, 331]]));
+    let has_receipts = || {
+        [1, 2, 3, 200].iter().all(|it| offline_receipt(&shell, &format!("--batch {it}")).is_some())
+    };
+    eventually("it has the late cosignatures", has_receipts);
+    drop(silent);
+
+    let file = "c/auditor-1/data/board/000000000000.cosignatures";
+    eventually("they are filed", || shell.path(file).exists());
+    auditor.stop(Signal::TERM);
+    let length = fs::read(shell.path(file)).unwrap().len();
+    shell.write(file, vec![0; length]);
+    fs::remove_file(shell.path("c/auditor-1/data/board/cosignatures")).unwrap();
+    let _auditor = shell.start("node c/auditor-1");
+    eventually("it has the damaged ones again", has_receipts);
 }

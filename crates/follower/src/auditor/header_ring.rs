@@ -1,0 +1,80 @@
+//! `data/headers/`: every header that the auditor accepted in the last twelve days. Another auditor's
+//! heads can end at any batch, and evidence of a fork takes our own signed header of that batch.
+//!
+//! The files are a ring of slots, each a signed header. Its signature is its checksum. No cosignature
+//! waits for them, and a header that is lost is only compared through a relay instead.
+
+use std::collections::VecDeque;
+use std::io;
+
+use rootbook_io::{Disk, Host, Lane};
+use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Keyring, SignedHeader};
+use rootbook_replica::Accepted;
+use tokio::sync::watch;
+
+const FOLDER: &str = "headers";
+const FILE_BATCHES: u64 = 4096;
+/// Twelve days at two batches a second, in 722 MiB.
+const FILES: u64 = 512;
+/// Well within the accepted headers that a start writes again.
+const SYNC_BATCHES: u64 = 32;
+/// The tree needs the room more.
+const LEAVE_FREE_BYTES: u64 = 256 << 20;
+
+fn place(batch: BatchNumber) -> (String, u64) {
+    let name = format!("{:03}", batch.0 / FILE_BATCHES % FILES);
+    (name, batch % FILE_BATCHES * SignedHeader::BYTES as u64)
+}
+
+/// The header that the auditor accepted for `batch`, if it is still there and sound. Blocks.
+pub fn kept_header(data: &dyn Disk, batch: BatchNumber, keyring: &Keyring) -> Option<SignedHeader> {
+    let ((name, offset), mut slot) = (place(batch), [0; SignedHeader::BYTES]);
+    data.folder(FOLDER).ok()?.open(&name).ok()?.read_at(offset, &mut slot).ok()?;
+    let signed = SignedHeader::decode(&slot).ok()?;
+    (keyring.check(&signed).ok()?.batch == batch).then_some(signed)
+}
+
+/// Writes each header as it is accepted, until the follower has stopped.
+pub async fn keep(host: Host, mut recent: watch::Receiver<VecDeque<(Accepted, Cosignature)>>) {
+    let (mut written, mut is_failing) = (None, false);
+    while recent.changed().await.is_ok() {
+        let new: Vec<_> = {
+            let recent = recent.borrow_and_update();
+            let start = recent.partition_point(|(it, _)| Some(it.batch()) <= written);
+            recent.range(start..).map(|(accepted, _)| accepted.signed).collect()
+        };
+        let (disk, last) = (host.disk.clone(), new.last().map(|signed| signed.header.batch));
+        let outcome = host.workers.run(Lane::Background, move || write(&*disk, &new)).await;
+        match &outcome {
+            Ok(()) => written = written.max(last),
+            Err(error) if !is_failing => tracing::warn!(%error, "cannot keep older headers"),
+            Err(_) => {}
+        }
+        is_failing = outcome.is_err();
+    }
+}
+
+/// `headers` rise.
+fn write(data: &dyn Disk, headers: &[SignedHeader]) -> io::Result<()> {
+    if data.free_bytes()? < LEAVE_FREE_BYTES {
+        return Err(io::ErrorKind::StorageFull.into());
+    }
+    let folder = data.folder(FOLDER)?;
+    let file_of = |signed: &SignedHeader| signed.header.batch.round_down(FILE_BATCHES);
+    for run in headers.chunk_by(|one, next| file_of(one) == file_of(next)) {
+        let (name, _) = place(run[0].header.batch);
+        let file = match folder.open(&name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                folder.create(&name).and_then(|file| folder.sync().map(|()| file))?
+            }
+            opened => opened?,
+        };
+        for signed in run {
+            file.write_at(place(signed.header.batch).1, &signed.encode())?;
+        }
+        if run.iter().any(|signed| signed.header.batch % SYNC_BATCHES == SYNC_BATCHES - 1) {
+            file.sync()?;
+        }
+    }
+    Ok(())
+}

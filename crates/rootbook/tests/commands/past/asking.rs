@@ -1,0 +1,128 @@
+//! A question about the past gets the answer to that question, or is told why it cannot.
+
+use rootbook_protocol::{Header, SignedHeader, SigningKey};
+use rootbook_rpc::NodeKey;
+
+use super::*;
+
+/// Many batches, quickly. Each credits `1001 BTC` with one.
+pub fn stream(shell: &Shell, ids: std::ops::RangeInclusive<u64>) {
+    let row = json!({ "account": "1001", "asset": "BTC", "change": "1" });
+    let batch = |id| format!("{{\"open\":{id}}}\n{row}\n{{\"close\":{id},\"rows\":1}}\n");
+    let command = format!("stream -c c --after {}", ids.start() - 1);
+    shell.write("batches", String::from_iter(ids.map(batch)));
+    shell.redirect("batches", &command).succeeds();
+}
+
+fn start_ledger_without(shell: &Shell, absent: &str) -> Running {
+    let ledger = shell.start("node c/ledger-1");
+    eventually("the ledger goes on", || {
+        shell.run(&format!("dismiss -c c {absent}"));
+        shell.run("status -c c --json").json(0)["nodes"][0]["state"] == "ready"
+    });
+    ledger
+}
+
+fn copy(shell: &Shell, from: &str, to: &str) {
+    let _may_be_absent = fs::remove_dir_all(shell.path(to));
+    let mut command = std::process::Command::new("cp");
+    assert!(
+        command.arg("-a").args([from, to].map(|it| shell.path(it))).status().unwrap().success()
+    );
+}
+
+#[test]
+fn a_time_is_answered_to_the_nanosecond_and_only_once_a_later_batch_settles_it() {
+    let shell = cluster(0, "--auditors 0 --closed-at 2020-03-01T00:00:00Z");
+    let _ledger = start(&shell, "ledger-1");
+    let close = |id: u64, at: &str| {
+        let submit = format!("submit -c c --id {id} --closed-at 2020-03-{at}Z -");
+        shell.pipe("account,asset,change\n1001,BTC,1\n", &submit).succeeds();
+    };
+    let ask = |at: &str| shell.run(&format!("totals -c c --at 2020-03-01T{at}Z --json"));
+    close(1, "01T12:00:00");
+    assert_eq!(ask("23:59:59.999999").json(2)["totals"], Value::Null);
+    close(2, "01T23:59:59.999");
+    close(3, "02T00:00:00");
+    assert_eq!(ask("23:59:59.999").json(0)["batch"], 1);
+    assert_eq!(ask("23:59:59.999999").json(0)["batch"], 2);
+}
+
+#[test]
+fn an_auditor_gives_no_answer_from_a_history_that_it_did_not_accept() {
+    let shell = cluster(0, "--auditors 1");
+    let folders = ["ledger-1", "exchange"];
+    folders.iter().for_each(|it| copy(&shell, &format!("c/{it}"), it));
+    let nodes = ["ledger-1", "auditor-1"].map(|node| start(&shell, node));
+    submit(&shell, 1..=1);
+    shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(1)));
+    shell.run("totals --auditor c/auditor-1").succeeds();
+    drop(nodes);
+
+    folders.iter().for_each(|it| copy(&shell, it, &format!("c/{it}")));
+    let _ledger = start_ledger_without(&shell, "auditor-1");
+    (1..=2).for_each(|id| drop(shell.submit(BatchId(id), "1001,BTC,7").json(0)));
+    shell.run("totals --auditor c/auditor-1 --batch 0").succeeds();
+    for question in ["totals --batch 1", "rebuild --batch 1", "totals --batch 2"] {
+        shell.run(&format!("{question} --auditor c/auditor-1")).fails_with("The auditor halts");
+    }
+    let explained = shell.run("explain c/auditor-1/data/evidence --trust c/trust.json --json");
+    assert_eq!(explained.json(0)["wrong"], "ledger");
+}
+
+#[test]
+fn heads_that_have_left_the_recent_ones_are_compared_with_no_other_node() {
+    let shell = cluster(0, "--auditors 1");
+    let [ledger, auditor] = ["ledger-1", "auditor-1"].map(|node| start(&shell, node));
+    submit(&shell, 1..=2);
+    shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(2)));
+    shell.write("theirs", shell.run("auditor heads c/auditor-1").succeeds());
+    let honest: SignedHeader = shell.read("c/exchange/seen").trim().parse().unwrap();
+    stream(&shell, 3..=140);
+    shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(140)));
+    auditor.stop(Signal::TERM);
+    drop(ledger);
+
+    let compare = || shell.run("auditor compare c/auditor-1 theirs --json");
+    assert_eq!(compare().json(0)["agreed"], 2);
+    let key = NodeKey::from_pem(&shell.read("c/ledger-1/signing-key-1.pem")).unwrap();
+    let twin = Header { id: BatchId(99), ..honest.header }.sign(&SigningKey::from_seed(key.seed()));
+    shell.write("theirs", twin.to_string());
+    assert_eq!(compare().json(1)["batch"], 2);
+}
+
+#[test]
+fn an_old_batch_has_a_statement_and_receipts_wherever_its_cosignatures_are_kept() {
+    let shell =
+        Shell::with_cluster("--ledgers 1 --relays 1 --slice-bits 2 --provers 1 --auditors 1");
+    configure(&shell, "prover-1", FORGETFUL);
+    shell.write("key", shell.run("key -c c 1001").succeeds());
+    let [ledger, relay, auditor, _prover] =
+        ["ledger-1", "relay-1", "auditor-1", "prover-1"].map(|node| start(&shell, node));
+    submit(&shell, 1..=2);
+    shell.run("pin -c c --batch 1").succeeds();
+    wait_for_pin(&shell, BatchNumber(1), 1);
+    assert_proves(&shell, BatchNumber(2), "prover-1");
+    drop(auditor);
+    stream(&shell, 3..=270);
+    let prove = |batch| {
+        shell.run(&format!("prove 1001 BTC --auditor c/auditor-1 --proof-key key --id {batch}"))
+    };
+    shell.run("totals --auditor c/auditor-1 --id 2 --out statement.json").succeeds();
+    shell.run("verify statement.json --trust c/trust.json").succeeds();
+
+    eventually("the ledger node has copied them", || {
+        let names = shell.list("c/ledger-1/data/board");
+        names.iter().any(|it| it == "cosignatures")
+            && fs::metadata(shell.path("c/ledger-1/data/board/cosignatures")).unwrap().len() > 400
+    });
+    drop(relay);
+    assert_eq!(prove(2).json(0)["balance"], "2.5");
+    prove(3).fails_with("no answer from relay-1");
+
+    // Now only the pin has them.
+    drop(ledger);
+    fs::remove_dir_all(shell.path("c/ledger-1/data/board")).unwrap();
+    let _ledger = start_ledger_without(&shell, "relay-1,auditor-1");
+    assert_eq!(prove(1).json(0)["balance"], "1.5");
+}

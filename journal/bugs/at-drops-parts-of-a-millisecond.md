@@ -1,0 +1,11 @@
+# `--at` dropped parts of a millisecond
+
+**Found by** a model that tested the history.
+
+**How it showed** `--at 23:59:59.999999Z` missed a batch that closed at `23:59:59.999`.
+
+**Cause** The time was rounded down, and then compared with a strict `<`.
+
+**Fix** It is rounded up.
+
+**Test** `crates/rootbook/tests/commands/past/asking.rs`, `a_time_is_answered_to_the_nanosecond_and_only_once_a_later_batch_settles_it`.
