@@ -8,4 +8,4 @@
 
 **Fix** On a full disk, a start gives away only half of it. That lasts for about ten starts. A disk that is filled again before the first write still elects nobody until it has room.
 
-**Test** `crates/ledger/tests/cluster/disks.rs`: `saved_ids_are_answered_after_several_restarts_on_disks_that_stay_full`.
+**Test** `crates/raft/tests/cluster/disks.rs`: `a_leader_is_elected_after_several_restarts_on_disks_that_stay_full`.

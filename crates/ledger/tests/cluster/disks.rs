@@ -274,20 +274,3 @@ async fn the_lead_gets_past_two_nodes_of_five_that_are_short_of_room() {
     }
     panic!("the lead never reached a node with room");
 }
-
-/// The first start gave away all of the room that the log had set aside.
-#[tokio::test(start_paused = true)]
-async fn saved_ids_are_answered_after_several_restarts_on_disks_that_stay_full() {
-    let mut cluster = Cluster::found(3);
-    cluster.machines.iter_mut().for_each(|it| it.settings.consensus.file_bytes = 4 << 20);
-    cluster.start_all().await;
-    cluster.trade(2).await;
-    let saved = cluster.save(BatchId(3), &traffic(BatchId(3))).await;
-    for _ in 0..3 {
-        sleep(Duration::from_secs(3)).await;
-        cluster.kill_all();
-        cluster.machines.iter().for_each(|it| it.disk.set_capacity(Some(it.disk.used_bytes())));
-        cluster.start_all().await;
-        assert_eq!(cluster.submitter.outcome(BatchId(3)).await, saved);
-    }
-}

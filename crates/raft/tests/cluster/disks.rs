@@ -192,3 +192,23 @@ async fn a_power_cut_at_any_write_loses_no_commit() {
         }
     }
 }
+
+/// The first start once gave away all of the room that the log had set aside.
+#[tokio::test(start_paused = true)]
+async fn a_leader_is_elected_after_several_restarts_on_disks_that_stay_full() {
+    let mut cluster = Cluster::new(3, 0).await;
+    cluster.settings.file_bytes = 1 << 20;
+    cluster.all().for_each(|node| cluster.kill(node));
+    cluster.start_all().await;
+    for _ in 0..2 {
+        cluster.commit(1).await;
+        pause(500).await;
+    }
+    for _ in 0..5 {
+        cluster.all().for_each(|node| cluster.kill(node));
+        cluster.nodes.iter().for_each(|it| it.disk.set_capacity(Some(it.disk.used_bytes())));
+        cluster.start_all().await;
+        cluster.leader().await;
+        pause(500).await;
+    }
+}
