@@ -268,7 +268,7 @@ paths:
         "403": {$ref: "#/components/responses/NotTheExchange"}
         "408": {$ref: "#/components/responses/TooSlow"}
         "409":
-          description: A ledger node lacks the key's private half, or the key has been retired.
+          description: A ledger node lacks the key's private half, or the key has been retired, or the next batch retires it.
           content: *refusal
         "413": {$ref: "#/components/responses/TooLarge"}
         "429": {$ref: "#/components/responses/QueueFull"}

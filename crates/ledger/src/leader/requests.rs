@@ -172,6 +172,12 @@ pub async fn outcome(node: &Node, query: OutcomeQuery) -> Result<Response, Refus
 /// A node without the chain's key can publish only after a peer has, so each is asked first.
 pub async fn change_key(node: &Node, KeyChange { key }: KeyChange) -> Result<Response, Refusal> {
     let (leader, _) = node.require_leader()?;
+    // Before the archive is read, which lacks a handover that is under way.
+    let view = node.views.current().ok_or_else(deposed)?;
+    if view.newest.header.next_key == key && view.state.next_key != key {
+        let cause = "the next batch retires that key";
+        return Err(Refusal::new(StatusCode::CONFLICT, cause));
+    }
     let handovers = node.history.archive.handovers().await.map_err(Refusal::unavailable)?;
     if handovers.iter().any(|handover| handover.header.key_id == key.id()) {
         return Err(Refusal::new(StatusCode::CONFLICT, "that key has been retired"));

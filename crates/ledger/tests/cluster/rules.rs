@@ -318,6 +318,9 @@ async fn a_retired_signing_key_never_comes_back() {
     cluster.machines[0].keys.signing.push(key(2));
     cluster.start_all().await;
     cluster.submitter.change_signing_key(key(2).public()).await.unwrap();
+    // The batch that hands over may be under way.
+    let refused = cluster.submitter.change_signing_key(key(1).public()).await.unwrap_err();
+    assert_eq!(refused.status(), Some(StatusCode::CONFLICT));
     cluster.trade(1).await;
     cluster.submitter.change_signing_key(key(2).public()).await.unwrap();
     let refused = cluster.submitter.change_signing_key(key(1).public()).await.unwrap_err();
