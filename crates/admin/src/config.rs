@@ -62,7 +62,7 @@ impl Config {
     pub fn read_to_run(folder: &Folder) -> Result<(Self, Retention)> {
         let parse = |text: &str| Self::parse(text).map(|config| (config, text.to_owned()));
         let (mut config, text) = files::parse(&folder.file(folder::CONFIG), parse)?;
-        let retention = Retention::uphold(folder, &text, &mut config.settings);
+        let retention = Retention::uphold(folder, &text, &mut config.settings)?;
         Ok((config, retention))
     }
 

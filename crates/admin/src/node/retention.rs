@@ -4,6 +4,10 @@
 //! parses, with a setting gone or short of digits. Most settings then cost only time. Those that
 //! say what is kept are noted in `data/`, and only a whole line makes them keep less.
 
+use std::fs;
+use std::io::ErrorKind::{NotADirectory, NotFound};
+
+use anyhow::{Result, bail};
 use rootbook_feed::ArchiveSettings;
 use rootbook_history::PinSettings;
 use toml::{Table, Value};
@@ -14,7 +18,7 @@ use crate::folder::{self, Folder};
 const NOTE: &str = "retention.toml";
 
 /// Each setting's path under `[settings]`, and its default.
-fn guarded() -> [(&'static str, Guarded); 6] {
+fn guarded() -> [(&'static str, Guarded); 7] {
     let (archive, pins) = (ArchiveSettings::default(), PinSettings::default());
     let limit = |default: u64| Guarded::Limit(default as i64);
     [
@@ -24,6 +28,7 @@ fn guarded() -> [(&'static str, Guarded); 6] {
         ("feed.archive.keep_bytes", limit(archive.keep_bytes)),
         ("pins.keep_ms", limit(pins.keep_ms)),
         ("pins.every_ms", Guarded::Period(pins.every_ms as i64)),
+        ("history_days", limit(0)),
     ]
 }
 
@@ -55,10 +60,15 @@ pub(crate) struct Retention {
 
 impl Retention {
     /// Puts back in `settings`, which were read from `text`, what a cut could have taken.
-    pub fn uphold(folder: &Folder, text: &str, settings: &mut Table) -> Self {
-        // Damage in `data/` must never stop a node, and the next note mends it.
-        let noted = files::parse(&folder.data().join(NOTE), str::parse::<Table>);
-        let noted = noted.unwrap_or_default();
+    pub fn uphold(folder: &Folder, text: &str, settings: &mut Table) -> Result<Self> {
+        let note = folder.data().join(NOTE);
+        let noted = match fs::read(&note) {
+            // Damage in `data/` must never stop a node, and the next note mends it.
+            Ok(bytes) => String::from_utf8_lossy(&bytes).parse().unwrap_or_default(),
+            Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Table::new(),
+            // It may be sound, and the defaults would delete what it says to keep.
+            Err(error) => bail!("cannot read {}: {error}", note.display()),
+        };
         // A number that one more digit would change stands at the very end.
         let longer = format!("{text}0").parse::<Table>().ok();
         let (mut in_force, mut upheld) = (Table::new(), Vec::new());
@@ -87,7 +97,7 @@ impl Retention {
             }
             in_force.insert(path.to_owned(), value);
         }
-        Self { is_noted: in_force == noted, in_force, upheld }
+        Ok(Self { is_noted: in_force == noted, in_force, upheld })
     }
 
     /// For a node that has claimed its `data/`. A full disk must not stop one that could empty it.

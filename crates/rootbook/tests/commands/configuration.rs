@@ -217,6 +217,23 @@ fn a_node_toml_that_is_cut_anywhere_keeps_no_less_history() {
 }
 
 #[test]
+fn an_auditor_keeps_its_history_days_through_a_lost_line_and_an_unreadable_note() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 1");
+    let (file, note) = ("c/auditor-1/node.toml", "c/auditor-1/data/retention.toml");
+    let plain = shell.read(file);
+    shell.configure("auditor-1", "settings.history_days = 30");
+    let running = shell.start("node c/auditor-1");
+    eventually("it has noted the setting", || shell.path(note).exists());
+    drop(running);
+    shell.write(file, plain);
+    assert!(shell.run("node c/auditor-1 --settings").succeeds().contains("history_days = 30"));
+
+    std::fs::remove_file(shell.path(note)).unwrap();
+    std::fs::create_dir(shell.path(note)).unwrap();
+    shell.run("node c/auditor-1 --settings").fails_with("retention.toml");
+}
+
+#[test]
 fn moving_a_node_does_not_make_a_cut_retention_look_whole() {
     let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 1 --auditors 0");
     let (file, settings) = ("c/relay-1/node.toml", "node c/relay-1 --settings");
