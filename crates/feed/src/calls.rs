@@ -52,8 +52,8 @@ pub struct Backfilled {
     pub lack: Option<String>,
     /// The feed servers that did not say what they hold.
     pub unheard: Vec<String>,
-    /// The feed servers that are set to keep more than it, and have a delta that no other feed
-    /// server has.
+    /// The feed servers whose settings or disks keep more than its own, and that have a delta which
+    /// no other feed server has.
     #[serde(default)]
     pub outlasted_by: Vec<String>,
 }

@@ -22,6 +22,8 @@ pub struct RetentionClock {
     workers: Arc<dyn Workers>,
     file: &'static str,
     period_ms: u64,
+    /// Where a new clock starts, if not at its first reading.
+    first_ms: Option<u64>,
     running: Arc<Mutex<Option<Running>>>,
     /// Held by the job that is writing the file.
     saving: Arc<Mutex<()>>,
@@ -75,7 +77,13 @@ impl RetentionClock {
     /// It is kept in `file` of the node's data folder.
     pub fn new(host: &Host, file: &'static str, period_ms: u64) -> Self {
         let (disk, workers) = (host.disk.clone(), host.workers.clone());
-        Self { disk, workers, file, period_ms, running: Arc::default(), saving: Arc::default() }
+        let (running, saving) = Default::default();
+        Self { disk, workers, file, period_ms, first_ms: None, running, saving }
+    }
+
+    /// Has it start at `first_ms` if it [is new](Self::is_new).
+    pub(crate) fn starting_at(self, first_ms: u64) -> Self {
+        Self { first_ms: Some(first_ms), ..self }
     }
 
     /// Never later than `reading_ms`. After an error the time is not known, and nothing may expire.
@@ -126,7 +134,9 @@ impl RetentionClock {
 
     async fn load(&self, reading_ms: u64) -> io::Result<Times> {
         let file = self.file;
-        let Some(saved) = self.saved().await? else { return Ok(Times::at(reading_ms)) };
+        let Some(saved) = self.saved().await? else {
+            return Ok(Times::at(self.first_ms.unwrap_or(reading_ms)));
+        };
         // From 1970, it holds everything for a period or two, and is then right again.
         Ok(Times::decode(&saved).unwrap_or_else(|| {
             reached!("retention: its clock's file is damaged");

@@ -6,7 +6,7 @@ use std::ops::Range;
 use rootbook_io::Lane;
 use rootbook_protocol::{BatchNumber, SignedHeader};
 
-use super::space::{Space, excess};
+use super::space::{Space, excess, room_bytes};
 use super::state::State;
 use super::{Archive, WriteError, same_header};
 use crate::{ArchiveSettings, Batch};
@@ -19,7 +19,7 @@ const MOST_QUEUED: usize = 8;
 const SHARE_OF_THE_BACKLOG: u64 = 16;
 
 impl Archive {
-    pub(crate) fn settings(&self) -> &ArchiveSettings {
+    pub fn settings(&self) -> &ArchiveSettings {
         &self.0.settings
     }
 
@@ -34,7 +34,7 @@ impl Archive {
     }
 
     /// The batches that it has and believes sound, in rising order.
-    pub(crate) async fn delta_ranges(&self) -> Vec<Range<BatchNumber>> {
+    pub async fn delta_ranges(&self) -> Vec<Range<BatchNumber>> {
         let shared = self.0.clone();
         let list = move || {
             // First, since a batch leaves this queue only once it is stored.
@@ -53,6 +53,12 @@ impl Archive {
             runs.map(|run| run[0]..run[run.len() - 1] + 1).collect()
         };
         self.0.workers.run(Lane::Background, list).await
+    }
+
+    /// The most bytes of deltas that its settings and its disk let it keep.
+    pub(crate) async fn room_bytes(&self) -> u64 {
+        let free = self.on_disk(Lane::Background, Space::free_on).await.unwrap_or(Space::ENDLESS);
+        room_bytes(self.0.state.lock().space(), free, &self.0.settings)
     }
 
     /// Whether the delta of `signed` would outlast the next pruning. Without its size, it is taken

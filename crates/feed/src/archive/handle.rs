@@ -9,7 +9,7 @@ use rootbook_protocol::{BatchNumber, Published};
 use tokio::sync::{Notify, watch};
 
 use super::state::State;
-use super::{FOLDER, WriteError};
+use super::{FOLDER, WriteError, retention};
 use crate::{ArchiveSettings, RetentionClock};
 
 /// Old batches share the disk's threads with the ledger's log, so only a few are read at once.
@@ -20,6 +20,8 @@ const COLD_READS: usize = 3;
 pub struct Archive(pub(super) Arc<Shared>);
 
 pub(super) struct Shared {
+    /// The node's data folder, and the archive's part of it.
+    pub(super) data: Arc<dyn Disk>,
     pub(super) disk: Arc<dyn Disk>,
     pub(super) workers: Arc<dyn Workers>,
     pub(super) settings: ArchiveSettings,
@@ -60,18 +62,24 @@ impl Archive {
         let data = host.disk.clone();
         let recover = move || {
             let disk = data.folder(FOLDER)?;
-            State::recover(&*disk).map(|state| (disk, state))
+            let mut state = State::recover(&*disk)?;
+            state.hold = retention::read_hold(&*data);
+            io::Result::Ok((disk, state))
         };
-        let (disk, state) = host.workers.run(Lane::Disk, recover).await?;
+        let (disk, mut state) = host.workers.run(Lane::Disk, recover).await?;
         let head = state.head.as_ref().map(|head| head.published.clone());
+        let header = head.as_ref().map(|head| head.header());
+        let clock;
+        (clock, state.awaits_time) = retention::clock(host, settings.keep_ms, header).await;
         let meters = Meters::new(&host.metrics);
         meters.damaged.inc_by(state.suspects.len() as u64);
         Ok(Self(Arc::new(Shared {
+            data: host.disk.clone(),
             disk,
             workers: host.workers.clone(),
             settings,
             state: Mutex::new(state),
-            clock: RetentionClock::new(host, "archive.clock", settings.keep_ms),
+            clock,
             changed: Notify::new(),
             to_write: Notify::new(),
             to_repair: Notify::new(),

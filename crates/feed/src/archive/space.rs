@@ -45,3 +45,9 @@ pub(super) fn excess(stored: Space, free: Space, settings: &ArchiveSettings) -> 
         .max(settings.leave_free_bytes.saturating_sub(free.bytes));
     Space { bytes, files: past_half.files.div_ceil(2) }
 }
+
+/// How many bytes of deltas the disk has room for, those that are `stored` included.
+pub(super) fn room_bytes(stored: Space, free: Space, settings: &ArchiveSettings) -> u64 {
+    let both = stored.bytes.saturating_add(free.bytes);
+    (both / 2).min(both.saturating_sub(settings.leave_free_bytes)).min(settings.keep_bytes)
+}

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use rootbook_io::{Disk, Workers};
@@ -12,19 +13,6 @@ use super::space::Space;
 use super::{Held, WriteError, asset_file, same_header};
 use crate::Batch;
 use crate::short::RecentInserts;
-
-/// Where the retention's clock gets its first time. The newest header's will not do for an archive
-/// that joins late: that time may have leapt, and the other feed servers still keep what came
-/// before.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum Start {
-    /// From its own past, or from the other feed servers.
-    #[default]
-    Known,
-    Joined,
-    /// It runs from 1970, so that nothing expires, even after a restart.
-    AwaitsPeers,
-}
 
 #[derive(Default)]
 pub(super) struct State {
@@ -52,7 +40,9 @@ pub(super) struct State {
     /// Whether one of those files is damaged or behind.
     pub(super) must_refile_assets: bool,
     pub(super) floor: Option<BatchNumber>,
-    pub(super) start: Start,
+    pub(super) hold: Option<Range<BatchNumber>>,
+    /// Whether the retention's clock has yet to get its time from another feed server.
+    pub(super) awaits_time: bool,
 
     /// Batches whose files failed a read, or are missing above the floor.
     pub(super) suspects: BTreeSet<BatchNumber>,
@@ -159,9 +149,6 @@ impl State {
         let newest = self.newest();
         if newest >= Some(number) {
             return false;
-        }
-        if newest.is_none() && number > 0 {
-            self.start = Start::Joined;
         }
         if newest != number.checked_sub(1) {
             self.absent_headers.insert(number - 1);

@@ -239,8 +239,8 @@ impl Archive {
         self.0.state.lock().is_out_of_inodes = free.is_ok_and(|free| free < FEWEST_INODES);
     }
 
-    /// Removes the oldest files that the settings let go, and at least `wanted_bytes` if the floor
-    /// allows. Says whether it removed any.
+    /// Removes the oldest files that the settings let go, and more until `wanted_bytes` are free, if
+    /// the floor allows. Says whether it removed any.
     async fn prune(&self, wanted_bytes: u64) -> bool {
         let settings = self.0.settings;
         // First, so that the clock sees every head from the first on.
@@ -256,15 +256,19 @@ impl Archive {
         if candidates.is_empty() {
             return false;
         }
+        let held_from = self.hold().map_or(BatchNumber::MAX, |hold| hold.start);
         let choose = move |disk: &dyn Disk| {
-            let mut excess =
-                excess(stored, Space::free_on(disk).unwrap_or(Space::ENDLESS), &settings);
-            excess.bytes = excess.bytes.max(wanted_bytes);
+            let free = Space::free_on(disk).unwrap_or(Space::ENDLESS);
+            let mut excess = excess(stored, free, &settings);
+            // A write can find no space on a disk that has room, as when a thin pool runs out.
+            // Deleting would not help then.
+            excess.bytes = excess.bytes.max(wanted_bytes.saturating_sub(free.bytes));
             let goes = |&(batch, bytes): &(BatchNumber, u64)| {
                 let is_excess = !excess.is_zero();
                 excess = excess.less(Space { bytes, files: 1 });
                 let slot = &header_file::read(disk, batch..batch + 1)[0];
-                is_excess || slot.header().is_some_and(|signed| signed.header.time_ms < oldest_ms)
+                let is_old = slot.header().is_some_and(|signed| signed.header.time_ms < oldest_ms);
+                is_excess || (is_old && batch < held_from)
             };
             candidates.into_iter().take_while(goes).map(|(batch, _)| batch).collect::<Vec<_>>()
         };

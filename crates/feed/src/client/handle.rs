@@ -13,6 +13,9 @@ use tokio::time::Instant;
 use super::{FeedError, Miss, Sources};
 use crate::{ClientSettings, LiveTrust};
 
+/// How long an auditor waits for a source that may alone have a batch. Enough for a reboot.
+const PATIENCE: Duration = Duration::from_secs(600);
+
 /// Cheap to clone. Each request tries every source once, the best first.
 #[derive(Clone)]
 pub struct FeedClient(pub(super) Arc<Shared>, pub(super) Sources);
@@ -25,6 +28,8 @@ pub(super) struct Shared {
     /// The ledger node that was last known to lead, if anything is finding that out.
     pub(super) leader: Mutex<Option<String>>,
     pub(super) failed: Mutex<BTreeMap<String, Shunned>>,
+    /// The sources that were silent when the others last said that a batch is gone.
+    unheard: Mutex<BTreeMap<String, Silence>>,
     pub(super) seen: Mutex<Seen>,
     /// The longest asset list so far, whose memory the others share.
     pub(super) assets: Mutex<AssetList>,
@@ -44,6 +49,12 @@ pub(super) struct Shunned {
     until: Instant,
 }
 
+/// When a source was first and last found silent.
+struct Silence {
+    first: Instant,
+    last: Instant,
+}
+
 impl FeedClient {
     pub fn new(
         host: &Host,
@@ -53,8 +64,9 @@ impl FeedClient {
         settings: ClientSettings,
     ) -> Self {
         let (workers, failed, seen) = (host.workers.clone(), Mutex::default(), Mutex::default());
-        let (assets, leader) = Default::default();
-        let shared = Shared { transport, workers, trust, settings, leader, failed, seen, assets };
+        let (assets, leader, unheard) = Default::default();
+        let shared =
+            Shared { transport, workers, trust, settings, leader, failed, unheard, seen, assets };
         Self(Arc::new(shared), sources)
     }
 
@@ -70,6 +82,21 @@ impl FeedClient {
 
     pub(crate) fn transport(&self) -> &Transport {
         &self.0.transport
+    }
+
+    /// The sources that did not answer when a batch was last found [gone](FeedError::Gone).
+    pub fn unheard(&self) -> Vec<String> {
+        self.0.unheard.lock().keys().cloned().collect()
+    }
+
+    /// Says whether any of them may yet be expected back.
+    fn note_unheard(&self, silent: BTreeSet<String>) -> bool {
+        let (mut unheard, now) = (self.0.unheard.lock(), Instant::now());
+        unheard.retain(|name, silence| silent.contains(name) && now - silence.last < PATIENCE);
+        for name in silent {
+            unheard.entry(name).or_insert(Silence { first: now, last: now }).last = now;
+        }
+        unheard.values().any(|silence| now - silence.first < PATIENCE)
     }
 
     /// Tries each source in turn.
@@ -146,6 +173,7 @@ pub(super) struct Round {
     pub(super) gone: BTreeSet<String>,
     pub(super) not_yet: bool,
     pub(super) failure: Option<String>,
+    silent: BTreeSet<String>,
 }
 
 impl Round {
@@ -157,19 +185,22 @@ impl Round {
                 if client.shun(source) {
                     tracing::info!(source = source.name(), %error, "a source of the feed failed");
                 }
+                self.silent.insert(source.name().into());
                 self.failure = Some(format!("{}: {error}", source.name()));
             }
         }
     }
 
     /// Giving up on a batch is costly, so one source's word does not do while the others are out
-    /// of reach. Nor can it take them all, or a dead one would block a follower for ever.
+    /// of reach. Nor can it take them all, or a dead one would block a follower for ever. But
+    /// an auditor never goes back to a batch that it has skipped, so it waits a while for them all.
     pub(super) fn conclude(self, client: &FeedClient) -> FeedError {
         let agrees = |tier: &Vec<String>| {
             2 * tier.iter().filter(|name| self.gone.contains(*name)).count() >= tier.len()
         };
         if client.tiers().iter().any(agrees) {
-            FeedError::Gone
+            let is_in_doubt = client.note_unheard(self.silent) && client.1 == Sources::FeedServers;
+            self.failure.filter(|_| is_in_doubt).map_or(FeedError::Gone, FeedError::Unavailable)
         } else if self.not_yet {
             FeedError::NotYet
         } else {

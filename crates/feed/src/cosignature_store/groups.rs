@@ -3,12 +3,13 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::time::Duration;
 
 use rootbook_io::{Disk, Lane, reached};
 use rootbook_protocol::{BatchNumber, Cosignature};
+use tokio::time::Instant;
 
 use super::GROUP_BATCHES;
-use super::handle::Sums;
 use super::{CosignatureStore, file, group_files};
 
 /// By their signatures, so that none counts twice.
@@ -17,6 +18,10 @@ pub(crate) type Group = BTreeMap<[u8; 64], Cosignature>;
 /// A week's files are gigabytes, and nearly all of them never change. So each call reads only this
 /// many again, in turn, to find damage.
 const SCRUBBED_AT_ONCE: usize = 16;
+/// Whoever asks for a pass over all the files waits a few seconds, and then asks again. So one that
+/// takes longer than this must stand for a while, or no answer would ever come in time.
+const LONG_PASS: Duration = Duration::from_secs(2);
+const LONG_PASS_STANDS: Duration = Duration::from_secs(600);
 
 impl CosignatureStore {
     /// All that it has for the group of batches that starts at `first`.
@@ -42,10 +47,9 @@ impl CosignatureStore {
                     Err(pruned) if pruned.kind() == io::ErrorKind::NotFound => continue,
                     opened => opened?.size()?,
                 };
+                let is_due = scrubbed.contains(&first) || known.suspects.contains(&first);
                 let file_sum = match known.files.get(&first) {
-                    Some(&(then, file_sum)) if then == size && !scrubbed.contains(&first) => {
-                        file_sum
-                    }
+                    Some(&(then, file_sum)) if then == size && !is_due => file_sum,
                     _ => sum(&with_filed(&*disk, first, Group::new())?),
                 };
                 filed.insert(first, (size, file_sum));
@@ -59,16 +63,35 @@ impl CosignatureStore {
                     store.0.window.lock().filed.forget(*first..*first + GROUP_BATCHES);
                 }
             }
-            *known = Sums {
-                files: filed,
-                scrub_from: scrubbed.last().map_or(BatchNumber::GENESIS, |last| last.next()),
-            };
+            known.files = filed;
+            known.scrub_from = scrubbed.last().map_or(BatchNumber::GENESIS, |last| last.next());
+            known.suspects.clear();
             for (first, group) in in_memory {
                 sums.insert(first, sum(&with_filed(&*disk, first, group)?));
             }
             Ok(sums)
         };
         self.0.workers.run(Lane::Background, add_up).await
+    }
+
+    /// Has the next [`Self::group_sums`] show damage in any file. It takes no lock while it reads, so
+    /// peers go on getting answers.
+    pub(crate) async fn reread_files(&self) {
+        let (began, known) = (Instant::now(), self.0.sums.lock().await);
+        if known.reread_at.is_some_and(|ended| ended.elapsed() < LONG_PASS_STANDS) {
+            return;
+        }
+        let files = Vec::from_iter({ known }.files.iter().map(|(&first, &(_, sum))| (first, sum)));
+        for some in files.chunks(SCRUBBED_AT_ONCE).map(<[_]>::to_vec) {
+            let disk = self.0.disk.clone();
+            let differs = move |&(first, before): &(BatchNumber, u64)| {
+                !with_filed(&*disk, first, Group::new()).is_ok_and(|group| sum(&group) == before)
+            };
+            let reread = move || Vec::from_iter(some.into_iter().filter(differs).map(|it| it.0));
+            let suspects = self.0.workers.run(Lane::Background, reread).await;
+            self.0.sums.lock().await.suspects.extend(suspects);
+        }
+        self.0.sums.lock().await.reread_at = (began.elapsed() > LONG_PASS).then(Instant::now);
     }
 
     /// Taken before any file is read, since a cosignature leaves memory only once it is on disk.

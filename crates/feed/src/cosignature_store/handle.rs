@@ -54,6 +54,10 @@ pub(super) struct Sums {
     /// For each group file, the size that it had when it was last read, and its sum.
     pub(super) files: BTreeMap<BatchNumber, (u64, u64)>,
     pub(super) scrub_from: BatchNumber,
+    /// Files that no longer read as their sums say.
+    pub(super) suspects: Vec<BatchNumber>,
+    /// When a long pass over all the files last ended.
+    pub(super) reread_at: Option<tokio::time::Instant>,
 }
 
 #[derive(Clone, Default)]

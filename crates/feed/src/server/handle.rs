@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use rootbook_io::Host;
@@ -41,6 +42,8 @@ pub(super) struct Rounds {
     /// The last to have ended: its number, and what it came to.
     pub(super) ended: watch::Sender<(u64, Backfilled)>,
     pub(super) wanted: Notify,
+    /// Whether somebody will act on the next round's outcome.
+    pub(super) is_asked: AtomicBool,
     /// The batch whose delta is being copied.
     pub(super) copying: Mutex<Option<BatchNumber>>,
 }

@@ -61,6 +61,7 @@ async fn deltas_go_by_age_or_size_but_never_past_the_floor_and_headers_stay() {
         let disk = MemoryDisk::new();
         let kept = Kept::open(&disk, settings).await.unwrap();
         kept.add(&chain, BatchNumber(0)..=BatchNumber(20)).await;
+        kept.archive.learn_time(chain.signed(BatchNumber(20)).header.time_ms).await;
         for (floor, oldest) in [(None, 0), (Some(7), 7), (Some(BatchNumber::MAX.0), oldest)] {
             floor.inspect(|&floor| kept.archive.set_floor(BatchNumber(floor)));
             pass_seconds(1).await;

@@ -297,3 +297,47 @@ async fn a_new_relay_keeps_what_the_others_keep_after_the_time_in_headers_has_le
     pass_seconds(20).await;
     assert_eq!(deltas(&disk), Vec::from_iter(0..=6));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_with_a_smaller_disk_is_no_copy_of_one_with_the_same_settings() {
+    let (mut cluster, chain, disk) =
+        (Cluster::new(1, 2), Chain::new(BatchNumber(60)), MemoryDisk::new());
+    cluster.settings.archive.leave_free_bytes = 0;
+    let _feed_servers = with_full_relay(&mut cluster, &chain, BatchNumber(60)).await;
+    disk.set_capacity(Some(100_000));
+    let _second = cluster.relay("relay-2", &disk);
+    pass_seconds(3).await;
+    assert_eq!(outcome(&cluster, "relay-2").await.outlasted_by, ["relay-1"]);
+    disk.set_capacity(None);
+    assert_eq!(outcome(&cluster, "relay-2").await, Backfilled::default());
+}
+
+/// More files rot than a round reads again by itself.
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_is_asked_whether_it_is_a_copy_first_mends_all_its_cosignatures() {
+    const GROUPS: u64 = 20;
+    let newest = BatchNumber(64 * GROUPS + 10);
+    let (mut cluster, chain, disk) = (Cluster::new(1, 2), Chain::new(newest), MemoryDisk::new());
+    cluster.settings.cosignature_store.keep_batches = 4;
+    let _feed_servers = with_full_relay(&mut cluster, &chain, newest).await;
+    let batches = Vec::from_iter((0..GROUPS).map(|group| BatchNumber(64 * group + 1)));
+    for &batch in batches.iter().chain([&newest]) {
+        post(&cluster, "relay-1", &chain, batch..=batch + 4 * u64::from(batch < newest), 2).await;
+    }
+    let _second = cluster.relay("relay-2", &disk);
+    pass_seconds(100).await;
+    let relay = cluster.peer("prover-1", "relay-2");
+    let held = async || {
+        let mut held = 0;
+        for batch in batches.iter().flat_map(|&first| first.through(first + 4)) {
+            held += cosignatures_of(&relay, batch).await.unwrap().len();
+        }
+        held
+    };
+    assert_eq!(held().await, 100);
+    for group in 0..GROUPS {
+        disk.flip_bit(&format!("board/{:012}.cosignatures", 64 * group), 8 * 200);
+    }
+    assert_eq!(outcome(&cluster, "relay-2").await, Backfilled::default());
+    assert_eq!(held().await, 100);
+}

@@ -241,3 +241,38 @@ async fn a_slice_that_runs_past_its_file_is_refused_by_its_length() {
     let [damage] = &check(&disk).unwrap()[..] else { panic!("one file is damaged") };
     assert_eq!(damage.problem, "the file ends before slice 3 does");
 }
+
+/// A thin pool runs out while the file system on it has room.
+#[tokio::test(start_paused = true)]
+async fn a_write_that_finds_no_space_on_a_roomy_disk_costs_no_delta() {
+    let (chain, disk) = (Chain::new(BatchNumber(10)), MemoryDisk::new());
+    let kept = Kept::open(&disk, Default::default()).await.unwrap();
+    kept.archive.set_floor(BatchNumber::MAX);
+    kept.add(&chain, BatchNumber(0)..=BatchNumber(5)).await;
+    for (batch, calls) in BatchNumber::each(BatchNumber(6)..=BatchNumber(10)).zip(2..) {
+        pass_seconds(1).await;
+        disk.fail_after(calls, DiskFault::Error(ErrorKind::StorageFull, Aftermath::Lost));
+        kept.add(&chain, batch..=batch).await;
+    }
+    assert_eq!(kept.archive.oldest(), Some(BatchNumber(0)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_archive_with_no_clock_does_not_follow_a_leap_in_the_headers_time() {
+    const YEAR_MS: u64 = 365 * 24 * 3_600_000;
+    let chain =
+        Chain::new(BatchNumber(5)).branch(BatchNumber(5), |header| header.time_ms = YEAR_MS);
+    for (first, is_killed) in [(0, false), (3, true)] {
+        let disk = MemoryDisk::new();
+        let mut kept = Kept::uncached(&disk).await;
+        kept.add(&chain, BatchNumber(first)..=BatchNumber(6)).await;
+        if is_killed {
+            drop(kept);
+            let _unless_it_was_never_saved = disk.remove("archive.clock");
+            kept = Kept::uncached(&disk.kill()).await;
+        }
+        kept.archive.set_floor(BatchNumber::MAX);
+        pass_seconds(20).await;
+        assert_eq!(kept.archive.oldest(), Some(BatchNumber(first)));
+    }
+}

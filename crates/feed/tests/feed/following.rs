@@ -279,6 +279,12 @@ async fn a_pruned_batch_is_sought_elsewhere_and_given_up_only_on_good_word() {
 
     let _second = cluster.feed_server("ledger-2", &chain, BatchNumber(5)..=BatchNumber(9)).await;
     expect_batches(&mut follower, &chain, (5..=9).map(BatchNumber)).await;
+    // The third may only be restarting, but a dead one must not block an auditor for ever.
+    let mut follower = follow(&cluster, &chain, BatchNumber(2));
+    assert!(tokio::time::timeout(Duration::from_secs(590), follower.next()).await.is_err());
+    assert!(matches!(soon(follower.next()).await, Err(FeedError::Gone)));
+
+    let _third = cluster.feed_server("ledger-3", &chain, BatchNumber(5)..=BatchNumber(9)).await;
     assert!(matches!(
         soon(follow(&cluster, &chain, BatchNumber(2)).next()).await,
         Err(FeedError::Gone)

@@ -21,6 +21,9 @@ pub(in crate::server) struct Inventory {
     pub(super) keep_ms: u64,
     #[serde(default)]
     pub(super) keep_bytes: u64,
+    /// The most bytes of deltas that those and its disk let it keep.
+    #[serde(default)]
+    pub(super) room_bytes: u64,
 }
 
 /// Batches that we lack, and the peers that have them all, by their places among the answers.

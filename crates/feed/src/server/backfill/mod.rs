@@ -11,6 +11,7 @@ mod inventory;
 mod round;
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rootbook_io::{Host, Retry, reached};
@@ -50,6 +51,9 @@ impl FeedServer {
         archive.until_started().await;
         for number in 1.. {
             *rounds.begun.lock() = number;
+            if rounds.is_asked.swap(false, Ordering::SeqCst) {
+                self.0.cosignatures.reread_files().await;
+            }
             let outcome = copier.round().await;
             if let Some(lack) = outcome.lack.as_ref().filter(|_| failures == QUIET_FAILURES) {
                 tracing::warn!("this feed server {lack}");
@@ -79,9 +83,10 @@ impl FeedServer {
     }
 
     /// The outcome of a round that begins after this call, since an earlier one says nothing of
-    /// what the peers hold now.
+    /// what the peers hold now, nor of damage since.
     pub(super) async fn backfilled(&self) -> Backfilled {
         let rounds = &self.0.rounds;
+        rounds.is_asked.store(true, Ordering::SeqCst);
         let (begun, mut ended) = (*rounds.begun.lock(), rounds.ended.subscribe());
         rounds.wanted.notify_one();
         if let Ok(Ok(ended)) = timeout(BACKFILL_PATIENCE, ended.wait_for(|it| it.0 > begun)).await {
@@ -99,6 +104,7 @@ impl FeedServer {
             retention_ms: self.0.source.archive.known_time_ms().await,
             keep_ms: self.0.source.archive.settings().keep_ms,
             keep_bytes: self.0.source.archive.settings().keep_bytes,
+            room_bytes: self.0.source.archive.room_bytes().await,
         })
     }
 }

@@ -25,6 +25,8 @@ use crate::server::inbox::EVIDENCE_BYTES;
 use crate::{Archive, Batch, ClientSettings, FeedClient, LiveTrust, Sources};
 
 const DELTAS_AT_ONCE: usize = 4;
+/// No two disks have just the same room. They are alike if they differ by one part in this many.
+const ALIKE_ROOM: u64 = 100;
 /// Above a group's cosignatures for every part of 500 auditors.
 const MAX_GROUP_BYTES: usize = 512 << 20;
 /// For a group of cosignatures, or a piece of evidence.
@@ -134,16 +136,31 @@ impl<'a> Copier<'a> {
         gaps(&self.archive.delta_ranges().await, head, &Vec::from_iter(listed))
     }
 
-    /// Only settings count. Feed servers with the same settings prune at different moments, so one of them always has
-    /// a few deltas that the others have dropped.
+    /// Feed servers that are alike prune at different moments, so one of them always has a few
+    /// deltas that the others have dropped. Those count only where it can keep more than this one.
     async fn outlasted_by(&self, others: &[Answer]) -> Vec<String> {
         let (gaps, own) = (self.gaps(others).await, self.archive.settings());
-        let outlasts = |(place, other): &(usize, &Answer)| {
-            let Knowledge::Has(its) = &other.holds else { return false };
-            (its.keep_ms > own.keep_ms || its.keep_bytes > own.keep_bytes)
-                && gaps.iter().any(|(_, holders)| *holders == Knowledge::Has(vec![*place]))
-        };
-        others.iter().enumerate().filter(outlasts).map(|(_, it)| it.peer.name().into()).collect()
+        let (room_bytes, oldest_ms) =
+            (self.archive.room_bytes().await, self.archive.oldest_kept_ms().await);
+        let mut names = Vec::new();
+        for (place, other) in others.iter().enumerate() {
+            let is_its_alone = |(_, holders): &&Gap| *holders == Knowledge::Has(vec![place]);
+            let (Knowledge::Has(its), Some((newest, _))) =
+                (&other.holds, gaps.iter().find(is_its_alone))
+            else {
+                continue;
+            };
+            let header = self.archive.header(newest.end - 1).await;
+            let has_expired = header.is_ok_and(|signed| signed.header.time_ms < oldest_ms);
+            let has_more_room = its.room_bytes.saturating_sub(room_bytes) > room_bytes / ALIKE_ROOM;
+            if its.keep_ms > own.keep_ms
+                || its.keep_bytes > own.keep_bytes
+                || (has_more_room && !has_expired)
+            {
+                names.push(other.peer.name().to_owned());
+            }
+        }
+        names
     }
 
     /// Newest first, until the archive would keep no more.

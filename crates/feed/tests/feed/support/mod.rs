@@ -147,7 +147,8 @@ impl Cluster {
     ) -> TestServer {
         let disk = MemoryDisk::new();
         let kept = Kept::open(&disk, self.settings.archive).await.unwrap();
-        kept.add(chain, batches).await;
+        kept.add(chain, batches.clone()).await;
+        kept.archive.learn_time(chain.signed(*batches.end()).header.time_ms).await;
         let (host, cosignature_store) =
             (Host::inline(disk.clone()), self.cosignature_store(&disk).await);
         let (archive, pieces) = (kept.archive.clone(), Arc::new(NamedPieces(name.into())));

@@ -1,0 +1,13 @@
+# A relay that was killed while joining followed a leap in the headers' time
+
+**Found by** a model that tested history and its retention.
+
+**How it showed** It never copied the deltas from before the leap.
+
+**Cause** That it had joined late was known only in memory until its clock was saved.
+
+**Fix** Only an archive that opens at genesis starts its clock at a header's time. Any other new clock runs from 1970 until a peer gives its time, so no order of writes matters.
+
+**Test** `crates/feed/tests/feed/disks.rs`, `an_archive_with_no_clock_does_not_follow_a_leap_in_the_headers_time`.
+
+**Cost** Where no peer has a clock, as after an upgrade from 0.3.0 or a restore, no delta expires by age for one or two retention periods. The limits on size still apply.
