@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rootbook_hash::Hashable;
 use rootbook_io::{Workers, reached};
@@ -26,6 +27,12 @@ const MAX_BATCHES_IN_A_STEP: u64 = 8;
 /// A step that has written this much starts no further slice, so that it stays short. Only between
 /// steps can changes spill, or more threads be called in.
 const BYTES_IN_A_STEP: u64 = 64 << 20;
+
+/// What compaction [by time](Compactor::age) may spend: the time that a slice and a byte count for.
+const TIME_FOR_A_SLICE: Duration = Duration::from_millis(250);
+const BYTES_IN_A_SECOND: u64 = 1 << 20;
+/// With this time for a batch, it never does more than a busy ledger would have it do.
+const USUAL_BATCH_TIME: Duration = Duration::from_millis(500);
 
 /// Enough that few blocks are read twice, few enough to stay in the cache.
 const PARTS_AT_ONCE: u64 = 8;
@@ -54,6 +61,8 @@ struct Retired<R> {
 pub struct Compactor<R> {
     /// The newest batch and the changes published, at the last step.
     seen: Option<(BatchNumber, u64)>,
+    /// The time that counts towards the next step.
+    aged: Duration,
     /// How many slices' worth of rewriting is due.
     due: f64,
     under_way: Option<Compaction<R>>,
@@ -69,6 +78,7 @@ impl<R> Default for Compactor<R> {
     fn default() -> Self {
         Self {
             seen: None,
+            aged: Duration::ZERO,
             due: 0.0,
             under_way: None,
             replaced: Vec::new(),
@@ -92,6 +102,12 @@ impl<R: Hashable> Compactor<R> {
         self.accrue(slices);
         let compacted = self.work(slices, limit, Pace::Even);
         self.end_step(slices, compacted)
+    }
+
+    /// Has time bring compaction due as well, however few batches come. A restart then needs no
+    /// delta from more than minutes before it, or seconds if the store is small.
+    pub fn age(&mut self, elapsed: Duration) {
+        self.aged += elapsed;
     }
 
     /// Whether a quarter more changes are ready to be compacted than an even pace would leave. That
@@ -162,6 +178,10 @@ impl<R: Hashable> Compactor<R> {
                 / settings.fold_cycle_batches.max(1) as f64,
             changes.saturating_sub(last_changes) as f64 / cycle_changes as f64,
         );
+        let cheap_s = TIME_FOR_A_SLICE.as_secs_f64() * slices.len() as f64
+            + (entries * R::BYTES as u64 / BYTES_IN_A_SECOND) as f64;
+        let usual_s = USUAL_BATCH_TIME.as_secs_f64() * settings.fold_cycle_batches.max(1) as f64;
+        let share = share.max(std::mem::take(&mut self.aged).as_secs_f64() / cheap_s.min(usual_s));
         self.due = (self.due + share * slices.len() as f64).min(slices.len() as f64);
     }
 

@@ -84,6 +84,7 @@ impl<R: StoredRecord> Follower<R> {
     /// Has a restore merge only batches that it has accepted before, and check all others one by
     /// one.
     pub fn auditing(self) -> Self {
+        self.replica.upkeep.compact_by_time();
         Self { is_auditing: true, ..self }
     }
 

@@ -3,6 +3,8 @@
 mod schedule;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -10,6 +12,7 @@ use rootbook_io::{Counter, Host, Lane, Workers};
 use rootbook_protocol::{AssetList, BatchNumber};
 use rootbook_store::{Compactor, Error, Scrubber};
 use tokio::sync::watch;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use self::schedule::Schedule;
@@ -23,6 +26,7 @@ struct Shared<R> {
     workers: Arc<dyn Workers>,
     reader: Reader<R>,
     pause: Duration,
+    compacts_by_time: AtomicBool,
     records_to_scrub: usize,
     scrubs: Counter,
     /// Follows the writer and not the readers' view, so that a long replay is compacted as it goes.
@@ -55,11 +59,18 @@ impl<R: StoredRecord> Upkeep<R> {
             scrubs: host.metrics.counter("tree_scrubs", "Finished passes over the whole tree"),
             reader,
             pause: settings.upkeep_pause(),
+            compacts_by_time: AtomicBool::new(false),
             records_to_scrub: records as usize,
             slices: Mutex::default(),
             assets: Mutex::default(),
             jobs: Arc::new(jobs.into()),
         }))
+    }
+
+    /// For a node that must not skip a batch, and relies on others to keep the deltas since its
+    /// segments, which they do only for a time.
+    pub fn compact_by_time(&self) {
+        self.0.compacts_by_time.store(true, Relaxed);
     }
 
     /// Once this returns, no step touches any other slice, so its segment may be replaced.
@@ -85,7 +96,7 @@ impl<R: StoredRecord> Upkeep<R> {
     ) {
         let forever = async {
             let mut schedule = Schedule::new(self.0.pause, self.0.reader.subscribe());
-            let mut is_catching_up = false;
+            let (mut is_catching_up, mut last) = (false, Instant::now());
             loop {
                 if !is_catching_up {
                     schedule.next().await;
@@ -93,6 +104,9 @@ impl<R: StoredRecord> Upkeep<R> {
                 let limit =
                     compaction_limit.as_ref().map_or(BatchNumber::MAX, |limit| *limit.borrow());
                 let (shared, mut jobs) = (self.0.clone(), self.0.jobs.clone().lock_owned().await);
+                if shared.compacts_by_time.load(Relaxed) {
+                    jobs.compactor.age(std::mem::replace(&mut last, Instant::now()).elapsed());
+                }
                 // At low priority, compaction gets next to nothing of cores that batches keep busy.
                 let is_behind = Compactor::is_behind(&shared.sound_slices(), limit);
                 let lane = if is_behind { Lane::Compute } else { Lane::Background };
