@@ -130,6 +130,7 @@ groups:
         expr: >-
           increase(rootbook_damaged_slices_total[1h]) > 0
           or increase(rootbook_archive_damaged_batches_total[1h]) > 0
+          or increase(rootbook_pins_damaged_slices_total[1h]) > 0
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} found damage in its memory or on its disk"

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join, join_all};
-use rootbook_history::{Catalog, Listed, Order, Past};
+use rootbook_history::{Catalog, Listed, Order, Orders, Past};
 use rootbook_io::{Retry, reached};
 use rootbook_protocol::{BatchId, BatchNumber, Root, Slicing};
 use rootbook_rpc::{Peer, Role, Roster, Transport};
@@ -112,10 +112,13 @@ impl Survey {
         slicing.gap(members.map(|member| member.slices())).is_none()
     }
 
+    fn orders(&self) -> Orders {
+        let catalogs = self.catalogs.iter().chain(&self.ledgers);
+        catalogs.flat_map(|(_, catalog)| catalog.orders.iter().copied()).collect()
+    }
+
     fn order_for(&self, batch: BatchNumber) -> Option<Order> {
-        let orders =
-            self.catalogs.iter().chain(&self.ledgers).flat_map(|(_, catalog)| &catalog.orders);
-        orders.filter(|order| order.batch == batch).max().copied()
+        self.orders().standing(batch)
     }
 
     /// One server is enough, since the others copy it. The ledger nodes keep it in case that one is lost.
@@ -123,10 +126,18 @@ impl Survey {
         // The clock outranks an earlier order that only a silent server knows.
         let next = self.order_for(batch).map_or(0, |order| order.revision.saturating_add(1));
         let order = Order { batch, revision: next.max(now_ms), until_ms };
-        let answers = join_all(self.catalogs.iter().map(|(server, _)| order.give(server))).await;
+        // A server that missed a withdrawal would add what it ended to this order.
+        let withdrawal = self.orders().of(batch).first().copied().filter(Order::is_withdrawal);
+        let give = async |(server, _): &(Peer, Catalog)| {
+            if let Some(withdrawal) = withdrawal {
+                withdrawal.give(server).await?;
+            }
+            order.give(server).await
+        };
+        let answers = join_all(self.catalogs.iter().map(give)).await;
         match answers.into_iter().reduce(Result::or) {
             Some(Err(error)) => bail!("no proof server took the order: {error}"),
-            _ => drop(join_all(self.ledgers.iter().map(|(node, _)| order.give(node))).await),
+            _ => drop(join_all(self.ledgers.iter().map(give)).await),
         }
         Ok(())
     }

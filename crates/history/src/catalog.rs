@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use rootbook_feed::FeedClient;
 use rootbook_protocol::{
     AssetList, BatchId, BatchNumber, Cosignature, DecodeError, Encoded, Published, Reader,
 };
@@ -19,8 +20,11 @@ use rootbook_rpc::{CallError, Peer, Role, Route, StatusCode, Transport};
 use serde::{Deserialize, Serialize};
 
 use crate::PastError;
+pub(crate) use crate::orders::Order;
 
-const TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(3);
+/// The runbook lets any one node lose its disk.
+pub(crate) const SAFE_COPIES: usize = 2;
 /// Above the longest table and asset list, with a cosignature for every part of 500 auditors.
 const FRONT_LIMIT_BYTES: usize = 8 << 20;
 
@@ -28,11 +32,14 @@ const FRONT_LIMIT_BYTES: usize = 8 << 20;
 pub struct Catalog {
     /// Oldest first.
     pub pins: Vec<Listed>,
-    /// The latest order for each batch that has had one.
+    /// As [`Orders`](crate::Orders) has them.
     pub orders: Vec<Order>,
     /// The slices of batch 0 that a ledger node keeps as segments, until it has pinned that batch.
     #[serde(default)]
     pub genesis: Vec<usize>,
+    /// The scheduled batches that a ledger node may yet keep as bases, and has not failed to write.
+    #[serde(default)]
+    pub awaited: Vec<BatchNumber>,
     pub schedule: Option<ScheduleTime>,
 }
 
@@ -41,6 +48,8 @@ pub struct Catalog {
 pub struct ScheduleTime {
     pub now_ms: u64,
     pub keep_ms: u64,
+    /// The time by which it ends ordered pins, if it knows.
+    pub orders_ms: Option<u64>,
 }
 
 impl ScheduleTime {
@@ -80,49 +89,11 @@ impl Listed {
     }
 }
 
-/// The exchange's word to keep a batch, whatever the schedule says.
-///
-/// Servers copy orders from one another and [merge](Self::merged) them, so all come to agree.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Order {
-    pub batch: BatchNumber,
-    /// Counts up with each order for the batch.
-    pub revision: u64,
-    /// 0 withdraws the earlier orders.
-    pub until_ms: u64,
-}
-
-impl Order {
-    /// The end of the year 9999, which every JSON reader holds exactly.
-    pub const FOR_EVER: u64 = 253_402_300_800_000;
-
-    /// The later of two orders for a batch. Only a withdrawal ends a pin early: whoever gave the
-    /// later one may not have known of the earlier.
-    ///
-    /// The result is never less than either, so every server's order rises to the same one.
-    pub fn merged(self, other: Self) -> Self {
-        let (earlier, later) = (self.min(other), self.max(other));
-        // Revision 0 is a server's stand-in for an order that it has lost.
-        if later.until_ms == 0 || earlier.revision == 0 {
-            return later;
-        }
-        Self { until_ms: later.until_ms.max(earlier.until_ms), ..later }
-    }
-
-    /// Once this returns, the order is on the server's disk.
-    pub async fn give(&self, server: &Peer) -> Result<(), CallError> {
-        server
-            .post_json(Route::OrderPin.path(), self)
-            .repeatable()
-            .timeout(TIMEOUT)
-            .send()
-            .await
-            .map(drop)
-    }
-}
-
 impl Catalog {
+    pub(crate) async fn of(server: &Peer) -> Result<Self, CallError> {
+        server.get(Route::Pins.path()).timeout(TIMEOUT).json().await
+    }
+
     /// The catalog of every other member with that role, or why it gave none.
     pub async fn of_each(
         transport: &Transport,
@@ -131,7 +102,7 @@ impl Catalog {
         let mut servers = transport.peers(role);
         servers.retain(|server| server.name() != transport.name());
         let ask = |server: Peer| async move {
-            let catalog = server.get(Route::Pins.path()).timeout(TIMEOUT).json().await;
+            let catalog = Self::of(&server).await;
             (server, catalog)
         };
         join_all(servers.into_iter().map(ask)).await
@@ -139,11 +110,9 @@ impl Catalog {
 
     /// The oldest pin of which this has a slice, or enough cosignatures, and none of `others` has.
     pub fn only_copy(&self, others: &[&Self]) -> Option<BatchNumber> {
-        let has_genesis = |other: &Self, slice| {
-            other.genesis.contains(&slice)
-                || other.pin(BatchNumber::GENESIS).is_some_and(|pin| pin.holds(slice))
-        };
-        if self.genesis.iter().any(|&slice| !others.iter().any(|it| has_genesis(it, slice))) {
+        let is_copied =
+            |&slice: &usize| others.iter().any(|it| it.holds(BatchNumber::GENESIS, slice));
+        if !self.genesis.iter().all(is_copied) {
             return Some(BatchNumber::GENESIS);
         }
         let is_only_here = |pin: &&Listed| {
@@ -153,6 +122,30 @@ impl Catalog {
                 || (pin.is_cosigned && !copies().any(|copy| copy.is_cosigned))
         };
         self.pins.iter().find(is_only_here).map(|pin| pin.batch)
+    }
+
+    /// The oldest pin of a ledger node that one of the `ledgers` has yet to copy, and of which those
+    /// and the `provers` have too few copies for any disk of theirs to be lost.
+    pub fn awaited_copy(&self, ledgers: &[&Self], provers: &[&Self]) -> Option<BatchNumber> {
+        let is_awaited = |batch, slice| {
+            let copies = ledgers.iter().chain(provers).filter(|it| it.holds(batch, slice)).count();
+            let awaits = |other: &&Self| {
+                (other.schedule.is_none() || other.awaited.contains(&batch))
+                    && !other.holds(batch, slice)
+            };
+            copies < SAFE_COPIES && ledgers.iter().any(awaits)
+        };
+        let pinned = self.pins.iter().flat_map(|pin| {
+            pin.slices.iter().flat_map(|range| range.slices()).map(|slice| (pin.batch, slice))
+        });
+        let mut held = self.genesis.iter().map(|&it| (BatchNumber::GENESIS, it)).chain(pinned);
+        held.find(|&(batch, slice)| is_awaited(batch, slice)).map(|(batch, _)| batch)
+    }
+
+    /// In a pin, or in the segments of genesis.
+    pub(crate) fn holds(&self, batch: BatchNumber, slice: usize) -> bool {
+        (batch == BatchNumber::GENESIS && self.genesis.contains(&slice))
+            || self.pin(batch).is_some_and(|pin| pin.holds(slice))
     }
 
     pub fn pin(&self, batch: BatchNumber) -> Option<&Listed> {
@@ -205,13 +198,22 @@ impl Catalogs {
         self.heard.len() > self.provers
     }
 
-    /// A batch is lost only if everybody who could have a pin for it has said that it has none.
-    pub fn qualify(&self, error: PastError) -> PastError {
+    /// Whether that holds of the names of all the proof servers that answered, and of a ledger node's.
+    pub fn provers_and_a_ledger_node(&self, holds: impl Fn(&str) -> bool) -> bool {
+        let (provers, ledgers) = self.heard.split_at(self.provers);
+        let holds = |(node, _): &(Peer, Catalog)| holds(node.name());
+        provers.iter().all(holds) && ledgers.iter().any(holds)
+    }
+
+    /// A batch is lost only if everybody who could have a pin or a delta for it has said that it has
+    /// none.
+    pub fn qualify(&self, error: PastError, feed: &FeedClient) -> PastError {
+        let mut names = Vec::from_iter(self.silent.iter().map(|(name, _)| name.clone()));
+        names.extend(feed.unheard());
+        names.sort();
+        names.dedup();
         match error {
-            PastError::Gone { batch } | PastError::NoBase { batch, .. }
-                if !self.silent.is_empty() =>
-            {
-                let names = Vec::from_iter(self.silent.iter().map(|(name, _)| name.as_str()));
+            PastError::Gone { batch } | PastError::NoBase { batch, .. } if !names.is_empty() => {
                 PastError::Unavailable(format!(
                     "batch {batch} cannot be made from what the archive and the other nodes have, and there is no answer from {}",
                     names.join(", ")
@@ -255,5 +257,23 @@ impl Encoded for Front {
         let cosignatures =
             (0..reader.u32()?).map(|_| Cosignature::read(reader)).collect::<Result<_, _>>()?;
         Ok(Self { published: Arc::new(published), assets: Arc::new(assets), cosignatures })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ledger_node_is_needed_until_a_second_copy_that_is_on_its_way_has_come() {
+        let schedule = Some(ScheduleTime { now_ms: 0, keep_ms: 0, orders_ms: None });
+        let content = Catalog { schedule, ..Catalog::default() };
+        let holder = Catalog { genesis: vec![0], ..content.clone() };
+        let waiting = Catalog { awaited: vec![BatchNumber::GENESIS], ..content.clone() };
+        for new in [&waiting, &Catalog::default()] {
+            assert_eq!(holder.awaited_copy(&[new, new], &[&holder]), Some(BatchNumber::GENESIS));
+            assert_eq!(holder.awaited_copy(&[new, &holder], &[&holder]), None);
+        }
+        assert_eq!(holder.awaited_copy(&[&content, &content], &[&holder]), None);
     }
 }

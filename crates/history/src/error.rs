@@ -18,7 +18,7 @@ pub enum PastError {
         "batch {batch} is dated in the future, so times cannot tell which batch came last: check this machine's clock, or name the batch"
     )]
     Misdated { batch: BatchNumber },
-    /// Final, unless a relay that is down holds more.
+    /// Final.
     #[error("batch {batch} is not pinned, and the archive no longer reaches it")]
     Gone { batch: BatchNumber },
     /// Final.

@@ -9,7 +9,9 @@
 mod archived;
 mod catalog;
 mod error;
+mod holding;
 mod offline;
+mod orders;
 mod past;
 mod pins;
 mod rebuild;
@@ -17,8 +19,10 @@ mod recorder;
 mod vouching;
 
 pub use archived::Archived;
-pub use catalog::{Catalog, Front, Listed, Order, ScheduleTime};
+pub use catalog::{Catalog, Front, Listed, ScheduleTime};
 pub use error::PastError;
+pub use holding::hold_deltas;
+pub use orders::{Order, Orders};
 pub use past::Past;
 pub use pins::{
     Duty, Keeper, Pin, PinSettings, PinStatus, Pins, answer_for_workers, check, foreign_pin,

@@ -190,9 +190,10 @@ impl Past {
     ) -> Result<Front, PastError> {
         let front = match self.archived_front(batch).await {
             Ok(front) => front,
-            Err(error) => {
-                self.pinned_front(batch, catalogs).await?.ok_or(catalogs.qualify(error))?
-            }
+            Err(error) => self
+                .pinned_front(batch, catalogs)
+                .await?
+                .ok_or(catalogs.qualify(error, &self.feed))?,
         };
         front.published.is_coherent().then_some(front).ok_or(PastError::Contradicted)
     }

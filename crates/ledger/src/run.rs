@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use rootbook_feed::{CosignatureStore, FeedServer, LiveTrust, WriteError};
+use rootbook_history::hold_deltas;
 use rootbook_io::{Host, Lane, reached};
 use rootbook_protocol::BatchNumber;
 use rootbook_raft::Consensus;
@@ -170,6 +171,7 @@ async fn backfill_until_halted(node: Arc<Node>, feed: FeedServer, trust: LiveTru
         biased;
         () = node.until_halted() => feed.end_streams(),
         never = feed.backfill(&node.host, &node.transport, trust, settings) => match never {},
+        never = hold_deltas(&node.history.archive, &node.transport, node.settings.pins) => match never {},
     }
     rollback::spread(&node).await;
 }

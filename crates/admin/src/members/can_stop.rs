@@ -180,7 +180,9 @@ fn why_no_copy(leaving: &str, answer: Result<Option<Backfilled>, CallError>) -> 
         Ok(Some(Backfilled { outlasted_by, .. }))
             if outlasted_by.iter().any(|it| it == leaving) =>
         {
-            Some(format!("is set to keep less than {leaving}, which alone has some old batches"))
+            Some(format!(
+                "is set to keep less than {leaving}, or has less room, and {leaving} alone has some old batches"
+            ))
         }
         // A feed server of release 0.3.0 cannot say, and must count, or no upgrade could begin.
         Ok(Some(_) | None) => None,
@@ -210,8 +212,14 @@ async fn require_pins_copied(transport: &Transport, node: &Member) -> Result<()>
         return Ok(());
     }
     let own = own.with_context(|| format!("{name} does not say which pins it has"))?;
-    match own.only_copy(&others) {
-        Some(batch) => bail!("history could be lost: only {name} has all of pinned batch {batch}"),
-        None => Ok(()),
+    if let Some(batch) = own.only_copy(&others) {
+        bail!("history could be lost: only {name} has all of pinned batch {batch}");
     }
+    let (ledgers, provers) = others.split_at(answers.iter().filter(|it| it.1.is_ok()).count());
+    if let Some(batch) = own.awaited_copy(ledgers, provers).filter(|_| node.role == Role::Ledger) {
+        bail!(
+            "history could be lost: the other ledger nodes have yet to copy pinned batch {batch}"
+        );
+    }
+    Ok(())
 }

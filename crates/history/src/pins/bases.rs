@@ -5,10 +5,10 @@
 
 use rootbook_io::Knowledge;
 
+use crate::catalog::SAFE_COPIES;
+
 /// One to replay from, and its successor.
 const BASES: usize = 2;
-/// The runbook lets any one proof server lose its disk.
-pub const SAFE_COPIES: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Need {
@@ -26,7 +26,7 @@ pub struct Mark {
     pub deltas: Knowledge<()>,
     /// How many proof servers have said that they hold the slice that fewest hold.
     pub copies: usize,
-    /// Whether they have had too few for longer than they should need.
+    /// Whether they have had too few for longer than they should need, or are too few themselves.
     pub is_overdue: bool,
     pub here: Here,
     /// Whether it is the oldest that stays once the schedule's clock catches up with the headers.

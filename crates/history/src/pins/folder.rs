@@ -14,17 +14,14 @@ use std::sync::Arc;
 use rootbook_feed::Damage;
 use rootbook_io::Disk;
 use rootbook_protocol::{BatchNumber, LedgerId};
-use tokio::sync::Notify;
 
-use super::pin::Pin;
+use super::pin::{Alarms, Pin};
 use super::slice_file::{Check, SliceFile, SliceWriter};
 use super::small_file::{self, Found};
-use crate::Order;
+use crate::{Order, Orders};
 
 pub const FOLDER: &str = "pins";
 const ORDERS: &str = "orders";
-
-pub type Orders = BTreeMap<BatchNumber, Order>;
 
 fn batch_of(file: &str) -> Option<BatchNumber> {
     file.split_once('.')?.0.parse().ok()
@@ -39,13 +36,13 @@ pub fn save_front(disk: &dyn Disk, batch: BatchNumber, contents: &[u8]) -> io::R
 }
 
 pub fn save_orders(disk: &dyn Disk, orders: &Orders) -> io::Result<()> {
-    small_file::write(disk, ORDERS, &serde_json::to_vec(&Vec::from_iter(orders.values()))?)
+    small_file::write(disk, ORDERS, &serde_json::to_vec(orders.all())?)
 }
 
 /// It reads only the small files, so a start takes no longer for large pins.
 pub fn recover(
     disk: &Arc<dyn Disk>,
-    to_write: &Arc<Notify>,
+    alarms: &Arc<Alarms>,
 ) -> io::Result<(BTreeMap<BatchNumber, Arc<Pin>>, Orders)> {
     match remove_drafts(&**disk) {
         Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {}
@@ -58,7 +55,7 @@ pub fn recover(
         if let Found::Sound { contents, is_twice } = small_file::read(&**disk, &front_name(batch))?
             && let Ok((promised_ms, front)) = Pin::decode_front_file(&contents)
         {
-            let pin = Pin::new(disk.clone(), to_write.clone(), front);
+            let pin = Pin::new(disk.clone(), alarms.clone(), front);
             pin.promise(promised_ms);
             pin.state().is_saved = is_twice;
             find_slices(&**disk, &pin);
@@ -97,7 +94,7 @@ fn recover_orders(disk: &dyn Disk, on_disk: BTreeSet<BatchNumber>) -> io::Result
             .map(|batch| Order { batch, revision: 0, until_ms: Order::FOR_EVER })
             .collect()
     });
-    let orders = orders.into_iter().map(|order| (order.batch, order)).collect();
+    let orders = Orders::from_iter(orders);
     if !is_twice && let Err(error) = save_orders(disk, &orders) {
         tracing::warn!(%error, "cannot mend the orders to pin");
     }

@@ -1,5 +1,5 @@
-//! A new node takes the schedule's time from the other nodes, not from the newest header. Headers'
-//! times jump ahead after a backlog, and the others still keep the pins from before the jump.
+//! A new node takes its times from the other nodes, not from the newest header or its own clock.
+//! Those jump ahead after a backlog or with every clock, and the others still keep the pins from before the jump.
 
 use std::collections::BTreeSet;
 
@@ -45,7 +45,13 @@ impl Keeper {
         let theirs = catalogs.iter().filter_map(|(node, catalog)| {
             catalog.schedule.filter(|_| heard.insert(node.name().to_owned()))
         });
-        let earliest_ms = theirs.map(|time| time.for_keeping(self.settings.keep_ms)).min();
+        let theirs = Vec::from_iter(theirs);
+        if let Some(earliest_ms) = theirs.iter().filter_map(|time| time.orders_ms).min()
+            && !self.orders_ms().await.is_ok_and(|own_ms| own_ms <= earliest_ms)
+        {
+            self.orders_clock.set(earliest_ms).await;
+        }
+        let earliest_ms = theirs.iter().map(|time| time.for_keeping(self.settings.keep_ms)).min();
         let (Some(earliest_ms), Some((_, reading_ms))) = (earliest_ms, self.now().await) else {
             return;
         };

@@ -123,8 +123,13 @@ impl Keeper {
     /// machine's, so that one wrong clock ends no pin.
     pub(super) async fn now(&self) -> Option<(Header, u64)> {
         let newest = *self.reader.newest()?.published().header();
-        let own_ms = or_never(self.orders_clock.now_ms(self.clock.unix_ms()).await);
+        let own_ms = or_never(self.orders_ms().await);
         Some((newest, newest.time_ms.min(own_ms)))
+    }
+
+    /// This machine's time, less any jump.
+    pub(super) async fn orders_ms(&self) -> io::Result<u64> {
+        self.orders_clock.now_ms(self.clock.unix_ms()).await
     }
 
     /// The live store's segments that have not been folded past `batch`.

@@ -38,16 +38,16 @@ use rootbook_protocol::{BatchNumber, Header};
 use serde_json::json;
 use tokio::sync::{Notify, watch};
 
-use self::folder::Orders;
 pub use self::folder::{check, foreign_pin};
 pub use self::keeper::{Duty, Keeper};
 pub use self::of_workers::answer_for_workers;
+use self::pin::Alarms;
 pub use self::pin::Pin;
 pub use self::settings::PinSettings;
 pub(crate) use self::settings::time_for;
 pub use self::status::PinStatus;
 use self::status::Round;
-use crate::{Catalog, Order, ScheduleTime};
+use crate::{Catalog, Order, Orders, ScheduleTime};
 
 /// Cheap to clone. Nothing changes unless a [`Keeper`] is running.
 #[derive(Clone)]
@@ -66,7 +66,7 @@ struct Shared {
     /// Held while they are written.
     ordering: Arc<tokio::sync::Mutex<()>>,
     to_sync: Notify,
-    to_write: Arc<Notify>,
+    alarms: Arc<Alarms>,
 }
 
 /// What the keeper has found out so far.
@@ -75,7 +75,8 @@ struct Findings {
     /// Each batch that the schedule pins, and until when.
     marks: Option<BTreeMap<BatchNumber, u64>>,
     round: Option<Round>,
-    /// These two are for the [`Catalog`].
+    /// These are for the [`Catalog`].
+    awaited: Vec<BatchNumber>,
     schedule: Option<ScheduleTime>,
     genesis: Vec<usize>,
 }
@@ -84,13 +85,16 @@ impl Pins {
     pub async fn open(host: &Host, trust: LiveTrust) -> io::Result<Self> {
         let (data, workers) = (host.disk.clone(), host.workers.clone());
         let ledger = trust.borrow().ledger;
+        let damaged =
+            host.metrics.counter("pins_damaged_slices", "Pinned slices that failed a read");
+        let alarms = Arc::new(Alarms { damaged, ..Alarms::default() });
         let recover = move || {
             if let Some(file) = foreign_pin(&*data, ledger)? {
                 let problem = format!("data/{file} belongs to another ledger: remove its folder");
                 return Err(io::Error::other(problem));
             }
-            let (disk, to_write) = (data.folder(folder::FOLDER)?, Arc::default());
-            let (pins, orders) = folder::recover(&disk, &to_write)?;
+            let disk = data.folder(folder::FOLDER)?;
+            let (pins, orders) = folder::recover(&disk, &alarms)?;
             let (pins, orders) = (Mutex::new(pins), Mutex::new(orders));
             let (findings, unfetched, ordering, to_sync) = Default::default();
             Ok(Shared {
@@ -103,7 +107,7 @@ impl Pins {
                 orders,
                 ordering,
                 to_sync,
-                to_write,
+                alarms,
             })
         };
         host.workers.run(Lane::Disk, recover).await.map(|shared| Self(Arc::new(shared)))
@@ -116,13 +120,13 @@ impl Pins {
     /// It may be pinned though [`Self::get`] does not have it yet, as on a new server.
     pub fn status(&self, batch: BatchNumber) -> PinStatus {
         let promised_ms = self.get(batch).map_or(0, |pin| pin.state().promised_ms);
-        let own = self.0.orders.lock().get(&batch).copied();
+        let own = self.0.orders.lock().of(batch).to_vec();
         let Findings { marks: Some(marks), round: Some(round), .. } = &*self.0.findings.borrow()
         else {
             return PinStatus::Unknown;
         };
         // A scheduled pin lasts until the schedule drops it, whose clock may be behind the round's.
-        round.status(batch, if marks.contains_key(&batch) { u64::MAX } else { promised_ms }, own)
+        round.status(batch, if marks.contains_key(&batch) { u64::MAX } else { promised_ms }, &own)
     }
 
     /// Returns once the keeper knows the schedule, and has asked the others.
@@ -135,9 +139,12 @@ impl Pins {
         let trust = self.0.trust.borrow().clone();
         let pins =
             self.all().iter().map(|pin| pin.listed(&trust, self.ordered_ms(pin.batch()))).collect();
-        let orders = self.0.orders.lock().values().copied().collect();
+        let orders = self.0.orders.lock().all().to_vec();
+        let troubles = self.troubles();
         let findings = self.0.findings.borrow();
-        Catalog { pins, orders, genesis: findings.genesis.clone(), schedule: findings.schedule }
+        let awaited = findings.awaited.iter().copied().filter(|it| !troubles.contains_key(it));
+        let (genesis, awaited) = (findings.genesis.clone(), awaited.collect());
+        Catalog { pins, orders, genesis, awaited, schedule: findings.schedule }
     }
 
     /// For users: which batches they can name, and nothing about this server.
@@ -168,7 +175,7 @@ impl Pins {
     }
 
     fn ordered_ms(&self, batch: BatchNumber) -> u64 {
-        self.0.orders.lock().get(&batch).map_or(0, |order| order.until_ms)
+        self.0.orders.lock().standing(batch).map_or(0, |order| order.until_ms)
     }
 
     /// Oldest first.
@@ -179,10 +186,7 @@ impl Pins {
     /// Durably merges them into the orders here.
     pub(crate) async fn take_orders(&self, offered: Vec<Order>) -> io::Result<()> {
         let turn = self.0.ordering.clone().lock_owned().await;
-        let mut orders = self.0.orders.lock().clone();
-        for order in offered {
-            orders.entry(order.batch).and_modify(|own| *own = own.merged(order)).or_insert(order);
-        }
+        let orders = Orders::from_iter(self.0.orders.lock().all().iter().copied().chain(offered));
         if orders == *self.0.orders.lock() {
             return Ok(());
         }

@@ -10,7 +10,7 @@ use rootbook_rpc::{CallError, Peer, Refusal, Request, Response, Route, Transport
 use rootbook_rpc::{parse, read_json, reply};
 
 use super::serve::ORDER_LIMIT_BYTES;
-use crate::{Catalog, Listed, Order};
+use crate::{Catalog, Listed, Order, Orders};
 
 /// Less than the head's own callers wait.
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -75,14 +75,12 @@ fn cosigning(pin: &Listed) -> (bool, usize) {
 fn join(catalogs: Vec<Catalog>) -> Catalog {
     let times = catalogs.iter().map(|catalog| catalog.schedule).collect::<Option<Vec<_>>>();
     let schedule = times.and_then(|times| times.into_iter().min_by_key(|time| time.now_ms));
-    let (mut pins, mut orders) =
-        (BTreeMap::<BatchNumber, Listed>::new(), BTreeMap::<BatchNumber, Order>::new());
-    let mut genesis = Vec::new();
+    let orders = Orders::from_iter(catalogs.iter().flat_map(|it| it.orders.iter().copied()));
+    let mut pins = BTreeMap::<BatchNumber, Listed>::new();
+    let (mut genesis, mut awaited) = (Vec::new(), Vec::new());
     for catalog in catalogs {
         genesis.extend(catalog.genesis);
-        for order in catalog.orders {
-            orders.entry(order.batch).and_modify(|own| *own = own.merged(order)).or_insert(order);
-        }
+        awaited.extend(catalog.awaited);
         for mut pin in catalog.pins {
             if let Some(other) = pins.remove(&pin.batch) {
                 (pin.is_cosigned, pin.cosigners) = cosigning(&pin).max(cosigning(&other));
@@ -98,8 +96,9 @@ fn join(catalogs: Vec<Catalog>) -> Catalog {
     }
     Catalog {
         pins: pins.into_values().collect(),
-        orders: orders.into_values().collect(),
+        orders: orders.all().to_vec(),
         genesis,
+        awaited,
         schedule,
     }
 }

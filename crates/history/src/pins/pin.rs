@@ -1,10 +1,11 @@
 //! One pinned batch on this server: some 20 KB in memory, and a file for each slice.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
-use rootbook_io::Disk;
+use rootbook_io::{Counter, Disk};
 use rootbook_protocol::{
     AssetList, BatchNumber, Cosignature, DecodeError, Encoded, Header, OpenRecord, TopTree,
 };
@@ -21,9 +22,16 @@ pub struct Pin {
     published: Arc<Published>,
     assets: Arc<AssetList>,
     top_tree: TopTree,
-    /// Wakes the writer.
-    to_write: Arc<Notify>,
+    alarms: Arc<Alarms>,
     state: Mutex<State>,
+}
+
+/// Shared by all of a node's pins.
+#[derive(Default)]
+pub(super) struct Alarms {
+    /// Wakes the writer.
+    pub to_write: Notify,
+    pub damaged: Counter,
 }
 
 #[derive(Default)]
@@ -36,6 +44,8 @@ pub(super) struct State {
     pub written: BTreeSet<usize>,
     /// Of the written slices. Each stays until it is replaced, since most of it still proves.
     pub damaged: BTreeSet<usize>,
+    /// Of the damaged slices, those that only failed to be read, and may be sound.
+    pub unread: BTreeSet<usize>,
     /// The live store's segments from when the batch was recent. Holding them costs no memory.
     pub segments: Vec<Arc<dyn Stored>>,
     pub trouble: Option<String>,
@@ -46,10 +56,10 @@ pub(super) struct State {
 impl Pin {
     pub(super) const SUFFIX: &str = ".front";
 
-    pub(super) fn new(disk: Arc<dyn Disk>, to_write: Arc<Notify>, front: Front) -> Self {
+    pub(super) fn new(disk: Arc<dyn Disk>, alarms: Arc<Alarms>, front: Front) -> Self {
         let Front { published, assets, cosignatures } = front;
         let state = Mutex::new(State { cosignatures, ..State::default() });
-        Self { disk, top_tree: published.top_tree(), published, assets, to_write, state }
+        Self { disk, top_tree: published.top_tree(), published, assets, alarms, state }
     }
 
     pub fn published(&self) -> &Arc<Published> {
@@ -89,7 +99,7 @@ impl Pin {
                 return Ok((self.top_tree.extend(path, walk), entry.filter(|_| walked == *path)));
             }
             Ok(_) => self.found_damage(slice, &"a walk does not lead to the root"),
-            Err(error) => self.found_damage(slice, &error),
+            Err(error) => self.failed_to_read(slice, &error),
         }
         Err(ProveError::Damaged { slice })
     }
@@ -116,10 +126,34 @@ impl Pin {
     }
 
     pub(super) fn found_damage(&self, slice: usize, cause: &dyn std::fmt::Display) {
-        if self.state().damaged.insert(slice) {
+        self.distrust(slice, cause, false);
+    }
+
+    pub(super) fn failed_to_read(&self, slice: usize, error: &io::Error) {
+        self.distrust(slice, error, error.kind() != io::ErrorKind::InvalidData);
+    }
+
+    pub(super) fn found_sound(&self, slice: usize) {
+        let mut state = self.state();
+        state.written.insert(slice);
+        state.damaged.remove(&slice);
+        state.unread.remove(&slice);
+    }
+
+    fn distrust(&self, slice: usize, cause: &dyn std::fmt::Display, may_be_sound: bool) {
+        let mut state = self.state();
+        let is_news = state.damaged.insert(slice);
+        if !may_be_sound {
+            state.unread.remove(&slice);
+        } else if is_news {
+            state.unread.insert(slice);
+        }
+        drop(state);
+        if is_news {
             let batch = self.batch();
             tracing::warn!(batch = batch.0, slice, %cause, "a pinned slice is damaged, and will be replaced");
-            self.to_write.notify_one();
+            self.alarms.damaged.inc();
+            self.alarms.to_write.notify_one();
         }
     }
 

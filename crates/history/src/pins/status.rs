@@ -10,8 +10,8 @@ use rootbook_io::Knowledge;
 use rootbook_protocol::BatchNumber;
 use rootbook_rpc::Role;
 
-use crate::Order;
 use crate::catalog::Catalogs;
+use crate::{Order, Orders};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PinStatus {
@@ -50,7 +50,7 @@ pub struct Round {
     /// No later than the first question.
     asked_ms: u64,
     /// `None` for a node that was silent.
-    orders: Vec<Option<BTreeMap<BatchNumber, Order>>>,
+    orders: Vec<Option<Orders>>,
     /// The latest end that a proof server has promised for each batch, perhaps under other settings.
     promises: BTreeMap<BatchNumber, u64>,
 }
@@ -59,8 +59,8 @@ impl Round {
     /// Each ledger node copies the proof servers' orders, and may alone have them if those have new or
     /// old disks. So one of them must answer.
     pub fn new(asked_ms: u64, catalogs: &Catalogs) -> Self {
-        let by_batch = |orders: &[Order]| orders.iter().map(|it| (it.batch, *it)).collect();
-        let heard = catalogs.iter().map(|(_, catalog)| Some(by_batch(&catalog.orders)));
+        let heard =
+            catalogs.iter().map(|(_, catalog)| Some(catalog.orders.iter().copied().collect()));
         let is_awaited = |role| role == Role::Prover || !catalogs.has_heard_a_ledger_node();
         let silent = catalogs.silent.iter().filter(|(_, role)| is_awaited(*role));
         let mut promises = BTreeMap::new();
@@ -69,6 +69,12 @@ impl Round {
             *latest_ms = pin.promised_ms.max(*latest_ms);
         }
         Self { asked_ms, orders: heard.chain(silent.map(|_| None)).collect(), promises }
+    }
+
+    /// For a node that does not know yet by what time pins end. It can call none unpinned.
+    pub fn in_doubt(mut self) -> Self {
+        self.orders.push(None);
+        self
     }
 
     /// The batches that others have promised to keep past `now_ms`, and until when.
@@ -80,14 +86,12 @@ impl Round {
         self.orders.iter().all(Option::is_some)
     }
 
-    pub fn status(&self, batch: BatchNumber, promised_ms: u64, own: Option<Order>) -> PinStatus {
-        let said = |order: Option<Order>| order.map_or(Knowledge::HasNone, Knowledge::Has);
-        let theirs = self.orders.iter().map(|orders| match orders {
-            Some(orders) => said(orders.get(&batch).copied()),
-            None => Knowledge::Unknown,
-        });
+    pub fn status(&self, batch: BatchNumber, promised_ms: u64, own: &[Order]) -> PinStatus {
+        let known = self.orders.iter().flatten().flat_map(|orders| orders.of(batch)).chain(own);
+        let mut said = Vec::from_iter(known.copied().map(Knowledge::Has));
+        said.extend((!self.is_whole()).then_some(Knowledge::Unknown));
         let promised_ms = self.promises.get(&batch).map_or(promised_ms, |&ms| ms.max(promised_ms));
-        decide(promised_ms, &Vec::from_iter(theirs.chain([said(own)])), self.asked_ms)
+        decide(promised_ms, &said, self.asked_ms)
     }
 }
 

@@ -169,8 +169,8 @@ fn losing_both_copies_of_the_orders_loses_no_pin() {
         data.folder(folder::FOLDER).unwrap(),
         Order { batch: BatchNumber(7), revision: 5, until_ms: 9 },
     );
-    folder::save_orders(&*disk, &[(BatchNumber(7), order)].into()).unwrap();
-    let recovered = || folder::recover(&disk, &Arc::default()).unwrap().1[&BatchNumber(7)];
+    folder::save_orders(&*disk, &[order].into_iter().collect()).unwrap();
+    let recovered = || folder::recover(&disk, &Arc::default()).unwrap().1.all()[0];
     for copy in ["pins/orders", "pins/orders.copy"] {
         data.flip_bit(copy, 50);
         assert_eq!(recovered(), order);

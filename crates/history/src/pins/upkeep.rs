@@ -13,17 +13,17 @@ use futures::future::join_all;
 use rootbook_feed::calls::cosignatures_of;
 use rootbook_io::{Disk, reached};
 use rootbook_protocol::{BatchNumber, Cosignature};
-use rootbook_rpc::Peer;
+use rootbook_rpc::{Peer, Role};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::bases::{Here, Mark, Need, SAFE_COPIES, decide};
+use super::bases::{Here, Mark, Need, decide};
 use super::joining::Joining;
 use super::keeper::{Duty, Keeper, or_never};
 use super::schedule::Schedule;
 use super::settings::pause;
 use super::status::{PinStatus, Round};
 use super::{Pin, folder};
-use crate::catalog::Catalogs;
+use crate::catalog::{Catalogs, SAFE_COPIES};
 use crate::{Catalog, Front, ScheduleTime};
 
 /// While an order may be unknown, the pause before the next round starts at this and doubles.
@@ -48,18 +48,6 @@ impl Keeper {
     /// All that must happen while a batch is recent. It waits for no other proof server.
     async fn watch_recent(&self) {
         loop {
-            // Losing a copy of batch 0 is better than having no room for new batches.
-            if self
-                .genesis
-                .is_in_the_way(self.segments(BatchNumber::GENESIS).len(), self.reserved_bytes)
-                .await
-            {
-                tracing::warn!(
-                    "the disk is nearly full, so this node gives up its copy of batch 0"
-                );
-                self.genesis.release().await;
-                self.show_genesis();
-            }
             if let Some((newest, orders_ms)) = self.now().await {
                 let mut schedule = self.schedule.lock().await;
                 let now_ms = or_never(self.schedule_clock.now_ms(orders_ms).await);
@@ -78,7 +66,7 @@ impl Keeper {
                             self.genesis.release().await;
                             self.show_genesis();
                         }
-                        self.show(&schedule, now_ms);
+                        self.show(&schedule, now_ms, self.orders_ms().await.ok());
                         self.expire(&schedule, now_ms).await;
                     }
                     Err(error) => tracing::debug!(%error, "cannot tell yet which batches to pin"),
@@ -103,9 +91,29 @@ impl Keeper {
         }
     }
 
-    fn show(&self, schedule: &Schedule, now_ms: u64) {
+    /// New batches need the room, but the last copy of batch 0 comes before them.
+    async fn give_up_genesis_for_room(&self, catalogs: &Catalogs) {
+        // Only pins count. Others may be giving up their segments at this very moment.
+        let pins = || catalogs.iter().filter_map(|(_, it)| it.pin(BatchNumber::GENESIS));
+        let is_copied = |slice| pins().any(|pin| pin.holds(slice));
+        let live = self.segments(BatchNumber::GENESIS).len();
+        if self.genesis.segments().iter().all(|segment| is_copied(segment.slice()))
+            && self.genesis.is_in_the_way(live, self.reserved_bytes).await
+        {
+            tracing::warn!("the disk is nearly full, so this node gives up its copy of batch 0");
+            self.genesis.release().await;
+            self.show_genesis();
+        }
+    }
+
+    fn show(&self, schedule: &Schedule, now_ms: u64, orders_ms: Option<u64>) {
+        let needs = self.needs.lock().clone();
+        let is_awaited =
+            |it: &BatchNumber| self.keeps_bases() && needs.get(it) != Some(&Need::Spare);
         self.pins.0.findings.send_modify(|findings| {
-            findings.schedule = Some(ScheduleTime { now_ms, keep_ms: self.settings.keep_ms });
+            findings.awaited = schedule.marks.keys().copied().filter(is_awaited).collect();
+            let keep_ms = self.settings.keep_ms;
+            findings.schedule = Some(ScheduleTime { now_ms, keep_ms, orders_ms });
             let before = findings.marks.replace(schedule.marks.clone());
             let is_new = before.is_none_or(|before| !before.keys().eq(schedule.marks.keys()));
             if is_new && self.keeps_bases() {
@@ -122,10 +130,10 @@ impl Keeper {
         } else {
             if self.duty == Duty::OwnHistory {
                 // Its first order is for the batch at which its history begins.
-                let first = self.pins.0.orders.lock().keys().next().copied();
+                let first = self.pins.0.orders.lock().all().first().map(|order| order.batch);
                 wanted.retain(|&batch, _| first.is_some_and(|first| first <= batch));
             }
-            for order in self.pins.0.orders.lock().values().filter(|it| it.until_ms > now_ms) {
+            for order in self.pins.0.orders.lock().all().iter().filter(|it| it.until_ms > now_ms) {
                 wanted.entry(order.batch).or_insert(0);
             }
             let findings = self.pins.0.findings.borrow();
@@ -154,7 +162,7 @@ impl Keeper {
     }
 
     async fn adopt(&self, front: Front) -> Arc<Pin> {
-        let pin = Pin::new(self.pins.0.disk.clone(), self.pins.0.to_write.clone(), front);
+        let pin = Pin::new(self.pins.0.disk.clone(), self.pins.0.alarms.clone(), front);
         pin.state().segments = self.segments(pin.batch());
         let find = move |disk: &dyn Disk| {
             folder::find_slices(disk, &pin);
@@ -166,7 +174,7 @@ impl Keeper {
             // Whatever took its front may have harmed these too.
             self.to_scrub.notify_one();
         }
-        self.pins.0.to_write.notify_one();
+        self.pins.0.alarms.to_write.notify_one();
         pin
     }
 
@@ -217,13 +225,22 @@ impl Keeper {
         let (longest_pause, mut next_pause) = (pause(self.settings.sync_ms), FIRST_PAUSE);
         let mut short_since = BTreeMap::new();
         loop {
-            let asked_ms = self.now().await.map_or(0, |(_, now_ms)| now_ms);
+            let now_ms = async || self.now().await.map_or(0, |(_, now_ms)| now_ms);
+            let asked_ms = now_ms().await;
             let catalogs = self.past.catalogs().await;
             if let Some(unfinished) = joining {
                 joining = self.join_schedule(&catalogs, unfinished).await;
             }
+            // Joining may have set the clock back.
+            let mut round = Round::new(asked_ms.min(now_ms().await), &catalogs);
+            if let Some(heard) = &joining
+                && !catalogs.provers_and_a_ledger_node(|name| heard.contains(name))
+            {
+                round = round.in_doubt();
+            }
             let is_in_doubt =
-                self.duty != Duty::OwnHistory && self.copy_orders(asked_ms, &catalogs).await;
+                self.duty != Duty::OwnHistory && self.copy_orders(round, &catalogs).await;
+            self.give_up_genesis_for_room(&catalogs).await;
             if self.keeps_bases() {
                 let needs = self.bases_needed(&catalogs, &mut short_since).await;
                 *self.needs.lock() = needs;
@@ -245,8 +262,7 @@ impl Keeper {
     }
 
     /// Says whether a node that was silent may have an order that this one needs.
-    async fn copy_orders(&self, asked_ms: u64, catalogs: &Catalogs) -> bool {
-        let round = Round::new(asked_ms, catalogs);
+    async fn copy_orders(&self, round: Round, catalogs: &Catalogs) -> bool {
         let is_in_doubt = !self.keeps_bases() && !round.is_whole();
         // Shown before the orders are saved, which fails on a full disk. Pins must go on ending
         // then, since that is what makes room.
@@ -334,6 +350,14 @@ impl Keeper {
         let slices = self.range.unwrap_or(newest.slicing.all());
         let first_to_stay = scheduled.keys().find(|batch| scheduled[batch] > newest.time_ms);
         let patience = Duration::from_millis(self.settings.every_ms / PATIENCES_IN_A_PERIOD);
+        let roster = self.past.transport.roster();
+        let provers_of = |slice| {
+            roster
+                .with_role(Role::Prover)
+                .filter(|it| it.slices().is_none_or(|range| range.contains(slice)))
+                .count()
+        };
+        let has_too_few_provers = slices.slices().any(|slice| provers_of(slice) < SAFE_COPIES);
         let archived = self.past.archived().await;
         let days = scheduled.keys().zip(scheduled.keys().skip(1).chain([&BatchNumber::MAX]));
         let days = Vec::from_iter(days.map(|(&base, &last)| archived.replays(base, last)));
@@ -352,7 +376,7 @@ impl Keeper {
                 _ if troubles.contains_key(&batch) => Here::Stuck,
                 _ => Here::Unwritten,
             };
-            let is_overdue = since.elapsed() >= patience;
+            let is_overdue = has_too_few_provers || since.elapsed() >= patience;
             let is_first_to_stay = first_to_stay == Some(&batch);
             Mark { deltas, copies, is_overdue, here, is_first_to_stay }
         };

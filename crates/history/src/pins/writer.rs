@@ -30,7 +30,7 @@ impl Keeper {
                     && !pin.missing(self.range).is_empty()
             };
             let Some(pin) = self.pins.all().into_iter().rfind(is_due) else {
-                let _ = timeout(retry, self.pins.0.to_write.notified()).await;
+                let _ = timeout(retry, self.pins.0.alarms.to_write.notified()).await;
                 continue;
             };
             let (batch, written) = (pin.batch(), self.write_pin(&pin).await);
@@ -58,9 +58,19 @@ impl Keeper {
     }
 
     async fn write_pin(&self, pin: &Arc<Pin>) -> Result<(), PastError> {
+        let unread = pin.state().unread.clone();
+        for slice in unread {
+            match self.scrub_file(pin.file(slice).name()).await {
+                Ok(()) => pin.found_sound(slice),
+                Err(error) => pin.failed_to_read(slice, &error),
+            }
+        }
         // Taken, so that a pin which cannot be written does not keep replaced segments on the disk.
         let mut stored = std::mem::take(&mut pin.state().segments);
         let slices = pin.missing(self.range);
+        if slices.is_empty() {
+            return Ok(());
+        }
         self.require_room(pin, &slices).await?;
         if stored.is_empty() {
             stored = self.segments(pin.batch());
@@ -81,9 +91,7 @@ impl Keeper {
         {
             let signed = pin.published().table[slice].subtree;
             self.pins.in_background(move |_| draft.install(signed)).await?;
-            let mut state = pin.state();
-            state.written.insert(slice);
-            state.damaged.remove(&slice);
+            pin.found_sound(slice);
         }
         Ok(())
     }
@@ -111,7 +119,7 @@ impl Keeper {
                     if let Err(error) = self.scrub_file(pin.file(slice).name()).await
                         && self.pins.get(pin.batch()).is_some()
                     {
-                        pin.found_damage(slice, &error);
+                        pin.failed_to_read(slice, &error);
                     }
                 }
             }

@@ -132,6 +132,7 @@ impl Rebuild {
         let planned_at_once = (self.at_once / in_a_group).clamp(1, GROUPS_PLANNED_AT_ONCE);
         let at_once = self.at_once.min(GROUPS_DOWNLOADED_AT_ONCE * in_a_group);
         let (planner, worker, catalogs) = (self.clone(), self.clone(), self.catalogs.clone());
+        let feed = self.past.feed.clone();
         stream::iter(groups)
             .map(move |group| in_a_task(planner.clone().plan(group)))
             .buffered(planned_at_once)
@@ -139,7 +140,7 @@ impl Rebuild {
             .try_flatten()
             .map_ok(move |plan| in_a_task(worker.clone().rebuild_slice(plan, start.clone())))
             .try_buffered(at_once)
-            .map_err(move |error| catalogs.qualify(error))
+            .map_err(move |error| catalogs.qualify(error, &feed))
             .boxed()
     }
 

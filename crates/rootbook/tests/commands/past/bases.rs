@@ -94,20 +94,67 @@ fn genesis_outlives_a_crash_between_its_folding_and_its_pin() {
     assert_eq!(shell.run("rebuild -c c --batch 0 --json").json(0)["root"], ROOT);
 }
 
-/// With no room for the pin, they once stayed until every batch was rejected, for good.
-#[test]
-fn the_segments_of_genesis_give_way_on_a_disk_that_is_nearly_full() {
+/// Starts the ledger node again on a disk that is nearly full, with genesis in its segments alone.
+fn restart_short_of_room(shell: &Shell, ledger: Running) -> Running {
+    fold_past(shell, &["ledger-1"], BatchNumber(2), BatchId(0));
+    ledger.stop(Signal::TERM);
+    assert_eq!(bases(shell), (vec![], true));
+    configure(shell, "ledger-1", "settings.consensus.reserve_bytes = 1_000_000_000_000_000_000");
+    shell.start("node c/ledger-1")
+}
+
+fn cluster_with_no_room_for_bases() -> Shell {
     let shell = cluster(1, "--auditors 0");
     configure(&shell, "ledger-1", FOLDS_AT_ONCE);
     configure(&shell, "ledger-1", "settings.pins.leave_free_bytes = 1_000_000_000_000_000_000");
-    let ledger = start(&shell, "ledger-1");
-    fold_past(&shell, &["ledger-1"], BatchNumber(2), BatchId(0));
-    ledger.stop(Signal::TERM);
-    assert_eq!(bases(&shell), (vec![], true));
+    shell
+}
 
-    configure(&shell, "ledger-1", "settings.consensus.reserve_bytes = 1_000_000_000_000_000_000");
-    let _ledger = shell.start("node c/ledger-1");
+/// With no room for the pin, they once stayed until every batch was rejected, for good.
+#[test]
+fn the_segments_of_genesis_give_way_on_a_disk_that_is_nearly_full() {
+    let shell = cluster_with_no_room_for_bases();
+    let [ledger, _server] = ["ledger-1", "prover-1"].map(|node| start(&shell, node));
+    wait_for_pin(&shell, BatchNumber(0), 1);
+    let _ledger = restart_short_of_room(&shell, ledger);
     eventually("they have gone", || bases(&shell) == (vec![], false));
+}
+
+#[test]
+fn the_last_copy_of_genesis_stays_on_a_disk_that_is_nearly_full() {
+    let shell = cluster_with_no_room_for_bases();
+    let ledger = start(&shell, "ledger-1");
+    let front = shell.path("c/ledger-1/data/pins/0.front.copy");
+    eventually("it wants genesis pinned", || front.exists());
+    fs::remove_file(&front).unwrap();
+    let ledger = restart_short_of_room(&shell, ledger);
+    eventually("it has been through its pins", || front.exists());
+    ledger.stop(Signal::TERM);
+
+    configure(&shell, "ledger-1", "settings.consensus.reserve_bytes = 0");
+    configure(&shell, "ledger-1", "settings.pins.leave_free_bytes = 0");
+    let _ledger = start(&shell, "ledger-1");
+    eventually("it has pinned genesis", || bases(&shell) == (vec![BatchNumber(0)], false));
+    assert_eq!(shell.run("rebuild -c c --batch 0 --json").json(0)["root"], ROOT);
+}
+
+#[test]
+fn a_new_ledger_disk_waits_for_no_second_proof_server_that_the_roster_lacks() {
+    const LEDGERS: [&str; 3] = ["ledger-1", "ledger-2", "ledger-3"];
+    let shell = Shell::with_cluster("--relays 0 --slice-bits 2 --provers 1 --auditors 0");
+    for node in LEDGERS {
+        configure(&shell, node, FOLDS_AT_ONCE);
+        configure(&shell, node, "settings.pins.sync_ms = 200");
+    }
+    let [first, _second, _third] = LEDGERS.map(|node| shell.start(&format!("node c/{node}")));
+    let _server = start(&shell, "prover-1");
+    wait_for_pin(&shell, BatchNumber(0), 1);
+    fold_past(&shell, &LEDGERS, BatchNumber(2), BatchId(0));
+    shell.run("can-stop -c c ledger-1 --wait 60").succeeds();
+    first.stop(Signal::TERM);
+    fs::remove_dir_all(shell.path("c/ledger-1/data")).unwrap();
+    let _first = start(&shell, "ledger-1");
+    eventually("it has genesis again", || shell.path("c/ledger-1/data/pins/0.003.slice").exists());
 }
 
 pub fn close_on(shell: &Shell, id: BatchId, day: &str) {

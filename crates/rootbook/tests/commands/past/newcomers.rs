@@ -3,7 +3,7 @@
 use rootbook_protocol::{BatchId, BatchNumber};
 
 use super::bases::{close_on, fold_up_to};
-use super::outages::fold_past;
+use super::outages::{fold_past, wait_until};
 use super::*;
 
 /// Removes the files and folders of a node's data whose names start so.
@@ -81,7 +81,7 @@ fn the_only_relay_that_is_set_to_keep_old_batches_is_no_spare() {
     configure(&shell, "ledger-1", FOLDS_AT_ONCE);
     configure(&shell, "ledger-1", "settings.feed.archive = { keep_ms = 1, cache_bytes = 0 }");
     configure(&shell, "relay-2", "settings.archive = { keep_ms = 1, cache_bytes = 0 }");
-    let [_ledger, _first, second] =
+    let [_ledger, first, second] =
         ["ledger-1", "relay-1", "relay-2"].map(|node| start(&shell, node));
     let has_it = |feed_server| {
         shell.path(&format!("c/{feed_server}/data/archive/000000000001.batch")).exists()
@@ -99,9 +99,61 @@ fn the_only_relay_that_is_set_to_keep_old_batches_is_no_spare() {
         refused["reason"].as_str().unwrap().contains("relay-2 is set to keep less than relay-1")
     });
 
+    first.stop(Signal::TERM);
+    shell.run("rebuild -c c --batch 1").fails_with("no answer from relay-1");
+    let _first = start(&shell, "relay-1");
+
     second.stop(Signal::TERM);
     configure(&shell, "relay-2", "settings.archive.keep_ms = 691_200_000");
     let _second = start(&shell, "relay-2");
     shell.run("can-stop -c c relay-1 --wait 60").succeeds();
     assert!(has_it("relay-2"));
+}
+
+#[test]
+fn a_new_server_takes_the_time_for_orders_from_the_others() {
+    let shell = cluster(2, "--auditors 0");
+    // As if every clock had jumped an hour since this one was saved.
+    let before_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() - 3_600_000;
+    let [_ledger, first] = ["ledger-1", "prover-1"].map(|node| start(&shell, node));
+    first.stop(Signal::TERM);
+    shell.write("c/prover-1/data/orders.clock", format!("{before_ms} {before_ms} 0\n"));
+    let _first = start(&shell, "prover-1");
+    submit(&shell, 1..=1);
+    let pinned = shell.run("pin -c c --batch 1 --keep 1s --json").json(0);
+    wait_until(pinned["until_ms"].as_u64().unwrap());
+    submit(&shell, 2..=6);
+
+    let _second = start(&shell, "prover-2");
+    wait_for_pin(&shell, BatchNumber(1), 2);
+}
+
+/// The time by which the others end their pins may be weeks behind the newest header's.
+#[test]
+fn a_new_server_calls_no_batch_unpinned_until_the_others_have_given_their_time() {
+    const LEDGERS: [&str; 3] = ["ledger-1", "ledger-2", "ledger-3"];
+    let shell = Shell::with_cluster("--relays 1 --slice-bits 2 --provers 1 --auditors 0");
+    configure(&shell, "prover-1", FORGETFUL);
+    let run = |node: &str| shell.start(&format!("node c/{node}"));
+    let ledgers = LEDGERS.map(run);
+    let [_relay, server] = ["relay-1", "prover-1"].map(run);
+    shell.wait_for_node("prover-1", "ready", None);
+    submit(&shell, 1..=8);
+    shell.wait_for_node("prover-1", "ready", Some(BatchNumber(8)));
+    server.stop(Signal::TERM);
+    forget(&shell, "prover-1", "pins");
+    drop(ledgers);
+
+    let _alone = run("ledger-1");
+    eventually("it answers", || {
+        let status: Value = shell.run("status -c c --json").stdout.parse().unwrap();
+        let is_up = |one: &Value| one["name"] == "ledger-1" && one["state"] != "down";
+        status["nodes"].as_array().unwrap().iter().any(is_up)
+    });
+    let _server = run("prover-1");
+    eventually("it knows a schedule", || shell.path("c/prover-1/data/pins/0.front").exists());
+    shell.run("prove -c c 1001 BTC --batch 1 --from prover-1").fails_with("cannot tell whether");
+
+    let _others = ["ledger-2", "ledger-3"].map(run);
+    wait_until_old(&shell, BatchNumber(1), "prover-1");
 }

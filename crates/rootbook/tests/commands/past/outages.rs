@@ -9,9 +9,17 @@ use rootbook_protocol::{BatchId, BatchNumber};
 use super::*;
 use crate::shell::ROOT;
 
-fn wait_until(time_ms: u64) {
+pub fn wait_until(time_ms: u64) {
     let now_ms = || SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
     eventually("that time has passed", || now_ms() > time_ms);
+}
+
+fn metrics(port: u16) -> String {
+    let mut stream = TcpStream::connect(("127.0.0.1", port)).unwrap();
+    write!(stream, "GET /metrics HTTP/1.0\r\nhost: 127.0.0.1\r\n\r\n").unwrap();
+    let mut metrics = String::new();
+    stream.read_to_string(&mut metrics).unwrap();
+    metrics
 }
 
 pub fn has_folded_past(shell: &Shell, node: &str, batch: BatchNumber) -> bool {
@@ -128,13 +136,7 @@ fn a_scheduled_batch_with_no_base_anywhere_raises_the_alert() {
     let _server = start(&shell, "prover-1");
     shell.run("rebuild -c c --batch 0").fails_with("to replay from");
     assert_eq!(shell.run("pin -c c --json").json(0)["copies"], 1);
-    eventually("the alert fires", || {
-        let mut stream = TcpStream::connect(("127.0.0.1", port + 1)).unwrap();
-        write!(stream, "GET /metrics HTTP/1.0\r\nhost: 127.0.0.1\r\n\r\n").unwrap();
-        let mut metrics = String::new();
-        stream.read_to_string(&mut metrics).unwrap();
-        metrics.contains("rootbook_pins_failing 1")
-    });
+    eventually("the alert fires", || metrics(port + 1).contains("rootbook_pins_failing 1"));
     assert!(shell.run("status -c c").succeeds().contains("cannot pin batch 0"));
     assert_eq!(pins(&shell)[0]["copies"], 0);
     assert_eq!(shell.run("pins -c c --json").json(0)["archived_from"], newest.0);
@@ -214,4 +216,80 @@ fn a_time_in_the_middle_of_a_backlog_waits_for_the_ledger_to_pass_it() {
     // A starved machine can make the ledger look idle, and the command must then say so.
     let looked_idle = longest_gap > Duration::from_secs(1) && asked.stderr.contains("in a spool");
     assert!(asked.json(0)["batch"] == last || looked_idle, "{last} came last: {}", asked.stdout);
+}
+
+#[test]
+fn the_only_copy_of_a_pin_that_fails_a_read_raises_the_alert_and_is_used_once_it_reads() {
+    let port = own_ports();
+    let shell = cluster(1, &format!("--auditors 0 --monitor-port {port}"));
+    configure(&shell, "ledger-1", FOLDS_AT_ONCE);
+    configure(&shell, "ledger-1", "settings.pins.every_ms = 0");
+    configure(&shell, "prover-1", "settings.pins.scrub_pause_ms = 50");
+    let _nodes = ["ledger-1", "prover-1"].map(|node| start(&shell, node));
+    wait_for_pin(&shell, BatchNumber(0), 1);
+    fold_past(&shell, &["ledger-1", "prover-1"], BatchNumber(0), BatchId(0));
+
+    let [file, away] = ["c/prover-1/data/pins/0.001.slice", "away"].map(|name| shell.path(name));
+    fs::rename(&file, &away).unwrap();
+    eventually("the scrub fails to read it", || pins(&shell)[0]["copies"] == 0);
+    fs::rename(&away, &file).unwrap();
+    wait_for_pin(&shell, BatchNumber(0), 1);
+    assert_eq!(shell.run("rebuild -c c --batch 0 --json").json(0)["root"], ROOT);
+    assert!(metrics(port + 1).contains("rootbook_pins_damaged_slices_total 1"));
+}
+
+#[test]
+fn a_server_that_missed_a_withdrawal_does_not_bring_the_long_pin_back() {
+    let shell = cluster(2, "--auditors 0");
+    let [_ledger, first, second] =
+        ["ledger-1", "prover-1", "prover-2"].map(|node| start(&shell, node));
+    pin_next(&shell, BatchId(1));
+    wait_for_pin(&shell, BatchNumber(1), 2);
+    second.stop(Signal::TERM);
+    shell.run("unpin -c c --batch 1").succeeds();
+    let short = shell.run("pin -c c --batch 1 --keep 1day --json").json(0)["until_ms"].as_u64();
+
+    let _second = start(&shell, "prover-2");
+    first.stop(Signal::TERM);
+    eventually("it keeps the batch for a day", || until_ms(&shell, BatchNumber(1)) == short);
+}
+
+#[test]
+fn a_pin_that_waits_for_room_keeps_its_deltas_past_their_retention() {
+    let shell = cluster(1, "--auditors 0");
+    configure(&shell, "ledger-1", FOLDS_AT_ONCE);
+    configure(&shell, "ledger-1", "settings.pins = { every_ms = 0, sync_ms = 200 }");
+    let [ledger, server] = ["ledger-1", "prover-1"].map(|node| start(&shell, node));
+    wait_for_pin(&shell, BatchNumber(0), 1);
+    server.stop(Signal::TERM);
+    configure(&shell, "prover-1", "settings.pins.leave_free_bytes = 1_000_000_000_000_000_000");
+    let server = start(&shell, "prover-1");
+    submit(&shell, 1..=2);
+    let pinning = shell.start("pin -c c --batch 2");
+    eventually("the deltas are held", || shell.path("c/ledger-1/data/archive.hold").exists());
+    drop(pinning);
+    let last = fold_past(&shell, &["ledger-1", "prover-1"], BatchNumber(2), BatchId(2));
+    server.stop(Signal::TERM);
+    ledger.stop(Signal::TERM);
+
+    configure(&shell, "ledger-1", "settings.feed.archive = { keep_ms = 1, cache_bytes = 0 }");
+    configure(&shell, "prover-1", FORGETFUL);
+    let _ledger = start(&shell, "ledger-1");
+    let mut last = fold_past(&shell, &["ledger-1"], BatchNumber(last.0), last);
+    let _server = start(&shell, "prover-1");
+    wait_for_pin(&shell, BatchNumber(2), 1);
+    eventually("the deltas go", || {
+        last.0 += 1;
+        submit(&shell, last.0..=last.0);
+        !shell.path("c/ledger-1/data/archive/000000000001.batch").exists()
+    });
+}
+
+/// A restart needs every delta since the segments, and those expire by age.
+#[test]
+fn an_auditors_segments_catch_up_while_the_ledger_is_idle() {
+    let shell = cluster(0, "--auditors 1");
+    let _nodes = ["ledger-1", "auditor-1"].map(|node| start(&shell, node));
+    submit(&shell, 1..=5);
+    eventually("it needs no old delta", || has_folded_past(&shell, "auditor-1", BatchNumber(3)));
 }

@@ -1,0 +1,88 @@
+//! Orders to pin, and what several of them come to.
+
+use rootbook_protocol::BatchNumber;
+use rootbook_rpc::{CallError, Peer, Route};
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::TIMEOUT;
+
+/// The exchange's word to keep a batch, whatever the schedule says.
+///
+/// Servers copy orders from one another and [collect](Orders) them, so all come to agree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Order {
+    pub batch: BatchNumber,
+    /// Counts up with each order for the batch.
+    pub revision: u64,
+    /// 0 withdraws the earlier orders.
+    pub until_ms: u64,
+}
+
+impl Order {
+    /// The end of the year 9999, which every JSON reader holds exactly.
+    pub const FOR_EVER: u64 = 253_402_300_800_000;
+
+    pub fn is_withdrawal(&self) -> bool {
+        self.until_ms == 0
+    }
+
+    /// The later of two orders for a batch. Only a withdrawal ends a pin early: whoever gave the
+    /// later one may not have known of the earlier.
+    ///
+    /// The result is never less than either, so every server's order rises to the same one.
+    pub fn merged(self, other: Self) -> Self {
+        let (earlier, later) = (self.min(other), self.max(other));
+        // Revision 0 is a server's stand-in for an order that it has lost.
+        if later.is_withdrawal() || earlier.revision == 0 {
+            return later;
+        }
+        Self { until_ms: later.until_ms.max(earlier.until_ms), ..later }
+    }
+
+    /// Once this returns, the order is on the server's disk.
+    pub async fn give(&self, server: &Peer) -> Result<(), CallError> {
+        server
+            .post_json(Route::OrderPin.path(), self)
+            .repeatable()
+            .timeout(TIMEOUT)
+            .send()
+            .await
+            .map(drop)
+    }
+}
+
+/// For each batch, the order that stands, after the last withdrawal if that is another. Without
+/// the withdrawal, an order that it ended would come back from a server that missed it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Orders(Vec<Order>);
+
+impl FromIterator<Order> for Orders {
+    fn from_iter<T: IntoIterator<Item = Order>>(orders: T) -> Self {
+        let mut orders = Vec::from_iter(orders);
+        // Oldest first, so that a withdrawal ends all that came before it, and nothing after.
+        orders.sort();
+        let settle = |given: &[Order]| {
+            let standing = given.iter().copied().reduce(Order::merged);
+            let withdrawal = given.iter().copied().rfind(Order::is_withdrawal);
+            [withdrawal.filter(|_| withdrawal != standing), standing]
+        };
+        Self(orders.chunk_by(|a, b| a.batch == b.batch).flat_map(settle).flatten().collect())
+    }
+}
+
+impl Orders {
+    /// By batch, and then oldest first.
+    pub fn all(&self) -> &[Order] {
+        &self.0
+    }
+
+    pub fn of(&self, batch: BatchNumber) -> &[Order] {
+        let rest = &self.0[self.0.partition_point(|order| order.batch < batch)..];
+        &rest[..rest.partition_point(|order| order.batch == batch)]
+    }
+
+    pub fn standing(&self, batch: BatchNumber) -> Option<Order> {
+        self.of(batch).last().copied()
+    }
+}
