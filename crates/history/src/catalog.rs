@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::PastError;
 pub(crate) use crate::orders::Order;
 
-pub(crate) const TIMEOUT: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 /// The runbook lets any one node lose its disk.
 pub(crate) const SAFE_COPIES: usize = 2;
 /// Above the longest table and asset list, with a cosignature for every part of 500 auditors.

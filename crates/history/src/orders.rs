@@ -1,10 +1,12 @@
 //! Orders to pin, and what several of them come to.
 
+use std::time::Duration;
+
 use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{CallError, Peer, Route};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::TIMEOUT;
+const TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The exchange's word to keep a batch, whatever the schedule says.
 ///

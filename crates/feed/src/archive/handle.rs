@@ -1,19 +1,22 @@
 //! The archive's shared state, how it is opened, and what can be asked of it without the disk.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rootbook_io::{Counter, Disk, Host, Lane, Metrics, Turns, Workers};
-use rootbook_protocol::{BatchNumber, Published};
+use rootbook_protocol::{BatchNumber, Header, Published};
 use tokio::sync::{Notify, watch};
 
 use super::state::State;
-use super::{FOLDER, WriteError, retention};
+use super::{FOLDER, WriteError};
 use crate::{ArchiveSettings, RetentionClock};
 
 /// Old batches share the disk's threads with the ledger's log, so only a few are read at once.
 const COLD_READS: usize = 3;
+/// [`Archive::hold`] is kept on disk, since a node prunes as soon as it starts, before it can ask anybody.
+pub(super) const HOLD: &str = "archive.hold";
 
 /// Cheap to clone. Nothing reaches the disk unless [`Self::run`] is running.
 #[derive(Clone)]
@@ -63,14 +66,14 @@ impl Archive {
         let recover = move || {
             let disk = data.folder(FOLDER)?;
             let mut state = State::recover(&*disk)?;
-            state.hold = retention::read_hold(&*data);
+            state.hold = read_hold(&*data);
             io::Result::Ok((disk, state))
         };
         let (disk, mut state) = host.workers.run(Lane::Disk, recover).await?;
         let head = state.head.as_ref().map(|head| head.published.clone());
         let header = head.as_ref().map(|head| head.header());
         let clock;
-        (clock, state.awaits_time) = retention::clock(host, settings.keep_ms, header).await;
+        (clock, state.awaits_time) = open_clock(host, settings.keep_ms, header).await;
         let meters = Meters::new(&host.metrics);
         meters.damaged.inc_by(state.suspects.len() as u64);
         Ok(Self(Arc::new(Shared {
@@ -175,4 +178,26 @@ impl Archive {
         let disk = self.0.disk.clone();
         self.0.workers.run(lane, move || job(&*disk))
     }
+}
+
+/// The clock of an archive that opens with this head, and whether it awaits its peers' time.
+///
+/// Only genesis starts a clock. Any later header's time may have leapt, while the other feed
+/// servers still keep what came before. So any other new clock runs from 1970, and nothing expires.
+async fn open_clock(host: &Host, keep_ms: u64, head: Option<&Header>) -> (RetentionClock, bool) {
+    let founded_ms = head.filter(|it| it.batch == BatchNumber::GENESIS).map(|it| it.time_ms);
+    let clock =
+        RetentionClock::new(host, "archive.clock", keep_ms).starting_at(founded_ms.unwrap_or(0));
+    let has_time = head.is_some() && matches!(clock.is_new().await, Ok(false));
+    (clock, founded_ms.is_none() && !has_time)
+}
+
+/// A hold that cannot be read holds everything, until its owner has asked again. Blocks.
+fn read_hold(data: &dyn Disk) -> Option<Range<BatchNumber>> {
+    let decode = |bytes: &[u8]| {
+        let (start, end) = str::from_utf8(bytes).ok()?.strip_suffix('\n')?.split_once(' ')?;
+        Some(start.parse().ok()?..end.parse().ok()?)
+    };
+    let hold = data.read(HOLD).transpose()?.ok().and_then(|bytes| decode(&bytes));
+    Some(hold.unwrap_or(BatchNumber::GENESIS..BatchNumber::MAX)).filter(|hold| !hold.is_empty())
 }

@@ -3,40 +3,11 @@
 use std::io;
 use std::ops::Range;
 
-use rootbook_io::{Disk, Host, Lane, reached};
-use rootbook_protocol::{BatchNumber, Header};
+use rootbook_io::{Lane, reached};
+use rootbook_protocol::BatchNumber;
 
 use super::Archive;
-use crate::RetentionClock;
-
-/// The hold is kept on disk, since a node prunes as soon as it starts, before it can ask anybody.
-const HOLD: &str = "archive.hold";
-
-/// The clock of an archive that opens with this head, and whether it awaits its peers' time.
-///
-/// Only genesis starts a clock. Any later header's time may have leapt, while the other feed
-/// servers still keep what came before. So any other new clock runs from 1970, and nothing expires.
-pub(super) async fn clock(
-    host: &Host,
-    keep_ms: u64,
-    head: Option<&Header>,
-) -> (RetentionClock, bool) {
-    let founded_ms = head.filter(|it| it.batch == BatchNumber::GENESIS).map(|it| it.time_ms);
-    let clock =
-        RetentionClock::new(host, "archive.clock", keep_ms).starting_at(founded_ms.unwrap_or(0));
-    let has_time = head.is_some() && matches!(clock.is_new().await, Ok(false));
-    (clock, founded_ms.is_none() && !has_time)
-}
-
-/// A hold that cannot be read holds everything, until its owner has asked again. Blocks.
-pub(super) fn read_hold(data: &dyn Disk) -> Option<Range<BatchNumber>> {
-    let decode = |bytes: &[u8]| {
-        let (start, end) = str::from_utf8(bytes).ok()?.strip_suffix('\n')?.split_once(' ')?;
-        Some(start.parse().ok()?..end.parse().ok()?)
-    };
-    let hold = data.read(HOLD).transpose()?.ok().and_then(|bytes| decode(&bytes));
-    Some(hold.unwrap_or(BatchNumber::GENESIS..BatchNumber::MAX)).filter(|hold| !hold.is_empty())
-}
+use super::handle::HOLD;
 
 impl Archive {
     /// The time that ages are counted back from, once there is a head and a floor.
