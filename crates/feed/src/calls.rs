@@ -34,6 +34,9 @@ pub struct Report {
     /// The newest header that it accepted.
     pub header: Option<SignedHeader>,
     pub detail: Option<String>,
+    /// The oldest batch that it can rebuild from its own history, if it keeps one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history_from: Option<BatchNumber>,
 }
 
 /// A row of `GET /v1/reports`.

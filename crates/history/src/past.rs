@@ -3,12 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use rootbook_client::status::{furthest, status};
-use rootbook_feed::calls::cosignatures_of;
 use rootbook_feed::{ClientSettings, FeedClient, FeedError, LiveTrust, Sources};
 use rootbook_io::{Host, NoDisk, Workers};
-use rootbook_protocol::Cosignature;
 use rootbook_protocol::{BatchId, BatchNumber, Header, SignedHeader};
 use rootbook_rpc::Transport;
 use rootbook_rpc::newest::{PATIENCE, newest};
@@ -115,19 +112,13 @@ impl Past {
     }
 
     /// The batch that was in force at an instant: the last that closed before it. Also says whether
-    /// a later header shows that, which none does while the ledger is idle.
+    /// a later header shows that, which none does while the ledger is idle or in a long backlog.
     pub async fn before(&self, time_ms: u64, now_ms: u64) -> Result<(Header, bool), PastError> {
         let is_before = |header: &Header| header.time_ms < time_ms;
         let mut newest = self.furthest_held().await?;
         // No later header shows this one to be the last. Another may be on its way, or a whole backlog.
         let began = Instant::now();
-        while is_before(&newest) {
-            if began.elapsed() > BACKLOG_PATIENCE {
-                return Err(PastError::Unavailable(format!(
-                    "the ledger is still saving batches that closed before that time, and is at batch {}: try again later",
-                    newest.batch
-                )));
-            }
+        while is_before(&newest) && began.elapsed() < BACKLOG_PATIENCE {
             sleep(PUBLISHING).await;
             let earlier = std::mem::replace(&mut newest, self.newest_of_ledger().await?);
             if newest.batch <= earlier.batch {
@@ -224,12 +215,4 @@ impl Past {
         }
         outcome
     }
-}
-
-/// What the feed servers that answer keep for `batch`. None is checked, and some may be repeated.
-pub(crate) async fn cosignatures_at(transport: &Transport, batch: BatchNumber) -> Vec<Cosignature> {
-    let servers =
-        Vec::from_iter(transport.roster().feed_servers().map(|it| transport.peer(&it.name)));
-    let answers = join_all(servers.iter().map(|server| cosignatures_of(server, batch))).await;
-    answers.into_iter().flatten().flatten().collect()
 }

@@ -19,11 +19,11 @@ use rootbook_io::{Host, Retry};
 use rootbook_protocol::{BatchNumber, Form, Header, PROVABLE_ROOTS, SignedHeader};
 use rootbook_replica::Reader;
 use rootbook_rpc::Transport;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use crate::catalog::{Catalog, Order};
-use crate::past::cosignatures_at;
+use crate::catalog::{Catalog, Listed, Order};
 use crate::pins::{Duty, Keeper, PinSettings, Pins};
 
 const DAY_MS: u64 = 24 * 3_600_000;
@@ -47,6 +47,8 @@ pub struct Recorder {
     /// The auditor's tree, which has every slice.
     pub reader: Reader,
     pub keep_days: u32,
+    /// Is told the oldest batch that is pinned whole, where the history begins.
+    pub history_from: watch::Sender<Option<BatchNumber>>,
 }
 
 impl Recorder {
@@ -95,8 +97,9 @@ impl Recorder {
                 archive.run(stop.clone()).await
             },
             cosignatures.run(stop.clone()),
-            stop.run_until_cancelled(self.record(&archive, &cosignatures, &pins)),
+            stop.run_until_cancelled(self.record(&archive, &pins)),
             stop.run_until_cancelled(archive.mend(feed)),
+            stop.run_until_cancelled(self.show_beginning(&archive, &pins)),
             stop.run_until_cancelled(self.sweep(&archive, &pins)),
             stop.run_until_cancelled(cosignatures.mend(&archive, transport)),
             stop.run_until_cancelled(keeper.run()),
@@ -109,18 +112,13 @@ impl Recorder {
         Ok(written?)
     }
 
-    async fn record(
-        &self,
-        archive: &Archive,
-        cosignatures: &CosignatureStore,
-        pins: &Pins,
-    ) -> Infallible {
+    async fn record(&self, archive: &Archive, pins: &Pins) -> Infallible {
         let mut must_start = archive.head().is_none();
         let mut retry = Retry::doubling(FIRST_PAUSE, LONGEST_PAUSE);
         loop {
             let outcome = match archive.head().filter(|_| !must_start) {
                 Some(head) => self.follow(head.signed, archive).await,
-                None => self.start(archive, cosignatures, pins).await,
+                None => self.start(archive, pins).await,
             };
             match outcome {
                 Ok(()) => {
@@ -136,12 +134,7 @@ impl Recorder {
     }
 
     /// Begins a run of deltas at the auditor's newest batch, once that is past the archive's.
-    async fn start(
-        &self,
-        archive: &Archive,
-        cosignatures: &CosignatureStore,
-        pins: &Pins,
-    ) -> Result<(), Failure> {
+    async fn start(&self, archive: &Archive, pins: &Pins) -> Result<(), Failure> {
         let last = archive.head().map(|head| head.batch());
         let newest = *self.reader.subscribe().wait_for(|newest| *newest > last).await?;
         let batch = newest.expect("it is greater than something");
@@ -150,7 +143,6 @@ impl Recorder {
         self.order_base(first.published.header(), pins).await?;
         archive.append(first).await?;
         archive.learn_time(time_ms).await;
-        let _ = cosignatures.add(cosignatures_at(&self.transport, batch).await).await;
         match last {
             Some(last) => {
                 tracing::warn!(last = last.0, next = batch.0, "this auditor's history has a gap")
@@ -177,6 +169,17 @@ impl Recorder {
             };
             accepted.wait_for(|newest| *newest >= Some(batch.number())).await?;
             archive.append(batch).await?;
+        }
+    }
+
+    async fn show_beginning(&self, archive: &Archive, pins: &Pins) -> Infallible {
+        loop {
+            let slices = archive.head().map(|head| head.header().slicing.all());
+            let is_whole =
+                |pin: &Listed| slices.is_some_and(|all| all.slices().all(|it| pin.holds(it)));
+            let oldest = pins.catalog().pins.into_iter().find(is_whole);
+            self.history_from.send_replace(oldest.map(|pin| pin.batch));
+            sleep(FIRST_PAUSE).await;
         }
     }
 

@@ -106,6 +106,9 @@ impl Cluster {
         let result = match caught_up.and_then(|()| check()).and_then(|()| Ok(newest.map(drop)?)) {
             // It cannot say which pins it has, and as it computes nothing, nothing waits for it.
             Ok(()) if lacks_a_worker(&roster, name, &states) => Ok(()),
+            Ok(()) if node.role.is_auditor() => {
+                self.require_history_copied(&transport, name, &ready).await
+            }
             Ok(()) => require_pins_copied(&transport, node).await,
             refused => refused,
         };

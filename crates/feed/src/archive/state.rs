@@ -64,7 +64,11 @@ impl State {
         let mut state = Self::default();
         for name in disk.list()? {
             if let Some(batch) = batch_file::number(&name) {
-                state.note_stored(batch, disk.open(&name)?.size()?);
+                match disk.open(&name) {
+                    // A command may read the folder while its owner prunes it.
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    opened => state.note_stored(batch, opened?.size()?),
+                }
             } else if name.ends_with(".draft") {
                 match disk.remove(&name) {
                     Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {}
@@ -212,5 +216,59 @@ impl State {
                 self.held.remove(&batch);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rootbook_io::{File, MemoryDisk};
+
+    use super::*;
+
+    /// Its first file goes just after it has been listed.
+    struct Pruned(Arc<dyn Disk>);
+
+    impl Disk for Pruned {
+        fn list(&self) -> io::Result<Vec<String>> {
+            self.0.list().and_then(|names| self.0.remove(&names[0]).map(|()| names))
+        }
+
+        fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+            self.0.create(name)
+        }
+
+        fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+            self.0.open(name)
+        }
+
+        fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+            self.0.rename(from, to)
+        }
+
+        fn remove(&self, name: &str) -> io::Result<()> {
+            self.0.remove(name)
+        }
+
+        fn sync(&self) -> io::Result<()> {
+            self.0.sync()
+        }
+
+        fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
+            self.0.folder(name)
+        }
+
+        fn free_bytes(&self) -> io::Result<u64> {
+            self.0.free_bytes()
+        }
+    }
+
+    #[test]
+    fn a_delta_that_is_pruned_between_listing_and_opening_is_left_out() {
+        let disk = Pruned(Arc::new(MemoryDisk::new()));
+        for batch in [1, 2].map(BatchNumber) {
+            disk.create(&batch_file::name(batch)).unwrap();
+        }
+        let stored = State::recover(&disk).unwrap().stored;
+        assert_eq!(Vec::from_iter(stored.into_keys()), [BatchNumber(2)]);
     }
 }

@@ -68,6 +68,7 @@ pub async fn run(
                 feed_settings,
                 reader,
                 keep_days,
+                history_from: auditor.outbox.history_from.clone(),
             };
             let history = OptionFuture::from(
                 (keep_days > 0).then(|| Box::pin(recorder.run(shutdown.clone()))),
@@ -109,8 +110,9 @@ impl<R: StoredRecord> Auditor<R> {
             .auditing()
             .with_short_slices(settings.short_slices);
         let (sender, recent) = watch::channel(VecDeque::new());
-        let progress = follower.progress();
-        let outbox = Outbox { host, transport, feed, key, progress, recent, settings };
+        let (progress, history_from) = (follower.progress(), watch::Sender::new(None));
+        let outbox =
+            Outbox { host, transport, feed, key, progress, recent, history_from, settings };
         Self { follower, recent: sender, outbox }
     }
 

@@ -31,6 +31,8 @@ pub struct Outbox {
     /// The last [`MOST_UNSENT`], oldest first. Older ones are made again when a feed server lacks
     /// them.
     pub recent: watch::Receiver<VecDeque<(Accepted, Cosignature)>>,
+    /// Where its own history begins.
+    pub history_from: watch::Sender<Option<BatchNumber>>,
     pub settings: Settings,
 }
 
@@ -48,7 +50,7 @@ impl Outbox {
     }
 
     pub fn status(&self) -> NodeStatus {
-        let Report { state, batch, root, header, detail } = self.report();
+        let Report { state, batch, root, header, detail, .. } = self.report();
         let name = self.transport.name();
         let role = self.transport.roster().named(name).map_or(Role::BlindAuditor, |own| own.role);
         NodeStatus {
@@ -81,6 +83,13 @@ impl Outbox {
             Phase::Halted => (State::Halted, detail),
         };
         let root = accepted.map(|signed| signed.header.post_root);
-        Report { state, batch, root, header: accepted, detail }
+        Report {
+            state,
+            batch,
+            root,
+            header: accepted,
+            detail,
+            history_from: *self.history_from.borrow(),
+        }
     }
 }

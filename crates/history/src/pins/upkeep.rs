@@ -52,7 +52,7 @@ impl Keeper {
                 let mut schedule = self.schedule.lock().await;
                 let now_ms = or_never(self.schedule_clock.now_ms(orders_ms).await);
                 let advanced = schedule.advance(&self.past, newest, now_ms, self.settings).await;
-                self.want(&schedule, orders_ms).await;
+                self.want(&schedule, now_ms, orders_ms).await;
                 match advanced {
                     Ok(()) => {
                         let is_whole = |pin: Arc<Pin>| pin.missing(self.range).is_empty();
@@ -122,17 +122,26 @@ impl Keeper {
         });
     }
 
-    async fn want(&self, schedule: &Schedule, now_ms: u64) {
+    async fn want(&self, schedule: &Schedule, schedule_ms: u64, now_ms: u64) {
         let mut wanted = schedule.marks.clone();
         if self.keeps_bases() {
             let needs = self.needs.lock();
             wanted.retain(|batch, _| needs.get(batch) == Some(&Need::Write));
-        } else {
-            if self.duty == Duty::OwnHistory {
-                // Its first order is for the batch at which its history begins.
-                let first = self.pins.0.orders.lock().all().first().map(|order| order.batch);
-                wanted.retain(|&batch, _| first.is_some_and(|first| first <= batch));
+        } else if self.duty == Duty::OwnHistory {
+            // Its orders are for the batches at which runs of deltas begin, and no earlier pin is of
+            // use. They end as scheduled pins do, since those deltas are dated by their headers.
+            let orders = self.pins.0.orders.lock().all().to_vec();
+            wanted.retain(|&batch, _| orders.first().is_some_and(|first| first.batch <= batch));
+            let lasts_ms = self.settings.keep_ms.saturating_add(self.settings.every_ms);
+            for order in orders {
+                let time_ms = self.pins.get(order.batch).map(|pin| pin.header().time_ms);
+                let until_ms = time_ms.map_or(0, |it| it.saturating_add(lasts_ms));
+                if until_ms.max(order.until_ms) > schedule_ms {
+                    let promised_ms = wanted.entry(order.batch).or_default();
+                    *promised_ms = until_ms.max(*promised_ms);
+                }
             }
+        } else {
             for order in self.pins.0.orders.lock().all().iter().filter(|it| it.until_ms > now_ms) {
                 wanted.entry(order.batch).or_insert(0);
             }

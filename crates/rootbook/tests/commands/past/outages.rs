@@ -214,8 +214,8 @@ fn a_time_in_the_middle_of_a_backlog_waits_for_the_ledger_to_pass_it() {
         asking.join().unwrap()
     });
     // A starved machine can make the ledger look idle, and the command must then say so.
-    let looked_idle = longest_gap > Duration::from_secs(1) && asked.stderr.contains("in a spool");
-    assert!(asked.json(0)["batch"] == last || looked_idle, "{last} came last: {}", asked.stdout);
+    let looked_idle = longest_gap > Duration::from_secs(1) && asked.code == Some(2);
+    assert!(looked_idle || asked.json(0)["batch"] == last, "{last} came last: {}", asked.stdout);
 }
 
 #[test]

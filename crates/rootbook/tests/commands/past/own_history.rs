@@ -252,3 +252,84 @@ fn late_and_damaged_cosignatures_are_fetched_and_a_silent_relay_holds_nothing_up
     let _auditor = shell.start("node c/auditor-1");
     eventually("it has the damaged ones again", has_receipts);
 }
+
+#[test]
+fn its_first_day_outlasts_a_leap_follows_the_setting_and_expires_in_time() {
+    const DAY_MS: u64 = 24 * 3_600_000;
+    let shell = cluster(0, "--auditors 1 --closed-at 2020-03-01T00:00:00Z");
+    configure(&shell, "auditor-1", FOLDS_AT_ONCE);
+    let [_ledger, auditor] = ["ledger-1", "auditor-1"].map(|node| start(&shell, node));
+    let restart = |auditor: Running, days: u32| {
+        auditor.stop(Signal::TERM);
+        configure(&shell, "auditor-1", &format!("settings.history_days = {days}"));
+        start(&shell, "auditor-1")
+    };
+    let pins = || shell.run(&format!("pins {OFFLINE} --json")).json(0)["pins"].take();
+    let has_pin = |batch| pins().as_array().unwrap().iter().any(|it| it["batch"] == batch);
+    close_on(&shell, BatchId(1), "03-01");
+    shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(1)));
+    let auditor = restart(auditor, 1);
+    wait_until_kept(&shell, json!([[1, 1]]));
+
+    for (id, day) in (2..).zip(["03-01", "03-01", "03-02", "03-09", "03-09", "03-10"]) {
+        close_on(&shell, BatchId(id), day);
+    }
+    eventually("it has seen the leap", || has_pin(6));
+    wait_until_kept(&shell, json!([[1, 7]]));
+    shell.run(&format!("totals {OFFLINE} --batch 2")).succeeds();
+
+    let auditor = restart(auditor, 3);
+    eventually("the first pin lasts a day more than the setting", || {
+        let first = pins()[0].take();
+        first["until_ms"].as_u64() == first["time_ms"].as_u64().map(|ms| ms + 4 * DAY_MS)
+    });
+
+    // As if it had run until the newest batch's time.
+    auditor.stop(Signal::TERM);
+    let now_ms = &shell.run("totals -c c --json").json(0)["time_ms"];
+    for clock in ["archive.clock", "pins.clock"] {
+        shell.write(&format!("c/auditor-1/data/{clock}"), format!("{now_ms} {now_ms} 0\n"));
+    }
+    let _auditor = start(&shell, "auditor-1");
+    wait_until_kept(&shell, json!([[4, 7]]));
+    eventually("the old deltas have gone", || {
+        shell.list("c/auditor-1/data/archive").iter().filter(|it| it.ends_with(".batch")).count()
+            == 3
+    });
+    shell.run(&format!("totals {OFFLINE} --batch 5")).succeeds();
+    shell.run(&format!("totals {OFFLINE} --batch 2")).fails_with("no longer reaches");
+}
+
+#[test]
+fn it_cannot_be_stopped_while_it_alone_can_rebuild_some_batches() {
+    let shell = cluster(1, "--auditors 2");
+    configure(&shell, "ledger-1", FOLDS_AT_ONCE);
+    let made = shell.run("auditor keygen own --name regulator --open --json").json(0);
+    let key = made["key"].as_str().unwrap();
+    let [ledger, _others @ ..] =
+        ["ledger-1", "prover-1", "auditor-1", "auditor-2"].map(|node| start(&shell, node));
+    shell
+        .run(&format!("auditor enrol -c c --name regulator --open --key {key} --require 2"))
+        .succeeds();
+    for file in shell.list("c/regulator") {
+        shell.write(&format!("own/{file}"), shell.read(&format!("c/regulator/{file}")));
+    }
+    shell.write("own/node.toml", shell.read("own/node.toml") + "\n[settings]\nhistory_days = 30\n");
+    let _regulator = shell.start("node own");
+    let wait_until_it_has = |batch: u64| {
+        eventually("the regulator has that batch", || {
+            shell.run(&format!("totals --auditor own --offline --batch {batch}")).code == Some(0)
+        })
+    };
+    wait_until_it_has(0);
+    let last = fold_past(&shell, &["ledger-1"], BatchNumber(4), BatchId(0));
+    wait_until_it_has(last.0);
+    shell.wait_for_node("prover-1", "ready", Some(BatchNumber(last.0)));
+    let can_stop = || shell.run("can-stop -c c regulator --json");
+    eventually("the exchange has the same history", || can_stop().code == Some(0));
+
+    ledger.stop(Signal::TERM);
+    lose_deltas(&shell, "ledger-1", 2..=2);
+    let _ledger = start(&shell, "ledger-1");
+    eventually("it is refused", || can_stop().stdout.contains("only regulator can rebuild"));
+}
