@@ -159,6 +159,8 @@ pub(crate) struct Catalogs {
     heard: Vec<(Peer, Catalog)>,
     /// How many of those are proof servers.
     provers: usize,
+    /// Whether one of those is a ledger node that knows nothing of pins, and so has no time to give.
+    has_pinless_ledger: bool,
     pub silent: Vec<(String, Role)>,
 }
 
@@ -167,6 +169,7 @@ impl Catalogs {
         let ask = |role| Catalog::of_each(transport, role);
         let (provers, ledgers) = join(ask(Role::Prover), ask(Role::Ledger)).await;
         let (mut heard, mut silent) = (Vec::new(), Vec::new());
+        let mut has_pinless_ledger = false;
         let provers_heard = provers.iter().filter(|(_, answer)| answer.is_ok()).count();
         for (role, answers) in [(Role::Prover, provers), (Role::Ledger, ledgers)] {
             for (server, answer) in answers {
@@ -177,13 +180,14 @@ impl Catalogs {
                         if role == Role::Ledger
                             && error.status() == Some(StatusCode::NOT_FOUND) =>
                     {
+                        has_pinless_ledger = true;
                         heard.push((server, Catalog::default()));
                     }
                     Err(_) => silent.push((server.name().to_owned(), role)),
                 }
             }
         }
-        Self { heard, provers: provers_heard, silent }
+        Self { heard, provers: provers_heard, has_pinless_ledger, silent }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &(Peer, Catalog)> {
@@ -202,7 +206,7 @@ impl Catalogs {
     pub fn provers_and_a_ledger_node(&self, holds: impl Fn(&str) -> bool) -> bool {
         let (provers, ledgers) = self.heard.split_at(self.provers);
         let holds = |(node, _): &(Peer, Catalog)| holds(node.name());
-        provers.iter().all(holds) && ledgers.iter().any(holds)
+        provers.iter().all(holds) && (self.has_pinless_ledger || ledgers.iter().any(holds))
     }
 
     /// A batch is lost only if everybody who could have a pin or a delta for it has said that it has
