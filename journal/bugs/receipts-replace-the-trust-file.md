@@ -6,7 +6,7 @@
 
 **Cause:** `openFiles` took up any trust file among the receipts.
 
-**Fix:** Such a file counts only in a saved page that has none. If it came with receipts, the verdict says so and is not green. Otherwise the page says that it was not used.
+**Fix:** Such a file counts only in a saved page that has none, or only one that came with receipts. The verdict says so and is not green. Otherwise the page says that it was not used.
 
 **Test:** `clients/typescript/tests/page.test.ts`, "a trust file among the receipts replaces none that is in use…".
 

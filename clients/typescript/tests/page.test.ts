@@ -324,6 +324,49 @@ test("a trust file among the receipts replaces none that is in use, and is never
   assert.match(await served.text("#summary"), /against the exchange's trust file/);
 });
 
+test("a trust file that is given alone as a receipt is kept, but is not called the user's own", async (t) => {
+  const [receipt, trust] = [cluster.receipt("kim", "BTC"), JSON.stringify(cluster.trust())];
+  const visit = await Visit.begin(t, browser, { offline: true });
+  await visit.open(COMMITTED_PAGE);
+  await visit.drop({ "a.json": trust });
+  await visit.drop({ "b.json": receipt });
+  assert.match(await visit.text("#summary"), /against a trust file that was given as a receipt/);
+  assert.equal(await visit.page.locator("#summary .verdict .good, #trust .good").count(), 0);
+  await visit.drop({ "b.json": receipt, "c.json": trust });
+  assert.match(await visit.text("#trust"), /in use: a.json/);
+});
+
+test("receipts that come in turn, each with its trust file, are each checked by their own", async (t) => {
+  const [receipt, trust] = [cluster.receipt("kim", "BTC"), cluster.trust()];
+  const visit = await Visit.begin(t, browser, { offline: true });
+  await visit.open(COMMITTED_PAGE);
+  for (const [cause, change] of Object.entries({
+    "other ledger": { ledger: "11".repeat(32) },
+    "bad trust file": { requires: [] },
+  })) {
+    await visit.drop({ "a.json": receipt, "first.json": JSON.stringify({ ...trust, ...change }) });
+    assert.equal(await visit.failure(), cause);
+    const heading = await visit.drop({ "a.json": receipt, "second.json": JSON.stringify(trust) });
+    assert.equal(heading, "This receipt is genuine");
+    await visit.page.reload();
+  }
+});
+
+test("an open tab whose server is gone checks a receipt by the trust file that it has, and says so", async (t) => {
+  const visit = await Visit.begin(t, browser);
+  await visit.open(cluster.url);
+  await visit.page.route("**/v1/trust", (route) => route.abort());
+  assert.equal(await visit.drop({ "a.json": cluster.receipt("kim", "BTC") }), "This receipt is genuine");
+  assert.match(await visit.text("#summary"), /trust file that it gave earlier/);
+  assert.equal(await visit.page.locator("#summary .verdict .good").count(), 0);
+  await visit.paste(link);
+  assert.equal(await visit.failure(), "unreachable");
+
+  await visit.page.unroute("**/v1/trust");
+  await visit.press("Try again");
+  assert.equal(await visit.page.locator("#summary .verdict .good").count(), 1);
+});
+
 test("a link that is cut just after its # does not show the account before it", async (t) => {
   const visit = await Visit.begin(t, browser);
   await visit.open(link);
@@ -590,6 +633,8 @@ test("with the ledger down the answer is stale, and with the server down there i
   await cluster.stop("ledger-1");
   assert.match(await visit.open(link), /but may be out of date/);
   assert.match(await visit.text("#summary"), /This answer is stale/);
+  assert.match(await visit.paste(`${link}&batch=0`), /^Your balances were in the books as of [^,]*$/);
+  assert.match(await visit.text("#summary .note.caution >> nth=0"), /The server is stale/);
   await cluster.stop("prover-1");
   await visit.paste(link);
   assert.equal(await visit.failure(), "unreachable");

@@ -9,7 +9,7 @@ import { failureView, progress, prompt, trustFilePrompt, type Retries } from "./
 import { MOST_JSON_BYTES } from "./receipts.js";
 import { resultView, type Result } from "./result.js";
 import { fetchReceipt, fetchTrustFile } from "./server.js";
-import { readTrustFile, type TrustFile } from "./trust-file.js";
+import { isFromServer, readTrustFile, type TrustFile } from "./trust-file.js";
 
 /** A file that should be a receipt: its text, or why it has none. */
 interface Offered {
@@ -47,8 +47,8 @@ async function readText(file: File, cause: "bad file" | "bad trust file"): Promi
   }
 }
 
-async function takeTrustFile(state: State, file: File, origin: "chosen" | "enclosed"): Promise<void> {
-  state.trustFile = "faulty";
+async function takeTrustFile(state: State, file: File, origin: "chosen" | "enclosed" | "lone"): Promise<void> {
+  state.trustFile = origin === "chosen" ? "faulty" : null;
   state.trustFile = readTrustFile(await readText(file, "bad trust file"), file.name, origin);
 }
 
@@ -117,7 +117,7 @@ export class Checker {
 
   /**
    * A receipt may come with the trust file to check it by, so each file is told by what it holds. Whoever sent the
-   * receipt may have sent that too, so it counts only where there is no other.
+   * receipt may have sent that too, so it is never called the user's own, and replaces only one that came with receipts.
    */
   openFiles(files: File[]): void {
     this.update(async (state) => {
@@ -133,8 +133,9 @@ export class Checker {
       const [trustFile, another] = trustFiles;
       if (another) throw new Failure("several trust files");
       if (!trustFile) return;
-      if (this.home || state.trustFile !== null) state.unused = trustFile.name;
-      else await takeTrustFile(state, trustFile, receipts.length > 0 ? "enclosed" : "chosen");
+      const held = state.trustFile;
+      if (this.home || held === "faulty" || (held && held.origin !== "enclosed")) state.unused = trustFile.name;
+      else await takeTrustFile(state, trustFile, receipts.length > 0 ? "enclosed" : "lone");
     });
   }
 
@@ -171,13 +172,26 @@ export class Checker {
 
   private takesServedTrustFile(): boolean {
     const { trustFile } = this.state;
-    return trustFile === null || (trustFile !== "faulty" && trustFile.origin === "served");
+    return trustFile === null || (trustFile !== "faulty" && isFromServer(trustFile));
+  }
+
+  /** For each check, since auditors and keys change while a tab stays open. */
+  private async servedTrustFile(home: URL): Promise<TrustFile> {
+    try {
+      return readTrustFile(await fetchTrustFile(home), home.host, "served");
+    } catch (error) {
+      // A receipt, or a link to another proof server, needs nothing more of this one.
+      const held = this.state.trustFile;
+      const isNeeded = linkOf(this.state)?.server.href === home.href;
+      const isSilent = error instanceof Failure && error.kind === "unreachable";
+      if (!isSilent || isNeeded || held === null || held === "faulty") throw error;
+      return { ...held, origin: "earlier" };
+    }
   }
 
   private async check(): Promise<HTMLElement> {
     if (this.home && this.takesServedTrustFile()) {
-      // Each time, since auditors and keys change while a tab stays open.
-      const served = readTrustFile(await fetchTrustFile(this.home), this.home.host, "served");
+      const served = await this.servedTrustFile(this.home);
       // The user may have chosen their own meanwhile.
       if (this.takesServedTrustFile()) this.state.trustFile = served;
     }

@@ -1,6 +1,6 @@
 import { Checker, linkOf, type State } from "./checker.js";
 import { byId, download, html } from "./dom.js";
-import { trustView, unusedNote } from "./trust-file.js";
+import { isFromServer, trustView, unusedNote } from "./trust-file.js";
 
 /** All that the tab's history is told, so that a reload can be explained. */
 const HAS_SUBJECT = "has subject";
@@ -22,7 +22,7 @@ function show(view: HTMLElement, state: State): void {
   byId("assets-form", HTMLElement).hidden = link === null;
   // What the user typed stays, so that a slip can be mended.
   if (link && assets.value === "") assets.value = link.assets.join(", ");
-  saveTrust.hidden = file?.origin !== "served";
+  saveTrust.hidden = file === null || !isFromServer(file);
   saveTrust.onclick = () => {
     if (file) download("trust.json", file.text);
   };

@@ -6,7 +6,7 @@ import { button, card, download, html, note, quoted, verdict, type Child } from 
 import type { Retries } from "./notices.js";
 import { pathCard } from "./path.js";
 import { balancesOnly, type Receipt } from "./receipts.js";
-import { demandsNoAuditor, enclosedNote, type TrustFile } from "./trust-file.js";
+import { demandsNoAuditor, doubtNote, type TrustFile } from "./trust-file.js";
 import { amount, count, duration, moment } from "./words.js";
 
 /** Well past any honest delay or clock error, on an exchange that closes batches all day. */
@@ -16,7 +16,9 @@ const FEW_ROWS = 12;
 const TRUST_FILES = {
   chosen: "your own trust file",
   enclosed: "a trust file that came with a receipt",
+  lone: "a trust file that was given as a receipt",
   served: "the exchange's trust file",
+  earlier: "the exchange's trust file",
 };
 
 export interface Result {
@@ -96,19 +98,25 @@ export function summaryCard(result: Result, retries: Retries | null): HTMLElemen
   const held = entries.filter(({ balance }) => balance !== null).length;
   const { text, isDoubtful } = freshness(result);
   const isUnaudited = demandsNoAuditor(trustFile.trust);
-  const isEnclosed = trustFile.origin === "enclosed";
+  const trustDoubt = doubtNote(trustFile);
   const title = finding(result, held) + (isDoubtful ? ", but may be out of date" : "");
   const fact = (name: string, ...value: Child[]) => html("div", {}, html("dt", {}, name), html("dd", {}, ...value));
   return html(
     "section",
     { id: "summary", class: "card" },
     verdict(
-      isDoubtful || isUnaudited || isEnclosed ? "caution" : held === 0 || subject === "named" ? "quiet" : "good",
+      isDoubtful || isUnaudited || trustDoubt ? "caution" : held === 0 || subject === "named" ? "quiet" : "good",
       title,
       `Signed by the exchange, cosigned by ${count(cosigners, "auditor")}, and checked on this device against ${TRUST_FILES[trustFile.origin]}.`,
     ),
     isDoubtful ? note("caution", text) : null,
-    isEnclosed ? enclosedNote(trustFile.source) : null,
+    subject === "named" && proven.stale
+      ? note(
+          "caution",
+          "The server is stale: it is behind the ledger, cut off from it or halted. The proof holds for this batch all the same.",
+        )
+      : null,
+    trustDoubt,
     isUnaudited
       ? note("caution", "The trust file demands no auditor, so the exchange's word alone is enough to pass.")
       : null,

@@ -8,8 +8,12 @@ import { count, requirement } from "./words.js";
 export interface TrustFile {
   trust: Trust;
   text: string;
-  /** The user chose it, or it was among the receipts, or it came from the server that served this page. */
-  origin: "chosen" | "enclosed" | "served";
+  /**
+   * - `chosen`: the user gave it as their trust file.
+   * - `enclosed`, `lone`: it was given as a receipt, with others or by itself.
+   * - `served`, `earlier`: the server that served this page gave it, for this check or before it fell silent.
+   */
+  origin: "chosen" | "enclosed" | "lone" | "served" | "earlier";
   /** The file's name, or the server's. */
   source: string;
 }
@@ -27,12 +31,23 @@ export function demandsNoAuditor(trust: Trust): boolean {
   return trust.require.every(({ atLeast }) => atLeast === 0n);
 }
 
-export function enclosedNote(name: string): HTMLElement {
+export function isFromServer({ origin }: TrustFile): boolean {
+  return origin === "served" || origin === "earlier";
+}
+
+/** Why a verdict under this trust file is not to be taken at its word, if there is a reason. */
+export function doubtNote({ origin, source }: TrustFile): HTMLElement | null {
+  if (origin === "chosen" || origin === "served") return null;
+  if (origin === "earlier")
+    return note(
+      "caution",
+      `${source} does not answer, so the trust file that it gave earlier is in use. That may be out of date.`,
+    );
   return note(
     "caution",
-    html("b", {}, "A trust file that came with a receipt is in use: "),
-    quoted(name),
-    ". Whoever made it can make any receipt pass, so rely on it only if you know where it is from.",
+    html("b", {}, `A trust file that ${origin === "lone" ? "was given as" : "came with"} a receipt is in use: `),
+    quoted(source),
+    ". Whoever made it can make any receipt pass. If you trust it, give it to “Choose your own trust file”.",
   );
 }
 
@@ -61,20 +76,21 @@ export function trustView(file: TrustFile | "faulty" | null, isServed: boolean):
   const { trust, source, origin } = file;
   const auditors = count(new Set(trust.auditors.map(({ name }) => name)).size, "auditor");
   const demands = trust.require.flatMap((each, index) => [index === 0 ? "at least " : ", and ", ...requirement(each)]);
-  const whose = {
-    chosen: note(
-      isServed ? "caution" : "good",
-      html("b", {}, "Your own trust file is in use: "),
-      quoted(source),
-      isServed ? ". The page itself still came from the exchange." : ".",
-    ),
-    enclosed: enclosedNote(source),
-    served: note(
-      "caution",
-      html("b", {}, "The exchange's trust file is in use"),
-      `. It came from ${source} with this page, and both are only as honest as the exchange.`,
-    ),
-  }[origin];
+  const whose =
+    origin === "chosen"
+      ? note(
+          isServed ? "caution" : "good",
+          html("b", {}, "Your own trust file is in use: "),
+          quoted(source),
+          isServed ? ". The page itself still came from the exchange." : ".",
+        )
+      : isFromServer(file)
+        ? note(
+            "caution",
+            html("b", {}, "The exchange's trust file is in use"),
+            `. It came from ${source} with this page, and both are only as honest as the exchange.`,
+          )
+        : doubtNote(file);
   return [
     whose,
     html(
