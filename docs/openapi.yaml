@@ -695,6 +695,7 @@ components:
       type: object
       required: [roots, auditors]
       properties:
+        slice_bits: {type: [integer, "null"], description: From the newest root's header.}
         roots:
           type: array
           description: Newest first.

@@ -1,7 +1,7 @@
 //! The answer to a feed server's `GET /v1/recent`. Latencies count from when the batch reached the
 //! feed server.
 
-use rootbook_protocol::{BatchId, BatchNumber, PublicKey, Root};
+use rootbook_protocol::{BatchId, BatchNumber, PublicKey, Root, Slicing};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -9,6 +9,8 @@ pub struct Recent {
     /// Newest first.
     pub roots: Vec<RecentRoot>,
     pub auditors: Vec<AuditorTime>,
+    /// From the newest root's header.
+    pub slice_bits: Option<Slicing>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -69,7 +69,14 @@ mod tests {
                 NodeStatus { leader: true, ..NodeStatus::new("ledger-1", Role::Ledger, state) };
             let status = ClusterStatus { batch: None, root: None, id: None, nodes: vec![node] };
             let (root_age_ms, roots, latencies_ms) = Default::default();
-            let text = encode(&Survey { status, time_ms: 0, root_age_ms, roots, latencies_ms });
+            let text = encode(&Survey {
+                status,
+                time_ms: 0,
+                root_age_ms,
+                roots,
+                latencies_ms,
+                slicing: None,
+            });
             let gauge =
                 text.lines().find_map(|line| line.strip_prefix("rootbook_cluster_leaders "));
             assert_eq!(gauge.unwrap().parse(), Ok(leaders));

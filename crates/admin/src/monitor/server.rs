@@ -4,9 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::{Cluster, plain_port};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rootbook_io::Metrics;
-use rootbook_protocol::Slicing;
 use rootbook_rpc::{CallError, Member, Method, Probe, PublicServer, Refusal, Request, Response};
 use rootbook_rpc::{MONITOR, State, Transport, header, reply, segments};
 use serde::Serialize;
@@ -113,16 +112,13 @@ impl Routes {
 
     fn can_cosign(&self, survey: &Survey) -> Result<bool> {
         let roster = self.transport.roster();
-        let auditors = || roster.members().iter().filter(|member| member.role.is_auditor());
+        let auditors = roster.members().iter().filter(|member| member.role.is_auditor());
         let runs = |member: &&Member| {
             let own = survey.status.nodes.iter().find(|node| node.name == member.name);
             own.is_some_and(|node| !matches!(node.state, State::Down | State::Halted))
         };
-        // The monitor's folder does not say how many slices there are, and only those up to the end
-        // of somebody's range can differ in who covers them.
-        let ends = auditors().filter_map(|member| Some(member.slices()?.last() + 1));
-        let slicing = Slicing::new(ends.max().unwrap_or(1).next_power_of_two().ilog2() as u8)?;
-        let running: Vec<_> = auditors().filter(runs).collect();
+        let slicing = survey.slicing.context("no feed server says how many slices there are")?;
+        let running: Vec<_> = auditors.filter(runs).collect();
         can_cosign(self.cluster.trust_of(MONITOR)?, &running, slicing)
     }
 

@@ -7,7 +7,7 @@ use futures::future::{join, join_all};
 use rootbook_client::status::{ClusterStatus, status};
 use rootbook_feed::recent::{Recent, RecentRoot};
 use rootbook_io::{Clock, SystemClock};
-use rootbook_protocol::BatchNumber;
+use rootbook_protocol::{BatchNumber, Slicing};
 use rootbook_rpc::{NodeStatus, Role, Roster, Route, Transport};
 use serde::Serialize;
 
@@ -27,6 +27,9 @@ pub struct Survey {
     pub roots: Vec<RecentRoot>,
     /// For each auditor's node, from a batch's arrival at a feed server to its newest cosignature.
     pub latencies_ms: BTreeMap<String, u64>,
+    /// As a feed server gives it, since the monitor's folder does not.
+    #[serde(skip)]
+    pub slicing: Option<Slicing>,
 }
 
 impl Survey {
@@ -45,7 +48,8 @@ impl Survey {
             (roots(&feed_servers, time_ms), latencies(&feed_servers, &roster, status.batch));
         let root_age_ms =
             roots.first().and_then(|root| root.age_ms).into_iter().chain(closed_ago_ms).min();
-        Self { status, time_ms, root_age_ms, roots, latencies_ms }
+        let slicing = feed_servers.iter().find_map(|feed_server| feed_server.slice_bits);
+        Self { status, time_ms, root_age_ms, roots, latencies_ms, slicing }
     }
 
     pub fn batches_behind(&self, node: &NodeStatus) -> Option<u64> {
@@ -100,7 +104,7 @@ mod tests {
         let member = json!({ "name": "auditor-1", "role": Role::OpenAuditor, "key": key });
         let roster = Roster::new(vec![from_value(member).unwrap()]).unwrap();
         let time = from_value(json!({ "key": key, "batch": 76, "latency_ms": 20 })).unwrap();
-        let feed_servers = [Recent { roots: Vec::new(), auditors: vec![time] }];
+        let feed_servers = [Recent { auditors: vec![time], ..Recent::default() }];
         assert_eq!(latencies(&feed_servers, &roster, Some(BatchNumber(175)))["auditor-1"], 20);
         assert!(latencies(&feed_servers, &roster, Some(BatchNumber(800))).is_empty());
     }

@@ -91,7 +91,8 @@ impl Latencies {
             is_cosigned,
             cosigned_ms,
         };
-        Recent { roots: newest.into_iter().map(root).collect(), auditors }
+        let slice_bits = newest.first().map(|(header, ..)| header.slicing);
+        Recent { roots: newest.into_iter().map(root).collect(), auditors, slice_bits }
     }
 }
 

@@ -166,6 +166,30 @@ fn roots_that_reach_no_relay_show_as_waiting_for_cosignatures() {
 }
 
 #[test]
+fn an_auditor_of_the_first_slices_alone_does_not_make_up_for_a_whole_one() {
+    let mut watched = Watched::start();
+    let shell = &watched.shell;
+    let made = shell.run("auditor keygen half --name half --json").json(0);
+    let key = made["key"].as_str().unwrap();
+    let enrol = format!("auditor enrol -c c --name half --key {key} --slices 0-1 --require 2");
+    shell.run(&enrol).succeeds();
+    for file in ["ca.pem", "roster.toml", "trust.json"] {
+        let [from, to] = ["c/half", "half"].map(|folder| shell.path(&format!("{folder}/{file}")));
+        std::fs::copy(from, to).unwrap();
+    }
+    let _half = shell.start("node half");
+    let says = |watched: &Watched, can_cosign: bool| {
+        let survey: Value = serde_json::from_str(&watched.monitor("/status.json").1).unwrap();
+        let is_ready = |node: &Value| node["name"] == "half" && node["state"] == "ready";
+        survey["nodes"].as_array().unwrap().iter().any(is_ready)
+            && survey["can_cosign"] == can_cosign
+    };
+    eventually("two whole auditors are enough", || says(&watched, true));
+    watched.stop("auditor-2");
+    eventually("one and a part are too few", || says(&watched, false));
+}
+
+#[test]
 fn a_segment_that_was_damaged_while_its_node_was_down_is_counted() {
     let mut watched = Watched::start();
     watched.stop("prover-1");
