@@ -8,6 +8,6 @@
 
 **Fix** It exits 2 until a batch has closed at or after that time, and names the newest batch.
 
-**Test** `crates/rootbook/tests/commands/past/asking.rs`, `a_time_is_answered_to_the_nanosecond_and_only_once_a_later_batch_settles_it`.
+**Test** `crates/rootbook/tests/commands/past/asking.rs`, `a_time_is_answered_only_once_a_later_batch_settles_it`.
 
 **Cost** On an idle ledger `--at` has no answer for a time after the last batch. An empty batch settles it.

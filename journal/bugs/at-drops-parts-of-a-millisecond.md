@@ -8,4 +8,4 @@
 
 **Fix** It is rounded up.
 
-**Test** `crates/rootbook/tests/commands/past/asking.rs`, `a_time_is_answered_to_the_nanosecond_and_only_once_a_later_batch_settles_it`.
+**Test** `crates/rootbook/tests/commands/past/asking.rs`, `parts_of_a_millisecond_count`.

@@ -8,4 +8,4 @@
 
 **Fix** Receipts and statements share one search: relays, then ledger nodes, then pins.
 
-**Test** `crates/rootbook/tests/commands/past/asking.rs`, `an_old_batch_has_a_statement_and_receipts_wherever_its_cosignatures_are_kept`.
+**Test** `crates/rootbook/tests/commands/past/asking.rs`, `an_auditor_proves_a_batch_whose_cosignatures_only_its_pin_has`.

@@ -8,6 +8,6 @@
 
 **Fix** `CosignatureStore::mend` reads every kept batch's cosignatures in the background, and asks the feed servers for those that fall short, with pauses that double up to ten minutes.
 
-**Test** `crates/rootbook/tests/commands/past/own_history.rs`, `late_and_damaged_cosignatures_are_fetched_and_a_silent_relay_holds_nothing_up`.
+**Test** `crates/rootbook/tests/commands/past/own_history.rs`, `late_cosignatures_are_fetched`.
 
 **Cost** One call to each relay for each batch that falls short, at each try.

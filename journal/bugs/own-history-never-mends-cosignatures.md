@@ -8,6 +8,6 @@
 
 **Fix** `CosignatureStore::mend` reads each file at a start and again after each pause of the scrub, and fetches what a damaged one lacks.
 
-**Test** `crates/rootbook/tests/commands/past/own_history.rs`, `late_and_damaged_cosignatures_are_fetched_and_a_silent_relay_holds_nothing_up`.
+**Test** `crates/rootbook/tests/commands/past/own_history.rs`, `damaged_cosignatures_are_fetched_again`.
 
 **Cost** The files are read at the scrub's rate.

@@ -8,4 +8,4 @@
 
 **Fix** Ledger nodes and pins are asked next. A shortfall names whoever did not answer.
 
-**Test** `crates/rootbook/tests/commands/past/asking.rs`, `an_old_batch_has_a_statement_and_receipts_wherever_its_cosignatures_are_kept`.
+**Test** `crates/rootbook/tests/commands/past/asking.rs`, `with_the_relays_down_a_ledger_node_has_the_cosignatures_or_the_silence_is_named`.

@@ -8,4 +8,4 @@
 
 **Fix** New batches wait for no cosignature. The background sweep stops at the first answer that is enough, and leaves a silent relay out for the rest of a group.
 
-**Test** `crates/rootbook/tests/commands/past/own_history.rs`, `late_and_damaged_cosignatures_are_fetched_and_a_silent_relay_holds_nothing_up`.
+**Test** `crates/rootbook/tests/commands/past/own_history.rs`, `a_silent_relay_holds_up_no_new_batch`.

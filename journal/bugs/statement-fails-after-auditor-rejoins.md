@@ -8,4 +8,4 @@
 
 **Fix** It is always tried first, which also spares the statement its chain of headers.
 
-**Test** `crates/rootbook/tests/commands/past/asking.rs`, `an_old_batch_has_a_statement_and_receipts_wherever_its_cosignatures_are_kept`.
+**Test** `crates/rootbook/tests/commands/past/asking.rs`, `an_old_batch_has_a_statement_under_its_own_cosignatures`.

@@ -8,6 +8,6 @@
 
 **Fix** The exchange's form always takes `--reveal-balances`. The default way to publish is an open auditor's statement, which shows only the sums.
 
-**Test** `crates/rootbook/tests/commands/past.rs`, `any_archived_batch_rebuilds_and_has_totals_that_verify_offline`.
+**Test** `crates/rootbook/tests/commands/past/asking.rs`, `the_exchange_opens_no_slice_unless_it_is_told_to`.
 
 **Cost** `totals -c DIR --out` without the flag is refused. Remembering the first statement in the cluster folder would have allowed one, but knows nothing of other copies of the folder, or of statements already published.

@@ -1,6 +1,6 @@
 //! A question about the past gets the answer to that question, or is told why it cannot.
 
-use rootbook_protocol::{Header, SignedHeader, SigningKey};
+use rootbook_protocol::{Cosignature, Header, SignedHeader, SigningKey};
 use rootbook_rpc::NodeKey;
 
 use super::*;
@@ -31,21 +31,45 @@ fn copy(shell: &Shell, from: &str, to: &str) {
     );
 }
 
+fn close_at(shell: &Shell, id: u64, time: &str) {
+    let submit = format!("submit -c c --id {id} --closed-at 2020-03-{time}Z -");
+    shell.pipe("account,asset,change\n1001,BTC,1\n", &submit).succeeds();
+}
+
 #[test]
-fn a_time_is_answered_to_the_nanosecond_and_only_once_a_later_batch_settles_it() {
+fn a_time_is_answered_only_once_a_later_batch_settles_it() {
     let shell = cluster(0, "--auditors 0 --closed-at 2020-03-01T00:00:00Z");
     let _ledger = start(&shell, "ledger-1");
-    let close = |id: u64, at: &str| {
-        let submit = format!("submit -c c --id {id} --closed-at 2020-03-{at}Z -");
-        shell.pipe("account,asset,change\n1001,BTC,1\n", &submit).succeeds();
-    };
+    let ask = || shell.run("totals -c c --at 2020-03-01T04:00:00Z --json");
+    close_at(&shell, 1, "01T01:00:00");
+    assert_eq!(ask().json(2)["totals"], Value::Null);
+    close_at(&shell, 2, "01T02:00:00");
+    close_at(&shell, 3, "01T04:00:00");
+    assert_eq!(ask().json(0)["batch"], 2);
+}
+
+#[test]
+fn parts_of_a_millisecond_count() {
+    let shell = cluster(0, "--auditors 0 --closed-at 2020-03-01T00:00:00Z");
+    let _ledger = start(&shell, "ledger-1");
     let ask = |at: &str| shell.run(&format!("totals -c c --at 2020-03-01T{at}Z --json"));
-    close(1, "01T12:00:00");
-    assert_eq!(ask("23:59:59.999999").json(2)["totals"], Value::Null);
-    close(2, "01T23:59:59.999");
-    close(3, "02T00:00:00");
-    assert_eq!(ask("23:59:59.999").json(0)["batch"], 1);
-    assert_eq!(ask("23:59:59.999999").json(0)["batch"], 2);
+    close_at(&shell, 1, "01T23:59:59.999");
+    close_at(&shell, 2, "02T00:00:00");
+    assert_eq!(ask("23:59:59.999").json(0)["batch"], 0);
+    assert_eq!(ask("23:59:59.999999").json(0)["batch"], 1);
+}
+
+/// No slice has few holders, but with a second statement it would show single changes.
+#[test]
+fn the_exchange_opens_no_slice_unless_it_is_told_to() {
+    let shell = cluster(0, "--auditors 1");
+    let _nodes = ["ledger-1", "auditor-1"].map(|node| start(&shell, node));
+    let crowd: String = (0..400).map(|it| format!("u{it},BTC,1\nu{it},USDT,2\n")).collect();
+    shell.submit(BatchId(1), &crowd).json(0);
+    shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(1)));
+    shell.run("totals -c c --out opened.json").fails_with("--reveal-balances");
+    assert!(!shell.path("opened.json").exists());
+    shell.run("totals -c c --out opened.json --reveal-balances").succeeds();
 }
 
 #[test]
@@ -92,37 +116,49 @@ fn heads_that_have_left_the_recent_ones_are_compared_with_no_other_node() {
 }
 
 #[test]
-fn an_old_batch_has_a_statement_and_receipts_wherever_its_cosignatures_are_kept() {
-    let shell =
-        Shell::with_cluster("--ledgers 1 --relays 1 --slice-bits 2 --provers 1 --auditors 1");
-    configure(&shell, "prover-1", FORGETFUL);
-    shell.write("key", shell.run("key -c c 1001").succeeds());
-    let [ledger, relay, auditor, _prover] =
-        ["ledger-1", "relay-1", "auditor-1", "prover-1"].map(|node| start(&shell, node));
+fn an_old_batch_has_a_statement_under_its_own_cosignatures() {
+    let shell = cluster(1, "--auditors 1");
+    let [_ledger, auditor, _prover] =
+        ["ledger-1", "auditor-1", "prover-1"].map(|node| start(&shell, node));
     submit(&shell, 1..=2);
-    shell.run("pin -c c --batch 1").succeeds();
-    wait_for_pin(&shell, BatchNumber(1), 1);
     assert_proves(&shell, BatchNumber(2), "prover-1");
     drop(auditor);
     stream(&shell, 3..=270);
-    let prove = |batch| {
-        shell.run(&format!("prove 1001 BTC --auditor c/auditor-1 --proof-key key --id {batch}"))
-    };
     shell.run("totals --auditor c/auditor-1 --id 2 --out statement.json").succeeds();
     shell.run("verify statement.json --trust c/trust.json").succeeds();
+}
 
-    eventually("the ledger node has copied them", || {
-        let names = shell.list("c/ledger-1/data/board");
-        names.iter().any(|it| it == "cosignatures")
-            && fs::metadata(shell.path("c/ledger-1/data/board/cosignatures")).unwrap().len() > 400
+fn prove_as_auditor(shell: &Shell, id: u64) -> crate::shell::Ran {
+    shell.write("key", shell.run("key -c c 1001").succeeds());
+    shell.run(&format!("prove 1001 BTC --auditor c/auditor-1 --proof-key key --id {id}"))
+}
+
+#[test]
+fn with_the_relays_down_a_ledger_node_has_the_cosignatures_or_the_silence_is_named() {
+    let shell =
+        Shell::with_cluster("--ledgers 1 --relays 1 --slice-bits 2 --provers 1 --auditors 1");
+    let [_ledger, relay, auditor, _prover] =
+        ["ledger-1", "relay-1", "auditor-1", "prover-1"].map(|node| start(&shell, node));
+    submit(&shell, 1..=1);
+    eventually("the ledger node has copied those of both batches", || {
+        let window = fs::metadata(shell.path("c/ledger-1/data/board/cosignatures"));
+        window.is_ok_and(|it| it.len() >= 2 * Cosignature::BYTES as u64)
     });
-    drop(relay);
-    assert_eq!(prove(2).json(0)["balance"], "2.5");
-    prove(3).fails_with("no answer from relay-1");
+    drop((auditor, relay));
+    submit(&shell, 2..=2);
+    assert_eq!(prove_as_auditor(&shell, 1).json(0)["balance"], "1.5");
+    prove_as_auditor(&shell, 2).fails_with("no answer from relay-1");
+}
 
-    // Now only the pin has them.
-    drop(ledger);
+#[test]
+fn an_auditor_proves_a_batch_whose_cosignatures_only_its_pin_has() {
+    let shell = cluster(1, "--auditors 1");
+    let [ledger, auditor, _prover] =
+        ["ledger-1", "auditor-1", "prover-1"].map(|node| start(&shell, node));
+    pin_next(&shell, BatchId(1));
+    wait_for_pin(&shell, BatchNumber(1), 1);
+    drop((auditor, ledger));
     fs::remove_dir_all(shell.path("c/ledger-1/data/board")).unwrap();
-    let _ledger = start_ledger_without(&shell, "relay-1,auditor-1");
-    assert_eq!(prove(1).json(0)["balance"], "1.5");
+    let _ledger = start_ledger_without(&shell, "auditor-1");
+    assert_eq!(prove_as_auditor(&shell, 1).json(0)["balance"], "1.5");
 }

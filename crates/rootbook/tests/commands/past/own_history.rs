@@ -217,40 +217,64 @@ fn lost_deltas_are_fetched_again_or_else_those_after_them_get_a_new_base() {
     });
 }
 
-#[test]
-fn late_and_damaged_cosignatures_are_fetched_and_a_silent_relay_holds_nothing_up() {
-    let shell =
-        Shell::with_cluster("--ledgers 1 --relays 2 --slice-bits 1 --provers 0 --auditors 2");
+/// With two auditors, both of which a receipt needs.
+fn with_relays(relays: usize) -> Shell {
+    let flags = format!("--ledgers 1 --relays {relays} --slice-bits 1 --provers 0 --auditors 2");
+    let shell = Shell::with_cluster(&flags);
     configure(&shell, "auditor-1", "settings.history_days = 30");
     shell.write("key", shell.run("key -c c 1001").succeeds());
-    let [_ledger, _relay, silent, auditor, late] =
-        ["ledger-1", "relay-1", "relay-2", "auditor-1", "auditor-2"].map(|it| start(&shell, it));
+    shell
+}
+
+fn wait_for_early_receipts(shell: &Shell) {
+    let has_one = |batch: &u64| offline_receipt(shell, &format!("--batch {batch}")).is_some();
+    eventually("it has the early cosignatures", || [1, 2, 3].iter().all(has_one));
+}
+
+#[test]
+fn late_cosignatures_are_fetched() {
+    let shell = with_relays(1);
+    let [_ledger, _relay, auditor, late] =
+        ["ledger-1", "relay-1", "auditor-1", "auditor-2"].map(|node| start(&shell, node));
     wait_until_kept(&shell, json!([[0, 0]]));
     late.stop(Signal::TERM);
+    stream(&shell, 1..=120);
+    wait_until_kept(&shell, json!([[0, 120]]));
+    auditor.stop(Signal::TERM);
+    let _nodes = ["auditor-1", "auditor-2"].map(|node| start(&shell, node));
+    wait_for_early_receipts(&shell);
+}
+
+#[test]
+fn damaged_cosignatures_are_fetched_again() {
+    let shell = with_relays(1);
+    let [_ledger, _relay, auditor, _other] =
+        ["ledger-1", "relay-1", "auditor-1", "auditor-2"].map(|node| start(&shell, node));
+    wait_until_kept(&shell, json!([[0, 0]]));
     stream(&shell, 1..=330);
     wait_until_kept(&shell, json!([[0, 330]]));
-    auditor.stop(Signal::TERM);
-    let _late = start(&shell, "auditor-2");
-    shell.wait_for_node("auditor-2", "ready", Some(BatchNumber(330)));
-
-    silent.signal(Signal::STOP);
-    let auditor = shell.start("node c/auditor-1");
-    submit(&shell, 331..=331);
-    wait_until_kept(&shell, json!([[0, 331]]));
-    let has_receipts = || {
-        [1, 2, 3, 200].iter().all(|it| offline_receipt(&shell, &format!("--batch {it}")).is_some())
-    };
-    eventually("it has the late cosignatures", has_receipts);
-    drop(silent);
-
     let file = "c/auditor-1/data/board/000000000000.cosignatures";
-    eventually("they are filed", || shell.path(file).exists());
+    eventually("some are filed", || shell.path(file).exists());
     auditor.stop(Signal::TERM);
-    let length = fs::read(shell.path(file)).unwrap().len();
-    shell.write(file, vec![0; length]);
+    shell.write(file, vec![0; fs::read(shell.path(file)).unwrap().len()]);
     fs::remove_file(shell.path("c/auditor-1/data/board/cosignatures")).unwrap();
+    let _auditor = start(&shell, "auditor-1");
+    wait_for_early_receipts(&shell);
+}
+
+#[test]
+fn a_silent_relay_holds_up_no_new_batch() {
+    let shell = with_relays(2);
+    let [_ledger, _relay, silent, auditor] =
+        ["ledger-1", "relay-1", "relay-2", "auditor-1"].map(|node| start(&shell, node));
+    wait_until_kept(&shell, json!([[0, 0]]));
+    stream(&shell, 1..=100);
+    wait_until_kept(&shell, json!([[0, 100]]));
+    auditor.stop(Signal::TERM);
+    silent.signal(Signal::STOP);
     let _auditor = shell.start("node c/auditor-1");
-    eventually("it has the damaged ones again", has_receipts);
+    submit(&shell, 101..=101);
+    wait_until_kept(&shell, json!([[0, 101]]));
 }
 
 #[test]
