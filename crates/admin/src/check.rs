@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use rootbook_io::{Disk, ReadOnlyDisk};
 use rootbook_protocol::{LedgerId, SignedHeader};
-use rootbook_replica::{ACCEPTED_FILE, AcceptedHeaders};
+use rootbook_replica::{ACCEPTED_FILE, AcceptedHeaders, Holder};
 use rootbook_rpc::Role;
 use serde::Serialize;
 
@@ -49,7 +49,8 @@ pub fn check(path: &Path, data: Option<&Path>) -> Result<Checked> {
 fn check_node(folder: &Folder) -> Result<(String, Vec<Damage>)> {
     let Config { name, role, .. } = Config::read(folder)?;
     let data = folder.data();
-    let spots = if files::is_there(&data)? { damaged_spots(folder, role) } else { Ok(Vec::new()) };
+    let spots =
+        if files::is_there(&data)? { damaged_spots(folder, &name, role) } else { Ok(Vec::new()) };
     let damage = |rootbook_io::Damage { file, offset, problem }| Damage {
         node: name.clone(),
         file: data.join(file),
@@ -61,7 +62,7 @@ fn check_node(folder: &Folder) -> Result<(String, Vec<Damage>)> {
     Ok((name, damage))
 }
 
-fn damaged_spots(folder: &Folder, role: Role) -> Result<Vec<rootbook_io::Damage>> {
+fn damaged_spots(folder: &Folder, name: &str, role: Role) -> Result<Vec<rootbook_io::Damage>> {
     let disk: Arc<dyn Disk> = Arc::new(ReadOnlyDisk::lock(&folder.data())?);
     let mut spots = foreign_parts(&*disk, folder.trust()?.ledger)?;
     if role == Role::Ledger {
@@ -76,7 +77,24 @@ fn damaged_spots(folder: &Folder, role: Role) -> Result<Vec<rootbook_io::Damage>
     if matches!(role, Role::Ledger | Role::Worker | Role::Prover | Role::OpenAuditor) {
         spots.extend(rootbook_history::check(&*disk)?);
     }
+    if let Some(holder) = holder(folder, name, role)? {
+        let mut lacking = rootbook_replica::check_complete(&*disk, holder)?;
+        lacking.retain(|lack| spots.iter().all(|spot| spot.file != lack.file));
+        spots.extend(lacking);
+    }
     Ok(spots)
+}
+
+/// `None` for a node that holds no tree.
+fn holder(folder: &Folder, name: &str, role: Role) -> Result<Option<Holder>> {
+    Ok(match role {
+        Role::Ledger => {
+            folder.roster()?.workers_of(name).next().is_none().then_some(Holder::Ledger)
+        }
+        Role::Worker => folder.roster()?.named(name).and_then(|it| it.slices()).map(Holder::Worker),
+        Role::Prover | Role::OpenAuditor | Role::BlindAuditor => Some(Holder::Follower),
+        Role::Relay | Role::Exchange => None,
+    })
 }
 
 /// Checksums pass on another ledger's disk too.

@@ -27,7 +27,7 @@ use rootbook_protocol::Trust;
 use tokio::sync::watch;
 
 pub use ages::Ages;
-pub use archive::{Archive, ReadError, WriteError, newest_headers};
+pub use archive::{Archive, ReadError, WriteError, missing_deltas, newest_headers};
 pub use batch::Batch;
 pub use check::check;
 pub use client::{FeedClient, FeedError, Follower, Piece, Sources};

@@ -3,7 +3,8 @@
 //!
 //! Each slice is passed on as soon as it has been checked. With an empty disk a relay starts at the
 //! newest batch. If the ledger signs a contradiction, the relay passes the header on, keeps the
-//! evidence, and follows no further while that file is there, restarts included.
+//! evidence for its auditors to fetch, and follows no further while that file is there, restarts
+//! included.
 
 use std::io;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, join_all, ready};
+use futures::future::{BoxFuture, join_all, pending, ready};
 use parking_lot::Mutex;
 use rootbook_io::{Host, Lane, reached};
 use rootbook_protocol::{BatchNumber, Evidence, Form, SignedHeader};
@@ -29,6 +30,7 @@ use crate::{Sources, WriteError, newest_headers, seen_header};
 
 /// A relay that has heard of a batch more than this far past its own calls itself stale.
 const FRESH_BATCHES: u64 = 2;
+const LED_ASTRAY: &str = "it holds batches that a key signed after it was retired: empty its data/";
 
 #[derive(Debug, thiserror::Error)]
 pub enum RelayError {
@@ -88,7 +90,7 @@ pub async fn run(
     let (written, ..) = tokio::join!(
         biased;
         relay.archive.run(stop.clone()).inspect(|_| stop.cancel()),
-        stop.run_until_cancelled(relay.follow()),
+        stop.run_until_cancelled(relay.follow(trust.clone())),
         stop.run_until_cancelled(relay.spare_the_leader(&transport)),
         stop.run_until_cancelled(relay.watch_source(&transport)),
         port.serve(move |caller, request| answering.clone().answer(caller, request), stop.clone()),
@@ -116,6 +118,8 @@ enum Upstream {
     OutOfTouch,
     Following(String),
     Halted,
+    /// Its archive holds batches that a retired key signed past its last.
+    LedAstray,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -128,12 +132,53 @@ enum Interruption {
 
 impl Relay {
     /// Keeps the archive level with the ledger. After a contradiction it only serves what it has.
-    async fn follow(&self) {
+    async fn follow(&self, trust: LiveTrust) {
         if matches!(*self.upstream.lock(), Upstream::Halted) {
             return tracing::error!("halted for as long as its own evidence is in data/evidence");
         }
+        let evidence = tokio::select! {
+            biased;
+            () = self.is_led_astray(trust) => {
+                *self.upstream.lock() = Upstream::LedAstray;
+                self.server.end_streams();
+                return tracing::error!("halted: {LED_ASTRAY}");
+            }
+            evidence = self.server.contradicted() => evidence,
+            ended = self.follow_until_contradicted() => match ended {
+                Some(evidence) => evidence,
+                None => return,
+            },
+        };
+        *self.upstream.lock() = Upstream::Halted;
+        tracing::error!("halted: the ledger has signed a contradiction");
+        if let Err(error) = self.server.keep_evidence(&self.name, &evidence).await {
+            tracing::error!(%error, "cannot keep the evidence");
+        }
+    }
+
+    /// Returns once the trust file has retired a key before a batch that it signed in this archive.
+    async fn is_led_astray(&self, mut trust: LiveTrust) {
+        loop {
+            let keyring = trust.borrow_and_update().keyring();
+            // A thief may have handed over to a key of their own.
+            let handovers = self.archive.handovers().await.unwrap_or_default();
+            let is_disowned = |signed: SignedHeader| {
+                keyring.is_retired(signed.header.key_id) && keyring.check(&signed).is_err()
+            };
+            if handovers.into_iter().chain(self.archive.head().map(|it| it.signed)).any(is_disowned)
+            {
+                return;
+            }
+            if trust.changed().await.is_err() {
+                return pending().await;
+            }
+        }
+    }
+
+    /// `None` if the archive has stopped.
+    async fn follow_until_contradicted(&self) -> Option<Evidence> {
         let mut last = self.archive.head().map(|head| head.signed);
-        let evidence = loop {
+        loop {
             let interruption = match last {
                 Some(last) => self.forward(last).await,
                 None => match self.join().await {
@@ -143,18 +188,15 @@ impl Relay {
             };
             last = None;
             match interruption {
-                Interruption::Feed(FeedError::Contradiction(evidence)) => break evidence,
-                Interruption::Archive(WriteError::Fork(headers)) => break Evidence::Fork(headers),
-                Interruption::Archive(WriteError::Stopped(_)) => return,
+                Interruption::Feed(FeedError::Contradiction(evidence)) => return Some(evidence),
+                Interruption::Archive(WriteError::Fork(headers)) => {
+                    return Some(Evidence::Fork(headers));
+                }
+                Interruption::Archive(WriteError::Stopped(_)) => return None,
                 Interruption::Feed(error) => tracing::debug!(%error, "joining at the newest batch"),
             }
             *self.upstream.lock() = Upstream::OutOfTouch;
             sleep(Duration::from_millis(self.settings.client.retry_ms)).await;
-        };
-        *self.upstream.lock() = Upstream::Halted;
-        tracing::error!("halted: the ledger has signed a contradiction");
-        if let Err(error) = self.server.keep_evidence(&self.name, &evidence).await {
-            tracing::error!(%error, "cannot keep the evidence");
         }
     }
 
@@ -266,6 +308,7 @@ impl Relay {
             (Upstream::Halted, _) => {
                 (State::Halted, "the ledger signed a contradiction: see data/evidence".into())
             }
+            (Upstream::LedAstray, _) => (State::Halted, LED_ASTRAY.into()),
             (_, None) => (State::Joining, "waiting for a ledger node".into()),
             (Upstream::OutOfTouch, _) => (State::Stale, "no ledger node answers".into()),
             (Upstream::Following(_), Some(head)) if heard > head.batch + FRESH_BATCHES => {

@@ -69,8 +69,11 @@ pub trait Disk: Send + Sync {
     fn replace(&self, name: &str, contents: &[u8]) -> io::Result<()> {
         let draft_name = format!("{name}.draft");
         let draft = self.create(&draft_name)?;
-        draft.write_at(0, contents)?;
-        draft.sync()?;
+        if let Err(error) = draft.write_at(0, contents).and_then(|()| draft.sync()) {
+            // On a full disk, it would keep the last free bytes.
+            let _the_next_draft_replaces_it = self.remove(&draft_name);
+            return Err(error);
+        }
         self.rename(&draft_name, name)?;
         self.sync()
     }

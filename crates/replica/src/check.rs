@@ -4,18 +4,69 @@ use std::io;
 
 use rootbook_feed::Damage;
 use rootbook_io::Disk;
+use rootbook_protocol::SliceRange;
+use rootbook_store::Error;
 
-use crate::SEGMENTS_FOLDER;
-use crate::follower::check_accepted_log;
+use crate::follower::{check_accepted_log, read_accepted_log};
+use crate::{ACCEPTED_FILE, SEGMENTS_FOLDER, oldest_segment, segment_name};
 
 /// Checks every byte of the segments and accepted headers in a node's `data/` folder.
 pub fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
     let mut found = check_accepted_log(data)?;
-    for damage in rootbook_store::check(&*data.folder(SEGMENTS_FOLDER)?)? {
-        if let rootbook_store::Damage::Segment { file, offset, cause, .. } = damage {
-            let file = format!("{SEGMENTS_FOLDER}/{file}");
-            found.push(Damage { file, offset, problem: cause.into() });
-        }
-    }
+    let segments = rootbook_store::check(&*data.folder(SEGMENTS_FOLDER)?)?;
+    found.extend(segments.into_iter().filter_map(on_disk));
     Ok(found)
+}
+
+/// Whose tree a folder holds, which says what must be in it.
+#[derive(Clone, Copy)]
+pub enum Holder {
+    /// A ledger node with no workers.
+    Ledger,
+    Worker(SliceRange),
+    Follower,
+}
+
+/// What a node that has joined lacks to build its tree. [`check`] reads only what is there.
+pub fn check_complete(data: &dyn Disk, holder: Holder) -> io::Result<Vec<Damage>> {
+    let held = data.folder(SEGMENTS_FOLDER)?.list()?;
+    let missing = |range: SliceRange| {
+        let names = range.slices().map(segment_name).filter(|name| !held.contains(name));
+        Vec::from_iter(names.map(|name| in_segment(&name, 0, "the file is missing")))
+    };
+    Ok(match holder {
+        Holder::Worker(_) if held.is_empty() => Vec::new(),
+        Holder::Worker(range) => missing(range),
+        Holder::Follower => {
+            let Some(file) = data.read(ACCEPTED_FILE)? else { return Ok(Vec::new()) };
+            let [recent, _] = read_accepted_log(&file);
+            let problem = "it holds no header".into();
+            let empty = Damage { file: ACCEPTED_FILE.into(), offset: 0, problem };
+            recent.last().map_or(vec![empty], |last| missing(last.slices))
+        }
+        Holder::Ledger => {
+            let Some(newest) = rootbook_feed::newest_headers(data)?.pop() else {
+                return Ok(Vec::new());
+            };
+            let slicing = newest.header.slicing;
+            let mut found = missing(slicing.all());
+            match oldest_segment(data, slicing) {
+                Ok(oldest) => found.extend(rootbook_feed::missing_deltas(data, oldest)?),
+                // A whole segment of the blind form passes every checksum.
+                Err(Error::Damaged(damage)) => found.extend(on_disk(damage)),
+                Err(Error::Io(error)) => return Err(error),
+                Err(_) => {}
+            }
+            found
+        }
+    })
+}
+
+fn on_disk(damage: rootbook_store::Damage) -> Option<Damage> {
+    let rootbook_store::Damage::Segment { file, offset, cause, .. } = damage else { return None };
+    Some(in_segment(&file, offset, cause))
+}
+
+fn in_segment(name: &str, offset: u64, problem: &str) -> Damage {
+    Damage { file: format!("{SEGMENTS_FOLDER}/{name}"), offset, problem: problem.into() }
 }

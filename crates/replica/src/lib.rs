@@ -39,7 +39,7 @@ mod stage;
 mod totals;
 mod upkeep;
 
-pub use check::check;
+pub use check::{Holder, check, check_complete};
 pub use comparison::{AcceptedHeaders, Comparison};
 pub use follower::accepted_log::ended_stretches;
 pub use follower::{

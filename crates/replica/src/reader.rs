@@ -125,6 +125,11 @@ impl<R: StoredRecord> Reader<R> {
         self.found_damage(slice, &"it gave a proof that does not verify");
     }
 
+    /// Whether some slice is known to be damaged, and is not yet repaired.
+    pub fn is_damaged(&self) -> bool {
+        !self.0.damaged.borrow().is_empty()
+    }
+
     /// Returns once some slice needs [`Replica::restore`](crate::Replica::restore). Safe to cancel.
     pub async fn damaged(&self) {
         let mut damaged = self.0.damaged.subscribe();

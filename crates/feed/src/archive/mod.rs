@@ -32,7 +32,7 @@ pub(crate) use batch_file::Wanted;
 pub use handle::Archive;
 pub(crate) use held::Held;
 pub(crate) use offline::check;
-pub use offline::newest_headers;
+pub use offline::{missing_deltas, newest_headers};
 
 const FOLDER: &str = "archive";
 

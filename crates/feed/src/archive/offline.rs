@@ -24,6 +24,23 @@ pub(crate) fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
     Ok(found)
 }
 
+/// Names the first of each run of batch files that is missing between `after` and the newest. Blocks.
+pub fn missing_deltas(data: &dyn Disk, after: BatchNumber) -> io::Result<Vec<Damage>> {
+    let names = data.folder(FOLDER)?.list()?;
+    let later = names.iter().filter_map(|name| batch_file::number(name)).filter(|&it| it > after);
+    let mut batches = Vec::from_iter(later.chain([after]));
+    batches.sort_unstable();
+    let gaps = batches.windows(2).map(|pair| (pair[0] + 1, pair[1])).filter(|(from, to)| from < to);
+    let damage = |(from, to)| Damage {
+        file: format!("{FOLDER}/{}", batch_file::name(from)),
+        offset: 0,
+        problem: format!(
+            "the deltas from it up to batch {to} are missing, and a restart needs them"
+        ),
+    };
+    Ok(gaps.map(damage).collect())
+}
+
 /// The header of a stopped node's newest batch file, and every later one. Headers are written first,
 /// so a crash can leave one that was signed without its batch. No signature is checked. Blocks.
 pub fn newest_headers(data: &dyn Disk) -> io::Result<Vec<SignedHeader>> {

@@ -1,13 +1,15 @@
 //! Single requests for a batch, a slice, the asset list or a snapshot piece.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use rootbook_io::Lane;
 use rootbook_protocol::{AssetList, BatchNumber, Digest, Encoded, Form, FrameKind, Header};
-use rootbook_protocol::{DecodeError, Published, SliceRange};
+use rootbook_protocol::{DecodeError, Evidence, Published, SliceRange};
 use rootbook_rpc::{CallError, Member, Peer, Reply, Route};
 
 use super::{FeedClient, FeedError, Miss, Sources, expect};
@@ -59,9 +61,69 @@ impl FeedClient {
 
     /// The list that `header` names.
     pub async fn assets(&self, header: &Header) -> Result<Arc<AssetList>, FeedError> {
-        let path = Route::Assets.with(&[&header.asset_count]);
-        let list = self.decode_assets(&self.with_digest(&path, header.assets).await?);
-        list.map_err(|error| FeedError::Unavailable(error.to_string()))
+        let differs = AtomicBool::new(false);
+        let list = self.fetch_assets(header, &differs).await;
+        if list.is_err()
+            && differs.into_inner()
+            && let Ok(Some(evidence)) = self.find_rewritten_list(header).await
+        {
+            return Err(FeedError::Contradiction(evidence));
+        }
+        list
+    }
+
+    /// Sets `differs` if a source sends another list.
+    async fn fetch_assets(
+        &self,
+        header: &Header,
+        differs: &AtomicBool,
+    ) -> Result<Arc<AssetList>, FeedError> {
+        let path = &Route::Assets.with(&[&header.asset_count]);
+        let bytes = self.ask(|source| async move {
+            let bytes = self.get(&source, path).bytes(MAX_LIST_BYTES).await?;
+            let checked = self.check_digest(bytes, header.assets).await;
+            Ok(checked.inspect_err(|_| differs.store(true, Relaxed))?)
+        });
+        self.decode_assets(&bytes.await?).map_err(|error| FeedError::Unavailable(error.to_string()))
+    }
+
+    /// Sources send the start of their newest list. If that is not `old`'s, some batch since has
+    /// rewritten it, and bisection finds which.
+    async fn find_rewritten_list(&self, old: &Header) -> Result<Option<Evidence>, FeedError> {
+        let head = self.head().await?;
+        let newest = self.fetch_assets(head.header(), &AtomicBool::default()).await?;
+        let list_of = |header: &Header| {
+            newest.prefix(header.asset_count).filter(|it| it.digest() == header.assets)
+        };
+        if old.batch >= head.batch() || list_of(old).is_some() {
+            return Ok(None);
+        }
+        let (mut before, mut after) = (old.batch, head.signed);
+        while before + 1 < after.header.batch {
+            let middle = self.headers(before.midpoint(after.header.batch), 1).await?[0];
+            match list_of(&middle.header) {
+                Some(_) => after = middle,
+                None => before = middle.header.batch,
+            }
+        }
+        let headers = Box::new([self.headers(before, 1).await?[0], after]);
+        let evidence =
+            list_of(&after.header).map(|it| Evidence::BadAssets { headers, list: it.encode() });
+        Ok(evidence.filter(|evidence| evidence.check(&self.keyring()).is_ok()))
+    }
+
+    /// What any of the sources say that they have halted on. None of it is checked.
+    pub async fn contradictions(&self) -> Vec<Evidence> {
+        let ask = async |source: Peer| {
+            let call = self.get(&source, Route::RelayEvidence.path());
+            Evidence::decode(&call.bytes(2 * MAX_LIST_BYTES).await.ok()?).ok()
+        };
+        join_all(self.order().into_iter().map(ask)).await.into_iter().flatten().collect()
+    }
+
+    /// The name under which it calls.
+    pub fn member(&self) -> &str {
+        self.0.transport.name()
     }
 
     /// The feed sends the whole list whenever it grows.

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, ready};
 use parking_lot::Mutex;
-use rootbook_protocol::{BatchNumber, Form, Published, SignedHeader};
+use rootbook_protocol::{BatchNumber, Evidence, Form, Published, SignedHeader};
 use rootbook_rpc::Refusal;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 use crate::archive::{Held, Wanted};
 use crate::{Archive, FeedClient, FeedError, ReadError};
@@ -29,6 +29,7 @@ pub(super) struct BatchSource {
     /// The last few. The archive may prune one at once, while its slices are still being asked for.
     fetched: Arc<Mutex<VecDeque<Arc<Held>>>>,
     turns: Arc<Semaphore>,
+    contradiction: watch::Sender<Option<Evidence>>,
 }
 
 impl BatchSource {
@@ -39,6 +40,7 @@ impl BatchSource {
             fetches: Arc::default(),
             fetched: Arc::default(),
             turns: Arc::new(Semaphore::new(FETCHING)),
+            contradiction: watch::Sender::default(),
         }
     }
 
@@ -46,9 +48,20 @@ impl BatchSource {
         self.archive.head().ok_or_else(|| Refusal::unavailable("this node has no batch yet"))
     }
 
+    /// Only a relay has one.
+    pub(super) fn upstream(&self) -> Result<&FeedClient, Refusal> {
+        self.upstream.as_ref().ok_or_else(Refusal::no_route)
+    }
+
+    pub(super) async fn contradicted(&self) -> Evidence {
+        let mut found = self.contradiction.subscribe();
+        let found = found.wait_for(Option::is_some).await.expect("we hold the sender");
+        found.clone().expect("it was waited for")
+    }
+
     /// A relay finds it out for auditors, who may have no way to the ledger nodes.
     pub(super) async fn newest(&self) -> Result<BatchNumber, Refusal> {
-        let transport = self.upstream.as_ref().ok_or_else(Refusal::no_route)?.transport();
+        let transport = self.upstream()?.transport();
         newest::newest(transport, newest::PATIENCE).await.map_err(Refusal::unavailable)
     }
 
@@ -103,9 +116,14 @@ impl BatchSource {
         }
         let (archive, upstream) = (self.archive.clone(), upstream.clone());
         let (turn, fetched) = (self.turns.clone().acquire_owned(), self.fetched.clone());
+        let contradiction = self.contradiction.clone();
         let fetch = async move {
             let _turn = turn.await;
-            let whole = upstream.batch(batch, Form::Open, None).await?;
+            let whole = upstream.batch(batch, Form::Open, None).await;
+            if let Err(FeedError::Contradiction(evidence)) = &whole {
+                contradiction.send_replace(Some(evidence.clone()));
+            }
+            let whole = whole?;
             if archive.is_full() {
                 return Err(Refusal::unavailable("the archive's backlog is full"));
             }

@@ -23,6 +23,8 @@ pub(super) const EVIDENCE_BYTES: usize = 256 << 20;
 /// Evidence is held in memory whole, so anything larger is taken from only two members at once.
 const SMALL_EVIDENCE_BYTES: u64 = 8 << 20;
 const LARGE_EVIDENCE_AT_ONCE: usize = 2;
+/// So much of a member's is kept even on a tight disk. It holds any two headers, or a usual slice.
+const ALWAYS_KEPT_BYTES: u64 = 1 << 20;
 const DETAIL_CHARS: usize = 1000;
 
 pub(super) struct Inbox {
@@ -32,13 +34,22 @@ pub(super) struct Inbox {
     /// Held while evidence is written, so that the limit on it holds.
     writing: Arc<tokio::sync::Mutex<()>>,
     large_evidence: Semaphore,
+    /// What new batches need, and evidence may not take.
+    leave_free_bytes: u64,
 }
 
 impl Inbox {
-    pub(super) fn new(host: &Host) -> Self {
+    pub(super) fn new(host: &Host, leave_free_bytes: u64) -> Self {
         let (data, workers) = (host.disk.clone(), host.workers.clone());
         let large_evidence = Semaphore::new(LARGE_EVIDENCE_AT_ONCE);
-        Self { data, workers, reports: Mutex::default(), writing: Arc::default(), large_evidence }
+        Self {
+            data,
+            workers,
+            reports: Mutex::default(),
+            writing: Arc::default(),
+            large_evidence,
+            leave_free_bytes,
+        }
     }
 
     pub(super) fn keep_report(&self, name: &str, mut report: Report) {
@@ -75,6 +86,7 @@ impl Inbox {
     /// Keeps unfounded evidence too, since it shows the operator what is wrong with its auditor.
     pub(super) async fn keep_evidence(&self, member: &str, encoded: Bytes) -> Result<(), Refusal> {
         let (member, writing) = (member.to_owned(), self.writing.clone().lock_owned().await);
+        let leave_free_bytes = self.leave_free_bytes;
         self.in_folder(move |folder| {
             let _writing = writing;
             if let Err(error) = Evidence::decode(&encoded) {
@@ -94,6 +106,10 @@ impl Inbox {
                 let message = "this member has left as much evidence as a feed server keeps";
                 return Ok(Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, message)));
             }
+            let needed = leave_free_bytes.saturating_add(encoded.len() as u64);
+            if bytes > ALWAYS_KEPT_BYTES && folder.free_bytes()? < needed {
+                return Ok(Err(Refusal::unavailable("the disk has no room for that evidence")));
+            }
             folder.replace(&name, &encoded)?;
             tracing::error!(
                 member,
@@ -105,8 +121,30 @@ impl Inbox {
         .await?
     }
 
+    /// Also removes the drafts that a crash has left, which no limit counts.
     pub(super) async fn evidence_names(&self) -> Result<Vec<String>, Refusal> {
-        self.in_folder(list).await
+        let idle = self.writing.clone().try_lock_owned();
+        self.in_folder(move |folder| {
+            let (names, others): (Vec<_>, _) =
+                folder.list()?.into_iter().partition(|name| name.ends_with(SUFFIX));
+            for draft in
+                others.iter().filter(|name| idle.is_ok() && name.ends_with(".evidence.draft"))
+            {
+                let _the_next_listing_tries_again = folder.remove(draft);
+            }
+            Ok(names)
+        })
+        .await
+    }
+
+    /// The first that `member` has left.
+    pub(super) async fn evidence_from(&self, member: &str) -> Result<Option<Vec<u8>>, Refusal> {
+        let prefix = format!("{member}.");
+        self.in_folder(move |folder| {
+            let own = list(folder)?.into_iter().find(|name| name.starts_with(&prefix));
+            own.map_or(Ok(None), |name| folder.read(&name))
+        })
+        .await
     }
 
     pub(super) async fn evidence(&self, name: &str) -> Result<Vec<u8>, Refusal> {

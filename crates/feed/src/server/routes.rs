@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Form, SliceRange};
+use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Evidence, Form, SliceRange};
 use rootbook_rpc::{Caller, Refusal, Request, Response, Role, Route};
 use rootbook_rpc::{parse, query, read_body, read_json, reply};
 use tokio::time::timeout;
@@ -127,6 +127,20 @@ impl FeedServer {
             }
             (Route::EvidenceNames, _) => Ok(reply::json(&inbox.evidence_names().await?)),
             (Route::Evidence, [name, ..]) => Ok(reply::bytes(inbox.evidence(name).await?)),
+            (Route::RelayEvidence, _) => {
+                let own = inbox.evidence_from(source.upstream()?.transport().name()).await?;
+                // All else names assets or holds records.
+                let may_read = |own: &Vec<u8>| {
+                    caller.role == Role::OpenAuditor
+                        || matches!(
+                            Evidence::decode(own),
+                            Ok(Evidence::Fork(_)
+                                | Evidence::BrokenLink(_)
+                                | Evidence::Incoherent(_))
+                        )
+                };
+                own.filter(may_read).map(reply::bytes).ok_or_else(|| Refusal::not_found("none"))
+            }
             (Route::Inventory, _) => Ok(reply::json(&self.inventory().await?)),
             (Route::Deltas, _) => Ok(reply::json(&source.archive.delta_ranges().await)),
             (Route::Delta, [batch, ..]) => {
@@ -140,6 +154,11 @@ impl FeedServer {
             (Route::Backfill, _) => Ok(reply::json(&self.backfilled().await)),
             _ => Err(Refusal::no_route()),
         }
+    }
+
+    /// Waits until a relay's fetch of an old batch shows a contradiction.
+    pub(crate) async fn contradicted(&self) -> Evidence {
+        self.0.source.contradicted().await
     }
 
     /// Answers with a stream that counts against the caller's limit until it ends.

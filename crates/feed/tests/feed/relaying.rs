@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures::TryStreamExt;
 use rootbook_feed::*;
 use rootbook_io::MemoryDisk;
-use rootbook_protocol::{BatchNumber, BlindRecord, Evidence, Form, Root};
+use rootbook_protocol::{BatchNumber, BlindRecord, Encoded, Evidence, Form, Root};
 use rootbook_rpc::{NodeStatus, State};
 
 use crate::support::*;
@@ -164,6 +164,52 @@ async fn a_halted_relay_stays_halted_after_a_restart() {
     let _ledger = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(3)).await;
     let _relay = cluster.relay("relay-1", &disk.power_cut(0));
     assert_eq!(status_of(&cluster).await, (State::Halted, Some(BatchNumber(2))));
+    let shown = cluster.peer("auditor-2", "relay-1").get("/v1/contradiction").bytes(4096).await;
+    assert!(matches!(Evidence::decode(&shown.unwrap()), Ok(Evidence::BrokenLink(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_halts_once_the_trust_file_retires_the_key_of_batches_that_it_holds() {
+    let (cluster, disk, chain) =
+        (Cluster::new(1, 1), MemoryDisk::new(), Chain::new(BatchNumber(5)));
+    let _thief = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(5)).await;
+    let relay = cluster.relay("relay-1", &disk);
+    assert_eq!(status_of(&cluster).await.0, State::Ready);
+    for (last, state) in [(5, State::Ready), (4, State::Halted)] {
+        cluster.trust.send_modify(|trust| {
+            std::sync::Arc::make_mut(trust).ledger_keys[0].last_batch = Some(BatchNumber(last));
+        });
+        assert_eq!(status_of(&cluster).await.0, state);
+    }
+    relay.stop.cancel();
+    soon(relay.task).await.unwrap().unwrap();
+    let _relay = cluster.relay("relay-1", &disk.power_cut(0));
+    assert_eq!(status_of(&cluster).await.0, State::Halted);
+}
+
+#[tokio::test(start_paused = true)]
+async fn evidence_leaves_the_disks_reserve_alone_and_no_draft_behind() {
+    let (cluster, disk, chain) =
+        (Cluster::new(1, 1), MemoryDisk::new(), Chain::new(BatchNumber(1)));
+    let _ledger = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(1)).await;
+    let folder = rootbook_io::Disk::folder(&disk, "evidence").unwrap();
+    folder.create("auditor-9.00.evidence.draft").unwrap();
+    let _relay = cluster.relay("relay-1", &disk);
+    pass_seconds(5).await;
+    let headers = Box::new([chain.signed(BatchNumber(0)), chain.signed(BatchNumber(1))]);
+    let auditor = cluster.peer("auditor-1", "relay-1");
+    let (reserve, large) = (cluster.settings.archive.leave_free_bytes, 2 << 20);
+    for (room, bytes, is_taken, files) in [
+        (reserve + (1 << 20), large, false, 0),
+        (1000, 2000, false, 0),
+        (4000, 2000, true, 1),
+        (reserve + (3 << 20), large, true, 2),
+    ] {
+        disk.set_capacity(Some(disk.used_bytes() + room));
+        let evidence = Evidence::BadAssets { headers: headers.clone(), list: vec![0; bytes] };
+        assert_eq!(calls::post_evidence(&auditor, &evidence).await.is_ok(), is_taken, "{room}");
+        assert_eq!(folder.list().unwrap().len(), files, "{room}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -275,4 +321,18 @@ async fn a_relay_that_another_feeds_is_stale_while_no_ledger_node_runs() {
     assert_eq!(fifth().await, State::Stale);
     let _ledger = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(3)).await;
     assert_eq!(fifth().await, State::Ready);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delta_that_is_missing_after_a_given_batch_is_named() {
+    let (disk, chain) = (MemoryDisk::new(), Chain::new(BatchNumber(6)));
+    let kept = Kept::uncached(&disk).await;
+    kept.add(&chain, BatchNumber(0)..=BatchNumber(2)).await;
+    kept.add(&chain, BatchNumber(5)..=BatchNumber(6)).await;
+    let missing = |after| {
+        let found = missing_deltas(&disk, BatchNumber(after)).unwrap();
+        Vec::from_iter(found.into_iter().map(|damage| damage.file))
+    };
+    assert_eq!(missing(1), ["archive/000000000003.batch"]);
+    assert!(missing(4).is_empty());
 }

@@ -10,12 +10,15 @@ use rootbook_feed::calls::{post_cosignatures, post_evidence, post_report};
 use rootbook_protocol::{BatchNumber, Cosignature, PROVABLE_ROOTS};
 use rootbook_replica::{Accepted, Phase, Progress};
 use rootbook_rpc::{CallError, Peer, StatusCode};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::auditor::backlog::Failure;
 use crate::auditor::outbox::Outbox;
+
+/// Evidence can be large, so the pause before it is posted again is this many times a post's length.
+const EVIDENCE_PAUSES: u32 = 100;
 
 impl Outbox {
     /// Runs an uploader for each feed server, as the roster changes.
@@ -43,7 +46,7 @@ struct Uploader {
     outbox: Outbox,
     feed_server: Peer,
     /// The feed server answers again after a failure, and may have lost what it was sent.
-    is_back: Notify,
+    is_back: watch::Sender<()>,
     /// The feed server may lack cosignatures that are no longer among the recent ones.
     has_gap: Notify,
 }
@@ -88,9 +91,9 @@ impl Uploader {
 
     /// On another connection than new cosignatures, which would otherwise wait a round trip for it.
     async fn repost_recent(&self) -> Infallible {
+        let mut is_back = self.is_back.subscribe();
         loop {
-            let _or_it_is_time =
-                timeout(self.outbox.repost_period(), self.is_back.notified()).await;
+            let _or_it_is_time = timeout(self.outbox.repost_period(), is_back.changed()).await;
             let provable = || lacking(&self.outbox.recent.borrow(), None);
             while is_worth_repeating(post_cosignatures(&self.feed_server, &provable()).await) {
                 sleep(self.outbox.retry_pause()).await;
@@ -133,7 +136,7 @@ impl Uploader {
                 (Err(error), false) => {
                     tracing::info!(feed_server = self.feed_server.name(), %error, "lost a feed server")
                 }
-                (Ok(()), true) => self.is_back.notify_one(),
+                (Ok(()), true) => self.is_back.send_replace(()),
                 _ => {}
             }
             was_failing = posted.is_err();
@@ -153,8 +156,19 @@ impl Uploader {
         let Some(evidence) = halted.ok().and_then(|progress| progress.evidence.clone()) else {
             return;
         };
-        while is_worth_repeating(post_evidence(&self.feed_server, &evidence).await) {
-            sleep(self.outbox.report_period()).await;
+        let mut is_back = self.is_back.subscribe();
+        loop {
+            let began = Instant::now();
+            let posted = post_evidence(&self.feed_server, &evidence).await;
+            if posted.is_ok() {
+                // A feed server can be emptied between two reports, with none of them failing.
+                let pause = self.outbox.repost_period().max(began.elapsed() * EVIDENCE_PAUSES);
+                let _or_it_is_time = timeout(pause, is_back.changed()).await;
+            } else if is_worth_repeating(posted) {
+                sleep(self.outbox.report_period()).await;
+            } else {
+                let _it_may_have_room_then = is_back.changed().await;
+            }
         }
     }
 }

@@ -29,6 +29,7 @@ const INLINE_TAGS: usize = 16;
 /// Fewer than the lane has threads, so that the sync of the next batch always finds one free.
 const LONG_PROOFS_AT_ONCE: usize = 6;
 const CATCH_UP_PAUSE: Duration = Duration::from_millis(50);
+const DAMAGED: &str = "the proof server is repairing damaged slices";
 
 pub struct Prover {
     pub reader: Reader,
@@ -114,6 +115,7 @@ impl Prover {
         self.require_caught_up()?;
         match (self.is_halted(), self.reader.holds_full_window()) {
             (true, _) => Err(halted()),
+            _ if self.reader.is_damaged() => Err(Refusal::unavailable(DAMAGED)),
             (false, false) => Err(catching_up()),
             (false, true) => Ok(()),
         }
@@ -237,6 +239,7 @@ impl Prover {
                 .borrow()
                 .detail
                 .clone()
+                .or_else(|| self.reader.is_damaged().then(|| DAMAGED.into()))
                 .or_else(|| self.shortage())
                 .or_else(|| self.pins.trouble()),
             ..NodeStatus::new(name, Role::Prover, state)

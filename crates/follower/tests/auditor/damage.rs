@@ -208,3 +208,17 @@ async fn a_bad_sector_in_the_blinders_costs_no_batch() {
     rig.cosigns(rig.world.grow(2)).await;
     assert_eq!(rig.cosigned(), [0, 1, 2]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_of_another_followers_folder_is_refused() {
+    let mut rig = Rig::following(Form::Blind, 3).await;
+    rig.cut_power(1).await;
+    rig.world.feed_server().cosignatures.clear();
+    rig.world.caller = "other";
+    rig.start();
+    until("it halted", || rig.has_halted()).await;
+    settle().await;
+    assert_eq!(rig.cosigned(), [0; 0]);
+    let detail = rig.world.feed_server().reports.last().unwrap().detail.clone().unwrap();
+    assert!(detail.contains("copy of follower's"), "{detail}");
+}

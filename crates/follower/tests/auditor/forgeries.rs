@@ -372,3 +372,64 @@ async fn evidence_is_posted_again_after_a_403() {
     rig.world.feed_server().refusal = None;
     assert_eq!(rig.halts().await.batch, Some(BatchNumber(2)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn evidence_is_posted_again_to_a_feed_server_that_lost_it() {
+    let rig = Rig::following(Form::Open, 1).await;
+    let mut chain = rig.world.chain();
+    wrong_totals().commit(&mut chain);
+    rig.world.serve(&chain);
+    let finding = rig.halts().await;
+    rig.world.feed_server().evidence = None;
+    assert_eq!(rig.halts().await, finding);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_does_not_keep_an_auditor_from_halting() {
+    let rig = Rig::following(Form::Blind, 1).await;
+    settle().await;
+    rig.disk.set_capacity(Some(rig.disk.used_bytes()));
+    let mut chain = rig.world.chain();
+    Forgery::Table(|unsigned, _| unsigned.table[SLICE].subtree.hash.0[0] ^= 1).commit(&mut chain);
+    rig.world.serve(&chain);
+    until("it halted", || rig.has_halted() && rig.world.feed_server().evidence.is_some()).await;
+    rig.disk.set_capacity(None);
+    settle().await;
+    assert!(subtree_differs(rig.halts().await.fault));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_asset_list_that_was_rewritten_while_the_auditor_was_away() {
+    let mut rig = Rig::following(Form::Open, 3).await;
+    rig.cut_power(1).await;
+    let mut chain = rig.world.chain();
+    chain.grow(2);
+    let renamed = Forgery::Table(|unsigned, _| {
+        unsigned.assets = AssetList::default();
+        for index in 0..9 {
+            unsigned.assets.insert(format!("Z{index}").parse().unwrap()).unwrap();
+        }
+    });
+    renamed.commit(&mut chain);
+    chain.grow(3);
+    rig.world.serve(&chain);
+    rig.start();
+    assert_eq!(rig.halts().await, Finding { batch: Some(BatchNumber(6)), fault: Fault::BadAssets });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_halted_relays_evidence_halts_its_auditors_only_if_it_holds() {
+    let rig = Rig::following(Form::Blind, 3).await;
+    let mut chain = rig.world.chain();
+    Forgery::Header(|header| header.pre_root.0[0] ^= 1).commit(&mut chain);
+    let link = |batch| {
+        let pair = [batch - 1, batch].map(|batch| chain.signed(BatchNumber(batch)));
+        Some(Evidence::BrokenLink(Box::new(pair)))
+    };
+    rig.world.feed_server().contradiction = link(3);
+    settle().await;
+    settle().await;
+    assert!(!rig.has_halted());
+    rig.world.feed_server().contradiction = link(4);
+    assert_eq!(rig.halts().await.fault, Fault::BrokenLink(LinkError::PreRoot));
+}

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rootbook_io::{Disk, Host, Lane};
-use rootbook_protocol::{BatchNumber, Encoded, Evidence};
+use rootbook_protocol::{BatchNumber, Encoded, Evidence, sha256};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -25,6 +25,9 @@ const UNJUDGED_FILE: &str = "unjudged";
 /// Under `data/`. Records of a slice's number and a blinder, which the signed table checks.
 const BLINDERS_FILE: &str = "blinders";
 pub const BLINDER_RECORD_BYTES: usize = 33;
+
+/// Under `data/`. The SHA-256 of a member's name, then the name: who replayed the accepted batches.
+const OWNER_FILE: &str = "owner";
 
 pub struct Files {
     disk: RetryingDisk,
@@ -92,6 +95,18 @@ impl Files {
         let unjudged =
             marker.and_then(|bytes| bytes.try_into().ok()).map(BatchNumber::from_be_bytes);
         Self { disk, log: Arc::new(Mutex::new(log)), unjudged }
+    }
+
+    /// `None` if the folder does not say, or no longer does.
+    pub async fn owner(&self) -> Option<String> {
+        let bytes = self.disk.retry(|disk| salvage(&**disk, OWNER_FILE, 512)).await.bytes;
+        let (checksum, name) = bytes.split_first_chunk()?;
+        (sha256(&[name]) == *checksum).then(|| String::from_utf8_lossy(name).into())
+    }
+
+    pub async fn set_owner(&self, name: &str) {
+        let bytes = [&sha256(&[name.as_bytes()]), name.as_bytes()].concat();
+        self.disk.retry(move |disk| disk.replace(OWNER_FILE, &bytes)).await;
     }
 
     /// The newest hundred or so, oldest first.

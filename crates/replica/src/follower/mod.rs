@@ -5,6 +5,7 @@ mod blinders;
 mod files;
 mod pending;
 mod progress;
+mod relayed;
 mod salvage;
 mod short;
 
@@ -35,7 +36,8 @@ use crate::restore::{Goal, Sources};
 use crate::totals::StoredRecord;
 use crate::{Reader, Replica, RestoreError, Settings};
 
-const EVIDENCE_WRITE_WAIT: Duration = Duration::from_secs(2);
+/// How long each write may delay the report of a halt.
+const DISK_WAIT: Duration = Duration::from_secs(2);
 
 /// Keeps a replica at the ledger's head, and runs its upkeep.
 pub struct Follower<R = OpenRecord> {
@@ -81,8 +83,8 @@ impl<R: StoredRecord> Follower<R> {
         Self { replica, feed, progress, totals, ages, is_outdated, is_auditing, short_slices }
     }
 
-    /// Has a restore merge only batches that it has accepted before, and check all others one by
-    /// one.
+    /// For one that vouches for what it accepts. It refuses another member's folder, and halts on a
+    /// relay's evidence.
     pub fn auditing(self) -> Self {
         self.replica.upkeep.compact_by_time();
         Self { is_auditing: true, ..self }
@@ -130,6 +132,15 @@ impl<R: StoredRecord> Follower<R> {
         {
             return self.halt("its data folder belongs to another ledger".into(), None);
         }
+        match files.owner().await {
+            Some(owner) if owner == self.feed.member() => {}
+            Some(owner) if self.is_auditing => {
+                let detail =
+                    format!("its data folder is a copy of {owner}'s: give it an empty one");
+                return self.halt(detail, None);
+            }
+            _ => files.set_owner(self.feed.member()).await,
+        }
         for accepted in files.accepted() {
             // A fork among these would show again when the restore compares its chain.
             let _ = self.feed.remember(&accepted.signed);
@@ -141,8 +152,10 @@ impl<R: StoredRecord> Follower<R> {
         }
 
         loop {
+            let relayed = relayed::evidence(self.feed.clone(), self.progress());
             let ended = tokio::select! {
                 biased;
+                evidence = relayed, if self.is_auditing => Ok(Err(Box::new(evidence).into())),
                 bytes = disk.evidence_arrives(self.replica.settings.upkeep_pause()) => Err(bytes),
                 ended = self.restore_and_follow(&mut files, &mut on_accepted) => Ok(ended),
             };
@@ -190,12 +203,20 @@ impl<R: StoredRecord> Follower<R> {
             }
             Stop::Contradicted(evidence) => Err(evidence.into()),
             Stop::Mismatched(batch, mismatches) => {
-                if mismatches.iter().any(|(_, mismatch)| matches!(mismatch, Mismatch::Differs)) {
-                    // From here on no crash, outage or repair can carry the node past this batch.
-                    files.mark_unjudged(batch.number()).await;
-                }
+                let mut marking = pin!(async {
+                    if mismatches.iter().any(|(_, mismatch)| matches!(mismatch, Mismatch::Differs))
+                    {
+                        // From here on no crash, outage or repair can carry the node past this batch.
+                        files.mark_unjudged(batch.number()).await;
+                    }
+                });
+                // A full disk may hold up a repair, but not the news that the ledger is wrong.
+                let is_marked = timeout(DISK_WAIT, &mut marking).await.is_ok();
                 // An error blames the ledger. Otherwise the fault is this node's, so it repairs.
                 self.replica.assign_fault(&self.feed, &batch, &mismatches).await?;
+                if !is_marked {
+                    marking.await;
+                }
                 Ok(Phase::Repairing)
             }
         }
@@ -296,7 +317,7 @@ impl<R: StoredRecord> Follower<R> {
         let batch = before.map_or(BatchNumber::GENESIS, |before| before.batch());
         let goal = Goal {
             batch,
-            merge_until: if self.is_auditing { batch } else { BatchNumber::MAX },
+            merge_until: batch,
             is_exact: files.is_next_unjudged(),
             anchor: before.map(|before| before.signed),
             is_outdated: std::mem::take(&mut self.is_outdated),
@@ -363,7 +384,7 @@ impl<R: StoredRecord> Follower<R> {
     async fn halt_durably(&self, files: &mut Files, finding: Finding, evidence: &Evidence) {
         let report = || self.halt(describe(Some(finding)), Some(evidence.clone()));
         let mut keeping = pin!(files.keep_evidence(evidence));
-        if timeout(EVIDENCE_WRITE_WAIT, &mut keeping).await.is_err() {
+        if timeout(DISK_WAIT, &mut keeping).await.is_err() {
             report();
             keeping.await;
         }

@@ -159,3 +159,26 @@ async fn a_merged_replay_that_ends_on_a_wrong_root_is_traced_to_its_batch() {
     let evidence = follower.progress.borrow().evidence.clone().unwrap();
     assert_eq!(evidence.check(&keyring()).unwrap().batch, Some(BatchNumber(5)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_join_judges_each_batch_between_its_pieces_even_if_a_later_one_hides_the_fault() {
+    let mut chain = Chain::new(2, 30);
+    chain.grow(3);
+    let held = chain.entries(chain.head(), 2)[0];
+    let setting = |chain: &Chain, amount| {
+        let mut slices = vec![Vec::new(); 4];
+        slices[2].push(OpenRecord { amount: Amount(amount), ..held });
+        chain.compute(DraftChanges { assets: chain.at(chain.head()).assets.clone(), slices })
+    };
+    let (mut forged, truth) = (setting(&chain, 5), setting(&chain, 999));
+    (forged.table[2].subtree, forged.entries) = (truth.table[2].subtree, truth.entries);
+    chain.sign(forged, |_| {});
+    chain.sign(setting(&chain, 6), |_| {});
+    chain.grow(5);
+    let world = World::new(chain, 1).await;
+    world.feed_server().pieces = [10, 10, 0, 10].map(BatchNumber).into();
+    let follower = start(&world, &MemoryDisk::new(), settings(1));
+    until("it halted", || follower.progress.borrow().phase == Phase::Halted).await;
+    let evidence = follower.progress.borrow().evidence.clone().unwrap();
+    assert_eq!(evidence.check(&keyring()).unwrap().batch, Some(BatchNumber(4)));
+}

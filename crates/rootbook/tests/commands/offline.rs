@@ -162,6 +162,18 @@ fn check_names_the_damaged_file() {
 }
 
 #[test]
+fn check_names_a_missing_segment() {
+    let shell = Shell::with_cluster(&format!("{SMALL} --slice-bits 1"));
+    std::fs::remove_file(shell.path("c/ledger-2/data/segments/slice-001.segment")).unwrap();
+    let found = shell.run("check c --json").json(1);
+    let spot = found["damage"][0].to_string();
+    assert!(
+        spot.contains("ledger-2/data/segments/slice-001") && spot.contains("missing"),
+        "{found}"
+    );
+}
+
+#[test]
 fn explain_says_who_is_wrong() {
     let shell = Shell::with_cluster(SMALL);
     let trust: Trust = serde_json::from_str(&shell.read("c/trust.json")).unwrap();

@@ -58,6 +58,7 @@ const USUAL: &str = "
     ----OB--- POST /v1/reports
     L-R---E-- GET /v1/evidence
     L-R---E-- GET /v1/evidence/name
+    ----OB--- GET /v1/contradiction
     ---POB--- POST /v1/evidence
     L-R------ GET /v1/inventory
     L-R------ GET /v1/deltas/7

@@ -92,9 +92,18 @@ impl Holder {
 
     /// Nothing in the share is checked.
     pub async fn ask(&self, question: &Question) -> Result<Share, Refusal> {
-        let may_wait = self.health.lock().stuck_at.is_none();
         let link = self.links.get_or(|| Link::new(self.peer.clone(), self.silence));
-        Share::decode(&link.ask(question, may_wait).await?, &question.tags)
+        let mut stuck_at = self.health.lock().stuck_at;
+        loop {
+            let share =
+                Share::decode(&link.ask(question, stuck_at.is_none()).await?, &question.tags)?;
+            match (&share, stuck_at.take()) {
+                // It has moved since, so it is worth waiting for again.
+                (&Share::Behind { newest }, Some(at))
+                    if newest != at && newest < question.at_least => {}
+                _ => return Ok(share),
+            }
+        }
     }
 
     pub fn served(&self, batch: BatchNumber) {

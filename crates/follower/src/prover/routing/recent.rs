@@ -25,6 +25,19 @@ pub enum Leeway {
     BackTo(BatchNumber),
 }
 
+impl Leeway {
+    /// Only a batch that the user named can be too old.
+    fn refuse(self, refusal: Refusal) -> Refusal {
+        match self {
+            Self::None => refusal,
+            Self::BackTo(_) if refusal.status == StatusCode::GONE => {
+                Refusal::unavailable("the root left the window while it was being proved")
+            }
+            Self::BackTo(_) => Refusal::unavailable(refusal.message),
+        }
+    }
+}
+
 /// One proof for `tags` under one root: `pinned`'s, or within `leeway` an earlier one.
 pub async fn prove(
     prover: &Prover,
@@ -33,7 +46,8 @@ pub async fn prove(
     leeway: Leeway,
 ) -> Result<ProofAnswer, Refusal> {
     if tags.iter().all(|tag| prover.holds(&pinned, tag)) {
-        return Ok(prover.prove(pinned, tags).await?.answer);
+        let proved = prover.prove(pinned, tags).await;
+        return proved.map(|proved| proved.answer).map_err(|refusal| leeway.refuse(refusal));
     }
     // Boxed, so that requests which stay here do not carry its state.
     Box::pin(async {
@@ -56,9 +70,7 @@ pub async fn prove(
                     let message = format!("the servers for that key range are at batch {newest}");
                     return Err(Refusal::unavailable(message));
                 }
-                (Err(refusal), Leeway::None) => return Err(refusal),
-                // Whatever was too old, it was not the user's choice.
-                (Err(refusal), _) => return Err(Refusal::unavailable(refusal.message)),
+                (Err(refusal), _) => return Err(leeway.refuse(refusal)),
             }
         }
     })

@@ -5,6 +5,7 @@ mod halting;
 mod ledger;
 mod overload;
 mod ranges;
+mod refusals;
 mod rollback_answer;
 
 use std::sync::atomic::Ordering::SeqCst;

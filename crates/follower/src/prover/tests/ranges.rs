@@ -214,6 +214,36 @@ async fn a_holder_that_is_behind_sets_the_root_and_is_stale_from_three_batches_o
 }
 
 #[tokio::test]
+async fn a_holder_that_was_stuck_is_waited_for_again_once_it_has_moved() {
+    let mut ledger = Ledger::start().await;
+    let Running { server, transport, .. } = start(&ledger, 1, patient()).await;
+    let _honest = start(&ledger, 3, patient()).await;
+    let honest = ranged(&ledger, "prover-2").peer("prover-3");
+    let is_stuck = Arc::new(AtomicBool::new(true));
+    let watched = is_stuck.clone();
+    // Once it is no longer stuck at batch 0, it has batch 1, and gets batch 2 if it may wait.
+    impostor(&ledger, move |question| {
+        let (honest, newest) = (honest.clone(), u8::from(!watched.load(SeqCst)));
+        async move {
+            if question.batch.0 <= newest.into() || (newest == 1 && question.at_least == 2) {
+                return share_from(honest, question).await;
+            }
+            [&[0; 8][..], &[newest]].concat()
+        }
+    })
+    .await;
+    let mut members = transport.roster().members().to_vec();
+    members.pop();
+    transport.set_roster(Roster::new(members).unwrap());
+
+    ledger.publish(1).await;
+    assert_eq!(server.fetch_caught_up(&request(None, 0..20)).await.unwrap().batch, 0);
+    is_stuck.store(false, SeqCst);
+    ledger.publish(1).await;
+    assert_eq!(server.fetch_caught_up(&request(None, 0..20)).await.unwrap().batch, 2);
+}
+
+#[tokio::test]
 async fn a_holder_never_routes_and_serves_only_proof_servers() {
     let ledger = Ledger::start().await;
     let _servers = [start(&ledger, 1, patient()).await, start(&ledger, 2, patient()).await];

@@ -44,6 +44,8 @@ pub struct FeedServerState {
     pub cosignatures: BTreeMap<BatchNumber, Cosignature>,
     pub reports: Vec<Report>,
     pub evidence: Option<Evidence>,
+    /// What it says that it has halted on.
+    pub contradiction: Option<Evidence>,
 }
 
 impl TestServer {
@@ -63,6 +65,7 @@ impl TestServer {
             cosignatures: BTreeMap::new(),
             reports: Vec::new(),
             evidence: None,
+            contradiction: None,
         })));
         let (server, serving) = (transport.listen().await.unwrap(), feed_server.clone());
         tokio::spawn(server.serve(move |_, request| serving.clone().handle(request), shutdown));
@@ -180,6 +183,9 @@ impl FeedServerState {
     fn get(&mut self, path: &[&str]) -> Result<Vec<u8>, Refusal> {
         match *path {
             ["head"] => self.published(self.chain.head()),
+            ["contradiction"] => {
+                self.contradiction.as_ref().map(Encoded::encode).ok_or(Refusal::not_found("none"))
+            }
             ["handovers"] => Ok(Vec::new()),
             ["batches", batch] => self.published(parse(batch, "batch")?),
             ["batches", batch, form, slice] => {

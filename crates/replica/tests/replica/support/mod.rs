@@ -23,6 +23,8 @@ pub use feed_server::{FeedServerState, TestServer};
 
 pub struct World {
     pub feed_servers: Vec<TestServer>,
+    /// Who calls: `follower`, or else `other`.
+    pub caller: &'static str,
     network: Arc<dyn Network>,
     roster: Roster,
     _serving: DropGuard,
@@ -40,15 +42,16 @@ impl World {
         };
         let relay = |n| member(format!("relay-{n}"), Role::Relay, n, Some(format!("relay-{n}:1")));
         let follower = member("follower".into(), Role::OpenAuditor, 0, None);
+        let other = member("other".into(), Role::OpenAuditor, 255, None);
         let roster =
-            Roster::new((1..=feed_servers).map(relay).chain([follower]).collect()).unwrap();
+            Roster::new((1..=feed_servers).map(relay).chain([follower, other]).collect()).unwrap();
         let network: Arc<dyn Network> = Arc::new(Pipes::default());
         let (shutdown, mut feed_servers) = (CancellationToken::new(), Vec::new());
         for relay in roster.feed_servers() {
             let transport = Transport::plain(network.clone(), &relay.name, roster.clone());
             feed_servers.push(TestServer::start(transport, chain.clone(), shutdown.clone()).await);
         }
-        Self { feed_servers, network, roster, _serving: shutdown.drop_guard() }
+        Self { feed_servers, caller: "follower", network, roster, _serving: shutdown.drop_guard() }
     }
 
     /// The first feed server, which a follower prefers.
@@ -73,7 +76,7 @@ impl World {
     }
 
     pub fn transport(&self) -> Transport {
-        Transport::plain(self.network.clone(), "follower", self.roster.clone())
+        Transport::plain(self.network.clone(), self.caller, self.roster.clone())
     }
 
     pub fn feed(&self, host: &Host) -> FeedClient {
