@@ -94,6 +94,13 @@ impl NewLedger<'_> {
         let folders = self.members.iter().map(|member| self.write_folder(member));
         let folders = folders.collect::<Result<Vec<_>>>()?;
         let places = Vec::from_iter(folders.iter().map(|folder| folder.file(folder::DATA)));
+        // Each that a killed run has left may be as large as the books.
+        for place in folders.iter().map(|folder| &folder.path).chain(&places) {
+            if files::is_there(place)? {
+                files::remove_drafts(place)
+                    .with_context(|| format!("cannot clear the drafts in {}", place.display()))?;
+            }
+        }
         let drafts = places.par_iter().zip(self.members).map(|(data, member)| {
             let draft = DraftFolder::joining(data)?;
             self.copy_share(member, draft.path())?;

@@ -123,12 +123,17 @@ fn take_over(folder: &Path) -> Result<File> {
         !matches!(lock.try_lock(), Err(TryLockError::WouldBlock)),
         "another process is using it"
     );
+    remove_drafts(folder).map(|()| lock)
+}
+
+/// The caller must know that no draft in `folder` is still being built.
+pub fn remove_drafts(folder: &Path) -> Result<()> {
     for entry in fs::read_dir(folder)?.collect::<Result<Vec<_>, _>>()? {
         if is_draft(&entry.file_name()) {
             fs::remove_dir_all(entry.path())?;
         }
     }
-    Ok(lock)
+    Ok(())
 }
 
 fn is_draft(name: &OsStr) -> bool {

@@ -19,8 +19,10 @@ use crate::rules::execute::{Candidate, Execution, Executor};
 use crate::rules::fences::Fences;
 use crate::rules::state::State;
 
-/// An empty file, which is there until a restored node's first start.
-const UNSTARTED: &str = "unstarted";
+/// An empty file in [`ARCHIVE`], which is there until a restored node's first start. A node of any
+/// release removes its archive's drafts before it opens its log.
+const UNSTARTED: &str = "unstarted.draft";
+const ARCHIVE: &str = "archive";
 /// Where a restored log begins. A fence stops only tickets below its index.
 const FIRST: LogId = LogId { index: 1, ..LogId::GENESIS };
 
@@ -45,7 +47,7 @@ pub fn start_log(
 ) -> io::Result<()> {
     // This folder too may be put back one day, and the history that it continues has had followers.
     mark(&**data, Reach::Audited)?;
-    data.replace(UNSTARTED, &[])?;
+    data.folder(ARCHIVE)?.replace(UNSTARTED, &[])?;
     let mut state = State::at(newest, max_rows);
     state.ticket = Ticket(FIRST.index);
     rejections.0.iter().for_each(|old| state.fences.inherit(old, newest.id, FIRST.index));
@@ -55,7 +57,7 @@ pub fn start_log(
 /// Fails if a restored folder was copied over an old one. The old log's files would pass for the new
 /// log's, and spread to the other nodes. Blocks.
 pub(crate) fn require_unmixed(data: &dyn Disk) -> io::Result<()> {
-    if data.read(UNSTARTED)?.is_none() {
+    if data.folder(ARCHIVE)?.read(UNSTARTED)?.is_none() {
         return Ok(());
     }
     let has_contradiction = !matches!(Memory::read(data)?.contradiction, Knowledge::HasNone);
@@ -64,8 +66,7 @@ pub(crate) fn require_unmixed(data: &dyn Disk) -> io::Result<()> {
             "its data folder holds files from before the restore: empty it, and copy it out again",
         ));
     }
-    data.remove(UNSTARTED)?;
-    data.sync()
+    Ok(())
 }
 
 /// Makes the delta of the batch after `previous` again, and moves `replica` on to it. It gives `None`,

@@ -31,7 +31,8 @@ impl Check {
         }
         let spots: String = checked.damage.iter().map(spot).collect();
         let count = counted(checked.damage.len() as u64, "damaged spot", "damaged spots");
-        let advice = "A node repairs itself from its peers when it runs.";
+        let advice =
+            "A node repairs itself from its peers when it runs, unless a file is another ledger's.";
         output.print(&checked, format_args!("{spots}{count} in {nodes}. {advice}"))?;
         Ok(ExitCode::FAILURE)
     }

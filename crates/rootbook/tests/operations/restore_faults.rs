@@ -17,6 +17,7 @@ use crate::backup::{
     back_up, last_saved, restore, resume, with_batches_only_in_a_log, with_stale_backup,
 };
 use crate::other_ledgers::assert_refuses;
+use crate::released;
 use crate::shell::{Ran, Shell, eventually};
 use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
 
@@ -156,6 +157,20 @@ fn a_run_trusts_no_copy_that_a_killed_one_has_left() {
 }
 
 #[test]
+fn a_run_removes_the_drafts_that_a_killed_one_has_left() {
+    let site = with_stale_backup();
+    site.lose_ledger("old");
+    for place in ["c/ledger-1", "c/ledger-2/data"] {
+        let draft = format!("{place}/.draft-of-rootbook-killed/segments");
+        fs::create_dir_all(site.shell.path(&draft)).unwrap();
+    }
+    restore(&site, "").json(0);
+    let names = ["c/ledger-1", "c/ledger-2", "c/ledger-2/data"].map(|it| site.shell.list(it));
+    let is_left = |name: &String| name.starts_with(".draft") || name.starts_with("data.old");
+    assert!(!names.iter().flatten().any(is_left), "{names:?}");
+}
+
+#[test]
 fn a_disk_with_another_history_is_named_and_then_forgotten() {
     let site = with_stale_backup();
     stop(&site, &["relay-1", "prover-1"]);
@@ -224,6 +239,19 @@ fn a_restored_folder_that_was_copied_over_an_old_one_is_refused() {
     site.assert_sound();
     site.stop("ledger-1", Signal::KILL);
     site.start("ledger-1");
+    site.assert_sound();
+}
+
+#[test]
+fn a_restored_node_that_first_ran_an_earlier_release_can_be_upgraded() {
+    let site = with_stale_backup();
+    site.lose_ledger("old");
+    restore(&site, "").json(0);
+    LEDGERS.iter().for_each(|name| site.start_with(released::command(), name, |_| {}));
+    let has_log_files = |name| site.shell.list(&format!("c/{name}/data/raft")).len() > 1;
+    eventually("they have begun their logs", || LEDGERS.into_iter().all(has_log_files));
+    LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::KILL));
+    LEDGERS.iter().for_each(|name| site.start(name));
     site.assert_sound();
 }
 
