@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rootbook_feed::{LiveTrust, relay};
 use rootbook_follower::auditor::Identity;
 use rootbook_io::Host;
-use rootbook_protocol::SigningKey;
+use rootbook_protocol::{PROVABLE_ROOTS, SigningKey};
 use rootbook_rpc::{Exposure, Role, Transport};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -16,6 +16,9 @@ use crate::folder::{self, Folder};
 use crate::founding::genesis;
 use crate::identity::form_of;
 use crate::node::settings::from_settings;
+
+/// Set for the tests alone, which need batches to leave the window quickly.
+const SHORT_WINDOWS: &str = "ROOTBOOK_SHORT_WINDOWS";
 
 /// A role with all that it takes from its folder, checked before anything starts.
 #[allow(clippy::large_enum_variant, reason = "a process has one")]
@@ -29,6 +32,38 @@ pub enum Prepared {
 
 impl Prepared {
     pub fn read(folder: &Folder, config: &Config, absent_voters: Vec<String>) -> Result<Self> {
+        let prepared = Self::from_folder(folder, config, absent_voters)?;
+        if std::env::var_os(SHORT_WINDOWS).is_none() {
+            prepared.require_whole_window().with_context(|| in_config(folder))?;
+        }
+        Ok(prepared)
+    }
+
+    /// The latest roots need their versions and cosignatures on the nodes that feed a proof server too.
+    fn require_whole_window(&self) -> Result<()> {
+        let (replica, board) = match self {
+            Self::Ledger(_, it) => {
+                (Some(&it.replica), Some(("feed.board", it.feed.cosignature_store)))
+            }
+            Self::Worker(it) => (Some(&it.replica), None),
+            Self::Prover(_, it) => (Some(&it.replica), Some(("board", it.cosignature_store))),
+            Self::Relay(it) => (None, Some(("board", it.cosignature_store))),
+            Self::Auditor(..) => (None, None),
+        };
+        let least = rootbook_replica::Settings::default().retained_versions();
+        ensure!(
+            replica.is_none_or(|replica| replica.retained_versions() >= least),
+            "`settings.replica.store.retained_versions` must be at least {least}"
+        );
+        // A node that is far behind keeps only half as many of the newest.
+        let least = 2 * PROVABLE_ROOTS as usize;
+        if let Some((table, _)) = board.filter(|(_, board)| board.keep_batches < least) {
+            bail!("`settings.{table}.keep_batches` must be at least {least}");
+        }
+        Ok(())
+    }
+
+    fn from_folder(folder: &Folder, config: &Config, absent_voters: Vec<String>) -> Result<Self> {
         let slices = folder.roster().ok().and_then(|roster| roster.named(&config.name)?.slices());
         let size = |replica: &mut rootbook_replica::Settings| {
             replica.slices = slices.or(replica.slices);

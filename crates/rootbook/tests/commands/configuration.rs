@@ -261,3 +261,30 @@ fn a_setting_that_no_longer_does_anything_stops_no_node() {
     shell.write(file, shell.read(file) + "[settings]\nclock_doubt_ms = 600000\n");
     assert_eq!(shell.run(NODE).succeeds(), defaults);
 }
+
+#[test]
+fn settings_that_would_shorten_the_window_are_refused() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 1 --relays 1 --auditors 1");
+    let refusal = |node: &str, setting: String| {
+        let file = format!("c/{node}/node.toml");
+        let sound = shell.read(&file);
+        shell.configure(node, &setting);
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_rootbook"));
+        command.arg("node").arg(shell.path(&format!("c/{node}"))).arg("--settings");
+        let output = command.env_remove("ROOTBOOK_SHORT_WINDOWS").output().unwrap();
+        shell.write(&file, sound);
+        (!output.status.success()).then(|| String::from_utf8(output.stderr).unwrap())
+    };
+    for (node, field, least) in [
+        ("ledger-1", "settings.replica.store.retained_versions", 100),
+        ("prover-1", "settings.replica.store.retained_versions", 100),
+        ("ledger-1", "settings.feed.board.keep_batches", 200),
+        ("prover-1", "settings.board.keep_batches", 200),
+        ("relay-1", "settings.board.keep_batches", 200),
+    ] {
+        assert_eq!(refusal(node, format!("{field} = {least}")), None);
+        let refused = refusal(node, format!("{field} = {}", least - 1)).expect(field);
+        assert!(refused.contains(&format!("`{field}` must be at least {least}")), "{refused}");
+    }
+    assert_eq!(refusal("auditor-1", "settings.replica.store.retained_versions = 1".into()), None);
+}
