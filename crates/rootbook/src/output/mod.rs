@@ -105,8 +105,8 @@ pub fn note_at(level: Level, text: impl Display) {
 /// Shows the faults that the exchange's library carries on after, which it only logs.
 pub fn note_exchange_warnings() {
     let logs = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
-    let _already_shown =
-        logs.with_env_filter("rootbook_exchange=warn").with_writer(Stderr::detect()).try_init();
+    let logs = logs.with_env_filter("rootbook_exchange=warn,rootbook_client::folder::seen=warn");
+    let _already_shown = logs.with_writer(Stderr::detect()).try_init();
 }
 
 /// Such as `1 entry` or `20,000 entries`.

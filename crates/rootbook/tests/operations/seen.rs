@@ -134,3 +134,20 @@ fn no_changed_digit_of_seen_and_no_unreadable_draft_goes_unnoticed() {
     std::os::unix::fs::symlink(".seen.next", shell.path("c/exchange/.seen.next")).unwrap();
     assert!(batch_seen(&shell).is_err());
 }
+
+#[test]
+fn a_read_only_folder_with_no_seen_gets_a_warning() {
+    const NO_NEW_FILES: &str = "
+        #include <errno.h>
+        #include <linux/fcntl.h>
+        int openat(int folder, const char *path, int flags, ...);
+        int open64(const char *path, int flags, int mode) {
+            if (flags & O_CREAT) return errno = EROFS, -1;
+            return openat(AT_FDCWD, path, flags, mode);
+        }";
+    let (shell, _node) = one_node();
+    fs::remove_file(shell.path("c/exchange/seen")).unwrap();
+    let output = submit_under(&shell, NO_NEW_FILES, 2);
+    assert!(output.status.success() && !shell.path("c/exchange/seen").exists(), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("exchange/seen"), "{output:?}");
+}
