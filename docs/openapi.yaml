@@ -146,7 +146,7 @@ paths:
         "429": {$ref: "#/components/responses/QueueFull"}
         "503": {$ref: "#/components/responses/NotTheLeader"}
         "504":
-          description: The node lost the lead, and the batch may be saved yet. Send the same call again.
+          description: The node lost the lead, or another writer of the id goes first. The batch may be saved yet. Send the same call again.
           content: *refusal
         "507": {$ref: "#/components/responses/DiskFull"}
 

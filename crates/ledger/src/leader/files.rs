@@ -197,7 +197,7 @@ async fn submit(
     };
     let answer = match upload.close(close).await?.answer.await {
         Answer::Rejected { reason } if is_by_fence(reason, is_stopped) => {
-            fence(node, asked.id).await
+            fence(node, asked.id, asked.ticket).await
         }
         answer => answer,
     };
@@ -218,8 +218,11 @@ fn is_by_fence(reason: Reason, is_stopped: bool) -> bool {
 
 /// A call that a fence stops raises none of its own. Its writer will take the id for rejected, so
 /// every call with a later ticket must be ended first.
-async fn fence(node: &Node, id: BatchId) -> Answer {
+async fn fence(node: &Node, id: BatchId, ticket: Option<u64>) -> Answer {
     let Ok((leader, _)) = node.require_leader() else { return Answer::Retry };
+    if !leader.right_of_way.lets_fence(id, ticket) {
+        return Answer::Retry;
+    }
     match leader.decide(Record::Fence { id }).await {
         Ok(Some(CommandResult::Fence { .. })) => Answer::Rejected { reason: Reason::Fenced },
         Ok(Some(CommandResult::Stopped { reason })) => Answer::Rejected { reason },

@@ -7,5 +7,6 @@ pub mod fence_dating;
 pub mod files;
 pub mod leadership;
 pub mod requests;
+mod right_of_way;
 pub mod term;
 mod upload;

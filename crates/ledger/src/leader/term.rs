@@ -13,6 +13,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::Settings;
+use crate::leader::right_of_way::RightOfWay;
 use crate::node::Views;
 use crate::rules::machine::{Inherited, MAX_DRAFTS};
 use crate::rules::record::Record;
@@ -26,6 +27,7 @@ pub struct Leader {
     pub term: Term,
     /// Cancelled when the term ends.
     pub over: CancellationToken,
+    pub(super) right_of_way: RightOfWay,
     log: Consensus,
     views: Arc<Views>,
     backlog_rows: u32,
@@ -56,6 +58,7 @@ impl Leader {
         Arc::new(Self {
             term,
             over: CancellationToken::new(),
+            right_of_way: RightOfWay::default(),
             sequencer: Mutex::new(Sequencer::new(settings.step_rows, inherited)),
             under_way: Mutex::new(undecided.into_iter().rev().map_while(occupy).collect()),
             room,

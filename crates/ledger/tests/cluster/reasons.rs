@@ -8,7 +8,7 @@ use rootbook_client::submit::api::{Answer, Ticket, TicketQuery};
 use rootbook_client::submit::{Batch, Kind, Outcome, Reason, RowsBuilder, Submitter};
 use rootbook_io::Clock;
 use rootbook_protocol::BatchId;
-use rootbook_rpc::{Method, Route};
+use rootbook_rpc::{Method, Route, StatusCode};
 use serde_json::Value;
 use tokio::time::sleep;
 
@@ -20,12 +20,16 @@ const OVERDRAFT: &[Line] = &[(1, "BTC", -101)];
 const FENCED: Outcome = Outcome::Rejected(Reason::Fenced);
 const SECOND: Duration = Duration::from_secs(1);
 
-/// Gives "saved" or a rejection's code, and its ticket.
+/// Gives "saved", "unknown" or a rejection's code, and its ticket.
 async fn put(cluster: &Cluster, id: u64, query: &str, change: i32) -> (String, Value) {
     let (path, file) =
         (format!("/v1/batches/{id}?{query}"), format!("account,asset,change\n1,BTC,{change}\n"));
     let call = cluster.peer(cluster.leader().await).request(Method::PUT, &path, file);
-    let answer: Value = call.send_unchecked().await.unwrap().json().await.unwrap();
+    let reply = call.send_unchecked().await.unwrap();
+    if reply.status() == StatusCode::GATEWAY_TIMEOUT {
+        return ("unknown".into(), Value::Null);
+    }
+    let answer: Value = reply.json().await.unwrap();
     let code = answer["reason"]["code"].as_str().or(answer["outcome"].as_str());
     (code.unwrap().to_owned(), answer["ticket"].clone())
 }
@@ -40,6 +44,37 @@ async fn a_put_that_is_called_fenced_ends_the_calls_under_way() {
     let late = cluster.deliver(&stalled).await.unwrap();
     assert_eq!(late, Answer::Rejected { reason: Reason::Fenced });
     assert_eq!(put(&cluster, 1, &format!("after=0&ticket={ticket}"), 1).await.0, "saved");
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_writers_that_take_turns_do_not_fence_each_other_for_ever() {
+    let cluster = Cluster::start(3).await;
+    let send =
+        async |ticket: &Value| put(&cluster, 1, &format!("after=0&ticket={ticket}"), 1).await;
+    assert_eq!(cluster.submitter.outcome(BatchId(1)).await, FENCED);
+    let (_, one) = put(&cluster, 1, "after=0", 1).await;
+    let (_, other) = put(&cluster, 1, "after=0", 1).await;
+    let (code, one) = send(&one).await;
+    assert_eq!(code, "fenced");
+    assert_eq!(send(&other).await.0, "unknown");
+    assert_eq!(put(&cluster, 1, "after=0", 1).await.0, "unknown");
+    assert_eq!(send(&one).await.0, "saved");
+    assert_eq!(send(&other).await.0, "saved");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_does_not_come_back_loses_its_right_of_way() {
+    let cluster = Cluster::start(1).await;
+    let send =
+        async |ticket: &Value| put(&cluster, 1, &format!("after=0&ticket={ticket}"), 1).await;
+    assert_eq!(cluster.submitter.outcome(BatchId(1)).await, FENCED);
+    let (_, older) = send(&0.into()).await;
+    assert_eq!(send(&0.into()).await.0, "fenced", "the same call is answered again");
+    assert_eq!(send(&older).await.0, "unknown");
+    sleep(30 * SECOND).await;
+    let (code, newest) = send(&older).await;
+    assert_eq!(code, "fenced");
+    assert_eq!(send(&newest).await.0, "saved");
 }
 
 #[tokio::test(start_paused = true)]
