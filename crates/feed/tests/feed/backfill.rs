@@ -341,3 +341,33 @@ async fn a_relay_that_is_asked_whether_it_is_a_copy_first_mends_all_its_cosignat
     assert_eq!(outcome(&cluster, "relay-2").await, Backfilled::default());
     assert_eq!(held().await, 100);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_that_falls_silent_in_a_transfer_holds_up_the_backfill_only_briefly() {
+    let chain = Chain::new(BatchNumber(150));
+    let other = chain.branch(BatchNumber(0), |header| header.id.0 += 1);
+    let evidence =
+        Evidence::Fork(Box::new([chain.signed(BatchNumber(1)), other.signed(BatchNumber(1))]));
+    for (path, lost) in [
+        ("/v1/cosignature-groups/", cosign(&chain, BatchNumber(1), 2).encode()),
+        ("/v1/evidence/", evidence.encode()),
+    ] {
+        let mut cluster = Cluster::new(1, 1);
+        cluster.settings.cosignature_store.keep_batches = 4;
+        let batches = BatchNumber(0)..=BatchNumber(150);
+        let ledger = cluster.feed_server("ledger-1", &chain, batches).await;
+        post(&cluster, "ledger-1", &chain, BatchNumber(1)..=BatchNumber(1), 2).await;
+        post(&cluster, "ledger-1", &chain, BatchNumber(140)..=BatchNumber(150), 2).await;
+        post_evidence(&cluster.peer("auditor-2", "ledger-1"), &evidence).await.unwrap();
+        ledger.conduct.lock().hang_at = Some(lost.into());
+        let _relay = cluster.relay("relay-1", &MemoryDisk::new());
+        pass_seconds(1).await;
+        let waiting = outcome(&cluster, "relay-1").await;
+        assert_eq!(waiting.lack.unwrap(), "is still copying from its peers");
+        assert!(ledger.calls_to(path) > 0);
+
+        ledger.conduct.lock().hang_at = None;
+        pass_seconds(5).await;
+        assert_eq!(outcome(&cluster, "relay-1").await, Backfilled::default());
+    }
+}

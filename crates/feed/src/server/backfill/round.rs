@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rootbook_io::{Host, Knowledge, Workers, reached};
 use rootbook_protocol::{BatchNumber, Cosignature, Encoded, SignedHeader, Trust};
 use rootbook_rpc::{CallError, Peer, Role, Route, StatusCode, Transport};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::deltas;
 use super::inventory::{Gap, Inventory, gaps};
@@ -287,8 +287,8 @@ impl<'a> Copier<'a> {
         first: BatchNumber,
         kept: Range<BatchNumber>,
     ) -> Result<(), Lack> {
-        let call = peer.get(&Route::CosignatureGroup.with(&[&first])).timeout(TRANSFER_TIMEOUT);
-        let theirs = call.bytes(MAX_GROUP_BYTES).await;
+        let path = Route::CosignatureGroup.with(&[&first]);
+        let theirs = self.download(peer, &path, MAX_GROUP_BYTES).await;
         let theirs = theirs.and_then(|bytes| Cosignature::decode_joined(&bytes).map_err(malformed));
         let mut theirs = theirs.map_err(|error| uncopied("cosignatures", peer, error))?;
         let own = self.server.cosignatures.group(first).await.map_err(unusable)?;
@@ -316,10 +316,10 @@ impl<'a> Copier<'a> {
                 let Some(member) = member.filter(|_| is_plain(name) && !own.contains(name)) else {
                     continue;
                 };
-                let call = peer.get(&Route::Evidence.with(&[name])).timeout(TRANSFER_TIMEOUT);
-                let encoded = call.bytes(EVIDENCE_BYTES).await;
+                let path = Route::Evidence.with(&[name]);
+                let encoded = self.download(peer, &path, EVIDENCE_BYTES).await;
                 let encoded = encoded.map_err(|error| uncopied("evidence", peer, error))?;
-                match inbox.keep_evidence(member, encoded).await {
+                match inbox.keep_evidence(member, encoded.into()).await {
                     Err(refusal) if refusal.status.is_server_error() => {
                         return Err(unusable(refusal));
                     }
@@ -330,6 +330,23 @@ impl<'a> Copier<'a> {
             }
         }
         Ok(())
+    }
+
+    /// A slow peer gets long, but a silent one does not, since the whole round waits for it.
+    async fn download(&self, peer: &Peer, path: &str, limit: usize) -> Result<Vec<u8>, CallError> {
+        let silence = Duration::from_millis(self.settings.request_ms);
+        let read = async {
+            let (mut reply, mut whole) =
+                (peer.get(path).timeout(silence).send().await?, Vec::new());
+            while let Some(chunk) = reply.chunk(silence).await? {
+                if whole.len() + chunk.len() > limit {
+                    return Err(malformed(format!("over {limit} bytes")));
+                }
+                whole.extend_from_slice(&chunk);
+            }
+            Ok(whole)
+        };
+        timeout(TRANSFER_TIMEOUT, read).await.map_err(|_| CallError::TimedOut)?
     }
 }
 
