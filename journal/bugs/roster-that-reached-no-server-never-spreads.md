@@ -10,4 +10,4 @@
 
 **Test.** `crates/rootbook/tests/operations/shut_out.rs`, `a_change_needs_most_ledger_nodes_unless_it_moves_one`. Also `a_change_that_most_ledger_nodes_did_not_take_fails_until_they_do`.
 
-**Cost.** Nobody can be revoked or added while most ledger nodes are down. Moving a ledger node needs only one server. A change that shuts nobody out needs none if none answers and the folder still has what `init` wrote for the first start.
+**Cost.** Nobody can be revoked or added while most ledger nodes are down. Moving a ledger node needs only one server. A move, or a change that shuts nobody out, needs none if none answers and the folder still has what `init` or `restore` wrote for the first start.

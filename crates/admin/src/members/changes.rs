@@ -26,10 +26,11 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Needs {
     MostLedgerNodes,
-    /// The same, or no server at all in a cluster that may never have run. For a change that shuts
-    /// nobody out.
+    /// The same, or no server at all while the ledger awaits its start after `init` or `restore`. For
+    /// a change that shuts nobody out, and for a move, whose new machine brings the others its roster.
     MostOnceStarted,
-    /// For moving a ledger node, which may be the only way back to a majority.
+    /// For moving a ledger node, which may be the only way back to a majority. It too needs none
+    /// before the start.
     AnyServer,
 }
 
@@ -54,8 +55,8 @@ impl Cluster {
     ) -> Result<(T, Vec<String>)> {
         let answers = self.fetch_rosters().await?;
         let before = self.roster()?;
-        let admits = needs == Needs::MostOnceStarted;
-        let is_unstarted = admits && answers.is_empty() && self.may_be_unstarted(&before)?;
+        let may_precede = needs != Needs::MostLedgerNodes;
+        let is_unstarted = may_precede && answers.is_empty() && self.may_be_unstarted(&before)?;
         if !is_unstarted {
             let has_answered = |name: &str| answers.contains_key(name);
             let heard = self.require(needs, before.members().iter(), has_answered).await;
@@ -67,14 +68,15 @@ impl Cluster {
         self.tell_old_machines(&before, &answers).await?;
         let (mut unreached, after) = (self.spread().await?, self.roster()?);
         unreached.retain(|name| before.named(name).is_some());
+        let stays = |member: &&Member| after.admit(&member.key).is_some();
+        let only_admits = may_precede && before.members().iter().all(|it| stays(&it));
         // Nobody takes a new authority's roster until it has ca.pem. `certificates use` sees to that.
-        if !(is_unstarted || admits && self.has_next_authority()?) {
+        if !(is_unstarted || only_admits && self.has_next_authority()?) {
             // One of 0.3.0 takes no roster, and must count, or no upgrade could begin.
             let has_it = |name: &str| {
                 !unreached.iter().any(|it| it == name) || matches!(answers.get(name), Some(None))
             };
-            let staying = before.members().iter().filter(|it| after.admit(&it.key).is_some());
-            self.require(needs, staying, has_it).await.context(
+            self.require(needs, before.members().iter().filter(stays), has_it).await.context(
                 "the change is made in this folder, but may not be in force: run this again",
             )?;
         }
@@ -170,7 +172,7 @@ impl Cluster {
             && self.host_of(name).is_ok_and(is_local)
     }
 
-    /// What `init` wrote for the first start is removed from here only after it.
+    /// What `init` or `restore` wrote for the first start is removed from here only after it.
     fn may_be_unstarted(&self, roster: &Roster) -> Result<bool> {
         for folder in roster.with_role(Role::Ledger).map(|node| self.folder(&node.name)) {
             if folder.has(PENDING)? || !files::is_free(&folder.data())? {

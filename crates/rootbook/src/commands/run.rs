@@ -131,7 +131,7 @@ impl Move {
         let Self { cluster, name, to } = &self;
         let needs = match cluster.open()?.roster()?.named(name).map(|member| member.role) {
             Some(Role::Ledger) => Needs::AnyServer,
-            _ => Needs::MostLedgerNodes,
+            _ => Needs::MostOnceStarted,
         };
         cluster.change_if(needs, async |it| it.move_node(name, to)).await?;
         let text = format!(

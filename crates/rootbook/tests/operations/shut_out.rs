@@ -91,6 +91,21 @@ fn a_change_needs_most_ledger_nodes_unless_it_moves_one() {
 }
 
 #[test]
+fn nodes_can_be_moved_while_no_server_runs_only_if_the_ledger_awaits_a_start() {
+    let shell = Shell::with_cluster(SMALL);
+    LEDGERS.iter().for_each(|name| shell.configure(name, "host = \"elsewhere.invalid\""));
+    move_node(&shell, "relay-1");
+    move_node(&shell, "ledger-1");
+    shell.run(&format!("{REVOKE} -c c")).fails_with("no word from ledger-2, ledger-3");
+
+    for name in LEDGERS {
+        fs::remove_dir_all(shell.path(&format!("c/{name}/data"))).unwrap();
+    }
+    let again = format!("move -c c ledger-2 --to 127.0.0.1:{}", own_ports());
+    shell.run(&again).fails_with("it takes some server");
+}
+
+#[test]
 fn a_change_that_most_ledger_nodes_did_not_take_fails_until_they_do() {
     let site = Site::running(WITH_SPARES);
     let shell = &site.shell;
@@ -98,6 +113,8 @@ fn a_change_that_most_ledger_nodes_did_not_take_fails_until_they_do() {
     // Until they have the new ca.pem, they take no roster.
     shell.run("certificates add -c c --authority").succeeds();
     shell.run(&format!("{REVOKE} -c c")).fails_with("run this again");
+    let move_relay = format!("move -c c relay-1 --to 127.0.0.1:{}", own_ports());
+    shell.run(&move_relay).fails_with("run this again");
     LEDGERS.iter().for_each(|name| site.copy("c/exchange/ca.pem", &format!("far-{name}/ca.pem")));
     shell.run(&format!("{REVOKE} -c c")).succeeds();
     assert_eq!(shell.read("far-ledger-1/roster.toml"), shell.read(NEWEST));
