@@ -8,6 +8,6 @@
 
 **Fix** A server that is refused as unknown offers its roster, and a port takes a signed roster from any caller. Ledger nodes ask each other for their newest header every second. The offer races the old nodes' start, which cannot await a node that it has never heard of.
 
-**Test** `crates/rootbook/tests/operations/rollback.rs`: `a_ledger_node_that_was_added_since_the_snapshot_halts_the_old_ones`.
+**Test** `crates/rootbook/tests/operations/rollback.rs`: `a_ledger_node_that_was_added_since_the_snapshot_halts_the_old_ones_or_gives_them_its_log`.
 
 **Cost** A port reads one request from up to four unknown callers at once, for at most 5 s each. It still answers 403.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use rootbook_io::reached;
 use rootbook_rpc::{
@@ -24,13 +24,15 @@ use super::cluster::EXCHANGE;
 use super::member::{self, Folder};
 use super::old_machines::keep_telling;
 use super::polling::{contents, on_change_of};
-use super::signed_roster::SignedRoster;
+use super::signed_roster::{SignedRoster, has_ancestors};
 use super::{ClusterFolder, Platform};
 
 const FILES: [&str; 5] =
     [member::ROSTER, member::ADDRESSES, member::AUTHORITY, member::CERTIFICATE, member::KEY];
 const ASK_EVERY: Duration = Duration::from_secs(1);
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(200);
+/// Well within the second for which a ledger node listens at its start.
+const OFFER_EVERY: Duration = Duration::from_millis(300);
 /// An auditor's every so many questions go to any server.
 const WIDER_EVERY: usize = 8;
 const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
@@ -93,6 +95,7 @@ pub fn keep(
             () = on_change_of(platform.clone(), observe, move || reading.lock().read_files()) => {}
             () = answering => {}
             never = keep_asking(&transport, first_turn.into(), take) => match never {},
+            never = keep_offering(&transport) => match never {},
             never = keep_telling(&transport, first_roster) => match never {},
         }
     }
@@ -234,18 +237,32 @@ async fn keep_asking(
     }
 }
 
+/// A ledger node must know of this server before it signs, since it may have lost headers that the
+/// server holds. Every ledger node knows those in the first roster.
+async fn keep_offering(transport: &Transport) -> Infallible {
+    loop {
+        let is_later = transport.roster_sync().text().is_some_and(|text| has_ancestors(&text));
+        if is_later && is_server(transport) {
+            let ledgers = transport.peers(Role::Ledger);
+            join_all(ledgers.iter().map(|ledger| ask_or_offer(transport, ledger, u64::MAX))).await;
+        }
+        sleep(OFFER_EVERY).await;
+    }
+}
+
+fn is_server(transport: &Transport) -> bool {
+    transport.roster().named(transport.name()).is_some_and(|own| own.address.is_some())
+}
+
 /// A server that refuses this one may be on a folder from before it joined, and would never ask it.
-/// A ledger node must know of it, since it may hold headers that the node has lost.
 async fn ask_or_offer(
     transport: &Transport,
     server: &Peer,
     after: u64,
 ) -> Result<Option<Bytes>, CallError> {
     let answer = ask_for_later(server, after).await;
-    let is_server =
-        transport.roster().named(transport.name()).is_some_and(|it| it.address.is_some());
     if answer.as_ref().is_err_and(|error| error.status() == Some(StatusCode::FORBIDDEN))
-        && let Some(text) = transport.roster_sync().text().filter(|_| is_server)
+        && let Some(text) = transport.roster_sync().text().filter(|_| is_server(transport))
     {
         let offer = server.post(Route::OfferRoster.path(), text).timeout(ANSWER_PATIENCE);
         let _refused_even_if_taken = offer.send().await;

@@ -139,6 +139,11 @@ fn split(text: &str) -> Option<(u64, Signature, &str)> {
     Some((number.parse().ok()?, signature.trim_end().parse().ok()?, body))
 }
 
+/// Whether a signed roster's text is of any edition but the first.
+pub(super) fn has_ancestors(text: &[u8]) -> bool {
+    text.split(|byte| *byte == b'\n').nth(1).is_some_and(|it| it.starts_with(ANCESTORS.as_bytes()))
+}
+
 fn message(number: u64, body: &str) -> Vec<u8> {
     [PURPOSE, &number.to_be_bytes(), body.as_bytes()].concat()
 }

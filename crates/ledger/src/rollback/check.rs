@@ -126,8 +126,9 @@ struct StartCheck<'a> {
     node: &'a Node,
     /// The relays and proof servers that have answered at all.
     answered: BTreeSet<String>,
-    /// When the last of them first did. Auditors and the exchange cannot be called, so they need
-    /// some time from then to speak up.
+    /// When the last of them first did. Auditors, the exchange and servers that an old roster lacks
+    /// cannot be called, so they need some time from then to speak up. That holds at a first start
+    /// too, since any disk may have gone back to genesis.
     quiet_since: Instant,
 }
 
@@ -143,9 +144,9 @@ impl StartCheck<'_> {
         let node = self.node;
         loop {
             let began = Instant::now();
-            if let Ok((awaited, reach)) = self.round().await {
+            if let Ok(awaited) = self.round().await {
                 let has_listened = began >= self.quiet_since + node.witnesses.patience;
-                if awaited.is_nobody() && (has_listened || reach == Reach::Unfollowed) {
+                if awaited.is_nobody() && has_listened {
                     return;
                 }
                 if !awaited.is_nobody() {
@@ -158,7 +159,7 @@ impl StartCheck<'_> {
     }
 
     /// Hears everybody who can be reached. Fails if the node cannot yet judge what they say.
-    async fn round(&mut self) -> Result<(Awaited, Reach), Refusal> {
+    async fn round(&mut self) -> Result<Awaited, Refusal> {
         let node = self.node;
         let (survey, peers) = join(self.ask_followers(), ask_peers(node)).await;
         let own_reach = node.witnesses.reach();
@@ -180,7 +181,7 @@ impl StartCheck<'_> {
             level: level.or(Some(newest)),
             dismissed: &node.witnesses.dismissed.lock().clone(),
         };
-        Ok((rule.awaited(&answers), reach))
+        Ok(rule.awaited(&answers))
     }
 
     /// Remembers what they hold, so that it still counts if they fall silent later.

@@ -286,6 +286,10 @@ impl Cluster {
     pub async fn start_all(&mut self) {
         self.nodes().for_each(|node| self.boot(node));
         self.leader().await;
+        for node in self.nodes() {
+            let has_listened = |status: &Status| status.witnessed || !status.awaited.is_empty();
+            self.until(node, "done listening for witnesses", has_listened).await;
+        }
     }
 
     /// Cuts the node's power. Its old tasks can reach neither disk nor network as they wind down.

@@ -1,12 +1,13 @@
 //! Whole folders are put back, keys and trust files with them. Each test once got a second header.
 
 use std::fs;
+use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::shell::{eventually, own_ports};
-use crate::site::{LEDGERS, SMALL, Site};
+use crate::shell::{Shell, eventually, own_ports};
+use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
 
 const SERVERS: [&str; 2] = ["relay-1", "prover-1"];
 
@@ -174,8 +175,9 @@ fn followers_from_the_same_snapshot_do_not_speak_for_a_silent_proof_server() {
 }
 
 /// Its key is not in the old rosters, and every server that those list has gone back too.
+/// An old node that hears of it before recovering copies its log, and has lost nothing.
 #[test]
-fn a_ledger_node_that_was_added_since_the_snapshot_halts_the_old_ones() {
+fn a_ledger_node_that_was_added_since_the_snapshot_halts_the_old_ones_or_gives_them_its_log() {
     let site = Site::running(SMALL);
     let old = [&LEDGERS[..], &SERVERS, &["auditor-1"]].concat();
     put_back(&site, &old, || {
@@ -183,9 +185,49 @@ fn a_ledger_node_that_was_added_since_the_snapshot_halts_the_old_ones() {
         site.start("ledger-4");
         site.assert_sound();
     });
+    let holder = site.status().into_iter().find(|node| node["name"] == "ledger-4").unwrap();
+    assert_eq!(holder["batch"], site.saved());
+    fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
     start(&site, &old);
-    eventually("the old nodes halt", || {
-        let has_halted = |node: &&Value| node["role"] == "ledger" && node["state"] == "halted";
-        site.status().iter().filter(has_halted).count() >= LEDGERS.len()
+    eventually("most old nodes have halted, or the rest hold the saved batch", || {
+        let is_old = |node: &Value| LEDGERS.iter().any(|name| node["name"] == *name);
+        let mut rest = site.status();
+        rest.retain(|node| is_old(node) && node["state"] != "halted");
+        let is_level = |node: &Value| node["state"] == "ready" && node["root"] == holder["root"];
+        rest.len() <= 1 || rest.iter().all(is_level)
     });
+    let line = "submit -c c - --id 9 --timeout 3 --json";
+    let answer = site.shell.pipe("account,asset,change\neve,BTC,9\n", line);
+    let is_next = || answer.json(0)["batch"] == site.saved() + 1;
+    assert!(answer.code == Some(2) || is_next(), "{}", answer.stdout);
+}
+
+#[test]
+fn folders_from_before_the_first_start_listen_for_a_server_that_was_added_since() {
+    let shell = Shell::with_cluster(SMALL);
+    assert!(
+        Command::new("cp")
+            .arg("-R")
+            .args(["c", "old"].map(|it| shell.path(it)))
+            .status()
+            .unwrap()
+            .success()
+    );
+    let site = Site::run_by(THIS_BUILD, shell);
+    site.shell.run(&format!("relay add -c c --at 127.0.0.1:{}", own_ports())).succeeds();
+    site.start("relay-2");
+    site.pay(1);
+    site.wait_until_level();
+    site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    let old = [&LEDGERS[..], &SERVERS].concat();
+    for name in old.iter().chain(&["exchange"]) {
+        fs::remove_dir_all(site.shell.path(&format!("c/{name}"))).unwrap();
+        site.rename(&format!("old/{name}"), &format!("c/{name}"));
+    }
+    // So that the relay is in time however busy the machine is.
+    LEDGERS.iter().for_each(|name| site.shell.configure(name, "settings.canvass_ms = 30000"));
+    start(&site, &old);
+    refusal(&site);
+    site.start("relay-2");
+    until_every_ledger_node(&site, "halts", |node| node["state"] == "halted" && node["batch"] == 0);
 }
