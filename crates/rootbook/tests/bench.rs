@@ -238,11 +238,19 @@ async fn a_generator_of_proofs_alone_catches_a_short_window_while_another_server
     report(bench(LIGHT_LOAD), 0);
 
     let config = folder.join("c/prover-1/node.toml");
-    let short = "\n[settings.replica.store]\nretained_versions = 2\n";
+    // It calls a batch too old only while its last round of questions about pins was answered by all.
+    let short =
+        "\n[settings.replica.store]\nretained_versions = 2\n[settings.pins]\nsync_ms = 600000\n";
     fs::write(&config, fs::read_to_string(&config).unwrap() + short).unwrap();
     nodes.kill("prover-1").unwrap();
     nodes.restart("prover-1").unwrap();
     nodes.ready(Duration::from_secs(120)).await.unwrap();
+    let is_refused = |_| {
+        let asked = rootbook(folder, "prove -c c 1001 BTC --batch 1 --from prover-1");
+        std::thread::sleep(Duration::from_millis(200));
+        String::from_utf8_lossy(&asked.stderr).contains("not pinned")
+    };
+    assert!((0..300).any(is_refused), "prover-1 never heard prover-2");
     nodes.kill("prover-2").unwrap();
 
     let run = report(bench(&format!("{LIGHT_LOAD} --proofs-only")), 1);

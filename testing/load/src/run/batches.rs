@@ -39,7 +39,9 @@ pub fn start(shared: &Arc<Shared>, batch_sender: BatchSender, id_offset: u64) {
     let (shared, runtime, running) = (shared.clone(), Handle::current(), shared.tasks.token());
     thread::spawn(move || {
         let (_in_runtime, _running) = (runtime.enter(), running);
-        let under_way = Arc::new(Semaphore::new(UNDER_WAY));
+        // Two commands at once may reach the ledger in either order.
+        let at_once = if shared.load.form() == Form::Csv { 1 } else { UNDER_WAY };
+        let under_way = Arc::new(Semaphore::new(at_once));
         for Turn { number, batch, way, close, overdraft } in turns {
             let place = shared.stop.run_until_cancelled(under_way.clone().acquire_owned());
             let Some(place) = block_on(place) else { return };
