@@ -99,6 +99,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Engine performance](runs/engine.md)
 - [Interface times](runs/interface-times.md)
 - [Runs under faults](runs/faults.md)
+- [What the fixes after dcf91ee cost](cost-of-the-fixes.md)
 - [The baseline](baseline.md)
 - [The load generator](load-generator.md)
 - [Running the full load on separate machines](full-load.md)
