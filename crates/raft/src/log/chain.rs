@@ -98,6 +98,11 @@ impl Chain {
         self.changes.iter().rfind(|(index, _)| indexes.contains(index)).map(|(_, members)| members)
     }
 
+    /// The change of members before the last. It is committed, or no leader would have made the next.
+    pub fn settled_change(&self) -> Option<LogId> {
+        self.id_at(self.changes.iter().nth_back(1)?.0)
+    }
+
     /// By Raft's log matching rule, holding an entry means agreeing on all before it.
     pub fn holds(&self, id: LogId) -> bool {
         self.id_at(id.index) == Some(id)

@@ -35,7 +35,8 @@ impl Node {
         ids: impl IntoIterator<Item = LogId>,
     ) -> Result<(), Refusal> {
         let lacked = self.log.look(|state| {
-            let committed = state.committed.max(state.applied())?;
+            let committed =
+                state.committed.max(state.applied()).max(state.chain.settled_change())?;
             // A deposed leader may well differ, and Raft refuses it.
             let is_current = leader.term >= state.term.max(committed.term);
             let differs = ids.into_iter().any(|id| rules_out(state, id, committed));

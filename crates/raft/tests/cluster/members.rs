@@ -10,7 +10,7 @@ impl Cluster {
         self.process(seen_by).log.members().borrow().state_of(&name(node))
     }
 
-    async fn add_voter(&mut self) -> usize {
+    pub async fn add_voter(&mut self) -> usize {
         let node = self.list_new_node();
         self.start(node).await;
         let votes = || {

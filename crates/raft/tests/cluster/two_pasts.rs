@@ -46,8 +46,8 @@ async fn a_commit_that_the_leader_only_heard_of_commits_nothing() {
     cluster.assert_nothing_lost().await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_follower_stops_rather_than_splice_another_past_onto_its_commits() {
+/// A cluster in its second past, and the disks of the first, whose terms are later.
+async fn with_two_pasts() -> (Cluster, Vec<DiskImage>) {
     let mut cluster = Cluster::new(3, 0).await;
     cluster.assert_nothing_lost().await;
     let common = images(&cluster);
@@ -61,7 +61,12 @@ async fn a_follower_stops_rather_than_splice_another_past_onto_its_commits() {
     let first_past = images(&cluster);
     put_back(&mut cluster, &[0, 1, 2], &common).await;
     cluster.assert_nothing_lost().await;
+    (cluster, first_past)
+}
 
+#[tokio::test(start_paused = true)]
+async fn a_follower_stops_rather_than_splice_another_past_onto_its_commits() {
+    let (mut cluster, first_past) = with_two_pasts().await;
     let leader = cluster.leader().await;
     let [spared, other] = cluster.after(leader);
     let applied = cluster.applied(spared).numbers;
@@ -74,6 +79,28 @@ async fn a_follower_stops_rather_than_splice_another_past_onto_its_commits() {
 
     cluster.kill(spared);
     cluster.start(spared).await;
+    cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_has_heard_no_commit_stops_rather_than_undo_two_changes_of_members() {
+    let (mut cluster, first_past) = with_two_pasts().await;
+    let added = cluster.add_voter().await;
+    cluster.remove(added).await;
+    cluster.assert_nothing_lost().await;
+    (0..3).for_each(|node| cluster.kill(node));
+    cluster.start_all().await;
+    cluster.until("it to vote", || cluster.is_voting(0)).await;
+    cluster.process(0).log.set_may_lead(false);
+    assert_eq!(cluster.applied(0).numbers, [0; 0]);
+
+    put_back(&mut cluster, &[1, 2], &first_past).await;
+    cluster.until("it to stop", || matches!(cluster.status(0).phase, Phase::Halted { .. })).await;
+    let phase = cluster.status(0).phase;
+    assert!(format!("{phase:?}").contains("which was committed"), "{phase:?}");
+
+    cluster.kill(0);
+    cluster.start(0).await;
     cluster.assert_nothing_lost().await;
 }
 
