@@ -127,7 +127,8 @@ fn settings_of(text: &str) -> Option<toml::Table> {
     let folder = tempfile::tempdir().unwrap();
     let key = NodeKey::from_seed([1; 32]).to_pem();
     let files = [("node.toml", text), ("key.pem", &key), ("signing-key-1.pem", &key)];
-    let others = [("secret", &*Secret::ZERO.to_hex()), ("roster.toml", &roster())];
+    let (secret, trust) = (Secret::ZERO.to_hex(), serde_json::to_string(&*TRUST).unwrap());
+    let others = [("secret", &*secret), ("roster.toml", &roster()), ("trust.json", &trust)];
     for (name, contents) in files.into_iter().chain(others) {
         fs::write(folder.path().join(name), contents).unwrap();
     }
