@@ -6,7 +6,7 @@ use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::shell::{ROOT, Running, Shell, own_ports};
+use crate::shell::{ROOT, Ran, Running, Shell, own_ports};
 
 const SMALL: &str = "--provers 1 --relays 0 --auditors 1";
 
@@ -121,6 +121,17 @@ fn a_worker_is_spared_only_when_its_ledger_node_is_and_comes_back_empty_or_moved
     assert_eq!(balance(&shell, "kim"), "3");
 }
 
+/// A yes from `can-stop` need not last: a new cluster's nodes each pin genesis, and get its
+/// cosignatures, in their own time. So this repeats `line` until it gets past that check.
+fn run_once_spare(shell: &Shell, line: &str) -> Ran {
+    let mut ran = None;
+    crate::shell::eventually("the node can be spared", || {
+        let Ran { stdout, stderr, .. } = ran.insert(shell.run(line));
+        ![stdout, stderr].iter().any(|said| said.contains("cannot do without"))
+    });
+    ran.unwrap()
+}
+
 #[test]
 fn a_split_that_would_stop_the_ledger_or_clash_is_refused() {
     let shell = Shell::with_cluster(&format!("{SMALL} --slice-bits 1"));
@@ -133,9 +144,6 @@ fn a_split_that_would_stop_the_ledger_or_clash_is_refused() {
         .run(&format!("ledger split -c c ledger-1 --at {}", at(2)))
         .fails_with("cannot do without");
     let _up = shell.up();
-    crate::shell::eventually("a node can stop", || {
-        shell.run("can-stop -c c ledger-1").code == Some(0)
-    });
     let taken =
         shell.read("c/ledger-2/node.toml").parse::<toml::Table>().unwrap()["listen"].clone();
     for (arguments, refusal) in [
@@ -145,12 +153,12 @@ fn a_split_that_would_stop_the_ledger_or_clash_is_refused() {
         (format!("split -c c ledger-1 --at {}", taken.as_str().unwrap()), "address of ledger-2"),
         ("unsplit -c c ledger-1".into(), "not split"),
     ] {
-        shell.run(&format!("ledger {arguments}")).fails_with(refusal);
+        run_once_spare(&shell, &format!("ledger {arguments}")).fails_with(refusal);
     }
-    shell.run(&format!("ledger split -c c ledger-1 --at {}", at(2))).succeeds();
+    run_once_spare(&shell, &format!("ledger split -c c ledger-1 --at {}", at(2))).succeeds();
     shell.run("ledger split -c c ledger-1 --finish").fails_with("restart it");
     let next = format!("ledger split -c c ledger-2 --at 127.0.0.1:{}", port + 2);
-    shell.run(&next).fails_with("finish with ledger-1 first");
+    run_once_spare(&shell, &next).fails_with("finish with ledger-1 first");
 }
 
 /// The files are put as a kill at each step leaves them. A second run once made workers 3 and 4.
@@ -194,16 +202,15 @@ fn a_split_can_be_repeated_and_an_unsplit_head_exits_to_be_restarted() {
     let shell = Shell::with_cluster(&format!("{SMALL} --ledger-ranges 2"));
     let _up = shell.up();
     let (port, can_stop) = (own_ports(), || shell.run("can-stop -c c ledger-1").code == Some(0));
-    crate::shell::eventually("a node can stop", can_stop);
     let split = format!("ledger split -c c ledger-1 --at 127.0.0.1:{port} --json");
-    assert_eq!(shell.run(&split).json(0), shell.run(&split).json(0));
+    assert_eq!(run_once_spare(&shell, &split).json(0), shell.run(&split).json(0));
     // Once it had read the new roster, the head used to wait for the new worker to list its pins.
     std::thread::sleep(std::time::Duration::from_secs(2));
     crate::shell::eventually("a node can stop before its new worker runs", can_stop);
     let _new = start(&shell, "ledger-1-worker-3");
     crate::shell::eventually("a node can stop", can_stop);
 
-    shell.run("ledger unsplit -c c ledger-1").succeeds();
+    run_once_spare(&shell, "ledger unsplit -c c ledger-1").succeeds();
     crate::shell::eventually("the head asks for a restart", || {
         shell.read("c/ledger-1/node.log").contains("that it started with: start it again")
     });
