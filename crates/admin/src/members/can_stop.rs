@@ -5,17 +5,20 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use rootbook_client::status::{SILENT_AFTER, status, status_within};
-use rootbook_feed::calls::{Backfilled, backfilled};
+use rootbook_feed::calls::{Backfilled, backfilled, deltas_of};
 use rootbook_history::Catalog;
-use rootbook_protocol::{Slicing, Trust};
+use rootbook_protocol::{BatchNumber, Slicing, Trust};
 use rootbook_rpc::newest::newest;
-use rootbook_rpc::{CallError, Member, NodeStatus, Role, Roster, State, StatusCode, Transport};
+use rootbook_rpc::{
+    CallError, Member, NodeStatus, Role, Roster, Route, State, StatusCode, Transport,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::Cluster;
 use crate::members::auditors::set_requirement;
 
 const NEWEST_PATIENCE: Duration = Duration::from_secs(1);
+const BATCH_PATIENCE: Duration = Duration::from_secs(10);
 const REPORT_PAUSE: Duration = Duration::from_millis(200);
 
 /// Whether these auditors alone meet the trust file.
@@ -69,7 +72,11 @@ impl Cluster {
         for (one, answer) in feed_servers.iter().zip(join_all(feed_servers.iter().map(ask)).await) {
             let unheard = answer.iter().flatten().flat_map(|it| &it.unheard);
             broken_links.extend(unheard.map(|other| [one.name.clone(), other.clone()]));
-            no_copies.extend(why_no_copy(name, answer).map(|why| format!("{} {why}", one.name)));
+            let why = match answer {
+                Ok(None) if node.role == Role::Relay => why_too_late(&transport, name, one).await,
+                answer => why_no_copy(name, answer),
+            };
+            no_copies.extend(why.map(|why| format!("{} {why}", one.name)));
         }
         let require_copies = |needed: usize| {
             let why = no_copies.join("; ");
@@ -187,9 +194,36 @@ fn why_no_copy(leaving: &str, answer: Result<Option<Backfilled>, CallError>) -> 
                 "is set to keep less than {leaving}, or has less room, and {leaving} alone has some old batches"
             ))
         }
-        // A feed server of release 0.3.0 cannot say, and must count, or no upgrade could begin.
+        // A ledger node of release 0.3.0 cannot say, and must count, or no upgrade could begin.
         Ok(Some(_) | None) => None,
     }
+}
+
+/// A relay of 0.3.0 copies no history and lists none. So it is asked for both ends of the stretch
+/// that `leaving` keeps from before all the other feed servers.
+async fn why_too_late(transport: &Transport, leaving: &str, relay: &Member) -> Option<String> {
+    let held = match deltas_of(&transport.peer(leaving)).await {
+        // If it is of 0.3.0 too, it must be let go, or no upgrade could begin.
+        Ok(held) => held?,
+        Err(error) => return Some(format!("cannot be compared with {leaving}: {error}")),
+    };
+    let roster = transport.roster();
+    let others = roster.feed_servers().filter(|it| it.name != leaving);
+    let lists = join_all(others.map(async |it| deltas_of(&transport.peer(&it.name)).await)).await;
+    let newest_runs = lists.iter().flatten().flatten().filter_map(|runs| runs.last());
+    let copied_from = newest_runs.map(|run| run.start).min().unwrap_or(BatchNumber::MAX);
+    // Batch 0 is kept as a pin.
+    let stretch = held.iter().map(|run| run.start.max(BatchNumber(1))..run.end.min(copied_from));
+    let stretch = Vec::from_iter(stretch.filter(|run| !run.is_empty()));
+    for batch in [stretch.first()?.start, stretch.last()?.end - 1] {
+        let call = transport.peer(&relay.name).get(&Route::Batch.with(&[&batch]));
+        if let Err(error) = call.timeout(BATCH_PATIENCE).send().await {
+            return Some(format!(
+                "must be upgraded to copy batch {batch} from {leaving}, and does not give it: {error}"
+            ));
+        }
+    }
+    None
 }
 
 /// A new disk is ready before it has copied the pins, which no replay may be able to make again.

@@ -8,7 +8,7 @@ use rootbook_client::submit::api::{Ticket, TicketQuery};
 use rootbook_client::submit::request::{Attempt, Request};
 use rootbook_client::submit::{Kind, RowsBuilder};
 use rootbook_protocol::BatchId;
-use rootbook_rpc::Route;
+use rootbook_rpc::{Route, StatusCode};
 use rustix::process::Signal;
 use serde_json::Value;
 use tokio::runtime::Runtime;
@@ -60,6 +60,49 @@ fn ledger_nodes_are_upgraded_together_and_the_rest_in_turn_and_no_batch_or_proof
     });
     site.assert_sound();
     site.shell.pipe(&receipts[0], "verify - --trust c/trust.json").succeeds();
+}
+
+#[test]
+fn a_relay_of_the_release_is_a_spare_only_if_it_has_the_old_batches() {
+    let shell = founded_by_the_release(&SMALL.replace("--relays 1", "--relays 2"));
+    let forgetful = "[settings]\ncheckpoint_ms = 20\nlog_kept_entries = 2\n\
+                     replica.store = { retained_versions = 3, fold_cycle_batches = 2 }\n\
+                     feed.archive.keep_bytes = 1";
+    LEDGERS.iter().for_each(|name| shell.configure(name, forgetful));
+    let site = Site::run_by(THIS_BUILD, shell);
+    let start_older = || {
+        site.start_with(released::command(), "relay-2", |_| {});
+        site.wait_until_level();
+    };
+    let empty = || {
+        site.stop("relay-2", Signal::TERM);
+        std::fs::remove_dir_all(site.shell.path("c/relay-2/data")).unwrap();
+    };
+    empty();
+    start_older();
+    let has_pruned = |name: &str| {
+        let runtime = Runtime::new().unwrap();
+        let _within = runtime.enter();
+        let peer = Cluster::open(&site.shell.path("c")).unwrap().transport().unwrap().peer(name);
+        let answer = runtime.block_on(peer.get(&Route::Batch.with(&[&2])).send());
+        answer.is_err_and(|error| error.status() == Some(StatusCode::GONE))
+    };
+    eventually("only the relays have the first batches", || {
+        site.pay(1);
+        site.wait_until_level();
+        LEDGERS.into_iter().all(has_pruned)
+    });
+    site.shell.run("can-stop -c c relay-1 --wait 60").succeeds();
+
+    empty();
+    start_older();
+    let answer = site.shell.run("can-stop -c c relay-1 --json").json(1);
+    assert!(answer["reason"].to_string().contains("relay-2 must be upgraded"), "{answer}");
+
+    site.shell.run("can-stop -c c relay-2 --wait 60").succeeds();
+    site.stop("relay-2", Signal::TERM);
+    site.start("relay-2");
+    site.shell.run("can-stop -c c relay-1 --wait 60").succeeds();
 }
 
 /// With no checkpoint, this build reads all of that log, and must pass over the same batch.
