@@ -6,7 +6,10 @@ from lib import *
 def trial():
     older = need(OLDER, "ROOTBOOK_OLDER must name the program of 0.3.0")
     with Site(program=older) as s:
+        s.start(*s.names, program=older)
+        s.level()
         must("split-keys", "-c", s.c)
+        s.kill(*s.names)
         for name in s.names:
             for file in "roster.toml", "trust.json":
                 shutil.copy(s.c / name / file, s.m / name)
