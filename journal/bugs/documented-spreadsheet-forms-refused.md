@@ -1,5 +1,7 @@
 # Three forms that the manual promised were refused
 
+**Status:** open in part, as under Fix. Its script in `testing/known/` is expected to fail.
+
 **Found by** a model that tested the exchange's side (`exchange`).
 
 **How it showed:** A wrapped cell in the header, a first decimal comma after 1 MiB of a tab-separated file, and `"1,250"` in a comma-separated one.

@@ -1,5 +1,7 @@
 # With a full list of assets, an overdraft was called too many assets
 
+**Status:** open in part, as under Fix. Its script in `testing/known/` is expected to fail.
+
 **Found by** a model that tested the engine (`engine`).
 
 **How it showed:** At 65,536 assets, a debit of an unlisted one was rejected as `too_many_assets`, though it would list nothing.
