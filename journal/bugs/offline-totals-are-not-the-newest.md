@@ -10,4 +10,6 @@
 
 **Test** `crates/rootbook/tests/commands/past/own_history.rs`, `by_default_it_states_its_newest_totals_running_or_stopped`.
 
-**Cost** Up to twice the writes at two batches a second. A kill during that write, or a full disk, still leaves only older totals until a relay is back. Saving them before each cosignature would put two syncs, and with many assets a file of many MB, in the way of every receipt. That was not tried.
+**Cost** Up to twice the writes at two batches a second.
+
+**Status:** partly open, as `testing/known/limits/unsaved-totals-are-not-stated.py` shows. A kill during that write, or a full disk, still leaves only older totals until a relay is back. Saving them before each cosignature would put two syncs, and with many assets a file of many MB, in the way of every receipt. That was not tried.

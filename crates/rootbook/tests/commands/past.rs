@@ -340,10 +340,10 @@ fn a_server_that_cannot_save_an_extension_still_keeps_the_pin() {
     let shell = cluster(2, "--auditors 0 --prover-ranges 2");
     let _ledger = start(&shell, "ledger-1");
     let _servers = ["prover-1", "prover-2"].map(|node| start(&shell, node));
-    submit(&shell, 1..=1);
+    // A pin ends only once a header is later than its end, so neither can end before batch 3.
+    submit(&shell, 1..=2);
     let pin = |batch| shell.run(&format!("pin -c c --batch {batch} --keep 5s --json")).json(0);
     pin(1);
-    submit(&shell, 2..=2);
     let ends_ms = pin(2)["until_ms"].as_u64();
 
     // A folder in the draft's place fails the write, as a full disk does.
