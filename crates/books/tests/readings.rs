@@ -46,7 +46,12 @@ fn a_file_that_lost_its_line_breaks_is_no_empty_batch() {
     }
     assert_refused(read("change,account,asset,note5,kim,BTC,trade"), 1, "line breaks");
     assert_refused(read("change,account,asset,note 5,kim,BTC,trade\n"), 1, "line breaks");
+    assert_refused(read("change,account,asset,note5,kim,BTC,trade\n"), 1, "line breaks");
+    assert_refused(read("change,account,asset,note 5,kim,BTC,\n"), 1, "line breaks");
+    assert_refused(read("change,account,asset,note 5,kim,BTC\n"), 1, "line breaks");
     assert_eq!(read("change,account,asset,note,address,city\n"), "");
+    assert_eq!(read("change,account,asset,memo,tx_sha256,created_at\n"), "");
+    assert_eq!(read("change,account,asset,address1,address2,city\n"), "");
     assert_eq!(read("account,asset,change,note"), "");
     assert_eq!(read("account,asset,change,note,address1,address2,date\n"), "");
     assert_eq!(read("account,asset,change,2025,2026,2027\nkim,BTC,1,2,3,4"), "kim=1");

@@ -113,16 +113,21 @@ impl<'a> Header<'a> {
         }
         // Without its line breaks, a file's first row adds at least three cells to its header.
         let is_wide = table.named_columns >= table.needed_columns() + 3;
-        let mut names = self.text.split(char::from(table.separator));
-        let is_amount = |name: &str| match table.amount {
-            // The first of a row's cells is joined to the last of the line before.
-            Some(0) => name.ends_with(|char: char| char.is_ascii_digit()),
+        let names = self.text.split(char::from(table.separator));
+        let count = names.clone().count();
+        let is_amount = |at: usize, name: &str| match table.amount {
+            // The first of a row's cells is joined to the last of the line before, and `at` more follow.
+            Some(0) if 2 * at < count && name.ends_with(|char: char| char.is_ascii_digit()) => true,
+            // A row may leave out its last cells.
+            Some(0) => name.rsplit(' ').next().is_some_and(DecimalMark::reads),
             _ => DecimalMark::reads(name),
         };
         let is_flat = is_wide
             && is_blank(self.below)
             && (!self.text.ends_with(['\n', '\r'])
-                || names.any(|name| is_amount(name.trim().trim_matches('"'))));
+                || names
+                    .enumerate()
+                    .any(|(at, name)| is_amount(at, name.trim().trim_matches('"'))));
         if is_flat { Err(Cause::NoLineBreaks) } else { Ok(()) }
     }
 
