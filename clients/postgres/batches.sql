@@ -23,9 +23,10 @@ create table if not exists rootbook.settings (
     is_the_row boolean primary key default true check (is_the_row),
     -- The ledger's, which `follow` copies here.
     max_rows integer not null default 100000,
-    -- The tables that `watch` last gave triggers, and the name that the topmost had.
+    -- The tables that `watch` last gave triggers, the name that the topmost had, and those of the columns in use.
     watched regclass[],
-    watched_name text
+    watched_name text,
+    watched_columns text[]
 );
 
 -- Every trade queues behind a request for these locks, so it soon gives way and tries again.
@@ -33,11 +34,19 @@ create or replace procedure rootbook.lock_out_trades() language plpgsql
 set search_path from current set lock_timeout = 0 as $$
 declare
     patience_ms integer := 100;
+    one regclass;
 begin
     loop
         begin
             perform set_config('lock_timeout', patience_ms::text, true);
             lock table balances in share row exclusive mode;
+            -- Some of these may have left `balances`, and `watch` must not wait for them with trades locked out.
+            for one in
+                select tgrelid from pg_trigger
+                where tgfoid = to_regproc('rootbook.record') and tgname = 'rootbook' and tgenabled <> 'D' and tgparentid = 0
+            loop
+                execute format('lock table %s in share row exclusive mode', one);
+            end loop;
             lock table rootbook.batches, rootbook.changes;
             return;
         exception when lock_not_available then
@@ -95,6 +104,10 @@ declare
     added bigint;
 begin
     if tg_op = 'TRUNCATE' then
+        -- A table that has left keeps this trigger, since it may be busy, or another role's.
+        if tg_relid <> all (rootbook.tables()::oid[]) then
+            return null;
+        end if;
         raise 'the ledger would not see this: delete the rows instead';
     end if;
     insert into rootbook.changes (account, asset, change)
@@ -145,10 +158,22 @@ begin atomic
     from pg_class join pg_namespace on pg_namespace.oid = relnamespace where pg_class.oid = 'balances'::regclass;
 end;
 
--- Swapping the table, or dropping, detaching or attaching a partition, changes the books and fires no trigger.
+-- Likewise `entries` stays with a column. These are today's names of the columns that it reads.
+create or replace function rootbook.columns() returns text[] stable language sql
+begin atomic
+    select array(
+        select attname::text from pg_depend join pg_attribute on (attrelid, attnum) = (refobjid, refobjsubid)
+        where classid = 'pg_proc'::regclass and objid = 'rootbook.entries(balances)'::regprocedure
+            and refclassid = 'pg_class'::regclass and refobjid = 'balances'::regclass
+        order by attnum
+    );
+end;
+
+-- Swapping the table or a column, or dropping, detaching or attaching a partition, changes the books and fires no trigger.
 create or replace function rootbook.is_watched() returns boolean stable language sql
 begin atomic
-    select watched_name = rootbook.table_name() and watched @> tables and watched <@ tables and 2 * cardinality(tables) = (
+    select watched_name = rootbook.table_name() and watched_columns = rootbook.columns()
+        and watched @> tables and watched <@ tables and 2 * cardinality(tables) = (
         select count(*) from pg_trigger
         where tgrelid = any (tables::oid[]) and tgname in ('rootbook', 'rootbook_truncate') and tgenabled in ('O', 'A')
     )
@@ -158,7 +183,7 @@ end;
 create or replace function rootbook.next_id() returns bigint stable language plpgsql as $$
 begin
     if rootbook.is_watched() is not true then
-        raise 'the name, partitions or triggers of balances have changed: see "When follow stops" in clients/postgres/README.md';
+        raise 'the name, columns, partitions or triggers of balances have changed: see "When follow stops" in clients/postgres/README.md';
     end if;
     return (select coalesce(max(id) + 1, 0) from rootbook.batches);
 end $$;
@@ -175,8 +200,8 @@ end;
 create or replace procedure rootbook.watch() language plpgsql as $$
 declare
     has_missed boolean;
+    is_step_1 boolean;
     one regclass;
-    stray name;
     closed bigint;
 begin
     if 'balances'::regclass <> all (rootbook.tables()) then
@@ -184,7 +209,11 @@ begin
     end if;
     call rootbook.lock_out_trades();
     insert into rootbook.settings default values on conflict do nothing;
-    has_missed := exists (select from rootbook.batches) and rootbook.is_watched() is false
+    is_step_1 := (select xmin = pg_current_xact_id()::xid from pg_proc where oid = 'rootbook.entries(balances)'::regprocedure);
+    if not is_step_1 and (select watched_columns <> rootbook.columns() from rootbook.settings) then
+        raise 'rootbook.entries now reads the columns %: run step 1 again', rootbook.columns();
+    end if;
+    has_missed := exists (select from rootbook.batches) and (is_step_1 or rootbook.is_watched() is false)
         and (select watched is not null from rootbook.settings);
     foreach one in array rootbook.tables() loop
         -- A partition gets its parent's row trigger, but not its statement trigger.
@@ -196,13 +225,14 @@ begin
             execute function rootbook.record()', one);
     end loop;
     -- What is done to a table that has left is no trade. To drop its triggers would wait for its readers.
-    for one, stray in
-        select tgrelid, tgname from pg_trigger
-        where tgfoid = 'rootbook.record'::regproc and tgrelid <> all (rootbook.tables()::oid[]) and tgenabled <> 'D'
+    for one in
+        select tgrelid from pg_trigger
+        where tgfoid = 'rootbook.record'::regproc and tgname = 'rootbook' and tgenabled <> 'D'
+            and tgrelid <> all (rootbook.tables()::oid[])
     loop
-        execute format('alter table %s disable trigger %I', one, stray);
+        execute format('alter table %s disable trigger rootbook', one);
     end loop;
-    update rootbook.settings set watched = rootbook.tables(), watched_name = rootbook.table_name();
+    update rootbook.settings set watched = rootbook.tables(), watched_name = rootbook.table_name(), watched_columns = rootbook.columns();
     if has_missed then
         closed := rootbook.close();
         update rootbook.batches set lacks_changes = true where id = closed;

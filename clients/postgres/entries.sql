@@ -5,7 +5,7 @@ create schema if not exists rootbook;
 
 -- The ledger holds nothing negative, so debt is an asset of its own. Each row of yours may give any
 -- number of entries: with a `borrowed` column, give that as the debt.
-create function rootbook.entries(held balances)
+create or replace function rootbook.entries(held balances)
 returns table (account text, asset text, balance numeric) immutable language sql
 begin atomic
     values (held.user_id::text, upper(held.currency), greatest(held.amount, 0)),

@@ -8,7 +8,10 @@ faults=(
   a_copy_without_the_settings
   a_changed_partition
   a_swapped_table
+  a_swapped_column
   a_table_that_has_left
+  a_job_on_a_detached_partition
+  a_job_on_a_former_child
   hidden_rows
   a_server_that_falls_silent
   a_failed_dump
@@ -139,6 +142,21 @@ a_swapped_table() {
   catch_up
 }
 
+a_swapped_column() {
+  go_live
+  sql 'alter table balances add column wider numeric; update balances set wider = amount'
+  catch_up
+  sql 'alter table balances rename amount to retired; alter table balances rename wider to amount'
+  sql "update balances set amount = 40 where user_id = '1'"
+  fails_with 'have changed' close
+  fails_with 'run step 1 again' sql 'call rootbook.watch()'
+  step 1 >/dev/null 2>&1
+  follow_stops 'may lack changes'
+  ./mend c >/dev/null
+  sql "alter table balances drop column retired; update balances set amount = 41 where user_id = '1'"
+  catch_up
+}
+
 # It is no part of the books any more, so what is done to it is no trade.
 a_table_that_has_left() {
   go_live
@@ -149,6 +167,42 @@ a_table_that_has_left() {
   sql 'update archive set amount = 6'
   catch_up
   sql 'truncate archive'
+}
+
+# Leaves a write to the table open, until file 3 is closed.
+start_job_on() {
+  mkfifo job
+  psql --quiet <job &
+  exec 3>job
+  echo "begin; delete from $1;" >&3
+  await "[[ \$(sql \"select 1 from pg_locks where relation = '$1'::regclass and mode = 'RowExclusiveLock'\") ]]"
+}
+
+a_job_on_a_detached_partition() {
+  sql "create role keeper; alter database $PGDATABASE owner to keeper; grant create on schema public to keeper"
+  local -x PGOPTIONS='-c role=keeper'
+  create_table 'partition by list (currency)'
+  step 1 >/dev/null 2>&1
+  PGOPTIONS='' sql 'alter table balances detach partition luna; alter table luna owner to postgres'
+  PGOPTIONS='' start_job_on luna
+  sql "set statement_timeout = '30s'; call rootbook.watch()"
+  close
+  exec 3>&-
+  PGOPTIONS='' sql 'truncate luna'
+}
+
+a_job_on_a_former_child() {
+  create_table
+  sql 'create table archive () inherits (balances)'
+  step 1 >/dev/null 2>&1
+  sql 'alter table archive no inherit balances'
+  start_job_on archive
+  sql 'call rootbook.watch()' 2>/dev/null 3>&- &
+  local watching=$!
+  await '[[ $(sql "select 1 from pg_locks where not granted") ]]'
+  sql "set lock_timeout = '30s'; update balances set amount = 2 where user_id = '2'"
+  exec 3>&-
+  wait "$watching"
 }
 
 hidden_rows() {
