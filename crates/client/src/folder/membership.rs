@@ -5,20 +5,22 @@
 //! in force.
 
 use std::convert::Infallible;
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use futures::FutureExt;
-use futures::future::{BoxFuture, join_all};
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rootbook_io::reached;
 use rootbook_rpc::{
     CallError, Credentials, MAX_ROSTER_BYTES, Member, NodeKey, Peer, Role, Roster, Route,
     StatusCode, Transport,
 };
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::cluster::EXCHANGE;
 use super::member::{self, Folder};
@@ -240,13 +242,19 @@ async fn keep_asking(
 /// A ledger node must know of this server before it signs, since it may have lost headers that the
 /// server holds. Every ledger node knows those in the first roster.
 async fn keep_offering(transport: &Transport) -> Infallible {
+    // A node listens only briefly at its start, so no round waits for an earlier one's answers.
+    let mut offers = FuturesUnordered::new();
     loop {
         let is_later = transport.roster_sync().text().is_some_and(|text| has_ancestors(&text));
         if is_later && is_server(transport) {
-            let ledgers = transport.peers(Role::Ledger);
-            join_all(ledgers.iter().map(|ledger| ask_or_offer(transport, ledger, u64::MAX))).await;
+            let offer = |ledger| async move { ask_or_offer(transport, &ledger, u64::MAX).await };
+            offers.extend(transport.peers(Role::Ledger).into_iter().map(offer));
         }
-        sleep(OFFER_EVERY).await;
+        let making = async {
+            while offers.next().await.is_some() {}
+            pending::<()>().await
+        };
+        _ = timeout(OFFER_EVERY, making).await;
     }
 }
 
@@ -294,4 +302,65 @@ pub fn require_whole(roster: &Roster, own_name: &str) -> Result<()> {
         ensure!(roster.named(name).is_some(), "{file} does not list {name}: is it whole?");
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use rootbook_io::{Listener, Network, Stream};
+    use tokio::time::Instant;
+
+    use super::*;
+
+    /// Notes each dial. The machine `silent` never answers, and the others' ports are closed.
+    #[derive(Default)]
+    struct Dials(Mutex<Vec<(String, Instant)>>);
+
+    impl Network for Dials {
+        fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>> {
+            self.0.lock().push((address.into(), Instant::now()));
+            match address {
+                "silent" => pending().boxed(),
+                _ => async { Err(io::ErrorKind::ConnectionRefused.into()) }.boxed(),
+            }
+        }
+
+        fn listen<'a>(&'a self, _: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
+            pending().boxed()
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_ledger_node_delays_no_offer_to_itself_or_to_another() {
+        let member = |name: &str, role, key| {
+            let address = Some(name.into());
+            Member {
+                name: name.into(),
+                role,
+                key: [key; 32],
+                address,
+                public_url: None,
+                part: None,
+            }
+        };
+        let members = vec![
+            member("closed", Role::Ledger, 1),
+            member("silent", Role::Ledger, 2),
+            member("relay", Role::Relay, 3),
+        ];
+        let dials = Arc::new(Dials::default());
+        let transport = Transport::plain(dials.clone(), "relay", Roster::new(members).unwrap());
+        transport.roster_sync().show(2, Some("\n# follows: ".into()));
+
+        let began = Instant::now();
+        _ = timeout(Duration::from_secs(10), keep_offering(&transport)).await;
+        for ledger in ["closed", "silent"] {
+            let mut times = vec![began];
+            times.extend(dials.0.lock().iter().filter(|it| it.0 == ledger).map(|it| it.1));
+            times.push(Instant::now());
+            let gap = times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
+            assert!(gap <= Duration::from_millis(500), "{ledger} was not called for {gap:?}");
+        }
+    }
 }
