@@ -194,7 +194,7 @@ fn a_ledger_node_that_was_added_since_the_snapshot_halts_the_old_ones_or_gives_t
         let mut rest = site.status();
         rest.retain(|node| is_old(node) && node["state"] != "halted");
         let is_level = |node: &Value| node["state"] == "ready" && node["root"] == holder["root"];
-        rest.len() <= 1 || rest.iter().all(is_level)
+        matches!(&rest[..], [last] if last["state"] != "ready") || rest.iter().all(is_level)
     });
     let line = "submit -c c - --id 9 --timeout 3 --json";
     let answer = site.shell.pipe("account,asset,change\neve,BTC,9\n", line);
