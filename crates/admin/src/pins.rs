@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use crate::Cluster;
 
 const POLL: Duration = Duration::from_millis(200);
-/// How long a pin may stay stuck, or short of cosignatures, before `pin` stops waiting.
+/// How long `pin` waits for a server to take the order, or for a pin that is stuck or short of cosignatures.
 const PATIENCE: Duration = Duration::from_secs(8);
 
 /// One pinned batch, over all the proof servers that answer.
@@ -134,11 +134,14 @@ impl Survey {
             }
             order.give(server).await
         };
-        let answers = join_all(self.catalogs.iter().map(give)).await;
-        match answers.into_iter().reduce(Result::or) {
-            Some(Err(error)) => bail!("no proof server took the order: {error}"),
-            _ => drop(join_all(self.ledgers.iter().map(give)).await),
+        // A server answers after two syncs, which on a busy disk can outlast one call.
+        let mut retry = Retry::every(POLL).within(PATIENCE);
+        while let Some(Err(error)) =
+            join_all(self.catalogs.iter().map(give)).await.into_iter().reduce(Result::or)
+        {
+            ensure!(retry.again().await, "no proof server took the order: {error}");
         }
+        join_all(self.ledgers.iter().map(give)).await;
         Ok(())
     }
 }

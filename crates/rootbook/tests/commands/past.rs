@@ -357,6 +357,24 @@ fn a_server_that_cannot_save_an_extension_still_keeps_the_pin() {
     assert!(file("1.002.slice").exists(), "the slice was deleted");
 }
 
+#[test]
+fn an_order_that_no_server_took_is_given_again() {
+    let shell = cluster(1, "--auditors 0");
+    let _nodes = ["ledger-1", "prover-1"].map(|node| start(&shell, node));
+    pin_next(&shell, BatchId(1));
+    submit(&shell, 2..=2);
+
+    // A folder in the draft's place fails every write, for a fraction of the command's patience.
+    let draft = shell.path("c/prover-1/data/pins/orders.draft");
+    std::fs::create_dir(&draft).unwrap();
+    let mending = std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        std::fs::remove_dir(draft).unwrap();
+    });
+    shell.run("pin -c c --batch 2").succeeds();
+    mending.join().unwrap();
+}
+
 /// The first relay's newest batch was once taken for the ledger's, however far behind it was.
 #[test]
 fn a_relay_that_is_cut_off_does_not_decide_which_batch_was_the_last() {
