@@ -19,7 +19,7 @@ use super::routes::RollbackAnswer;
 use super::rule::{Answers, Awaited, CosignerQuorum, Reach, Rule, Why};
 use super::shown::{examine_shown, remember};
 use super::survey::Survey;
-use super::witnesses::Shown;
+use super::witnesses::{Boots, Shown};
 use crate::node::Node;
 use crate::status::Status;
 
@@ -144,9 +144,10 @@ impl StartCheck<'_> {
         let node = self.node;
         loop {
             let began = Instant::now();
-            if let Ok(awaited) = self.round().await {
+            if let Ok((awaited, heard)) = self.round().await {
                 let has_listened = began >= self.quiet_since + node.witnesses.patience;
                 if awaited.is_nobody() && has_listened {
+                    *node.witnesses.passed_with.lock() = heard;
                     return;
                 }
                 if !awaited.is_nobody() {
@@ -159,11 +160,11 @@ impl StartCheck<'_> {
     }
 
     /// Hears everybody who can be reached. Fails if the node cannot yet judge what they say.
-    async fn round(&mut self) -> Result<Awaited, Refusal> {
+    async fn round(&mut self) -> Result<(Awaited, Boots), Refusal> {
         let node = self.node;
         let (survey, peers) = join(self.ask_followers(), ask_peers(node)).await;
         let own_reach = node.witnesses.reach();
-        let peers_reach = peers.reach;
+        let (peers_reach, heard) = (peers.reach, peers.heard.clone());
         let answers = examine_answers(node, survey, peers).await?;
         let newest = node.newest_seal().ok_or_else(|| Refusal::unavailable("not voting"))?;
         // At a first start, the node that goes on first is followed at once, and would hold up the
@@ -181,7 +182,7 @@ impl StartCheck<'_> {
             level: level.or(Some(newest)),
             dismissed: &node.witnesses.dismissed.lock().clone(),
         };
-        Ok(rule.awaited(&answers))
+        Ok((rule.awaited(&answers), heard))
     }
 
     /// Remembers what they hold, so that it still counts if they fall silent later.
@@ -264,6 +265,8 @@ async fn survey(node: &Node) -> Survey {
 /// What the other ledger nodes say, all together.
 struct Peers {
     silent: BTreeSet<String>,
+    /// With this node itself.
+    heard: Boots,
     reach: Reach,
     shown: Vec<(String, SignedHeader)>,
     ever_shown: Vec<(String, SignedHeader)>,
@@ -271,12 +274,22 @@ struct Peers {
 
 async fn ask_peers(node: &Node) -> Peers {
     let (silent, shown, ever_shown) = Default::default();
-    let mut peers = Peers { silent, reach: Reach::Unfollowed, shown, ever_shown };
+    let (name, own_boot) = (node.transport.name(), node.log.boot());
+    let heard = Boots::from([(name.to_owned(), own_boot)]);
+    let mut peers = Peers { silent, heard, reach: Reach::Unfollowed, shown, ever_shown };
     let others = node.transport.peers(Role::Ledger);
     let answers = join_all(others.iter().map(|peer| ask_peer(node, peer))).await;
     for (peer, answer) in others.iter().zip(answers) {
         match answer {
-            Ok(RollbackAnswer { reach, shown, ever_shown }) => {
+            Ok(RollbackAnswer { reach, shown, ever_shown, boot, passed_with }) => {
+                // That peer heard them all while this process ran, and batches may have been saved
+                // since. Waiting for them again would let one crash stop the ledger.
+                if passed_with.get(name) == Some(&own_boot) {
+                    for (other, boot) in passed_with {
+                        peers.heard.entry(other).or_insert(boot);
+                    }
+                }
+                peers.heard.extend(boot.map(|boot| (peer.name().to_owned(), boot)));
                 peers.reach = peers.reach.max(reach);
                 peers.shown.extend(shown);
                 peers.ever_shown.extend(ever_shown);
@@ -284,6 +297,7 @@ async fn ask_peers(node: &Node) -> Peers {
             Err(_) => _ = peers.silent.insert(peer.name().to_owned()),
         }
     }
+    peers.silent.retain(|name| !peers.heard.contains_key(name));
     peers
 }
 
@@ -301,5 +315,7 @@ async fn ask_peer(node: &Node, peer: &Peer) -> Result<RollbackAnswer, CallError>
         reach: if status.relayed { Reach::Followed } else { Reach::Unfollowed },
         shown: Vec::new(),
         ever_shown: headers.into_iter().map(|seen| (peer.name().to_owned(), seen)).collect(),
+        boot: None,
+        passed_with: Boots::new(),
     })
 }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::contradiction::hear_peer;
 use super::rule::Reach;
+use super::witnesses::Boots;
 use crate::node::Node;
 
 /// Above the names of a thousand members.
@@ -24,6 +25,10 @@ pub struct RollbackAnswer {
     /// All that they have shown, and the node's own newest. These can contradict a history, but
     /// cannot vouch for it.
     pub ever_shown: Vec<(String, SignedHeader)>,
+    pub boot: Option<u64>,
+    /// Empty unless the node has passed the check by hearing witnesses.
+    #[serde(default)]
+    pub passed_with: Boots,
 }
 
 pub async fn handle(node: &Node, route: Route, request: Request) -> Result<Response, Refusal> {
@@ -42,7 +47,13 @@ pub async fn handle(node: &Node, route: Route, request: Request) -> Result<Respo
             let halted_on = if let Has(seen) = contradiction { Some(seen) } else { None };
             let own = own.into_iter().chain(halted_on);
             ever_shown.extend(own.map(|own| (node.transport.name().to_owned(), own)));
-            Ok(reply::json(&RollbackAnswer { reach: witnesses.reach(), shown, ever_shown }))
+            Ok(reply::json(&RollbackAnswer {
+                reach: witnesses.reach(),
+                shown,
+                ever_shown,
+                boot: Some(node.log.boot()),
+                passed_with: witnesses.passed_with.lock().clone(),
+            }))
         }
         Route::Contradiction => {
             let seen = read_json(request, MAX_JSON_BYTES).await?;

@@ -22,6 +22,9 @@ const ROUNDS_PER_ROLLBACK_CHECK: u32 = 4;
 /// A first call takes three round trips, so a short `canvass_ms` must not cut off those far away.
 const LEAST_CALL_PATIENCE: Duration = Duration::from_secs(2);
 
+/// The boot ids of ledger nodes, by name.
+pub type Boots = BTreeMap<String, u64>;
+
 /// What others have said of this node's history since it started.
 pub struct Witnesses {
     /// How long witnesses that cannot be called get to speak up.
@@ -39,6 +42,8 @@ pub struct Witnesses {
     /// As of the last round of the rollback check.
     pub(super) awaited: Mutex<Awaited>,
     pub(super) dismissed: Mutex<BTreeSet<String>>,
+    /// The ledger nodes that had answered when this one passed.
+    pub(super) passed_with: Mutex<Boots>,
     pub(super) vouched: CancellationToken,
 }
 
@@ -54,6 +59,7 @@ impl Witnesses {
             contradiction: Mutex::new(memory.contradiction),
             awaited: Mutex::default(),
             dismissed: Mutex::new(settings.consensus.absent_voters.iter().cloned().collect()),
+            passed_with: Mutex::default(),
             vouched: CancellationToken::new(),
         }
     }

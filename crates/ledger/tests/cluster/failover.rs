@@ -121,3 +121,19 @@ async fn random_faults_under_load_lose_and_repeat_nothing() {
         cluster.kill_all();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_its_peers_heard_goes_on_though_one_of_them_dies_before_it_has_passed() {
+    let mut cluster = Cluster::found(3);
+    cluster.machines[2].settings.canvass_ms = 8000;
+    cluster.nodes().for_each(|node| cluster.boot(node));
+    for node in [0, 1] {
+        cluster.until(node, "vouched for", |status| status.witnessed).await;
+    }
+    cluster.trade(1).await;
+    assert!(!cluster.status(2).await.unwrap().witnessed);
+    cluster.kill(0);
+    sleep(Duration::from_secs(10)).await;
+    assert!(cluster.status(2).await.unwrap().witnessed);
+    cluster.trade(1).await;
+}

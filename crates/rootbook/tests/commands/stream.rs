@@ -175,6 +175,8 @@ fn every_batch_applies_once_through_kills_of_the_leader_and_of_the_stream() {
     let shell = Shell::with_cluster("--provers 0 --relays 0 --auditors 0");
     let start = |node: usize| shell.start(&format!("node c/ledger-{} --log off", node + 1));
     let mut ledger = [0, 1, 2].map(start);
+    // A node that is still starting needs both of its peers.
+    (1..=3).for_each(|node| shell.wait_for_node(&format!("ledger-{node}"), "ready", None));
     let (mut stream, mut input) = shell.start_piped("stream -c c --after 0 --json");
     let (mut saved, mut root) = (0, Value::Null);
     for round in 0..6 {
