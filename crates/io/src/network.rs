@@ -50,6 +50,9 @@ pub struct Tcp;
 
 /// Users arrive in bursts, and a dropped SYN costs its sender a whole second.
 const ACCEPT_BACKLOG: u32 = 4096;
+/// With no limit, Linux wakes a writer only once a megabyte or so has drained, and a caller that
+/// reads slowly looks stalled. Bytes in flight do not count.
+const UNSENT_BYTES: u32 = 256 * 1024;
 const HEAD_START: Duration = Duration::from_millis(100);
 
 impl Network for Tcp {
@@ -62,13 +65,19 @@ impl Network for Tcp {
     }
 
     fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
-        Box::pin(async move { Ok(Box::new(bind(address).await?) as Box<dyn Listener>) })
+        Box::pin(
+            async move { Ok(Box::new(bind(address, UNSENT_BYTES).await?) as Box<dyn Listener>) },
+        )
     }
 }
 
-pub(crate) async fn bind(address: &str) -> io::Result<TcpListener> {
+/// The kernel holds at most about `unsent_bytes` for each socket that it accepts.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+pub(crate) async fn bind(address: &str, unsent_bytes: u32) -> io::Result<TcpListener> {
     let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
     let socket = reusable_socket(address)?;
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&socket).set_tcp_notsent_lowat(unsent_bytes)?;
     socket.bind(address)?;
     socket.listen(ACCEPT_BACKLOG)
 }

@@ -14,6 +14,10 @@ use tokio::sync::oneshot;
 use crate::network::{Placed, bind, without_delay};
 use crate::{Listener, Network, Stream, Tcp, take_short_turns};
 
+/// The kernel keeps what it took for a caller who reads nothing for minutes after we have closed
+/// the connection and stopped counting it.
+const UNSENT_BYTES: u32 = 32 * 1024;
+
 /// [`Tcp`] whose listeners let the kernel hold little for each caller.
 pub struct PublicTcp {
     /// Threads for each port. With none, connections stay on the runtime that accepts them.
@@ -27,27 +31,13 @@ impl Network for PublicTcp {
 
     fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
         Box::pin(async move {
-            let listener = bind(address).await?;
-            limit_unsent(&listener)?;
+            let listener = bind(address, UNSENT_BYTES).await?;
             let loops =
                 (0..self.loops).map(|_| Loop::start("public")).collect::<io::Result<_>>()?;
             let side = (self.loops > 0).then(|| Loop::start("public-side")).transpose()?;
             Ok(Box::new(Dealer { listener, loops, side }) as Box<dyn Listener>)
         })
     }
-}
-
-/// The kernel takes megabytes for a caller who reads nothing, and keeps them for minutes after we
-/// have closed the connection and stopped counting it. Accepted sockets inherit this limit.
-#[cfg(target_os = "linux")]
-fn limit_unsent(listener: &TcpListener) -> io::Result<()> {
-    const UNSENT_BYTES: u32 = 32 * 1024;
-    socket2::SockRef::from(listener).set_tcp_notsent_lowat(UNSENT_BYTES)
-}
-
-#[cfg(not(target_os = "linux"))]
-fn limit_unsent(_: &TcpListener) -> io::Result<()> {
-    Ok(())
 }
 
 /// Its thread ends when this is dropped, and every task on it.
@@ -149,7 +139,13 @@ mod tests {
     #[cfg(target_os = "linux")]
     #[tokio::test]
     async fn the_kernel_takes_little_for_a_caller_who_reads_nothing() {
-        let listener = PublicTcp { loops: 1 }.listen("127.0.0.1:0").await.unwrap();
+        takes_little(PublicTcp { loops: 1 }).await;
+        takes_little(Tcp).await;
+    }
+
+    #[cfg(target_os = "linux")]
+    async fn takes_little(network: impl Network) {
+        let listener = network.listen("127.0.0.1:0").await.unwrap();
         let _deaf = Tcp.connect(&format!("127.0.0.1:{}", listener.port().unwrap())).await.unwrap();
         let (mut stream, _) = listener.accept_placed().await.unwrap();
         let (chunk, pause) = ([0; 4096], std::time::Duration::from_millis(200));
