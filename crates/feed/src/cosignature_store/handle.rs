@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rootbook_io::{Disk, Host, Lane, Turns, Workers};
-use rootbook_protocol::{BatchNumber, Cosignature, Header, Trust};
+use rootbook_protocol::{BatchNumber, Cosignature, Header, PublicKey, Trust};
 use tokio::sync::watch;
 
 use super::window::Window;
@@ -17,6 +17,8 @@ use crate::{Archive, CosignatureStoreSettings, LiveTrust};
 
 /// Past this, those that have left are filed at once, and adding waits for that.
 pub(super) const FILED_AT_ONCE: usize = 4096;
+/// An auditor with no more than this among them does not wait.
+const UNFILED_SHARE: usize = 128;
 /// Jobs that check signatures, so that however many are posted, a root waits behind this many.
 const CHECKS_AT_ONCE: usize = 2;
 
@@ -105,8 +107,11 @@ impl CosignatureStore {
         let mut window = Window::new(settings.keep_batches, archive.is_some());
         window.wanted_from =
             archive.as_ref().map_or(BatchNumber::GENESIS, |it| oldest_wanted(it, &settings));
-        let is_enrolled = |one: &Cosignature| trust.borrow().auditor_of(one).is_some();
-        records.into_iter().flatten().filter(is_enrolled).for_each(|one| window.add(one));
+        let is_kept = |one: &Cosignature| {
+            let trust = trust.borrow();
+            trust.auditor_of(one).is_some() || (archive.is_some() && is_unlisted(&trust, one))
+        };
+        records.into_iter().flatten().filter(is_kept).for_each(|one| window.add(one));
         let (added, window) = (watch::Sender::new(window.end()), Mutex::new(window));
         let workers = host.workers.clone();
         let checks = Turns::new(workers.clone(), Lane::Compute, CHECKS_AT_ONCE);
@@ -128,10 +133,23 @@ impl CosignatureStore {
 
     /// Keeps those that an enrolled auditor signed. One that is here already costs no check. A feed
     /// server keeps them for any batch that it has, and [`Self::stored`] waits for its disk.
-    pub async fn add(&self, mut cosignatures: Vec<Cosignature>) -> Result<(), Unaccepted> {
+    pub async fn add(&self, cosignatures: Vec<Cosignature>) -> Result<(), Unaccepted> {
+        self.add_from(None, cosignatures).await
+    }
+
+    /// Also keeps the own cosignatures of a `poster` whom the roster admits, and the trust file has
+    /// yet to list. That file is copied by hand, and an auditor need not sign them a second time.
+    pub(crate) async fn add_from(
+        &self,
+        poster: Option<PublicKey>,
+        mut cosignatures: Vec<Cosignature>,
+    ) -> Result<(), Unaccepted> {
         let trust = self.0.trust.borrow().clone();
         let offered = cosignatures.len();
-        cosignatures.retain(|one| trust.auditor_of(one).is_some());
+        cosignatures.retain(|one| {
+            trust.auditor_of(one).is_some()
+                || (poster == Some(one.auditor) && is_unlisted(&trust, one))
+        });
         let mut outcome =
             if cosignatures.len() == offered { Ok(()) } else { Err(Unaccepted::Stranger) };
         {
@@ -142,7 +160,7 @@ impl CosignatureStore {
         }
         // In short jobs, so that a long list never holds a thread that a root is waiting for.
         for some in cosignatures.chunks(16).map(<[_]>::to_vec) {
-            self.wait_for_room().await;
+            self.wait_for_room(&some).await;
             let check = move || some.into_iter().partition(Cosignature::is_signed);
             let (signed, forged): (Vec<_>, Vec<_>) = self.0.checks.run(check).await;
             if !forged.is_empty() {
@@ -165,9 +183,16 @@ impl CosignatureStore {
         written.failure.map_or(Ok(()), |failure| Err(io::Error::other(failure)))
     }
 
-    /// Keeps a backlog from arriving faster than it is filed.
-    async fn wait_for_room(&self) {
-        self.until_written(|_| self.0.window.lock().unfiled().len() <= FILED_AT_ONCE).await;
+    /// Keeps a backlog from arriving faster than it is filed, and holds up no other auditor.
+    async fn wait_for_room(&self, new: &[Cosignature]) {
+        let is_theirs =
+            |(_, old): &(_, &Cosignature)| new.iter().any(|it| it.auditor == old.auditor);
+        self.until_written(|_| {
+            let window = self.0.window.lock();
+            window.unfiled().len() <= FILED_AT_ONCE
+                || window.unfiled().filter(is_theirs).nth(UNFILED_SHARE).is_none()
+        })
+        .await;
     }
 
     async fn until_written(&self, is_done: impl Fn(&Written) -> bool) -> Written {
@@ -179,11 +204,6 @@ impl CosignatureStore {
             }
             changes.changed().await.expect("the store holds the sender");
         }
-    }
-
-    /// Whether the trust file lists that auditor's key, even as revoked.
-    pub(crate) fn knows(&self, key: &[u8; 32]) -> bool {
-        self.0.trust.borrow().auditors.iter().any(|auditor| auditor.key.0 == *key)
     }
 
     /// The cosignatures of exactly this header, by auditors who are enrolled now.
@@ -263,6 +283,11 @@ impl CosignatureStore {
             }
         }
     }
+}
+
+/// Whether the trust file lacks its key, even as a revoked one.
+fn is_unlisted(trust: &Trust, one: &Cosignature) -> bool {
+    trust.auditors.iter().all(|auditor| auditor.key != one.auditor)
 }
 
 /// A feed server's auditors may be behind it or ahead of it.

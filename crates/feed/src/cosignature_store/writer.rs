@@ -4,6 +4,7 @@
 //! in both until the group files have it, so a cosignature that was once on disk is there after any
 //! crash.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
@@ -21,8 +22,11 @@ const FEED_SERVER_PAUSE: Duration = Duration::from_millis(25);
 /// 10 MB. Past it, while the disk fails, a feed server forgets them, and their auditors send them
 /// again.
 const MOST_UNFILED: usize = 1 << 16;
-/// An auditor can sign any batch number, but a feed server can also be hours behind its auditors.
-const MOST_BATCHES_AHEAD: u64 = 1 << 16;
+/// An auditor can sign any batch number. A feed server that is further behind than this, half an
+/// hour at full rate, copies the cosignatures from the one that its auditors read.
+const MOST_BATCHES_AHEAD: u64 = 1 << 12;
+/// Between two writes of the window, for which every auditor's post waits.
+const FILES_AT_ONCE: usize = 4;
 /// Between two files, as the group files are read after a start.
 const SURVEY_PAUSE: Duration = Duration::from_millis(5);
 
@@ -41,8 +45,11 @@ impl CosignatureStore {
             let mut outcome = self.write_window(&mut written).await;
             // Filing reads a whole file, so it waits for more than one batch's worth.
             if Instant::now() >= filing_at || self.0.window.lock().unfiled().len() > FILED_AT_ONCE {
-                outcome = outcome.and(self.file_away().await);
-                filing_at = Instant::now() + period;
+                let is_done = self.file_away().await;
+                if !matches!(is_done, Ok(false)) {
+                    filing_at = Instant::now() + period;
+                }
+                outcome = outcome.and(is_done.map(drop));
             }
             if let Err(error) = &outcome {
                 if written.failure.is_none() {
@@ -89,13 +96,27 @@ impl CosignatureStore {
         Ok(())
     }
 
-    async fn file_away(&self) -> io::Result<()> {
-        let Some(archive) = &self.0.archive else { return Ok(()) };
-        let (arrivals, mut unfiled): (Vec<_>, Vec<_>) =
-            self.0.window.lock().unfiled().map(|(arrival, one)| (arrival, *one)).unzip();
-        if let (Some(oldest), Some(head)) = (archive.oldest(), archive.head()) {
-            let kept = oldest..=head.batch().saturating_add(MOST_BATCHES_AHEAD);
-            unfiled.retain(|one| kept.contains(&one.batch));
+    /// Files those that have waited longest, and says whether that was all of them.
+    async fn file_away(&self) -> io::Result<bool> {
+        let Some(archive) = &self.0.archive else { return Ok(true) };
+        let kept = archive.oldest().zip(archive.head());
+        let kept =
+            kept.map(|(oldest, head)| oldest..=head.batch().saturating_add(MOST_BATCHES_AHEAD));
+        let (mut arrivals, mut unfiled) = (Vec::new(), Vec::new());
+        let (mut files, mut is_done) = (BTreeSet::new(), true);
+        for (arrival, one) in self.0.window.lock().unfiled() {
+            if kept.as_ref().is_some_and(|kept| kept.contains(&one.batch)) {
+                let file = one.batch.round_down(GROUP_BATCHES);
+                if files.len() == FILES_AT_ONCE && !files.contains(&file) {
+                    is_done = false;
+                    continue;
+                }
+                files.insert(file);
+                unfiled.push(*one);
+            }
+            arrivals.push(arrival);
+        }
+        if let Some(oldest) = kept.map(|kept| *kept.start()) {
             // Before their files go, so that it never lists what is not there.
             self.0.window.lock().filed.forget_before(oldest);
             let disk = self.0.disk.clone();
@@ -106,7 +127,7 @@ impl CosignatureStore {
         }
         let mut window = self.0.window.lock();
         arrivals.into_iter().for_each(|arrival| window.forget(arrival));
-        Ok(())
+        Ok(is_done)
     }
 
     /// Learns what the group files hold, newest first.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Evidence, Form, SliceRange};
+use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Evidence, Form, PublicKey, SliceRange};
 use rootbook_rpc::{Caller, Refusal, Request, Response, Role, Route};
 use rootbook_rpc::{parse, query, read_body, read_json, reply};
 use tokio::time::timeout;
@@ -93,13 +93,7 @@ impl FeedServer {
             (Route::PostCosignatures, _) => {
                 let body = read_body(request, MAX_COSIGNATURES * Cosignature::BYTES).await?;
                 let posted = Cosignature::decode_joined(&body).map_err(Refusal::bad_request)?;
-                // A new auditor can be in the roster before it is in the trust file. It would take a
-                // 400 as final, so it is told to try again.
-                let has_own = posted.iter().any(|one| one.auditor.0 == caller.key);
-                if has_own && !cosignatures.knows(&caller.key) {
-                    return Err(Refusal::unavailable("trust.json does not list your key yet"));
-                }
-                let added = cosignatures.add(posted).await;
+                let added = cosignatures.add_from(Some(PublicKey(caller.key)), posted).await;
                 let stored = timeout(STORING_TIMEOUT, cosignatures.stored()).await;
                 stored.unwrap_or_else(|late| Err(late.into())).map_err(unreadable)?;
                 added.map(|()| reply::empty()).map_err(Refusal::bad_request)

@@ -7,8 +7,7 @@ use std::sync::Arc;
 use rootbook_feed::calls::{cosignatures_of, post_cosignatures};
 use rootbook_feed::*;
 use rootbook_io::{Aftermath, Disk, DiskFault, MemoryDisk};
-use rootbook_protocol::{BatchId, BatchNumber, Cosignature, Form, Header, PublicKey};
-use rootbook_rpc::StatusCode;
+use rootbook_protocol::{BatchId, BatchNumber, Cosignature, Form, Header};
 use tokio_util::sync::CancellationToken;
 
 use crate::support::*;
@@ -172,22 +171,4 @@ async fn a_relay_keeps_cosignatures_through_a_power_cut_for_as_long_as_their_del
     post_cosignatures(&cluster.peer("auditor-3", "relay-1"), &ahead).await.unwrap();
     pass_seconds(3).await;
     assert_eq!(files(), ["000000000192.cosignatures", "cosignatures"]);
-}
-
-/// A feed server that had taken up the new roster before the new trust file answered 400, so the
-/// auditor gave those cosignatures up.
-#[tokio::test(start_paused = true)]
-async fn an_auditor_that_only_the_roster_lists_is_told_to_try_again() {
-    let (cluster, chain) = (Cluster::new(0, 1), Chain::new(BatchNumber(1)));
-    cluster.trust.send_modify(|trust| Arc::make_mut(trust).auditors.clear());
-    let _feed_server =
-        cluster.feed_server("relay-1", &chain, BatchNumber(0)..=BatchNumber(1)).await;
-    let feed_server = cluster.peer("auditor-1", "relay-1");
-    let refusal = async |one| post_cosignatures(&feed_server, &[one]).await.unwrap_err().status();
-
-    let strangers = cosign(&chain.signed(BatchNumber(1)).header, 77);
-    let auditor = PublicKey(cluster.transport("relay-1").roster().named("auditor-1").unwrap().key);
-    let own = Cosignature { auditor, ..strangers };
-    assert_eq!(refusal(own).await, Some(StatusCode::SERVICE_UNAVAILABLE));
-    assert_eq!(refusal(strangers).await, Some(StatusCode::BAD_REQUEST));
 }

@@ -1,9 +1,11 @@
 //! What a relay owes an auditor: to keep what it took, and to say what it lacks.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
 
 use rootbook_feed::calls::{Cosigner, cosignatures_of, post_cosignatures, uncosigned};
-use rootbook_io::MemoryDisk;
+use rootbook_io::{Disk, MemoryDisk};
 use rootbook_protocol::{BatchId, BatchNumber, Cosignature, Form, Header};
 use rootbook_rpc::{CallError, StatusCode};
 
@@ -202,6 +204,51 @@ async fn an_auditors_word_on_a_longer_chain_does_not_shut_out_its_true_word() {
     for batch in (1..=100).map(BatchNumber) {
         assert!(cosignatures_of(&relay, batch).await.unwrap().contains(&site.cosign(batch)));
     }
+}
+
+/// An auditor need never sign them again, and `trust.json` is copied by hand.
+#[tokio::test(start_paused = true)]
+async fn those_of_an_auditor_that_only_the_roster_lists_are_kept() {
+    let mut site = Site::new(BatchNumber(200)).await;
+    let listing = site.cluster.trust.borrow().clone();
+    site.cluster.trust.send_modify(|trust| Arc::make_mut(trust).auditors.clear());
+    let (other, one) = (site.cluster.peer("auditor-2", "relay-1"), site.cosign(BatchNumber(1)));
+    let refused = post_cosignatures(&other, &[one]).await.unwrap_err();
+    assert_eq!(refused.status(), Some(StatusCode::BAD_REQUEST), "only from the auditor itself");
+
+    site.post(batches(0..=200)).await.unwrap();
+    site.restart_after_a_power_cut().await;
+    site.cluster.trust.send_replace(listing);
+    site.assert_keeps(batches(0..=200)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_auditors_scattered_ones_take_few_files_and_hold_up_no_other() {
+    let site = Site::new(BatchNumber(200)).await;
+    let (header, key) = (site.chain.signed(BatchNumber(1)).header, auditor_key(2));
+    let made_up = |number: u64| {
+        let batch = BatchNumber(300 + number % 128 * 63);
+        let header = Header { batch, id: BatchId(number), ..header };
+        Cosignature::new(&header, Form::Blind, header.slicing.all(), BatchNumber(0), &key)
+    };
+    let (flood, flooder) =
+        (Vec::from_iter((0..5120).map(made_up)), site.cluster.peer("auditor-2", "relay-1"));
+    let posts = flood.chunks(1024).map(|some| post_cosignatures(&flooder, some));
+    let honest = async {
+        let mut most_calls = 0;
+        for batch in 150..=200 {
+            let before = site.disk.calls();
+            site.post(batches(batch..=batch)).await.unwrap();
+            most_calls = most_calls.max(site.disk.calls() - before);
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        most_calls
+    };
+    let (_, most_calls) = tokio::join!(futures::future::join_all(posts), honest);
+    assert!(most_calls < 60, "a post waited for {most_calls} writes and syncs");
+    pass_seconds(30).await;
+    site.assert_keeps(batches(150..=200)).await;
+    assert!(site.disk.folder("board").unwrap().list().unwrap().len() < 70);
 }
 
 fn batches(range: RangeInclusive<u64>) -> RangeInclusive<BatchNumber> {

@@ -94,7 +94,7 @@ impl Cluster {
                 address: Some(name.clone()),
                 name,
                 role,
-                key: [index; 32],
+                key: if role.is_auditor() { auditor_key(number).public().0 } else { [index; 32] },
                 public_url: None,
                 part: None,
             }
