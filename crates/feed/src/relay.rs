@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, pending, ready};
 use parking_lot::Mutex;
-use rootbook_io::{Host, Lane, reached};
+use rootbook_io::{Host, Lane, Retry, reached};
 use rootbook_protocol::{BatchNumber, Evidence, Form, SignedHeader};
 use rootbook_rpc::{Caller, Method, NodeStatus, Refusal, Request, Response, Role, Route, State};
 use rootbook_rpc::{Peer, Transport, reply};
@@ -30,6 +30,7 @@ use crate::{Sources, WriteError, newest_headers, seen_header};
 
 /// A relay that has heard of a batch more than this far past its own calls itself stale.
 const FRESH_BATCHES: u64 = 2;
+const EVIDENCE_PAUSE: Duration = Duration::from_secs(1);
 const LED_ASTRAY: &str = "it holds batches that a key signed after it was retired: empty its data/";
 
 #[derive(Debug, thiserror::Error)]
@@ -151,8 +152,10 @@ impl Relay {
         };
         *self.upstream.lock() = Upstream::Halted;
         tracing::error!("halted: the ledger has signed a contradiction");
-        if let Err(error) = self.server.keep_evidence(&self.name, &evidence).await {
-            tracing::error!(%error, "cannot keep the evidence");
+        let keep = || self.server.keep_evidence(&self.name, &evidence);
+        if let Err(error) = keep().await {
+            tracing::error!(%error, "cannot keep the evidence; will keep trying");
+            let _only_success_ends_it = Retry::every(EVIDENCE_PAUSE).run(keep).await;
         }
     }
 

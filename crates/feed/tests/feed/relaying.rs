@@ -146,6 +146,24 @@ async fn a_broken_link_halts_the_relay_and_still_reaches_its_auditors() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_relay_that_halts_on_a_full_disk_keeps_its_evidence_once_there_is_room() {
+    let (cluster, disk) = (Cluster::new(1, 1), MemoryDisk::new());
+    let chain =
+        Chain::new(BatchNumber(2)).branch(BatchNumber(2), |header| header.pre_root = Root::ZERO);
+    let ledger = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(2)).await;
+    let _relay = cluster.relay("relay-1", &disk);
+    pass_seconds(5).await;
+    disk.set_capacity(Some(0));
+    ledger.kept.add(&chain, BatchNumber(3)..=BatchNumber(3)).await;
+    assert_eq!(status_of(&cluster).await.0, State::Halted);
+    let is_kept = || disk.files().iter().any(|(name, _)| name.ends_with(".evidence"));
+    assert!(!is_kept());
+    disk.set_capacity(None);
+    pass_seconds(5).await;
+    assert!(is_kept());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_halted_relay_stays_halted_after_a_restart() {
     let (cluster, disk, chain) =
         (Cluster::new(1, 1), MemoryDisk::new(), Chain::new(BatchNumber(3)));
