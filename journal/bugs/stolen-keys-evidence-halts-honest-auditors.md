@@ -1,12 +1,13 @@
-# A thief's header halts honest followers after its key is retired
+# A thief's header halted followers of the true chain
 
-**Status:** open. No fix has been tried.
+**Found by** a model that reviewed the fixes to the replica.
 
-**Found by** a model that tested the fixes to halts and evidence.
+**How it showed** A relay that a thief had misled came back after `retire --stolen`. The auditor and the proof server halted on its header.
 
-**How it showed** A relay that had followed a thief for one batch was started again without being emptied, after `retire --stolen`. An auditor and a proof server on the true chain halted on the two headers.
-Once, just after `retire`, the ledger node halted too.
+**Cause** A stolen key's headers are trusted up to its last batch, so the two made a fork.
 
-**Cause** By reading, `Keyring::check` takes a stolen key's headers up to its last batch, so the fork holds. Filtering `replica/src/follower/relayed.rs` is not enough, since proof servers do not ask that route.
+**Fix** A follower passes over a fork, broken link or incoherent table that stolen keys alone signed, once it has seen a header under a key in use. One that is on the thief's side still halts, since the true chain does not follow its own.
 
-**Test** `testing/known/review-replica/stolen-keys-evidence-halts-honest-auditors.py`, expected to fail.
+**Test** `crates/feed/tests/feed/following.rs`, `a_stolen_keys_fork_is_passed_over_only_by_a_follower_that_has_left_that_key_behind`.
+
+**Cost** An exchange can disown an old fork by publishing its key as stolen, though the evidence still holds in `explain`. After a plain `retire` a second header still halts followers, on purpose: otherwise every routine change of key would disown all earlier forks. The Python and TypeScript auditors halt in both cases.

@@ -72,8 +72,7 @@ impl Keyring {
             if self.knows(key_id) {
                 self.check(signed)?;
                 self.introduce(key_id, next_key);
-                let is_stolen = self.with_id(key_id).any(|known| !known.certifies);
-                if !is_stolen && !self.holds(next_key) && is_confirmed(&next_key) {
+                if !self.is_stolen(key_id) && !self.holds(next_key) && is_confirmed(&next_key) {
                     self.learn(next_key);
                 }
             }
@@ -102,6 +101,10 @@ impl Keyring {
 
     pub fn is_retired(&self, id: KeyId) -> bool {
         self.with_id(id).any(|known| known.last_batch.is_some())
+    }
+
+    pub fn is_stolen(&self, id: KeyId) -> bool {
+        self.with_id(id).any(|known| !known.certifies)
     }
 
     fn holds(&self, key: PublicKey) -> bool {

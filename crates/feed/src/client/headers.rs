@@ -36,10 +36,26 @@ impl FeedClient {
             seen.headers.pop_first();
         }
         if known.header != signed.header {
-            return Err(Evidence::Fork(Box::new([known, *signed])));
+            drop(seen);
+            let fork = Evidence::Fork(Box::new([known, *signed]));
+            return if self.is_a_thiefs(&fork) { Ok(()) } else { Err(fork) };
         }
         seen.keys.insert((signed.header.key_id, signed.header.next_key));
         Ok(())
+    }
+
+    /// Whether stolen keys alone signed it, and the ledger is known to have gone on under another.
+    /// A follower that is on the thief's side still halts, since that header cannot follow its own.
+    pub fn is_a_thiefs(&self, evidence: &Evidence) -> bool {
+        let headers = match evidence {
+            Evidence::Fork(pair) | Evidence::BrokenLink(pair) => &pair[..],
+            Evidence::Incoherent(published) => std::slice::from_ref(&published.signed),
+            _ => return false,
+        };
+        let keyring = self.keyring();
+        let is_in_use = |key| keyring.knows(key) && !keyring.is_retired(key);
+        headers.iter().all(|signed| keyring.is_stolen(signed.header.key_id))
+            && self.newest_seen().is_some_and(|newest| is_in_use(newest.header.key_id))
     }
 
     /// The trust file's keys, and those that they are known to have handed over to.

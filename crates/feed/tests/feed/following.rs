@@ -161,6 +161,34 @@ async fn a_fork_is_surfaced_whether_it_is_streamed_or_only_probed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stolen_keys_fork_is_passed_over_only_by_a_follower_that_has_left_that_key_behind() {
+    let mut chain = Chain::new(BatchNumber(2));
+    let thiefs = chain.branch(BatchNumber(2), |header| header.id.0 += 1);
+    chain.hand_over(1);
+    let chain = chain.grown_to(BatchNumber(6));
+    for (is_stolen, held, halts) in
+        [(true, &chain, false), (false, &chain, true), (true, &thiefs, true)]
+    {
+        let cluster = Cluster::new(2, 0);
+        cluster.trust.send_modify(|trust| {
+            let keys = &mut Arc::make_mut(trust).ledger_keys;
+            (keys[0].last_batch, keys[0].certifies) = (Some(BatchNumber(3)), !is_stolen);
+            keys.push(LedgerKey::new(key(1).public()));
+        });
+        let _true = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(6)).await;
+        let _misled =
+            cluster.feed_server("ledger-2", &thiefs, BatchNumber(0)..=BatchNumber(3)).await;
+        let client = cluster.client("auditor-1", Sources::FeedServers);
+        held.batches.iter().for_each(|batch| client.remember(&batch.published.signed).unwrap());
+        let newest = client.newest_seen().unwrap();
+        let mut follower = client.follow(newest, Form::Open, None);
+        let ended = timeout(Duration::from_secs(30), follower.next()).await;
+        assert_eq!(matches!(ended, Ok(Err(FeedError::Contradiction(_)))), halts);
+        assert_eq!(ended.is_ok(), halts);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_signed_asset_list_that_belies_its_header_is_evidence() {
     let cluster = Cluster::new(1, 0);
     let chain = Chain::new(BatchNumber(2)).branch(BatchNumber(2), |header| header.asset_count += 1);

@@ -24,6 +24,7 @@ pub async fn evidence(feed: FeedClient, progress: watch::Receiver<Progress>) -> 
         let is_due = |evidence: &Evidence| {
             let finding = evidence.check(&feed.keyring());
             finding.is_ok_and(|found| found.batch <= Some(last.header.batch + 1))
+                && !feed.is_a_thiefs(evidence)
         };
         if let Some(evidence) = feed.contradictions().await.into_iter().find(is_due) {
             return evidence;
