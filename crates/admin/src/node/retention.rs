@@ -6,8 +6,9 @@
 
 use std::fs;
 use std::io::ErrorKind::{NotADirectory, NotFound};
+use std::path::Path;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use rootbook_feed::ArchiveSettings;
 use rootbook_history::PinSettings;
 use toml::{Table, Value};
@@ -15,7 +16,8 @@ use toml::{Table, Value};
 use crate::files::{self, Readers};
 use crate::folder::{self, Folder};
 
-const NOTE: &str = "retention.toml";
+/// The same note twice, so that damage to one neither stops the node nor deletes history.
+const NOTES: [&str; 2] = ["retention.toml", "retention.copy"];
 
 /// Each setting's path under `[settings]`, and its default.
 fn guarded() -> [(&'static str, Guarded); 7] {
@@ -61,13 +63,15 @@ pub(crate) struct Retention {
 impl Retention {
     /// Puts back in `settings`, which were read from `text`, what a cut could have taken.
     pub fn uphold(folder: &Folder, text: &str, settings: &mut Table) -> Result<Self> {
-        let note = folder.data().join(NOTE);
-        let noted = match fs::read(&note) {
-            // Damage in `data/` must never stop a node, and the next note mends it.
-            Ok(bytes) => String::from_utf8_lossy(&bytes).parse().unwrap_or_default(),
-            Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Table::new(),
-            // It may be sound, and the defaults would delete what it says to keep.
-            Err(error) => bail!("cannot read {}: {error}", note.display()),
+        let notes = NOTES.map(|name| read_note(&folder.data().join(name)));
+        let noted = match &notes {
+            [Ok(Some(noted)), _] | [_, Ok(Some(noted))] => noted.clone(),
+            // The defaults would delete what it said to keep.
+            [Err(error), _] | [_, Err(error)] => bail!(
+                "{error:#}. Check the retention in {}, and remove data/retention.*",
+                folder::CONFIG
+            ),
+            [Ok(None), Ok(None)] => Table::new(),
         };
         // A number that one more digit would change stands at the very end.
         let longer = format!("{text}0").parse::<Table>().ok();
@@ -97,7 +101,9 @@ impl Retention {
             }
             in_force.insert(path.to_owned(), value);
         }
-        Ok(Self { is_noted: in_force == noted, in_force, upheld })
+        let is_noted =
+            notes.into_iter().all(|note| note.is_ok_and(|it| it.unwrap_or_default() == in_force));
+        Ok(Self { is_noted, in_force, upheld })
     }
 
     /// For a node that has claimed its `data/`. A full disk must not stop one that could empty it.
@@ -110,13 +116,21 @@ impl Retention {
                 folder::CONFIG
             );
         }
-        let path = folder.data().join(NOTE);
-        if !self.is_noted
-            && let Err(error) = files::replace(&path, self.in_force.to_string(), Readers::Anyone)
-        {
-            tracing::warn!("{error:#}");
+        for name in NOTES.into_iter().rev().filter(|_| !self.is_noted) {
+            let (path, note) = (folder.data().join(name), self.in_force.to_string());
+            if let Err(error) = files::replace(&path, note, Readers::Anyone) {
+                tracing::warn!("{error:#}");
+            }
         }
     }
+}
+
+fn read_note(path: &Path) -> Result<Option<Table>> {
+    let text = match fs::read_to_string(path) {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => return Ok(None),
+        text => text.with_context(|| format!("cannot read {}", path.display()))?,
+    };
+    text.parse().ok().map(Some).with_context(|| format!("{} is damaged", path.display()))
 }
 
 fn get<'a>(table: &'a Table, path: &str) -> Option<&'a Value> {

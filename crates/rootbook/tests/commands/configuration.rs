@@ -191,13 +191,18 @@ fn a_node_toml_that_is_cut_anywhere_keeps_no_less_history() {
         // As some editors save it.
         let whole = format!("{start}{YEARS}");
         assert_eq!(in_force(&whole, "keep_ms"), Some(YEARS));
-        shell.write(&format!("c/{node}/data/retention.toml"), "damaged");
         run_once();
 
         for length in 0..whole.len() {
             let kept = in_force(&whole[..length], "keep_ms");
             assert!(kept.is_none_or(|kept| kept == YEARS), "{}", &whole[..length]);
         }
+        let [note, copy] =
+            ["retention.toml", "retention.copy"].map(|name| format!("c/{node}/data/{name}"));
+        shell.write(&note, "damaged");
+        assert_eq!(in_force(&plain, other), Some(more));
+        run_once();
+        shell.write(&copy, "damaged");
         assert_eq!(in_force(&plain, other), Some(more));
         run_once();
         assert_eq!(in_force(&plain, "keep_ms"), Some(YEARS));
@@ -228,6 +233,9 @@ fn an_auditor_keeps_its_history_days_through_a_lost_line_and_an_unreadable_note(
     shell.write(file, plain);
     assert!(shell.run("node c/auditor-1 --settings").succeeds().contains("history_days = 30"));
 
+    shell.write(note, "damaged");
+    shell.write("c/auditor-1/data/retention.copy", "damaged");
+    shell.run("node c/auditor-1 --settings").fails_with("retention.toml");
     std::fs::remove_file(shell.path(note)).unwrap();
     std::fs::create_dir(shell.path(note)).unwrap();
     shell.run("node c/auditor-1 --settings").fails_with("retention.toml");
