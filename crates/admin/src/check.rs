@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
+use rootbook_follower::auditor::TOTALS_FILE;
 use rootbook_io::{Disk, ReadOnlyDisk};
-use rootbook_protocol::{LedgerId, SignedHeader};
+use rootbook_protocol::{LedgerId, Opening, SignedHeader};
 use rootbook_replica::{ACCEPTED_FILE, AcceptedHeaders, Holder};
 use rootbook_rpc::Role;
 use serde::Serialize;
@@ -77,12 +78,32 @@ fn damaged_spots(folder: &Folder, name: &str, role: Role) -> Result<Vec<rootbook
     if matches!(role, Role::Ledger | Role::Worker | Role::Prover | Role::OpenAuditor) {
         spots.extend(rootbook_history::check(&*disk)?);
     }
+    if role == Role::OpenAuditor {
+        spots.extend(damaged_totals(&*disk));
+    }
     if let Some(holder) = holder(folder, name, role)? {
         let mut lacking = rootbook_replica::check_complete(&*disk, holder)?;
         lacking.retain(|lack| spots.iter().all(|spot| spot.file != lack.file));
         spots.extend(lacking);
     }
     Ok(spots)
+}
+
+/// The file has no checksum, since it opens what its header commits to.
+fn damaged_totals(disk: &dyn Disk) -> Option<rootbook_io::Damage> {
+    let check = || -> Result<()> {
+        let Some(bytes) = disk.read(TOTALS_FILE)? else { return Ok(()) };
+        let opening: Opening = serde_json::from_slice(&bytes)?;
+        let signed = opening.published.signed;
+        opening.sums(&signed.header)?;
+        let accepted =
+            AcceptedHeaders::read(&disk.read(ACCEPTED_FILE).ok().flatten().unwrap_or_default());
+        let own = accepted.recent().iter().find(|it| it.header.batch == signed.header.batch);
+        ensure!(own.is_none_or(|own| *own == signed), "its header is not the accepted one");
+        Ok(())
+    };
+    let problem = check().err()?.to_string();
+    Some(rootbook_io::Damage { file: TOTALS_FILE.into(), offset: 0, problem })
 }
 
 /// `None` for a node that holds no tree.

@@ -7,7 +7,7 @@ use rootbook_io::Disk;
 use rootbook_protocol::SliceRange;
 use rootbook_store::Error;
 
-use crate::follower::{check_accepted_log, read_accepted_log};
+use crate::follower::{OWNER_FILE, check_accepted_log, read_accepted_log};
 use crate::{ACCEPTED_FILE, SEGMENTS_FOLDER, oldest_segment, segment_name};
 
 /// Checks every byte of the segments and accepted headers in a node's `data/` folder.
@@ -38,11 +38,17 @@ pub fn check_complete(data: &dyn Disk, holder: Holder) -> io::Result<Vec<Damage>
         Holder::Worker(_) if held.is_empty() => Vec::new(),
         Holder::Worker(range) => missing(range),
         Holder::Follower => {
-            let Some(file) = data.read(ACCEPTED_FILE)? else { return Ok(Vec::new()) };
-            let [recent, _] = read_accepted_log(&file);
-            let problem = "it holds no header".into();
-            let empty = Damage { file: ACCEPTED_FILE.into(), offset: 0, problem };
-            recent.last().map_or(vec![empty], |last| missing(last.slices))
+            let lack = |problem: &str| {
+                vec![Damage { file: ACCEPTED_FILE.into(), offset: 0, problem: problem.into() }]
+            };
+            match data.read(ACCEPTED_FILE)? {
+                Some(file) => {
+                    let [recent, _] = read_accepted_log(&file);
+                    recent.last().map_or(lack("it holds no header"), |last| missing(last.slices))
+                }
+                None if data.read(OWNER_FILE)?.is_some() => lack("the file is missing"),
+                None => Vec::new(),
+            }
         }
         Holder::Ledger => {
             let Some(newest) = rootbook_feed::newest_headers(data)?.pop() else {

@@ -104,6 +104,23 @@ async fn a_full_disk_is_reported_and_waited_out() {
     carries_on_with_no_gap(&rig).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_restart_on_a_full_disk_is_reported_and_cosigns_nothing_meanwhile() {
+    let mut rig = Rig::following(Form::Blind, 3).await;
+    rig.cut_power(1).await;
+    rig.disk.set_capacity(Some(rig.disk.used_bytes()));
+    rig.world.feed_server().reports.clear();
+    rig.world.feed_server().cosignatures.clear();
+    rig.start();
+    settle().await;
+    let reports = rig.world.feed_server().reports.clone();
+    assert!(reports.last().unwrap().detail.as_ref().unwrap().contains("disk"));
+    assert!(reports.iter().all(|report| report.batch == Some(BatchNumber(3))));
+    assert!(rig.cosigned().is_empty());
+    rig.disk.set_capacity(None);
+    rig.cosigns(rig.world.grow(1)).await;
+}
+
 /// The first version reported the halt and then wrote it down, so a power cut could undo it.
 #[tokio::test(start_paused = true)]
 async fn a_halt_is_durable_when_reported_and_a_dead_disk_does_not_silence_it() {

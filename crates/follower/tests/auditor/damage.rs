@@ -1,7 +1,8 @@
 //! An auditor's own damage is repaired. It is never blamed on the ledger, and never excuses it.
 
+use rootbook_io::Disk;
 use rootbook_protocol::{BatchNumber, Fault, Form, Path};
-use rootbook_replica::GenesisSlice;
+use rootbook_replica::{GenesisSlice, Holder};
 
 use crate::support::*;
 use crate::{FORMS, Rig};
@@ -221,4 +222,48 @@ async fn a_copy_of_another_followers_folder_is_refused() {
     assert_eq!(rig.cosigned(), [0; 0]);
     let detail = rig.world.feed_server().reports.last().unwrap().detail.clone().unwrap();
     assert!(detail.contains("copy of follower's"), "{detail}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_that_stay_unreadable_are_given_up_and_only_evidence_halts_it() {
+    for file in ["accepted", "unjudged", "evidence"] {
+        let mut rig = Rig::following(Form::Blind, 3).await;
+        rig.cut_power(1).await;
+        if file == "accepted" {
+            // Both copies of the newest.
+            rig.disk.set_unreadable(file, Some(3 * 512));
+            rig.disk.flip_bit(file, 8 * (128 + 3) * 512);
+        } else {
+            rig.disk.replace(file, &2u64.to_be_bytes()).unwrap();
+            rig.disk.set_unreadable(file, Some(0));
+        }
+        rig.start();
+        let newest = rig.world.grow(1);
+        if file == "evidence" {
+            until("it halted", || rig.has_halted()).await;
+            assert_eq!(rig.cosigned(), [0, 1, 2, 3]);
+        } else {
+            rig.cosigns(newest).await;
+            assert!(rig.world.feed_server().cosignatures.values().all(|one| one.since == 0));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_check_misses_the_accepted_headers_only_of_a_node_that_has_joined() {
+    let mut rig = Rig::new(Form::Blind, 1).await;
+    let lacking = |rig: &Rig| {
+        let found = rootbook_replica::check_complete(&rig.disk, Holder::Follower).unwrap();
+        Vec::from_iter(found.into_iter().map(|damage| damage.file))
+    };
+    rig.disk.set_capacity(Some(5000));
+    rig.start();
+    settle().await;
+    assert!(rig.cosigned().is_empty() && lacking(&rig).is_empty());
+
+    rig.disk.set_capacity(None);
+    rig.cosigns(rig.world.grow(1)).await;
+    rig.cut_power(1).await;
+    rig.disk.remove("accepted").unwrap();
+    assert_eq!(lacking(&rig), ["accepted"]);
 }

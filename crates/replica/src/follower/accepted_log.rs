@@ -174,18 +174,29 @@ pub struct AcceptedLog {
 }
 
 impl AcceptedLog {
-    /// Everything in it is durable on return, even if the last process died before its sync.
+    /// The last process may have died before its sync, so nothing in it is cosigned or proved
+    /// before [`Self::make_durable`].
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let bytes = read_one_copy_of_each(&*disk)?;
-        let [recent, _] = read(&bytes);
-        let mut log = Self { disk, file: None, entries: recent.into() };
-        if !log.entries.is_empty() {
-            log.drop_torn_group();
-            log.rewrite(&[])?;
-        } else if !bytes.is_empty() {
+        Ok(Self::holding(&read_one_copy_of_each(&*disk)?, disk))
+    }
+
+    /// Counts what cannot be read as damaged.
+    pub fn open_around_bad_sectors(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        Ok(Self::holding(&salvage(&*disk, ACCEPTED_FILE, SLOT_BYTES)?.bytes, disk))
+    }
+
+    fn holding(bytes: &[u8], disk: Arc<dyn Disk>) -> Self {
+        let [recent, _] = read(bytes);
+        if recent.is_empty() && !bytes.is_empty() {
             tracing::warn!("no accepted header can be read back, so this node joins afresh");
         }
-        Ok(log)
+        let mut log = Self { disk, file: None, entries: recent.into() };
+        log.drop_torn_group();
+        log
+    }
+
+    pub fn make_durable(&mut self) -> io::Result<()> {
+        if self.entries.is_empty() { Ok(()) } else { self.rewrite(&[]) }
     }
 
     pub fn entries(&self) -> impl Iterator<Item = &Accepted> {
@@ -257,7 +268,7 @@ impl AcceptedLog {
     }
 
     fn rewrite(&mut self, group: &[Accepted]) -> io::Result<()> {
-        let [_, milestones] = read(&read_one_copy_of_each(&*self.disk)?);
+        let [_, milestones] = read(&salvage(&*self.disk, ACCEPTED_FILE, SLOT_BYTES)?.bytes);
         let old = milestones.iter().filter_map(|entry| Some((entry, entry.milestone_offset()?)));
         let recent = self.entries.iter().chain(group);
         let recent = recent.flat_map(|entry| entry.offsets().map(move |offset| (entry, offset)));

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rootbook_io::{Disk, Host, Lane};
 use rootbook_protocol::{BatchNumber, Encoded, Evidence, sha256};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Progress;
 use super::accepted_log::{Accepted, AcceptedLog};
@@ -27,7 +27,11 @@ const BLINDERS_FILE: &str = "blinders";
 pub const BLINDER_RECORD_BYTES: usize = 33;
 
 /// Under `data/`. The SHA-256 of a member's name, then the name: who replayed the accepted batches.
-const OWNER_FILE: &str = "owner";
+/// It is written after the first of them, so it also shows that there were some.
+pub const OWNER_FILE: &str = "owner";
+
+/// A read that has failed for this long is taken for a bad sector, and not for a fault that passes.
+const READ_PATIENCE: Duration = Duration::from_secs(15);
 
 pub struct Files {
     disk: RetryingDisk,
@@ -48,10 +52,19 @@ impl RetryingDisk {
         &self,
         call: impl Fn(&Arc<dyn Disk>) -> io::Result<T> + Clone + Send + 'static,
     ) -> T {
-        let mut detail_before = None;
+        self.retry_reading(move |disk, _| call(disk)).await
+    }
+
+    /// Tells `call` whether it is time to do without what it cannot read.
+    async fn retry_reading<T: Send + 'static>(
+        &self,
+        call: impl Fn(&Arc<dyn Disk>, bool) -> io::Result<T> + Clone + Send + 'static,
+    ) -> T {
+        let (began, mut detail_before) = (Instant::now(), None);
         loop {
             let (call, disk) = (call.clone(), self.host.disk.clone());
-            match self.host.workers.run(Lane::Disk, move || call(&disk)).await {
+            let is_overdue = detail_before.is_some() && began.elapsed() > READ_PATIENCE;
+            match self.host.workers.run(Lane::Disk, move || call(&disk, is_overdue)).await {
                 Ok(done) => {
                     if let Some(detail) = detail_before {
                         self.progress.send_modify(|progress| progress.detail = detail);
@@ -70,9 +83,18 @@ impl RetryingDisk {
         }
     }
 
+    /// No bytes, if the file is there and stays unreadable.
+    async fn read(&self, name: &'static str) -> Option<Vec<u8>> {
+        self.retry_reading(move |disk, is_overdue| match disk.read(name) {
+            Err(_) if is_overdue => disk.open(name).map(|_| Some(Vec::new())),
+            read => read,
+        })
+        .await
+    }
+
     /// The bytes of the evidence on which an earlier run halted.
     pub async fn evidence(&self) -> Option<Vec<u8>> {
-        self.retry(|disk| disk.read(EVIDENCE_FILE)).await
+        self.read(EVIDENCE_FILE).await
     }
 
     /// Waits for another process to put evidence there, as a comparison of heads does.
@@ -90,11 +112,23 @@ impl RetryingDisk {
 
 impl Files {
     pub async fn open(disk: RetryingDisk) -> Self {
-        let log = disk.retry(|disk| AcceptedLog::open(disk.clone())).await;
-        let marker = disk.retry(|disk| disk.read(UNJUDGED_FILE)).await;
-        let unjudged =
-            marker.and_then(|bytes| bytes.try_into().ok()).map(BatchNumber::from_be_bytes);
+        let open = |disk: &Arc<dyn Disk>, is_overdue| match is_overdue {
+            false => AcceptedLog::open(disk.clone()),
+            true => AcceptedLog::open_around_bad_sectors(disk.clone()),
+        };
+        let log = disk.retry_reading(open).await;
+        let unjudged = disk.read(UNJUDGED_FILE).await.and_then(|bytes| match bytes.try_into() {
+            Ok(number) => Some(BatchNumber::from_be_bytes(number)),
+            // It may have named the next batch.
+            Err(_) => log.last().map(|last| last.batch() + 1),
+        });
         Self { disk, log: Arc::new(Mutex::new(log)), unjudged }
+    }
+
+    /// Makes the headers that earlier runs accepted durable.
+    pub async fn make_durable(&self) {
+        let log = self.log.clone();
+        self.disk.retry(move |_| log.lock().make_durable()).await;
     }
 
     /// `None` if the folder does not say, or no longer does.
@@ -104,7 +138,11 @@ impl Files {
         (sha256(&[name]) == *checksum).then(|| String::from_utf8_lossy(name).into())
     }
 
+    /// Does nothing until a batch has been accepted.
     pub async fn set_owner(&self, name: &str) {
+        if self.last().is_none() || self.owner().await.as_deref() == Some(name) {
+            return;
+        }
         let bytes = [&sha256(&[name.as_bytes()]), name.as_bytes()].concat();
         self.disk.retry(move |disk| disk.replace(OWNER_FILE, &bytes)).await;
     }

@@ -23,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 pub use accepted_log::{
     ACCEPTED_FILE, Accepted, check as check_accepted_log, read as read_accepted_log,
 };
-pub use files::EVIDENCE_FILE;
+pub use files::{EVIDENCE_FILE, OWNER_FILE};
 use files::{Files, RetryingDisk};
 use pending::{Pending, Replayed};
 pub use progress::{NewestTotals, Phase, Progress};
@@ -132,23 +132,30 @@ impl<R: StoredRecord> Follower<R> {
         {
             return self.halt("its data folder belongs to another ledger".into(), None);
         }
-        match files.owner().await {
-            Some(owner) if owner == self.feed.member() => {}
-            Some(owner) if self.is_auditing => {
-                let detail =
-                    format!("its data folder is a copy of {owner}'s: give it an empty one");
-                return self.halt(detail, None);
-            }
-            _ => files.set_owner(self.feed.member()).await,
+        if let Some(owner) = files.owner().await
+            && owner != self.feed.member()
+            && self.is_auditing
+        {
+            let detail = format!("its data folder is a copy of {owner}'s: give it an empty one");
+            return self.halt(detail, None);
         }
         for accepted in files.accepted() {
             // A fork among these would show again when the restore compares its chain.
             let _ = self.feed.remember(&accepted.signed);
-            self.announce(accepted, &mut on_accepted);
         }
-        self.progress.send_modify(|progress| progress.has_read_accepted_log = true);
-        if let Some(bytes) = old_evidence {
-            return self.halt_on_file(&bytes).await;
+        // Before any write, so that a node on a full disk can say where it is and what it awaits.
+        self.progress.send_modify(|progress| {
+            progress.accepted = files.last().map(|last| last.signed);
+            progress.has_read_accepted_log = true;
+        });
+        if let Some(bytes) = &old_evidence {
+            self.halt_on_file(bytes).await;
+        }
+        files.make_durable().await;
+        files.set_owner(self.feed.member()).await;
+        files.accepted().into_iter().for_each(&mut on_accepted);
+        if old_evidence.is_some() {
+            return;
         }
 
         loop {
@@ -346,6 +353,7 @@ impl<R: StoredRecord> Follower<R> {
                     );
                 }
                 files.accept(vec![landed]).await;
+                files.set_owner(self.feed.member()).await;
             }
         }
         self.replica.show_repaired(&repaired);

@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 
 use rootbook_protocol::{Credential, Encoded, Evidence, Secret, SigningKey, Trust};
 use rootbook_rpc::NodeKey;
+use rustix::process::Signal;
 use serde_json::json;
 
-use crate::shell::{BOOKS, ROOT, SECRET, Shell};
+use crate::shell::{BOOKS, ROOT, SECRET, Shell, eventually};
 
 const SMALL: &str = "--provers 1 --relays 1 --auditors 2";
 
@@ -171,6 +172,26 @@ fn check_names_a_missing_segment() {
         spot.contains("ledger-2/data/segments/slice-001") && spot.contains("missing"),
         "{found}"
     );
+}
+
+#[test]
+fn check_names_an_auditors_damaged_totals() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 1");
+    let file = "c/auditor-1/data/totals";
+    let (_ledger, auditor) = (shell.start("node c/ledger-1"), shell.start("node c/auditor-1"));
+    eventually("it has saved its totals", || shell.path(file).exists());
+    assert_eq!(auditor.stop(Signal::TERM), Some(0));
+    shell.run("check c/auditor-1").succeeds();
+
+    let sound = shell.read(file);
+    let digit = sound.find("\"blinder\":\"").unwrap() + 12;
+    for at in [0, digit] {
+        let mut damaged = sound.clone();
+        damaged.replace_range(at..=at, if &sound[at..=at] == "0" { "1" } else { "0" });
+        shell.write(file, damaged);
+        let found = shell.run("check c/auditor-1 --json").json(1);
+        assert!(found["damage"][0]["file"].as_str().unwrap().ends_with(file), "{found}");
+    }
 }
 
 #[test]
