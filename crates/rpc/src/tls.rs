@@ -1,6 +1,7 @@
 //! The rustls configurations.
 
 use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustls::client::Resumption;
 use rustls::client::danger::HandshakeSignatureValid;
@@ -11,6 +12,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{NoServerSessionStorage, ParsedCertificate};
+use rustls::time_provider::TimeProvider;
 use rustls::version::{TLS12, TLS13};
 use rustls::{
     CertificateError, ClientConfig, CommonState, ConfigBuilder, DigitallySignedStruct,
@@ -32,6 +34,7 @@ static PUBLIC_VERSIONS: Versions = &[&TLS13, &TLS12];
 
 pub(crate) fn mutual(
     credentials: &Credentials,
+    clock: fn() -> SystemTime,
 ) -> Result<(TlsAcceptor, TlsConnector), CredentialError> {
     let chain = certificates_in(&credentials.certificate_pem)?;
     let key = private_key(&credentials.key_pem)?;
@@ -47,7 +50,20 @@ pub(crate) fn mutual(
     // Members keep their connections, and each new one proves its key afresh.
     server.send_tls13_tickets = 0;
     client.resumption = Resumption::disabled();
+    client.time_provider = Arc::new(WithinValidity(clock));
     Ok((Arc::new(server).into(), Arc::new(client).into()))
+}
+
+/// Members' certificates run from 1975 to 4096, and a machine's clock can be outside even that.
+#[derive(Debug)]
+struct WithinValidity(fn() -> SystemTime);
+
+impl TimeProvider for WithinValidity {
+    fn current_time(&self) -> Option<UnixTime> {
+        let [in_1980, in_4000] = [10, 2030].map(|years| Duration::from_secs(years * 31_557_600));
+        let now = self.0().duration_since(UNIX_EPOCH).unwrap_or_default();
+        Some(UnixTime::since_unix_epoch(now.clamp(in_1980, in_4000)))
+    }
 }
 
 pub(crate) fn public_server(chain: &str, key: &str) -> Result<TlsAcceptor, CredentialError> {
@@ -167,5 +183,30 @@ impl ClientCertVerifier for KeyHolder {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         vec![SignatureScheme::ED25519]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Authority, NodeKey};
+
+    #[tokio::test]
+    async fn a_member_can_call_another_whatever_its_clock_says() {
+        let authority = Authority::new(NodeKey::generate());
+        let credentials = authority.issue("ledger-1", &[], &NodeKey::generate()).unwrap();
+        let clocks: [fn() -> SystemTime; 3] = [
+            || UNIX_EPOCH,
+            || UNIX_EPOCH - Duration::from_secs(1),
+            || UNIX_EPOCH + Duration::from_secs(100_000_000_000),
+        ];
+        for clock in clocks {
+            let (server, client) = mutual(&credentials, clock).unwrap();
+            let (near, far) = tokio::io::duplex(1 << 16);
+            let name = "ledger-1".try_into().unwrap();
+            let (dialled, accepted) = tokio::join!(client.connect(name, near), server.accept(far));
+            dialled.unwrap();
+            accepted.unwrap();
+        }
     }
 }

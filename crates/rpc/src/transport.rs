@@ -47,7 +47,7 @@ enum Security {
 
 impl Security {
     fn mutual(credentials: &Credentials) -> Result<Self, CredentialError> {
-        let (acceptor, connector) = tls::mutual(credentials)?;
+        let (acceptor, connector) = tls::mutual(credentials, std::time::SystemTime::now)?;
         Ok(Self::Mutual(acceptor, connector, NodeKey::from_pem(&credentials.key_pem)?.public()))
     }
 
