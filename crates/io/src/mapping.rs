@@ -4,8 +4,11 @@
 //! process. The handler here puts a page of zeros in its place, for good. The reader's checksum then
 //! fails, and the damage is repaired like any other. Reads that succeed cost nothing more.
 //!
+//! Each such page splits the map, and a process may have only so many maps. So a file that has failed
+//! [`MOST_FAULTS`] times turns to zeros as a whole.
+//!
 //! Safety: the handler only walks a list of atomics that is never freed and makes system calls, and
-//! it replaces a page only inside a live [`Mapping`], which the faulting read is borrowing.
+//! it replaces pages only inside a live [`Mapping`], which the faulting read is borrowing.
 
 use std::ffi::{c_int, c_void};
 use std::sync::OnceLock;
@@ -15,16 +18,21 @@ use std::{fs, io, mem, ptr};
 
 use parking_lot::Mutex;
 
+/// With 256 slices, the pieces come to half of Linux's default limit.
+const MOST_FAULTS: usize = 64;
+
 /// The addresses of one mapping. A `start` of zero marks it free for the next.
 struct Guard {
     start: AtomicUsize,
     end: AtomicUsize,
+    faults: AtomicUsize,
     next: OnceLock<&'static Guard>,
 }
 
 impl Guard {
     const fn new() -> Self {
-        Self { start: AtomicUsize::new(0), end: AtomicUsize::new(0), next: OnceLock::new() }
+        let [start, end, faults] = [const { AtomicUsize::new(0) }; 3];
+        Self { start, end, faults, next: OnceLock::new() }
     }
 
     fn covers(&self, address: usize) -> bool {
@@ -55,6 +63,7 @@ impl Mapping {
         while guard.start.load(SeqCst) != 0 {
             guard = guard.next.get_or_init(|| Box::leak(Box::new(Guard::new())));
         }
+        guard.faults.store(0, SeqCst);
         guard.end.store(map.as_ptr_range().end.addr(), SeqCst);
         guard.start.store(map.as_ptr().addr(), SeqCst);
         Ok(Self { map, guard })
@@ -92,10 +101,16 @@ extern "C" fn on_bus_error(_signal: c_int, cause: *mut libc::siginfo_t, _context
     // SAFETY: the kernel passes a valid `cause`. See the top of the file for the rest.
     unsafe {
         let (is_fault, address) = ((*cause).si_code > 0, (*cause).si_addr());
-        if is_fault && guards.any(|guard| guard.covers(address.addr())) {
-            let page = address.map_addr(|address| address / page_bytes * page_bytes);
+        if is_fault && let Some(guard) = guards.find(|guard| guard.covers(address.addr())) {
+            let (start, bytes) = if guard.faults.fetch_add(1, SeqCst) < MOST_FAULTS {
+                (address.addr() / page_bytes * page_bytes, *page_bytes)
+            } else {
+                let start = guard.start.load(SeqCst);
+                (start, guard.end.load(SeqCst) - start)
+            };
+            let start = address.with_addr(start);
             let flags = libc::MAP_FIXED | libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
-            if libc::mmap(page, *page_bytes, libc::PROT_READ, flags, -1, 0) == page {
+            if libc::mmap(start, bytes, libc::PROT_READ, flags, -1, 0) == start {
                 return;
             }
         }
@@ -136,6 +151,20 @@ mod tests {
             assert!(cut.as_ref() == [[7; HALF], [0; HALF]].concat());
             assert!(sound.as_ref() == [7; 2 * HALF]);
         }
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn scattered_faults_split_a_map_only_so_often() {
+        const FAULTS: usize = 1000;
+        let file = tempfile::tempfile().unwrap();
+        file.set_len((FAULTS * 2 * HALF) as u64).unwrap();
+        let cut = Mapping::new(&file).unwrap();
+        file.set_len(0).unwrap();
+        assert!(cut.as_ref().iter().step_by(2 * HALF).all(|&byte| byte == 0));
+        let maps = fs::read_to_string("/proc/self/maps").unwrap();
+        let starts = maps.lines().map(|it| usize::from_str_radix(it.split('-').next()?, 16).ok());
+        assert!(starts.flatten().filter(|&start| cut.guard.covers(start)).count() < FAULTS / 4);
     }
 
     /// Linux sends one like this to warn of bad memory. No read is made again after it, so the

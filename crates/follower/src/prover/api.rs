@@ -81,7 +81,7 @@ async fn answer(
         Some(batch) => (prove_at(prover, batch, tags).await?, prover.freshness(catch_up).await),
         None => prove_newest(prover, tags, catch_up).await?,
     };
-    answer.stale = freshness == Freshness::Stale;
+    answer.stale = !freshness.is_fresh();
     Ok(answer)
 }
 
@@ -109,20 +109,25 @@ async fn prove_newest(
     tags: Vec<Tag>,
     catch_up: bool,
 ) -> Result<(ProofAnswer, Freshness), Refusal> {
+    let (answered, deadline) = (prover.answered(), Instant::now() + prover.batch_wait);
     let freshness = prover.freshness(catch_up).await;
-    if catch_up && let Freshness::Fresh { ledger_at_most } = freshness {
-        // That seal may never commit, and the answer is fresh without it.
-        let _ = Box::pin(timeout(prover.batch_wait, prover.until_held(ledger_at_most))).await;
+    if catch_up && let Some(ledger_at_most) = freshness.ledger_at_most() {
+        // That seal may never commit, and the answer may be fresh without it.
+        let _ = Box::pin(timeout_at(deadline, prover.until_held(ledger_at_most))).await;
     }
     let pinned = prover.newest()?;
-    let leeway = Leeway::BackTo(match freshness {
+    let held = pinned.published().batch();
+    let oldest = match freshness.holding(held) {
         Freshness::Fresh { ledger_at_most } if catch_up => ledger_at_most,
         Freshness::Fresh { ledger_at_most } => ledger_at_most.saturating_sub(ALLOWED_LAG),
-        Freshness::Stale => pinned.published().batch().saturating_sub(ALLOWED_LAG),
-    });
-    let answer = routing::prove(prover, pinned, tags, leeway).await?;
-    // A repair, or another range's holder, may have set the answer back since the round.
-    let freshness = freshness.holding(answer.batch);
+        Freshness::Behind { .. } | Freshness::Stale => held.saturating_sub(ALLOWED_LAG),
+    };
+    let answer = routing::prove(prover, pinned, tags, Leeway::BackTo(oldest.max(answered))).await?;
+    prover.note_answered(answer.batch);
+    // A repair, or another range's holder, may have set the answer back since the round, or to
+    // before an earlier answer.
+    let has_gone_back = answer.batch < answered;
+    let freshness = if has_gone_back { Freshness::Stale } else { freshness.holding(answer.batch) };
     Ok((answer, freshness))
 }
 

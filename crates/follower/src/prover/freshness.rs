@@ -20,7 +20,7 @@ use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{Role, Transport};
 use thread_local::ThreadLocal;
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout_at};
 
 pub use self::lag::{ALLOWED_LAG, Freshness};
 use self::rounds::Rounds;
@@ -28,6 +28,8 @@ use crate::prover::RoundSettings;
 
 /// After this many failed rounds in a row, requests stop waiting to be told `stale`.
 const FAILURES_BEFORE_GIVING_UP: u64 = 2;
+/// So that each connection has its turn before it counts as idle.
+pub const WARM_EVERY: Duration = Duration::from_secs(1);
 const TIMER_TICK: Duration = Duration::from_millis(1);
 
 /// Where requests wait for the next round.
@@ -119,12 +121,15 @@ impl FreshnessChecker {
         transport: Transport,
         held: watch::Receiver<Option<BatchNumber>>,
         settings: RoundSettings,
+        warm_every: Duration,
     ) -> ! {
         let timeout = Duration::from_millis(settings.timeout_ms);
         let mut rounds = Rounds::new(transport.clone(), held, timeout);
         let (mut due, mut period) = (Instant::now(), Duration::ZERO);
         // Rounds that overlap fail together, and count once.
         let (mut failures, mut failed_at) = (0, Instant::now());
+        let mut warming = interval_at(Instant::now() + warm_every, warm_every);
+        warming.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             // A server that is failing keeps asking unprompted, to learn at once when it is back.
             let (is_probing, has_room) = (failures > 0 && rounds.is_idle(), rounds.has_room());
@@ -143,7 +148,7 @@ impl FreshnessChecker {
             tokio::select! {
                 biased;
                 (round, freshness) = rounds.next_ended() => {
-                    if freshness != Freshness::Stale {
+                    if freshness.is_fresh() {
                         failures = 0;
                     } else if round.began >= failed_at {
                         (failures, failed_at) = (failures + 1, Instant::now());
@@ -151,6 +156,7 @@ impl FreshnessChecker {
                     self.set_out_of_touch(failures >= FAILURES_BEFORE_GIVING_UP);
                     round.waiting.into_iter().for_each(|thread| _ = thread.send(freshness));
                 }
+                _ = warming.tick() => rounds.keep_warm(),
                 () = turn, if has_room => {
                     let servers = transport.roster().with_role(Role::Prover).count();
                     let requests = self.threads.iter().map(|it| it.requests.swap(0, Relaxed));

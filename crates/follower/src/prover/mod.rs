@@ -103,7 +103,10 @@ pub async fn run(
         let rounds = settings.rounds;
         async move {
             let held = prover.reader.subscribe();
-            prover.freshness_checker.hold_rounds(transport, held, rounds).await
+            prover
+                .freshness_checker
+                .hold_rounds(transport, held, rounds, freshness::WARM_EVERY)
+                .await
         }
     }));
     let reader = prover.reader.clone();

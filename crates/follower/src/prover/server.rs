@@ -1,7 +1,7 @@
 //! What a running proof server holds, and whether it is fit to answer.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use rootbook_feed::{CosignatureStore, FeedClient, LiveTrust};
@@ -49,6 +49,8 @@ pub struct Prover {
     long_proofs: Turns,
     progress: watch::Receiver<Progress>,
     has_caught_up: AtomicBool,
+    /// The latest batch that it has given as the newest.
+    answered: AtomicU64,
 }
 
 impl Prover {
@@ -79,6 +81,7 @@ impl Prover {
             meters: Meters::new(&host.metrics),
             progress: follower.progress(),
             has_caught_up: AtomicBool::new(false),
+            answered: AtomicU64::new(0),
         }
     }
 
@@ -130,6 +133,17 @@ impl Prover {
             self.freshness_checker.next_round().await
         } else {
             self.freshness_checker.check().await
+        }
+    }
+
+    pub fn answered(&self) -> BatchNumber {
+        BatchNumber(self.answered.load(Ordering::Acquire))
+    }
+
+    pub fn note_answered(&self, batch: BatchNumber) {
+        // Every core reads it, so it is written only once for each batch.
+        if batch > self.answered() {
+            self.answered.fetch_max(batch.0, Ordering::AcqRel);
         }
     }
 
@@ -225,7 +239,7 @@ impl Prover {
         let state = match self.readiness() {
             Err(_) if self.is_halted() => State::Halted,
             Err(_) => State::Joining,
-            Ok(()) if self.freshness(false).await == Freshness::Stale => State::Stale,
+            Ok(()) if !self.freshness(false).await.is_fresh() => State::Stale,
             Ok(()) => State::Ready,
         };
         let header = self.reader.newest().map(|pinned| *pinned.published().header());

@@ -1,6 +1,6 @@
 //! The state that a node's pin tasks share. `upkeep.rs` and `writer.rs` have the tasks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -25,8 +25,8 @@ use crate::rebuild::Stored;
 pub enum Duty {
     /// A proof server's: the scheduled pins and the ordered ones, for its key range.
     Proofs(Option<SliceRange>),
-    /// A ledger node's: the [bases](super::bases) that proof servers lack. It only remembers
-    /// orders, for new servers. A worker has a key range.
+    /// A ledger node's: the [bases](super::bases) that proof servers lack, and the ordered pins,
+    /// which outlast the archive. A worker has a key range.
     Bases(Option<SliceRange>),
     /// An open auditor's: the bases of its [own history](crate::Recorder). It gives its own orders,
     /// and no other node has a say in what it keeps.
@@ -60,6 +60,8 @@ pub struct Keeper {
     pub(super) wanted: Mutex<BTreeMap<BatchNumber, u64>>,
     /// On a ledger node, for each scheduled batch that the last round judged.
     pub(super) needs: Mutex<BTreeMap<BatchNumber, Need>>,
+    /// On a ledger node that is short of room, the pins of which proof servers have enough copies.
+    pub(super) given_up: Mutex<BTreeSet<BatchNumber>>,
     pub(super) genesis: Genesis,
     pub(super) reserved_bytes: u64,
 }
@@ -105,6 +107,7 @@ impl Keeper {
             failing,
             wanted,
             needs,
+            given_up: Mutex::default(),
             genesis,
             reserved_bytes: 0,
         }

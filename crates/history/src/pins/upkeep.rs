@@ -24,7 +24,7 @@ use super::settings::pause;
 use super::status::{PinStatus, Round};
 use super::{Pin, folder};
 use crate::catalog::{Catalogs, SAFE_COPIES};
-use crate::{Catalog, Front, ScheduleTime};
+use crate::{Catalog, Front, Order, ScheduleTime};
 
 /// While an order may be unknown, the pause before the next round starts at this and doubles.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
@@ -106,6 +106,27 @@ impl Keeper {
         }
     }
 
+    /// New batches also come before a ledger node's copy of an ordered pin, unless that is one of
+    /// the last.
+    async fn give_up_ordered_pins_for_room(&self, catalogs: &Catalogs) {
+        let needed = self.reserved_bytes.saturating_add(self.settings.leave_free_bytes);
+        let free = self.pins.in_background(|disk| disk.free_bytes()).await;
+        let is_short = free.is_ok_and(|free| free < needed);
+        let Some(slicing) = self.reader.newest().map(|it| it.published().header().slicing) else {
+            return;
+        };
+        let is_copied = |order: &Order| {
+            let pins = || catalogs.of_provers().filter_map(|catalog| catalog.pin(order.batch));
+            let lasting = || pins().filter(|it| it.until_ms >= order.until_ms && it.is_cosigned);
+            let mut slices = self.range.unwrap_or(slicing.all()).slices();
+            slices.all(|slice| lasting().filter(|it| it.holds(slice)).count() >= SAFE_COPIES)
+        };
+        let orders = self.pins.0.orders.lock().all().to_vec();
+        let spare =
+            orders.into_iter().filter(|it| is_short && !it.is_withdrawal() && is_copied(it));
+        *self.given_up.lock() = spare.map(|order| order.batch).collect();
+    }
+
     fn show(&self, schedule: &Schedule, now_ms: u64, orders_ms: Option<u64>) {
         let needs = self.needs.lock().clone();
         let is_awaited =
@@ -127,6 +148,12 @@ impl Keeper {
         if self.keeps_bases() {
             let needs = self.needs.lock();
             wanted.retain(|batch, _| needs.get(batch) == Some(&Need::Write));
+            let given_up = self.given_up.lock().clone();
+            for order in self.pins.0.orders.lock().all() {
+                if order.until_ms > now_ms && !given_up.contains(&order.batch) {
+                    wanted.entry(order.batch).or_insert(0);
+                }
+            }
         } else if self.duty == Duty::OwnHistory {
             // Its orders are for the batches at which runs of deltas begin, and no earlier pin is of
             // use. They end as scheduled pins do, since those deltas are dated by their headers.
@@ -253,6 +280,7 @@ impl Keeper {
             if self.keeps_bases() {
                 let needs = self.bases_needed(&catalogs, &mut short_since).await;
                 *self.needs.lock() = needs;
+                self.give_up_ordered_pins_for_room(&catalogs).await;
             }
             self.fetch_fronts(&catalogs).await;
             for (server, catalog) in catalogs.iter() {

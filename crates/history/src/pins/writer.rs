@@ -9,6 +9,7 @@ use futures::TryStreamExt;
 use rootbook_protocol::BatchNumber;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::bases::Need;
 use super::settings::{SLICES_LEFT_FREE, pause, time_for};
 use super::slice_file::Check;
 use super::{Keeper, Pin, folder};
@@ -98,11 +99,17 @@ impl Keeper {
 
     /// An older pin never makes way: it was promised, and the new one can be written later. One
     /// that nobody ordered leaves as much free as it takes, or daily pins would use up the room that
-    /// the live tree needs to grow, and that an ordered pin needs.
+    /// the live tree needs to grow, and that an ordered pin needs. On a ledger node an ordered pin
+    /// leaves the reserve too, and what two bases need.
     async fn require_room(&self, pin: &Pin, slices: &[usize]) -> io::Result<()> {
         let sizes = || slices.iter().map(|&slice| pin.file(slice).bytes());
-        let spare = self.settings.leave_free_bytes;
-        let copies = if self.pins.ordered_ms(pin.batch()) > 0 { 1 } else { 2 };
+        let is_base = self.needs.lock().get(&pin.batch()) == Some(&Need::Write);
+        let (copies, reserve) = match self.pins.ordered_ms(pin.batch()) {
+            0 => (2, 0),
+            _ if self.keeps_bases() && !is_base => (4, self.reserved_bytes),
+            _ => (1, 0),
+        };
+        let spare = self.settings.leave_free_bytes.saturating_add(reserve);
         let needed = copies * sizes().sum::<u64>() + SLICES_LEFT_FREE * sizes().max().unwrap_or(0);
         let free = self.pins.in_background(|disk| disk.free_bytes()).await?;
         match needed.saturating_add(spare).saturating_sub(free).div_ceil(1 << 20) {

@@ -12,19 +12,35 @@ pub enum Freshness {
     Fresh {
         ledger_at_most: BatchNumber,
     },
+    /// The same is known, but the server is further behind.
+    Behind {
+        ledger_at_most: BatchNumber,
+    },
     Stale,
 }
 
 impl Freshness {
-    /// Stays fresh only if `held`, the batch that the server has, is recent enough.
+    /// Fresh only if `held`, the batch that the server has, is recent enough.
     pub fn holding(self, held: BatchNumber) -> Self {
-        match self {
-            Self::Fresh { ledger_at_most }
-                if ledger_at_most.saturating_since(held) <= ALLOWED_LAG =>
-            {
-                self
+        match self.ledger_at_most() {
+            Some(ledger_at_most) if ledger_at_most.saturating_since(held) <= ALLOWED_LAG => {
+                Self::Fresh { ledger_at_most }
             }
-            _ => Self::Stale,
+            Some(ledger_at_most) => Self::Behind { ledger_at_most },
+            None => Self::Stale,
+        }
+    }
+
+    pub fn is_fresh(self) -> bool {
+        matches!(self, Self::Fresh { .. })
+    }
+
+    pub fn ledger_at_most(self) -> Option<BatchNumber> {
+        match self {
+            Self::Fresh { ledger_at_most } | Self::Behind { ledger_at_most } => {
+                Some(ledger_at_most)
+            }
+            Self::Stale => None,
         }
     }
 }

@@ -16,8 +16,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Freshness;
 
-/// The most rounds under way, and the most questions to one node, each on a connection of its own.
+/// The most rounds under way.
 const AT_ONCE: usize = 8;
+/// The connections to each node: one for each round, and one that is being kept warm.
+const LINES: usize = AT_ONCE + 1;
 /// A question outlives its round, so that a slow node keeps its connection.
 const QUESTION_TIMEOUT: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(20);
@@ -34,10 +36,16 @@ pub struct Rounds {
     voters: Vec<String>,
     /// Oldest first.
     under_way: VecDeque<Round>,
-    /// For each node, the newest round that had begun when each unanswered question was asked.
-    /// Its connections are ours alone, so that they live on this task's thread.
-    asked: BTreeMap<String, (Peer, Vec<u64>)>,
+    lines: BTreeMap<String, [Line; LINES]>,
+    next_to_warm: usize,
     answers: FuturesUnordered<BoxFuture<'static, Answer>>,
+}
+
+/// One connection. It is ours alone, so that it lives on this task's thread.
+struct Line {
+    peer: Peer,
+    /// The newest round that had begun when its unanswered question was asked.
+    asked: Option<u64>,
 }
 
 pub struct Round {
@@ -50,6 +58,7 @@ pub struct Round {
 
 struct Answer {
     node: String,
+    line: usize,
     round: u64,
     seal: Option<BatchNumber>,
     voters: Option<Vec<String>>,
@@ -61,7 +70,7 @@ impl Rounds {
         held: watch::Receiver<Option<BatchNumber>>,
         timeout: Duration,
     ) -> Self {
-        let (question, voters, under_way, asked, answers) = Default::default();
+        let (question, voters, under_way, lines, answers) = Default::default();
         Self {
             transport,
             held,
@@ -70,7 +79,8 @@ impl Rounds {
             question,
             voters,
             under_way,
-            asked,
+            lines,
+            next_to_warm: 0,
             answers,
         }
     }
@@ -114,7 +124,9 @@ impl Rounds {
     pub async fn next_ended(&mut self) -> (Round, Freshness) {
         loop {
             let held = *self.held.borrow_and_update();
-            let fresh = |(place, round): (usize, &Round)| Some((place, round.fresh(held?)?));
+            let fresh = |(place, round): (usize, &Round)| {
+                Some((place, round.so_far().holding(held?))).filter(|(_, it)| it.is_fresh())
+            };
             if let Some((place, freshness)) = self.under_way.iter().enumerate().find_map(fresh) {
                 return (self.under_way.remove(place).expect("it was just found"), freshness);
             }
@@ -127,7 +139,9 @@ impl Rounds {
                 Some(()) = OptionFuture::from(deadline.map(sleep_until)) => {
                     // Those that it took for the voters may all be gone, and others have taken over.
                     self.voters.clear();
-                    return (self.under_way.pop_front().expect("it had a deadline"), Freshness::Stale);
+                    let round = self.under_way.pop_front().expect("it had a deadline");
+                    let freshness = round.so_far();
+                    return (round, freshness);
                 }
                 else => std::future::pending().await,
             }
@@ -135,9 +149,8 @@ impl Rounds {
     }
 
     /// An answer counts for each round that had begun when it was asked for.
-    fn hear(&mut self, Answer { node, round, seal, voters }: Answer) {
-        let (_, asked) = self.asked.get_mut(&node).expect("it was asked");
-        asked.swap_remove(asked.iter().position(|it| *it == round).expect("in that round"));
+    fn hear(&mut self, Answer { node, line, round, seal, voters }: Answer) {
+        self.lines_to(&node)[line].asked = None;
         if let Some(voters) = voters {
             self.voters = voters;
             self.recount();
@@ -151,41 +164,64 @@ impl Rounds {
 
     fn ask_the_unheard(&mut self) {
         let Some(newest) = self.under_way.back() else { return };
-        for (node, _) in newest.seals.iter().filter(|(_, seal)| seal.is_none()) {
-            let unasked = || (self.transport.peer(node).dedicated(), Vec::new());
-            let (peer, asked) = self.asked.entry(node.clone()).or_insert_with(unasked);
-            if asked.len() == AT_ONCE || asked.iter().any(|round| *round >= newest.number) {
-                continue;
+        let unheard = newest.seals.iter().filter(|(_, seal)| seal.is_none());
+        let (number, unheard) = (newest.number, Vec::from_iter(unheard.map(|it| it.0.clone())));
+        for node in unheard {
+            let lines = self.lines_to(&node);
+            if lines.iter().all(|line| line.asked < Some(number))
+                && let Some(free) = lines.iter().position(|line| line.asked.is_none())
+            {
+                self.ask(node, free);
             }
-            let (node, round) = (node.clone(), self.last_number);
-            asked.push(round);
-            let question = peer.get(&self.question.0).timeout(QUESTION_TIMEOUT);
-            self.answers.push(Box::pin(async move {
-                let reply = question.send().await.ok();
-                let voters =
-                    reply.as_ref().and_then(|it| it.headers().get(VOTERS_HEADER)?.to_str().ok());
-                let voters = voters.map(|names| names.split(',').map(str::to_owned).collect());
-                let bytes = OptionFuture::from(reply.map(|it| it.bytes(size_of::<u64>()))).await;
-                let bytes = bytes.and_then(Result::ok);
-                let seal =
-                    bytes.and_then(|it| it[..].try_into().ok()).map(BatchNumber::from_be_bytes);
-                if seal.is_none() {
-                    sleep(PAUSE_AFTER_ERROR).await;
-                }
-                Answer { node, round, seal, voters }
-            }));
         }
+    }
+
+    /// Uses the next connection to each node. An idle one would be closed, and far from the ledger a
+    /// round has no time for a handshake.
+    pub fn keep_warm(&mut self) {
+        let line = self.next_to_warm;
+        self.next_to_warm = (line + 1) % LINES;
+        for (node, _) in self.recount() {
+            if self.lines_to(&node)[line].asked.is_none() {
+                self.ask(node, line);
+            }
+        }
+    }
+
+    fn lines_to(&mut self, node: &str) -> &mut [Line; LINES] {
+        let line = |_| Line { peer: self.transport.peer(node).dedicated(), asked: None };
+        self.lines.entry(node.to_owned()).or_insert_with(|| std::array::from_fn(line))
+    }
+
+    fn ask(&mut self, node: String, line: usize) {
+        let (round, path) = (self.last_number, self.question.0.clone());
+        let Line { peer, asked } = &mut self.lines_to(&node)[line];
+        *asked = Some(round);
+        let question = peer.get(&path).timeout(QUESTION_TIMEOUT);
+        self.answers.push(Box::pin(async move {
+            let reply = question.send().await.ok();
+            let voters =
+                reply.as_ref().and_then(|it| it.headers().get(VOTERS_HEADER)?.to_str().ok());
+            let voters = voters.map(|names| names.split(',').map(str::to_owned).collect());
+            let bytes = OptionFuture::from(reply.map(|it| it.bytes(size_of::<u64>()))).await;
+            let bytes = bytes.and_then(Result::ok);
+            let seal = bytes.and_then(|it| it[..].try_into().ok()).map(BatchNumber::from_be_bytes);
+            if seal.is_none() {
+                sleep(PAUSE_AFTER_ERROR).await;
+            }
+            Answer { node, line, round, seal, voters }
+        }));
     }
 }
 
 impl Round {
     /// By the lowest batch that some majority has no seal beyond.
-    fn fresh(&self, held: BatchNumber) -> Option<Freshness> {
+    fn so_far(&self) -> Freshness {
         let heard = || self.seals.iter().filter_map(|(_, seal)| *seal);
         let is_bound = |bound: &BatchNumber| {
             heard().filter(|seal| seal <= bound).count() > self.seals.len() / 2
         };
-        let ledger_at_most = heard().filter(is_bound).min()?;
-        Some(Freshness::Fresh { ledger_at_most }.holding(held)).filter(|it| *it != Freshness::Stale)
+        let bound = heard().filter(is_bound).min();
+        bound.map_or(Freshness::Stale, |ledger_at_most| Freshness::Behind { ledger_at_most })
     }
 }

@@ -44,6 +44,15 @@ struct Fixture {
 
 impl Fixture {
     async fn start(held: BatchNumber, nodes: &[(u64, Mood)], timeout: Duration) -> Self {
+        Self::warming(held, nodes, timeout, 60 * LONG).await
+    }
+
+    async fn warming(
+        held: BatchNumber,
+        nodes: &[(u64, Mood)],
+        timeout: Duration,
+        every: Duration,
+    ) -> Self {
         let member = |name: String, role, key, address| Member {
             name,
             role,
@@ -92,7 +101,7 @@ impl Fixture {
         let settings =
             RoundSettings { timeout_ms, per_s: ROUNDS_PER_S, ..RoundSettings::default() };
         let holder = checker.clone();
-        tokio::spawn(async move { holder.hold_rounds(transport, watched, settings).await });
+        tokio::spawn(async move { holder.hold_rounds(transport, watched, settings, every).await });
         Self { nodes: started, held, checker }
     }
 
@@ -123,7 +132,7 @@ fn fresh(ledger_at_most: BatchNumber) -> Freshness {
 #[tokio::test]
 async fn two_batches_behind_is_fresh_and_three_is_stale() {
     assert_eq!(check(BatchNumber(8), &[(10, Answering); 3], LONG).await, fresh(BatchNumber(10)));
-    assert_eq!(check(BatchNumber(7), &[(10, Answering); 3], SHORT).await, Freshness::Stale);
+    assert!(!check(BatchNumber(7), &[(10, Answering); 3], SHORT).await.is_fresh());
 }
 
 #[tokio::test]
@@ -132,7 +141,7 @@ async fn a_minority_that_agrees_with_the_server_proves_nothing() {
         let three = [(5, Answering), (9, absent), (9, absent)];
         assert_eq!(check(BatchNumber(5), &three, SHORT).await, Freshness::Stale);
         let five = [(5, Answering), (5, Answering), (9, Answering), (9, absent), (9, absent)];
-        assert_eq!(check(BatchNumber(5), &five, SHORT).await, Freshness::Stale);
+        assert!(!check(BatchNumber(5), &five, SHORT).await.is_fresh());
         let four = [(5, Answering), (5, Answering), (9, absent), (9, absent)];
         assert_eq!(check(BatchNumber(5), &four, SHORT).await, Freshness::Stale);
     }
@@ -213,7 +222,7 @@ async fn answers_that_missed_their_round_count_for_no_other() {
     }
     // The second request's round is under way when the first one's answers arrive.
     fixture.set_all(BatchNumber(30), Answering);
-    assert_eq!(second.await, Freshness::Stale);
+    assert!(!second.await.is_fresh());
 }
 
 #[tokio::test]
@@ -269,4 +278,16 @@ async fn the_new_voters_are_found_once_the_former_are_gone() {
     fixture.set_all(batch, Answering);
     fixture.nodes[0].state.send_replace((batch, Refusing));
     tokio::time::timeout(LONG, until_fresh()).await.unwrap();
+}
+
+/// The node holds back its answers, so each question is on a connection of its own.
+#[tokio::test]
+async fn in_a_lull_a_connection_is_kept_in_use_for_every_round_that_may_overlap() {
+    let fixture = Fixture::warming(BatchNumber(5), &[(5, Delayed)], LONG, TIMER_TICK).await;
+    tokio::time::timeout(LONG, fixture.until_each_was_asked(8)).await.unwrap();
+    // Those answers are from before the request.
+    fixture.set_all(BatchNumber(6), Delayed);
+    let request = fixture.request();
+    fixture.set_all(BatchNumber(6), Answering);
+    assert_eq!(request.await.unwrap(), fresh(BatchNumber(6)));
 }

@@ -116,7 +116,8 @@ async fn gather(prover: &Prover, pinned: &Pinned, whole: Question) -> Result<Sha
     joined.map(Share::Proved).ok_or_else(|| Refusal::unavailable("the joined proof is damaged"))
 }
 
-/// Asks one holder, and the next as soon as that one has failed or is slow.
+/// Asks one holder, and the next as soon as that one has failed or is slow. One that lags is believed
+/// only when all the others have answered or fallen silent.
 pub async fn ask_any(
     prover: &Prover,
     holders: &[&Holder],
@@ -156,11 +157,7 @@ pub async fn ask_any(
                     }
                 }
             },
-            () = sleep(hedge), if next.is_some() || furthest.is_some() => match next {
-                Some(holder) => holder.was_slow(),
-                // An older root now is better than waiting for a machine that may be dead.
-                None => break,
-            },
+            () = sleep(hedge), if next.is_some() => next.into_iter().for_each(|it| it.was_slow()),
         }
     }
     furthest.map(|newest| Share::Behind { newest }).ok_or(refusal)

@@ -231,6 +231,26 @@ async fn a_batch_just_ahead_is_waited_for() {
 }
 
 #[tokio::test]
+async fn catching_up_outlasts_a_round_that_found_the_server_behind() {
+    const ROUND_MS: u64 = 100;
+    let mut ledger = Ledger::start().await;
+    let settings = Settings { rounds: giving_up_after(ROUND_MS), ..patient() };
+    let Running { server, .. } = Running::start(&ledger, settings).await;
+    ledger.switches.seals_ahead.store(3, SeqCst);
+    let newest = request(None, [1]);
+    // On a busy machine a round may hear nobody, and then there is nothing to wait for.
+    let waiting = eventually(async || {
+        let mut fetch = Box::pin(server.fetch_caught_up(&newest));
+        let waited = timeout(Duration::from_millis(20 * ROUND_MS), &mut fetch).await;
+        waited.is_err().then_some(fetch)
+    });
+    let waiting = waiting.await;
+    ledger.switches.seals_ahead.store(0, SeqCst);
+    ledger.publish(3).await;
+    assert_eq!(waiting.await.unwrap().batch, 3);
+}
+
+#[tokio::test]
 async fn through_bursts_no_answer_is_stale_or_over_two_batches_behind() {
     let mut ledger = Ledger::start().await;
     let Running { server, .. } = Running::start(&ledger, patient()).await;

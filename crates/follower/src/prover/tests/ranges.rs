@@ -186,8 +186,27 @@ async fn a_holder_that_is_behind_sets_the_root_and_is_stale_from_three_batches_o
     let Running { server, transport, .. } = start(&ledger, 1, patient()).await;
     let _honest = start(&ledger, 3, patient()).await;
     // The users' server knows only of a holder that is stuck at batch 0.
-    let honest = ranged(&ledger, "prover-2").peer("prover-3");
-    impostor(&ledger, move |question| {
+    stuck_holder(&ledger).await;
+    let mut members = transport.roster().members().to_vec();
+    members.pop();
+    transport.set_roster(Roster::new(members).unwrap());
+
+    for head in 1..=4 {
+        ledger.publish(1).await;
+        let own = server.fetch(&request(Some(BatchNumber(head)), accounts_in(0))).await.unwrap();
+        assert_eq!((own.batch, own.stale), (BatchNumber(head), false));
+        let answer = server.fetch(&request(None, 0..20)).await.unwrap();
+        assert_eq!((answer.batch, answer.stale), (BatchNumber(0), head > 2));
+        check(&ledger, &answer, 0..20);
+        let named = server.fetch(&request(Some(BatchNumber(head)), 0..20)).await;
+        assert!(matches!(named, Err(FetchError::Unavailable(_))));
+    }
+}
+
+/// Stands in for a holder that has only batch 0.
+async fn stuck_holder(ledger: &Ledger) {
+    let honest = ranged(ledger, "prover-2").peer("prover-3");
+    impostor(ledger, move |question| {
         let honest = honest.clone();
         async move {
             match question.batch {
@@ -197,20 +216,43 @@ async fn a_holder_that_is_behind_sets_the_root_and_is_stale_from_three_batches_o
         }
     })
     .await;
+}
+
+#[tokio::test]
+async fn no_fresh_answer_is_older_than_an_earlier_answer() {
+    let mut ledger = Ledger::start().await;
+    let Running { server, transport, .. } = start(&ledger, 1, patient()).await;
+    let twin = start(&ledger, 3, patient()).await;
+    stuck_holder(&ledger).await;
+    ledger.publish(1).await;
+    twin.server.fetch(&request(Some(BatchNumber(1)), accounts_in(1))).await.unwrap();
+    assert_eq!(server.fetch_caught_up(&request(None, 0..20)).await.unwrap().batch, 1);
+    let ask = async || {
+        let answer = server.fetch(&request(None, 0..20)).await.unwrap();
+        (answer.batch.0, answer.stale)
+    };
+    for _ in 0..20 {
+        assert_eq!(ask().await, (1, false));
+    }
     let mut members = transport.roster().members().to_vec();
     members.pop();
     transport.set_roster(Roster::new(members).unwrap());
+    assert_eq!(ask().await, (0, true));
+}
 
-    for head in 1..=4 {
-        ledger.publish(1).await;
-        let own = server.fetch_caught_up(&request(None, accounts_in(0))).await.unwrap();
-        assert_eq!((own.batch, own.stale), (BatchNumber(head), false));
-        let answer = server.fetch(&request(None, 0..20)).await.unwrap();
-        assert_eq!((answer.batch, answer.stale), (BatchNumber(0), head > 2));
-        check(&ledger, &answer, 0..20);
-        let named = server.fetch(&request(Some(BatchNumber(head)), 0..20)).await;
-        assert!(matches!(named, Err(FetchError::Unavailable(_))));
-    }
+#[tokio::test]
+async fn a_holder_that_lags_does_not_hide_a_twin_that_is_slow() {
+    let mut ledger = Ledger::start().await;
+    let Running { server, .. } = start(&ledger, 1, patient()).await;
+    let disk = Arc::new(SlowDisk::default());
+    let host = Host { workers: disk.clone(), ..Host::inline(MemoryDisk::new()) };
+    let twin = start_on(&ledger, 3, host, patient()).await;
+    stuck_holder(&ledger).await;
+    ledger.publish(1).await;
+    twin.server.fetch(&request(Some(BatchNumber(1)), accounts_in(1))).await.unwrap();
+    disk.0.store(true, SeqCst);
+    let answer = server.fetch(&request(Some(BatchNumber(1)), 0..ACCOUNTS)).await.unwrap();
+    check(&ledger, &answer, 0..ACCOUNTS);
 }
 
 #[tokio::test]

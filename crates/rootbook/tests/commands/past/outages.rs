@@ -293,3 +293,44 @@ fn an_auditors_segments_catch_up_while_the_ledger_is_idle() {
     submit(&shell, 1..=5);
     eventually("it needs no old delta", || has_folded_past(&shell, "auditor-1", BatchNumber(3)));
 }
+
+/// Ledger nodes once kept only the order, which is of no use after the deltas have gone.
+#[test]
+fn an_ordered_pin_outlives_its_deltas_and_every_proof_servers_disk() {
+    const SERVERS: [&str; 2] = ["prover-1", "prover-2"];
+    let shell = cluster(2, "--auditors 1");
+    configure(&shell, "ledger-1", FOLDS_AT_ONCE);
+    configure(&shell, "ledger-1", "settings.pins.sync_ms = 200");
+    let [ledger, _auditor] = ["ledger-1", "auditor-1"].map(|node| start(&shell, node));
+    let servers = SERVERS.map(|node| start(&shell, node));
+    let is_kept = |batch: u64| {
+        (0..4).all(|slice| {
+            shell.path(&format!("c/ledger-1/data/pins/{batch}.00{slice}.slice")).exists()
+        })
+    };
+    for batch in 1..=2 {
+        pin_next(&shell, BatchId(batch));
+        wait_for_pin(&shell, BatchNumber(batch), 2);
+        eventually("the ledger node has a copy", || is_kept(batch));
+    }
+    fold_past(&shell, &["ledger-1"], BatchNumber(3), BatchId(2));
+    for (name, server) in SERVERS.into_iter().zip(servers) {
+        server.stop(Signal::KILL);
+        fs::remove_dir_all(shell.path(&format!("c/{name}/data"))).unwrap();
+    }
+    ledger.stop(Signal::TERM);
+    fs::remove_file(shell.path("c/ledger-1/data/archive/000000000001.batch")).unwrap();
+
+    // However short of room it is, the last copies stay.
+    configure(&shell, "ledger-1", "settings.pins.leave_free_bytes = 1_000_000_000_000_000_000");
+    let _ledger = start(&shell, "ledger-1");
+    let _first = start(&shell, "prover-1");
+    (1..=2).for_each(|batch| wait_for_pin(&shell, BatchNumber(batch), 1));
+    assert_proves(&shell, BatchNumber(1), "prover-1");
+    shell.run("unpin -c c --batch 2").succeeds();
+    eventually("a withdrawn pin goes", || !is_kept(2));
+    assert!(is_kept(1));
+
+    let _second = start(&shell, "prover-2");
+    eventually("a spare copy makes way", || !is_kept(1));
+}
