@@ -34,7 +34,7 @@ pub enum Cause {
     Zeros,
     #[error(
         "the pipe ended with no line break, so its writer may have died in this row; \
-         end the last row with one, or give the file itself"
+         end the last row with one, or give the file itself (to curl with -T, and no type)"
     )]
     PipeCutShort,
     #[error(

@@ -72,7 +72,7 @@ fn only_commas_between_cells_settle_the_decimal_mark() {
 fn an_amount_does_not_spill_into_a_column_that_other_rows_leave_out() {
     let read = |rows: &str| read(&format!("account,asset,change,note\n{rows}"));
     let far = "max,USDT,75,rent\n".repeat(70_000);
-    for amount in ["1,000", "-1,250.50", "1,5"] {
+    for amount in ["1,000", "-1,250.50", "1,5", "1,5E-8", "2,5e+3", "1,5-"] {
         assert_refused(read(&format!("kim,USDT,250\nlee,USDT,{amount}\n")), 3, "one amount");
         assert_refused(read(&format!("lee,USDT,{amount}\n{far}kim,USDT,250\n")), 2, "one amount");
     }
@@ -89,6 +89,8 @@ fn quotes_in_two_memos_do_not_swallow_the_rows_between() {
         "account|asset|balance|memo\n1|BTC|1|\"urgent\n2|BTC|2|\n3|BTC|3|a 27\"\n",
         "account\tasset\tbalance\tmemo\n1\tBTC\t1\t\"\n2\tBTC\t2\t\"\n",
         "memo|account|asset|balance\n\"urgent|1|BTC|1\na 27\"|2|BTC|2\n",
+        "account,asset,balance,memo,ref\n1,BTC,1,\"urgent\n2,BTC,2\n3,BTC,3,a 27\"\n",
+        "account|asset|balance|memo|ref\n1|BTC|1|\"urgent\n2|BTC|2|a 27\"|x\n",
         "account|asset|balance\n\"kim|BTC|1\nlee\"|BTC|2\n",
     ] {
         assert_refused(read(file), 2, "look like rows");

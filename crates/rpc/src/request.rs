@@ -40,6 +40,8 @@ pub struct BodyReader {
     deadline: Instant,
     /// If it has one, each arrival moves the deadline.
     silence: Option<Duration>,
+    /// Whether each byte adds its time as it comes, since the length was not known beforehand.
+    earns_time: bool,
 }
 
 impl BodyReader {
@@ -49,15 +51,23 @@ impl BodyReader {
         if declared > Some(limit as u64) {
             return Err(too_large(limit));
         }
-        let patience = BODY_GRACE + Duration::from_micros(declared.unwrap_or(limit as u64));
-        let deadline = Instant::now() + patience;
-        Ok(Self { body: request.into_body(), read_bytes: 0, limit, deadline, silence: None })
+        let patience = BODY_GRACE + Duration::from_micros(declared.unwrap_or(0));
+        let (deadline, earns_time) = (Instant::now() + patience, declared.is_none());
+        let body = request.into_body();
+        Ok(Self { body, read_bytes: 0, limit, deadline, silence: None, earns_time })
     }
 
     /// For a body that may go on for as long as it is never silent for `silence`.
     pub fn endless(request: Request, silence: Duration) -> Self {
         let (body, deadline) = (request.into_body(), Instant::now() + silence);
-        Self { body, read_bytes: 0, limit: usize::MAX, deadline, silence: Some(silence) }
+        Self {
+            body,
+            read_bytes: 0,
+            limit: usize::MAX,
+            deadline,
+            silence: Some(silence),
+            earns_time: false,
+        }
     }
 
     /// The next bytes, or `None` at the end. Cancel-safe.
@@ -65,7 +75,11 @@ impl BodyReader {
         let slow = |_| Refusal::new(StatusCode::REQUEST_TIMEOUT, "the body arrived too slowly");
         let next = timeout_at(self.deadline, next_chunk(&mut self.body)).await.map_err(slow)?;
         let bytes = next.map_err(|_| Refusal::bad_request("the body was cut short"))?;
-        self.read_bytes = self.read_bytes.saturating_add(bytes.as_ref().map_or(0, Bytes::len));
+        let length = bytes.as_ref().map_or(0, Bytes::len);
+        self.read_bytes = self.read_bytes.saturating_add(length);
+        if self.earns_time {
+            self.deadline += Duration::from_micros(length as u64);
+        }
         self.deadline = self.silence.map_or(self.deadline, |silence| Instant::now() + silence);
         if self.read_bytes > self.limit { Err(too_large(self.limit)) } else { Ok(bytes) }
     }

@@ -126,8 +126,9 @@ impl Table {
         let Some([amount, next, ..]) = self.amount.map(|at| &row[at..]) else { return false };
         self.separator == b','
             && row.len() > self.needed_columns()
-            && !(amount.quoted || next.quoted || next.is_blank())
-            && next.text.trim_end().bytes().all(|byte| byte.is_ascii_digit() || byte == b'.')
+            && !(amount.quoted || next.quoted)
+            && next.text.starts_with(|char: char| char.is_ascii_digit())
+            && DecimalMark::reads(next.text.trim_end())
             && DecimalMark::reads(format!("{},{}", amount.text, next.text).trim())
     }
 
@@ -144,14 +145,9 @@ impl Table {
         Some(RawRow { line: 0, account: cell(self.account).unwrap_or(""), asset, amount })
     }
 
-    /// How many lines of `text` would be whole rows in an export that quotes nothing.
+    /// How many lines of `text` would be rows in an export that quotes nothing.
     pub fn rows_within(&self, text: &str) -> usize {
-        let is_whole =
-            |line: &str| line.split(char::from(self.separator)).count() >= self.named_columns;
-        let rows = text
-            .split(['\n', '\r'])
-            .filter(|line| is_whole(line))
-            .filter_map(|line| self.split(line));
+        let rows = text.split(['\n', '\r']).filter_map(|line| self.split(line));
         // An address has a space after each comma.
         rows.filter(|row| self.is_row(row) && (self.spaced || !row.asset.starts_with(' '))).count()
     }

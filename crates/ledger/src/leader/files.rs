@@ -9,7 +9,7 @@ use bytes::{Buf, Bytes};
 use rootbook_books::{ArrivingFile, Cause, DecimalMark, Ending, Error, RowLines};
 use rootbook_io::{Lane, Workers};
 use rootbook_protocol::BatchId;
-use rootbook_rpc::header::{CONTENT_RANGE, CONTENT_TYPE, EXPECT, LOCATION};
+use rootbook_rpc::header::{CONTENT_RANGE, CONTENT_TYPE, EXPECT, LOCATION, USER_AGENT};
 use rootbook_rpc::{self as rpc, BodyReader, Refusal, Response, StatusCode, reply};
 use rootbook_submit::api::{Answer, TIME_HEADER};
 use rootbook_submit::frames::Close;
@@ -72,14 +72,8 @@ impl Asked {
             return Err(Refusal::bad_request(whole));
         }
         let no_after = "give ?after= with the last saved id, or after=any to follow any";
-        // curl gives a length for `-T FILE`. It gives one with this type for whatever it has read
-        // with `--data`, which may be a pipe whose writer died, or have lost its line breaks.
-        let is_form =
-            call.headers().get_all(CONTENT_TYPE).iter().any(|media_type| {
-                media_type.as_bytes().to_ascii_lowercase().starts_with(FORM_TYPE)
-            });
         let has_length = rpc::declared_bytes(call).is_some();
-        let is_file = has_length && !is_form;
+        let is_file = has_length && !may_be_from_pipe(call);
         Ok(Self {
             id: rpc::parse(id, "the batch's id")?,
             after: after.ok_or_else(|| Refusal::bad_request(no_after))?,
@@ -91,6 +85,17 @@ impl Asked {
             has_length,
         })
     }
+}
+
+/// curl gives a length and no type for `-T FILE`. It gives both for whatever `--data` or `--json`
+/// has read, which may be a pipe whose writer died, or have lost its line breaks.
+fn may_be_from_pipe(call: &rpc::Request) -> bool {
+    let has = |name, start: &[u8]| {
+        let mut values = call.headers().get_all(name).iter();
+        values.any(|value| value.as_bytes().to_ascii_lowercase().starts_with(start))
+    };
+    has(CONTENT_TYPE, FORM_TYPE)
+        || has(USER_AGENT, b"curl/") && call.headers().contains_key(CONTENT_TYPE)
 }
 
 /// `admitted` says whether this node takes the exchange's calls.

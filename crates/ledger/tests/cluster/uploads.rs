@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use rootbook_client::submit::api::{Answer, Ticket, TicketQuery};
 use rootbook_client::submit::request::Request;
 use rootbook_client::submit::{Outcome, Reason};
 use rootbook_protocol::BatchId;
 use rootbook_rpc::{Body, CallError, Method, Route, StatusCode};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::books::{Line, changes};
 use crate::harness::Cluster;
@@ -102,4 +102,44 @@ async fn a_file_whose_headers_show_that_it_may_be_cut_is_not_saved() {
     ];
     assert_eq!(statuses, [StatusCode::BAD_REQUEST; 3]);
     assert_eq!(put("content-type", "text/csv; charset=UTF-8").await, StatusCode::OK);
+}
+
+const FILE: &str = "account,asset,change\nkim,BTC,12\n";
+
+async fn status_of(call: rootbook_rpc::Call) -> u16 {
+    call.timeout(Duration::from_secs(600)).send_unchecked().await.unwrap().status().as_u16()
+}
+
+/// It gives a length for what `--json` or `--data-binary` has read from a pipe.
+#[tokio::test(start_paused = true)]
+async fn a_typed_body_from_curl_must_end_in_a_line_break_on_any_node() {
+    let cluster = Cluster::start(1).await;
+    cluster.expect_all_level().await;
+    for node in cluster.nodes() {
+        let put = |file| {
+            let call = cluster.peer(node).request(Method::PUT, "/v1/batches/1?after=any", file);
+            call.header("user-agent", "curl/8.5.0")
+        };
+        for media_type in ["application/json", "text/csv", "application/octet-stream"] {
+            let typed = |file| status_of(put(file).header("content-type", media_type));
+            assert_eq!(typed(&FILE[..FILE.len() - 2]).await, 400, "{media_type}");
+            assert_eq!(typed(FILE).await, 200);
+        }
+        assert_eq!(status_of(put(FILE.trim_end())).await, 200);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_body_of_unknown_length_gets_time_only_for_the_bytes_that_have_come() {
+    let cluster = Cluster::start(1).await;
+    let leader = cluster.peer(cluster.leader().await);
+    let put = |body| status_of(leader.request(Method::PUT, "/v1/batches/1?after=any", body));
+    let began = Instant::now();
+    let stalled = stream::iter([Ok(FILE.into())]).chain(stream::pending());
+    assert_eq!(put(Body::stream(stalled)).await, 408);
+    assert!(began.elapsed() < Duration::from_millis(10_500), "{:?}", began.elapsed());
+
+    let late = stream::once(sleep(Duration::from_millis(10_500)).map(|()| Ok("\n".into())));
+    let long = stream::iter([Ok([FILE, &"\n".repeat(900_000)].concat().into())]);
+    assert_eq!(put(Body::stream(long.chain(late))).await, 200);
 }
