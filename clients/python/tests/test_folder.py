@@ -1,3 +1,4 @@
+import base64
 import errno
 import fcntl
 import json
@@ -20,6 +21,15 @@ def test_a_faulty_folder_is_not_taken_for_faulty_rows(tmp_path: Path, roster: by
     (tmp_path / "exchange" / "roster.toml").write_bytes(roster)
     with pytest.raises(OSError, match="not a roster"):
         Exchange(tmp_path)
+
+
+def test_text_around_a_certificate_may_be_in_any_encoding(tmp_path: Path) -> None:
+    folder = Folder(tmp_path)
+    folder.path.mkdir()
+    encoded = base64.b64encode(bytes.fromhex("302a300506032b6570032100" + "07" * 32))
+    pem = b"# caf\xe9\n-----BEGIN CERTIFICATE-----\n%b\n-----END CERTIFICATE-----\n" % encoded
+    (folder.path / "cert.pem").write_bytes(pem)
+    assert folder.own_key() == "07" * 32
 
 
 def test_a_damaged_record_of_the_newest_header_is_refused_and_kept(tmp_path: Path) -> None:

@@ -62,6 +62,12 @@ def test_floats_are_not_amounts(amount: Any) -> None:
         Changes().add("a", "A", amount)
 
 
+@pytest.mark.parametrize("row", [(1001, "A", 1), (b"a", "A", 1), ("a", None, 1), ("a", "A", 0.5)])
+def test_a_value_of_the_wrong_type_is_named_with_its_row(row: Any) -> None:
+    with pytest.raises(TypeError, match=r"^row 1: "):
+        Changes([("a", "A", 1), row])
+
+
 def test_only_add_takes_a_sign() -> None:
     for method in (Changes().credit, Changes().debit, Balances().set):
         with pytest.raises(Refused, match="negative"):

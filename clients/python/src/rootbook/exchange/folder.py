@@ -54,8 +54,9 @@ class Folder:
 
     def own_key(self) -> str:
         """In hex, as the roster lists it."""
-        certificate = self.read("cert.pem").partition("-----BEGIN CERTIFICATE-----")[2]
-        encoded = base64.b64decode(certificate.partition("-----END")[0])
+        pem = (self.path / "cert.pem").read_bytes()
+        certificate = pem.partition(b"-----BEGIN CERTIFICATE-----")[2]
+        encoded = base64.b64decode(certificate.partition(b"-----END")[0])
         return encoded.partition(_BEFORE_ED25519_KEY)[2][:32].hex()
 
     def _members(self, role: str) -> list[dict[str, object]]:

@@ -40,6 +40,8 @@ class Rows:
         if self._is_frozen:
             raise RuntimeError("the batch of these rows is closed")
         try:
+            if not (isinstance(account, str) and isinstance(asset, str)):
+                raise TypeError("an account and an asset are each a str")
             name, units = parse_account(account), _units(amount)
             if sign is not None:
                 require(units >= 0, "the amount is negative")
@@ -50,6 +52,8 @@ class Rows:
             self._rows.append(b"%c%b%b%c%b" % (len(name), name, _asset(asset), marked, size))
         except Refused as refusal:
             raise Refused(f"row {len(self)}: {refusal}") from None
+        except TypeError as error:
+            raise TypeError(f"row {len(self)}: {error}") from None
 
 
 class Changes(Rows):
