@@ -103,6 +103,9 @@ pub struct Submitter {
 
 impl Submitter {
     fn run(self, until: Until, output: Output) -> ExitCode {
+        if until == Until::Empty {
+            output.keep_exit_code();
+        }
         on_this_thread(self.submit(until, output)).unwrap_or_else(|error| {
             output.fail(&error);
             ExitCode::from(UNKNOWN)
@@ -139,8 +142,9 @@ impl Submitter {
             ),
         };
         let signal = stop_signal()?;
+        let mut is_interrupted = true;
         let (stop, code) = tokio::select! {
-            stop = drain.run(tell) => match stop? {
+            stop = drain.run(tell) => match stop.inspect(|_| is_interrupted = false)? {
                 None => (None, ExitCode::SUCCESS),
                 Some(stop @ Stop::Unreadable { .. }) => (Some(stop.to_string()), UNKNOWN.into()),
                 Some(stop) => (Some(stop.to_string()), ExitCode::FAILURE),
@@ -158,7 +162,7 @@ impl Submitter {
         let fields =
             json!({ "saved": saved, "id": id, "batch": batch, "root": root, "stopped": stop });
         output.print(fields, format!("Saved {}.", counted(saved, "batch", "batches")))?;
-        if stop.is_none() && until == Until::Empty {
+        if !is_interrupted {
             // The work is done, so a slow reader holds up nothing now.
             let signal = stop_signal()?;
             tokio::select! {

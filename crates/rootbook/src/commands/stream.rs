@@ -1,5 +1,6 @@
 //! `stream`, through which a matching engine in any language submits by writing to a pipe.
 
+use std::fs::File;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -37,20 +38,29 @@ pub struct Stream {
 
 impl Stream {
     pub fn run(self, output: Output) -> ExitCode {
+        output.keep_exit_code();
+        let to_the_end = async {
+            let ended = self.submit(output).await;
+            // The work is done, so a slow reader holds up nothing now.
+            close_input();
+            // After the lines before it, since a full queue drops lines.
+            output.until_read().await;
+            let code =
+                ended.map_or_else(|error| fail(&error, UNKNOWN, output), |it| it.print(output));
+            output.until_read().await;
+            code
+        };
         let unless_stopped = async {
             let signal = stop_signal()?;
             tokio::select! {
-                code = self.submit(output) => code,
+                code = to_the_end => Ok(code),
                 () = signal => bail!("interrupted; a batch with no line yet may still be saved"),
             }
         };
-        on_few_threads(unless_stopped).unwrap_or_else(|error| {
-            output.fail(&error);
-            ExitCode::from(UNKNOWN)
-        })
+        on_few_threads(unless_stopped).unwrap_or_else(|error| fail(&error, UNKNOWN, output))
     }
 
-    async fn submit(&self, output: Output) -> Result<ExitCode> {
+    async fn submit(&self, output: Output) -> Result<Ending> {
         output.never_wait()?;
         note_exchange_warnings();
         let spill_folders = match &self.spill {
@@ -66,34 +76,69 @@ impl Stream {
             after: self.after.0,
             spill_folders,
         };
+        let mut ending = Ending::AllSaved;
         let tell = |event: Event| match event {
             Event::Decided { id, outcome, lines } => {
-                Verdict::of(outcome, |reason| lines.explain(reason)).print(BatchId(id), output);
+                match Verdict::of(outcome, |reason| lines.explain(reason)) {
+                    saved @ Verdict::Saved { .. } => drop(saved.print(BatchId(id), output)),
+                    verdict => ending = Ending::NotSaved(BatchId(id), verdict),
+                }
             }
             Event::Outage { cause } => {
                 note_at(Level::WARN, format_args!("waiting for the ledger: {cause}"));
             }
         };
-        let fault = match stream.run(std::io::stdin(), tell).await? {
-            End::AllSaved => {
-                // The work is done, so a slow reader holds up nothing now.
-                output.until_read().await;
-                return Ok(ExitCode::SUCCESS);
-            }
-            End::Rejected => return Ok(ExitCode::FAILURE),
-            End::Unknown => return Ok(ExitCode::from(UNKNOWN)),
+        Ok(match stream.run(std::io::stdin(), tell).await? {
+            End::AllSaved | End::Rejected | End::Unknown => ending,
             // No `outcome` is asked, since that would also end the submit of a restarted writer.
-            End::Unclosed { id } => anyhow!("the input ended before the close of id {id}"),
-            End::BadLine { id: None, fault } => fault.into(),
+            End::Unclosed { id } => {
+                Ending::BadInput(anyhow!("the input ended before the close of id {id}"))
+            }
+            End::BadLine { id: None, fault } => Ending::BadInput(fault.into()),
             End::BadLine { id: Some(id), fault } => {
                 // It may be a spoilt copy of a batch that is saved.
-                let exchange = Exchange::open(&self.cluster.path)?;
-                let earlier = exchange.outcome(id).await;
-                Verdict::of_faulty_file(fault.to_string(), earlier).print(BatchId(id), output);
-                fault.into()
+                let earlier = Exchange::open(&self.cluster.path)?.outcome(id).await;
+                let verdict = Verdict::of_faulty_file(fault.to_string(), earlier);
+                Ending::BadBatch(BatchId(id), verdict, fault)
             }
-        };
-        note_at(Level::ERROR, format_args!("error: {fault}"));
-        Ok(ExitCode::FAILURE)
+        })
     }
+}
+
+/// What is left to say, after each saved batch has had its line.
+enum Ending {
+    AllSaved,
+    NotSaved(BatchId, Verdict),
+    BadBatch(BatchId, Verdict, rootbook_books::Error),
+    BadInput(anyhow::Error),
+}
+
+impl Ending {
+    fn print(self, output: Output) -> ExitCode {
+        match self {
+            Self::AllSaved => ExitCode::SUCCESS,
+            Self::NotSaved(id, verdict) => {
+                let code = verdict.print(id, output);
+                note_at(Level::ERROR, format_args!("error: stopped at id {id}"));
+                code
+            }
+            Self::BadBatch(id, verdict, fault) => {
+                verdict.print(id, output);
+                note_at(Level::ERROR, format_args!("error: stopped at id {id}: {fault}"));
+                ExitCode::FAILURE
+            }
+            Self::BadInput(fault) => fail(&fault, 1, output),
+        }
+    }
+}
+
+fn fail(error: &anyhow::Error, code: u8, output: Output) -> ExitCode {
+    output.fail(error);
+    ExitCode::from(code)
+}
+
+/// A writer that reads only once it has written must get an error, and not wait for us as we do for it.
+fn close_input() {
+    let _exiting_closes_it_too =
+        File::open("/dev/null").and_then(|nothing| Ok(rustix::stdio::dup2_stdin(nothing)?));
 }

@@ -6,6 +6,7 @@ mod outlet;
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -18,6 +19,8 @@ use outlet::{OUTLETS, Outlet, Outlets};
 
 /// For how long a command that is ending waits for the reader of each stream.
 const LAST_WORDS: Duration = Duration::from_secs(2);
+
+static KEEPS_EXIT_CODE: AtomicBool = AtomicBool::new(false);
 
 #[derive(Clone, Copy)]
 pub struct Output {
@@ -53,6 +56,11 @@ impl Output {
         Ok(())
     }
 
+    /// For a command whose exit code says what became of batches, which unread results do not change.
+    pub fn keep_exit_code(self) {
+        KEEPS_EXIT_CODE.store(true, Relaxed);
+    }
+
     /// Ends once every result so far has been taken by its reader.
     pub async fn until_read(self) {
         while OUTLETS.get().is_some_and(|outlets| !outlets.results.is_empty()) {
@@ -71,7 +79,7 @@ impl Output {
             );
         }
         flush_log();
-        if lost > 0 { ExitCode::FAILURE } else { code }
+        if lost > 0 && !KEEPS_EXIT_CODE.load(Relaxed) { ExitCode::FAILURE } else { code }
     }
 
     /// Reports the error that ends a command.

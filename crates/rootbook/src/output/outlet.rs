@@ -1,7 +1,7 @@
 //! A stream with a thread of its own, so that a reader who stops reading holds up nobody else.
 
 use std::collections::VecDeque;
-use std::io::{self, Write};
+use std::io::{self, ErrorKind, Write};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread;
 use std::time::Duration;
@@ -16,6 +16,7 @@ pub struct Outlets {
 
 /// Hours of a healthy node's log, or of a spool's results.
 const QUEUE_BYTES: usize = 4 << 20;
+const FULL_PAUSE: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Default)]
 pub struct Outlet(Arc<(Mutex<State>, Condvar)>);
@@ -41,7 +42,7 @@ impl Outlet {
         thread::Builder::new().name("output".into()).spawn(move || {
             loop {
                 let line = writing.next();
-                let is_written = stream.write_all(&line).and_then(|()| stream.flush()).is_ok();
+                let is_written = write_line(&mut stream, &line).is_ok();
                 let mut state = writing.lock();
                 state.queue.pop_front();
                 state.bytes -= line.len();
@@ -86,6 +87,24 @@ impl Outlet {
 
     fn lock(&self) -> MutexGuard<'_, State> {
         self.0.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Some runtimes hand a child a pipe that does not block. Its reader is awaited all the same.
+fn write_line(stream: &mut impl Write, mut rest: &[u8]) -> io::Result<()> {
+    loop {
+        let written = if rest.is_empty() { stream.flush().map(|()| 0) } else { stream.write(rest) };
+        match written {
+            Ok(_) if rest.is_empty() => return Ok(()),
+            Ok(0) => return Err(ErrorKind::WriteZero.into()),
+            Ok(count) => rest = &rest[count..],
+            Err(error)
+                if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) =>
+            {
+                thread::sleep(FULL_PAUSE);
+            }
+            Err(error) => return Err(error),
+        }
     }
 }
 

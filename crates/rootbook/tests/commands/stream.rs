@@ -46,7 +46,10 @@ fn lines(ran: &Ran) -> Vec<Value> {
 }
 
 fn outcomes(ran: &Ran) -> String {
-    let said = |line: &Value| format!("{} {}", line["id"], line["outcome"].as_str().unwrap());
+    let said = |line: &Value| match line["error"].is_string() {
+        true => "error".to_owned(),
+        false => format!("{} {}", line["id"], line["outcome"].as_str().unwrap()),
+    };
     Vec::from_iter(lines(ran).iter().map(said)).join(", ")
 }
 
@@ -125,6 +128,7 @@ fn nothing_is_saved_after_a_rejection() {
         "different rows",
     );
     ends(BatchId(3), &[&leg(2, 1), &later], "2 rejected", "different rows");
+    shell.pipe(&leg(2, 1), "stream -c c --after 3").fails_with("id 2");
     assert_eq!(last_id(&shell), 3);
 }
 
@@ -161,9 +165,13 @@ fn bad_input_ends_it_with_the_line_and_saves_only_what_came_before() {
         run(&[before.as_bytes(), line, after.as_bytes()], "1 saved, 2 rejected", words);
     }
     for cut in ["", r#"{"close": 2, "rows": 60"#] {
-        run(&[before.as_bytes(), cut.as_bytes()], "1 saved", "ended before the close of id 2");
+        run(
+            &[before.as_bytes(), cut.as_bytes()],
+            "1 saved, error",
+            "ended before the close of id 2",
+        );
     }
-    run(&[leg(1, 0).as_bytes(), row.as_bytes()], "1 saved", "line 5: no batch is open");
+    run(&[leg(1, 0).as_bytes(), row.as_bytes()], "1 saved, error", "line 5: no batch is open");
     // Its id is saved, so "rejected" would mislead.
     run(&[leg(1, 0).replace("-2", "x").as_bytes()], "1 unknown", "line 2");
     assert_eq!(last_id(&shell), 1);

@@ -1,5 +1,12 @@
 //! Nobody reads what a command prints, as when a log collector hangs.
 
+use std::fs::File;
+use std::io::{Read, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
 use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
 
@@ -44,4 +51,55 @@ fn commands_go_on_working_and_fail_at_the_end_if_a_result_went_unread() {
     assert_eq!(spool.0.stop(Signal::TERM), Some(1));
     // It may not have come to print that it is ready, and so either code is right.
     assert!(up.0.stop(Signal::TERM).is_some());
+}
+
+fn command(shell: &Shell, line: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_rootbook"));
+    command.args(line.split(' ')).current_dir(shell.path(""));
+    command
+}
+
+/// The writer reads nothing until its own write fails, and its socket is full and does not block.
+#[test]
+fn a_stream_keeps_every_line_for_a_reader_that_is_behind() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
+    let _up = shell.up();
+    let (mut output, mut unread) = UnixStream::pair().unwrap();
+    output.set_nonblocking(true).unwrap();
+    while output.write(b" ").is_ok() {}
+    let mut stream = command(&shell, "stream -c c --after 0")
+        .stdin(Stdio::piped())
+        .stdout(OwnedFd::from(output))
+        .spawn()
+        .unwrap();
+    let mut input = stream.stdin.take().unwrap();
+    let batches = r#"{"open": 1}
+        {"close": 1, "rows": 0}
+        {"open": 2}
+        {"account": "kim", "asset": "BTC", "change": "-1"}
+        {"close": 2, "rows": 1}"#;
+    input.write_all(batches.as_bytes()).unwrap();
+    eventually("it takes no more input", || input.write_all(b"\n").is_err());
+    // Longer than a command that is ending waits for its reader.
+    std::thread::sleep(Duration::from_millis(2500));
+    let mut said = String::new();
+    unread.read_to_string(&mut said).unwrap();
+    let outcomes = said.trim().lines().map(|line| line.split_once(':').unwrap().0);
+    assert_eq!(Vec::from_iter(outcomes), ["saved", "rejected"]);
+    assert_eq!(stream.wait().unwrap().code(), Some(1));
+}
+
+#[test]
+fn an_exit_code_that_tells_an_outcome_does_so_though_nothing_can_be_printed() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
+    let _up = shell.up();
+    shell.write("input", "{\"open\": 1}\n{\"close\": 1, \"rows\": 0}\n");
+    shell.pipe("account,asset,change\n", "spool add s - --id 2").succeeds();
+    let code = |line| {
+        let input = File::open(shell.path("input")).unwrap();
+        let full = File::options().write(true).open("/dev/full").unwrap();
+        command(&shell, line).stdin(input).stdout(full).status().unwrap().code().unwrap()
+    };
+    let lines = ["stream -c c --after 0", "spool drain -c c s", "spool drain -c c nowhere --json"];
+    assert_eq!(lines.map(code), [0, 0, 2]);
 }
