@@ -1,11 +1,11 @@
-# The spool's unit shuts out the exchange's writer
+# The packaged submitter shut the exchange's writer out
 
-**Status:** open. No fix has been tried.
+**Found by** a model that tested the operator's tools (`operator-tools`).
 
-**Found by** a model that tested the operator's tools.
+**How it showed:** Every `spool add` by a member of the group got "Permission denied". By reading, the submitter and the monitor also never saw a new `trust.json`.
 
-**How it showed** With the unit's user and umask, applied by hand, a group member's `spool add` failed with "Permission denied".
+**Cause:** The unit's umask closed `saved/` to the group. Both units bind `trust.json` as one file.
 
-**Cause** The unit has `UMask=0077`, so the submitter makes `saved/` and `STOPPED` private. `add` looks in `saved/` too.
+**Fix:** The umask is 007, and the package mends an existing `saved/`. `rootbook-trust.path` restarts both units when that file changes.
 
-**Test** `testing/known/operator-tools/spool-unit-shuts-out-the-exchanges-writer.py`, expected to fail.
+**Test:** `the_packages_submitter_leaves_the_spool_open_to_its_group_and_takes_up_a_new_trust_file` in `crates/rootbook/tests/commands/spool_faults.rs`. It only reads the units, which have not been run under systemd since.

@@ -13,7 +13,7 @@ use rootbook_client::status::status;
 use rootbook_client::submit::{FULL_DISK_PAUSE, Outcome, Reason, SubmitterSettings};
 use rootbook_protocol::{BatchNumber, Root};
 use rootbook_rpc::newest::newest;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::folder::Stamp;
 use super::times::Times;
@@ -95,7 +95,9 @@ impl Drain {
     }
 
     fn exchange(&self) -> Result<Exchange> {
-        let settings = SubmitterSettings { patience: PATIENCE, ..SubmitterSettings::default() };
+        // A new submit begins at row 0, so any deadline would stop some batch on some link for good.
+        let settings =
+            SubmitterSettings { patience: Duration::MAX, ..SubmitterSettings::default() };
         Exchange::of(self.cluster.clone(), settings)
     }
 
@@ -108,6 +110,7 @@ impl Drain {
             tell: &mut tell,
             genesis: Genesis::Unknown,
             highest_id: 0,
+            ledger_ms: 0,
             later_times: BTreeMap::new(),
             ignored: BTreeSet::new(),
             may_be_flagged: true,
@@ -164,6 +167,7 @@ struct Sent {
     stamp: Stamp,
     lines: RowLines,
     has_new_id: bool,
+    closed_ms: u64,
     outcome: BoxFuture<'static, Outcome>,
 }
 
@@ -175,6 +179,8 @@ struct Run<'a> {
     genesis: Genesis,
     /// The highest that the ledger was found to have, or has been sent since.
     highest_id: u64,
+    /// The time of a batch that is saved, before which no later one closed.
+    ledger_ms: u64,
     /// Of the batches behind the one being sent, so that each is read once for a listing.
     later_times: BTreeMap<Name, Times>,
     ignored: BTreeSet<String>,
@@ -187,7 +193,7 @@ impl Run<'_> {
     /// the next through. So batches go alone until one with a new id has been saved, and after each pause.
     async fn pipeline(&mut self) -> Result<Break> {
         let (mut waiting, mut sent) = (BTreeSet::new(), VecDeque::<Sent>::new());
-        let mut depth = 1;
+        let (mut depth, mut report_at) = (1, Instant::now());
         loop {
             let (folder, listed) = (self.drain.spool.stamp_of_folder(), Instant::now());
             if waiting.is_empty() {
@@ -195,6 +201,7 @@ impl Run<'_> {
                 self.later_times.clear();
                 waiting.retain(|name| sent.back().is_none_or(|last| name.id > last.name.id));
             }
+            let was_idle = sent.is_empty();
             while sent.len() < depth
                 && let Some(name) = waiting.first().cloned()
                 && sent.back().is_none_or(|last| last.name.id == name.after)
@@ -228,11 +235,20 @@ impl Run<'_> {
                 self.idle(folder, listed.elapsed()).await;
                 continue;
             };
-            let outcome = match waiting.is_empty() {
-                true => timeout(POLL, &mut oldest.outcome).await.ok(),
-                false => Some((&mut oldest.outcome).await),
+            if was_idle {
+                report_at = Instant::now() + PATIENCE;
+            }
+            let look_at = if waiting.is_empty() { Instant::now() + POLL } else { report_at };
+            let Ok(outcome) = timeout_at(look_at, &mut oldest.outcome).await else {
+                if Instant::now() >= report_at {
+                    if !self.waits_on(&sent) {
+                        return Ok(Break::StartAgain);
+                    }
+                    report_at = Instant::now() + PATIENCE;
+                }
+                continue;
             };
-            let Some(outcome) = outcome else { continue };
+            report_at = Instant::now() + PATIENCE;
             if oldest.has_new_id {
                 depth = PIPELINE_DEPTH;
             }
@@ -240,6 +256,20 @@ impl Run<'_> {
                 return Ok(end);
             }
         }
+    }
+
+    /// Reports that `sent` has no answer yet, and says whether those submits are still of use.
+    fn waits_on(&mut self, sent: &VecDeque<Sent>) -> bool {
+        let Exchange { cluster, transport, .. } = &self.exchange;
+        let goes_on = !transport.is_shut_out()
+            && cluster.is_key_known_to(transport)
+            && sent.iter().all(|it| self.drain.spool.stamp(&it.name) == it.stamp);
+        let cause = self.exchange.submitter().trouble();
+        match goes_on {
+            true => (self.tell)(Event::Outage { cause: &cause }),
+            false => self.note_outage(&cause),
+        }
+        goes_on
     }
 
     /// Waits until the folder may differ from how it was before a listing that `took` so long.
@@ -267,7 +297,7 @@ impl Run<'_> {
         let (spool, mark) = (self.drain.spool.clone(), name.decimal_mark());
         let (file, max_rows, platform) =
             (name.clone(), self.max_rows, self.drain.cluster.platform());
-        let mut later_times = std::mem::take(&mut self.later_times);
+        let (mut later_times, ledger_ms) = (std::mem::take(&mut self.later_times), self.ledger_ms);
         let started = platform.blocking(move || {
             let (contents, times) = spool.read(&file)?;
             // One that cannot be read only sets no limit here. It stops the spool in its turn.
@@ -276,12 +306,12 @@ impl Run<'_> {
                 Some((name, times))
             };
             let later_times = BTreeMap::from_iter(later.into_iter().filter_map(times_of));
-            let closed_ms = times.close_ms(later_times.values().copied());
+            let closed_ms = times.close_ms(later_times.values().copied(), ledger_ms);
             let input = Input::from_stream(Cursor::new(contents)).with_decimal_mark(mark);
             let reader = BatchReader::start(input).map_err(|fault| faulty(file, fault))?;
-            Ok((reader, UNIX_EPOCH + Duration::from_millis(closed_ms), later_times))
+            Ok((reader, closed_ms, later_times))
         });
-        let (reader, closed_at, later_times) = match started.await? {
+        let (reader, closed_ms, later_times) = match started.await? {
             Ok(started) => started,
             Err(stop) => return Ok(Err(stop)),
         };
@@ -295,8 +325,8 @@ impl Run<'_> {
         Ok(read.await?.map_err(|fault| faulty(name.clone(), fault)).map(|(batch, lines)| {
             let has_new_id = name.id > self.highest_id;
             self.highest_id = self.highest_id.max(name.id);
-            let outcome = batch.close_at(closed_at).boxed();
-            Sent { name: name.clone(), stamp, lines, has_new_id, outcome }
+            let outcome = batch.close_at(UNIX_EPOCH + Duration::from_millis(closed_ms)).boxed();
+            Sent { name: name.clone(), stamp, lines, has_new_id, closed_ms, outcome }
         }))
     }
 
@@ -305,6 +335,9 @@ impl Run<'_> {
         let file = sent.name;
         if let Outcome::Saved { .. } = outcome {
             self.genesis = Genesis::Passed;
+            if sent.has_new_id {
+                self.ledger_ms = self.ledger_ms.max(sent.closed_ms);
+            }
         }
         let stop = match outcome {
             Outcome::Saved { batch, root } if self.put_away(&file, sent.stamp)? => {
@@ -350,6 +383,7 @@ impl Run<'_> {
         while let Genesis::Unknown = self.genesis {
             let nodes = status(&self.exchange.transport).await.nodes;
             let leaders = nodes.iter().filter(|node| node.leader);
+            self.ledger_ms = leaders.clone().filter_map(|it| it.time_ms).max().unwrap_or(0);
             match leaders.filter_map(|leader| leader.batch.zip(leader.id)).max() {
                 // A deposed leader may not know of later batches, and this decides what goes unsent.
                 Some((BatchNumber::GENESIS, id))

@@ -22,7 +22,7 @@ const STOPPED: &str = "STOPPED";
 const LOCK: &str = ".lock";
 /// Batches name accounts. The submitter may be another user, so the group is left to the umask.
 const FILE_MODE: u32 = 0o660;
-const FOLDER_MODE: u32 = 0o770;
+pub(super) const FOLDER_MODE: u32 = 0o770;
 /// A million of the longest rows take a fifth of this.
 pub const MOST_BATCH_MIB: u64 = 1024;
 /// Room for a digest, a path and two times.
@@ -58,7 +58,7 @@ struct Contents {
 }
 
 #[derive(Clone, Debug)]
-pub struct Spool(PathBuf);
+pub struct Spool(pub(super) PathBuf);
 
 impl Spool {
     /// Makes the folder if it is missing.
@@ -104,7 +104,12 @@ impl Spool {
         let fresh = Times { spooled_ms, closed_ms: adding.closed_ms };
         let times = earlier.filter(|_| adding.closed_ms.is_none()).unwrap_or(fresh);
         self.write_batch(name, contents, times)?;
-        namesakes.iter().filter(|other| *other != name).try_for_each(|other| remove(&self.0, other))
+        namesakes.remove(name);
+        if !namesakes.is_empty() {
+            namesakes.iter().try_for_each(|other| remove(&self.0, other))?;
+            self.sync().with_context(|| format!("cannot sync {}", self.0.display()))?;
+        }
+        Ok(())
     }
 
     fn write_batch(&self, name: &Name, contents: &[u8], times: Times) -> Result<()> {
@@ -113,7 +118,9 @@ impl Spool {
         let [file, checksum_file] = name.files().map(|file| self.0.join(file));
         let write = || -> io::Result<()> {
             let drafts = (self.draft(contents)?, self.draft(checksum.as_bytes())?);
-            let moving = self.lock_moves()?;
+            // A new batch is not on its way out, and so never waits for a submitter that is paused.
+            let is_new = self.stamp(name) == Stamp([None; 2]);
+            let moving = (!is_new).then(|| self.lock_moves()).transpose()?;
             drafts.0.persist(&file)?;
             // A crash here leaves a batch that is not whole, and so is never sent.
             drafts.1.persist(&checksum_file)?;
@@ -131,14 +138,9 @@ impl Spool {
         Ok(draft)
     }
 
-    /// Held while a batch's two files are moved in or out. If a repeated `add` and the submitter
-    /// took turns at that, one file would be left alone, and would stop the spool.
-    fn lock_moves(&self) -> io::Result<File> {
-        let folder = File::open(&self.0)?;
-        folder.lock().map(|()| folder)
-    }
-
     pub(super) fn sync(&self) -> io::Result<()> {
+        #[cfg(test)]
+        tests::SYNCED.set(self.list().unwrap().batches);
         File::open(&self.0)?.sync_all()
     }
 
@@ -150,8 +152,7 @@ impl Spool {
     pub(super) fn lock(&self) -> Result<File> {
         let path = self.0.join(LOCK);
         let create = || {
-            make_folder(&self.saved())?;
-            inherit_owner(&File::open(self.saved())?, &self.saved())?;
+            self.make_saved()?;
             let file = File::create(&path)?;
             inherit_owner(&file, &path).map(|()| file)
         };
@@ -162,6 +163,7 @@ impl Spool {
             }
             locked => locked.with_context(|| format!("cannot lock {}", path.display()))?,
         }
+        self.finish_moves().with_context(|| format!("cannot tidy {}", self.0.display()))?;
         Ok(file)
     }
 
@@ -232,7 +234,7 @@ impl Spool {
         Ok((checksum, times))
     }
 
-    /// Also looks in `saved/`, because a crash can come between the moves of a batch's two files.
+    /// Also looks wherever a file goes as it is put away, since a crash can come between the moves.
     fn read_file(
         &self,
         name: &Name,
@@ -246,7 +248,7 @@ impl Spool {
             let written = file.metadata()?.modified()?.duration_since(UNIX_EPOCH);
             Ok(Contents { bytes, written_ms: written.map_or(0, |since| since.as_millis() as u64) })
         };
-        for path in [self.0.join(file), self.saved().join(file)] {
+        for path in [self.0.join(file), self.halfway(file), self.saved().join(file)] {
             match read(path) {
                 Ok(contents) => return Ok(Some(contents)),
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
@@ -259,22 +261,6 @@ impl Spool {
         Ok(None)
     }
 
-    /// Moves a batch to `saved/`, unless it has changed since `stamp`, and says whether it did.
-    /// Nothing is synced: if the move is lost, it is only sent again.
-    pub(super) fn put_away(&self, name: &Name, stamp: Stamp) -> Result<bool> {
-        let saved = self.saved();
-        let put_away = || -> io::Result<bool> {
-            make_folder(&saved)?;
-            let _moving = self.lock_moves()?;
-            if self.stamp(name) != stamp {
-                return Ok(false);
-            }
-            let rename = |file| if_present(fs::rename(self.0.join(file), saved.join(file)));
-            name.files().iter().try_for_each(rename).map(|()| true)
-        };
-        put_away().with_context(|| format!("cannot move {name} to {}", saved.display()))
-    }
-
     /// Deletes a batch that has been put away.
     pub(super) fn delete(&self, name: &Name) -> Result<()> {
         remove(&self.saved(), name)
@@ -282,10 +268,16 @@ impl Spool {
 
     /// Writes or removes `STOPPED`. A full disk must not end the submitter, which can empty it.
     pub(super) fn flag(&self, stop: Option<&Stop>) {
+        let path = self.0.join(STOPPED);
         let flagged = match stop {
             Some(stop) => (self.draft(format!("{stop}\n").as_bytes()))
-                .and_then(|draft| Ok(draft.persist(self.0.join(STOPPED)).map(drop)?)),
-            None => if_present(fs::remove_file(self.0.join(STOPPED))),
+                .and_then(|draft| Ok(draft.persist(&path).map(drop)?))
+                .inspect_err(|_| {
+                    // An empty file takes no block, and a second name for one takes no inode.
+                    let _warned_of_below = (File::create(&path).map(drop))
+                        .or_else(|_| fs::hard_link(self.0.join(LOCK), &path));
+                }),
+            None => if_present(fs::remove_file(&path)),
         };
         if let Err(error) = flagged {
             tracing::warn!(%error, "cannot update the spool's {STOPPED} file");
@@ -317,4 +309,54 @@ fn remove(folder: &Path, name: &Name) -> Result<()> {
 
 pub(super) fn if_present(result: io::Result<()>) -> io::Result<()> {
     result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    use super::*;
+
+    thread_local! {
+        /// The batches that a power cut would leave.
+        pub static SYNCED: RefCell<BTreeSet<Name>> = RefCell::default();
+    }
+
+    fn name(text: &str) -> Name {
+        Name::parse(text).unwrap()
+    }
+
+    #[test]
+    fn a_batch_that_was_replaced_under_another_name_is_durably_gone() {
+        let folder = tempfile::tempdir().unwrap();
+        let spool = Spool::open(&folder).unwrap();
+        spool.add(&name("1.csv"), b"faulty").unwrap();
+        spool.replace(&name("1.comma.csv"), b"mended").unwrap();
+        assert_eq!(SYNCED.take(), [name("1.comma.csv")].into());
+    }
+
+    #[test]
+    fn batches_are_put_away_while_saved_is_being_removed() {
+        let folder = tempfile::tempdir().unwrap();
+        let (spool, is_done) = (Spool::open(&folder).unwrap(), AtomicBool::new(false));
+        let put_away = |id| {
+            let name = name(&format!("{id}.csv"));
+            name.files().iter().try_for_each(|file| fs::write(spool.0.join(file), ""))?;
+            spool.put_away(&name, spool.stamp(&name)).map(drop)
+        };
+        let moved = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_done.load(Relaxed) {
+                    let _may_be_filled_again = fs::remove_dir_all(spool.saved());
+                    std::thread::sleep(std::time::Duration::from_micros(200));
+                }
+            });
+            let moved = (1..=2000).try_for_each(put_away);
+            is_done.store(true, Relaxed);
+            moved
+        });
+        moved.unwrap();
+        assert_eq!(spool.list().unwrap().batches, [].into());
+    }
 }

@@ -15,6 +15,7 @@
 
 mod drain;
 mod folder;
+mod moves;
 mod name;
 mod stop;
 mod times;

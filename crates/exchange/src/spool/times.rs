@@ -43,10 +43,13 @@ impl Times {
         [(SPOOLED, self.spooled_ms)].into_iter().chain(closed).map(line).collect()
     }
 
-    /// A batch closed before it was spooled, and before any that follows it was. Without those limits,
+    /// A batch closed before it was spooled, and before any that follows it closed. Without those limits,
     /// one file that is mistyped, mended or late would misdate the whole backlog behind it.
-    pub fn close_ms(self, followers: impl Iterator<Item = Self>) -> u64 {
-        let latest_ms = followers.map(|it| it.spooled_ms).fold(self.spooled_ms, u64::min);
+    ///
+    /// A follower that claims to have closed before `ledger_ms`, a saved batch's time, is mistyped.
+    pub fn close_ms(self, followers: impl Iterator<Item = Self>, ledger_ms: u64) -> u64 {
+        let limits = |it: Self| [Some(it.spooled_ms), it.closed_ms.filter(|&ms| ms >= ledger_ms)];
+        let latest_ms = followers.flat_map(limits).flatten().fold(self.spooled_ms, u64::min);
         let is_possible = |closed_ms: &u64| !is_in_future(*closed_ms, self.spooled_ms);
         self.closed_ms.filter(is_possible).unwrap_or(latest_ms)
     }

@@ -97,6 +97,25 @@ fn a_backlog_of_long_ago_keeps_its_times_and_has_a_pin_for_each_day() {
     assert_eq!(rebuilt(&shell, "--at 2020-03-02T00:00:00Z")["batch"], 2);
 }
 
+#[test]
+fn a_late_file_does_not_redate_the_batches_behind_it_that_state_their_times() {
+    let shell = Shell::with_cluster(&format!("{SMALL} --closed-at 2020-03-01T00:00:00Z"));
+    add(&shell, BatchId(2), "--closed-at 2020-03-01T02:00:00Z");
+    // A year that was mistyped says nothing of the batches before it.
+    add(&shell, BatchId(3), "--closed-at 2002-03-01T03:00:00Z");
+    add(&shell, BatchId(4), "--closed-at 2020-03-01T04:00:00Z");
+    add(&shell, BatchId(1), "");
+    let _up = shell.up();
+    shell.run("spool drain -c c s").succeeds();
+    for (id, hour) in (1..).zip([2, 2, 2, 4]) {
+        assert_eq!(
+            time_of(&shell, BatchId(id)),
+            time(&format!("2020-03-01T0{hour}:00Z")),
+            "id {id}"
+        );
+    }
+}
+
 fn pinned(shell: &Shell) -> Vec<BatchNumber> {
     let listed = shell.run("pins -c c --json").json(0);
     listed["pins"]

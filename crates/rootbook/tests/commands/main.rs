@@ -28,6 +28,7 @@ mod shell;
 mod short_of_memory;
 mod signing_key;
 mod spool;
+mod spool_faults;
 mod stream;
 mod unread_output;
 mod workers;
