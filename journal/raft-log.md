@@ -18,7 +18,7 @@ damage, since one is normal and the other means that something acknowledged is g
 - *A mark after each sync.* A bad record before a mark is damage, and one after the last is a torn tail. A field
   in the next record could say the same, but then damage to the last seal of an idle ledger would pass for a tear.
   The mark repeats the term and last id, so a damaged node knows how much it lost. The mark is not itself synced:
-  after a power cut the last group may have none, and then the roll call is the only protection.
+  after a power cut the last group may have none, and then the roll call is the only protection. So a lone voter does sync it.
 - *A random salt in the file's name and in every header.* Finding the next record after damage means scanning bytes
   that clients chose, and a recycled file is full of old, valid records.
 - *Every start rewrites what is not known to be synced.* After a failed sync, Linux can show data that the disk

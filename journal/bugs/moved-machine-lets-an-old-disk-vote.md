@@ -10,4 +10,4 @@
 
 **Test.** `crates/rootbook/tests/operations/shut_out.rs`, `a_moved_machine_stops_even_if_it_was_paused_and_cannot_start_again`.
 
-**Cost.** A machine that no server reaches before they have all restarted is never told, so it counts as an old disk until it is wiped. Until then each server dials its address once a second.
+**Cost.** A machine that no server reaches before they have all restarted is never told, but [does not count in recovery](untold-old-machine-counts-in-recovery.md). Until it is told, each server dials its address once a second.

@@ -43,7 +43,7 @@ impl Routes {
         // A node that has halted still answers these.
         match route {
             Route::RaftStream | Route::RaftMessage => {
-                return node.log.handle(caller, request).await;
+                return rollback::pass_to_log(node, caller, request).await;
             }
             Route::Status => return Ok(reply::json(&status(node).shown_to(caller.role))),
             Route::RollbackAnswer | Route::Contradiction | Route::Dismiss => {
@@ -97,7 +97,7 @@ impl Routes {
             Route::RemoveLedgerNode => {
                 remove(node, read_json(request, MAX_JSON_BYTES).await?).await
             }
-            Route::Results => Ok(reports::serve(node)),
+            Route::Results => reports::serve(node).await,
             Route::FenceAge => {
                 let index = read_json(request, MAX_JSON_BYTES).await?;
                 Ok(fence_dating::tell(node, index).await)

@@ -12,6 +12,7 @@ use rootbook_protocol::BatchNumber;
 use rootbook_raft::Consensus;
 use rootbook_replica::{Pieces, Replica};
 use rootbook_rpc::{PortKind, Roster, Transport};
+use rootbook_submit::api::SEEN_HEADER;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
@@ -86,7 +87,9 @@ pub async fn run_on(
     } else {
         (None, None)
     };
-    let (log, events) = Consensus::start(&host, &transport, settings.consensus.clone()).await?;
+    let proof_of_commit = history.archive.head().map(|head| (SEEN_HEADER, head.signed.to_string()));
+    let consensus = rootbook_raft::Settings { proof_of_commit, ..settings.consensus.clone() };
+    let (log, events) = Consensus::start(&host, &transport, consensus).await?;
     // Only now, so that nothing that it has yet to read can pass for something that it lacks.
     let kind = if settings.workers.is_empty() { PortKind::Usual } else { PortKind::Head };
     let port = transport.listen().await?.with_kind(kind);

@@ -23,6 +23,9 @@ pub struct Status {
     pub signing_keys: Vec<PublicKey>,
     /// Whether somebody has vouched, since it started, that its history is not an old one.
     pub witnessed: bool,
+    /// No command of this term or an earlier one is sealed, since most ledger nodes restarted in it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubted_term: Option<Term>,
     /// Until then, whom it waits for and why.
     #[serde(default)]
     pub awaited: BTreeMap<String, Why>,
@@ -111,6 +114,7 @@ pub fn status(node: &Node) -> Status {
         archived: node.history.durable(),
         signing_keys: node.keys.signing.iter().map(|key| key.public()).collect(),
         witnessed,
+        doubted_term: node.witnesses.doubted_term(),
         awaited: node.witnesses.awaited().0,
         relayed: node.witnesses.reach() > Reach::Unfollowed,
         workers: node.workers.all(),

@@ -46,7 +46,7 @@ use tracing::Instrument;
 
 pub use self::events::Events;
 pub use self::health::DiskWait;
-use self::log::{Kind, Manifest};
+use self::log::Manifest;
 pub use self::log::{StoredLog, bootstrap, bootstrap_at, check, has_log_files};
 pub use self::members::{MemberState, Members};
 use self::node::Node;
@@ -63,6 +63,9 @@ pub mod fuzzing {
     pub use crate::log::{Kind, Logged, Manifest, record};
     pub use crate::rpc::{frame, messages};
 }
+
+/// The head of the newest flagged command after the checkpoint, synced or not, and the checkpoint.
+pub type NewestFlagged = (Option<Bytes>, Checkpoint);
 
 /// One node's handle on the log. Clones are cheap, and the node stops when the last is dropped.
 #[derive(Clone)]
@@ -90,7 +93,18 @@ impl Consensus {
     }
 
     pub async fn handle(&self, caller: Caller, request: Request) -> Result<Response, Refusal> {
-        self.node.handle(&caller, request).await
+        self.handle_checking_copies(caller, request, |_| true).await
+    }
+
+    /// If the caller's recovery has taken this log for the newest, it may copy it only if `may_copy`.
+    /// Such a log has all that was committed before the caller started, unless most disks are old.
+    pub async fn handle_checking_copies(
+        &self,
+        caller: Caller,
+        request: Request,
+        may_copy: impl FnOnce(NewestFlagged) -> bool,
+    ) -> Result<Response, Refusal> {
+        self.node.handle(&caller, request, may_copy).await
     }
 
     pub fn status(&self) -> watch::Receiver<Status> {
@@ -133,15 +147,9 @@ impl Consensus {
         self.node.costs.note_work(work);
     }
 
-    /// The head of the newest flagged command after the checkpoint, synced or not, and the
-    /// checkpoint. `None` until recovery is over, and while not voting.
-    pub fn newest_flagged(&self) -> Option<(Option<Bytes>, Checkpoint)> {
-        let newest = self.node.log.look(|state| {
-            let checkpoint = state.trusted()?.checkpoint.clone();
-            let mut slots = state.chain.slots(checkpoint.applied.index + 1..u64::MAX);
-            let flagged = slots.rfind(|slot| slot.kind == Kind::Flagged);
-            Some((flagged.map(|slot| slot.head.clone()), checkpoint))
-        });
+    /// `None` until recovery is over, and while not voting.
+    pub fn newest_flagged(&self) -> Option<NewestFlagged> {
+        let newest = self.node.log.look(|state| state.trusted().and(state.newest_flagged()));
         newest.filter(|_| !self.node.stopping.is_cancelled())
     }
 

@@ -37,6 +37,10 @@ pub struct Settings {
     /// without them. It is never read from a file, where it could be forgotten.
     #[serde(skip)]
     pub absent_voters: Vec<String>,
+    /// An HTTP header that recovery sends when it copies a log. It shows the holder what was committed
+    /// before this start, to [hold its log against](crate::Consensus::handle_checking_copies).
+    #[serde(skip)]
+    pub proof_of_commit: Option<(&'static str, String)>,
 }
 
 impl Default for Settings {
@@ -54,6 +58,7 @@ impl Default for Settings {
             ahead_bytes: 0,
             reserve_bytes: 256 << 20,
             absent_voters: Vec::new(),
+            proof_of_commit: None,
         }
     }
 }

@@ -5,12 +5,14 @@
 //!
 //! A roster is only text here. Whoever keeps the member's folder checks and saves it.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use http::Method;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{Refusal, Request, Response, query, read_body, reply};
+use crate::{CallError, Peer, Refusal, Request, Response, Route, query, read_body, reply};
 
 /// Room for some 5,000 members, and the trust file that lists them.
 pub const MAX_ROSTER_BYTES: usize = 2 << 20;
@@ -51,12 +53,30 @@ impl RosterSync {
             let (edition, text) = self.shown.lock().clone();
             return Ok(text.filter(|_| edition > after).map_or_else(reply::empty, reply::bytes));
         }
-        let offers = self.offers.lock().clone().filter(|_| request.method() == Method::POST);
-        let (offers, (sender, outcome)) =
-            (offers.ok_or_else(Refusal::no_route)?, oneshot::channel());
-        let text = read_body(request, MAX_ROSTER_BYTES).await?;
-        offers.send((text, sender)).await.map_err(Refusal::unavailable)?;
-        outcome.await.map_err(Refusal::unavailable)?.map_err(Refusal::bad_request)?;
+        if request.method() != Method::POST {
+            return Err(Refusal::no_route());
+        }
+        self.offer(read_body(request, MAX_ROSTER_BYTES).await?).await?;
         Ok(reply::empty())
+    }
+
+    /// Returns once this roster or a later one is in force here, or it is refused.
+    pub async fn offer(&self, text: Bytes) -> Result<(), Refusal> {
+        let offers = self.offers.lock().clone().ok_or_else(Refusal::no_route)?;
+        let (sender, outcome) = oneshot::channel();
+        offers.send((text, sender)).await.map_err(Refusal::unavailable)?;
+        outcome.await.map_err(Refusal::unavailable)?.map_err(Refusal::bad_request)
+    }
+}
+
+impl Peer {
+    /// What it gives is not checked.
+    pub async fn later_roster(
+        &self,
+        edition: u64,
+        patience: Duration,
+    ) -> Result<Option<Bytes>, CallError> {
+        let call = self.get(&format!("{}?after={edition}", Route::Roster.path())).timeout(patience);
+        Ok(Some(call.bytes(MAX_ROSTER_BYTES).await?).filter(|text| !text.is_empty()))
     }
 }

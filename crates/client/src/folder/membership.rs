@@ -17,8 +17,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rootbook_io::reached;
 use rootbook_rpc::{
-    CallError, Credentials, MAX_ROSTER_BYTES, Member, NodeKey, Peer, Role, Roster, Route,
-    StatusCode, Transport,
+    CallError, Credentials, Member, NodeKey, Peer, Role, Roster, Route, StatusCode, Transport,
 };
 use tokio::time::{sleep, timeout};
 
@@ -287,9 +286,7 @@ pub fn servers(transport: &Transport) -> Vec<Peer> {
 
 /// What it gives is not checked.
 pub async fn ask_for_later(peer: &Peer, edition: u64) -> Result<Option<Bytes>, CallError> {
-    let call =
-        peer.get(&format!("{}?after={edition}", Route::Roster.path())).timeout(ANSWER_PATIENCE);
-    Ok(Some(call.bytes(MAX_ROSTER_BYTES).await?).filter(|text| !text.is_empty()))
+    peer.later_roster(edition, ANSWER_PATIENCE).await
 }
 
 /// TOML that was cut short still parses. It would lack ledger nodes whose majority a proof server

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use futures::stream::{self, AbortHandle, Abortable, BoxStream, SelectAll, abortable};
 use futures::{Stream, StreamExt, TryStreamExt};
-use rootbook_raft::{MemberState, Members};
-use rootbook_rpc::{Body, Peer, Reply, Response, Route, StatusCode, reply};
+use rootbook_raft::{MemberState, Members, Term};
+use rootbook_rpc::{Body, Peer, Refusal, Reply, Response, Route, StatusCode, reply};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -23,8 +23,8 @@ const KEEP_ALIVE: Duration = Duration::from_millis(250);
 const SILENCE: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
-/// Has [`Consensus::boot`](rootbook_raft::Consensus::boot), which tells a restart from a broken link.
-const BOOT_HEADER: &str = "rootbook-boot";
+/// Has the voter's [doubted term](crate::rollback::Witnesses::doubted_term), if any.
+const DOUBT_HEADER: &str = "rootbook-doubted-term";
 
 /// This node's reports, in groups. A node whose history may be an old one tells nothing, so that
 /// nothing is sealed on its word.
@@ -39,15 +39,18 @@ fn own(node: Arc<Node>) -> impl Stream<Item = Vec<Report>> {
     })
 }
 
-pub fn serve(node: &Arc<Node>) -> Response {
+pub async fn serve(node: &Arc<Node>) -> Result<Response, Refusal> {
+    node.witnesses.wait_until_vouched().await?;
     let lines = stream::unfold(own(node.clone()).boxed(), async |mut own| {
         let news = timeout(KEEP_ALIVE, own.next()).await.unwrap_or(Some(Vec::new()))?;
         let lines = news.iter().map(|it| serde_json::to_string(it).expect("a report has no maps"));
         Some((Ok((Vec::from_iter(lines).join("\n") + "\n").into()), own))
     });
     let mut response = reply::typed(reply::JSON, Body::stream(lines));
-    response.headers_mut().insert(BOOT_HEADER, node.log.boot().into());
-    response
+    if let Some(Term(term)) = node.witnesses.doubted_term() {
+        response.headers_mut().insert(DOUBT_HEADER, term.into());
+    }
+    Ok(response)
 }
 
 /// Who the voters are whenever that changes, and what each reports, this node among them.
@@ -96,19 +99,23 @@ impl Voters {
 
 fn of_voter(node: &Arc<Node>, voter: usize, name: &str) -> BoxStream<'static, Event> {
     if name == node.transport.name() {
-        return events(voter, own(node.clone()).flat_map(stream::iter)).boxed();
+        let (node, reports) = (node.clone(), own(node.clone()).flat_map(stream::iter));
+        let doubt = stream::once(async move {
+            node.witnesses.until_vouched().await;
+            stream::iter(node.witnesses.doubted_term().map(Event::Doubted))
+        });
+        return doubt.flatten().chain(events(voter, reports)).boxed();
     }
     let (node, peer) = (node.clone(), node.transport.peer(name).dedicated());
-    let calls = stream::unfold((node, peer, None), move |(node, peer, last_boot)| async move {
+    let calls = stream::unfold((node, peer), move |(node, peer)| async move {
         let pause = stream::once(async { sleep(RETRY_PAUSE).await }).flat_map(|()| stream::empty());
         let Some(reply) = call(&node, &peer).await else {
-            return Some((pause.boxed(), (node, peer, last_boot)));
+            return Some((pause.boxed(), (node, peer)));
         };
-        let boot = reply.headers().get(BOOT_HEADER).cloned();
-        let restarted = (boot.is_none() || boot != last_boot)
-            .then(|| Event::Restarted { voter, log_end: node.log.last() });
-        let heard = stream::iter(restarted).chain(events(voter, listen(reply))).chain(pause);
-        Some((heard.boxed(), (node, peer, boot)))
+        let doubted =
+            reply.headers().get(DOUBT_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+        let doubt = stream::iter(doubted.map(Term).map(Event::Doubted));
+        Some((doubt.chain(events(voter, listen(reply))).chain(pause).boxed(), (node, peer)))
     });
     calls.flatten().boxed()
 }
@@ -142,12 +149,36 @@ fn listen(reply: Reply) -> BoxStream<'static, Report> {
     let mut uncut = Vec::new();
     let lines = reply.into_stream(SILENCE).map_ok(move |bytes| {
         uncut.extend_from_slice(&bytes);
-        let whole = uncut.iter().rposition(|byte| *byte == b'\n').map_or(0, |end| end + 1);
-        let reports = Vec::from_iter(
-            serde_json::Deserializer::from_slice(&uncut[..whole]).into_iter().map_while(Result::ok),
-        );
-        uncut.drain(..whole);
-        reports
+        take_lines(&mut uncut)
     });
     lines.flat_map(|reports| stream::iter(reports.unwrap_or_default())).boxed()
+}
+
+/// Takes the whole lines out of `uncut`. One from a later release must not hide those after it.
+fn take_lines(uncut: &mut Vec<u8>) -> Vec<Report> {
+    let whole = uncut.iter().rposition(|byte| *byte == b'\n').map_or(0, |end| end + 1);
+    let lines = uncut[..whole].split(|byte| *byte == b'\n').filter(|line| !line.is_empty());
+    let warn =
+        |error: &_| tracing::warn!(%error, "a peer's result cannot be read, and does not count");
+    let reports =
+        lines.filter_map(|line| serde_json::from_slice(line).inspect_err(warn).ok()).collect();
+    uncut.drain(..whole);
+    reports
+}
+
+#[cfg(test)]
+mod tests {
+    use rootbook_raft::LogId;
+
+    use super::*;
+    use crate::rules::result::CommandResult;
+
+    #[test]
+    fn a_line_that_cannot_be_read_hides_no_other() {
+        let report = Report { position: LogId::GENESIS, result: CommandResult::Void };
+        let line = serde_json::to_string(&report).unwrap();
+        let mut uncut = format!("{line}\n\n{{}}\n{line}\n{{").into_bytes();
+        assert_eq!(take_lines(&mut uncut), [report; 2]);
+        assert_eq!(uncut, b"{");
+    }
 }

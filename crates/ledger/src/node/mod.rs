@@ -13,7 +13,7 @@ use std::sync::Arc;
 use rootbook_feed::LiveTrust;
 use rootbook_io::{Host, reached};
 use rootbook_protocol::{BatchNumber, Keyring, Secret, SignedHeader, SigningKey, Trust};
-use rootbook_raft::{Consensus, Phase};
+use rootbook_raft::{Consensus, NewestFlagged, Phase};
 use rootbook_rpc::{Refusal, Transport};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
@@ -154,8 +154,7 @@ impl Node {
     /// The newest batch whose seal is in this node's log, committed or not. Any published batch is
     /// in a majority's. `None` until the node knows that its log is not an old one.
     pub fn newest_seal(&self) -> Option<BatchNumber> {
-        let (head, checkpoint) = self.log.newest_flagged()?;
-        head.and_then(|head| Seal::published_batch(&head)).max(State::batch_of(&checkpoint.state))
+        sealed_batch(self.log.newest_flagged()?)
     }
 
     /// Whether the node is no further behind its own log than a busy pipeline explains.
@@ -208,4 +207,9 @@ impl Node {
     pub async fn until_halted(&self) {
         drop(self.halted.subscribe().wait_for(Option::is_some).await);
     }
+}
+
+/// The newest batch whose seal is in a log.
+pub fn sealed_batch((head, checkpoint): NewestFlagged) -> Option<BatchNumber> {
+    head.and_then(|head| Seal::published_batch(&head)).max(State::batch_of(&checkpoint.state))
 }

@@ -10,6 +10,7 @@ use futures::stream::FuturesUnordered;
 use rootbook_io::Knowledge::{Has, HasNone, Unknown};
 use rootbook_io::{Lane, reached};
 use rootbook_protocol::{BatchNumber, SignedHeader};
+use rootbook_raft::Term;
 use rootbook_rpc::{CallError, Peer, Refusal, Role, Route, State, StatusCode};
 use tokio::time::{Instant, sleep};
 
@@ -36,7 +37,8 @@ pub async fn rollback_check(node: &Node) -> Infallible {
 }
 
 async fn check_the_start(node: &Node) -> Infallible {
-    let mut check = StartCheck { node, answered: BTreeSet::new(), quiet_since: Instant::now() };
+    let (answered, first_terms) = Default::default();
+    let mut check = StartCheck { node, answered, quiet_since: Instant::now(), first_terms };
     let mut log = node.log.status();
     tokio::select! {
         biased;
@@ -45,19 +47,26 @@ async fn check_the_start(node: &Node) -> Infallible {
         never = check.keep_listening() => match never {},
     }
     reached!("rollback check: begins");
-    tokio::select! {
+    let doubted = tokio::select! {
         biased;
-        () = until_most_peers_vouch(node) => reached!("rollback check: its peers vouch for it"),
-        () = check.until_nobody_is_awaited() => reached!("rollback check: witnesses vouch for it"),
-    }
+        doubted = until_most_peers_vouch(node) => {
+            reached!("rollback check: its peers vouch for it");
+            doubted
+        }
+        doubted = check.until_nobody_is_awaited() => {
+            reached!("rollback check: witnesses vouch for it");
+            doubted
+        }
+    };
+    *node.witnesses.doubted.lock() = doubted;
     node.witnesses.vouched.cancel();
     node.log.set_dependable();
     keep_watch(node).await
 }
 
 /// Every published batch is on one node of any majority, and the log's recovery has heard that node.
-/// Fewer would not do: they may be the ones that were left behind.
-async fn until_most_peers_vouch(node: &Node) {
+/// Fewer would not do: they may be the ones that were left behind. Gives the term that they doubt.
+async fn until_most_peers_vouch(node: &Node) -> Option<Term> {
     let ask = async |peer: Peer| {
         let status = peer
             .get(Route::Status.path())
@@ -65,17 +74,18 @@ async fn until_most_peers_vouch(node: &Node) {
             .json::<Status>()
             .await
             .ok()?;
-        (status.witnessed && status.node.state != State::Halted).then(|| peer.name().to_owned())
+        let vouches = status.witnessed && status.node.state != State::Halted;
+        vouches.then(|| (peer.name().to_owned(), status.doubted_term))
     };
     loop {
         let members = node.log.members().borrow().clone();
         let peers = node.log.peers().into_iter().map(|name| node.transport.peer(&name));
         let (mut answers, mut vouching) =
-            (FuturesUnordered::from_iter(peers.map(ask)), BTreeSet::new());
+            (FuturesUnordered::from_iter(peers.map(ask)), BTreeMap::new());
         while let Some(answer) = answers.next().await {
             vouching.extend(answer);
-            if members.is_majority(|name| vouching.contains(name)) {
-                return;
+            if members.is_majority(|name| vouching.contains_key(name)) {
+                return vouching.into_values().max().flatten();
             }
         }
         node.witnesses.pause().await;
@@ -130,17 +140,20 @@ struct StartCheck<'a> {
     /// cannot be called, so they need some time from then to speak up. That holds at a first start
     /// too, since any disk may have gone back to genesis.
     quiet_since: Instant,
+    /// From each ledger node's first answer. One that was vouched for already has stayed up.
+    first_terms: BTreeMap<String, Option<Term>>,
 }
 
 impl StartCheck<'_> {
     async fn keep_listening(&mut self) -> Infallible {
         loop {
-            self.ask_followers().await;
+            self.ask_everybody().await;
             self.node.witnesses.pause().await;
         }
     }
 
-    async fn until_nobody_is_awaited(&mut self) {
+    /// Gives the term to doubt.
+    async fn until_nobody_is_awaited(&mut self) -> Option<Term> {
         let node = self.node;
         loop {
             let began = Instant::now();
@@ -148,7 +161,7 @@ impl StartCheck<'_> {
                 let has_listened = began >= self.quiet_since + node.witnesses.patience;
                 if awaited.is_nobody() && has_listened {
                     *node.witnesses.passed_with.lock() = heard;
-                    return;
+                    return self.first_terms.values().copied().max().flatten();
                 }
                 if !awaited.is_nobody() {
                     reached!("rollback check: waits for witnesses");
@@ -162,7 +175,7 @@ impl StartCheck<'_> {
     /// Hears everybody who can be reached. Fails if the node cannot yet judge what they say.
     async fn round(&mut self) -> Result<(Awaited, Boots), Refusal> {
         let node = self.node;
-        let (survey, peers) = join(self.ask_followers(), ask_peers(node)).await;
+        let (survey, peers) = self.ask_everybody().await;
         let own_reach = node.witnesses.reach();
         let (peers_reach, heard) = (peers.reach, peers.heard.clone());
         let answers = examine_answers(node, survey, peers).await?;
@@ -183,6 +196,17 @@ impl StartCheck<'_> {
             dismissed: &node.witnesses.dismissed.lock().clone(),
         };
         Ok((rule.awaited(&answers), heard))
+    }
+
+    async fn ask_everybody(&mut self) -> (Survey, Peers) {
+        let node = self.node;
+        let (survey, peers) = join(self.ask_followers(), ask_peers(node)).await;
+        for (name, term, doubted) in &peers.terms {
+            let first = self.first_terms.entry(name.clone()).or_insert(*term);
+            // That peer may speak for one that stayed up, and that this node never hears.
+            *first = (*first).max(*doubted);
+        }
+        (survey, peers)
     }
 
     /// Remembers what they hold, so that it still counts if they fall silent later.
@@ -267,21 +291,32 @@ struct Peers {
     silent: BTreeSet<String>,
     /// With this node itself.
     heard: Boots,
+    /// Each one's term if it is vouched for, and the term that it doubts.
+    terms: Vec<(String, Option<Term>, Option<Term>)>,
     reach: Reach,
     shown: Vec<(String, SignedHeader)>,
     ever_shown: Vec<(String, SignedHeader)>,
 }
 
 async fn ask_peers(node: &Node) -> Peers {
-    let (silent, shown, ever_shown) = Default::default();
+    let (silent, terms, shown, ever_shown) = Default::default();
     let (name, own_boot) = (node.transport.name(), node.log.boot());
     let heard = Boots::from([(name.to_owned(), own_boot)]);
-    let mut peers = Peers { silent, heard, reach: Reach::Unfollowed, shown, ever_shown };
+    let mut peers = Peers { silent, heard, terms, reach: Reach::Unfollowed, shown, ever_shown };
     let others = node.transport.peers(Role::Ledger);
     let answers = join_all(others.iter().map(|peer| ask_peer(node, peer))).await;
     for (peer, answer) in others.iter().zip(answers) {
         match answer {
-            Ok(RollbackAnswer { reach, shown, ever_shown, boot, passed_with }) => {
+            Ok(RollbackAnswer {
+                reach,
+                shown,
+                ever_shown,
+                boot,
+                passed_with,
+                term,
+                doubted_term,
+            }) => {
+                peers.terms.push((peer.name().to_owned(), term, doubted_term));
                 // That peer heard them all while this process ran, and batches may have been saved
                 // since. Waiting for them again would let one crash stop the ledger.
                 if passed_with.get(name) == Some(&own_boot) {
@@ -317,5 +352,7 @@ async fn ask_peer(node: &Node, peer: &Peer) -> Result<RollbackAnswer, CallError>
         ever_shown: headers.into_iter().map(|seen| (peer.name().to_owned(), seen)).collect(),
         boot: None,
         passed_with: Boots::new(),
+        term: None,
+        doubted_term: None,
     })
 }

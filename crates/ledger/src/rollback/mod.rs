@@ -16,7 +16,7 @@ mod survey;
 mod witnesses;
 
 pub use self::check::rollback_check;
-pub use self::contradiction::{hear_exchange, spread};
+pub use self::contradiction::{hear_exchange, pass_to_log, spread};
 pub use self::marks::{Memory, mark};
 pub use self::routes::handle;
 pub use self::rule::{Answers, Awaited, Reach, Rule, Why};

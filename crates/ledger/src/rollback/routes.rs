@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rootbook_io::Knowledge::{Has, HasNone, Unknown};
 use rootbook_protocol::SignedHeader;
+use rootbook_raft::Term;
 use rootbook_rpc::{Refusal, Request, Response, Route, read_json, reply};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +30,9 @@ pub struct RollbackAnswer {
     /// Empty unless the node has passed the check by hearing witnesses.
     #[serde(default)]
     pub passed_with: Boots,
+    /// Its term, if it is vouched for.
+    pub term: Option<Term>,
+    pub doubted_term: Option<Term>,
 }
 
 pub async fn handle(node: &Node, route: Route, request: Request) -> Result<Response, Refusal> {
@@ -53,6 +57,8 @@ pub async fn handle(node: &Node, route: Route, request: Request) -> Result<Respo
                 ever_shown,
                 boot: Some(node.log.boot()),
                 passed_with: witnesses.passed_with.lock().clone(),
+                term: witnesses.have_vouched().then(|| node.log.status().borrow().term),
+                doubted_term: witnesses.doubted_term(),
             }))
         }
         Route::Contradiction => {

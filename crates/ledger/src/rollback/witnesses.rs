@@ -6,6 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rootbook_io::Knowledge::{self, Has, HasNone, Unknown};
 use rootbook_protocol::{BatchNumber, SignedHeader};
+use rootbook_raft::Term;
 use rootbook_rpc::Refusal;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -44,6 +45,7 @@ pub struct Witnesses {
     pub(super) dismissed: Mutex<BTreeSet<String>>,
     /// The ledger nodes that had answered when this one passed.
     pub(super) passed_with: Mutex<Boots>,
+    pub(super) doubted: Mutex<Option<Term>>,
     pub(super) vouched: CancellationToken,
 }
 
@@ -60,6 +62,7 @@ impl Witnesses {
             awaited: Mutex::default(),
             dismissed: Mutex::new(settings.consensus.absent_voters.iter().cloned().collect()),
             passed_with: Mutex::default(),
+            doubted: Mutex::default(),
             vouched: CancellationToken::new(),
         }
     }
@@ -83,6 +86,13 @@ impl Witnesses {
 
     pub fn have_vouched(&self) -> bool {
         self.vouched.is_cancelled()
+    }
+
+    /// The newest term that some node had reached before most others restarted, perhaps on old disks.
+    /// They may have gone on without it and forgotten, so no command of that term is to be sealed.
+    /// It is settled once this node is vouched for.
+    pub fn doubted_term(&self) -> Option<Term> {
+        *self.doubted.lock()
     }
 
     pub async fn until_vouched(&self) {

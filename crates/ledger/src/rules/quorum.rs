@@ -17,17 +17,9 @@ pub struct Report {
     pub result: CommandResult,
 }
 
-/// The voters, this node among them.
+/// The newest reports of each voter, this node among them.
 #[derive(Default)]
-pub struct Quorum(BTreeMap<usize, Voter>);
-
-#[derive(Default)]
-struct Voter {
-    /// Its newest.
-    reports: BTreeMap<LogId, CommandResult>,
-    /// Commands up to here may be from before its start.
-    restarted_at: Option<LogId>,
-}
+pub struct Quorum(BTreeMap<usize, BTreeMap<LogId, CommandResult>>);
 
 impl Quorum {
     /// From now on only these count, and a majority is of these.
@@ -37,45 +29,26 @@ impl Quorum {
 
     /// A repair can change a result, so the later report counts.
     pub fn hear(&mut self, voter: usize, Report { position, result }: Report) {
-        let Some(Voter { reports, .. }) = self.0.get_mut(&voter) else { return };
+        let Some(reports) = self.0.get_mut(&voter) else { return };
         reports.insert(position, result);
         if reports.len() > KEPT_REPORTS {
             reports.pop_first();
         }
     }
 
-    pub fn note_restart(&mut self, voter: usize, log_end: LogId) {
-        self.0.entry(voter).and_modify(|voter| voter.restarted_at = Some(log_end));
-    }
-
     pub fn forget(&mut self, voter: usize) {
-        self.0.entry(voter).and_modify(|voter| voter.reports.clear());
+        self.0.entry(voter).and_modify(BTreeMap::clear);
     }
 
     /// The result of more than half of all voters, heard or not.
     pub fn agreed(&self, position: LogId) -> Option<CommandResult> {
-        self.agreed_among(position, |_| true)
-    }
-
-    /// Whether there is such a result only by the word of voters that started after the command.
-    pub fn rests_on_restarts(&self, position: LogId) -> bool {
-        let has_stayed_up = |voter: &Voter| voter.restarted_at < Some(position);
-        self.agreed(position).is_some() && self.agreed_among(position, has_stayed_up).is_none()
-    }
-
-    fn agreed_among(
-        &self,
-        position: LogId,
-        counts: impl Fn(&Voter) -> bool,
-    ) -> Option<CommandResult> {
-        let voters = || self.0.values().filter(|voter| counts(voter));
-        let results = || voters().filter_map(|voter| voter.reports.get(&position)).copied();
+        let results = || self.0.values().filter_map(|reports| reports.get(&position)).copied();
         results().find(|result| results().filter(|it| it == result).count() > self.0.len() / 2)
     }
 
     /// Whether the results so far differ, so that more are awaited.
     pub fn results_differ(&self, position: LogId) -> bool {
-        let heard = self.0.values().filter(|voter| voter.reports.contains_key(&position)).count();
+        let heard = self.0.values().filter(|reports| reports.contains_key(&position)).count();
         heard > self.0.len() / 2 && self.agreed(position).is_none()
     }
 }

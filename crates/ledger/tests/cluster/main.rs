@@ -2,6 +2,7 @@
 
 mod books;
 mod harness;
+mod mixed_disks;
 mod network;
 mod slow_workers;
 mod stuck_disk;

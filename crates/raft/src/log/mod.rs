@@ -90,7 +90,8 @@ impl Log {
             file.trim(if is_full { end + unused / 2 } else { end })?;
         }
         self.disk.sync()?;
-        if found.manifest.is_none() && found.files.is_empty() {
+        let is_empty = found.manifest.is_none() && found.files.is_empty();
+        if is_empty {
             tracing::info!("this disk has no log, so it will be copied from a peer");
         } else {
             for damage in &found.damage {
@@ -103,6 +104,7 @@ impl Log {
             manifest: found.manifest,
             chain: found.chain,
             lost_up_to: found.lost_up_to,
+            is_damaged: !is_empty && !found.damage.is_empty(),
             pool: FilePool::new(found.files),
             ..State::default()
         };
@@ -350,6 +352,14 @@ impl Log {
         let (mut tail, full) = self.tail_for(group.bytes())?;
         // A crash from here to the sync leaves a torn tail, of which nobody has been told.
         let places = tail.write_and_sync(group, term)?;
+        // If this mark is lost, damage just before it passes for a torn tail. Peers would make that
+        // good, so it rides on the next sync unless there are none.
+        tail.put(Meaning::Synced { term, last }, &[], &[])?;
+        let is_alone = self.members.borrow().voters().count() == 1;
+        if is_alone && !group.entries.is_empty() {
+            tail.write_buffer()?;
+            tail.file.handle.sync()?;
+        }
 
         let mut state = self.state.lock();
         for ((entry, _), place) in group.entries.iter().zip(places) {
@@ -366,8 +376,6 @@ impl Log {
         group.waiters.drain(..).for_each(|waiter| waiter(Ok(())));
         self.changed.send_replace(());
 
-        // This rides on the next sync. If it is lost, damage just before it passes for a torn tail.
-        tail.put(Meaning::Synced { term, last }, &[], &[])?;
         tail.write_buffer()?;
         self.state.lock().writer.tail = Some(tail);
         self.tidy();

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use super::chain::{Chain, Slot};
 use super::manifest::Manifest;
 use super::pool::FilePool;
+use super::record::Kind;
 use super::writer::Writer;
-use crate::{LogId, Members, Term};
+use crate::{LogId, Members, NewestFlagged, Term};
 
 /// Why the log takes no more writes until it is reloaded.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -43,6 +44,8 @@ pub struct State {
     pub committed: Option<LogId>,
     /// Where the log ended before it was damaged, until recovery has made that good.
     pub lost_up_to: Option<LogId>,
+    /// Whether this load met damage, which may have been a passing fault.
+    pub is_damaged: bool,
     pub failure: Option<Failure>,
     /// Whether recovery has vouched for this load.
     pub(super) joined: bool,
@@ -69,6 +72,13 @@ impl State {
     /// The checkpoint, if the log is known to lack nothing that this node ever acknowledged.
     pub fn trusted(&self) -> Option<&Arc<Manifest>> {
         self.manifest.as_ref().filter(|_| self.joined && self.failure.is_none())
+    }
+
+    pub fn newest_flagged(&self) -> Option<NewestFlagged> {
+        let checkpoint = self.manifest.as_ref()?.checkpoint.clone();
+        let mut slots = self.chain.slots(checkpoint.applied.index + 1..u64::MAX);
+        let flagged = slots.rfind(|slot| slot.kind == Kind::Flagged);
+        Some((flagged.map(|slot| slot.head.clone()), checkpoint))
     }
 
     /// Whether no job is writing to the disk.

@@ -300,3 +300,21 @@ async fn what_is_kept_behind_the_checkpoint_is_counted_across_restarts() {
     assert_eq!([surplus(4, 9000), surplus(9, 3999), surplus(9, 4000)], [11, 12, 11]);
     assert_eq!([surplus(0, 9000), surplus(9, 0), surplus(99, u64::MAX)], [15, 15, 0]);
 }
+
+#[tokio::test]
+async fn a_lone_voter_never_takes_damage_to_its_last_entry_for_a_torn_tail() {
+    for seed in 0..20 {
+        let (disk, last) = (founded(), entry(1, 5));
+        let log = open(&disk).await.unwrap();
+        append(&log, (1..=5).map(|index| entry(1, index)).collect()).await.unwrap();
+        let disk = disk.power_cut(seed);
+        for (file, _) in disk.files() {
+            let name = file.rsplit('/').next().unwrap();
+            let bytes = disk.folder(FOLDER).unwrap().read(name).unwrap().unwrap();
+            if let Some(at) = bytes.windows(last.body.len()).position(|it| it == last.body) {
+                disk.flip_bit(&file, at as u64 * 8);
+            }
+        }
+        assert_eq!(open(&disk).await.unwrap().look(|state| state.lost_up_to), Some(last.id));
+    }
+}

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use rootbook_io::reached;
 
 use super::poll::Floor;
-use crate::LogId;
 use crate::log::{Log, Logged, State};
 use crate::node::Node;
 use crate::rpc::ask_for_entries;
 use crate::rpc::messages::{Fetch, Piece};
+use crate::{LogId, NewestFlagged};
 
 /// False if the holder, or its floor, has gone: poll again.
 pub async fn reach(node: &Node, floor: &Floor) -> io::Result<bool> {
@@ -22,7 +22,8 @@ pub async fn reach(node: &Node, floor: &Floor) -> io::Result<bool> {
     while after < Some(floor.id) {
         node.note_waiting(format!("the log up to {} from {}", floor.id, floor.holder));
         let fetch = Fetch { floor: floor.id, after };
-        match ask_for_entries(&peer, fetch, node.settings.stall()).await {
+        let proof = node.settings.proof_of_commit.clone();
+        match ask_for_entries(&peer, fetch, proof, node.settings.stall()).await {
             Ok((Piece::Entries, entries)) if Logged::follow(after, &entries) => {
                 let Some(last) = entries.last() else { return Ok(false) };
                 after = Some(last.id);
@@ -71,9 +72,11 @@ async fn append_missing(log: &Arc<Log>, mut entries: Vec<Logged>) -> io::Result<
 pub async fn piece(
     log: &Arc<Log>,
     Fetch { floor, after }: Fetch,
+    may_copy: impl FnOnce(NewestFlagged) -> bool,
 ) -> io::Result<(Piece, Vec<Logged>)> {
     let (piece, slots) = log.look(|state| {
-        let Some(manifest) = state.manifest.as_ref().filter(|_| state.chain.holds(floor)) else {
+        let is_fit = state.chain.holds(floor) && state.newest_flagged().is_some_and(may_copy);
+        let Some(manifest) = state.manifest.as_ref().filter(|_| is_fit) else {
             return (Piece::FloorGone, Vec::new());
         };
         let first_known = state.chain.base().map_or(0, |base| base.index);

@@ -17,7 +17,7 @@ use std::io;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use rootbook_io::reached;
+use rootbook_io::{Retry, reached};
 use tokio::time::sleep;
 
 pub use self::copy::piece;
@@ -26,7 +26,7 @@ pub use self::poll::summary;
 use crate::LogId;
 use crate::node::Node;
 use crate::rpc::ask;
-use crate::rpc::messages::Vouch;
+use crate::rpc::messages::{AskLog, MayLead, Vouch};
 
 /// With fewer, a majority without this node is every other node, and the poll works too.
 const SHORTCUT_OTHERS: usize = 3;
@@ -43,11 +43,17 @@ pub async fn recover(node: &Node, excused: &[String]) -> io::Result<()> {
     {
         return Err(io::Error::other(format!("{stranger:?} is named as absent but is no voter")));
     }
+    let mut rereading = Retry::doubling(node.settings.stall(), 20 * node.settings.stall());
     loop {
         let floor = tokio::select! {
             biased;
             floor = poll::find_floor(node, excused) => floor,
             floor = shortcut(node) => floor,
+            // The disk may only have stumbled, and its peers' with it.
+            _ = rereading.pause(), if node.log.look(|state| state.is_damaged) => {
+                node.log.load().await?;
+                continue;
+            }
         };
         reached!("recovery: a floor is found");
         node.log.save_term(floor.term).await?;
@@ -75,7 +81,7 @@ async fn shortcut(node: &Node) -> Floor {
             biased;
             Some((holder, answer)) = asking.next() => {
                 asked.remove(&holder);
-                if let io::Result::<LogId>::Ok(id) = answer {
+                if let Some(id) = answer {
                     reached!("recovery: a leader vouches");
                     return Floor { id, term: id.term, holder };
                 }
@@ -86,12 +92,26 @@ async fn shortcut(node: &Node) -> Floor {
                 let others = poll::others(node, &node.members());
                 let is_shorter = others.len() >= SHORTCUT_OTHERS;
                 for name in others.into_iter().filter(|it| is_shorter && asked.insert(it.clone())) {
-                    asking.push(async move {
-                        let answer = ask(&node.transport.peer(&name), Vouch, node.settings.stall()).await;
-                        (name, answer)
-                    });
+                    asking.push(async move { (name.clone(), ask_to_vouch(node, &name).await) });
                 }
             }
         }
     }
+}
+
+/// Most of the other voters must also answer this node, which shows that their rosters have its key.
+/// Those who do not could make a second majority with a machine that this one replaces.
+async fn ask_to_vouch(node: &Node, leader: &str) -> Option<LogId> {
+    let (leader, patience) = (node.transport.peer(leader), node.settings.stall());
+    let id = ask(&leader, Vouch, patience).await.ok()?;
+    let members = ask(&leader, AskLog, patience).await.ok()?.members;
+    let call = |name| async move {
+        ask(&node.transport.peer(name), MayLead, patience).await.map(|_| name)
+    };
+    let others = members.voters().filter(|name| *name != node.name());
+    let (mut answers, mut heard) = (FuturesUnordered::from_iter(others.map(call)), BTreeSet::new());
+    while !members.is_majority(|name| heard.contains(name)) {
+        heard.extend(answers.next().await?);
+    }
+    Some(id)
 }

@@ -4,10 +4,11 @@
 //! answer shows, and the poll goes on until all of those have answered and shown none newer.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use rootbook_io::reached;
-use rootbook_rpc::Role;
+use rootbook_rpc::{Peer, Role, StatusCode};
 use tokio::time::sleep;
 
 use crate::log::State;
@@ -91,10 +92,26 @@ async fn ask_everyone(node: &Node, members: &Members, excused: &[String], is_stu
         let is_member = members.polled().any(|called| called == name);
         let is_awaited = (is_member || is_stuck) && !excused.contains(&name);
         let patience = if is_awaited { node.settings.stall() } else { node.settings.election() };
-        Some((name.clone(), ask(&node.transport.peer(&name), AskLog, patience).await.ok()?))
+        let peer = node.transport.peer(&name);
+        let (summary, roster) =
+            join(ask(&peer, AskLog, patience), take_up_roster(node, &peer, patience)).await;
+        Some((name, roster.and(summary.ok())?))
     }));
     let answers = answers.await.into_iter().flatten();
     answers.chain([(node.name().to_owned(), node.log.look(summary))]).collect()
+}
+
+/// An old roster may lead to a machine that `move` has replaced. The next round then asks the true
+/// one, whose boot id differs. `None` if `peer` is silent.
+async fn take_up_roster(node: &Node, peer: &Peer, patience: Duration) -> Option<()> {
+    let own = node.transport.roster_sync();
+    match peer.later_roster(own.edition(), patience).await {
+        Ok(Some(text)) => _ = own.offer(text).await,
+        Ok(None) => {}
+        // Release 0.3.0 hands out none.
+        Err(error) => _ = error.status().filter(StatusCode::is_client_error)?,
+    }
+    Some(())
 }
 
 /// The boot id of each member, or what to wait for.

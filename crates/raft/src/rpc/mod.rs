@@ -26,16 +26,18 @@ pub async fn ask<Q: Question>(
     question: Q,
     patience: Duration,
 ) -> io::Result<Q::Answer> {
-    Ok(ask_for_entries(peer, question, patience).await?.0)
+    Ok(ask_for_entries(peer, question, None, patience).await?.0)
 }
 
 pub async fn ask_for_entries<Q: Question>(
     peer: &Peer,
     question: Q,
+    header: Option<(&'static str, String)>,
     patience: Duration,
 ) -> io::Result<(Q::Answer, Vec<Logged>)> {
     let body = Body::joined(frame::encode(&question, &[]));
     let call = peer.post(&Route::RaftMessage.with(&[&Q::ROUTE]), body).repeatable();
+    let call = header.into_iter().fold(call, |call, (name, value)| call.header(name, value));
     let reply = call.timeout(patience).send().await.map_err(io::Error::other)?;
     let mut body = StreamReader::new(reply.into_stream(patience));
     let answer = frame::read(&mut body).await?;

@@ -24,7 +24,7 @@ use crate::health::{lives, pings};
 use crate::log::Logged;
 use crate::node::Node;
 use crate::transfer::slow_disk;
-use crate::{Checkpoint, LogId, recovery};
+use crate::{Checkpoint, LogId, NewestFlagged, recovery};
 
 const MAX_QUESTION_BYTES: usize = Checkpoint::MAX_STATE_BYTES + (64 << 10);
 /// How many of a stream's messages may wait for one sync. The leader's window bounds their bytes.
@@ -35,6 +35,7 @@ impl Node {
         self: &Arc<Self>,
         caller: &Caller,
         request: Request,
+        may_copy: impl FnOnce(NewestFlagged) -> bool,
     ) -> Result<Response, Refusal> {
         let (kind, [route, ..]) = Route::find(request.method(), request.uri().path())?;
         let route = route.to_owned();
@@ -78,7 +79,7 @@ impl Node {
                 answer(body, |AskLog| async { summary.await.map_err(Refusal::unavailable) }).await
             }
             Fetch::ROUTE => {
-                let (piece, entries) = recovery::piece(&self.log, decode(body)?)
+                let (piece, entries) = recovery::piece(&self.log, decode(body)?, may_copy)
                     .await
                     .map_err(Refusal::unavailable)?;
                 Ok(respond(&piece, &entries))

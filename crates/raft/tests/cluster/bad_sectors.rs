@@ -64,3 +64,25 @@ async fn voters_that_all_have_a_bad_last_sector_wait_rather_than_forget() {
         assert!(waits, "{phase:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn logs_that_can_be_read_again_need_no_operator() {
+    for (voters, entry) in [(1, None), (3, None), (3, Some(20))] {
+        let mut cluster = stopped_after_twenty_entries(voters).await;
+        let spoil = |disk: &MemoryDisk| match entry {
+            Some(number) => spoil_entry(disk, number),
+            None => {
+                disk.set_unreadable("raft/checkpoint", Some(3));
+                "raft/checkpoint".to_owned()
+            }
+        };
+        let files = Vec::from_iter(cluster.nodes.iter().map(|node| spoil(&node.disk)));
+        cluster.start_all().await;
+        pause(1500).await;
+        assert!(!cluster.is_voting(0));
+        for (node, file) in cluster.nodes.iter().zip(files) {
+            node.disk.set_unreadable(&file, None);
+        }
+        cluster.assert_nothing_lost().await;
+    }
+}

@@ -146,3 +146,39 @@ async fn a_majority_of_empty_disks_waits_for_an_operator() {
     cluster.try_start(1, &[2]).await.unwrap();
     cluster.assert_nothing_lost().await;
 }
+
+/// An old roster may lead to a machine that `move` has replaced, whose log is old.
+#[tokio::test(start_paused = true)]
+async fn a_node_takes_up_a_peers_later_roster_before_it_votes() {
+    let mut cluster = Cluster::new(3, 0).await;
+    cluster.assert_nothing_lost().await;
+    cluster.kill(0);
+    cluster.process(1).transport.roster_sync().show(2, Some("later".into()));
+    cluster.start(0).await;
+    let mut offers = cluster.process(0).transport.roster_sync().offers();
+    pause(1000).await;
+    assert!(!cluster.is_voting(0));
+
+    let (text, taken) = offers.try_recv().unwrap();
+    assert_eq!(text, "later");
+    cluster.process(0).transport.roster_sync().show(2, Some(text));
+    taken.send(Ok(())).unwrap();
+    cluster.until("it to vote", || cluster.is_voting(0)).await;
+}
+
+/// The two that never hear of it would make a second majority with the machine that it replaces.
+#[tokio::test(start_paused = true)]
+async fn a_new_machine_among_five_votes_only_once_most_voters_answer_it() {
+    let mut cluster = Cluster::new(5, 0).await;
+    cluster.assert_nothing_lost().await;
+    let [moved, unaware @ ..] = cluster.after::<3>(cluster.leader().await);
+    cluster.wipe(moved);
+    unaware.into_iter().for_each(|node| cluster.switch.cut(moved, node));
+    cluster.start(moved).await;
+    pause(20_000).await;
+    assert!(!cluster.is_voting(moved));
+
+    cluster.switch.heal();
+    cluster.kill(unaware[0]);
+    cluster.until("it to vote", || cluster.is_voting(moved)).await;
+}

@@ -43,12 +43,8 @@ pub enum Event {
     },
     /// Whose reports count from now on.
     Voters(Vec<usize>),
-    /// That voter has started since it was last heard, perhaps on an old disk. This node's log ended
-    /// here when it learnt of that.
-    Restarted {
-        voter: usize,
-        log_end: LogId,
-    },
+    /// Most voters have restarted, perhaps on old disks, under a node that had reached this term.
+    Doubted(Term),
     /// That voter's reports no longer count, until it repeats them.
     Lost {
         voter: usize,
@@ -256,7 +252,9 @@ impl Machine {
                 }
             }
             Event::Voters(voters) => self.quorum.set_voters(&voters),
-            Event::Restarted { voter, log_end } => self.quorum.note_restart(voter, log_end),
+            Event::Doubted(term) => {
+                self.doubted_up_to = self.doubted_up_to.max(LogId { term, index: u64::MAX });
+            }
             Event::Lost { voter } => self.quorum.forget(voter),
             Event::Worked(executed) => self.finish_job(executed),
             Event::Repaired(newest) => {
@@ -344,10 +342,9 @@ impl Machine {
         let position = self.pending.unsealed().find(is_next)?;
         // Old disks may hold a close that lost its batch number to another. Only the exchange may know
         // of that, and it shows its header when it sends the batch again. A node that stayed
-        // up holds such a close too, if the others have since gone back to old disks.
-        if position <= self.doubted_up_to || self.quorum.rests_on_restarts(position) {
+        // up may hold or yet read such a close too, if the others have since gone back to old disks.
+        if position <= self.doubted_up_to {
             reached!("ledger: a leader cancels commands from before a start");
-            self.doubted_up_to = self.doubted_up_to.max(position);
             leading.cancelled = leading.takes_requests.then_some(position);
             leading.sealed = self.last_appended;
             return Some(Action::Cancel { term: leading.term });

@@ -230,20 +230,22 @@ fn a_checkpoint_may_pass_an_aborted_batch_but_never_an_open_one() {
 }
 
 #[test]
-fn a_voter_that_restarted_after_a_command_does_not_make_its_majority() {
-    let start = || {
+fn a_command_of_a_doubted_term_is_cancelled_though_it_was_logged_after_the_doubt() {
+    let start = |doubted| {
         let mut machine = machine();
         let elected = [Event::Leading(Some(Term(1))), Event::Appended(at(1, 1), Record::NewTerm)];
         after(&mut machine, elected.into_iter().chain([Event::Committed(at(1, 1))]));
-        let restarted = Event::Restarted { voter: 1, log_end: at(1, 2) };
-        after(&mut machine, [rows(at(1, 2), BatchId(1), 0..1, true), restarted]);
+        after(&mut machine, [Event::Doubted(Term(doubted))]);
         machine
     };
-    let agree = |voters: [usize; 2]| voters.map(|voter| reported(voter, at(1, 2), RIGHT));
-    assert_eq!(after(&mut start(), agree([0, 2])), [format!("seal 2@1 {RIGHT:?}")]);
+    let agreed = || {
+        let reports = [0, 1].map(|voter| reported(voter, at(1, 2), RIGHT));
+        [rows(at(1, 2), BatchId(1), 0..1, true)].into_iter().chain(reports)
+    };
+    assert_eq!(after(&mut start(0), agreed())[0], format!("seal 2@1 {RIGHT:?}"));
 
-    let machine = &mut start();
-    assert_eq!(after(machine, agree([0, 1])), ["cancel"]);
+    let machine = &mut start(1);
+    assert_eq!(after(machine, agreed()), ["cancel", "execute 2@1 from chunk 0"]);
     let behind = [0, 2].map(|voter| reported(voter, at(1, 3), RIGHT));
     let logged = [rows(at(1, 3), BatchId(2), 0..1, true), Event::Committed(at(1, 3))];
     assert!(after(machine, logged.into_iter().chain(behind)).is_empty());
@@ -253,4 +255,14 @@ fn a_voter_that_restarted_after_a_command_does_not_make_its_majority() {
     assert!(machine.must_step_down());
     after(machine, [Event::Leading(None)]);
     assert!(!machine.must_step_down());
+}
+
+#[test]
+fn a_follower_that_gets_a_close_of_a_doubted_term_late_cancels_it_once_it_leads() {
+    let machine = &mut machine();
+    after(machine, [Event::Doubted(Term(1))]);
+    after(machine, [rows(at(1, 1), BatchId(1), 0..1, true)]);
+    after(machine, [0, 1].map(|voter| reported(voter, at(1, 1), RIGHT)));
+    let elected = [Event::Leading(Some(Term(2))), Event::Appended(at(2, 2), Record::NewTerm)];
+    assert_eq!(after(machine, elected), ["cancel"]);
 }

@@ -1,0 +1,89 @@
+//! Some nodes are on old disks, and others have stayed up or got newer disks back.
+
+use std::time::Duration;
+
+use rootbook_io::DiskImage;
+use rootbook_protocol::{BatchId, BatchNumber};
+use rootbook_rpc::{Body, Route, State};
+use tokio::time::sleep;
+
+use crate::books::{changes, traffic};
+use crate::harness::Cluster;
+use crate::rollback::relay_the_head;
+
+fn images(cluster: &Cluster) -> Vec<DiskImage> {
+    cluster.machines.iter().map(|machine| machine.disk.image()).collect()
+}
+
+fn put_in(cluster: &mut Cluster, node: usize, image: &DiskImage) {
+    cluster.kill(node);
+    cluster.machines[node].disk = cluster.machines[node].disk.restore(image.clone());
+}
+
+/// The old disks elect a leader while they wait for the relay, which gives them the later term.
+#[tokio::test(start_paused = true)]
+async fn newer_disks_outrank_an_old_one_that_no_witness_has_halted() {
+    // With no checkpoint since the old disks, their log would replace the newer ones unopposed.
+    for (checkpoint_ms, third_restarts) in [(20, false), (600_000, false), (600_000, true)] {
+        let mut cluster = Cluster::found(3);
+        cluster.machines.iter_mut().for_each(|it| it.settings.checkpoint_ms = checkpoint_ms);
+        cluster.start_all().await;
+        cluster.trade(2).await;
+        let old = images(&cluster);
+        cluster.trade(2).await;
+        sleep(Duration::from_secs(1)).await;
+        let newer = images(&cluster);
+        cluster.list_relay();
+        cluster.nodes().for_each(|node| put_in(&mut cluster, node, &old[node]));
+        cluster.start_all().await;
+
+        [0, 1].into_iter().for_each(|node| put_in(&mut cluster, node, &newer[node]));
+        if third_restarts {
+            cluster.kill(2);
+            cluster.boot(2);
+        }
+        [0, 1].into_iter().for_each(|node| cluster.boot(node));
+        cluster.until(2, "halted", |status| status.node.state == State::Halted).await;
+        relay_the_head(&cluster).await;
+        cluster.trade(1).await;
+    }
+}
+
+/// For all that the leader knows, the others gave the next batch number to other rows while it was
+/// paused, and then went back to these disks. The request shows no header from that time.
+#[tokio::test(start_paused = true)]
+async fn a_request_from_before_most_nodes_restarted_is_not_sealed_however_late_it_is_read() {
+    for voters in [3, 5] {
+        let mut cluster = Cluster::start(voters).await;
+        cluster.trade(1).await;
+        sleep(Duration::from_secs(2)).await;
+        let stays = cluster.leader().await;
+        let request = cluster.request(BatchId(2), changes(&traffic(BatchId(2)))).await;
+        let (old, restarted) = (images(&cluster), &cluster.others(stays)[..voters / 2 + 1]);
+        restarted.iter().for_each(|&node| put_in(&mut cluster, node, &old[node]));
+        restarted.iter().for_each(|&node| cluster.boot(node));
+        cluster.expect_all_level().await;
+        assert_eq!(cluster.status(stays).await.unwrap().term.0, request.attempt.term);
+
+        let call = cluster.peer(stays).post(Route::Submit.path(), Body::joined(request.encode()));
+        let _nobody_waits_for_it = call.bytes(1 << 20).await;
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(cluster.status(stays).await.unwrap().node.batch, Some(BatchNumber(1)));
+        cluster.trade(2).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn followers_that_restart_one_at_a_time_cost_no_election() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.trade(1).await;
+    let leader = cluster.leader().await;
+    let term = cluster.status(leader).await.unwrap().term;
+    for node in cluster.others(leader) {
+        cluster.kill(node);
+        cluster.boot(node);
+        cluster.expect_level(node).await;
+        cluster.trade(1).await;
+    }
+    assert_eq!(cluster.status(leader).await.unwrap().term, term);
+}
