@@ -19,6 +19,8 @@ pub(crate) enum RepairError {
     #[error(transparent)]
     Fetch(#[from] FeedError),
     #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error(transparent)]
     Write(#[from] super::WriteError),
     #[error("the peers' headers do not join ours at batch {0}")]
     Unjoined(BatchNumber),
@@ -121,7 +123,8 @@ impl Archive {
         let shortest = Duration::from_millis(self.0.settings.retry_ms);
         let (mut retry, mut is_failing) = (Retry::doubling(shortest, 16 * shortest), false);
         loop {
-            let mut failure = self.repair_absent_headers(peers).await.err();
+            let mut failure = self.reread_past_head().await.err();
+            failure = self.repair_absent_headers(peers).await.err().or(failure);
             for batch in self.batches_due() {
                 failure = self.repair_batch(peers, batch).await.err().or(failure);
             }
@@ -168,6 +171,22 @@ impl Archive {
         outcome
     }
 
+    /// The newest files may have failed at the start through a passing fault, and so may the peers'.
+    async fn reread_past_head(&self) -> Result<(), RepairError> {
+        let unread = {
+            let state = self.0.state.lock();
+            Vec::from_iter(state.suspects.iter().copied().filter(|it| Some(*it) > state.newest()))
+        };
+        let mut outcome = Ok(());
+        for batch in unread {
+            match self.read_file(Lane::Background, batch, Wanted::Whole).await {
+                Ok(whole) => self.append(whole).await?,
+                Err(error) => outcome = Err(error.into()),
+            }
+        }
+        outcome
+    }
+
     /// The batches to fetch, newest first.
     fn batches_due(&self) -> Vec<BatchNumber> {
         let state = self.0.state.lock();
@@ -175,7 +194,7 @@ impl Archive {
             state.floor.unwrap_or(BatchNumber::MAX)..state.newest().unwrap_or(BatchNumber::GENESIS);
         let is_missing =
             |batch: &BatchNumber| !state.stored.contains_key(batch) && !state.is_unwritten(*batch);
-        // A suspect past the head waits for its owner to append it: the head is not ours to move.
+        // Only its owner may bring the archive a peer's batch that is past the head.
         let suspects = state.suspects.iter().rev().filter(|&&batch| Some(batch) <= state.newest());
         suspects.copied().chain(BatchNumber::each(needed).rev().filter(is_missing)).collect()
     }

@@ -218,3 +218,21 @@ async fn by_default_deltas_take_as_much_of_the_disk_as_they_leave() {
     let (stored, free) = (deltas.map(|(_, size)| size).sum::<u64>(), 100_000 - disk.used_bytes());
     assert!((free * 8 / 10..=free).contains(&stored), "{stored} stored and {free} free");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_newest_batch_that_could_not_be_read_at_the_start_is_read_again() {
+    let (chain, disk) = (Chain::new(BatchNumber(5)), MemoryDisk::new());
+    Kept::uncached(&disk).await.add(&chain, BatchNumber(0)..=BatchNumber(5)).await;
+    let (disk, file) = (disk.kill(), "archive/000000000005.batch");
+    disk.set_unreadable(file, Some(0));
+    let kept = Kept::uncached(&disk).await;
+    let (archive, peers) =
+        (kept.archive.clone(), Cluster::new(1, 0).client("ledger-1", Sources::Ledgers));
+    tokio::spawn(async move { archive.mend(&peers).await });
+    pass_seconds(5).await;
+    assert_eq!(kept.archive.head().unwrap().batch(), BatchNumber(4));
+
+    disk.set_unreadable(file, None);
+    pass_seconds(20).await;
+    assert_eq!(kept.archive.head().unwrap().batch(), BatchNumber(5));
+}
