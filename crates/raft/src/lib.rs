@@ -36,7 +36,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 pub use rootbook_io::Damage;
 use rootbook_io::Host;
 use rootbook_rpc::{Caller, Refusal, Request, Response, Transport};
@@ -54,7 +53,8 @@ use self::proposals::Proposal;
 use self::rpc::messages::Barrier;
 pub use self::settings::Settings;
 pub use self::types::{
-    Checkpoint, Command, Entry, Event, LogId, NoQuorum, Phase, Refused, Status, Term, Work,
+    Checkpoint, Command, Entry, Event, LogId, NewestFlagged, NoQuorum, Phase, Refused, Status,
+    Term, Work,
 };
 
 #[cfg(feature = "fuzzing")]
@@ -63,9 +63,6 @@ pub mod fuzzing {
     pub use crate::log::{Kind, Logged, Manifest, record};
     pub use crate::rpc::{frame, messages};
 }
-
-/// The head of the newest flagged command after the checkpoint, synced or not, and the checkpoint.
-pub type NewestFlagged = (Option<Bytes>, Checkpoint);
 
 /// One node's handle on the log. Clones are cheap, and the node stops when the last is dropped.
 #[derive(Clone)]

@@ -157,3 +157,6 @@ pub enum Refused {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("no leader is confirmed by a majority")]
 pub struct NoQuorum;
+
+/// The head of the newest flagged command after the checkpoint, synced or not, and the checkpoint.
+pub type NewestFlagged = (Option<Bytes>, Checkpoint);

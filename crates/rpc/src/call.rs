@@ -23,6 +23,7 @@ use crate::connection::UPGRADE_PROTOCOL;
 use crate::pool::{Connection, Pool};
 use crate::revocable::Revocable;
 use crate::{Body, Peer, Refusal, reply};
+use crate::{MAX_ROSTER_BYTES, Route};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 const JSON_LIMIT_BYTES: usize = 16 << 20;
@@ -282,5 +283,17 @@ impl Drop for Reply {
         if self.response.body().is_end_stream() {
             self.release();
         }
+    }
+}
+
+impl Peer {
+    /// What it gives is not checked.
+    pub async fn later_roster(
+        &self,
+        edition: u64,
+        patience: Duration,
+    ) -> Result<Option<Bytes>, CallError> {
+        let call = self.get(&format!("{}?after={edition}", Route::Roster.path())).timeout(patience);
+        Ok(Some(call.bytes(MAX_ROSTER_BYTES).await?).filter(|text| !text.is_empty()))
     }
 }

@@ -5,14 +5,12 @@
 //!
 //! A roster is only text here. Whoever keeps the member's folder checks and saves it.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use http::Method;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{CallError, Peer, Refusal, Request, Response, Route, query, read_body, reply};
+use crate::{Refusal, Request, Response, query, read_body, reply};
 
 /// Room for some 5,000 members, and the trust file that lists them.
 pub const MAX_ROSTER_BYTES: usize = 2 << 20;
@@ -66,17 +64,5 @@ impl RosterSync {
         let (sender, outcome) = oneshot::channel();
         offers.send((text, sender)).await.map_err(Refusal::unavailable)?;
         outcome.await.map_err(Refusal::unavailable)?.map_err(Refusal::bad_request)
-    }
-}
-
-impl Peer {
-    /// What it gives is not checked.
-    pub async fn later_roster(
-        &self,
-        edition: u64,
-        patience: Duration,
-    ) -> Result<Option<Bytes>, CallError> {
-        let call = self.get(&format!("{}?after={edition}", Route::Roster.path())).timeout(patience);
-        Ok(Some(call.bytes(MAX_ROSTER_BYTES).await?).filter(|text| !text.is_empty()))
     }
 }
