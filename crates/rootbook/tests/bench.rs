@@ -1,5 +1,8 @@
 //! `bench cluster` and `demo` as they are typed, and proof that the benchmark's checks can fail.
 
+#[path = "commands/ports.rs"]
+mod ports;
+
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
@@ -16,7 +19,10 @@ const LIGHT_LOAD: &str = "--seconds 2 --interval-ms 200 --changes 300 --proof-ra
 /// Runs in `folder`, which is its temporary folder too.
 fn rootbook(folder: &Path, arguments: &str) -> Output {
     let mut command = Command::new(ROOTBOOK);
-    command.args(arguments.split(' ')).current_dir(folder).env("TMPDIR", folder).output().unwrap()
+    command.args(arguments.split(' ')).current_dir(folder).env("TMPDIR", folder);
+    let founds_a_cluster = arguments.contains("--provers");
+    command.args(founds_a_cluster.then(|| format!("--base-port={}", ports::own_ports())));
+    command.output().unwrap()
 }
 
 #[track_caller]
@@ -238,23 +244,31 @@ async fn a_generator_of_proofs_alone_catches_a_short_window_while_another_server
     report(bench(LIGHT_LOAD), 0);
 
     let config = folder.join("c/prover-1/node.toml");
-    // It calls a batch too old only while its last round of questions about pins was answered by all.
-    let short =
-        "\n[settings.replica.store]\nretained_versions = 2\n[settings.pins]\nsync_ms = 600000\n";
-    fs::write(&config, fs::read_to_string(&config).unwrap() + short).unwrap();
-    nodes.kill("prover-1").unwrap();
-    nodes.restart("prover-1").unwrap();
-    nodes.ready(Duration::from_secs(120)).await.unwrap();
-    let is_refused = |_| {
-        let asked = rootbook(folder, "prove -c c 1001 BTC --batch 1 --from prover-1");
-        std::thread::sleep(Duration::from_millis(200));
-        String::from_utf8_lossy(&asked.stderr).contains("not pinned")
+    let short = fs::read_to_string(&config).unwrap()
+        + "\n[settings.replica.store]\nretained_versions = 2\n";
+    let restart_until_refused = |nodes: &mut Supervisor, settings: &str, refusal: &str| {
+        fs::write(&config, settings).unwrap();
+        nodes.kill("prover-1").unwrap();
+        nodes.restart("prover-1").unwrap();
+        let is_refused = |_| {
+            let asked = rootbook(folder, "prove -c c 1001 BTC --batch 1 --from prover-1");
+            std::thread::sleep(Duration::from_millis(200));
+            String::from_utf8_lossy(&asked.stderr).contains(refusal)
+        };
+        assert!((0..300).any(is_refused), "prover-1 never said {refusal:?}");
     };
-    assert!((0..300).any(is_refused), "prover-1 never heard prover-2");
-    nodes.kill("prover-2").unwrap();
 
+    // It calls a batch too old only while its last round of questions about pins was answered by all.
+    let no_next_round = format!("{short}[settings.pins]\nsync_ms = 600000\n");
+    restart_until_refused(&mut nodes, &no_next_round, "not pinned");
+    nodes.kill("prover-2").unwrap();
     let run = report(bench(&format!("{LIGHT_LOAD} --proofs-only")), 1);
     assert!(run["wrong_answers"].to_string().contains("in the window"), "{run}");
+
+    // By default the next round soon comes. Its refusals are then true, and count as failures.
+    restart_until_refused(&mut nodes, &short, "cannot tell whether");
+    let run = report(bench(&format!("{LIGHT_LOAD} --proofs-only --servers prover-1")), 0);
+    assert!(run["failed_proofs"].as_u64() > Some(0) && run["expired_proofs"] == 0, "{run}");
 }
 
 #[test]

@@ -4,6 +4,9 @@
 //! end. It closes each run by recomputing the root, and by proving every root in the window on
 //! every proof server. Nothing here is timed.
 
+#[path = "commands/ports.rs"]
+mod ports;
+
 use std::path::Path;
 use std::time::Duration;
 
@@ -25,7 +28,8 @@ fn load(seconds: u32) -> Load {
 async fn the_cluster_resumes_at_its_last_published_root_with_the_whole_window() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("cluster");
-    let plan = Plan { relays: 1, auditors: 3, ..Plan::default() };
+    let plan =
+        Plan { relays: 1, auditors: 3, base_port: Some(ports::own_ports()), ..Plan::default() };
     found(&path, &Books::new(20_000, 1), &plan, Loading::default()).unwrap();
     let cluster = Cluster::open(&path).unwrap();
     let mut nodes = Supervisor::start(Path::new(env!("CARGO_BIN_EXE_rootbook")), &cluster).unwrap();

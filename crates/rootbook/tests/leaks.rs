@@ -1,6 +1,9 @@
 //! With tiny balances and accounts that anyone could guess, proofs, blind deltas and logs give
 //! nothing away. Each search is also shown to succeed where the thing sought is really there.
 
+#[path = "commands/ports.rs"]
+mod ports;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::Cursor;
@@ -66,7 +69,14 @@ fn spellings(bytes: &[u8]) -> [String; 4] {
 async fn guessing_finds_nothing_and_no_log_holds_a_secret() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("cluster");
-    let plan = Plan { provers: 1, relays: 1, auditors: 2, slice_bits: 0, ..Plan::default() };
+    let plan = Plan {
+        provers: 1,
+        relays: 1,
+        auditors: 2,
+        slice_bits: 0,
+        base_port: Some(ports::own_ports()),
+        ..Plan::default()
+    };
     let books = Dump::File(file("balance", |number| (1 + number % 3).to_string()));
     init_with(&path, &plan, books, Loading::default()).unwrap();
     let cluster = Cluster::open(&path).unwrap();

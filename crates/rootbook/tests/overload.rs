@@ -2,6 +2,9 @@
 //!
 //! No assertion is timed. `--nocapture` prints figures, and `OVERLOAD_CALLERS` sets the crowd.
 
+#[path = "commands/ports.rs"]
+mod ports;
+
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -79,6 +82,7 @@ impl Rig {
             relays: 1,
             auditors: 2,
             compute_threads: Some(2),
+            base_port: Some(ports::own_ports()),
             ..Plan::default()
         };
         found(&path, &Books::new(100_000, 1), &plan, Loading::default()).unwrap();

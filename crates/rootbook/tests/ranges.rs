@@ -3,7 +3,9 @@
 //! The load generator checks every answer against its model. It closes each run by recomputing the
 //! root, and by proving every root in the window through every proof server. Nothing here is timed.
 
-use std::net::TcpListener;
+#[path = "commands/ports.rs"]
+mod ports;
+
 use std::path::Path;
 use std::time::Duration;
 
@@ -19,12 +21,6 @@ fn load(seconds: u32) -> Load {
     Load { seconds, interval_ms: 50, traffic, proof_rate: 500, ..Load::KESTREL }
 }
 
-/// The first of two free ports in a row, below those that outgoing connections get.
-fn free_ports() -> u16 {
-    let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
-    (32_600..32_766).find(|&port| is_free(port) && is_free(port + 1)).unwrap()
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_range_is_added_and_a_machine_is_lost_under_load() {
     let folder = tempfile::tempdir().unwrap();
@@ -36,6 +32,7 @@ async fn a_range_is_added_and_a_machine_is_lost_under_load() {
         relays: 1,
         auditors: 3,
         auditor_ranges: 2,
+        base_port: Some(ports::own_ports()),
         ..Plan::default()
     };
     found(&path, &Books::new(20_000, 1), &plan, Loading::default()).unwrap();
@@ -46,7 +43,7 @@ async fn a_range_is_added_and_a_machine_is_lost_under_load() {
     // The upper range is split in two, on new servers that join while batches and proofs go on.
     let run = Run::start(&cluster, load(6)).await.unwrap();
     for slices in ["32-47", "48-63"] {
-        let at = format!("127.0.0.1:{}", free_ports());
+        let at = format!("127.0.0.1:{}", ports::own_ports());
         let (name, _) = cluster.add_prover(&at, slices.parse().ok(), false).unwrap();
         nodes.restart(&name).unwrap();
         let (_, server) = cluster.proof_servers().unwrap().pop().unwrap();
@@ -65,6 +62,12 @@ async fn a_range_is_added_and_a_machine_is_lost_under_load() {
     // the others, whose rosters still list the dead server, so every failure here is routing's.
     let roster = std::fs::read(path.join("prover-1/roster.toml")).unwrap();
     let routers = ["prover-1", "prover-2", "prover-3", "prover-4", "prover-5"];
+    let spare = async {
+        while cluster.can_stop("prover-2").await.unwrap().is_err() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, spare).await.expect("the new servers copy the pins");
     cluster.remove_prover("prover-2").await.unwrap();
     for name in routers {
         std::fs::write(path.join(name).join("roster.toml"), &roster).unwrap();

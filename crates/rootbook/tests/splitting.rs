@@ -3,7 +3,9 @@
 //! The load generator checks every answer against its model, and ends by recomputing the root.
 //! Nothing here is timed.
 
-use std::net::TcpListener;
+#[path = "commands/ports.rs"]
+mod ports;
+
 use std::path::Path;
 use std::time::Duration;
 
@@ -17,18 +19,20 @@ use tokio::time::{sleep, timeout};
 const PATIENCE: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(100);
 
-/// Below the ports that outgoing connections get.
 fn free_addresses(count: usize) -> Vec<String> {
-    let addresses = (32_300..32_500).map(|port| format!("127.0.0.1:{port}"));
-    addresses.filter(|address| TcpListener::bind(address).is_ok()).take(count).collect()
+    (ports::own_ports()..).take(count).map(|port| format!("127.0.0.1:{port}")).collect()
 }
 
 /// The steps that `ledger split` prints.
 async fn split(cluster: &Cluster, nodes: &mut Supervisor, head: &str, workers: usize) {
-    while cluster.can_stop(head).await.unwrap().is_err() {
-        sleep(POLL).await;
-    }
-    let split = cluster.split(head, &free_addresses(workers)).await.unwrap();
+    // It asks `can-stop` itself, since an earlier yes need not last.
+    let addresses = free_addresses(workers);
+    let split = loop {
+        match cluster.split(head, &addresses).await {
+            Err(refusal) if refusal.to_string().contains("cannot do without") => sleep(POLL).await,
+            split => break split.unwrap(),
+        }
+    };
     split.workers.iter().for_each(|new| nodes.restart(&new.name).unwrap());
     let transport = cluster.transport().unwrap();
     let until_all = async |names: &[&str], holds: &dyn Fn(&NodeStatus) -> bool| {
@@ -63,7 +67,13 @@ async fn split(cluster: &Cluster, nodes: &mut Supervisor, head: &str, workers: u
 async fn each_node_is_split_and_split_anew_under_load() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("cluster");
-    let plan = Plan { provers: 1, relays: 1, auditors: 2, ..Plan::default() };
+    let plan = Plan {
+        provers: 1,
+        relays: 1,
+        auditors: 2,
+        base_port: Some(ports::own_ports()),
+        ..Plan::default()
+    };
     found(&path, &Books::new(20_000, 1), &plan, Loading::default()).unwrap();
     let cluster = Cluster::open(&path).unwrap();
     let mut nodes = Supervisor::start(Path::new(env!("CARGO_BIN_EXE_rootbook")), &cluster).unwrap();

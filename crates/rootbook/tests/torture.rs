@@ -1,5 +1,8 @@
 //! A short `torture`, and proof that its checker notices a record that has been falsified.
 
+#[path = "commands/ports.rs"]
+mod ports;
+
 use std::fs;
 use std::path::Path;
 use std::process::Command;
@@ -182,7 +185,8 @@ fn faults_break_no_promise_and_a_falsified_record_does() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
     let small = "--entries 2000 --ledgers 3 --auditors 2 --changes 50 --proof-rate 100";
-    let report = torture(folder, &format!("--seconds 15 --seed 4 --record record {small}"), 0);
+    let run = format!("--seconds 15 --seed 4 --record record --base-port {}", ports::own_ports());
+    let report = torture(folder, &format!("{run} {small}"), 0);
     assert_eq!(report["violations"], 0);
     for field in ["faults", "batches", "proofs"] {
         assert!(report[field].as_u64().unwrap() > 0, "{report}");

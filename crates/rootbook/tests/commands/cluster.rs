@@ -7,7 +7,7 @@ use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::shell::{ROOT, SECRET, Shell, eventually};
+use crate::shell::{ROOT, SECRET, Shell, eventually, own_ports};
 
 fn reason(printed: &Value) -> &str {
     assert_eq!(printed["outcome"], "rejected");
@@ -66,8 +66,9 @@ fn a_batch_becomes_a_receipt_that_verifies_offline() {
 #[test]
 fn a_user_proves_with_a_key_and_no_cluster_folder() {
     let shell = Shell::new();
+    let nodes = "--ledgers 1 --provers 1 --relays 0 --auditors 1";
     let made = shell
-        .run("init c --genesis books.csv --ledgers 1 --provers 1 --relays 0 --auditors 1 --json");
+        .run(&format!("init c --genesis books.csv {nodes} --base-port {} --json", own_ports()));
     let url = made.json(0)["urls"][0].as_str().unwrap().to_owned();
     let _up = shell.up();
     let key = shell.run("key -c c 1001").succeeds();

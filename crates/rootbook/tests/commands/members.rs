@@ -1,7 +1,6 @@
 //! Changing a running cluster.
 
 use std::fs;
-use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 
 use rootbook_protocol::{BatchId, BatchNumber};
@@ -57,7 +56,7 @@ fn a_dead_ledger_node_is_replaced_by_an_empty_one_at_a_new_address() {
     third.stop(Signal::KILL);
     shell.submit(BatchId(2), "kim,BTC,1").json(0);
 
-    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let address = format!("127.0.0.1:{}", own_ports());
     shell.run(&format!("move -c c ledger-3 --to {address}")).succeeds();
     fs::remove_dir_all(shell.path("c/ledger-3/data")).unwrap();
     let _third = shell.start("node c/ledger-3");

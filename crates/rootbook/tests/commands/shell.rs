@@ -1,20 +1,23 @@
 //! A folder to type commands in.
 
+#[path = "ports.rs"]
+mod ports;
+
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::process::{Child, ChildStdin, Command, Stdio};
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use rootbook_protocol::{BatchId, BatchNumber};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde_json::Value;
 use tempfile::TempDir;
-use tokio::net::TcpSocket;
+
+pub use self::ports::own_ports;
 
 pub const BOOKS: &str = "account,asset,balance\n1001,BTC,0.5\n1001,USDT,1250.75\n1002,BTC,2\n";
 /// The root of `BOOKS`, from the worked example in `docs/spec.md`.
@@ -172,7 +175,11 @@ impl Shell {
     }
 
     fn spawn_with(mut command: Command, input: Stdio) -> Running {
-        let mut child = command.stdin(input).spawn().unwrap();
+        let mut child = command.stdin(input).stderr(Stdio::piped()).spawn().unwrap();
+        // Printed from here, its log is shown with this test's failure, and otherwise not at all.
+        let (id, stderr) = (child.id(), BufReader::new(child.stderr.take().unwrap()));
+        let show = move |line: Vec<u8>| eprintln!("[{id}] {}", String::from_utf8_lossy(&line));
+        std::thread::spawn(move || stderr.split(b'\n').map_while(Result::ok).for_each(show));
         let (sender, lines) = mpsc::channel();
         let stdout = BufReader::new(child.stdout.take().unwrap());
         std::thread::spawn(move || stdout.lines().try_for_each(|line| sender.send(line.unwrap())));
@@ -218,22 +225,19 @@ impl Shell {
     }
 }
 
-/// The first of a run of free ports that no other test here gets. Left to `init`, two tests can
-/// pick the same ports before either has started a node.
-pub fn own_ports() -> u16 {
-    const RUN: u16 = 20;
-    static TAKEN: AtomicU32 = AtomicU32::new(0);
-    let next = || {
-        let run = std::process::id().wrapping_mul(97).wrapping_add(TAKEN.fetch_add(1, Relaxed));
-        10_000 + (run % 500) as u16 * RUN
-    };
-    // It never listens, since a child that another test is starting would then hold the port.
-    let is_free = |port| {
-        let socket = TcpSocket::new_v4().unwrap();
-        socket.set_reuseaddr(true).unwrap();
-        socket.bind(([127, 0, 0, 1], port).into()).is_ok()
-    };
-    std::iter::repeat_with(next).find(|&first| (first..first + RUN).all(is_free)).unwrap()
+/// A test that fails shows how each log ends, and leaves its folder.
+impl Drop for Shell {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.0.disable_cleanup(true);
+            eprintln!("The test's files are in {}", self.0.path().display());
+            let tails = Command::new("sh")
+                .args(["-c", "tail -v -n 20 *.log */*/node.log"])
+                .current_dir(self.0.path())
+                .output();
+            tails.iter().for_each(|tails| eprintln!("{}", String::from_utf8_lossy(&tails.stdout)));
+        }
+    }
 }
 
 impl Ran {
@@ -259,6 +263,16 @@ impl Ran {
     }
 }
 
+/// A pause is awaited, since the other threads run on until the one that takes the signal has a core.
+pub fn send(child: &Child, signal: Signal) {
+    let pid = Pid::from_child(child);
+    kill_process(pid, signal).unwrap();
+    if signal == Signal::STOP {
+        let halted = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        rustix::io::retry_on_intr(|| waitid(WaitId::Pid(pid), halted)).unwrap();
+    }
+}
+
 /// Killed when dropped.
 pub struct Running {
     child: Child,
@@ -279,7 +293,7 @@ impl Running {
     }
 
     pub fn signal(&self, signal: Signal) {
-        kill_process(Pid::from_child(&self.child), signal).unwrap();
+        send(&self.child, signal);
     }
 
     /// Returns the exit code.

@@ -185,6 +185,8 @@ fn a_relay_on_another_machine_must_have_shut_the_old_ledger_out() {
     site.wait_until_level();
     site.shell.wait_for_node("relay-1", "ready", Some(BatchNumber(3)));
     site.lose_ledger("old");
+    site.shell.wait_for_node("relay-1", "stale", None);
+    site.wait_for_followers();
     // It cannot check the new roster, as a relay of 0.3.0 cannot.
     site.shell.write("far/ca.pem", "");
     restore(&site, "--timeout 3").fails_with("Copy the new roster.toml");
@@ -202,6 +204,7 @@ fn a_batch_whose_delta_is_lost_is_never_signed_again_but_can_be_made_from_its_ro
     site.lose_ledger("old");
     site.start("relay-1");
     site.start("prover-1");
+    site.wait_for_followers();
     restore(&site, "--timeout 4").fails_with("the exchange knows of batch 4");
     site.shell.write("wrong.csv", "account,asset,change\nkim,BTC,2\n");
     restore(&site, "--batch wrong.csv").fails_with("not the rows of batch 4");
@@ -270,6 +273,7 @@ pub fn with_batches_only_in_a_log() -> Site {
     }
     site.rename("archive", "c/ledger-2/data/archive");
     ["relay-1", "prover-1"].iter().for_each(|name| site.start(name));
+    site.wait_for_followers();
     site
 }
 

@@ -9,10 +9,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use rootbook_protocol::BatchId;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::shell::{Shell, eventually};
+use crate::shell::{Shell, eventually, send};
 
 pub const THIS_BUILD: &str = env!("CARGO_BIN_EXE_rootbook");
 pub const LEDGERS: [&str; 3] = ["ledger-1", "ledger-2", "ledger-3"];
@@ -68,12 +68,12 @@ impl Site {
     /// Returns the exit code.
     pub fn stop(&self, name: &str, signal: Signal) -> Option<i32> {
         let mut child = self.running.borrow_mut().remove(name).unwrap();
-        kill_process(Pid::from_child(&child), signal).unwrap();
+        send(&child, signal);
         child.wait().unwrap().code()
     }
 
     pub fn signal(&self, name: &str, signal: Signal) {
-        kill_process(Pid::from_child(&self.running.borrow()[name]), signal).unwrap();
+        send(&self.running.borrow()[name], signal);
     }
 
     /// Returns the exit code.
@@ -126,6 +126,13 @@ impl Site {
         eventually("the auditors are known of", || LEDGERS.into_iter().all(is_aware));
     }
 
+    /// Until each follower answers, or has reported to a relay. Then a short `--timeout` of `restore`
+    /// need not cover a start.
+    pub fn wait_for_followers(&self) {
+        let is_heard = |node: &Value| node["role"] == "ledger" || node["state"] != "down";
+        eventually("every follower is heard", || self.status().iter().all(is_heard));
+    }
+
     /// Does `task` while batches are saved and proved without a pause, none of which may fail.
     /// Returns their receipts.
     pub fn under_load(&self, task: impl FnOnce()) -> Vec<String> {
@@ -174,13 +181,8 @@ fn pay(shell: &Shell, saved: u64) -> u64 {
 
 impl Drop for Site {
     fn drop(&mut self) {
-        for (name, mut child) in self.running.take() {
+        for mut child in self.running.take().into_values() {
             let _already_gone = child.kill().and_then(|()| child.wait());
-            if std::thread::panicking() {
-                let log = fs::read_to_string(self.shell.path(&format!("{name}.log")));
-                let log = log.unwrap_or_default();
-                log.lines().rev().take(5).for_each(|line| eprintln!("{name}: {line}"));
-            }
         }
     }
 }

@@ -5,9 +5,11 @@ use std::{
     env,
     fs::File,
     io::Write,
+    iter,
     net::TcpListener,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
+    sync::atomic::{AtomicU16, Ordering::Relaxed},
     thread,
     time::{Duration, Instant},
 };
@@ -23,8 +25,19 @@ pub fn rootbook() -> PathBuf {
     env::var_os("ROOTBOOK").unwrap_or(built.into()).into()
 }
 
+/// The first of `count` free ports, which lie above those of the other tests and below those that
+/// the system gives out. Nobody then takes one while its node is down.
+fn own_ports(count: u16) -> Result<u16> {
+    static NEXT: AtomicU16 = AtomicU16::new(32_100);
+    let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
+    iter::repeat_with(|| NEXT.fetch_add(count, Relaxed))
+        .take_while(|first| first + count <= 32_500)
+        .find(|&first| (first..first + count).all(is_free))
+        .context("no ports are free")
+}
+
 fn free_address() -> Result<String> {
-    Ok(TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string())
+    Ok(format!("127.0.0.1:{}", own_ports(1)?))
 }
 
 pub struct Cluster {
@@ -41,7 +54,8 @@ impl Cluster {
         let mut init = Command::new(rootbook());
         init.arg("init").arg(&cluster.folder).arg("--genesis").arg(genesis);
         init.args(ROLES.map(|(role, count)| format!("--{role}s={count}")));
-        init.args(env::var("BASE_PORT").map(|port| format!("--base-port={port}")));
+        let port = env::var("BASE_PORT").unwrap_or(own_ports(20)?.to_string());
+        init.arg(format!("--base-port={port}"));
         ensure!(init.status().context("build `rootbook` first")?.success(), "init failed");
         cluster.operate("signing-key add")?;
         // Small batches are then logged in steps, and carried on, as large ones are.
