@@ -1,12 +1,13 @@
 //! Byte streams between hosts.
 
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::Handle;
@@ -38,13 +39,13 @@ pub trait Listener: Send + Sync {
         Handle::current()
     }
 
-    /// Accepts a stream, and says which runtime should serve it.
+    /// Accepts a stream, and says which runtime should serve it and, on a users' port, who calls.
     fn accept_placed(&self) -> BoxFuture<'_, io::Result<Placed>> {
-        Box::pin(async move { Ok((self.accept().await?, Handle::current())) })
+        Box::pin(async move { Ok((self.accept().await?, Handle::current(), None)) })
     }
 }
 
-pub type Placed = (Box<dyn Stream>, Handle);
+pub type Placed = (Box<dyn Stream>, Handle, Option<IpAddr>);
 
 pub struct Tcp;
 
@@ -53,6 +54,12 @@ const ACCEPT_BACKLOG: u32 = 4096;
 /// With no limit, Linux wakes a writer only once a megabyte or so has drained, and a caller that
 /// reads slowly looks stalled. Bytes in flight do not count.
 const UNSENT_BYTES: u32 = 256 * 1024;
+/// A machine that loses power closes nothing, and its idle connections would count against its
+/// member for ever. Accepted sockets inherit this from their listener.
+const KEEP_ALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(10))
+    .with_interval(Duration::from_secs(3))
+    .with_retries(5);
 const HEAD_START: Duration = Duration::from_millis(100);
 
 impl Network for Tcp {
@@ -77,7 +84,7 @@ pub(crate) async fn bind(address: &str, unsent_bytes: u32) -> io::Result<TcpList
     let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
     let socket = reusable_socket(address)?;
     #[cfg(target_os = "linux")]
-    socket2::SockRef::from(&socket).set_tcp_notsent_lowat(unsent_bytes)?;
+    SockRef::from(&socket).set_tcp_notsent_lowat(unsent_bytes)?;
     socket.bind(address)?;
     socket.listen(ACCEPT_BACKLOG)
 }
@@ -117,6 +124,7 @@ async fn connect_to_any(mut addresses: impl Iterator<Item = SocketAddr>) -> io::
 fn reusable_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
+    SockRef::from(&socket).set_tcp_keepalive(&KEEP_ALIVE)?;
     Ok(socket)
 }
 
@@ -144,6 +152,19 @@ mod tests {
         let connection = socket.connect(address).await.unwrap();
         assert!(as_dialled);
         Tcp.listen(&connection.local_addr().unwrap().to_string()).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn both_ends_of_an_idle_connection_find_out_soon_that_the_other_has_vanished() {
+        let listener = bind("127.0.0.1:0", UNSENT_BYTES).await.unwrap();
+        let dialled = connect_to_any([listener.local_addr().unwrap()].into_iter()).await.unwrap();
+        for end in [TcpListener::accept(&listener).await.unwrap().0, dialled] {
+            let end = SockRef::from(&end);
+            let probing =
+                end.tcp_keepalive_interval().unwrap() * end.tcp_keepalive_retries().unwrap();
+            assert!(end.keepalive().unwrap());
+            assert!(end.tcp_keepalive_time().unwrap() + probing < Duration::from_secs(30));
+        }
     }
 
     #[tokio::test]

@@ -72,12 +72,13 @@ impl Listener for Dealer {
 
     fn accept_placed(&self) -> BoxFuture<'_, io::Result<Placed>> {
         Box::pin(async move {
-            let socket = self.listener.accept().await?.0.into_std()?;
+            let (socket, caller) = self.listener.accept().await?;
+            let socket = socket.into_std()?;
             let runtimes = self.loops.iter().map(|one| &one.runtime);
             let emptiest = runtimes.min_by_key(|runtime| runtime.metrics().num_alive_tasks());
             let runtime = emptiest.cloned().unwrap_or_else(Handle::current);
             let _registering_there = runtime.enter();
-            Ok((without_delay(TcpStream::from_std(socket)?)?, runtime.clone()))
+            Ok((without_delay(TcpStream::from_std(socket)?)?, runtime.clone(), Some(caller.ip())))
         })
     }
 
@@ -109,7 +110,7 @@ mod tests {
         let mut open = Vec::new();
         for _ in 0..3 {
             let caller = Tcp.connect(&address).await.unwrap();
-            let (mut stream, runtime) = listener.accept_placed().await.unwrap();
+            let (mut stream, runtime, _) = listener.accept_placed().await.unwrap();
             let served = async move { (stream.read_u8().await.unwrap(), thread::current().id()) };
             open.push((caller, runtime.spawn(served)));
         }
@@ -128,7 +129,7 @@ mod tests {
         let listener = PublicTcp { loops: 0 }.listen("127.0.0.1:0").await.unwrap();
         let _caller =
             Tcp.connect(&format!("127.0.0.1:{}", listener.port().unwrap())).await.unwrap();
-        let (_, runtime) = listener.accept_placed().await.unwrap();
+        let (_, runtime, _) = listener.accept_placed().await.unwrap();
         assert_eq!(
             runtime.spawn(async { thread::current().id() }).await.unwrap(),
             thread::current().id()
@@ -147,7 +148,7 @@ mod tests {
     async fn takes_little(network: impl Network) {
         let listener = network.listen("127.0.0.1:0").await.unwrap();
         let _deaf = Tcp.connect(&format!("127.0.0.1:{}", listener.port().unwrap())).await.unwrap();
-        let (mut stream, _) = listener.accept_placed().await.unwrap();
+        let (mut stream, ..) = listener.accept_placed().await.unwrap();
         let (chunk, pause) = ([0; 4096], std::time::Duration::from_millis(200));
         let mut taken = stream.write(&chunk).await.unwrap();
         while let Ok(written) = tokio::time::timeout(pause, stream.write(&chunk)).await {

@@ -23,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::guarded::Guarded;
 use crate::slots::{Newcomer, Place, Slots};
-use crate::{Refusal, Request, Response, reply};
+use crate::{Refusal, Request, Response, User, reply};
 
 pub(crate) const UPGRADE_PROTOCOL: HeaderValue = HeaderValue::from_static("rootbook");
 
@@ -79,7 +79,7 @@ pub(crate) async fn accept_all<F: Future<Output = ()> + Send + 'static>(
     let mut failing = false;
     while let Some(accepted) = shutdown.run_until_cancelled(listener.accept_placed()).await {
         let was_failing = std::mem::replace(&mut failing, accepted.is_err());
-        let (stream, runtime) = match accepted {
+        let (stream, runtime, address) = match accepted {
             Ok(placed) => placed,
             Err(error) => {
                 if !was_failing {
@@ -90,9 +90,13 @@ pub(crate) async fn accept_all<F: Future<Output = ()> + Send + 'static>(
             }
         };
         while connections.try_join_next().is_some() {}
-        let Some((Place { evicted, permit }, room)) = slots.take().await else { continue };
-        let served = Abortable::new(connection(limits.guard(stream), room), evicted);
-        connections.spawn_on(served.map(|_| drop(permit)), &runtime);
+        let user = User::at(address);
+        let Some((Place { evicted, permit, seat }, room)) = slots.take(user).await else {
+            continue;
+        };
+        let served =
+            Abortable::new(user.served_by(connection(limits.guard(stream), room)), evicted);
+        connections.spawn_on(served.map(|_| drop((seat, permit))), &runtime);
     }
     connections.shutdown().await;
 }

@@ -46,6 +46,7 @@ mod slots;
 mod status;
 mod tls;
 mod transport;
+mod users;
 mod vitals;
 
 pub use body::Body;
@@ -64,6 +65,7 @@ pub use server::{Caller, Server};
 pub use status::{NodeStatus, State};
 pub use tls::certificates_in;
 pub use transport::Transport;
+pub use users::User;
 pub use vitals::{Answering, Probe, Vitals};
 
 pub type Request = http::Request<hyper::body::Incoming>;

@@ -134,7 +134,7 @@ impl PublicServer {
                 }
             }
         };
-        let slots = Slots::new(limits.connections, listener.room());
+        let slots = Slots::new(limits.connections, listener.room()).shared_among_users();
         accept_all(listener, slots, limits, shutdown, serve_connection).await;
     }
 }

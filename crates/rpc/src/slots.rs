@@ -11,6 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use crate::Refusal;
+use crate::users::{Seat, User, Users};
 
 /// Connections past the limit that are being told so. Any more are closed without a word.
 const TURNED_AWAY_AT_ONCE: usize = 256;
@@ -25,6 +26,8 @@ pub(crate) struct Slots {
     slots: Arc<Semaphore>,
     refusing: Arc<Semaphore>,
     newcomers: Newcomers,
+    /// Only on the users' port: members have limits by name, and many may share an address.
+    users: Option<Users>,
     arrivals: u64,
 }
 
@@ -33,6 +36,7 @@ pub(crate) struct Place {
     /// The connection must end at once when this is aborted.
     pub(crate) evicted: AbortRegistration,
     pub(crate) permit: OwnedSemaphorePermit,
+    pub(crate) seat: Option<Seat>,
 }
 
 /// A connection that is still silent. Until this is dropped, a full port may give its connection's slot to another.
@@ -53,7 +57,12 @@ impl Slots {
         let refusing = TURNED_AWAY_AT_ONCE.min(descriptors / 8);
         let count = wanted.min(descriptors - refusing).min(Semaphore::MAX_PERMITS);
         let [slots, refusing] = [count, refusing].map(Semaphore::new).map(Arc::new);
-        Self { count, slots, refusing, newcomers: Newcomers::default(), arrivals: 0 }
+        Self { count, slots, refusing, newcomers: Newcomers::default(), users: None, arrivals: 0 }
+    }
+
+    /// When it is full, a user with many connections makes way for one with few.
+    pub(crate) fn shared_among_users(self) -> Self {
+        Self { users: Some(Users::default()), ..self }
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -61,21 +70,27 @@ impl Slots {
     }
 
     /// A slot to be served in, or one to be refused in, or neither.
-    pub(crate) async fn take(&mut self) -> Option<(Place, Result<Newcomer, Refusal>)> {
+    pub(crate) async fn take(&mut self, user: User) -> Option<(Place, Result<Newcomer, Refusal>)> {
         let (eviction, evicted) = AbortHandle::new_pair();
         let slot = match self.slots.clone().try_acquire_owned() {
             Ok(slot) => slot,
-            Err(_) if self.evict() => self.slots.clone().acquire_owned().await.ok()?,
+            Err(_) if self.evict() || self.users.iter().any(|users| users.make_way_for(user)) => {
+                self.slots.clone().acquire_owned().await.ok()?
+            }
             Err(_) => {
                 let permit = self.refusing.clone().try_acquire_owned().ok()?;
                 let full = format!("the server is at its limit of {} connections", self.count);
-                return Some((Place { evicted, permit }, Err(Refusal::unavailable(full))));
+                return Some((
+                    Place { evicted, permit, seat: None },
+                    Err(Refusal::unavailable(full)),
+                ));
             }
         };
         self.arrivals += 1;
+        let seat = self.users.as_ref().map(|it| it.seat(user, self.arrivals, eviction.clone()));
         self.newcomers.lock().insert(self.arrivals, (Instant::now(), eviction));
         let newcomer = Newcomer { newcomers: self.newcomers.clone(), arrival: self.arrivals };
-        Some((Place { evicted, permit: slot }, Ok(newcomer)))
+        Some((Place { evicted, permit: slot, seat }, Ok(newcomer)))
     }
 
     /// Ends the connection that has been silent for longest, if any has had its time.

@@ -15,7 +15,8 @@ pub struct Settings {
     pub public_address: String,
     /// How long a request waits for a batch that the server is about to get.
     pub batch_wait_ms: u64,
-    /// Requests for proofs under way, of any size. More get 503.
+    /// Requests for proofs under way, of any size. More get 503, but for up to a quarter more from
+    /// users who have few. That goes for each of these limits.
     pub requests_at_once: usize,
     /// Of those, requests with bodies over 2 KiB, counted until their answers have been read.
     pub large_requests_at_once: usize,

@@ -110,3 +110,35 @@ async fn the_end_of_a_small_port_is_kept_for_members_that_hold_few() {
     assert_eq!(held.len(), 12);
     who(&fixture.seen_by("exchange")).await.unwrap();
 }
+
+/// Only Linux has more than one address on loopback.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_user_who_holds_every_connection_makes_way_for_another() {
+    use rootbook_io::PublicTcp;
+    use rootbook_rpc::User;
+
+    let limits = Limits { connections: 8, idle_timeout_ms: 3_600_000, ..Limits::default() };
+    let network = PublicTcp { loops: 1 };
+    let server = PublicServer::listen(&network, "127.0.0.1:0", &Exposure::Loopback, limits);
+    let server = server.await.unwrap();
+    let port = server.port().unwrap();
+    let know_user = |_| async {
+        assert_ne!(User::current(), User::default());
+        Ok(reply::empty())
+    };
+    tokio::spawn(server.serve(know_user, CancellationToken::new()));
+
+    let (mut held, mut statuses) = (Vec::new(), Vec::new());
+    for user in [[2; 9].as_slice(), &[3; 3], &[2]].concat() {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, user], 0).into()).unwrap();
+        let mut stream = socket.connect(([127, 0, 0, 1], port).into()).await.unwrap();
+        stream.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        let mut line = [0; 12];
+        timeout(PATIENCE, stream.read_exact(&mut line)).await.unwrap().unwrap();
+        statuses.push(String::from_utf8_lossy(&line[9..]).parse::<u16>().unwrap());
+        held.push(stream);
+    }
+    assert_eq!(statuses, [[204; 8].as_slice(), &[503, 204, 204, 503, 503]].concat());
+}
