@@ -48,7 +48,7 @@ impl Operator<'_> {
         Ok(())
     }
 
-    /// Pins are only on proof servers, so nothing is promised once a fault has harmed one of those.
+    /// A new pin may be only on proof servers, so nothing is promised once a fault has harmed one of those.
     pub(super) async fn check_pins(&mut self) -> Result<()> {
         if self.was_harmed(Role::Prover) {
             return Ok(());
