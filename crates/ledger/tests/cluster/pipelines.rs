@@ -58,3 +58,31 @@ async fn a_long_pipeline_takes_few_connections_and_waits_as_long_as_it_moves() {
     assert!(outcomes.iter().all(|outcome| matches!(outcome, Outcome::Unknown { .. })));
     assert!(began.elapsed() < 2 * patience);
 }
+
+/// Gives the outcome of `next`, begun once the ledger is back and before the caller has taken the
+/// outcomes of ids 1 and 2, which are unknown.
+async fn after_an_outage(next: u64) -> Outcome {
+    let cluster = Cluster::start(1).await;
+    cluster.leader().await;
+    cluster.wires.cut_off("second");
+    let submitter = cluster.other_submitter();
+    let submit = |id| submitter.submit(Batch { id, after: None, rows: changes(DEPOSIT) });
+    let _untaken = [submit(1), submit(2)];
+    sleep(2 * SubmitterSettings::default().patience).await;
+    cluster.wires.heal();
+    submit(next).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn sending_the_oldest_unknown_batch_again_begins_a_new_pipeline() {
+    assert!(matches!(after_an_outage(1).await, Outcome::Saved { .. }));
+}
+
+/// See `journal/bugs/unknown-marks-a-pipeline.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an earlier batch in the pipeline has no outcome")]
+async fn known_issue_a_batch_behind_an_unknown_one_is_unknown_though_the_ledger_is_back() {
+    if let Outcome::Unknown { cause } = after_an_outage(3).await {
+        panic!("{cause}");
+    }
+}
