@@ -91,7 +91,7 @@ def test_a_faulty_call_says_why_and_leaves_its_id_free(cluster: Cluster, leader:
     call(leader, "putFile", flattened, form, id=id, after=id - 1).expect(400)
     call(leader, "putFile", b"", {"Content-Length": str(1 << 30)}, id=id, after=0).expect(413)
     put(cluster.member(cluster.leader_name(), caller="relay-1"), b"", id, after=0).expect(403)
-    put(cluster.member(follower_name(cluster)), LONG, id, after=id - 1).expect(307)
+    put(cluster.member(follower_name(cluster)), LONG, id, after=id - 1, rows=1).expect(400)
     put(leader, vague, id, after=id - 1, **{"decimal-mark": "comma"}).expect(200)
 
 

@@ -12,6 +12,7 @@ use rootbook_rpc::{Caller, Method, Refusal, Request, Response, Role, Route, read
 use rootbook_submit::api::MIN_TERM_HEADER;
 
 use crate::commit::reports;
+use crate::leader::passing::{self, Passing};
 use crate::leader::{fence_dating, files, requests};
 use crate::node::Node;
 use crate::rollback;
@@ -51,6 +52,10 @@ impl Routes {
             }
             _ => {}
         }
+        let caller = match route {
+            Route::PassedFile => passing::first_caller(node, &caller, &request)?,
+            _ => caller,
+        };
         // It also still tells its peers what it was shown.
         let seen = seen_header(&request);
         if let Some(seen) = seen {
@@ -85,7 +90,14 @@ impl Routes {
                 admit_exchange().await?;
                 requests::whole(node, request).await
             }
-            Route::SubmitFile => files::put(node, request, first, admit_exchange().await).await,
+            Route::SubmitFile => {
+                let admitted = admit_exchange().await;
+                let passing = Passing::of(node, &caller, &request, first);
+                files::put(node, request, first, admitted, passing).await
+            }
+            Route::PassedFile => {
+                files::put(node, request, first, admit_exchange().await, None).await
+            }
             Route::Outcome => {
                 admit_exchange().await?;
                 requests::outcome(node, read_json(request, MAX_JSON_BYTES).await?).await

@@ -106,6 +106,8 @@ routes! {
     Submit: POST "/v1/submit" => EXCHANGE;
     /// Submits a batch as a file
     SubmitFile: PUT "/v1/batches/{id}" => EXCHANGE;
+    /// A file that the exchange gave another ledger node, for the leader
+    PassedFile: PUT "/v1/passed-batches/{id}" => LEDGER;
     /// Settles whether a batch was saved
     Outcome: POST "/v1/outcome" => EXCHANGE;
     /// Hands over to another signing key
@@ -260,12 +262,7 @@ impl Route {
     }
 
     /// Refuses with 403 unless `caller` may call this route.
-    pub(crate) fn admit(
-        self,
-        params: Params,
-        port: PortKind,
-        caller: &Member,
-    ) -> Result<(), Refusal> {
+    pub fn admit(self, params: Params, port: PortKind, caller: &Member) -> Result<(), Refusal> {
         let applies = |(when, _): &&(When, Callers)| match when {
             When::OpenForm => params.contains(&"open"),
             When::OnHead => port == PortKind::Head,

@@ -9,7 +9,7 @@ use bytes::{Buf, Bytes};
 use rootbook_books::{ArrivingFile, Cause, DecimalMark, Ending, Error, RowLines};
 use rootbook_io::{Lane, Workers};
 use rootbook_protocol::BatchId;
-use rootbook_rpc::header::{CONTENT_RANGE, CONTENT_TYPE, EXPECT, LOCATION, USER_AGENT};
+use rootbook_rpc::header::{CONTENT_RANGE, CONTENT_TYPE, EXPECT, USER_AGENT};
 use rootbook_rpc::{self as rpc, BodyReader, Refusal, Response, StatusCode, reply};
 use rootbook_submit::api::{Answer, TIME_HEADER};
 use rootbook_submit::frames::Close;
@@ -17,6 +17,7 @@ use rootbook_submit::request::After;
 use rootbook_submit::{ChunkBuilder, ChunkTable, Kind, Reason, RowsChunk};
 use serde::Serialize;
 
+use crate::leader::passing::{Passing, undecided};
 use crate::leader::requests::{header, whole_milliseconds};
 use crate::leader::term::deposed;
 use crate::leader::upload::Admission;
@@ -98,17 +99,18 @@ fn may_be_from_pipe(call: &rpc::Request) -> bool {
         || has(USER_AGENT, b"curl/") && call.headers().contains_key(CONTENT_TYPE)
 }
 
-/// `admitted` says whether this node takes the exchange's calls.
+/// `admitted` says whether this node takes the exchange's calls. If not, `passing` is the way to one
+/// that does.
 pub async fn put(
     node: &Arc<Node>,
     call: rpc::Request,
     id: &str,
     admitted: Result<(), Refusal>,
+    passing: Option<Passing>,
 ) -> Result<Response, Refusal> {
     let begun = Asked::of(&call, id)
         .and_then(|asked| admitted.and_then(|()| Ok((asked, Admission::take(node)?))));
-    let (leader_url, expects_continue) =
-        (leader_url(node, &call), call.headers().contains_key(EXPECT));
+    let expects_continue = call.headers().contains_key(EXPECT);
     let max_rows = node.view().ok_or_else(deposed)?.state.max_rows;
     let limit = MOST_OTHER_BYTES + MOST_BYTES_A_ROW * max_rows as usize;
     let mut body = BodyReader::new(call, limit)?;
@@ -116,33 +118,23 @@ pub async fn put(
     let (asked, admission) = match begun {
         Ok(begun) => begun,
         Err(refusal) => {
+            if let Some(passing) =
+                passing.filter(|_| refusal.status == StatusCode::SERVICE_UNAVAILABLE)
+            {
+                let answered = passing.send(node, &mut body).await;
+                body.discard().await;
+                return answered;
+            }
             if !expects_continue {
                 body.discard().await;
             }
-            return redirect(refusal, leader_url);
+            return Err(refusal);
         }
     };
     let submitted = submit(node, asked, admission, &mut body).await;
     body.discard().await;
     let (answer, lines) = submitted?;
     respond(node, answer, &lines)
-}
-
-/// The same call on the node that leads, if that is known to be another.
-fn leader_url(node: &Node, call: &rpc::Request) -> Option<String> {
-    let leader = node.log.status().borrow().leader.clone()?;
-    let roster = node.transport.roster();
-    let other = roster.named(&leader).filter(|_| leader != node.transport.name())?;
-    Some(format!("https://{}{}", other.address.as_ref()?, call.uri().path_and_query()?))
-}
-
-fn redirect(refusal: Refusal, leader_url: Option<String>) -> Result<Response, Refusal> {
-    let location = leader_url.filter(|_| refusal.status == StatusCode::SERVICE_UNAVAILABLE);
-    let location = location.and_then(|url| url.try_into().ok()).ok_or(refusal.clone())?;
-    let message = format!("not saved here: {}; follow the redirect", refusal.message);
-    let mut response = Refusal::new(StatusCode::TEMPORARY_REDIRECT, message).into_response();
-    response.headers_mut().insert(LOCATION, location);
-    Ok(response)
 }
 
 async fn submit(
@@ -315,9 +307,6 @@ fn respond(node: &Node, answer: Answer, lines: &RowLines) -> Result<Response, Re
             let rejected = reply::json(&Rejected { answer, message, ticket });
             reply::with_status(StatusCode::UNPROCESSABLE_ENTITY, rejected)
         }
-        Answer::Retry => {
-            let unknown = "the outcome is not known: send the same call again";
-            return Err(Refusal::new(StatusCode::GATEWAY_TIMEOUT, unknown));
-        }
+        Answer::Retry => return Err(undecided()),
     })
 }

@@ -6,6 +6,7 @@
 pub mod fence_dating;
 pub mod files;
 pub mod leadership;
+pub mod passing;
 pub mod requests;
 mod right_of_way;
 pub mod term;

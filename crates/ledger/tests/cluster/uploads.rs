@@ -6,7 +6,7 @@ use futures::{FutureExt, StreamExt, stream};
 use rootbook_client::submit::api::{Answer, Ticket, TicketQuery};
 use rootbook_client::submit::request::Request;
 use rootbook_client::submit::{Outcome, Reason};
-use rootbook_protocol::BatchId;
+use rootbook_protocol::{BatchId, Digest};
 use rootbook_rpc::{Body, CallError, Method, Route, StatusCode};
 use tokio::time::{Instant, sleep};
 
@@ -113,7 +113,7 @@ async fn status_of(call: rootbook_rpc::Call) -> u16 {
 /// It gives a length for what `--json` or `--data-binary` has read from a pipe.
 #[tokio::test(start_paused = true)]
 async fn a_typed_body_from_curl_must_end_in_a_line_break_on_any_node() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::start(3).await;
     cluster.expect_all_level().await;
     for node in cluster.nodes() {
         let put = |file| {
@@ -126,6 +126,47 @@ async fn a_typed_body_from_curl_must_end_in_a_line_break_on_any_node() {
             assert_eq!(typed(FILE).await, 200);
         }
         assert_eq!(status_of(put(FILE.trim_end())).await, 200);
+    }
+}
+
+/// curl takes a redirect that it was not told to follow for a success.
+#[tokio::test(start_paused = true)]
+async fn any_node_gives_the_leaders_answer_to_a_file() {
+    let cluster = Cluster::start(3).await;
+    cluster.expect_all_level().await;
+    let leader = cluster.leader().await;
+    let follower = cluster.peer(cluster.others(leader)[0]);
+    let put = |call: &str, body: Body| {
+        status_of(follower.request(Method::PUT, &format!("/v1/batches/{call}"), body))
+    };
+    let first_rows = || stream::iter([Ok(FILE.into())]);
+    assert_eq!(put("1?after=any", Body::stream(first_rows().chain(stream::pending()))).await, 408);
+    assert_eq!(put("1?after=any&rows=2", FILE.into()).await, 400);
+    assert_eq!(put("1?after=any", FILE.replace("12", "7").into()).await, 200);
+    assert_eq!(put("1?after=any", Body::stream(first_rows())).await, 422);
+
+    cluster.cut_off(leader);
+    let began = Instant::now();
+    assert_eq!(put("2?after=1", FILE.into()).await, 504);
+    assert!(began.elapsed() < Duration::from_secs(10));
+}
+
+/// The node that passes a file on may not yet know that a key was replaced.
+#[tokio::test(start_paused = true)]
+async fn the_leader_takes_a_passed_file_only_for_a_key_that_may_submit() {
+    let cluster = Cluster::start(3).await;
+    cluster.expect_all_level().await;
+    let leader = cluster.leader().await;
+    let follower = cluster.transport(&cluster.machines[cluster.others(leader)[0]].name);
+    let key_of = |name| follower.roster().named(name).unwrap().key;
+    for (key, status) in [([77; 32], 403), (key_of(follower.name()), 403), (key_of("second"), 200)]
+    {
+        let peer = follower.peer(&cluster.machines[leader].name);
+        let call = peer.request(Method::PUT, "/v1/passed-batches/1?after=any", FILE);
+        assert_eq!(
+            status_of(call.header("rootbook-caller", Digest(key).to_string())).await,
+            status
+        );
     }
 }
 
