@@ -91,6 +91,25 @@ impl Prover {
     /// Its window is full by then, unless its segments were folded by a node that retained fewer
     /// versions. Only new batches can fill it, and they may never come.
     pub async fn catch_up(&self, feed: &FeedClient) {
+        // One that has halted gets no further, and its earlier roots are as sound as they were.
+        let halted = async {
+            let _ = self.progress.clone().wait_for(|it| it.phase == Phase::Halted).await;
+            self.until_held(BatchNumber::GENESIS).await;
+        };
+        tokio::select! {
+            biased;
+            () = self.reach_head(feed) => {}
+            () = halted => {}
+        }
+        // If its source is behind, it may have given a later batch before it restarted.
+        let accepted = self.progress.borrow().accepted.map(|signed| signed.header.batch);
+        let held = self.reader.window().map(|held| *held.end());
+        accepted.into_iter().filter(|_| accepted > held).for_each(|it| self.note_answered(it));
+        self.has_caught_up.store(true, Ordering::Release);
+        tracing::info!(batch = held.map(|it| it.0), "caught up, and serving proofs");
+    }
+
+    async fn reach_head(&self, feed: &FeedClient) {
         loop {
             if self.reader.window().is_some()
                 && let Ok(head) = feed.head().await
@@ -99,8 +118,7 @@ impl Prover {
             {
                 self.until_held(head.batch()).await;
                 self.handovers.leading_to(head.header()).await;
-                self.has_caught_up.store(true, Ordering::Release);
-                return tracing::info!(batch = head.batch().0, "caught up, and serving proofs");
+                return;
             }
             sleep(CATCH_UP_PAUSE).await;
         }

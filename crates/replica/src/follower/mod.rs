@@ -15,7 +15,9 @@ use std::time::Duration;
 
 use rootbook_feed::{Ages, Batch, FeedClient, FeedError};
 use rootbook_io::{Host, Lane, reached};
-use rootbook_protocol::{BatchNumber, Encoded, Evidence, Finding, OpenRecord, TrustError};
+use rootbook_protocol::{
+    BatchNumber, Encoded, Evidence, Finding, OpenRecord, SignedHeader, TrustError,
+};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -155,7 +157,7 @@ impl<R: StoredRecord> Follower<R> {
         files.set_owner(self.feed.member()).await;
         files.accepted().into_iter().for_each(&mut on_accepted);
         if old_evidence.is_some() {
-            return;
+            return self.restore_while_halted(&files).await;
         }
 
         loop {
@@ -328,6 +330,7 @@ impl<R: StoredRecord> Follower<R> {
             is_exact: files.is_next_unjudged(),
             anchor: before.map(|before| before.signed),
             is_outdated: std::mem::take(&mut self.is_outdated),
+            stopgaps: self.provable(files),
         };
         let tell = |detail| self.progress.send_modify(|progress| progress.detail = Some(detail));
         let sources = Sources::new(&self.feed, None, R::FORM);
@@ -363,6 +366,26 @@ impl<R: StoredRecord> Follower<R> {
         }
         tracing::info!(batch = landed.batch().0, since = landed.since.0, "restored");
         Ok(landed)
+    }
+
+    /// Gives readers the batches that it accepted before it halted, and accepts no other.
+    async fn restore_while_halted(&mut self, files: &Files) {
+        let stopgaps = self.provable(files);
+        let Some(&last) = stopgaps.last() else { return };
+        let batch = last.header.batch;
+        let goal = Goal { is_exact: true, anchor: Some(last), stopgaps, ..Goal::at_least(batch) };
+        match self.replica.reach(&Sources::new(&self.feed, None, R::FORM), &goal, &drop).await {
+            // A segment from another disk may have carried it further.
+            Ok(repaired) if self.replica.info().batch() == batch => {
+                self.replica.show_repaired(&repaired);
+            }
+            _ => tracing::warn!("the batches from before the halt cannot be restored"),
+        }
+    }
+
+    /// The accepted headers. Only a proof server has a use for its tree while it cannot follow.
+    fn provable(&self, files: &Files) -> Vec<SignedHeader> {
+        files.accepted().iter().filter(|_| !self.is_auditing).map(|it| it.signed).collect()
     }
 
     async fn confirm(&self, evidence: &Evidence) -> Option<Finding> {

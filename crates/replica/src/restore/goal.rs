@@ -23,6 +23,8 @@ pub struct Goal {
     pub is_outdated: bool,
     /// Every batch after this one is replayed by itself, and so judged by every rule.
     pub merge_until: BatchNumber,
+    /// Accepted headers. If the sources end at one of these, readers get that batch meanwhile.
+    pub stopgaps: Vec<SignedHeader>,
 }
 
 impl Goal {
@@ -33,6 +35,7 @@ impl Goal {
             anchor: None,
             is_outdated: false,
             merge_until: BatchNumber::MAX,
+            stopgaps: Vec::new(),
         }
     }
 }

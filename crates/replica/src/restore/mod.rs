@@ -17,7 +17,9 @@ mod piece;
 mod sources;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -26,7 +28,7 @@ use rootbook_feed::{Archive, FeedClient, FeedError};
 use rootbook_io::{Lane, reached};
 use rootbook_protocol::{BatchNumber, Evidence, SignedHeader, SliceRange};
 use rootbook_store::Store;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 pub use bounded::BoundedRestoreError;
 use goal::AttemptError;
@@ -42,6 +44,9 @@ use crate::replica::Layout;
 use crate::slice::Slice;
 use crate::totals::StoredRecord;
 use crate::{Pinned, Replica, SEGMENTS_FOLDER};
+
+/// How long a delta may take before the sources are taken to end before it.
+const STOPGAP_AFTER: Duration = Duration::from_secs(1);
 
 /// One restore, over all its attempts.
 struct Restore<'a, R> {
@@ -332,7 +337,15 @@ impl<R: StoredRecord> Restore<'_, R> {
         let mut stride = Stride::default();
         for number in BatchNumber::each(oldest.batch() + 1..=target) {
             (self.tell)(format!("replaying batch {number} of {target}"));
-            let batch = match deltas.next().await {
+            let mut next = pin!(deltas.next());
+            let next = match timeout(STOPGAP_AFTER, &mut next).await {
+                Ok(next) => next,
+                Err(_) => {
+                    self.show_stopgap();
+                    next.await
+                }
+            };
+            let batch = match next {
                 Ok(batch) => batch,
                 Err(error) => {
                     self.apply_stride(stride).await?;
@@ -353,6 +366,17 @@ impl<R: StoredRecord> Restore<'_, R> {
             }
         }
         Ok(())
+    }
+
+    fn show_stopgap(&mut self) {
+        let oldest = self.oldest();
+        if self.replica.reader.window().is_none_or(|shown| *shown.end() < oldest.batch())
+            && self.goal.stopgaps.iter().any(|accepted| accepted.header == *oldest.header())
+            && self.replica.slices.values().all(|slice| slice.batch() == oldest.batch())
+        {
+            tracing::info!(batch = oldest.batch().0, "the sources end before its last batch");
+            self.replica.show();
+        }
     }
 
     /// Where merging ends: at the first batch up to `target` that anyone may yet ask for, or

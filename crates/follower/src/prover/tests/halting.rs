@@ -32,5 +32,17 @@ async fn a_halted_server_proves_its_last_sound_root_as_stale_and_stays_halted() 
 
     let Running { server, .. } = Running::spawn(&ledger, disk.power_cut(1), patient());
     eventually(halted).await;
-    assert!(server.fetch(&request(None, [1])).await.unwrap_err().to_string().contains("halted"));
+    for batch in [None, Some(2), Some(0)] {
+        let request = request(batch.map(BatchNumber), 0..4);
+        let answer = eventually(async || server.fetch(&request).await.ok()).await;
+        assert_eq!((answer.batch, answer.stale), (BatchNumber(batch.unwrap_or(3)), true));
+        check(&ledger, &answer, 0..4);
+    }
+    assert_eq!(
+        server.root(None, 0, Duration::ZERO).await.unwrap().header.header,
+        ledger.headers[3]
+    );
+    let forged = server.fetch(&request(Some(BatchNumber(4)), [1])).await;
+    assert!(matches!(forged, Err(FetchError::NotYet(_))));
+    assert!(server.ready().await.unwrap_err().to_string().contains("halted"));
 }

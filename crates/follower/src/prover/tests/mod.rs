@@ -306,6 +306,28 @@ async fn after_a_restart_the_first_answer_is_at_the_head() {
 }
 
 #[tokio::test]
+async fn a_server_that_restarts_ahead_of_its_source_proves_what_that_has_as_stale() {
+    let (mut ledger, disk) = (Ledger::start().await, MemoryDisk::new());
+    ledger.publish(5).await;
+    let first = Running::spawn(&ledger, disk.clone(), patient());
+    eventually(async || first.server.ready().await.ok()).await;
+    first.stop().await;
+
+    let mut behind = Ledger::start().await;
+    behind.publish(3).await;
+    let Running { server, .. } = Running::spawn(&behind, disk.power_cut(1), patient());
+    let answer = eventually(async || server.fetch(&request(None, 0..4)).await.ok()).await;
+    assert_eq!((answer.batch, answer.stale), (BatchNumber(3), true));
+    check(&ledger, &answer, 0..4);
+    check(&ledger, &server.fetch(&request(Some(BatchNumber(1)), 0..4)).await.unwrap(), 0..4);
+    behind.publish(3).await;
+    ledger.publish(1).await;
+    let answer = server.fetch_caught_up(&request(None, 0..4)).await.unwrap();
+    assert_eq!((answer.batch, answer.stale), (BatchNumber(6), false));
+    check(&ledger, &answer, 0..4);
+}
+
+#[tokio::test]
 async fn cosignatures_are_waited_for_and_outlive_the_server_and_its_feed_server() {
     let (ledger, disk) = (Ledger::start().await, MemoryDisk::new());
     let first = Running::spawn(&ledger, disk.clone(), patient());
