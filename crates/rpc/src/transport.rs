@@ -201,7 +201,8 @@ impl Transport {
         let holder = |key: Option<[u8; 32]>| {
             let holder = key.and_then(|key| self.roster().admit(&key));
             let holder = holder.filter(|holder| holder.name == name);
-            holder.ok_or_else(|| io::Error::other("the server's key is not the one in the roster"))
+            let stranger = "the server's key is not the one in the roster";
+            holder.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, stranger))
         };
         let connector = match self.security() {
             Security::Mutual(_, connector, _) => connector,

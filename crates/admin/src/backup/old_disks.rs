@@ -21,13 +21,13 @@ impl OldLogs {
     /// knows.
     pub async fn salvage(
         &mut self,
-        (name, folder): (String, Folder),
+        (name, folder): (&str, &Folder),
         cluster: &Cluster,
         mirror: &Mirror,
         witnesses: &mut Witnesses,
     ) -> Result<()> {
         let read = async {
-            let mut headers = salvage_archive(&folder, cluster, mirror).await?;
+            let mut headers = salvage_archive(folder, cluster, mirror).await?;
             let data = folder.claim_data(|data| cluster.platform().lock_to_read(data))?;
             match Memory::read(&*data)?.contradiction {
                 Has(shown) => headers.push(shown),
@@ -43,7 +43,7 @@ impl OldLogs {
         let who = format!("{name}'s disk");
         witnesses.headers.extend(headers.into_iter().map(|signed| (who.clone(), signed)));
         witnesses.numbers.push((who, log.checkpoint_batch));
-        self.0.push((name, log));
+        self.0.push((name.to_owned(), log));
         self.0.sort_by_key(|(_, log)| Reverse(log.last));
         Ok(())
     }
@@ -139,8 +139,9 @@ impl OldLogs {
     }
 }
 
-/// Gives the newest headers in the disk's archive.
-async fn salvage_archive(
+/// Gives `mirror` the batches that follow its own in the disk's archive, up to the first gap. Returns
+/// the newest headers there.
+pub async fn salvage_archive(
     folder: &Folder,
     cluster: &Cluster,
     mirror: &Mirror,

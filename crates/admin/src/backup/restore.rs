@@ -23,7 +23,7 @@ use tokio::time::timeout;
 
 use super::install::{NewLedger, copy_batches};
 use super::mirror::Mirror;
-use super::old_disks::OldLogs;
+use super::old_disks::{OldLogs, salvage_archive};
 use super::witnesses::Witnesses;
 use super::work::{WorkFolder, discard};
 use super::{Backup, verify_backup};
@@ -198,13 +198,24 @@ impl Restore<'_> {
     async fn catch_up(&self, mirror: &mut Mirror, round: Round) -> Result<CaughtUp> {
         let newest = |mirror: &Mirror| mirror.newest().context("the backup holds no batch");
         let mut witnesses = self.hear_everyone(round, newest(mirror)?.batch()).await?;
-        let logs = self.salvage(mirror, &mut witnesses).await?;
+        let disks = self.old_disks().await?;
+        let logs = self.salvage(&disks, mirror, &mut witnesses).await?;
         let (batch, who) = witnesses.furthest().unwrap_or_default();
         let feed = mirror.feed(self.cluster.transport()?, Sources::RelaysThenLedgers);
         let Restoring { lost_batches, patience, .. } = &self.restoring;
 
         let fetched_up_to = batch.saturating_sub(lost_batches.len() as u64);
-        let mut reached = mirror.advance(&feed, fetched_up_to, *patience).await.map(drop);
+        // Each source may fill a gap in another.
+        let mut reached = loop {
+            let reached = mirror.advance(&feed, fetched_up_to, *patience).await.map(drop);
+            let before = newest(mirror)?.batch();
+            for (_, folder) in disks.iter().filter(|_| before < batch) {
+                salvage_archive(folder, self.cluster, mirror).await?;
+            }
+            if newest(mirror)?.batch() == before {
+                break reached;
+            }
+        };
         let (name, sealed) = logs.after(newest(mirror)?.header(), &witnesses).unwrap_or_default();
         let shown = witnesses.furthest_header().unwrap_or(BatchNumber::GENESIS);
         if self.restoring.last_saved_id.is_none() {
@@ -323,33 +334,33 @@ impl Restore<'_> {
         Ok(())
     }
 
+    /// Fails if anything has the member's port. False if its machine is silent, since only one that is
+    /// in reach says that nothing has.
+    async fn require_stopped(&self, Member { name, role, address, .. }: &Member) -> Result<bool> {
+        let (network, address) = (self.platform().network(), address.as_deref());
+        match timeout(CONNECT_PATIENCE, network.connect(address.unwrap_or_default())).await {
+            Ok(Ok(_)) if *role == Role::Worker => {
+                bail!(
+                    "{name} is still running, and holds the old tree: stop it, and run this again"
+                )
+            }
+            Ok(Ok(_)) => {
+                bail!(
+                    "{name} is still running, and could go on signing: stop it, and run this again"
+                )
+            }
+            Ok(Err(error)) => Ok(error.kind() == ErrorKind::ConnectionRefused),
+            Err(_no_answer) => Ok(false),
+        }
+    }
+
     /// A relay may reach a node that this machine cannot.
     async fn require_old_ledger_stopped(&self, newest: BatchNumber) -> Result<()> {
-        let network = self.platform().network();
-        let knock = async |member: &Member| {
-            let address = member.address.as_deref().unwrap_or_default();
-            let connected = timeout(CONNECT_PATIENCE, network.connect(address)).await;
-            connected
-                .map_or(Err(ErrorKind::TimedOut), |it| it.map(drop).map_err(|error| error.kind()))
-        };
+        let answers = join_all(self.ledgers.iter().map(|it| self.require_stopped(it))).await;
         let mut silent = Vec::new();
-        for (member, answer) in
-            self.ledgers.iter().zip(join_all(self.ledgers.iter().map(knock)).await)
-        {
-            let Member { name, role, .. } = member;
-            match answer {
-                Ok(()) if *role == Role::Worker => {
-                    bail!(
-                        "{name} is still running, and holds the old tree: stop it, and run this again"
-                    )
-                }
-                Ok(()) => bail!(
-                    "{name} is still running, and could go on signing: stop it, and run this again"
-                ),
-                // Only a machine that is in reach says that nothing has the port.
-                Err(ErrorKind::ConnectionRefused) => {}
-                Err(_) if *role == Role::Worker || self.gone_ledgers.contains(name) => {}
-                Err(_) => silent.push(&**name),
+        for (Member { name, role, .. }, is_in_reach) in self.ledgers.iter().zip(answers) {
+            if !is_in_reach? && *role != Role::Worker && !self.gone_ledgers.contains(name) {
+                silent.push(&**name);
             }
         }
         ensure!(
@@ -413,22 +424,30 @@ impl Restore<'_> {
         sealed.iter().rfind(was_saved).map_or(shown, |one| one.batch.max(shown))
     }
 
-    async fn salvage(&self, mirror: &Mirror, witnesses: &mut Witnesses) -> Result<OldLogs> {
+    /// Each with its name.
+    async fn old_disks(&self) -> Result<Vec<(String, Folder)>> {
         let backup = &self.restoring.backup;
         let mut disks = vec![(backup.display().to_string(), Folder::at(backup.clone()))];
         disks.extend(self.work.settled()?.map(|(_, it)| (it.path.display().to_string(), it)));
         for member in self.ledgers.iter().filter(|member| member.role == Role::Ledger) {
             let folder = self.cluster.folder(&member.name);
-            // One that is running has been asked instead.
-            if files::is_there(&folder.file(folder::DATA))?
-                && !self.cluster.is_listening(member).await
-            {
+            if files::is_there(&folder.file(folder::DATA))? {
+                let _perhaps_cut_off = self.require_stopped(member).await?;
                 disks.push((member.name.clone(), folder));
             }
         }
+        Ok(disks)
+    }
+
+    async fn salvage(
+        &self,
+        disks: &[(String, Folder)],
+        mirror: &Mirror,
+        witnesses: &mut Witnesses,
+    ) -> Result<OldLogs> {
         let mut logs = OldLogs::default();
-        for disk in disks {
-            logs.salvage(disk, self.cluster, mirror, witnesses).await?;
+        for (name, folder) in disks {
+            logs.salvage((name, folder), self.cluster, mirror, witnesses).await?;
         }
         if !self.restoring.accepts_damaged_log {
             logs.require_whole()?;

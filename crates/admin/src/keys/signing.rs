@@ -1,17 +1,21 @@
 //! Changing the ledger's signing key, in three steps that are each safe to repeat.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use rootbook_ledger::Status;
 use rootbook_protocol::{BatchNumber, Encoded, LedgerKey, PublicKey, SignedHeader, SigningKey};
-use rootbook_rpc::{Role, Route};
+use rootbook_rpc::{Peer, Role, Route};
 
 use crate::Cluster;
 use crate::cluster::EXCHANGE;
-use crate::folder::Purpose;
+use crate::folder::{Folder, Purpose};
 
 /// A spare of the signing keys, for the day when the ledger nodes' folders are lost.
 pub(crate) const OFFLINE: &str = "offline";
+const ANSWER_PATIENCE: Duration = Duration::from_secs(3);
 const HANDOVERS_LIMIT_BYTES: usize = 16 << 20;
 
 /// What [`Cluster::add_signing_key`] wrote.
@@ -38,6 +42,7 @@ impl Cluster {
         let _alone = self.lock()?;
         let trust = self.trust()?;
         let (number, newest) = self.newest_signing_key()?;
+        self.require_all_keys_known().await?;
         let is_listed = trust.ledger_keys.iter().any(|known| known.key == newest.public());
         let (number, key) = if is_listed {
             (number + 1, SigningKey::from_seed(self.platform().random()))
@@ -60,6 +65,34 @@ impl Cluster {
             }
         }
         Ok(NextKey { key: key.public(), file, is_new: is_listed })
+    }
+
+    /// An old copy of the folder would give its next key the file name of one that the nodes have.
+    async fn require_all_keys_known(&self) -> Result<()> {
+        let mut known = Vec::from_iter(self.signing_keys()?.values().map(SigningKey::public));
+        known.extend(self.trust()?.ledger_keys.iter().map(|listed| listed.key));
+        let nodes = self.transport()?.peers(Role::Ledger);
+        let ask =
+            |node: &Peer| node.get(Route::Status.path()).timeout(ANSWER_PATIENCE).json::<Status>();
+        for (node, status) in nodes.iter().zip(join_all(nodes.iter().map(ask)).await) {
+            let mut held = status.into_iter().flat_map(|status| status.signing_keys);
+            ensure!(
+                held.all(|key| known.contains(&key)),
+                "{} has a signing key that this folder lacks, so this may be an old copy. Use the \
+                 newest, or copy that node's signing keys to {OFFLINE}/",
+                node.name()
+            );
+        }
+        Ok(())
+    }
+
+    /// For the folder of a ledger node that is to be copied to a machine.
+    pub(crate) fn hand_signing_keys_to(&self, folder: &Folder) -> Result<()> {
+        self.newest_signing_key()?;
+        for (number, key) in self.signing_keys()? {
+            folder.write_signing_key(number, &key)?;
+        }
+        Ok(())
     }
 
     /// Has the next header hand over to the newest key. The ledger refuses if any node lacks it.

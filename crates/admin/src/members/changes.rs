@@ -5,6 +5,7 @@
 //! change is on enough servers to reach the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
 use std::net::{IpAddr, UdpSocket};
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, select_ok};
 use rootbook_client::folder::{SignedRoster, old_machines};
 use rootbook_rpc::newest::{VOTERS_HEADER, seal_path};
-use rootbook_rpc::{Member, Peer, Role, Roster, StatusCode};
+use rootbook_rpc::{CallError, Member, Peer, Role, Roster, StatusCode};
 
 use crate::Cluster;
 use crate::cluster::EXCHANGE;
@@ -53,10 +54,10 @@ impl Cluster {
         needs: Needs,
         change: impl AsyncFnOnce(&Self) -> Result<T>,
     ) -> Result<(T, Vec<String>)> {
-        let answers = self.fetch_rosters().await?;
+        let (answers, is_any_running) = self.fetch_rosters().await?;
         let before = self.roster()?;
         let may_precede = needs != Needs::MostLedgerNodes;
-        let is_unstarted = may_precede && answers.is_empty() && self.may_be_unstarted(&before)?;
+        let is_unstarted = may_precede && !is_any_running && self.may_be_unstarted(&before)?;
         if !is_unstarted {
             let has_answered = |name: &str| answers.contains_key(name);
             let heard = self.require(needs, before.members().iter(), has_answered).await;
@@ -89,20 +90,22 @@ impl Cluster {
         self.fetch_rosters().await.map(drop)
     }
 
-    async fn fetch_rosters(&self) -> Result<Answers> {
+    /// Also says whether any server runs, if only to refuse this folder's key or authority.
+    async fn fetch_rosters(&self) -> Result<(Answers, bool)> {
         let folder = self.folder(EXCHANGE);
         let transport = folder.transport(&**self.platform(), EXCHANGE)?;
         let (authorities, servers) = (folder.authorities()?, servers(&transport));
-        let ask = async |peer: &Peer| {
-            let edition = match ask_for_later(peer, 0).await {
+        let ask = async |peer: &Peer| (peer.name().to_owned(), ask_for_later(peer, 0).await);
+        let replies = join_all(servers.iter().map(ask)).await;
+        let is_any_running = replies.iter().any(|(_, it)| !it.as_ref().is_err_and(is_silence));
+        let answers = Answers::from_iter(replies.into_iter().filter_map(|(name, reply)| {
+            let edition = match reply {
                 Ok(Some(text)) => Some(SignedRoster::verify(&text, &authorities).ok()?),
                 Err(error) if error.status() != Some(StatusCode::NOT_FOUND) => return None,
                 Ok(None) | Err(_) => None,
             };
-            Some((peer.name().to_owned(), edition))
-        };
-        let answers =
-            Answers::from_iter(join_all(servers.iter().map(ask)).await.into_iter().flatten());
+            Some((name, edition))
+        }));
         let held =
             Vec::from_iter(answers.iter().filter_map(|(name, it)| Some((name, it.as_ref()?))));
         let own = folder.signed_roster()?;
@@ -111,7 +114,7 @@ impl Cluster {
 
         let own = folder.signed_roster()?;
         let unknown = Vec::from_iter(held.iter().filter(|(_, it)| !own.follows(it)));
-        let Some((_, theirs)) = unknown.first() else { return Ok(answers) };
+        let Some((_, theirs)) = unknown.first() else { return Ok((answers, is_any_running)) };
         let holders = Vec::from_iter(unknown.iter().map(|(name, _)| name.as_str())).join(", ");
         ensure!(!theirs.follows(&own), "a later roster has turned up at {holders}: run this again");
         bail!(
@@ -193,6 +196,15 @@ impl Cluster {
         let tell = |old| old_machines::tell(&transport, old, edition.text.clone().into());
         join_all(machines.values().map(tell)).await;
         Ok(())
+    }
+}
+
+/// A handshake that fails on a key or a certificate is a word from a server.
+fn is_silence(error: &CallError) -> bool {
+    match error {
+        CallError::Unreachable(cause) => cause.kind() != ErrorKind::InvalidData,
+        CallError::TimedOut | CallError::Broken(_) => true,
+        CallError::Refused(_) | CallError::Malformed(_) => false,
     }
 }
 

@@ -27,6 +27,9 @@ impl Cluster {
         (member.key, member.address) = (key.public(), address);
 
         let folder = self.folder(name);
+        if member.role == Role::Ledger {
+            self.hand_signing_keys_to(&folder)?;
+        }
         // Writing it again would make a whole line of one that was cut short.
         let (mut config, _) = Config::read_to_run(&folder)?;
         (config.host, config.listen) = (host.to_owned(), Some(listen_address(host, port)));

@@ -75,10 +75,7 @@ impl Cluster {
         placement.write_folder(&folder, &key, &authority, None, self.max_rows()?)?;
         if role == Role::Ledger {
             folder.write_secret(&self.secret()?, trust.ledger)?;
-            self.newest_signing_key()?;
-            for (number, key) in self.signing_keys()? {
-                folder.write_signing_key(number, &key)?;
-            }
+            self.hand_signing_keys_to(&folder)?;
         }
         draft.finish()?;
         self.write_workers(workers, &mut members)?;

@@ -40,7 +40,8 @@ impl SigningKey {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         match self {
             Self::Add(Step { cluster }) => {
-                let NextKey { key, file, is_new } = cluster.open()?.add_signing_key().await?;
+                let NextKey { key, file, is_new } =
+                    cluster.admit(async |it| it.add_signing_key().await).await?;
                 let age = match is_new {
                     true => "",
                     false => {

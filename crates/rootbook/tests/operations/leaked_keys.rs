@@ -56,3 +56,33 @@ fn an_old_copy_of_the_folder_does_not_trust_a_stolen_key_again() {
     let add = format!("relay add -c copy --at 127.0.0.1:{}", own_ports());
     site.shell.run(&add).fails_with("old copy");
 }
+
+#[test]
+fn an_old_copy_of_the_folder_makes_no_key_to_replace_the_one_in_force() {
+    let site = Site::running(SMALL);
+    copy_without_nodes(&site);
+    hand_over(&site);
+    site.shell.run("signing-key add -c copy").fails_with("a signing key that this folder lacks");
+    site.shell.run("signing-key retire -c c").succeeds();
+    site.shell.run("signing-key add -c copy").fails_with("a signing key that this folder lacks");
+    assert!(!site.shell.path("copy/offline/signing-key-2.pem").exists());
+
+    // With the newest trust file it can change members, but not write a ledger node's folder.
+    site.copy("c/trust.json", "copy/trust.json");
+    site.copy("c/trust.json", "copy/exchange/trust.json");
+    let moved = format!("move -c copy ledger-1 --to 127.0.0.1:{}", own_ports());
+    site.shell.run(&moved).fails_with("the signing key in force is not here");
+}
+
+#[test]
+fn a_copy_that_the_servers_refuse_does_not_pass_for_a_cluster_that_has_never_started() {
+    let site = Site::running(SMALL);
+    copy_without_nodes(&site);
+    std::fs::create_dir(site.shell.path("copy/ledger-1")).unwrap();
+    site.shell.write("copy/ledger-1/genesis.json", "{}");
+    for step in ["add exchange", "use", "retire"] {
+        site.shell.run(&format!("certificates {step} -c c")).succeeds();
+    }
+    let add = format!("relay add -c copy --at 127.0.0.1:{}", own_ports());
+    site.shell.run(&add).fails_with("it takes most ledger nodes");
+}

@@ -1,7 +1,7 @@
 //! Backups and restores that meet a fault, or what an earlier run or ledger has left.
 
 use std::fs;
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 
 use rootbook_admin::Cluster;
@@ -372,4 +372,35 @@ fn a_surviving_disks_older_deltas_and_cosignatures_outlast_a_restore() {
     LEDGERS.iter().for_each(|name| site.start(name));
     site.assert_sound();
     eventually("the others copy it", || site.shell.path(&format!("c/ledger-3/{old}")).exists());
+}
+
+/// The followers have batch 3. Only ledger-1's disk, which is in place, has batches 4 and 5.
+fn with_two_batches_on_one_disk() -> Site {
+    let (site, followers) = (with_stale_backup(), ["relay-1", "prover-1", "auditor-1"]);
+    stop(&site, &followers);
+    site.pay(2);
+    let file = site.shell.path("c/ledger-1/data/archive/000000000005.batch");
+    eventually("it is archived", || file.exists());
+    site.lose_ledger("old");
+    remove(&site, "old/ledger-1/data/raft");
+    site.rename("old/ledger-1", "c/ledger-1");
+    followers.iter().for_each(|name| site.start(name));
+    site
+}
+
+#[test]
+fn a_disk_is_read_though_the_gateway_to_its_node_takes_calls() {
+    let site = with_two_batches_on_one_disk();
+    remove(&site, "c/exchange/seen");
+    let gateway = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = gateway.local_addr().unwrap();
+    site.shell.write("c/exchange/addresses.toml", format!("ledger-1 = \"{address}\"\n"));
+    assert_eq!(restore(&site, "").json(0)["batch"], 5);
+}
+
+#[test]
+fn a_disk_is_read_again_once_a_relay_has_filled_its_gap() {
+    let site = with_two_batches_on_one_disk();
+    remove(&site, "c/ledger-1/data/archive/000000000002.batch");
+    assert_eq!(restore_briefly(&site, "").json(0)["batch"], 5);
 }
