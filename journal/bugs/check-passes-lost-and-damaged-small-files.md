@@ -1,12 +1,13 @@
-# `check` passes some lost and damaged files
+# `check` passed a lost `accepted` or pin slice, and damaged totals
 
-**Status:** open. No fix has been tried.
+**Found by** a model that reviewed the fixes to the replica.
 
-**Found by** a model that tested the fixes to halts and evidence.
+**How it showed** `check` exited 0 in each case.
 
-**How it showed** `check` exited 0 for an auditor without `accepted`, one with a flipped bit in `totals`, and a proof server without one slice of a pin.
+**Cause** A lost file looked like one that was yet to be written, and nothing read `totals`.
 
-**Cause** `check_complete` in `replica/src/check.rs` takes a missing `accepted` for a node that has not joined, `history/src/pins/folder.rs` reads only the files that are there, and nothing reads `totals`.
-A node that is still joining or copying a pin rightly lacks such files. `blinders` has no checksum.
+**Fix** `owner` is written only after the first accepted header, and an empty file marks a pin that is whole, so each shows what was there. `totals` must open its header, and that must be the accepted one.
 
-**Test** `testing/known/review-replica/check-passes-lost-and-damaged-small-files.py`, expected to fail.
+**Test** `crates/follower/tests/auditor/damage.rs`, `a_check_misses_the_accepted_headers_only_of_a_node_that_has_joined`. `crates/rootbook/tests/commands/offline.rs`, `check_names_an_auditors_damaged_totals`. The test of a damaged pin in `crates/rootbook/tests/commands/past.rs`.
+
+**Cost** A pin that an older release wrote, or whose mark a crash took, can still lose a slice unseen by `check`. The running node finds and mends that. `blinders` is not checked, since that needs the tree.

@@ -3,6 +3,8 @@
 //! - `N.SSS.slice` is a [slice](super::slice_file) of batch N.
 //! - `N.front` is a [small file](super::small_file) with a `u64`, the time that the schedule promised,
 //!   then the published batch, its asset list, a `u32` count and the cosignatures.
+//! - `N.whole-FIRST-LAST` is empty, and says that those slices were all written. So a check can tell
+//!   a lost slice from one that is still to come.
 //! - `orders` is a small file with a JSON list of orders. If it is lost, every pin is kept.
 //!
 //! A name that ends in `.writing` or `.draft` is unfinished, and nothing reads it.
@@ -13,7 +15,7 @@ use std::sync::Arc;
 
 use rootbook_feed::Damage;
 use rootbook_io::Disk;
-use rootbook_protocol::{BatchNumber, LedgerId};
+use rootbook_protocol::{BatchNumber, LedgerId, SliceRange};
 
 use super::pin::{Alarms, Pin};
 use super::slice_file::{Check, SliceFile, SliceWriter};
@@ -22,6 +24,7 @@ use crate::{Order, Orders};
 
 pub const FOLDER: &str = "pins";
 const ORDERS: &str = "orders";
+const WHOLE: &str = ".whole-";
 
 fn batch_of(file: &str) -> Option<BatchNumber> {
     file.split_once('.')?.0.parse().ok()
@@ -33,6 +36,23 @@ fn front_name(batch: BatchNumber) -> String {
 
 pub fn save_front(disk: &dyn Disk, batch: BatchNumber, contents: &[u8]) -> io::Result<()> {
     small_file::write(disk, &front_name(batch), contents)
+}
+
+pub fn mark_whole(disk: &dyn Disk, batch: BatchNumber, slices: SliceRange) -> io::Result<()> {
+    disk.create(&format!("{batch}{WHOLE}{slices}")).map(drop)
+}
+
+/// The slices that a pin had, and that are not among the folder's `names`.
+fn lost_slices(names: &[String]) -> BTreeSet<String> {
+    let marked = |name: &String| {
+        let (batch, slices) = name.split_once(WHOLE)?;
+        let (batch, slices): (_, SliceRange) = (batch.parse().ok()?, slices.parse().ok()?);
+        let files = slices.slices().map(move |slice| SliceFile::name_of(batch, slice));
+        names.contains(&front_name(batch)).then_some(files)
+    };
+    let mut lost = BTreeSet::from_iter(names.iter().filter_map(marked).flatten());
+    names.iter().for_each(|name| _ = lost.remove(name));
+    lost
 }
 
 pub fn save_orders(disk: &dyn Disk, orders: &Orders) -> io::Result<()> {
@@ -150,9 +170,12 @@ pub fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
         }
         io::Result::Ok(())
     };
-    let damage = |name: String| {
-        let problem = check_file(&name).err()?.to_string();
-        Some(Damage { file: format!("{FOLDER}/{name}"), offset: 0, problem })
-    };
-    Ok(disk.list()?.into_iter().filter_map(damage).collect())
+    let damage =
+        |name: &str, problem| Damage { file: format!("{FOLDER}/{name}"), offset: 0, problem };
+    let names = disk.list()?;
+    let damaged =
+        names.iter().filter_map(|name| Some(damage(name, check_file(name).err()?.to_string())));
+    let lost =
+        lost_slices(&names).into_iter().map(|name| damage(&name, "the file is missing".into()));
+    Ok(damaged.chain(lost).collect())
 }

@@ -53,7 +53,11 @@ impl SliceFile {
     }
 
     pub fn name(&self) -> String {
-        format!("{}.{:03}{}", self.batch, self.slice, Self::SUFFIX)
+        Self::name_of(self.batch, self.slice)
+    }
+
+    pub fn name_of(batch: BatchNumber, slice: usize) -> String {
+        format!("{batch}.{slice:03}{}", Self::SUFFIX)
     }
 
     pub fn bytes(&self) -> u64 {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::TryStreamExt;
+use rootbook_io::Disk;
 use rootbook_protocol::BatchNumber;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -93,6 +94,11 @@ impl Keeper {
             let signed = pin.published().table[slice].subtree;
             self.pins.in_background(move |_| draft.install(signed)).await?;
             pin.found_sound(slice);
+        }
+        if pin.missing(self.range).is_empty() {
+            let (batch, range) = (pin.batch(), self.range.unwrap_or(pin.header().slicing.all()));
+            let mark = move |disk: &dyn Disk| folder::mark_whole(disk, batch, range);
+            let _only_a_check_reads_it = self.pins.in_background(mark).await;
         }
         Ok(())
     }

@@ -111,12 +111,19 @@ fn a_pin_outlives_the_window_a_crash_damage_and_every_server_that_saw_it() {
 
     let _second = start(&shell, "prover-2");
     wait_for_pin(&shell, BatchNumber(2), 2);
+    let (folder, mark) = ("c/prover-1/data/pins", "2.whole-0-3");
+    eventually("it is marked", || shell.path(folder).join(mark).exists());
     assert_eq!(first.stop(Signal::TERM), Some(0));
     assert_proves(&shell, BatchNumber(2), "prover-2");
 
-    let folder = "c/prover-1/data/pins";
-    let names: Vec<_> =
-        shell.list(folder).into_iter().filter(|name| name.starts_with("2.")).collect();
+    let [slice, away] = [shell.path(folder).join("2.003.slice"), shell.path("away")];
+    fs::rename(&slice, &away).unwrap();
+    let found = shell.run("check c/prover-1 --json").json(1).to_string();
+    assert!(found.contains("2.003.slice") && found.contains("missing"), "{found}");
+    fs::rename(&away, &slice).unwrap();
+
+    let mut names = shell.list(folder);
+    names.retain(|name| name.starts_with("2.") && name != mark);
     let read = |name: &String| fs::read(shell.path(&format!("{folder}/{name}"))).unwrap();
     let slices: Vec<_> = names.iter().filter(|name| name.ends_with(".slice")).collect();
     let sound: Vec<_> = slices.iter().copied().map(read).collect();
