@@ -253,3 +253,22 @@ fn a_restore_that_awaits_a_revoked_auditor_says_that_it_cannot_answer() {
     site.shell.run("restore -c c b --timeout 1").fails_with("A revoked auditor");
     site.shell.run("restore -c c b --absent auditor-2").succeeds();
 }
+
+/// Its submit has no deadline, and was begun with a key that the restore replaces.
+#[test]
+fn a_spool_that_waits_for_a_lost_ledger_goes_on_after_the_restore() {
+    let site = Site::running(SMALL);
+    let add = |id| {
+        let rows = "account,asset,change\nkim,BTC,1\n";
+        site.shell.pipe(rows, &format!("spool add s - --id {id}")).succeeds();
+    };
+    add(1);
+    let submitter = site.shell.start("spool follow -c c s");
+    assert!(submitter.next_line().starts_with("saved: id 1"));
+    site.shell.run("backup -c c b").succeeds();
+    site.lose_ledger("lost");
+    add(2);
+    site.shell.run("restore -c c b").succeeds();
+    LEDGERS.iter().for_each(|name| site.start(name));
+    assert!(submitter.next_line().starts_with("saved: id 2"));
+}
