@@ -63,8 +63,13 @@ impl<R: StoredRecord> Replica<R> {
     }
 }
 
-/// A wrong blinder can only make evidence unfounded, so it needs no check of its own.
-async fn fetch_blinder(feed: &FeedClient, published: &Published, slice: usize) -> Option<Blinder> {
+/// It comes from a delta that the ledger signed, except at genesis, where it is unchecked. A wrong
+/// one can only make evidence unfounded.
+pub(crate) async fn fetch_blinder(
+    feed: &FeedClient,
+    published: &Published,
+    slice: usize,
+) -> Option<Blinder> {
     if published.batch() == 0 {
         return PieceReader::start(feed, Form::Open, slice, 0).await.ok()?.head.blinder;
     }

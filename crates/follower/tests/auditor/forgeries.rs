@@ -128,6 +128,21 @@ async fn an_understated_total() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn false_totals_at_the_batch_that_it_joins_at() {
+    let mut rig = Rig::new(Form::Open, 1).await;
+    let mut chain = rig.world.chain();
+    chain.grow(3);
+    Forgery::Table(|unsigned, _| unsigned.table[SLICE].totals.0[0] ^= 1).commit(&mut chain);
+    rig.world.serve(&chain);
+    rig.world.feed_server().pieces = vec![BatchNumber(4); 4];
+    rig.start();
+    until("it halted", || rig.has_halted()).await;
+    let detail = rig.world.feed_server().reports.last().unwrap().detail.clone().unwrap();
+    assert!(detail.starts_with("batch 4") && detail.contains("totals"), "{detail}");
+    assert!(rig.cosigned().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
 async fn records_that_change_nothing() {
     let unchanged = Forgery::Changes(|draft, chain| draft.slices[SLICE] = vec![held(chain)]);
     check(unchanged, &FORMS, slice_is(SliceFault::NoOp)).await;

@@ -174,8 +174,8 @@ impl<R: StoredRecord> Follower<R> {
             };
             match ended {
                 Ok(phase) => self.enter(phase),
-                Err(unfit @ RestoreError::Unfit { .. }) => {
-                    return self.halt(unfit.to_string(), None);
+                Err(error @ (RestoreError::Unfit { .. } | RestoreError::FalseTotals { .. })) => {
+                    return self.halt(error.to_string(), None);
                 }
                 Err(RestoreError::Contradicted(evidence)) => {
                     if let Some(finding) = self.confirm(&evidence).await {

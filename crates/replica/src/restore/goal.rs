@@ -10,6 +10,11 @@ pub enum RestoreError {
     Contradicted(Box<Evidence>),
     #[error("the settings ask for slices {range}, but the ledger has only {slices}")]
     Unfit { range: SliceRange, slices: usize },
+    /// No kind of evidence can show this, since it takes every entry of the slice.
+    #[error(
+        "batch {batch}: the ledger signed totals that slice {slice}'s entries do not add up to"
+    )]
+    FalseTotals { batch: BatchNumber, slice: usize },
 }
 
 /// The batch at which a restore should end.

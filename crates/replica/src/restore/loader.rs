@@ -9,8 +9,9 @@ use rootbook_protocol::{BatchNumber, Totals};
 use rootbook_store::{Error, Store};
 
 use super::merged::MergedDeltas;
-use super::{AttemptError, Goal, PieceReader, Sources};
+use super::{AttemptError, Goal, PieceReader, RestoreError, Sources};
 use crate::Reader;
+use crate::dispute::fetch_blinder;
 use crate::slice::Slice;
 use crate::totals::{SliceTotals, StoredRecord, count_in};
 
@@ -91,6 +92,21 @@ impl SliceLoader<'_> {
         earliest: BatchNumber,
         attempt: usize,
     ) -> Result<Slice<R>, AttemptError> {
+        match self.fetch_once(slice, earliest, attempt).await {
+            // A bit of this node's own sums may have flipped.
+            Err(AttemptError::Final(RestoreError::FalseTotals { .. })) => {
+                self.fetch_once(slice, earliest, attempt + 1).await
+            }
+            fetched => fetched,
+        }
+    }
+
+    async fn fetch_once<R: StoredRecord>(
+        &self,
+        slice: usize,
+        earliest: BatchNumber,
+        attempt: usize,
+    ) -> Result<Slice<R>, AttemptError> {
         let mut piece = PieceReader::start(self.sources.feed, R::FORM, slice, attempt).await?;
         let head = piece.head;
         if head.batch < earliest {
@@ -129,6 +145,13 @@ impl SliceLoader<'_> {
         if loaded.subtree() != signed.subtree {
             return Err(piece.refuse("has another subtree than the ledger signed").into());
         } else if slice_totals.contradict(signed.totals) {
+            // The subtree binds the entries, so only the blinder can be a bad download.
+            if head.batch > BatchNumber::GENESIS
+                && fetch_blinder(self.sources.feed, &info.published, slice).await == head.blinder
+            {
+                let batch = head.batch;
+                return Err(AttemptError::Final(RestoreError::FalseTotals { batch, slice }));
+            }
             return Err(piece.refuse("has other totals than the ledger signed").into());
         }
         let tree = self.workers.run(Lane::Disk, move || loaded.keep()).await;
