@@ -1,6 +1,6 @@
 # A node whose clock was reset to 1970 could call no other member
 
-**Found by** a model that tested users' reports.
+**Found by** a model that tested other systems' bug reports.
 
 **How it showed.** The node stayed `joining`, waiting for peers that were `ready`.
 

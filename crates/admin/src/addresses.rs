@@ -30,5 +30,21 @@ pub fn address(host: &str, port: u16) -> String {
 /// A machine's own name often leads it to loopback, so a named host listens on every address.
 pub fn listen_address(host: &str, port: u16) -> String {
     let is_exact = is_loopback(host) || host.parse::<IpAddr>().is_ok();
-    address(if is_exact { host } else { "0.0.0.0" }, port)
+    address(if is_exact { host } else { "::" }, port)
+}
+
+#[cfg(test)]
+mod tests {
+    use rootbook_io::{Network, Tcp};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_named_host_listens_on_every_address_of_both_families() {
+        let listener = Tcp.listen(&listen_address("db1", 0)).await.unwrap();
+        let has_ipv6 = std::net::TcpListener::bind("[::1]:0").is_ok();
+        for host in [LOOPBACK].into_iter().chain(has_ipv6.then_some("::1")) {
+            Tcp.connect(&address(host, listener.port().unwrap())).await.unwrap();
+        }
+    }
 }

@@ -1,12 +1,13 @@
 //! Byte streams between hosts.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use rustix::io::Errno;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
@@ -81,8 +82,19 @@ impl Network for Tcp {
 /// The kernel holds at most about `unsent_bytes` for each socket that it accepts.
 #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
 pub(crate) async fn bind(address: &str, unsent_bytes: u32) -> io::Result<TcpListener> {
-    let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let mut address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    // `[::]` is every address of the machine, whatever its kernel's default, and with no IPv6 too.
+    let is_every = address.ip() == Ipv6Addr::UNSPECIFIED;
+    if is_every
+        && TcpSocket::new_v6()
+            .is_err_and(|it| Errno::from_io_error(&it) == Some(Errno::AFNOSUPPORT))
+    {
+        address.set_ip(Ipv4Addr::UNSPECIFIED.into());
+    }
     let socket = reusable_socket(address)?;
+    if is_every && address.is_ipv6() {
+        SockRef::from(&socket).set_only_v6(false)?;
+    }
     #[cfg(target_os = "linux")]
     SockRef::from(&socket).set_tcp_notsent_lowat(unsent_bytes)?;
     socket.bind(address)?;

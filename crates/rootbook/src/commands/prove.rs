@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args};
 use rootbook_admin::{Cluster, read_trust};
-use rootbook_client::prove::{FetchError, ProofClient, ProofServer, ProveError, ProvenJointly};
+use rootbook_client::prove::{ProofClient, ProofServer, ProvenJointly};
 use rootbook_io::Tcp;
 use rootbook_protocol::{Account, Asset, Credential};
 use serde_json::Value;
@@ -87,8 +87,8 @@ impl Prove {
         let ProvenJointly { receipt, statements } = match &client {
             Some(client) if !self.when.needs_a_search() => {
                 match client.prove_all(&credential, &self.assets, self.when.batch).await {
-                    Err(error @ ProveError::Fetch { error: FetchError::TooOld(_), .. })
-                        if self.may_read_the_archive() =>
+                    Err(error)
+                        if error.is_for_want_of_a_server() && self.may_read_the_archive() =>
                     {
                         let from_archive = async {
                             let asker = self.own.asker(self.cluster.as_deref()).await?;

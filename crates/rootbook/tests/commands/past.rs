@@ -536,7 +536,7 @@ fn a_new_server_that_has_yet_to_hear_of_a_pin_does_not_deny_it() {
 #[test]
 fn one_account_is_proved_at_an_old_id_or_time_with_no_pin() {
     let shell = cluster(1, "--auditors 1");
-    let [_ledger, auditor, _prover] =
+    let [_ledger, auditor, prover] =
         ["ledger-1", "auditor-1", "prover-1"].map(|node| start(&shell, node));
     submit(&shell, 1..=2);
     let between = jiff::Timestamp::now();
@@ -558,4 +558,7 @@ fn one_account_is_proved_at_an_old_id_or_time_with_no_pin() {
     submit(&shell, 10..=16);
     wait_until_old(&shell, BatchNumber(10), "prover-1");
     shell.run("prove -c c 1001 BTC --id 10").fails_with("no receipt that the trust file accepts");
+
+    drop(prover);
+    assert_eq!(shell.run("prove -c c 1001 BTC --batch 3").json(0)["balance"], "3.5");
 }
