@@ -672,6 +672,7 @@ components:
         signing_keys: {type: array, items: {$ref: "#/components/schemas/Bytes32"}}
         rejected: {type: string, description: "For people: the first id after the last saved one that was rejected, and why. Auditors are not told."}
         witnessed: {type: boolean, description: Whether somebody has vouched since its start that its history is not an old one.}
+        doubted_term: {type: integer, description: 'No command of this term or an earlier one is sealed, since most ledger nodes restarted in it.'}
         awaited:
           type: object
           description: Until then, the members that it waits for, and why.

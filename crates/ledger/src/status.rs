@@ -88,6 +88,9 @@ pub fn status(node: &Node) -> Status {
             (State::Stale, Some("it votes no more: finish `rootbook ledger remove`".into()))
         }
         State::Ready if !witnessed => (State::Joining, Some(node.witnesses.why_waiting())),
+        State::Ready if let Some(what) = node.history.uncopied() => {
+            (State::Joining, Some(format!("copying {what}")))
+        }
         _ => (state, detail),
     };
     let archived = node.history.archive.head().map(|head| head.signed.header);

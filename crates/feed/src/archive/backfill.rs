@@ -35,6 +35,10 @@ impl Archive {
 
     /// The batches that it has and believes sound, in rising order.
     pub async fn delta_ranges(&self) -> Vec<Range<BatchNumber>> {
+        self.delta_ranges_in(Lane::Background).await
+    }
+
+    pub(super) async fn delta_ranges_in(&self, lane: Lane) -> Vec<Range<BatchNumber>> {
         let shared = self.0.clone();
         let list = move || {
             // First, since a batch leaves this queue only once it is stored.
@@ -52,7 +56,7 @@ impl Archive {
             let runs = batches.chunk_by(|one, next| *next - *one <= 1);
             runs.map(|run| run[0]..run[run.len() - 1] + 1).collect()
         };
-        self.0.workers.run(Lane::Background, list).await
+        self.0.workers.run(lane, list).await
     }
 
     /// The most bytes of deltas that its settings and its disk let it keep.

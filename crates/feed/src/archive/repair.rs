@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::time::Duration;
 
+use futures::FutureExt;
 use rootbook_io::{Lane, Retry};
 use rootbook_protocol::{BatchNumber, Form, SignedHeader};
 use tokio::time::sleep;
@@ -33,7 +34,7 @@ impl Archive {
         tokio::select! {
             biased;
             never = self.repair(peers) => never,
-            never = self.scrub_headers() => never,
+            never = self.sample_headers().then(|()| self.scrub_headers()) => never,
             never = self.scrub_batches() => never,
         }
     }
@@ -146,13 +147,31 @@ impl Archive {
     pub(crate) async fn sample_headers(&self) {
         let ends =
             BatchNumber(RUN).through(self.until(|state| state.newest()).await).step_by(MAX_HEADERS);
-        let starts = self.delta_ranges().await.into_iter().map(|stretch| stretch.start);
+        let starts =
+            self.delta_ranges_in(Lane::Disk).await.into_iter().map(|stretch| stretch.start);
         for batch in ends.chain(starts).filter_map(|end| end.checked_sub(1)) {
-            let slots = self.slots(Lane::Background, batch..batch + 1).await;
+            let slots = self.slots(Lane::Disk, batch..batch + 1).await;
             if slots[0].header().is_none() && Some(batch) < self.0.state.lock().newest() {
+                self.0.state.lock().uncopied_headers.insert(batch);
                 self.found_absent_header(batch, &slots);
             }
         }
+        self.0.state.lock().is_sampled = true;
+    }
+
+    /// What [`Self::mend`] has yet to make durable before this archive can stand in for its peers'.
+    /// That is every header, and the deltas from the floor on, as far as any peer has them.
+    pub fn uncopied(&self) -> Option<&'static str> {
+        let durable = self.0.durable.borrow().unwrap_or(BatchNumber::GENESIS);
+        let state = self.0.state.lock();
+        if !state.is_sampled || !state.uncopied_headers.is_empty() {
+            return Some("older headers");
+        }
+        let needed = state.floor.filter(|floor| *floor < durable)?..durable;
+        let lost =
+            state.unrepaired.range(needed.clone()).filter(|it| !state.stored.contains_key(it));
+        let settled = state.stored.range(needed.clone()).count() + lost.count();
+        ((settled as u64) < needed.end - needed.start).then_some("the deltas that a restart needs")
     }
 
     /// Fetches the headers that are known to be absent, newest first.
@@ -163,8 +182,15 @@ impl Archive {
         let _turn = self.0.repairing_headers.lock().await;
         let (absent, mut outcome) = (self.0.state.lock().absent_headers.clone(), Ok(()));
         for batch in absent.into_iter().rev() {
-            match self.repair_headers(peers, batch).await {
-                Ok(()) => _ = self.0.state.lock().absent_headers.remove(&batch),
+            let repaired = self.repair_headers(peers, batch).await;
+            let is_lost = matches!(repaired, Err(RepairError::Fetch(FeedError::Gone)))
+                && peers.unheard().is_empty();
+            let mut state = self.0.state.lock();
+            if repaired.is_ok() || is_lost {
+                state.uncopied_headers.remove(&batch);
+            }
+            match repaired {
+                Ok(()) => _ = state.absent_headers.remove(&batch),
                 failed => outcome = failed,
             }
         }

@@ -50,6 +50,10 @@ pub(super) struct State {
     pub(super) unrepaired: BTreeSet<BatchNumber>,
     /// For each of these batches, the run of absent headers that ends with it is to be fetched.
     pub(super) absent_headers: BTreeSet<BatchNumber>,
+    /// Those of them that were never copied, until they are or no peer has them.
+    pub(super) uncopied_headers: BTreeSet<BatchNumber>,
+    /// Whether the gaps that an earlier run left among the headers have been looked for.
+    pub(super) is_sampled: bool,
 
     /// The changes of key among the headers that have been appended or read since the start.
     pub(super) handovers: BTreeMap<BatchNumber, SignedHeader>,
@@ -156,6 +160,7 @@ impl State {
         }
         if newest != number.checked_sub(1) {
             self.absent_headers.insert(number - 1);
+            self.uncopied_headers.insert(number - 1);
             // A preview that the head has jumped past will never be finished.
             self.held.retain(|_, held| held.is_whole());
         }

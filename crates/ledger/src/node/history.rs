@@ -168,6 +168,11 @@ impl PublishedBatches {
         self.patiently(|| self.archive.header_by_id(id)).await
     }
 
+    /// What it is still copying from its peers, whose disks until then have the only copies.
+    pub fn uncopied(&self) -> Option<&'static str> {
+        self.archive.uncopied().filter(|_| self.has_peers)
+    }
+
     /// The newest batch that a power cut cannot take from the archive.
     pub fn durable(&self) -> Option<BatchNumber> {
         *self.archive.durable().borrow()

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rootbook_io::DiskImage;
+use rootbook_io::{Disk, DiskImage, MemoryDisk};
 use rootbook_protocol::{BatchId, BatchNumber};
 use rootbook_rpc::{Body, Route, State};
 use tokio::time::sleep;
@@ -86,4 +86,53 @@ async fn followers_that_restart_one_at_a_time_cost_no_election() {
         cluster.trade(1).await;
     }
     assert_eq!(cluster.status(leader).await.unwrap().term, term);
+}
+
+/// Empties the disk of node 0, and gives the names in its archive after a power cut as it turns ready.
+async fn archive_when_first_ready(cluster: &mut Cluster) -> Vec<String> {
+    cluster.kill_head(0);
+    cluster.machines[0].disk = MemoryDisk::new();
+    cluster.boot_head(0);
+    cluster.until(0, "ready", |status| status.node.state == State::Ready).await;
+    cluster.kill_head(0);
+    cluster.machines[0].disk.folder("archive").unwrap().list().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_emptied_head_is_not_ready_until_it_has_the_deltas_that_its_workers_restart_from() {
+    let mut cluster = Cluster::found_split(&[2; 3]);
+    for machine in &mut cluster.machines {
+        machine.settings.replica = Default::default();
+        machine.settings.feed.archive.keep_bytes = u64::MAX;
+    }
+    cluster.start_all().await;
+    cluster.trade(60).await;
+    cluster.wires.delay_all(Duration::from_millis(2));
+    let names = archive_when_first_ready(&mut cluster).await;
+    assert_eq!(names.iter().filter(|name| name.ends_with(".batch")).count(), 61);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_is_not_ready_while_only_a_silent_peer_has_the_older_headers() {
+    let mut cluster = Cluster::start(5).await;
+    cluster.trade(30).await;
+    sleep(Duration::from_secs(5)).await;
+    cluster.kill_all();
+    for machine in &cluster.machines[..4] {
+        machine.disk.folder("archive").unwrap().remove("000000000000.headers").unwrap();
+    }
+    cluster.machines[..4]
+        .iter_mut()
+        .for_each(|it| it.settings.consensus.absent_voters = vec!["ledger-4".into()]);
+    (0..4).for_each(|node| cluster.boot(node));
+    cluster.trade(1).await;
+    sleep(Duration::from_secs(5)).await;
+    let status = cluster.status(0).await.unwrap().node;
+    assert_eq!(
+        (status.state, status.detail),
+        (State::Joining, Some("copying older headers".into()))
+    );
+
+    cluster.boot(4);
+    cluster.expect_all_level().await;
 }
