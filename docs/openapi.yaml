@@ -306,6 +306,10 @@ paths:
             The ledger nodes of which the caller counts a majority, sorted, with bare commas between.
             Unless those are the node's voters, it first has the leader confirm its log.
           schema: {type: string}
+        - name: rootbook-roster-edition
+          in: header
+          description: The edition of the caller's roster. A node that has a later one does the same.
+          schema: {type: integer}
       responses:
         "200":
           description: The batch number, as 8 big-endian bytes.

@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use rootbook_feed::{FeedServer, seen_header};
 use rootbook_io::reached;
 use rootbook_raft::Term;
-use rootbook_rpc::newest::{VOTERS_HEADER, seal_path};
+use rootbook_rpc::newest::{EDITION_HEADER, VOTERS_HEADER, seal_path};
 use rootbook_rpc::{Caller, Method, Refusal, Request, Response, Role, Route, read_json, reply};
 use rootbook_submit::api::MIN_TERM_HEADER;
 
@@ -116,7 +116,10 @@ impl Routes {
             }
             Route::Clock => Ok(reply::json(&node.host.clock.unix_ms())),
             Route::Blinder => serve_blinder(node, first, second),
-            Route::Seal => newest_seal(node, uri.path_and_query().map(|it| it.as_str())).await,
+            Route::Seal => {
+                let edition = requests::header(&request, EDITION_HEADER, |it| it.parse().ok())?;
+                newest_seal(node, uri.path_and_query().map(|it| it.as_str()), edition).await
+            }
             _ => {
                 if rollback::is_witness(caller.role, &method) && method == Method::GET {
                     node.witnesses.require_vouched()?;
@@ -141,14 +144,19 @@ async fn remove(node: &Node, name: String) -> Result<Response, Refusal> {
     Ok(reply::json(&node.log.remove(&name).await?))
 }
 
-/// `asked` is the call's path and query, which name the voters that the caller counts.
-async fn newest_seal(node: &Node, asked: Option<&str>) -> Result<Response, Refusal> {
+/// `asked` is the call's path and query, which name the voters that the caller counts by that
+/// `edition` of the roster.
+async fn newest_seal(
+    node: &Node,
+    asked: Option<&str>,
+    edition: Option<u64>,
+) -> Result<Response, Refusal> {
     // An old disk's answer would have a proof server call an old root fresh.
     node.witnesses.wait_until_vouched().await?;
     // Only for a caller who counts the same voters do any two majorities share a node.
     let members = node.log.members().borrow().clone();
     let counts_others = asked.is_none_or(|asked| asked != seal_path(members.voters()));
-    if counts_others {
+    if counts_others || edition.is_some_and(|it| it < node.transport.roster_sync().edition()) {
         reached!("seal: the caller counts other voters");
         node.log.catch_up().await.map_err(Refusal::unavailable)?;
     }

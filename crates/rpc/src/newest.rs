@@ -14,7 +14,7 @@ use rootbook_io::{Knowledge, reached};
 use rootbook_protocol::BatchNumber;
 use tokio::time::sleep;
 
-use crate::{CallError, NodeStatus, Peer, Role, Route, State, Transport};
+use crate::{Call, CallError, NodeStatus, Peer, Role, Route, State, Transport};
 
 /// Time enough for a change of leader.
 pub const PATIENCE: Duration = Duration::from_secs(5);
@@ -63,6 +63,19 @@ pub fn seal_path<'a>(nodes: impl Iterator<Item = &'a str>) -> String {
     format!("{}?among={}", Route::Seal.path(), Vec::from_iter(BTreeSet::from_iter(nodes)).join(","))
 }
 
+/// In a call for a seal: the edition of the caller's roster, if it keeps track of that.
+pub const EDITION_HEADER: &str = "rootbook-roster-edition";
+
+/// An old roster may lead the asker to a machine that `move` has replaced, and so to a false majority.
+/// A node with a later roster therefore has a leader confirm its log too.
+pub fn ask_for_seal(asker: &Transport, node: &Peer, seal_path: &str) -> Call {
+    let (call, roster) = (node.get(seal_path), asker.roster_sync());
+    match roster.text() {
+        Some(_) => call.header(EDITION_HEADER, roster.edition().to_string()),
+        None => call,
+    }
+}
+
 async fn from_ledger_nodes(
     transport: &Transport,
     patience: Duration,
@@ -72,7 +85,7 @@ async fn from_ledger_nodes(
     let keep_asking = |(place, node): (usize, Peer)| {
         Box::pin(stream::unfold((node, Duration::ZERO), move |(node, pause)| async move {
             sleep(pause).await;
-            Some(((place, ask(&node, path).await), (node, RETRY_PAUSE)))
+            Some(((place, ask(transport, &node, path).await), (node, RETRY_PAUSE)))
         }))
     };
     let answers = stream::select_all(nodes.iter().cloned().enumerate().map(keep_asking));
@@ -101,12 +114,14 @@ async fn from_ledger_nodes(
     }))
 }
 
-async fn ask(node: &Peer, seal_path: &str) -> Result<SealAnswer, CallError> {
-    let get = |path| node.get(path).timeout(ANSWER_TIMEOUT);
-    let seal = get(seal_path).bytes(size_of::<u64>()).await?;
+async fn ask(asker: &Transport, node: &Peer, seal_path: &str) -> Result<SealAnswer, CallError> {
+    let seal = ask_for_seal(asker, node, seal_path)
+        .timeout(ANSWER_TIMEOUT)
+        .bytes(size_of::<u64>())
+        .await?;
     let seal = seal[..].try_into().map_err(|_| CallError::Malformed("a seal is 8 bytes".into()))?;
     let sealed = BatchNumber::from_be_bytes(seal);
-    let published = match get(Route::Status.path()).json().await? {
+    let published = match node.get(Route::Status.path()).timeout(ANSWER_TIMEOUT).json().await? {
         NodeStatus { state: State::Ready, batch: Some(batch), .. } => Knowledge::Has(batch),
         _ => Knowledge::Unknown,
     };

@@ -165,6 +165,7 @@ pub async fn outcome(node: &Node, query: OutcomeQuery) -> Result<Response, Refus
         return Ok(reply::json(&Answer::Retry));
     }
     drop(view);
+    node.history.require_header_of(id).await?;
     let result = leader.decide(Record::Fence { id }).await?;
     Ok(reply::json(&answer(node, result).await))
 }

@@ -168,6 +168,7 @@ impl Upload {
         if ticket > node.view().ok_or_else(deposed)?.state.ticket {
             return Err(Refusal::bad_request("no such ticket has been issued"));
         }
+        node.history.require_header_of(self.received.open.id).await?;
         let time_ms = node.clocks.batch_time_ms(closed_ms).await?;
         Ok(Close {
             ticket,

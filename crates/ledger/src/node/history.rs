@@ -11,7 +11,7 @@ use rootbook_protocol::{
     BatchId, BatchNumber, Encoded, Form, Header, Reader, Secret, SignedHeader, SliceHead,
 };
 use rootbook_replica::{Replica, RestoreError, oldest_segment};
-use rootbook_rpc::{Role, Transport};
+use rootbook_rpc::{Refusal, Role, Transport};
 use tokio::time::sleep;
 
 use crate::Settings;
@@ -166,6 +166,11 @@ impl PublishedBatches {
     /// it takes to be sure.
     pub async fn header_with_id(&self, id: BatchId) -> Option<SignedHeader> {
         self.patiently(|| self.archive.header_by_id(id)).await
+    }
+
+    /// Refuses a command for `id` that would wait for a header, and hold up every batch behind it.
+    pub async fn require_header_of(&self, id: BatchId) -> Result<(), Refusal> {
+        self.archive.header_by_id(id).await.map(drop).map_err(Refusal::unavailable)
     }
 
     /// What it is still copying from its peers, whose disks until then have the only copies.

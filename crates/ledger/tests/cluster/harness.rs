@@ -322,6 +322,10 @@ impl Cluster {
         self.wires.cut_off(&self.machines[node].name);
     }
 
+    pub fn running_transport(&self, node: usize) -> &Transport {
+        &self.machines[node].running.as_ref().expect("the node is running").transport
+    }
+
     pub fn reader(&self, node: usize) -> &Reader {
         &self.machines[node].running.as_ref().expect("the node is running").reader
     }

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use rootbook_client::submit::Outcome;
 use rootbook_io::{Disk, DiskImage, MemoryDisk};
 use rootbook_protocol::{BatchId, BatchNumber};
+use rootbook_rpc::newest::{ask_for_seal, seal_path};
 use rootbook_rpc::{Body, Route, State};
 use tokio::time::sleep;
 
@@ -135,4 +137,34 @@ async fn a_node_is_not_ready_while_only_a_silent_peer_has_the_older_headers() {
 
     cluster.boot(4);
     cluster.expect_all_level().await;
+}
+
+/// Its other answer may be from a machine that `move` has replaced, and the two would pass for a majority.
+#[tokio::test(start_paused = true)]
+async fn a_node_has_its_log_confirmed_for_a_caller_whose_roster_is_older() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.trade(1).await;
+    [1, 2].into_iter().for_each(|node| cluster.kill(node));
+    let asker = cluster.transport("exchange");
+    let path = seal_path(cluster.machines.iter().map(|machine| machine.name.as_str()));
+    let is_answered = async || {
+        let call = ask_for_seal(&asker, &asker.peer("ledger-0"), &path);
+        call.timeout(Duration::from_secs(20)).bytes(8).await.is_ok()
+    };
+    assert!(is_answered().await);
+    cluster.running_transport(0).roster_sync().show(2, None);
+    asker.roster_sync().show(1, Some("signed".into()));
+    assert!(!is_answered().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_id_whose_header_is_out_of_reach_holds_up_no_new_batch() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.trade(30).await;
+    sleep(Duration::from_secs(5)).await;
+    cluster.machines[0].disk.set_unreadable("archive/000000000000.headers", Some(400));
+    let repeat = cluster.submit(BatchId(1), changes(&traffic(BatchId(1)))).await;
+    assert!(matches!(repeat, Outcome::Unknown { .. }), "{repeat:?}");
+    assert!(matches!(cluster.submitter.outcome(BatchId(1)).await, Outcome::Unknown { .. }));
+    cluster.trade(1).await;
 }

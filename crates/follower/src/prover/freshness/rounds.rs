@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use rootbook_protocol::BatchNumber;
-use rootbook_rpc::newest::{VOTERS_HEADER, seal_path};
+use rootbook_rpc::newest::{VOTERS_HEADER, ask_for_seal, seal_path};
 use rootbook_rpc::{Peer, Role, Transport};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -197,7 +197,7 @@ impl Rounds {
         let (round, path) = (self.last_number, self.question.0.clone());
         let Line { peer, asked } = &mut self.lines_to(&node)[line];
         *asked = Some(round);
-        let question = peer.get(&path).timeout(QUESTION_TIMEOUT);
+        let question = ask_for_seal(&self.transport, peer, &path).timeout(QUESTION_TIMEOUT);
         self.answers.push(Box::pin(async move {
             let reply = question.send().await.ok();
             let voters =
