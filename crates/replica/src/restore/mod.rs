@@ -25,10 +25,10 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rootbook_feed::{Archive, FeedClient, FeedError};
-use rootbook_io::{Lane, reached};
+use rootbook_io::{Lane, Retry, reached};
 use rootbook_protocol::{BatchNumber, Evidence, SignedHeader, SliceRange};
 use rootbook_store::Store;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 pub use bounded::BoundedRestoreError;
 use goal::AttemptError;
@@ -47,6 +47,10 @@ use crate::{Pinned, Replica, SEGMENTS_FOLDER};
 
 /// How long a delta may take before the sources are taken to end before it.
 const STOPGAP_AFTER: Duration = Duration::from_secs(1);
+
+/// A segment that failed is tried again while its slice is not to be had, since the disk may only have
+/// stumbled, and the peers' with it.
+const REREAD_AFTER: Duration = Duration::from_secs(3);
 
 /// One restore, over all its attempts.
 struct Restore<'a, R> {
@@ -129,6 +133,8 @@ impl<R: StoredRecord> Replica<R> {
 impl<R: StoredRecord> Restore<'_, R> {
     async fn run(mut self) -> Result<(), RestoreError> {
         let mut last_cause = None;
+        let mut rereading = Retry::doubling(REREAD_AFTER, 20 * REREAD_AFTER);
+        let mut reread_at = Instant::now() + rereading.next_pause();
         loop {
             match self.attempt().await {
                 Ok(()) => return Ok(()),
@@ -142,6 +148,10 @@ impl<R: StoredRecord> Restore<'_, R> {
                 }
             }
             sleep(self.replica.settings.retry()).await;
+            if Instant::now() >= reread_at {
+                self.without_segment.clear();
+                reread_at = Instant::now() + rereading.next_pause();
+            }
         }
     }
 

@@ -288,3 +288,17 @@ async fn no_segment_is_written_for_a_batch_that_a_merged_replay_skipped() {
         assert_eq!(piece.concat(), chain.piece(BatchNumber(expected), Form::Open, 0));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_that_could_not_be_read_is_read_again_while_no_peer_has_its_slice() {
+    let chain = Chain::new(2, 200);
+    let (world, disk) = (lone_world(&chain).await, found(&chain));
+    let (file, _) = disk.files().into_iter().find(|it| it.0.starts_with("segments/")).unwrap();
+    disk.set_unreadable(&file, Some(0));
+    let mut starting = std::pin::pin!(Node::start(&world, &disk, BatchNumber(0)));
+    assert!(tokio::time::timeout(Duration::from_secs(5), &mut starting).await.is_err());
+
+    disk.set_unreadable(&file, None);
+    let node = tokio::time::timeout(Duration::from_secs(120), starting).await.unwrap();
+    prove_everything(&node.replica.reader(), &chain, BatchNumber(0));
+}

@@ -195,9 +195,10 @@ impl Rounds {
 
     fn ask(&mut self, node: String, line: usize) {
         let (round, path) = (self.last_number, self.question.0.clone());
+        let transport = self.transport.clone();
         let Line { peer, asked } = &mut self.lines_to(&node)[line];
         *asked = Some(round);
-        let question = ask_for_seal(&self.transport, peer, &path).timeout(QUESTION_TIMEOUT);
+        let question = ask_for_seal(&transport, peer, &path).timeout(QUESTION_TIMEOUT);
         self.answers.push(Box::pin(async move {
             let reply = question.send().await.ok();
             let voters =
