@@ -127,14 +127,11 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Saved"}
-        "307":
-          description: Another node leads. Send the same call to `Location`.
+        "400":
+          description: A fault in the file, with its line, or in a parameter. This call saved nothing.
           content: &refusal
             application/json:
               schema: {$ref: "#/components/schemas/Refusal"}
-        "400":
-          description: A fault in the file, with its line, or in a parameter. This call saved nothing.
-          content: *refusal
         "403": {$ref: "#/components/responses/NotTheExchange"}
         "408": {$ref: "#/components/responses/TooSlow"}
         "413": {$ref: "#/components/responses/TooLarge"}
@@ -146,7 +143,7 @@ paths:
         "429": {$ref: "#/components/responses/QueueFull"}
         "503": {$ref: "#/components/responses/NotTheLeader"}
         "504":
-          description: The node lost the lead, or another writer of the id goes first. The batch may be saved yet. Send the same call again.
+          description: The lead changed, the leader did not answer, or another writer of the id goes first. The batch may be saved yet. Send the same call again.
           content: *refusal
         "507": {$ref: "#/components/responses/DiskFull"}
 
