@@ -136,8 +136,8 @@ impl Recorder {
     /// Begins a run of deltas at the auditor's newest batch, once that is past the archive's.
     async fn start(&self, archive: &Archive, pins: &Pins) -> Result<(), Failure> {
         let last = archive.head().map(|head| head.batch());
-        let newest = *self.reader.subscribe().wait_for(|newest| *newest > last).await?;
-        let batch = newest.expect("it is greater than something");
+        self.reader.subscribe().wait_for(|newest| *newest > last).await?;
+        let batch = pins.hold_newest(&self.reader).ok_or("its tree is being restored")?.batch;
         let first = self.feed.batch(batch, Form::Open, None).await?;
         let time_ms = first.published.header().time_ms;
         self.order_base(first.published.header(), pins).await?;
@@ -183,7 +183,8 @@ impl Recorder {
         }
     }
 
-    /// Fetches missing deltas again. If the feed has lost them too, those after them get a new base.
+    /// Fetches missing deltas again. If the feed has lost them too, or their base cannot be written,
+    /// later ones get a new base.
     async fn sweep(&self, archive: &Archive, pins: &Pins) -> Infallible {
         // Not the auditor's own client, whose keyring must learn nothing from old headers.
         let (transport, trust) = (self.transport.clone(), self.trust.clone());
@@ -194,8 +195,9 @@ impl Recorder {
             let gaps = archive.gaps_from(first.map_or(BatchNumber::MAX, |it| it.batch)).await;
             let pause = LEAST_SWEEP_PAUSE.max(began.elapsed() * SWEEP_PAUSE_FACTOR);
             let swept = async {
-                if let Some(gone) = archive.refill(&feed, gaps).await? {
-                    self.require_base(gone, archive, pins).await?;
+                let gone = archive.refill(&feed, gaps).await?;
+                if archive.head().is_some() {
+                    self.require_base(gone.unwrap_or(BatchNumber::GENESIS), pins).await?;
                 }
                 Ok::<_, Failure>(())
             };
@@ -206,18 +208,17 @@ impl Recorder {
         }
     }
 
-    /// Pins the newest batch, unless `gone` or a later one is pinned. Only for that one is the
-    /// auditor's own tree sure to be a base.
-    async fn require_base(
-        &self,
-        gone: BatchNumber,
-        archive: &Archive,
-        pins: &Pins,
-    ) -> std::io::Result<()> {
+    /// Pins the newest batch, unless `from` or a later one has a pin that is not lost. Only for that
+    /// one is the auditor's own tree sure to be a base.
+    async fn require_base(&self, from: BatchNumber, pins: &Pins) -> std::io::Result<()> {
         let Catalog { pins: listed, orders, .. } = pins.catalog();
-        let bases = listed.iter().map(|it| it.batch).chain(orders.iter().map(|it| it.batch));
-        let Some(head) = archive.head().filter(|_| bases.max() < Some(gone)) else { return Ok(()) };
-        tracing::warn!(last = gone.0, next = head.batch().0, "this auditor's history has a gap");
-        self.order_base(head.header(), pins).await
+        let mut bases = listed.iter().map(|it| it.batch).chain(orders.iter().map(|it| it.batch));
+        if bases.any(|batch| batch >= from && !pins.is_lost(batch)) {
+            return Ok(());
+        }
+        let is_new = |newest: &Header| orders.iter().all(|order| order.batch != newest.batch);
+        let Some(newest) = pins.hold_newest(&self.reader).filter(is_new) else { return Ok(()) };
+        tracing::warn!(last = from.0, next = newest.batch.0, "this auditor's history has a gap");
+        self.order_base(&newest, pins).await
     }
 }

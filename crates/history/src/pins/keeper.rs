@@ -18,7 +18,7 @@ use super::genesis::Genesis;
 use super::schedule::Schedule;
 use super::{BackgroundWorkers, PinSettings, Pins};
 use crate::Past;
-use crate::rebuild::Stored;
+use crate::rebuild::{Stored, live_segments};
 
 /// Why a node keeps pins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -135,12 +135,8 @@ impl Keeper {
         self.orders_clock.now_ms(self.clock.unix_ms()).await
     }
 
-    /// The live store's segments that have not been folded past `batch`.
     pub(super) fn segments(&self, batch: BatchNumber) -> Vec<Arc<dyn Stored>> {
-        let slices = self.reader.newest().map_or(0, |newest| newest.published().table.len());
-        let segments = (0..slices).filter_map(|slice| self.reader.segment(slice));
-        let usable = segments.filter(|segment| segment.batch() <= batch);
-        usable.map(|segment| Arc::new(segment) as _).collect()
+        live_segments(&self.reader, batch)
     }
 }
 

@@ -35,6 +35,7 @@ use parking_lot::Mutex;
 use rootbook_feed::LiveTrust;
 use rootbook_io::{Disk, Host, Job, Lane, Workers};
 use rootbook_protocol::{BatchNumber, Header};
+use rootbook_replica::Reader;
 use serde_json::json;
 use tokio::sync::{Notify, watch};
 
@@ -47,11 +48,14 @@ pub use self::settings::PinSettings;
 pub(crate) use self::settings::time_for;
 pub use self::status::PinStatus;
 use self::status::Round;
+use crate::rebuild::{Stored, live_segments};
 use crate::{Catalog, Order, Orders, ScheduleTime};
 
 /// Cheap to clone. Nothing changes unless a [`Keeper`] is running.
 #[derive(Clone)]
 pub struct Pins(Arc<Shared>);
+
+type Segments = Vec<Arc<dyn Stored>>;
 
 struct Shared {
     disk: Arc<dyn Disk>,
@@ -61,6 +65,8 @@ struct Shared {
     findings: watch::Sender<Findings>,
     /// Why each batch that should be pinned has not even its front here.
     unfetched: Mutex<BTreeMap<BatchNumber, String>>,
+    /// The live segments for a pin that the keeper has yet to take up.
+    held: Mutex<Option<(BatchNumber, Segments)>>,
     /// As they are on disk.
     orders: Mutex<Orders>,
     /// Held while they are written.
@@ -96,7 +102,7 @@ impl Pins {
             let disk = data.folder(folder::FOLDER)?;
             let (pins, orders) = folder::recover(&disk, &alarms)?;
             let (pins, orders) = (Mutex::new(pins), Mutex::new(orders));
-            let (findings, unfetched, ordering, to_sync) = Default::default();
+            let (findings, unfetched, held, ordering, to_sync) = Default::default();
             Ok(Shared {
                 disk,
                 workers,
@@ -104,6 +110,7 @@ impl Pins {
                 pins,
                 findings,
                 unfetched,
+                held,
                 orders,
                 ordering,
                 to_sync,
@@ -115,6 +122,21 @@ impl Pins {
 
     pub fn get(&self, batch: BatchNumber) -> Option<Arc<Pin>> {
         self.0.pins.lock().get(&batch).cloned()
+    }
+
+    /// The live tree's newest header. Its segments are held for a pin of that batch, since they may
+    /// be folded past it before the keeper has seen the order.
+    pub(crate) fn hold_newest(&self, reader: &Reader) -> Option<Header> {
+        let newest = *reader.newest()?.published().header();
+        if self.get(newest.batch).is_none() {
+            *self.0.held.lock() = Some((newest.batch, live_segments(reader, newest.batch)));
+        }
+        Some(newest)
+    }
+
+    /// Whether the last try to write it found no base that leads to it.
+    pub(crate) fn is_lost(&self, batch: BatchNumber) -> bool {
+        self.get(batch).is_some_and(|pin| pin.state().is_lost)
     }
 
     /// It may be pinned though [`Self::get`] does not have it yet, as on a new server.

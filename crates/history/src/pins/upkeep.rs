@@ -199,7 +199,8 @@ impl Keeper {
 
     async fn adopt(&self, front: Front) -> Arc<Pin> {
         let pin = Pin::new(self.pins.0.disk.clone(), self.pins.0.alarms.clone(), front);
-        pin.state().segments = self.segments(pin.batch());
+        let held = self.pins.0.held.lock().take_if(|(batch, _)| *batch == pin.batch());
+        pin.state().segments = held.map_or_else(|| self.segments(pin.batch()), |(_, held)| held);
         let find = move |disk: &dyn Disk| {
             folder::find_slices(disk, &pin);
             Arc::new(pin)

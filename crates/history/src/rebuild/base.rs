@@ -7,7 +7,7 @@ use std::time::Duration;
 use rootbook_feed::{FeedError, Piece};
 use rootbook_io::Lane;
 use rootbook_protocol::{BatchNumber, Form, OpenRecord, Record};
-use rootbook_replica::PieceReader;
+use rootbook_replica::{PieceReader, Reader};
 use rootbook_rpc::{Peer, Route};
 
 use crate::Past;
@@ -41,6 +41,14 @@ impl Stored for rootbook_store::Piece<OpenRecord> {
     fn records(&self, first: u64, limit: usize) -> io::Result<Vec<OpenRecord>> {
         self.records(first, limit).map_err(io::Error::other)
     }
+}
+
+/// The live store's segments that have not been folded past `batch`.
+pub fn live_segments(reader: &Reader, batch: BatchNumber) -> Vec<Arc<dyn Stored>> {
+    let slices = reader.newest().map_or(0, |newest| newest.published().table.len());
+    let segments = (0..slices).filter_map(|slice| reader.segment(slice));
+    let usable = segments.filter(|segment| segment.batch() <= batch);
+    usable.map(|segment| Arc::new(segment) as _).collect()
 }
 
 #[derive(Clone)]

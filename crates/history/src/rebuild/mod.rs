@@ -25,7 +25,7 @@ use rootbook_protocol::{AssetList, BatchNumber, OpenRecord, Published, Record};
 use tokio::time::sleep;
 
 use self::base::{Base, Reading};
-pub(crate) use self::base::{STRETCH_RECORDS, Stored, decode_records};
+pub(crate) use self::base::{STRETCH_RECORDS, Stored, decode_records, live_segments};
 use self::changes::{Changes, range_of};
 use self::merge::{Merge, MergeError};
 pub use self::sink::{Entry, Sink};

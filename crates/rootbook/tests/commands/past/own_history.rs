@@ -217,6 +217,27 @@ fn lost_deltas_are_fetched_again_or_else_those_after_them_get_a_new_base() {
     });
 }
 
+/// As after a crash between the order and the pin. No batch could be rebuilt until the next day.
+#[test]
+fn a_base_that_can_no_longer_be_written_is_replaced_by_the_newest_batch() {
+    let shell = cluster(0, "--auditors 1 --closed-at 2020-03-01T00:00:00Z");
+    configure(&shell, "auditor-1", "settings.history_days = 30");
+    configure(&shell, "ledger-1", "settings.pins.every_ms = 0");
+    let nodes = ["ledger-1", "auditor-1"];
+    nodes.iter().for_each(|node| configure(&shell, node, FOLDS_AT_ONCE));
+    let [_ledger, auditor] = nodes.map(|node| start(&shell, node));
+    wait_until_kept(&shell, json!([[0, 0]]));
+    super::bases::fold_up_to(&shell, &nodes, BatchId(0), "03-01");
+    let last = shell.run("status -c c --json").json(0)["batch"].clone();
+    wait_until_kept(&shell, json!([[0, last]]));
+    auditor.stop(Signal::TERM);
+    fs::remove_file(shell.path("c/auditor-1/data/pins/0.000.slice")).unwrap();
+
+    let _auditor = start(&shell, "auditor-1");
+    wait_until_kept(&shell, json!([[last, last]]));
+    shell.run(&format!("totals {OFFLINE} --batch {last}")).succeeds();
+}
+
 /// With two auditors, both of which a receipt needs.
 fn with_relays(relays: usize) -> Shell {
     let flags = format!("--ledgers 1 --relays {relays} --slice-bits 1 --provers 0 --auditors 2");
