@@ -150,6 +150,8 @@ def test_an_undecided_call_says_so_and_is_saved_once(cluster: Cluster, leader: S
     try:
         for process in others:
             process.send_signal(signal.SIGSTOP)
+            # Its threads run on until the one that takes the signal has a core.
+            os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
         slow.connection.send(b"\n")
         slow.expect(504)
     finally:

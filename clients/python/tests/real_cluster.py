@@ -73,6 +73,8 @@ class Cluster:
 
     def pause(self, name: str) -> None:
         self._processes[name].send_signal(signal.SIGSTOP)
+        # Its threads run on until the one that takes the signal has a core.
+        os.waitid(os.P_PID, self._processes[name].pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def close(self) -> None:
         for name in self._processes:

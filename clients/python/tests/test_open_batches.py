@@ -149,14 +149,16 @@ def test_a_batch_closed_early_waits_for_the_one_that_it_follows(books: Books, en
 
 
 def test_slow_tickets_never_end_a_submit_that_began_after_outcome(books: Books) -> None:
+    asked = time.monotonic()
     assert isinstance(books.exchange.outcome(books.id), Rejected)
+    most_fence_age = time.monotonic() - asked
 
     def answer_late(call: Call) -> Reply:
         """So late that the fence seems to be younger than the submit."""
         reply = call.deliver()
         if reply is not None and reply[0] == 200:
             late.append(call)
-            time.sleep(0.3)
+            time.sleep(most_fence_age + 0.3)
         if len(late) < 2:
             books.between.ticket_faults.append(answer_late)
         return reply

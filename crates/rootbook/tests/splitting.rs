@@ -25,11 +25,13 @@ fn free_addresses(count: usize) -> Vec<String> {
 
 /// The steps that `ledger split` prints.
 async fn split(cluster: &Cluster, nodes: &mut Supervisor, head: &str, workers: usize) {
-    // It asks `can-stop` itself, since an earlier yes need not last.
+    // An earlier yes from `can-stop` need not last: under load any node or worker may fall behind.
+    let may_pass =
+        |said: String| said.contains("cannot do without") || said.contains("finish with");
     let addresses = free_addresses(workers);
     let split = loop {
         match cluster.split(head, &addresses).await {
-            Err(refusal) if refusal.to_string().contains("cannot do without") => sleep(POLL).await,
+            Err(refusal) if may_pass(refusal.to_string()) => sleep(POLL).await,
             split => break split.unwrap(),
         }
     };

@@ -121,7 +121,9 @@ fn nodes_do_not_outlive_up_and_a_second_up_does_no_harm() {
     for name in ["ledger-1", "ledger-2", "ledger-3", "prover-1", "relay-1", "auditor-1"] {
         let data = shell.path(&format!("c/{name}/data"));
         eventually("the node has let go of its data", || {
-            File::open(&data).unwrap().try_lock().is_ok()
+            // Closing is not enough: a child that another test is starting may share the file.
+            let folder = File::open(&data).unwrap();
+            folder.try_lock().is_ok() && folder.unlock().is_ok()
         });
     }
     shell.run("check c").succeeds();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rootbook_admin::Cluster;
 use rootbook_exchange::{Batch, Changes, Exchange, Outcome};
-use rootbook_protocol::{BatchId, BatchNumber};
+use rootbook_protocol::{BatchId, BatchNumber, PROVABLE_ROOTS};
 use rootbook_rpc::Method;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -355,6 +355,8 @@ fn a_surviving_disks_older_deltas_and_cosignatures_outlast_a_restore() {
         .for_each(|it| shell.configure(it, "settings.replica.store.fold_cycle_batches = 4"));
     let site = Site::run_by(THIS_BUILD, shell);
     let old = "data/archive/000000000001.batch";
+    // No segment is folded past the oldest provable root.
+    site.pay(PROVABLE_ROOTS);
     eventually("a backup no longer needs the first delta", || {
         site.pay(10);
         back_up(&site);

@@ -196,26 +196,32 @@ fn a_time_in_the_middle_of_a_backlog_waits_for_the_ledger_to_pass_it() {
     let shell = cluster(1, "--auditors 0 --closed-at 2020-03-01T00:00:00Z");
     let _ledger = start(&shell, "ledger-1");
     shell.write("credit.csv", "account,asset,change\n1001,BTC,1\n");
-    let close = |id: BatchId, at: &str| {
+    // A batch is published between the start and the end of its command, so each span that is
+    // measured here covers one whole wait for the next batch.
+    let (mut previous_began, mut longest_span) = (Instant::now(), Duration::ZERO);
+    let mut close = |id: BatchId, at: &str| {
+        let began = Instant::now();
         shell.run(&format!("submit -c c --id {id} --closed-at {at} credit.csv")).succeeds();
+        longest_span = longest_span.max(std::mem::replace(&mut previous_began, began).elapsed());
     };
-    let (mut last, mut longest_gap) = (0, Duration::ZERO);
+    let mut last = 0;
     let asked = std::thread::scope(|scope| {
-        let mut previous = Instant::now();
         let asking = scope.spawn(|| shell.run("totals -c c --at 2020-03-02T00:00:00Z --json"));
-        let began = previous;
+        let began = Instant::now();
         while began.elapsed() < Duration::from_secs(5) {
             last += 1;
             close(BatchId(last), "2020-03-01T12:00:00Z");
-            longest_gap =
-                longest_gap.max(std::mem::replace(&mut previous, Instant::now()).elapsed());
         }
         close(BatchId(last + 1), "2020-03-02T12:00:00Z");
         asking.join().unwrap()
     });
-    // A starved machine can make the ledger look idle, and the command must then say so.
-    let looked_idle = longest_gap > Duration::from_secs(1) && asked.code == Some(2);
-    assert!(looked_idle || asked.json(0)["batch"] == last, "{last} came last: {}", asked.stdout);
+    // A starved machine can make the ledger look idle for two seconds, and the command must then
+    // say just that.
+    if longest_span >= Duration::from_secs(2) && asked.code != Some(0) {
+        assert!(asked.json(2)["error"].to_string().contains("still in a spool"), "{asked:?}");
+    } else {
+        assert_eq!(asked.json(0)["batch"], last);
+    }
 }
 
 #[test]
