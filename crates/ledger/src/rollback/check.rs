@@ -315,6 +315,7 @@ async fn ask_peers(node: &Node) -> Peers {
                 passed_with,
                 term,
                 doubted_term,
+                ..
             }) => {
                 peers.terms.push((peer.name().to_owned(), term, doubted_term));
                 // That peer heard them all while this process ran, and batches may have been saved
@@ -354,5 +355,6 @@ async fn ask_peer(node: &Node, peer: &Peer) -> Result<RollbackAnswer, CallError>
         passed_with: Boots::new(),
         term: None,
         doubted_term: None,
+        sealed: None,
     })
 }

@@ -1,11 +1,15 @@
 //! Holding a header against this node's history, and halting every ledger node if it is not there.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use futures::future::join_all;
 use rootbook_feed::seen_header;
 use rootbook_io::Knowledge::Has;
 use rootbook_io::{Lane, reached};
-use rootbook_protocol::{Encoded, SignedHeader, TrustError};
+use rootbook_protocol::{BatchNumber, Encoded, SignedHeader, TrustError};
 use rootbook_rpc::{Caller, Peer, Refusal, Request, Response, Role, Route};
+use serde::Deserialize;
 
 use super::marks::CONTRADICTION_FILE;
 use crate::halt::Halt;
@@ -68,7 +72,11 @@ pub async fn examine(node: &Node, seen: SignedHeader) -> Result<Finding, Refusal
     let mut view = node.view().ok_or_else(|| Refusal::unavailable("the node is restoring"))?;
     if batch > view.newest.header.batch && signature != Signature::Forged {
         // A header is signed only after its seal is committed, so an honest one is behind this.
-        view = node.catch_up().await?;
+        match node.catch_up().await {
+            Ok(caught_up) => view = caught_up,
+            Err(_) if is_in_no_log(node, batch).await => {}
+            Err(refusal) => return Err(refusal),
+        }
     }
     let archive = &node.history.archive;
     let position = if batch > view.newest.header.batch {
@@ -82,6 +90,28 @@ pub async fn examine(node: &Node, seen: SignedHeader) -> Result<Finding, Refusal
         Finding::Contradiction => Err(halt(node, seen).await),
         other => Ok(other),
     }
+}
+
+/// A published batch is sealed in most logs. This needs no leader, which old heads never get while
+/// their workers are ahead of them.
+async fn is_in_no_log(node: &Node, batch: BatchNumber) -> bool {
+    /// A part of the answer to the rollback check.
+    #[derive(Deserialize)]
+    struct Answer {
+        sealed: Option<BatchNumber>,
+    }
+    let lacks = |sealed: Option<BatchNumber>| sealed.is_some_and(|it| it < batch);
+    let peer_lacks = async |name: String| {
+        let call =
+            node.transport.peer(&name).post_json(Route::RollbackAnswer.path(), &Duration::ZERO);
+        let answer = call.timeout(node.witnesses.call_patience()).json::<Answer>().await;
+        answer.is_ok_and(|answer| lacks(answer.sealed))
+    };
+    // The roster too, since this node may have missed a change of voters.
+    let listed = node.transport.peers(Role::Ledger).into_iter().map(|peer| peer.name().to_owned());
+    let others = BTreeSet::from_iter(listed.chain(node.log.peers()));
+    lacks(node.newest_seal())
+        && !join_all(others.into_iter().map(peer_lacks)).await.contains(&false)
 }
 
 /// The exchange shows only what this ledger told it, so its word needs no signature. A follower's

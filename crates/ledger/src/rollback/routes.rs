@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rootbook_io::Knowledge::{Has, HasNone, Unknown};
-use rootbook_protocol::SignedHeader;
+use rootbook_protocol::{BatchNumber, SignedHeader};
 use rootbook_raft::Term;
 use rootbook_rpc::{Refusal, Request, Response, Route, read_json, reply};
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,8 @@ pub struct RollbackAnswer {
     /// Its term, if it is vouched for.
     pub term: Option<Term>,
     pub doubted_term: Option<Term>,
+    /// The newest batch whose seal is in its log, once that has recovered.
+    pub sealed: Option<BatchNumber>,
 }
 
 pub async fn handle(node: &Node, route: Route, request: Request) -> Result<Response, Refusal> {
@@ -59,6 +61,7 @@ pub async fn handle(node: &Node, route: Route, request: Request) -> Result<Respo
                 passed_with: witnesses.passed_with.lock().clone(),
                 term: witnesses.have_vouched().then(|| node.log.status().borrow().term),
                 doubted_term: witnesses.doubted_term(),
+                sealed: node.newest_seal(),
             }))
         }
         Route::Contradiction => {

@@ -168,3 +168,22 @@ async fn an_old_id_whose_header_is_out_of_reach_holds_up_no_new_batch() {
     assert!(matches!(cluster.submitter.outcome(BatchId(1)).await, Outcome::Unknown { .. }));
     cluster.trade(1).await;
 }
+
+/// Their workers are ahead of them, so none can lead.
+#[tokio::test(start_paused = true)]
+async fn heads_on_old_disks_halt_without_a_leader() {
+    let mut cluster = Cluster::found_split(&[2; 3]);
+    cluster.start_all().await;
+    cluster.trade(2).await;
+    let old = images(&cluster);
+    cluster.trade(10).await;
+    for (node, image) in old.into_iter().enumerate() {
+        cluster.kill_head(node);
+        cluster.machines[node].disk = cluster.machines[node].disk.restore(image);
+    }
+    cluster.nodes().for_each(|node| cluster.boot_head(node));
+    assert!(matches!(cluster.submitter.outcome(BatchId(12)).await, Outcome::Unknown { .. }));
+    for node in cluster.nodes() {
+        cluster.until(node, "halted", |status| status.node.state == State::Halted).await;
+    }
+}
