@@ -66,7 +66,7 @@ struct Contents {
     current: Vec<u8>,
     durable: Vec<u8>,
     unsynced: Vec<Change>,
-    unreadable: Option<u64>,
+    unreadable: Option<std::ops::Range<u64>>,
     /// Each open handle has a clone.
     handles: Arc<()>,
 }
@@ -199,7 +199,12 @@ impl MemoryDisk {
 
     /// Makes each [`File::read_at`] that covers this byte of a file fail, as a bad sector does.
     pub fn set_unreadable(&self, path: &str, byte: Option<u64>) {
-        self.state.lock().names[path].lock().unreadable = byte;
+        self.state.lock().names[path].lock().unreadable = byte.map(|byte| byte..byte + 1);
+    }
+
+    /// The same for every byte of it.
+    pub fn set_all_unreadable(&self, path: &str) {
+        self.state.lock().names[path].lock().unreadable = Some(0..u64::MAX);
     }
 
     fn boot_from(&self, state: &mut State, image: DiskImage) -> Self {
@@ -406,7 +411,8 @@ impl MemoryFile {
 impl File for MemoryFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let wanted = offset..offset + buffer.len() as u64;
-        if self.inode.lock().unreadable.is_some_and(|byte| wanted.contains(&byte)) {
+        let bad = self.inode.lock().unreadable.clone();
+        if bad.is_some_and(|bad| bad.start.max(wanted.start) < bad.end.min(wanted.end)) {
             return Err(io::Error::other("a sector cannot be read"));
         }
         self.inspect(|bytes| {

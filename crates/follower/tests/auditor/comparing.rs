@@ -1,6 +1,6 @@
 //! Headers from elsewhere, held against what an auditor has on disk.
 
-use rootbook_io::Disk;
+use rootbook_io::{Aftermath, Disk, DiskFault};
 use rootbook_protocol::{BatchNumber, Encoded, Fault, Form, Header, SignedHeader};
 use rootbook_replica::{ACCEPTED_FILE, AcceptedHeaders, Comparison, EVIDENCE_FILE};
 
@@ -35,6 +35,19 @@ async fn milestones_outlast_the_recent_headers_and_a_restart() {
         panic!("the twin of batch 70 was let through");
     };
     assert_eq!(evidence.check(&keyring()).unwrap().fault, Fault::Fork);
+}
+
+#[tokio::test(start_paused = true)]
+async fn milestones_outlast_a_fault_that_fails_a_write_and_then_reads() {
+    let rig = Rig::following(Form::Blind, 140).await;
+    rig.disk.set_all_unreadable("accepted");
+    rig.disk.fail_after(0, DiskFault::Error(std::io::ErrorKind::Other, Aftermath::Lost));
+    let newest = rig.world.grow(1);
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    rig.disk.set_unreadable("accepted", None);
+    rig.cosigns(newest).await;
+    let genesis = rig.world.chain().signed(BatchNumber::GENESIS);
+    assert_eq!(held(&rig).compare(&genesis, &keyring()).unwrap(), Comparison::Same);
 }
 
 #[tokio::test(start_paused = true)]

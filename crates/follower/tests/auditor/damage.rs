@@ -1,5 +1,7 @@
 //! An auditor's own damage is repaired. It is never blamed on the ledger, and never excuses it.
 
+use std::time::Duration;
+
 use rootbook_io::Disk;
 use rootbook_protocol::{BatchNumber, Fault, Form, Path};
 use rootbook_replica::{GenesisSlice, Holder};
@@ -247,6 +249,22 @@ async fn files_that_stay_unreadable_are_given_up_and_only_evidence_halts_it() {
             assert!(rig.world.feed_server().cosignatures.values().all(|one| one.since == 0));
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_outage_of_the_whole_disk_at_a_start_hides_no_fork() {
+    let mut rig = Rig::following(Form::Blind, 3).await;
+    rig.cut_power(1).await;
+    let mut second = rig.world.chain().fork_after(BatchNumber(2));
+    second.grow(2);
+    rig.world.serve(&second);
+    rig.disk.set_all_unreadable("accepted");
+    rig.disk.set_capacity(Some(0));
+    rig.start();
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    rig.disk.set_unreadable("accepted", None);
+    rig.disk.set_capacity(None);
+    assert_eq!(rig.halts().await.fault, Fault::Fork);
 }
 
 #[tokio::test(start_paused = true)]

@@ -30,6 +30,8 @@ pub const ACCEPTED_FILE: &str = "accepted";
 const STRETCHES_FILE: &str = "stretches";
 /// The last such file that could not be read whole. It is still read, in case the fault passes.
 const SET_ASIDE_FILE: &str = "stretches.unreadable";
+/// Written, read and removed, to tell a bad sector from a disk that is out.
+const PROBE_FILE: &str = "accepted.probe";
 const STRETCHES: usize = 64;
 const PREAMBLE: [u8; 4] = *b"RBl\x01";
 /// More than the provable roots, whose cosignatures an auditor must be able to make again.
@@ -171,6 +173,9 @@ pub struct AcceptedLog {
     file: Option<Arc<dyn File>>,
     /// Oldest first.
     entries: VecDeque<Accepted>,
+    /// Until the file is replaced. Otherwise a read that fails is waited out, or the milestones
+    /// would go with it.
+    has_bad_sectors: bool,
 }
 
 impl AcceptedLog {
@@ -180,9 +185,13 @@ impl AcceptedLog {
         Ok(Self::holding(&read_one_copy_of_each(&*disk)?, disk))
     }
 
-    /// Counts what cannot be read as damaged.
+    /// Counts what cannot be read as damaged, but only on a disk that otherwise works.
     pub fn open_around_bad_sectors(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        Ok(Self::holding(&salvage(&*disk, ACCEPTED_FILE, SLOT_BYTES)?.bytes, disk))
+        disk.replace(PROBE_FILE, &PREAMBLE)?;
+        disk.read(PROBE_FILE)?;
+        disk.remove(PROBE_FILE)?;
+        let log = Self::holding(&salvage(&*disk, ACCEPTED_FILE, SLOT_BYTES)?.bytes, disk);
+        Ok(Self { has_bad_sectors: true, ..log })
     }
 
     fn holding(bytes: &[u8], disk: Arc<dyn Disk>) -> Self {
@@ -190,7 +199,7 @@ impl AcceptedLog {
         if recent.is_empty() && !bytes.is_empty() {
             tracing::warn!("no accepted header can be read back, so this node joins afresh");
         }
-        let mut log = Self { disk, file: None, entries: recent.into() };
+        let mut log = Self { disk, file: None, entries: recent.into(), has_bad_sectors: false };
         log.drop_torn_group();
         log
     }
@@ -268,7 +277,10 @@ impl AcceptedLog {
     }
 
     fn rewrite(&mut self, group: &[Accepted]) -> io::Result<()> {
-        let [_, milestones] = read(&salvage(&*self.disk, ACCEPTED_FILE, SLOT_BYTES)?.bytes);
+        let [_, milestones] = read(&match self.has_bad_sectors {
+            true => salvage(&*self.disk, ACCEPTED_FILE, SLOT_BYTES)?.bytes,
+            false => read_one_copy_of_each(&*self.disk)?,
+        });
         let old = milestones.iter().filter_map(|entry| Some((entry, entry.milestone_offset()?)));
         let recent = self.entries.iter().chain(group);
         let recent = recent.flat_map(|entry| entry.offsets().map(move |offset| (entry, offset)));
@@ -278,6 +290,7 @@ impl AcceptedLog {
             bytes[offset..][..SLOT_BYTES].copy_from_slice(&entry.to_slot());
         }
         self.disk.replace(ACCEPTED_FILE, &bytes)?;
+        self.has_bad_sectors = false;
         self.file = Some(self.disk.open(ACCEPTED_FILE)?);
         Ok(())
     }
