@@ -43,11 +43,18 @@ enum Guarded {
 }
 
 impl Guarded {
-    fn keeps_more_than_default(self, value: i64) -> bool {
+    /// Rises with how much history `value` keeps.
+    fn keeps(self, value: i64) -> i64 {
         match self {
-            Self::Limit(default) => value > default,
-            Self::Period(default) => (1..default).contains(&value),
+            Self::Limit(_) => value,
+            Self::Period(_) if value > 0 => -value,
+            Self::Period(_) => i64::MIN,
         }
+    }
+
+    fn keeps_more_than_default(self, value: i64) -> bool {
+        let (Self::Limit(default) | Self::Period(default)) = self;
+        self.keeps(value) > self.keeps(default)
     }
 }
 
@@ -64,21 +71,24 @@ impl Retention {
     /// Puts back in `settings`, which were read from `text`, what a cut could have taken.
     pub fn uphold(folder: &Folder, text: &str, settings: &mut Table) -> Result<Self> {
         let notes = NOTES.map(|name| read_note(&folder.data().join(name)));
-        let noted = match &notes {
-            [Ok(Some(noted)), _] | [_, Ok(Some(noted))] => noted.clone(),
+        let readable = Vec::from_iter(notes.iter().flatten().flatten());
+        if readable.is_empty()
+            && let [Err(error), _] | [_, Err(error)] = &notes
+        {
             // The defaults would delete what it said to keep.
-            [Err(error), _] | [_, Err(error)] => bail!(
+            bail!(
                 "{error:#}. Check the retention in {}, and remove data/retention.*",
                 folder::CONFIG
-            ),
-            [Ok(None), Ok(None)] => Table::new(),
-        };
+            );
+        }
         // A number that one more digit would change stands at the very end.
         let longer = format!("{text}0").parse::<Table>().ok();
         let (mut in_force, mut upheld) = (Table::new(), Vec::new());
         for (path, guarded) in guarded() {
             let stated = get(settings, path).cloned();
-            let earlier = noted.get(path).and_then(Value::as_integer);
+            // Damage may still parse, as an emptied file does.
+            let noted = readable.iter().filter_map(|note| note.get(path)?.as_integer());
+            let earlier = noted.max_by_key(|&value| guarded.keeps(value));
             let is_unfinished = |stated: &Value| {
                 let longer = longer.as_ref().and_then(|all| get(all, &format!("settings.{path}")));
                 longer.is_some_and(|longer| longer != stated)

@@ -205,6 +205,11 @@ fn a_node_toml_that_is_cut_anywhere_keeps_no_less_history() {
         shell.write(&copy, "damaged");
         assert_eq!(in_force(&plain, other), Some(more));
         run_once();
+        // Damage that still parses.
+        for damaged in [String::new(), format!("\"{section}.{other}\" = 0")] {
+            shell.write(&note, damaged);
+            assert_eq!(in_force(&plain, other), Some(more));
+        }
         assert_eq!(in_force(&plain, "keep_ms"), Some(YEARS));
 
         assert_eq!(in_force(&format!("{start}2207\n"), "keep_ms"), Some(2207));
@@ -214,8 +219,9 @@ fn a_node_toml_that_is_cut_anywhere_keeps_no_less_history() {
         // Deleting a line that kept less brings the default back.
         assert_eq!(in_force(&plain, "keep_ms"), default);
         for noted in ["0", "\"damaged\""] {
-            let note = format!("\"{section}.{other}\" = {noted}");
-            shell.write(&format!("c/{node}/data/retention.toml"), note);
+            for file in [&note, &copy] {
+                shell.write(file, format!("\"{section}.{other}\" = {noted}"));
+            }
             assert_eq!(in_force(&plain, other), other_default);
         }
     }
