@@ -15,7 +15,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, pending, ready};
 use parking_lot::Mutex;
 use rootbook_io::{Host, Lane, Retry, reached};
-use rootbook_protocol::{BatchNumber, Evidence, Form, SignedHeader};
+use rootbook_protocol::{BatchNumber, Evidence, Form, Header, SignedHeader};
 use rootbook_rpc::{Caller, Method, NodeStatus, Refusal, Request, Response, Role, Route, State};
 use rootbook_rpc::{Peer, Transport, reply};
 use tokio::time::{sleep, timeout};
@@ -32,6 +32,17 @@ use crate::{Sources, WriteError, newest_headers, seen_header};
 const FRESH_BATCHES: u64 = 2;
 const EVIDENCE_PAUSE: Duration = Duration::from_secs(1);
 const LED_ASTRAY: &str = "it holds batches that a key signed after it was retired: empty its data/";
+/// The routes that show the archive's headers.
+const WITH_HEADERS: [Route; 8] = [
+    Route::Head,
+    Route::Heads,
+    Route::Newest,
+    Route::Headers,
+    Route::Handovers,
+    Route::Batch,
+    Route::Stream,
+    Route::Delta,
+];
 
 #[derive(Debug, thiserror::Error)]
 pub enum RelayError {
@@ -78,8 +89,16 @@ pub async fn run(
     let upstream = Mutex::new(if has_halted { Upstream::Halted } else { Upstream::OutOfTouch });
     let name = transport.name().into();
     let stale_source = Mutex::default();
-    let relay =
-        Arc::new(Relay { name, archive, ledgers, server, settings, upstream, stale_source });
+    let relay = Arc::new(Relay {
+        name,
+        archive,
+        ledgers,
+        server,
+        trust: trust.clone(),
+        settings,
+        upstream,
+        stale_source,
+    });
     let port = transport.listen().await?;
     reached!("start: the relay listens");
 
@@ -91,7 +110,7 @@ pub async fn run(
     let (written, ..) = tokio::join!(
         biased;
         relay.archive.run(stop.clone()).inspect(|_| stop.cancel()),
-        stop.run_until_cancelled(relay.follow(trust.clone())),
+        stop.run_until_cancelled(relay.follow()),
         stop.run_until_cancelled(relay.spare_the_leader(&transport)),
         stop.run_until_cancelled(relay.watch_source(&transport)),
         port.serve(move |caller, request| answering.clone().answer(caller, request), stop.clone()),
@@ -107,6 +126,7 @@ struct Relay {
     archive: Archive,
     ledgers: FeedClient,
     server: FeedServer,
+    trust: LiveTrust,
     settings: Settings,
     upstream: Mutex<Upstream>,
     /// The relay that feeds this one, if it calls itself stale.
@@ -133,13 +153,13 @@ enum Interruption {
 
 impl Relay {
     /// Keeps the archive level with the ledger. After a contradiction it only serves what it has.
-    async fn follow(&self, trust: LiveTrust) {
+    async fn follow(&self) {
         if matches!(*self.upstream.lock(), Upstream::Halted) {
             return tracing::error!("halted for as long as its own evidence is in data/evidence");
         }
         let evidence = tokio::select! {
             biased;
-            () = self.is_led_astray(trust) => {
+            () = self.is_led_astray() => {
                 *self.upstream.lock() = Upstream::LedAstray;
                 self.server.end_streams();
                 return tracing::error!("halted: {LED_ASTRAY}");
@@ -160,7 +180,8 @@ impl Relay {
     }
 
     /// Returns once the trust file has retired a key before a batch that it signed in this archive.
-    async fn is_led_astray(&self, mut trust: LiveTrust) {
+    async fn is_led_astray(&self) {
+        let mut trust = self.trust.clone();
         loop {
             let keyring = trust.borrow_and_update().keyring();
             // A thief may have handed over to a key of their own.
@@ -292,7 +313,23 @@ impl Relay {
         if let Some(answer) = answer_rollback_check(&request, newest) {
             return Ok(answer);
         }
+        let route = Route::find(request.method(), request.uri().path());
+        if route.is_ok_and(|(route, _)| WITH_HEADERS.contains(&route)) && self.may_be_misled() {
+            return Err(Refusal::unavailable("this relay's batches may be a thief's"));
+        }
         self.server.handle(caller, request).await
+    }
+
+    /// A stolen key's headers are trusted up to its last batch, so a caller cannot tell a thief's.
+    /// Only a chain that goes on to the next key is known to be the ledger's.
+    fn may_be_misled(&self) -> bool {
+        let upstream = self.upstream.lock().clone();
+        let is_unconfirmed = |head: &Header| {
+            (matches!(upstream, Upstream::Halted) || !head.hands_over())
+                && self.trust.borrow().keyring().is_stolen(head.key_id)
+        };
+        matches!(upstream, Upstream::LedAstray)
+            || self.archive.head().is_some_and(|head| is_unconfirmed(head.header()))
     }
 
     /// Auditors never call ledger nodes, so a relay shows the ledger what they have seen.

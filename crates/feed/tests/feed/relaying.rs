@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures::TryStreamExt;
 use rootbook_feed::*;
 use rootbook_io::MemoryDisk;
-use rootbook_protocol::{BatchNumber, BlindRecord, Encoded, Evidence, Form, Root};
+use rootbook_protocol::{BatchNumber, BlindRecord, Encoded, Evidence, Form, LedgerKey, Root};
 use rootbook_rpc::{NodeStatus, State};
 
 use crate::support::*;
@@ -203,6 +203,38 @@ async fn a_relay_halts_once_the_trust_file_retires_the_key_of_batches_that_it_ho
     soon(relay.task).await.unwrap().unwrap();
     let _relay = cluster.relay("relay-1", &disk.power_cut(0));
     assert_eq!(status_of(&cluster).await.0, State::Halted);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_ends_under_a_stolen_key_shows_no_header_until_it_holds_the_handover() {
+    let mut chain = Chain::new(BatchNumber(2));
+    let thiefs = chain.branch(BatchNumber(2), |header| header.id.0 += 1);
+    chain.hand_over(1);
+    for (first_followed, last, is_misled) in [(&chain, 2, false), (&thiefs, 3, true)] {
+        let cluster = Cluster::new(1, 1);
+        let batches = BatchNumber(0)..=BatchNumber(last);
+        let first = cluster.feed_server("ledger-1", first_followed, batches).await;
+        let _relay = cluster.relay("relay-1", &MemoryDisk::new());
+        let shown = async || {
+            pass_seconds(5).await;
+            let mut shown = Vec::new();
+            for path in ["/v1/head", "/v1/batches/2", "/v1/headers?from=2"] {
+                shown.push(cluster.peer("auditor-1", "relay-1").get(path).send().await.is_ok());
+            }
+            shown
+        };
+        assert_eq!(shown().await, [true; 3]);
+        cluster.trust.send_modify(|trust| {
+            let keys = &mut std::sync::Arc::make_mut(trust).ledger_keys;
+            (keys[0].last_batch, keys[0].certifies) = (Some(BatchNumber(3)), false);
+            keys.push(LedgerKey::new(key(1).public()));
+        });
+        assert_eq!(shown().await, [false; 3]);
+        if !is_misled {
+            first.kept.add(&chain, BatchNumber(3)..=BatchNumber(3)).await;
+        }
+        assert_eq!(shown().await, [!is_misled; 3]);
+    }
 }
 
 #[tokio::test(start_paused = true)]
