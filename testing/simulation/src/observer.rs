@@ -60,7 +60,9 @@ pub struct Observer {
     pub submits: Vec<Submit>,
     pub questions: Vec<Question>,
     pub asks: Vec<Ask>,
-    pub statuses: Vec<Status>,
+    statuses: Vec<Status>,
+    /// When each restore ended, and at which batch.
+    restores: Vec<(Time, u64)>,
     /// The rest of the record.
     pub events: Vec<Event>,
     /// What each node last said of itself, and when it was asked.
@@ -180,6 +182,16 @@ impl Observer {
         self.has_failed = true;
     }
 
+    /// One that was asked for before a restore may hold answers of the lost ledger.
+    pub fn add_status(&mut self, mut status: Status) {
+        for &(at, newest) in &self.restores {
+            if status.span.began < at {
+                forget_roots_after(&mut status, newest);
+            }
+        }
+        self.statuses.push(status);
+    }
+
     /// After a restore to batch `newest`. Later headers were held only by disks that are lost, and
     /// any node that does hold one will halt when it sees the next.
     pub fn forget_after(&mut self, newest: u64, window: u64) {
@@ -187,8 +199,8 @@ impl Observer {
         let lost_head_at =
             |at: Time| lost.iter().rfind(|(_, it)| micros(it.1) <= at).map(|it| *it.0);
         self.cosigned.retain(|_, (cosignature, _)| cosignature.batch <= newest);
-        let nodes = self.statuses.iter_mut().flat_map(|status| &mut status.nodes);
-        nodes.filter(|node| node.batch > Some(newest)).for_each(|node| node.root = None);
+        self.statuses.iter_mut().for_each(|status| forget_roots_after(status, newest));
+        self.restores.push((micros(now()), newest));
         self.asks.retain(|ask| match ask.reply {
             // A refusal that was right for a header that is now forgotten would look wrong.
             Reply::Refused(410, _) => {
@@ -313,6 +325,11 @@ impl Observer {
 /// The ledger node that a worker belongs to. Any other name stands for itself.
 pub fn head_of(name: &str) -> &str {
     name.split_once("-worker-").map_or(name, |(head, _)| head)
+}
+
+fn forget_roots_after(status: &mut Status, newest: u64) {
+    let later = status.nodes.iter_mut().filter(|node| node.batch > Some(newest));
+    later.for_each(|node| node.root = None);
 }
 
 fn spoil(

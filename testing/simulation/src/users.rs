@@ -92,7 +92,7 @@ impl Users {
         let (asked_at, transport) = (now(), self.process.cluster()?.transport()?);
         let found = status(&transport).await.nodes;
         let nodes = serde_json::from_value(serde_json::to_value(&found)?)?;
-        self.world.observer.lock().statuses.push(Status { span: since(asked_at), nodes });
+        self.world.observer.lock().add_status(Status { span: since(asked_at), nodes });
         Ok(found)
     }
 
