@@ -47,7 +47,7 @@ begin
             loop
                 execute format('lock table %s in share row exclusive mode', one);
             end loop;
-            lock table rootbook.batches, rootbook.changes;
+            lock table rootbook.batches, rootbook.changes, rootbook.settings;
             return;
         exception when lock_not_available then
             raise notice 'waiting for the transactions that are open on balances';
@@ -63,6 +63,8 @@ create index if not exists changes_xact_idx on rootbook.changes (xact);
 -- A publication of all tables forbids deleting from one that has neither this nor a key.
 alter table rootbook.changes replica identity full;
 alter table rootbook.batches add column if not exists lacks_changes boolean not null default false;
+-- `rootbook.catalog()` and `rootbook.versions()`, as of the last close or `watch`.
+alter table rootbook.settings add column if not exists watched_catalog xid, add column if not exists watched_versions text[];
 
 -- A closed batch cannot change, so what the ledger would reject must not commit.
 create or replace function rootbook.require_fit(account text, asset text, balance numeric)
@@ -77,25 +79,51 @@ begin
         'An account has 1 to 128 bytes, an asset 1 to 20 of A-Z 0-9 . _ -, and a balance at most 18 decimals.';
 end $$;
 
--- The same goes for a transaction that no batch could hold. Its changes are cheap to count, and its entries
--- are counted only when there may be too many, at most once for each tenth of the limit.
+-- The same goes for a transaction that no batch could hold. This gives the number of its entries.
+create or replace function rootbook.require_few_entries() returns bigint language plpgsql as $$
+declare
+    most integer := (select max_rows from rootbook.settings);
+    counted bigint := (
+        select count(*) from (
+            select from rootbook.changes where xact = pg_current_xact_id() group by account, asset having sum(change) <> 0
+        ) as entries
+    );
+begin
+    if counted > most then
+        raise 'this transaction changes more than the % entries that a batch can hold', most
+            using errcode = 'program_limit_exceeded', hint = 'Commit it in parts, a second apart.';
+    end if;
+    return counted;
+end $$;
+
+-- Changes are cheap to count, so entries are counted only when there may be too many, at most once for each
+-- tenth of the limit. A transaction that comes closer to the limit than that is counted again as it commits.
 create or replace procedure rootbook.require_room(added bigint) language plpgsql as $$
 declare
     most integer := (select max_rows from rootbook.settings);
     counted bigint := added + coalesce(nullif(current_setting('rootbook.counted', true), ''), '0')::bigint;
 begin
     if counted > most then
-        select count(*) into counted from (
-            select from rootbook.changes where xact = pg_current_xact_id() group by account, asset having sum(change) <> 0
-        ) as entries;
-        if counted > most then
-            raise 'this transaction changes more than the % entries that a batch can hold', most
-                using errcode = 'program_limit_exceeded', hint = 'Commit it in parts, a second apart.';
+        counted := rootbook.require_few_entries();
+        if counted > most - most / 10 then
+            counted := most - most / 10;
+            perform set_config('rootbook.recount', 'due', true);
         end if;
-        counted := least(counted, most - most / 10);
     end if;
     perform set_config('rootbook.counted', counted::text, true);
 end $$;
+
+create or replace function rootbook.recount() returns trigger language plpgsql
+security definer set search_path = pg_catalog, pg_temp as $$
+begin
+    if current_setting('rootbook.recount') = 'due' then
+        perform rootbook.require_few_entries(), set_config('rootbook.recount', 'done', true);
+    end if;
+    return null;
+end $$;
+drop trigger if exists recount on rootbook.changes;
+create constraint trigger recount after insert on rootbook.changes initially deferred
+for each row when (current_setting('rootbook.recount', true) = 'due') execute function rootbook.recount();
 
 -- It runs with its owner's rights, so roles that trade need no grant, and cannot write changes of their own.
 create or replace function rootbook.record() returns trigger language plpgsql
@@ -109,6 +137,9 @@ begin
             return null;
         end if;
         raise 'the ledger would not see this: delete the rows instead';
+    end if;
+    if current_setting('rootbook.recount', true) = 'done' then
+        perform set_config('rootbook.recount', 'due', true);
     end if;
     insert into rootbook.changes (account, asset, change)
     select account, asset, sum(balance)
@@ -146,7 +177,8 @@ end $$;
 create or replace function rootbook.tables() returns regclass[] stable language sql
 begin atomic
     with recursive tables (id) as (
-        select 'balances'::regclass::oid union select inhrelid from pg_inherits join tables on inhparent = id
+        select 'balances'::regclass::oid
+        union select inhrelid from pg_inherits join tables on inhparent = id where not inhdetachpending
     )
     select array_agg(id::regclass order by id::regclass::text) from tables;
 end;
@@ -158,21 +190,79 @@ begin atomic
     from pg_class join pg_namespace on pg_namespace.oid = relnamespace where pg_class.oid = 'balances'::regclass;
 end;
 
+-- `entries` and the functions that it calls, but for those of PostgreSQL and its extensions.
+create or replace function rootbook.functions() returns setof oid stable language sql
+begin atomic
+    with recursive used (class, id) as (
+        select 'pg_proc'::regclass::oid, 'rootbook.entries(balances)'::regprocedure::oid
+        union select refclassid, refobjid from pg_depend join used on (classid, objid) = (class, id)
+        where refclassid in ('pg_proc'::regclass, 'pg_operator'::regclass)
+    )
+    select id from used
+    where class = 'pg_proc'::regclass and not exists (select from pg_depend where (classid, objid, deptype) = (class, id, 'e'));
+end;
+
 -- Likewise `entries` stays with a column. These are today's names of the columns that it reads.
 create or replace function rootbook.columns() returns text[] stable language sql
 begin atomic
     select array(
-        select attname::text from pg_depend join pg_attribute on (attrelid, attnum) = (refobjid, refobjsubid)
-        where classid = 'pg_proc'::regclass and objid = 'rootbook.entries(balances)'::regprocedure
-            and refclassid = 'pg_class'::regclass and refobjid = 'balances'::regclass
+        select attname::text from pg_attribute
+        where attrelid = 'balances'::regclass and attnum in (
+            select refobjsubid from pg_depend
+            where classid = 'pg_proc'::regclass and objid = any (array(select rootbook.functions()))
+                and refclassid = 'pg_class'::regclass and refobjid = 'balances'::regclass
+        )
         order by attnum
     );
+end;
+
+-- The trigger sees a row's stored columns, and no change to any other row.
+create or replace procedure rootbook.require_entries_of_the_row() language plpgsql as $$
+declare
+    culprit text;
+begin
+    -- In a parsed body, that kind of range is a table or a view. `pg_depend` would not tell `balances` from its row.
+    select oid::regprocedure into culprit from pg_proc
+    where oid in (select rootbook.functions()) and (prosqlbody is null or prosqlbody::text like '%:rtekind 0 %');
+    if found then
+        raise '% must read no table, and have a "begin atomic" body that shows it', culprit
+            using hint = 'Keep the account and the asset in columns of the row, or work them out from those.';
+    end if;
+    select attname into culprit from pg_attribute
+    where attrelid = 'balances'::regclass and attname = any (rootbook.columns()) and attgenerated = 'v';
+    if found then
+        raise 'rootbook.entries reads the virtual column %, which is null in a trigger', culprit
+            using hint = 'Put the expression of that column in entries.sql.';
+    end if;
+end $$;
+
+-- Each of these gives way to another at a change that fires no trigger, even one that is undone before the next close.
+create or replace function rootbook.versions() returns text[] stable language sql
+begin atomic
+    select array(
+        select format('trigger %s %s', oid, xmin) from pg_trigger
+        where tgrelid = any (tables::oid[]) and tgname in ('rootbook', 'rootbook_truncate')
+        union select format('partition %s %s', inhrelid, xmin) from pg_inherits
+        where inhparent = any (tables::oid[]) and not inhdetachpending
+        union select format('function %s %s', oid, md5(prosqlbody::text)) from pg_proc where oid = any (functions)
+        union select format('label %s %s', pg_enum.oid, enumlabel) from pg_enum join pg_attribute on atttypid = enumtypid
+        where attrelid = 'balances'::regclass and attname = any (columns)
+        order by 1
+    )
+    from rootbook.tables() as tables, rootbook.columns() as columns, (select array(select rootbook.functions())) as used (functions);
+end;
+
+-- `pg_upgrade` and a dump write the whole catalog anew, with this row, so earlier versions say nothing about it.
+create or replace function rootbook.catalog() returns xid stable language sql
+begin atomic
+    select xmin from pg_type where oid = 'rootbook.settings'::regtype;
 end;
 
 -- Swapping the table or a column, or dropping, detaching or attaching a partition, changes the books and fires no trigger.
 create or replace function rootbook.is_watched() returns boolean stable language sql
 begin atomic
     select watched_name = rootbook.table_name() and watched_columns = rootbook.columns()
+        and (watched_catalog <> rootbook.catalog() or watched_versions <@ rootbook.versions())
         and watched @> tables and watched <@ tables and 2 * cardinality(tables) = (
         select count(*) from pg_trigger
         where tgrelid = any (tables::oid[]) and tgname in ('rootbook', 'rootbook_truncate') and tgenabled in ('O', 'A')
@@ -192,6 +282,11 @@ end $$;
 -- snapshots are in the order of their ids. Of two calls at once, one does nothing.
 create or replace function rootbook.close() returns bigint language sql
 begin atomic
+    -- In one statement, so that these are the versions that `next_id` passes.
+    with noted as (
+        update rootbook.settings set watched_catalog = rootbook.catalog(), watched_versions = rootbook.versions()
+        where watched_catalog <> rootbook.catalog() or watched_versions <> rootbook.versions()
+    )
     insert into rootbook.batches values (rootbook.next_id(), pg_current_snapshot(), statement_timestamp())
     on conflict do nothing returning id;
 end;
@@ -207,6 +302,7 @@ begin
     if 'balances'::regclass <> all (rootbook.tables()) then
         raise 'balances is another table than the recipe was installed on: run step 1 again';
     end if;
+    call rootbook.require_entries_of_the_row();
     call rootbook.lock_out_trades();
     insert into rootbook.settings default values on conflict do nothing;
     is_step_1 := (select xmin = pg_current_xact_id()::xid from pg_proc where oid = 'rootbook.entries(balances)'::regprocedure);
@@ -232,7 +328,8 @@ begin
     loop
         execute format('alter table %s disable trigger rootbook', one);
     end loop;
-    update rootbook.settings set watched = rootbook.tables(), watched_name = rootbook.table_name(), watched_columns = rootbook.columns();
+    update rootbook.settings set watched = rootbook.tables(), watched_name = rootbook.table_name(), watched_columns = rootbook.columns(),
+        watched_catalog = rootbook.catalog(), watched_versions = rootbook.versions();
     if has_missed then
         closed := rootbook.close();
         update rootbook.batches set lacks_changes = true where id = closed;
@@ -257,6 +354,14 @@ begin atomic
         select account, asset, -change from rootbook.changes_after(rootbook.snapshot(batch))
     ) as parts
     group by account, asset having sum(balance) <> 0;
+end;
+
+-- Every account that the database still knows, with or without a balance.
+create or replace function rootbook.accounts() returns table (account text) stable language sql
+begin atomic
+    select account
+    from (select account from rootbook.changes union select entry.account from balances, rootbook.entries(balances) as entry) as known
+    where octet_length(account) between 1 and 128;
 end;
 
 -- When a batch closed, as a header has it. It tells apart two batches with one id.

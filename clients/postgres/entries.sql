@@ -4,7 +4,8 @@
 create schema if not exists rootbook;
 
 -- The ledger holds nothing negative, so debt is an asset of its own. Each row of yours may give any
--- number of entries: with a `borrowed` column, give that as the debt.
+-- number of entries: with a `borrowed` column, give that as the debt. Read nothing but the row's
+-- stored columns: no trigger would see a change to another table, or the passing of time.
 create or replace function rootbook.entries(held balances)
 returns table (account text, asset text, balance numeric) immutable language sql
 begin atomic

@@ -7,6 +7,14 @@ faults=(
   a_copy_with_batches_of_its_own
   a_copy_without_the_settings
   a_changed_partition
+  a_change_that_is_undone_between_closes
+  an_interrupted_detach
+  a_new_meaning_for_the_same_rows
+  an_upgraded_server
+  entries_with_a_lookup
+  a_virtual_column
+  mending_under_other_names
+  mending_with_a_list
   a_swapped_table
   a_swapped_column
   a_table_that_has_left
@@ -18,6 +26,7 @@ faults=(
   a_killed_follow
   an_unfit_row
   a_large_transaction
+  a_transaction_just_over_the_limit
   an_open_transaction_at_install
   forgetting_under_other_settings
 )
@@ -40,6 +49,9 @@ create_table() {
 }
 go_live() {
   create_table "$@"
+  found_the_ledger
+}
+found_the_ledger() {
   step 1 >/dev/null 2>&1
   close
   init_flags=(--ledgers 1 --provers 1 --auditors 0 --max-rows 10)
@@ -123,6 +135,111 @@ a_changed_partition() {
     ./mend c >/dev/null
     catch_up
   done
+}
+
+# Closes must fail until `watch` has marked a batch.
+is_noticed() {
+  sql "$1"
+  fails_with 'have changed' close
+  sql 'call rootbook.watch()'
+  [[ $(sql "select lacks_changes from rootbook.batches where id = $(newest)") == t ]]
+  close
+}
+
+a_change_that_is_undone_between_closes() {
+  create_table 'partition by list (currency)'
+  step 1 >/dev/null 2>&1
+  close
+  is_noticed 'alter table balances disable trigger user; update balances set amount = 1; alter table balances enable trigger user'
+  is_noticed "alter table balances detach partition luna; update luna set amount = 2;
+              alter table balances attach partition luna for values in ('luna')"
+  # Upkeep is no such change.
+  sql 'vacuum (full, freeze)'
+  sql 'alter table balances add column note text; create index on balances (user_id); grant select on balances to public'
+  close
+}
+
+an_interrupted_detach() {
+  create_table 'partition by list (currency)'
+  step 1 >/dev/null 2>&1
+  close
+  start_job_on balances
+  sql 'alter table balances detach partition luna concurrently' 2>/dev/null 3>&- &
+  local detaching=$!
+  await '[[ $(sql "select 1 from pg_inherits where inhdetachpending") ]]'
+  sql "select pg_cancel_backend(pid) from pg_stat_activity where query like 'alter table%concurrently'" >/dev/null
+  if wait "$detaching"; then exit 1; fi
+  exec 3>&-
+  fails_with 'have changed' close
+  fails_with FINALIZE sql 'call rootbook.watch()'
+  is_noticed 'alter table balances detach partition luna finalize'
+}
+
+a_new_meaning_for_the_same_rows() {
+  sql "create type coin as enum ('luna'); create table balances (user_id text, currency coin, amount numeric not null);
+       create function code(currency coin) returns text return upper(currency::text)"
+  sed -i 's/upper(held/code(held/' entries.sql
+  step 1 >/dev/null 2>&1
+  close
+  sql "alter type coin add value 'ust'"
+  close
+  is_noticed "alter type coin rename value 'ust' to 'ustc'"
+  is_noticed "create or replace function code(currency coin) returns text return 'X' || upper(currency::text)"
+}
+
+# A dump stands in for `pg_upgrade`, which makes its catalog from one.
+an_upgraded_server() {
+  create_table 'partition by list (currency)'
+  step 1 >/dev/null 2>&1
+  createdb upgraded
+  pg_dump | psql --quiet --set ON_ERROR_STOP=1 upgraded >/dev/null
+  PGDATABASE=upgraded
+  close
+  is_noticed 'alter table luna disable trigger user; alter table luna enable trigger user'
+}
+
+entries_with_a_lookup() {
+  create_table
+  sql "create table users (id text, name text);
+       create function parsed(wanted text) returns text immutable return (select name from users where id = wanted);
+       create function unparsed(text) returns text immutable language sql as 'select name from users where id = \$1'"
+  for account in '(select name from users where id = held.user_id)' '(select min(user_id) from balances)' \
+    'parsed(held.user_id)' 'unparsed(held.user_id)'; do
+    sed "s/held.user_id::text/$account/" "$recipe/entries.sql" >entries.sql
+    fails_with 'must read no table' step 1
+  done
+}
+
+a_virtual_column() {
+  sql 'create table balances (user_id text, currency text, free numeric, amount numeric generated always as (free) stored)'
+  step 1 >/dev/null 2>&1
+  # Only PostgreSQL 18 and later can make one.
+  sql "update pg_attribute set attgenerated = 'v' where attrelid = 'balances'::regclass and attname = 'amount'"
+  fails_with 'the virtual column amount' step 1
+}
+
+mending_under_other_names() {
+  sed -i 's/\bbalances\b/wallets/g; s/user_id/account/g' entries.sql batches.sql
+  sql "create table wallets (account text, currency text, amount numeric not null); insert into wallets values ('1', 'btc', 5)"
+  found_the_ledger
+  sql 'update wallets set amount = 0'
+  close
+  ./mend c >/dev/null
+  (($(saved) == 1))
+  echo account,asset,balance | rootbook reconcile -c c - --id 1 >/dev/null
+}
+
+# Only the dump names the one account, and only the table the other.
+mending_with_a_list() {
+  go_live
+  sql "insert into balances values ('new', 'usdt', 8)"
+  catch_up
+  sql "alter table balances disable trigger user; delete from balances where user_id = '2'; call rootbook.watch()"
+  sql "update balances set amount = 0 where user_id in ('3', 'new')"
+  close
+  fails_with 'no known account' ./mend c
+  ./mend c books.csv >/dev/null
+  catch_up
 }
 
 a_swapped_table() {
@@ -274,6 +391,18 @@ a_large_transaction() {
   follow_stops 'too many rows'
   ./mend c >/dev/null
   catch_up
+}
+
+# The second statement brings on a count that finds the batch exactly full.
+a_transaction_just_over_the_limit() {
+  create_table
+  step 1 >/dev/null 2>&1
+  sql 'update rootbook.settings set max_rows = 10; create role clerk; grant select, update on balances to clerk'
+  local raise="update balances set amount = amount + 1 where currency = 'usdt' and user_id::int"
+  local job="set role clerk; $raise <= 10; $raise = 1"
+  fails_with 'more than the 10 entries' sql "$job; $raise = 11"
+  fails_with 'more than the 10 entries' sql "$job; $raise = 1; $raise = 1; set constraints all immediate; $raise = 11"
+  sql "$job; $raise = 2"
 }
 
 an_open_transaction_at_install() {

@@ -6,7 +6,7 @@
 
 **Cause:** Nothing counted entries, and a batch is sent whole.
 
-**Fix:** The trigger refuses such a transaction, by the limit that `follow` copies from the ledger. Where several together overfill a batch, or one passes the limit by under a tenth between two counts, `follow` stops and `mend` sends the difference in parts.
+**Fix:** The trigger refuses such a transaction, by the limit that `follow` copies from the ledger. Where several together overfill a batch, `follow` stops and `mend` sends the difference in parts.
 
 **Test:** `a_large_transaction` in `clients/postgres/faults.sh`.
 

@@ -10,4 +10,4 @@
 
 **Test:** `a_changed_partition` in `clients/postgres/faults.sh`.
 
-**Cost:** Adding even an empty partition stops roots until those two are run. A partition that is detached, changed and attached again between two closes shows only in `reconcile`. Event triggers would see that, but need a superuser.
+**Cost:** Adding even an empty partition stops roots until those two are run.
