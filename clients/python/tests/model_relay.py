@@ -55,6 +55,9 @@ class ModelRelay(ThreadingHTTPServer):
         self.streams_refused = 0
         self.damages_slices = False
         self.stalls_within_batches = False
+        self.seconds_a_batch = 0.01
+        self.contradiction = b""
+        self.contradictions_asked = 0
         self.down = threading.Event()
         self.cosignatures: dict[int, Cosignature] = {}
         self.report: dict[str, Any] = {}
@@ -98,6 +101,9 @@ class _Handler(BaseHTTPRequestHandler):
                 self._answer(503)
             case ["head"]:
                 self._answer(200, ledger.batches[-1].published)
+            case ["contradiction"]:
+                relay.contradictions_asked += 1
+                self._answer(200 if relay.contradiction else 404, relay.contradiction)
             case ["handovers"]:
                 self._answer(200, ledger.handovers)
             case ["batches", batch]:
@@ -123,7 +129,7 @@ class _Handler(BaseHTTPRequestHandler):
 
     def _stream(self, form: str, start: int, first: int, last: int) -> None:
         relay, batch = self.server, start
-        while not relay.down.wait(0.01):
+        while not relay.down.wait(relay.seconds_a_batch):
             self._frame(0, (len(relay.ledger.batches) - 1).to_bytes(8))
             if batch < len(relay.ledger.batches):
                 self._frame(1, relay.ledger.batches[batch].published)

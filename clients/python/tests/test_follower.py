@@ -12,15 +12,17 @@ from model_relay import ModelRelay, server_context, write_key
 from rootbook import Refused, verify_evidence
 from rootbook.auditor import Auditor
 from rootbook.errors import StateDamaged
+from rootbook.evidence import Fault, encode_evidence
 from rootbook.follower import Follower, Settings
 from rootbook.headers import SignedHeader
 from rootbook.identity import client_context
+from rootbook.keyring import LedgerKey
 from rootbook.store import Store
 from rootbook.wire import decode
 
 
-def eventually(condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + 15
+def eventually(condition: Callable[[], object], seconds: float = 15) -> None:
+    deadline = time.monotonic() + seconds
     while not condition():
         assert time.monotonic() < deadline, "the condition never came true"
         time.sleep(0.01)
@@ -32,7 +34,7 @@ class Cluster:
         context = server_context(folder)
         self.relays = [ModelRelay(self.ledger, context) for _ in range(2)]
         self.keyring = KEYRING
-        self._key = write_key(folder / "key.pem")
+        self.key = write_key(folder / "key.pem")
 
     @contextmanager
     def auditing(self, slices: range | None = None) -> Iterator[Store]:
@@ -40,7 +42,7 @@ class Cluster:
             tls = client_context(self.folder / "ca.pem", self.folder / "key.pem", store.folder)
             addresses = [relay.address for relay in self.relays]
             is_open = self.form == "open"
-            settings = Settings(addresses, tls, lambda: self.keyring, self._key, is_open, slices)
+            settings = Settings(addresses, tls, lambda: self.keyring, self.key, is_open, slices)
             follower = Follower(settings, store)
             thread = threading.Thread(target=follower.run, daemon=True)
             thread.start()
@@ -353,6 +355,61 @@ def test_it_drops_a_key_that_is_retired_while_it_runs(
         cluster.grow(1)
         eventually(lambda: "header 3 is not signed by a key that is trusted" in caplog.text)
     assert 3 not in cluster.relays[0].cosignatures
+
+
+def test_it_leaves_a_relay_that_is_slow_but_never_silent(cluster: Cluster) -> None:
+    cluster.relays[0].seconds_a_batch = 2
+    cluster.grow(20)
+    with cluster.auditing():
+        eventually(lambda: 20 in cluster.relays[1].cosignatures, seconds=35)
+
+
+def a_fork_at(batch: int) -> bytes:
+    sides = ModelLedger(), ModelLedger()
+    for amount, side in enumerate(sides, 100):
+        for _ in range(batch):
+            side.publish({batch: amount})
+    return encode_evidence(Fault.FORK, *(side.batches[batch].header for side in sides))
+
+
+def test_it_halts_on_a_relays_evidence_only_if_it_holds_and_is_due(cluster: Cluster) -> None:
+    first, second = cluster.relays
+    first.contradiction, second.contradiction = a_fork_at(1)[:-1] + b"??", a_fork_at(2)
+    with cluster.auditing():
+        cluster.await_cosignature(0)
+        eventually(lambda: min(first.contradictions_asked, second.contradictions_asked) >= 2)
+        cluster.grow(1)
+        cluster.await_cosignature(1)
+        assert cluster.await_halt() == "fork"
+    assert first.evidence == second.contradiction
+
+
+def test_it_passes_over_a_relays_evidence_that_a_thief_could_sign(cluster: Cluster) -> None:
+    cluster.ledger.publish({39: 5}, hand_over=True)
+    cluster.grow(1)
+    stolen = replace(KEYRING.keys[0], last_batch=1, certifies=False)
+    successor = LedgerKey(decode(SignedHeader.read, cluster.ledger.handovers).next_key)
+    cluster.keyring = replace(KEYRING, keys=(stolen, successor))
+    relay = cluster.relays[0]
+    with cluster.auditing():
+        cluster.await_cosignature(2)
+        relay.contradiction, asked = a_fork_at(1), relay.contradictions_asked
+        eventually(lambda: relay.contradictions_asked >= asked + 2)
+        cluster.grow(1)
+        cluster.await_cosignature(3)
+
+
+def test_a_folder_that_another_key_has_audited_in_is_refused(cluster: Cluster) -> None:
+    with cluster.auditing():
+        cluster.await_cosignature(0)
+    # Earlier releases name no owner.
+    (cluster.folder / "data/owner").unlink(missing_ok=True)
+    cluster.grow(1)
+    with cluster.auditing():
+        cluster.await_cosignature(1)
+    cluster.key = write_key(cluster.folder / "key.pem")
+    with pytest.raises(Refused, match="another key"), cluster.auditing():
+        pass
 
 
 def test_a_data_folder_serves_one_auditor(tmp_path: Path) -> None:

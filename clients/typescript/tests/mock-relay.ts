@@ -27,6 +27,10 @@ export class MockRelay {
   /** Batches after this one have not reached the relay. */
   cutOffAt = Infinity;
   damagesSlices = false;
+  /** Sends a batch every two seconds, and no heartbeat. */
+  isSlow = false;
+  contradiction: Uint8Array | null = null;
+  contradictionsAsked = 0;
   withholdsSlices = false;
   keepsHeaders = true;
   /** A relay of release 0.3.0 does not. */
@@ -106,6 +110,10 @@ export class MockRelay {
     }
     if (call === "reports") this.state = (JSON.parse(body.toString()) as { state: string }).state;
     if (call === "evidence") this.evidence = body;
+    if (call === "contradiction") {
+      this.contradictionsAsked++;
+      response.writeHead(this.contradiction ? 200 : 404).write(this.contradiction ?? "");
+    }
     if (call === "head") response.write(this.batches.at(-1)?.published);
     if (call === "batches") response.write(this.batches[Number(first)]?.published);
     if (call === "handovers") response.write(concat(this.ledger.handovers));
@@ -126,16 +134,19 @@ export class MockRelay {
       response.write(frame.subarray(3));
     };
     let next = from;
-    const timer = setInterval(() => {
-      send(FRAME.head, uint(8, this.batches.length - 1));
-      for (const { published, slices } of this.batches.slice(next)) {
-        send(FRAME.published, published);
-        if (this.withholdsSlices) return;
-        if (form === "open" && next === from) send(FRAME.assets, ASSET_LIST);
-        for (const slice of slices[form]) send(FRAME.slice, this.damagesSlices ? slice.subarray(1) : slice);
-        next++;
-      }
-    }, 50);
+    const timer = setInterval(
+      () => {
+        if (!this.isSlow) send(FRAME.head, uint(8, this.batches.length - 1));
+        for (const { published, slices } of this.batches.slice(next, this.isSlow ? next + 1 : Infinity)) {
+          send(FRAME.published, published);
+          if (this.withholdsSlices) return;
+          if (form === "open" && next === from) send(FRAME.assets, ASSET_LIST);
+          for (const slice of slices[form]) send(FRAME.slice, this.damagesSlices ? slice.subarray(1) : slice);
+          next++;
+        }
+      },
+      this.isSlow ? 2_000 : 50,
+    );
     response.on("close", () => {
       clearInterval(timer);
     });

@@ -4,6 +4,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { encodeEvidence } from "../src/auditor/evidence.js";
 import { Identity, judgeEvidence, Keyring, runAuditor, type AuditorOptions } from "../src/auditor/index.js";
 import { Store } from "../src/auditor/store.js";
 import { encodeStretch } from "../src/auditor/stretch.js";
@@ -354,6 +355,82 @@ test("waits for a silent relay before it skips batches", async (t) => {
   second.isDown = false;
   await until(() => cosigned(first, 3n));
   assert.equal(cosigned(first, 3n)?.since, 0n);
+});
+
+test("does not wait for a dead relay for ever", async (t) => {
+  const { ledger, first, second, start } = await setUp(t);
+  first.oldestDelta = 4;
+  second.isDown = true;
+  start();
+  await until(() => cosigned(first, 0n) && first.streamsRefused >= 2);
+  for (const amount of [2, 3, 4]) ledger.publish([[1, amount]]);
+  first.pieces = ledger.pieces();
+  const now = performance.now.bind(performance);
+  t.mock.method(performance, "now", () => now() + 300_000);
+  await until(() => cosigned(first, 3n));
+  assert.equal(cosigned(first, 3n)?.since, 3n);
+});
+
+test("leaves a relay that is slow but never silent", async (t) => {
+  const { ledger, first, second, start } = await setUp(t);
+  first.isSlow = true;
+  for (let amount = 2; amount < 22; amount++) ledger.publish([[1, amount]]);
+  start();
+  await until(() => cosigned(second, 20n));
+});
+
+function forkAt(batch: number): Uint8Array {
+  const sides = [100, 200].map((amount) => {
+    const side = new ModelLedger(2, 60);
+    for (let step = 0; step < batch; step++) side.publish([[1, amount + step]]);
+    return side.batches[batch]?.published.subarray(0, 361) as Uint8Array;
+  });
+  return encodeEvidence("fork", sides);
+}
+
+test("halts on a relay's evidence only if it holds and is due", async (t) => {
+  const { ledger, first, second, start } = await setUp(t);
+  first.contradiction = forkAt(1).fill(0, -8);
+  second.contradiction = forkAt(2);
+  start();
+  await until(() => first.contradictionsAsked >= 2 && second.contradictionsAsked >= 2);
+  second.contradiction = null;
+  ledger.publish([[1, 2]]);
+  await until(() => cosigned(first, 1n));
+  second.contradiction = forkAt(2);
+  await until(() => first.evidence && first.state === "halted");
+  assert.deepEqual(first.evidence, Buffer.from(second.contradiction));
+});
+
+test("passes over a relay's evidence that a thief could sign", async (t) => {
+  const { ledger, first, start } = await setUp(t);
+  const successor = Identity.fromSeed(new Uint8Array(32).fill(0x44));
+  ledger.publish([[1, 2]], successor);
+  ledger.publish([[1, 3]]);
+  const stolen = trustUpTo(1).ledgerKeys.map((key) => ({ ...key, certifies: false }));
+  start({ ...TRUST, ledgerKeys: [...stolen, { key: successor.publicKey, lastBatch: null, certifies: true }] });
+  await until(() => cosigned(first, 2n));
+  Object.assign(first, { contradiction: forkAt(1), contradictionsAsked: 0 });
+  await until(() => first.contradictionsAsked >= 2);
+  ledger.publish([[1, 4]]);
+  await until(() => cosigned(first, 3n));
+});
+
+test("refuses a folder that another key has audited in", async (t) => {
+  const { ledger, first, dataFolder, start, stop } = await setUp(t);
+  start();
+  await until(() => cosigned(first, 0n));
+  await stop();
+  // Earlier releases name no owner.
+  rmSync(join(dataFolder, "owner"), { force: true });
+  ledger.publish([[1, 2]]);
+  start();
+  await until(() => cosigned(first, 1n));
+  await stop();
+  const other = Identity.fromSeed(new Uint8Array(32).fill(2));
+  const options = { relays: ["localhost:1"], caPem: CA_PEM, trust: TRUST, identity: other, dataFolder };
+  const running = runAuditor({ ...options, form: "blind", log: () => undefined }, AbortSignal.abort());
+  await assert.rejects(running, /another key/);
 });
 
 test("the header file is refused if it is damaged anywhere, and is read in its first version", async (t) => {

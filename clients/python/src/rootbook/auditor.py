@@ -6,7 +6,7 @@ from contextlib import contextmanager, suppress
 from .assets import extended_assets
 from .chain import Chain, check_link, halt
 from .errors import Halted, Refused, StateDamaged, require
-from .evidence import Fault, bad_slice_evidence, verify_evidence
+from .evidence import Fault, bad_slice_evidence, place_of, verify_evidence
 from .headers import SignedHeader
 from .keyring import Keyring
 from .published import PublishedBatch
@@ -41,6 +41,17 @@ class Auditor:
         """Step 2, for a header from any source."""
         with self._latching_halts():
             self._chain.observe(header)
+
+    def heed(self, evidence: bytes) -> None:
+        """Halts on another's evidence if it holds, and leaves no sound batch to be cosigned."""
+        keyring, last = self._chain.keyring, self.last.header
+        with self._latching_halts(), suppress(Refused):
+            if place := place_of(evidence):
+                signer, batch = place
+                is_a_thiefs = signer != last.key_id and keyring.is_stolen(signer)
+                if is_a_thiefs or batch > last.batch + 1:
+                    return
+            raise Halted(verify_evidence(keyring, evidence), evidence)
 
     def learn(self, handovers: Sequence[SignedHeader]) -> None:
         """Takes up the keys that they lead to, or none if the list is not trusted."""

@@ -104,6 +104,17 @@ def verify_evidence(keyring: Keyring, evidence: bytes) -> str:
     return Fault(kind).label
 
 
+def place_of(evidence: bytes) -> tuple[bytes, int] | None:
+    """The key id of its first header and the batch at fault, unless it is about certificates."""
+    reader = Reader(evidence)
+    reader.preamble("E")
+    kind = reader.uint(1)
+    if kind == Fault.TWO_KEYS:
+        return None
+    first = SignedHeader.read(reader)
+    return first.key_id, first.batch + (0 if kind in (Fault.FORK, Fault.INCOHERENT) else 1)
+
+
 def _check_neighbours(keyring: Keyring, a: SignedHeader, b: SignedHeader) -> None:
     keyring.check_header(a)
     keyring.after(a).check_header(b)

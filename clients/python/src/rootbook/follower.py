@@ -14,6 +14,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .auditor import Auditor
 from .backlog import Backlog
+from .contradictions import Contradictions
 from .cosignatures import cosign
 from .errors import Halted, Refused, StateDamaged, require
 from .feed import FeedError, Relay
@@ -46,14 +47,35 @@ class Settings:
     slices: range | None = None
 
 
+class _Pace:
+    """Refuses a stream that is long in bringing a batch that another relay had already."""
+
+    def __init__(self) -> None:
+        self._goal, self._due = 0, 0.0
+
+    def check(self, batch: int, newest_elsewhere: int, received_at: float) -> None:
+        now = time.monotonic()
+        if batch >= self._goal:
+            self._goal, self._due = newest_elsewhere, now + _STALL_SECONDS
+        else:
+            require(received_at < self._due, "it has fallen behind")
+            # Replay would take as long from any relay.
+            self._due += now - received_at
+
+
 class Follower:
     def __init__(self, settings: Settings, store: Store) -> None:
+        store.claim(settings.key.public_key().public_bytes_raw())
         self.evidence = store.evidence()
         self._settings = settings
         self._store = store
         self._relays = [Relay(address, settings.tls) for address in settings.relays]
         self._uploaders = [Uploader(Relay(address, settings.tls)) for address in settings.relays]
         self._stopping = threading.Event()
+        self._contradictions = [
+            Contradictions(Relay(address, settings.tls), self._position, self._stopping)
+            for address in settings.relays
+        ]
         self._durable = store.last_header()
         self._auditor: Auditor | None = None
         self._repair_to = store.repair_limit()
@@ -61,7 +83,7 @@ class Follower:
         self._trusted = settings.keyring()
         self._gone_at: dict[Relay, float] = {}
         self._observed: dict[Uploader, SignedHeader] = {}
-        self._newest_elsewhere = 0
+        self._heads: dict[str, int] = {}
         self._last_status: tuple[str, str | None] | None = None
 
     def stop(self) -> None:
@@ -110,6 +132,8 @@ class Follower:
         return None
 
     def _audit_until_stopped(self) -> None:
+        for contradictions in self._contradictions:
+            contradictions.start()
         for relay in cycle(self._relays):
             try:
                 with closing(relay):
@@ -128,6 +152,15 @@ class Follower:
                 self._report("joining", f"repairing its own state: {damage}")
             if self._stopping.wait(_RETRY_SECONDS):
                 return
+
+    def _position(self) -> int | None:
+        auditor = self._auditor
+        return auditor.last.header.batch if auditor and self.evidence is None else None
+
+    def _heed_contradictions(self, auditor: Auditor) -> None:
+        for contradictions in self._contradictions:
+            if not contradictions.found.empty():
+                auditor.heed(contradictions.found.get())
 
     def _is_gone_for_good(self) -> bool:
         """A silent relay may have the batch, and a batch that is skipped is never audited."""
@@ -157,8 +190,10 @@ class Follower:
             f"&slices={auditor.slices[0]}-{auditor.slices[-1]}"
         )
         self._take_up_trust(auditor)
+        self._heed_contradictions(auditor)
         auditor.learn(relay.handovers())
         asset_list, newest_here, caught_up_at = None, 0, time.monotonic()
+        pace = _Pace()
         with closing(relay.frames(path)) as frames:
             for kind, payload in frames:
                 if self._stopping.is_set():
@@ -171,12 +206,16 @@ class Follower:
                     published = decode(PublishedBatch.read, payload)
                     auditor.screen(published)
                     asset_list, slices = _read_delta(frames, len(auditor.slices), asset_list)
+                    received_at = time.monotonic()
                     auditor.accept(published, asset_list, slices)
                     self._cosign_last(auditor)
                     self._gone_at.clear()
+                    others = (at for address, at in self._heads.items() if address != relay.address)
+                    pace.check(published.header.batch, max(others, default=0), received_at)
                 self._observe_heads(auditor)
+                self._heed_contradictions(auditor)
                 batch = auditor.last.header.batch
-                if kind != _HEARTBEAT or batch >= self._newest_elsewhere:
+                if kind != _HEARTBEAT or batch >= max(self._heads.values(), default=0):
                     caught_up_at = time.monotonic()
                 require(time.monotonic() - caught_up_at < _STALL_SECONDS, "it has fallen behind")
                 if batch >= max(newest_here, auditor.since) and not self._is_retracing(auditor):
@@ -188,7 +227,7 @@ class Follower:
         if (keyring := self._settings.keyring()) != self._trusted:
             self._trusted = keyring
             auditor.trust_only(keyring)
-            self._newest_elsewhere = 0
+            self._heads.clear()
             self._observed.clear()
 
     def _is_retracing(self, auditor: Auditor) -> bool:
@@ -220,7 +259,7 @@ class Follower:
 
     def _observe_heads(self, auditor: Auditor) -> None:
         """Compares the other relays' heads, to notice a fork or a stream that has stalled."""
-        for uploader in self._uploaders:
+        for address, uploader in zip(self._settings.relays, self._uploaders, strict=True):
             head = uploader.head
             if head is None or self._observed.get(uploader) is head:
                 continue
@@ -231,7 +270,7 @@ class Follower:
                 except Refused:
                     auditor.learn(uploader.handovers)
                     auditor.observe(head)
-                self._newest_elsewhere = max(self._newest_elsewhere, head.batch)
+                self._heads[address] = head.batch
 
     def _report(self, state: str, detail: str | None = None) -> None:
         header = self._durable

@@ -53,10 +53,12 @@ class Keyring:
                 keyring.check_header(handover)
                 keyring = keyring.after(handover)
                 # Auditors may have followed a stolen key's thief before they knew.
-                is_stolen = any(not known.certifies for known in keyring._with_id(handover.key_id))
-                if not is_stolen and is_confirmed(handover.next_key):
+                if not keyring.is_stolen(handover.key_id) and is_confirmed(handover.next_key):
                     keyring = keyring._with_key(handover.next_key)
         return keyring
+
+    def is_stolen(self, signer: bytes) -> bool:
+        return any(not known.certifies for known in self._with_id(signer))
 
     def check_header(self, header: SignedHeader) -> None:
         require(header.ledger == self.ledger, "the header is of another ledger")

@@ -56,6 +56,17 @@ class Store:
     def close(self) -> None:
         self._lock.close()
 
+    def claim(self, key: bytes) -> None:
+        """The stretches here are signed again, which only the key that replayed them may do."""
+        path, mine = self.folder / "owner", key.hex().encode() + b"\n"
+        owner = _read_if_there(path)
+        if owner != mine:
+            require(
+                owner is None or not self.headers,
+                f"an auditor with another key has run in {self.folder}: start on an empty folder",
+            )
+            self._replace_durably(path, mine)
+
     def last_header(self) -> SignedHeader | None:
         return self.headers[-1] if self.headers else None
 

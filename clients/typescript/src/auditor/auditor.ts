@@ -1,12 +1,14 @@
-import { sized } from "../verifier/bytes.js";
+import { equal, sized } from "../verifier/bytes.js";
+import { run } from "../verifier/noble.js";
 import { demand, unlessRefused } from "../verifier/refusal.js";
-import type { Form } from "../verifier/trust.js";
+import { keyIdOf } from "../verifier/signature.js";
+import type { Form, Trust } from "../verifier/trust.js";
 import { assetsAfter, type Assets } from "./assets.js";
 import { digest, fromBinary, toBinary, type Binary } from "./digest.js";
 import { badSliceEvidence, Halt, haltFor } from "./evidence.js";
 import { follows, type SignedHeader } from "./header.js";
 import type { Identity } from "./identity.js";
-import { judgeEvidence } from "./judge.js";
+import { judgeEvidence, placeOf } from "./judge.js";
 import type { Keyring } from "./keyring.js";
 import type { Piece } from "./piece.js";
 import { isCoherent, rowOf, type Published } from "./published.js";
@@ -71,6 +73,19 @@ export class Auditor {
     this.demandRunning();
     this.keyring.checkHeader(header);
     this.compare(header);
+  }
+
+  /** Halts on another's evidence if it holds, and leaves no sound batch to be cosigned. Refuses it if it is unfounded. */
+  heed(evidence: Uint8Array, trust: Trust): void {
+    const place = placeOf(evidence);
+    if (place) {
+      const isStolen = trust.ledgerKeys.some(
+        ({ key, certifies }) => !certifies && equal(run(keyIdOf(key)), place.signer),
+      );
+      const isAThiefs = isStolen && !equal(place.signer, this.header.keyId);
+      if (isAThiefs || place.batch > this.header.batch + 1n) return;
+    }
+    throw this.stop(new Halt(`${judgeEvidence(this.keyring, evidence).fault}, by a relay's evidence`, evidence));
   }
 
   private compare(header: SignedHeader): void {

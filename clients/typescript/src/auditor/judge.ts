@@ -1,6 +1,6 @@
 import { equal, ZEROS } from "../verifier/bytes.js";
 import { readCertificate } from "../verifier/certificate.js";
-import { decode, type Reader } from "../verifier/reader.js";
+import { decode, Reader } from "../verifier/reader.js";
 import { demand, Refusal } from "../verifier/refusal.js";
 import { assetsAfter, assetsOf, encodeAssets, readAssets } from "./assets.js";
 import { asBuffer, digest } from "./digest.js";
@@ -108,6 +108,16 @@ function judge(keyring: Keyring, reader: Reader): Verdict {
     default:
       throw new Refusal("the evidence is of an unknown kind");
   }
+}
+
+/** The key id of its first header and the batch at fault, unless it is about certificates. */
+export function placeOf(evidence: Uint8Array): { signer: Uint8Array; batch: bigint } | null {
+  const reader = new Reader(evidence);
+  reader.preamble("E");
+  const kind = reader.number(1);
+  if (kind === EVIDENCE["two keys"]) return null;
+  const { keyId, batch } = readSignedHeader(reader);
+  return { signer: keyId, batch: kind === EVIDENCE.fork || kind === EVIDENCE.incoherent ? batch : batch + 1n };
 }
 
 /** Runs evidence as a third party would. Throws a `Refusal` if it is unfounded. */

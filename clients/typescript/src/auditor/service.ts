@@ -8,11 +8,12 @@ import type { Form, Trust } from "../verifier/trust.js";
 import { OwnDamage, type Auditor } from "./auditor.js";
 import { fillGaps } from "./backlog.js";
 import { Halt } from "./evidence.js";
-import { readSignedHeader } from "./header.js";
+import { readSignedHeader, type SignedHeader } from "./header.js";
 import type { Identity } from "./identity.js";
 import { Join } from "./join.js";
 import { Keyring } from "./keyring.js";
 import { Outbox } from "./outbox.js";
+import { Pace } from "./pace.js";
 import { readPublished } from "./published.js";
 import { FeedError, hasStatus, Relay } from "./relay.js";
 import { StorageFailure, Store } from "./store.js";
@@ -22,6 +23,7 @@ const REPORT_MS = 500;
 const RETRY_MS = 500;
 const IDLE_BEATS_A_CHECK = 3;
 const FORK_CHECK_MS = 2_000;
+const IDLE_MS = 2_000;
 const GAP_CHECK_MS = 5_000;
 const SILENT_RELAY_MS = 300_000;
 
@@ -51,6 +53,8 @@ class Service {
   private readonly outboxes: Outbox[];
   private readonly stopping = new AbortController();
   private readonly halting = new AbortController();
+  /** Each relay's newest batch, by a trusted header. */
+  private readonly heads = new Map<Relay, bigint>();
   private trust: Trust;
   private auditor: Auditor | null = null;
   private halt: Halt | null = null;
@@ -64,6 +68,7 @@ class Service {
     demand(relays.length > 0, "an auditor needs at least one relay");
     this.store = new Store(dataFolder);
     demand(equal(this.store.header?.ledger ?? trust.ledger, trust.ledger), "the data folder is of another ledger");
+    this.store.claim(identity.publicKey);
     this.outboxes = relays.map((address) => new Outbox(new Relay(address, () => current(caPem), identity), log));
     setMaxListeners(0, this.stopping.signal, this.halting.signal);
   }
@@ -76,6 +81,7 @@ class Service {
     const tasks = this.outboxes.flatMap((outbox) => [
       this.report(outbox),
       this.watchForForks(outbox.relay),
+      this.watchForEvidence(outbox.relay),
       this.sendOlder(outbox.relay),
     ]);
     await Promise.all([this.audit(), ...tasks].map((task) => task.catch(this.fail)));
@@ -191,9 +197,11 @@ class Service {
     if (this.hasNewTrust()) {
       this.trust = current(this.options.trust);
       auditor.trustOnly(Keyring.of(this.trust));
+      this.heads.clear();
     }
     auditor.learn(await relay.handovers(this.halting.signal));
     const path = `/v1/stream/${this.options.form}?from=${auditor.header.batch + 1n}`;
+    const pace = new Pace();
     let head = 0n;
     let idleBeats = 0;
     let isOvertaken = false as boolean;
@@ -213,14 +221,21 @@ class Service {
       } else {
         idleBeats = 0;
         isOvertaken = false;
+        const receivedAt = performance.now();
         auditor.accept(item);
         this.commit(auditor);
+        if (!pace.isKept(auditor.header.batch, this.newestBeside(relay), receivedAt))
+          throw new FeedError(`${relay.address} has fallen behind`);
         // Buffered batches would otherwise keep reports and cosignatures from going out.
         await yieldToOthers();
       }
       if (auditor.header.batch >= head && this.canCosign(auditor)) this.show("ready", null);
     }
     throw new FeedError(`${relay.address} ended the stream`);
+  }
+
+  private newestBeside(relay: Relay): bigint {
+    return [...this.heads].reduce((newest, [other, batch]) => (other !== relay && batch > newest ? batch : newest), 0n);
   }
 
   private hasNewTrust(): boolean {
@@ -268,12 +283,33 @@ class Service {
   private async compareWith(relay: Relay, auditor: Auditor): Promise<void> {
     const { signal } = this.halting;
     const ours = auditor.header;
-    let theirs = decode(await relay.get("/v1/head", signal), readPublished).header;
-    if (theirs.batch > ours.batch)
-      theirs = decode(await relay.get(`/v1/headers?from=${ours.batch}&count=1`, signal), readSignedHeader);
-    if (equal(theirs.bytes, ours.bytes)) return;
-    if (!equal(theirs.keyId, ours.keyId)) auditor.learn(await relay.handovers(signal));
-    auditor.observe(theirs);
+    const observe = async (theirs: SignedHeader) => {
+      if (equal(theirs.bytes, ours.bytes)) return;
+      if (!equal(theirs.keyId, ours.keyId)) auditor.learn(await relay.handovers(signal));
+      auditor.observe(theirs);
+    };
+    const head = decode(await relay.get("/v1/head", signal), readPublished).header;
+    if (head.batch > ours.batch)
+      await observe(decode(await relay.get(`/v1/headers?from=${ours.batch}&count=1`, signal), readSignedHeader));
+    await observe(head);
+    this.heads.set(relay, head.batch);
+  }
+
+  /** A halted relay cannot always pass on the faulty batch, and then looks like an idle ledger. */
+  private async watchForEvidence(relay: Relay): Promise<void> {
+    const { signal } = this.halting;
+    while (!signal.aborted) {
+      const batch = this.auditor?.header.batch;
+      await this.pause(IDLE_MS);
+      if (batch === undefined || batch !== this.auditor?.header.batch) continue;
+      try {
+        const evidence = await relay.get("/v1/contradiction", signal);
+        if (!this.hasNewTrust()) (this.auditor as Auditor | null)?.heed(evidence, this.trust);
+      } catch (error) {
+        if (error instanceof Halt) this.enterHalt(error);
+        else if (!isPassing(error)) throw error;
+      }
+    }
   }
 
   /** Apart from the outbox, so that a long absence does not delay the newest cosignature. */

@@ -2,7 +2,7 @@ import { createHash } from "node:crypto";
 import { closeSync, fsyncSync, mkdirSync, openSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { readSignedHeader, type SignedHeader } from "./header.js";
-import { concat, equal, preamble, uint } from "../verifier/bytes.js";
+import { concat, equal, preamble, toHex, uint } from "../verifier/bytes.js";
 import { decodeJoined, Reader } from "../verifier/reader.js";
 import { demand } from "../verifier/refusal.js";
 import { Halt } from "./evidence.js";
@@ -89,6 +89,15 @@ export class Store {
     } catch (error) {
       throw new StorageFailure(`cannot read ${this.headerPath}: ${String(error)}`);
     }
+  }
+
+  /** The stretches here are signed again, which only the key that replayed them may do. */
+  claim(key: Uint8Array): void {
+    const [path, mine] = [join(this.folder, "owner"), Buffer.from(`${toHex(key)}\n`)];
+    const owner = readIfThere(path);
+    if (owner?.equals(mine)) return;
+    demand(!owner || !this.header, `an auditor with another key has run in ${this.folder}: start on an empty folder`);
+    this.write(path, mine);
   }
 
   get header(): SignedHeader | null {
