@@ -14,6 +14,7 @@ from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from http.client import HTTPException, HTTPSConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import count
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +22,8 @@ from rootbook.exchange.folder import Folder, Node
 
 ROOTBOOK = Path(os.environ.get("ROOTBOOK", Path(__file__).parents[3] / "target/debug/rootbook"))
 CLOSE_BYTES = 108
+# Some tests start a cluster beside the one that all share.
+_BASE_PORTS = count(int(os.environ.get("BASE_PORT", "0")), 100)
 
 
 def rootbook(*arguments: object) -> str:
@@ -33,7 +36,7 @@ def rootbook(*arguments: object) -> str:
 def init(folder: Path, *flags: object) -> Path:
     books, cluster = folder / "books.csv", folder / "cluster"
     books.write_text("account,asset,balance\n1001,BTC,5\n1002,USDT,100\n")
-    ports = ["--base-port", os.environ["BASE_PORT"]] if "BASE_PORT" in os.environ else []
+    ports = ["--base-port", next(_BASE_PORTS)] if "BASE_PORT" in os.environ else []
     small = ["--auditors", 3, "--relays", 1, "--provers", 1, "--compute-threads", 2]
     rootbook("init", cluster, "--genesis", books, *small, *ports, *flags)
     return cluster

@@ -23,6 +23,18 @@ def test_a_faulty_folder_is_not_taken_for_faulty_rows(tmp_path: Path, roster: by
         Exchange(tmp_path)
 
 
+def test_an_address_of_its_own_replaces_the_rosters(tmp_path: Path) -> None:
+    folder = Folder(tmp_path)
+    folder.path.mkdir()
+    member = '[[members]]\nrole = "ledger"\nname = "{0}"\naddress = "{0}:1"\n'
+    (folder.path / "roster.toml").write_text(member.format("a") + member.format("b"))
+    (folder.path / "addresses.toml").write_text('b = "gateway:2"\n')
+    assert [node.address for node in folder.ledger_nodes()] == ["a:1", "gateway:2"]
+    (folder.path / "addresses.toml").write_text("b = 2\n")
+    with pytest.raises(OSError, match="is not a list of addresses"):
+        folder.ledger_nodes()
+
+
 def test_text_around_a_certificate_may_be_in_any_encoding(tmp_path: Path) -> None:
     folder = Folder(tmp_path)
     folder.path.mkdir()

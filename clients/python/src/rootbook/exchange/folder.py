@@ -36,7 +36,9 @@ class Folder:
         members = self._members("ledger")
         with self._roster_faults():
             require(members, "it lists no ledger node")
-            return [Node(text(one.get("name")), text(one.get("address"))) for one in members]
+            listed = {text(one.get("name")): text(one.get("address")) for one in members}
+        own = self._own_addresses()
+        return [Node(name, own.get(name, address)) for name, address in listed.items()]
 
     def public_url(self) -> str | None:
         urls = (member.get("public_url") for member in self._members("prover"))
@@ -58,6 +60,16 @@ class Folder:
         certificate = pem.partition(b"-----BEGIN CERTIFICATE-----")[2]
         encoded = base64.b64decode(certificate.partition(b"-----END")[0])
         return encoded.partition(_BEFORE_ED25519_KEY)[2][:32].hex()
+
+    def _own_addresses(self) -> dict[str, str]:
+        try:
+            lines = tomllib.loads(self.read("addresses.toml"))
+            return {name: text(address) for name, address in lines.items()}
+        except FileNotFoundError:
+            return {}
+        except (ValueError, Refused) as error:
+            path = self.path / "addresses.toml"
+            raise OSError(f"{path} is not a list of addresses: {error}") from error
 
     def _members(self, role: str) -> list[dict[str, object]]:
         with self._roster_faults():
