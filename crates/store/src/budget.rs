@@ -165,6 +165,11 @@ impl Budget {
         }
     }
 
+    /// Whether so many `entries` would come near to overflowing the cells of a tree of `levels`.
+    pub fn is_crowded(self, entries: u64, levels: u32) -> bool {
+        entries >> levels > self.max_bucket as u64 / 2
+    }
+
     /// Whether this budget still fits a slice of so many `entries`.
     pub fn suits(self, entries: u64) -> bool {
         self.entries.abs_diff(entries) <= self.entries / 16

@@ -22,7 +22,7 @@ const WORK_IN_A_STEP: u64 = 1 << 20;
 impl<R: Hashable> Slice<R> {
     /// Moves towards a tree that fits the slice, before a step of so many `updates`.
     pub(crate) fn resize(&mut self, assets: &AssetList, updates: u64) -> Result<(), Error> {
-        let count = self.subtree().count.max(updates);
+        let mut count = self.subtree().count.max(updates);
         let levels = self.shared.state().tree.grid.levels;
         if self.budget.levels == levels && self.budget.suits(count) {
             return Ok(());
@@ -30,7 +30,13 @@ impl<R: Hashable> Slice<R> {
         let shared = self.shared.clone();
         let Some(mut resizing) = shared.resizing.try_lock() else { return Ok(()) };
         let state = shared.state();
+        // Every version since the segment's goes into a new tree, however few entries are left.
+        let largest = self.largest_count(&state);
         self.budget = shared.store.budget::<R>(count);
+        while self.budget.is_crowded(largest, self.budget.levels) {
+            count = 2 * count.max(1);
+            self.budget = shared.store.budget::<R>(count);
+        }
         // The slack keeps a slice that hovers at one size from going back and forth.
         let near = [count, count / 8 * 7, count / 2 * 3].map(|it| shared.store.budget::<R>(it));
         if let Some(budget) = near.into_iter().find(|budget| budget.levels == levels) {
@@ -40,7 +46,7 @@ impl<R: Hashable> Slice<R> {
 
         // Without a compactor the tree would fall so far behind that every cell became an overflow
         // cell.
-        let is_urgent = count >> levels > self.budget.max_bucket as u64 / 2;
+        let is_urgent = self.budget.is_crowded(count, levels);
         let is_easy = work(&state, self.tip().version) <= LITTLE_WORK + 2 * updates;
         let mut resized = match std::mem::take(&mut *resizing) {
             Resizing::Built(built, budget) if has_same_segment(&built.state(), &state) => {
@@ -61,6 +67,13 @@ impl<R: Hashable> Slice<R> {
         shared.update(|state| *state = State { epoch: state.epoch + 1, ..new });
         *self = Slice { shared: shared.clone(), ..resized };
         Ok(())
+    }
+
+    /// The most entries in its segment or in any later version, staged ones included.
+    fn largest_count(&self, state: &State<R>) -> u64 {
+        let staged = self.staged.iter().map(|staged| &staged.retained.version);
+        let versions = state.uncompacted.iter_from(0).chain(staged);
+        versions.map(|version| version.subtree.count).fold(state.segment.piece.count(), u64::max)
     }
 
     /// Publishes every version that `other` has and it lacks. Returns `other`'s last change.

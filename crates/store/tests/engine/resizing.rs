@@ -67,6 +67,27 @@ fn a_huge_batch_gets_its_tree_at_once_and_a_mass_delete_gives_the_memory_back() 
     rig.assert_readable(rig.batch(), &keys[..6]);
 }
 
+/// In a tree for the few entries that are left, every cell of the full version would overflow, at
+/// many times the memory.
+#[test]
+fn an_emptied_slice_keeps_a_tree_that_fits_its_uncompacted_versions() {
+    let keys = keys(&mut rng(5), 30_000);
+    for in_segment in [keys.len(), 0] {
+        let mut rig = Rig::new(&Setup::new(0, 4, 2), filled(&keys[..in_segment], 1));
+        rig.commit(filled(&keys, 2));
+        rig.commit(filled(&keys[3..], 0));
+        for _ in 0..3 {
+            rig.commit([]);
+            rig.compactor.step(&rig.readers(), BatchNumber::GENESIS).unwrap();
+            assert!(keys.len() as u64 / cells(&rig) < 256, "{} cells", cells(&rig));
+        }
+        rig.compact_all();
+        rig.commit([]);
+        assert_eq!(cells(&rig), 4);
+        rig.assert_readable(rig.batch(), &keys[..6]);
+    }
+}
+
 /// The compactor once kept the asset list of the batch that asked for a resize. If that batch was
 /// undone and another gave the same index to another asset, it reported a sound slice as damaged.
 #[test]
