@@ -1,5 +1,6 @@
 //! What a slice owes in each asset.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
@@ -8,6 +9,9 @@ use crate::codec::{preamble, require, serde_as_text, sha256};
 use crate::{Amount, AssetIndex, Blinder, DecodeError, Digest, Encoded, OpenRecord, Reader};
 
 const KIND: u8 = b'N';
+/// Totals of the assets below this index are found by their place, which is quickest. A place for
+/// every asset would take 2 MiB in each version of each slice, however few entries it has.
+const PLACED_ASSETS: usize = 2048;
 
 /// A sum of amounts, modulo 2^256. No tree has enough entries to wrap it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,7 +81,10 @@ serde_as_text!(Total);
 
 /// A total for each asset.
 #[derive(Clone, Debug, Default)]
-pub struct Totals(Vec<Total>);
+pub struct Totals {
+    placed: Vec<Total>,
+    later: BTreeMap<AssetIndex, Total>,
+}
 
 impl Totals {
     #[inline]
@@ -102,7 +109,8 @@ impl Totals {
 
     /// The totals other than zero, by rising asset index.
     pub fn iter(&self) -> impl Iterator<Item = (AssetIndex, Total)> {
-        let all = (0..=AssetIndex::MAX).zip(self.0.iter().copied());
+        let placed = (0..=AssetIndex::MAX).zip(self.placed.iter().copied());
+        let all = placed.chain(self.later.iter().map(|(asset, total)| (*asset, *total)));
         all.filter(|(_, total)| *total != Total::default())
     }
 
@@ -119,10 +127,13 @@ impl Totals {
     #[inline]
     fn slot(&mut self, asset: AssetIndex) -> &mut Total {
         let index = usize::from(asset);
-        if index >= self.0.len() {
-            self.0.resize(index + 1, Total::default());
+        if index >= PLACED_ASSETS {
+            return self.later.entry(asset).or_default();
         }
-        &mut self.0[index]
+        if index >= self.placed.len() {
+            self.placed.resize(index + 1, Total::default());
+        }
+        &mut self.placed[index]
     }
 }
 
@@ -147,14 +158,43 @@ impl Encoded for Totals {
 
     fn read(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         reader.preamble(KIND)?;
-        let mut totals = Self::default();
+        let (mut totals, mut last) = (Self::default(), None);
         for _ in 0..reader.u32()? {
             let (asset, total) =
                 (reader.u16()?, Total { high: reader.u128()?, low: reader.u128()? });
-            require(usize::from(asset) >= totals.0.len(), "totals are out of order")?;
+            require(last.replace(asset) < Some(asset), "totals are out of order")?;
             require(total != Total::default(), "a total of zero is listed")?;
             *totals.slot(asset) = total;
         }
         Ok(totals)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Tag;
+
+    #[test]
+    fn a_late_asset_takes_no_room_for_those_before_it_and_is_encoded_in_its_turn() {
+        let record = |asset, units| OpenRecord { tag: Tag::ZERO, asset, amount: Amount(units) };
+        let mut totals = Totals::default();
+        for asset in [65_535, 2048, 0, 40_000, 2047, 65_535] {
+            totals.add(&record(asset, 3));
+        }
+        totals.remove(&record(40_000, 3));
+        assert!(totals.placed.capacity() + totals.later.len() < 5000);
+
+        let mut expected = b"RBN\x01\0\0\0\x04".to_vec();
+        for (asset, units) in [(0_u16, 3), (2047, 3), (2048, 3), (65_535, 6)] {
+            expected.extend([&asset.to_be_bytes()[..], &[0; 31], &[units]].concat());
+        }
+        assert_eq!(totals.encode(), expected);
+        assert_eq!(Totals::decode(&expected), Ok(totals));
+        let (head, last_two) = expected.split_at(expected.len() - 68);
+        let (third, fourth) = last_two.split_at(34);
+        for disordered in [[head, fourth, third], [head, third, third]] {
+            assert!(Totals::decode(&disordered.concat()).is_err());
+        }
     }
 }
