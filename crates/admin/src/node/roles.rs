@@ -17,7 +17,10 @@ use crate::founding::genesis;
 use crate::identity::form_of;
 use crate::node::settings::from_settings;
 
-/// Set for the tests alone, which need batches to leave the window quickly.
+/// With this in its environment, a node takes settings that keep fewer than the latest 100 roots,
+/// so a test sees a batch leave the window after a few batches, not hundreds. It is off by default
+/// because such a node calls recent roots too old. Turn it on only for the nodes of a test, as
+/// `.cargo/config.toml` does. See `journal/bugs/short-window-setting-calls-recent-roots-too-old.md`.
 const SHORT_WINDOWS: &str = "ROOTBOOK_SHORT_WINDOWS";
 
 /// A role with all that it takes from its folder, checked before anything starts.
