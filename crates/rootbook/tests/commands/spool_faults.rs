@@ -127,3 +127,16 @@ fn the_packages_submitter_leaves_the_spool_open_to_its_group_and_takes_up_a_new_
     has("rootbook-monitor.service", "Wants=rootbook-trust.path");
     has("rootbook-trust.path", "PathChanged=/var/lib/rootbook/trust.json");
 }
+
+#[test]
+fn the_packages_services_are_started_again_however_often_they_stop() {
+    for name in ["spool", "node@", "monitor"] {
+        let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/systemd");
+        let unit = fs::read_to_string(format!("{folder}/rootbook-{name}.service")).unwrap();
+        let is_about_starts = |line: &&str| {
+            ["StartLimit", "Restart=", "Assert", "Condition"].iter().any(|it| line.starts_with(it))
+        };
+        let lines = Vec::from_iter(unit.lines().filter(is_about_starts));
+        assert_eq!(lines, ["StartLimitIntervalSec=0", "Restart=always"], "{name}");
+    }
+}
