@@ -293,7 +293,7 @@ paths:
       operationId: getSeal
       tags: [ledger]
       summary: The newest batch whose seal is in this node's log
-      description: No batch later than the greatest of a majority's answers has been published.
+      description: No batch later than the greatest of a majority's answers has been published. The monitor gets 403.
       security: [member: []]
       parameters:
         - $ref: "#/components/parameters/Seen"
@@ -323,7 +323,7 @@ paths:
       tags: [operating]
       summary: The newest roots, and how soon each was cosigned
       description: Relays answer this too. Cosignatures go to them, so ask one if the cluster has any.
-      security: [exchange: []]
+      security: [exchange: [], monitor: []]
       responses:
         "200":
           description: Latencies count from the time in a batch's header.
@@ -339,7 +339,7 @@ paths:
       tags: [operating]
       summary: This node's metrics
       description: Relays and proof servers answer this too, on their members' ports. `docs/reference.md` lists the metrics.
-      security: [exchange: []]
+      security: [exchange: [], monitor: []]
       responses:
         "200":
           description: For Prometheus.
@@ -457,7 +457,7 @@ paths:
       operationId: getHealth
       tags: [operating]
       summary: Whether the process serves HTTP
-      description: Every members' port answers this too, to any member.
+      description: Every members' port answers this too, to any member but the backup.
       responses:
         "200":
           description: It does.
@@ -470,7 +470,7 @@ paths:
       operationId: getReadiness
       tags: [operating]
       summary: Whether a load balancer should send users here
-      description: Every members' port answers this too, to any member, for its own role.
+      description: Every members' port answers this too, to any member but the backup, for its own role.
       responses:
         "200":
           description: It has caught up since it started, holds the latest 100 roots and has not halted. It may be stale.
@@ -482,6 +482,9 @@ components:
     exchange:
       type: mutualTLS
       description: "`exchange/cert.pem` and `exchange/key.pem`."
+    monitor:
+      type: mutualTLS
+      description: "`monitor/cert.pem` and `monitor/key.pem`."
     member:
       type: mutualTLS
       description: The certificate and key of anyone in the roster.
@@ -493,7 +496,7 @@ components:
       description: |
         The `header` of the newest saved batch that you were ever answered with. A ledger that has lost
         that batch halts, and answers 503, where it would otherwise sign a second history. A value that
-        the ledger did not sign is ignored.
+        the ledger did not sign is ignored, unless it is of a later batch of this ledger, under a key that the ledger does not know.
       schema: {$ref: "#/components/schemas/SignedHeader"}
     Time:
       name: rootbook-time
@@ -513,10 +516,10 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Answer"}
     Malformed:
-      description: The same request will never work. From a submit, also a head or table that fails its checksum, or a ticket that was never issued.
+      description: The request is faulty as it arrived. From a submit, also a head or table that fails its checksum, or a ticket that was never issued. Bytes can be damaged on the way, so send a submit again, and mend it if this lasts.
       content: *refusal
     NotTheExchange:
-      description: The caller's certificate is not the exchange's.
+      description: The caller's certificate is not the exchange's, nor another that the call lists.
       content: *refusal
     NotYet:
       description: The batch is not here yet. Ask again, or ask another server.
@@ -537,7 +540,7 @@ components:
       description: The node does not lead in that term, is starting, is waiting for a witness to its history, or has halted. Find the leader again.
       content: *refusal
     AskAnother:
-      description: The server is catching up, at a limit, repairing damage or halted. Ask another.
+      description: The server is catching up, at a limit or repairing damage. Ask another. One that has halted says this to `/readyz`, and once it has its tree still proves its roots, as `stale`.
       content: *refusal
     DiskFull:
       description: The leader's disk is full, and no other node could take over. It works again once there is room.
