@@ -207,13 +207,21 @@ create or replace function rootbook.columns() returns text[] stable language sql
 begin atomic
     select array(
         select attname::text from pg_attribute
-        where attrelid = 'balances'::regclass and attnum in (
-            select refobjsubid from pg_depend
-            where classid = 'pg_proc'::regclass and objid = any (array(select rootbook.functions()))
-                and refclassid = 'pg_class'::regclass and refobjid = 'balances'::regclass
+        where attrelid = 'balances'::regclass and attnum > 0 and not attisdropped and (
+            attnum in (
+                select refobjsubid from pg_depend
+                where classid = 'pg_proc'::regclass and objid = any (functions)
+                    and refclassid = 'pg_class'::regclass and refobjid = 'balances'::regclass
+            )
+            -- `pg_depend` has nothing for a use of the whole row, as in `to_jsonb(held)`.
+            or exists (
+                select from pg_proc where oid = any (functions)
+                    and prosqlbody::text ~ ('(?<!FIELDSELECT :arg )[{]PARAM [^}]*:paramtype ' || 'balances'::regtype::oid || ' ')
+            )
         )
         order by attnum
-    );
+    )
+    from (select array(select rootbook.functions())) as used (functions);
 end;
 
 -- The trigger sees a row's stored columns, and no change to any other row.

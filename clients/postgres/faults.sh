@@ -216,6 +216,10 @@ a_virtual_column() {
   # Only PostgreSQL 18 and later can make one.
   sql "update pg_attribute set attgenerated = 'v' where attrelid = 'balances'::regclass and attname = 'amount'"
   fails_with 'the virtual column amount' step 1
+  sed -i "s/held.amount/(to_jsonb(held) ->> 'amount')::numeric/" entries.sql
+  fails_with 'the virtual column amount' step 1
+  sed 's/held.amount/held.free/' "$recipe/entries.sql" >entries.sql
+  step 1 >/dev/null 2>&1
 }
 
 mending_under_other_names() {
