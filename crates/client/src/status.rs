@@ -71,7 +71,9 @@ pub async fn status_within(transport: &Transport, age: Duration) -> ClusterStatu
     let asked = members().map(|member| async {
         if member.role.is_auditor() { None } else { Some(ask(transport, member).await) }
     });
-    let heard = roster.feed_servers().map(|feed_server| {
+    // Auditors still report to the ledger nodes while the first relay has yet to start.
+    let feed_servers = roster.with_role(Role::Relay).chain(roster.with_role(Role::Ledger));
+    let heard = feed_servers.map(|feed_server| {
         transport
             .peer(&feed_server.name)
             .get(Route::Reports.path())

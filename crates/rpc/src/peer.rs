@@ -125,6 +125,7 @@ impl Peer {
         let (stream, revoked): (_, BoxFuture<'static, ()>) = match &self.target {
             Target::Member(transport) => {
                 let (stream, member) = transport.dial(&self.name).await?;
+                transport.note_reached(&member);
                 (stream, transport.revoked(&member).boxed())
             }
             Target::Public(site) => (site.dial().await?, pending().boxed()),

@@ -98,13 +98,22 @@ impl Member {
 }
 
 /// The members, each with a name and a key of its own.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Unchecked")]
 pub struct Roster {
     #[serde(serialize_with = "list_members")]
     members: Vec<Member>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     second_keys: BTreeMap<String, SecondKey>,
+    /// This process has known the cluster without a relay, and has reached none since.
+    #[serde(skip)]
+    pub(crate) awaits_first_relay: bool,
+}
+
+impl PartialEq for Roster {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.members, &self.second_keys) == (&other.members, &other.second_keys)
+    }
 }
 
 #[derive(Deserialize)]
@@ -159,7 +168,7 @@ impl Roster {
                 return Err(RosterError::RepeatedKey(name.clone()));
             }
         }
-        Ok(Self { members, second_keys: BTreeMap::new() })
+        Ok(Self { members, second_keys: BTreeMap::new(), awaits_first_relay: false })
     }
 
     /// Lets the member `name` use `key` as well as its own.
@@ -245,10 +254,13 @@ impl Roster {
         self.members.iter().find(|member| member.key == *key)
     }
 
-    /// Where auditors fetch and report: the relays, or the ledger nodes if there are none.
+    /// Where auditors fetch and report: the relays, and the ledger nodes until there is one that
+    /// runs.
     pub fn feed_servers(&self) -> impl Iterator<Item = &Member> {
         let has_relays = self.with_role(Role::Relay).next().is_some();
-        self.with_role(if has_relays { Role::Relay } else { Role::Ledger })
+        let ledgers_serve = !has_relays || self.awaits_first_relay;
+        let ledgers = self.with_role(Role::Ledger).filter(move |_| ledgers_serve);
+        self.with_role(Role::Relay).chain(ledgers)
     }
 
     /// Whether a connection that was admitted as `member` may go on.

@@ -13,7 +13,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::guarded::Guarded;
 use crate::pool::Pool;
-use crate::{CredentialError, Credentials, Member, NodeKey, Roster, RosterSync, Vitals, tls};
+use crate::{CredentialError, Credentials, Member, NodeKey, Role, Roster, RosterSync, Vitals, tls};
 
 /// rustls asks its socket for 4 KiB at a time, which would be 600 system calls a batch.
 const READ_AHEAD_BYTES: usize = 128 * 1024;
@@ -137,8 +137,17 @@ impl Transport {
 
     /// Replaces the roster. Connections from and to any member that it drops, or whose role or key
     /// it changes, are closed.
-    pub fn set_roster(&self, roster: Roster) {
-        self.shared.roster.send_replace(Arc::new(roster));
+    pub fn set_roster(&self, mut roster: Roster) {
+        self.shared.roster.send_modify(|now| {
+            roster.awaits_first_relay = now.feed_servers().any(|it| it.role == Role::Ledger);
+            *now = Arc::new(roster);
+        });
+    }
+
+    pub(crate) fn note_reached(&self, member: &Member) {
+        if member.role == Role::Relay && self.roster().awaits_first_relay {
+            self.shared.roster.send_modify(|now| Arc::make_mut(now).awaits_first_relay = false);
+        }
     }
 
     /// Makes later handshakes with `credentials`. Connections under way go on.

@@ -63,3 +63,32 @@ async fn the_plain_transport_names_its_caller_too() {
     assert_eq!(who(&seen_by("auditor-1")).await.unwrap(), "auditor-1");
     assert_eq!(who(&seen_by("stranger")).await.unwrap_err().status().unwrap(), 403);
 }
+
+#[tokio::test]
+async fn the_ledger_nodes_stay_feed_servers_until_the_first_relay_answers() {
+    let fixture = Fixture::start(Limits::default()).await;
+    // The only member that listens is the relay.
+    let listing = |relays: &[&str]| {
+        roster(&fixture.address, |members| {
+            let member = |name: &str, role| {
+                let key = key_of(name).public();
+                Member { name: name.into(), role, key, ..members[0].clone() }
+            };
+            let relays = relays.iter().map(|name| member(name, Role::Relay));
+            let servers = Vec::from_iter(relays.chain([member("ledger-2", Role::Ledger)]));
+            members.splice(..1, servers);
+        })
+    };
+    let auditor = transport("auditor-1", listing(&[]));
+    let feed_servers = || Vec::from_iter(auditor.roster().feed_servers().map(|it| it.name.clone()));
+    auditor.set_roster(listing(&["relay-2"]));
+    assert!(who(&auditor.peer("relay-2")).await.is_err());
+    assert_eq!(feed_servers(), ["relay-2", "ledger-2"]);
+
+    auditor.set_roster(listing(&["ledger-1", "relay-2"]));
+    assert_eq!(feed_servers(), ["ledger-1", "relay-2", "ledger-2"]);
+    who(&auditor.peer("ledger-1")).await.unwrap();
+    assert_eq!(feed_servers(), ["ledger-1", "relay-2"]);
+    auditor.set_roster(listing(&["relay-2"]));
+    assert_eq!(feed_servers(), ["relay-2"]);
+}
