@@ -48,6 +48,16 @@ pub enum Damage {
     Memory { prefix: String, cause: &'static str },
 }
 
+/// The cause of a [`Damage::Segment`] whose bytes nobody has seen.
+pub(crate) const UNREAD: &str = "the disk cannot read it";
+
+impl Error {
+    /// Whether the disk gave an error, so that nothing is known to be wrong with what it holds.
+    pub fn is_unread(&self) -> bool {
+        matches!(self, Self::Io(_) | Self::Damaged(Damage::Segment { cause: UNREAD, .. }))
+    }
+}
+
 impl Damage {
     #[cold]
     pub(crate) fn in_memory(prefix: impl std::fmt::Display, cause: &'static str) -> Self {

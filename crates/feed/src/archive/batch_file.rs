@@ -8,7 +8,7 @@
 //! Version 2 is for a batch whose list is the start of the one that [`super::asset_file`] keeps.
 //! The slices need no checksum of their own: the signed table has their digests.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -77,36 +77,50 @@ pub(crate) enum Wanted {
     Whole,
 }
 
+pub(super) struct Failed {
+    pub(super) damage: Damage,
+    /// Whether the disk gave an error, so that nothing is known to be wrong with the file.
+    pub(super) is_unread: bool,
+}
+
 /// Reads and checks. A range that runs past the last slice is cut short.
 pub(super) fn read(
     disk: &dyn Disk,
     batch: BatchNumber,
     wanted: Wanted,
     filed: &AssetList,
-) -> Result<Batch, Damage> {
+) -> Result<Batch, Failed> {
     let name = name(batch);
-    let damage =
-        |offset, problem: &dyn ToString| Damage::new(FOLDER, &name, offset, problem.to_string());
-    let file = disk.open(&name).map_err(|error| damage(0, &error))?;
-    let (mut read, places) = read_front(&*file, filed).map_err(|error| damage(0, &error))?;
+    let failed = |offset, error: io::Error| Failed {
+        is_unread: !matches!(
+            error.kind(),
+            ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::NotFound
+        ),
+        damage: Damage::new(FOLDER, &name, offset, error),
+    };
+    let file = disk.open(&name).map_err(|error| failed(0, error))?;
+    let (mut read, places) = read_front(&*file, filed).map_err(|error| failed(0, error))?;
     if read.number() != batch {
-        return Err(damage(0, &format!("it holds batch {}", read.number())));
+        return Err(failed(0, wrong(format!("it holds batch {}", read.number()))));
     }
     match wanted {
         Wanted::Front => return Ok(read),
         Wanted::Range(range) => read.range = range,
         Wanted::Whole => {}
     }
-    let size = file.size().map_err(|error| damage(0, &error))?;
+    let size = file.size().map_err(|error| failed(0, error))?;
     for (slice, place) in places.iter().enumerate().filter(|(slice, _)| read.range.contains(*slice))
     {
         if place.end > size {
-            return Err(damage(place.start, &format!("the file ends before slice {slice} does")));
+            return Err(failed(
+                place.start,
+                wrong(format!("the file ends before slice {slice} does")),
+            ));
         }
         let mut bytes = vec![0; (place.end - place.start) as usize];
-        file.read_at(place.start, &mut bytes).map_err(|error| damage(place.start, &error))?;
+        file.read_at(place.start, &mut bytes).map_err(|error| failed(place.start, error))?;
         if Digest::of(&bytes) != read.published.table[slice].open {
-            return Err(damage(place.start, &format!("slice {slice} fails its digest")));
+            return Err(failed(place.start, wrong(format!("slice {slice} fails its digest"))));
         }
         read.slices.push(Bytes::from(bytes));
     }
@@ -120,18 +134,20 @@ fn read_front(file: &dyn File, filed: &AssetList) -> io::Result<(Batch, Vec<Rang
     let [preamble @ .., a, b, c, d] = lead;
     let length = u32::from_be_bytes([a, b, c, d]) as usize;
     if ![WITH_LIST, WITHOUT_LIST].contains(&preamble) || length > MAX_FRONT_BYTES {
-        return Err(io::Error::other(
-            "it is not a batch file of a version that this release reads",
-        ));
+        return Err(wrong("it is not a batch file of a version that this release reads"));
     }
     let mut start = vec![0; LEAD_BYTES + length + CHECKSUM_BYTES];
     file.read_at(0, &mut start)?;
     let (summed, checksum) = start.split_at(LEAD_BYTES + length);
     if crc32fast::hash(summed).to_be_bytes() != checksum {
-        return Err(io::Error::other("its header and table fail their checksum"));
+        return Err(wrong("its header and table fail their checksum"));
     }
     let filed = (preamble == WITHOUT_LIST).then_some(filed);
-    decode_front(&summed[LEAD_BYTES..], start.len() as u64, filed).map_err(io::Error::other)
+    decode_front(&summed[LEAD_BYTES..], start.len() as u64, filed).map_err(wrong)
+}
+
+fn wrong(problem: impl ToString) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, problem.to_string())
 }
 
 fn decode_front(

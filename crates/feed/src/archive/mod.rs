@@ -46,6 +46,9 @@ pub enum ReadError {
     /// [`Archive::mend`] has been told. Meanwhile, ask a peer.
     #[error(transparent)]
     Damaged(#[from] Damage),
+    /// The same, but the disk may only have stumbled. If that lasts, it counts as damage.
+    #[error(transparent)]
+    Unreadable(Damage),
     #[error("batch {batch} has no slice {slice} in that form")]
     NoSuchSlice { batch: BatchNumber, slice: usize },
 }

@@ -17,7 +17,7 @@ pub(crate) fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
     batches.sort_unstable();
     let asset_file::Filed { list, damage: mut found, .. } = asset_file::read(disk);
     let read = batches.iter().map(|&batch| batch_file::read(disk, batch, Wanted::Whole, &list));
-    found.extend(read.filter_map(Result::err));
+    found.extend(read.filter_map(Result::err).map(|failed| failed.damage));
     if let Some(newest) = batches.last() {
         check_headers(slots(disk, newest.next())?, &mut found);
     }

@@ -114,11 +114,18 @@ impl Archive {
         match self.read_in(lane, move |disk| batch_file::read(disk, batch, wanted, &filed)).await {
             Ok(read) => Ok(read),
             Err(_) if !is_stored() => Err(ReadError::Gone(batch)),
-            Err(damage) => {
-                if self.0.state.lock().suspects.insert(batch) {
+            Err(batch_file::Failed { damage, is_unread }) => {
+                let mut state = self.0.state.lock();
+                if state.suspects.insert(batch) {
                     tracing::warn!(%damage, "found damage in the archive");
                     self.0.meters.damaged.inc();
                     self.0.to_repair.notify_one();
+                }
+                if is_unread {
+                    state.unread.note(batch);
+                    if state.unread.is_awaited(&batch) {
+                        return Err(ReadError::Unreadable(damage));
+                    }
                 }
                 Err(damage.into())
             }

@@ -12,6 +12,7 @@ use super::batch_file::{self, Wanted};
 use super::space::Space;
 use super::{Held, WriteError, asset_file, same_header};
 use crate::Batch;
+use crate::Failures;
 use crate::short::RecentInserts;
 
 #[derive(Default)]
@@ -46,6 +47,8 @@ pub(super) struct State {
 
     /// Batches whose files failed a read, or are missing above the floor.
     pub(super) suspects: BTreeSet<BatchNumber>,
+    /// Batches whose files the disk would not give.
+    pub(super) unread: Failures<BatchNumber>,
     /// Damaged batches that no ledger node keeps. Only a backfill may yet find them.
     pub(super) unrepaired: BTreeSet<BatchNumber>,
     /// For each of these batches, the run of absent headers that ends with it is to be fetched.
@@ -89,7 +92,7 @@ impl State {
                     state.head = Some(head);
                     break;
                 }
-                Err(damage) => {
+                Err(batch_file::Failed { damage, .. }) => {
                     tracing::warn!(%damage, "the archive's newest batch is damaged");
                     state.suspects.insert(batch);
                 }

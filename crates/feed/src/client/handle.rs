@@ -11,10 +11,7 @@ use rootbook_rpc::{Call, CallError, Peer, StatusCode, Transport};
 use tokio::time::Instant;
 
 use super::{FeedError, Miss, Sources};
-use crate::{ClientSettings, LiveTrust};
-
-/// How long an auditor waits for a source that may alone have a batch. Enough for a reboot.
-const PATIENCE: Duration = Duration::from_secs(600);
+use crate::{ClientSettings, Failures, LiveTrust};
 
 /// Cheap to clone. Each request tries every source once, the best first.
 #[derive(Clone)]
@@ -29,7 +26,7 @@ pub(super) struct Shared {
     pub(super) leader: Mutex<Option<String>>,
     pub(super) failed: Mutex<BTreeMap<String, Shunned>>,
     /// The sources that were silent when the others last said that a batch is gone.
-    unheard: Mutex<BTreeMap<String, Silence>>,
+    unheard: Mutex<Failures<String>>,
     pub(super) seen: Mutex<Seen>,
     /// The longest asset list so far, whose memory the others share.
     pub(super) assets: Mutex<AssetList>,
@@ -47,12 +44,6 @@ pub(super) struct Seen {
 pub(super) struct Shunned {
     failed_at: Instant,
     until: Instant,
-}
-
-/// When a source was first and last found silent.
-struct Silence {
-    first: Instant,
-    last: Instant,
 }
 
 impl FeedClient {
@@ -91,12 +82,10 @@ impl FeedClient {
 
     /// Says whether any of them may yet be expected back.
     fn note_unheard(&self, silent: BTreeSet<String>) -> bool {
-        let (mut unheard, now) = (self.0.unheard.lock(), Instant::now());
-        unheard.retain(|name, silence| silent.contains(name) && now - silence.last < PATIENCE);
-        for name in silent {
-            unheard.entry(name).or_insert(Silence { first: now, last: now }).last = now;
-        }
-        unheard.values().any(|silence| now - silence.first < PATIENCE)
+        let mut unheard = self.0.unheard.lock();
+        unheard.retain(|name| silent.contains(name));
+        silent.into_iter().for_each(|name| unheard.note(name));
+        unheard.keys().any(|name| unheard.is_awaited(name))
     }
 
     /// Tries each source in turn.
@@ -193,13 +182,15 @@ impl Round {
 
     /// Giving up on a batch is costly, so one source's word does not do while the others are out
     /// of reach. Nor can it take them all, or a dead one would block a follower for ever. But
-    /// an auditor never goes back to a batch that it has skipped, so it waits a while for them all.
+    /// an auditor never goes back to a batch that it has skipped, so it waits a while for them all,
+    /// and so does a relay that asks for it.
     pub(super) fn conclude(self, client: &FeedClient) -> FeedError {
         let agrees = |tier: &Vec<String>| {
             2 * tier.iter().filter(|name| self.gone.contains(*name)).count() >= tier.len()
         };
         if client.tiers().iter().any(agrees) {
-            let is_in_doubt = client.note_unheard(self.silent) && client.1 == Sources::FeedServers;
+            let is_in_doubt = client.note_unheard(self.silent)
+                && matches!(client.1, Sources::FeedServers | Sources::LedgersForFollowers);
             self.failure.filter(|_| is_in_doubt).map_or(FeedError::Gone, FeedError::Unavailable)
         } else if self.not_yet {
             FeedError::NotYet

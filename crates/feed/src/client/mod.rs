@@ -3,7 +3,8 @@
 //! Every signature, link and digest is checked before anything is handed over. The exceptions are
 //! snapshot pieces and short slices, which only a holder of the tree can check. A source that fails
 //! or lags is tried last for a while. A batch counts as gone only when half of the relays, or of
-//! the ledger nodes, say so. An auditor also waits ten minutes for those that are silent.
+//! the ledger nodes, say so. An auditor, and a relay on its behalf, also waits ten minutes for
+//! those that are silent.
 //!
 //! `fetch` makes single requests. A `follower` runs one or more streams (`reading`, `hedge`,
 //! `catch_up`), which `merger` joins, while `probe` decides when to change source.

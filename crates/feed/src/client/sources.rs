@@ -12,6 +12,8 @@ const LEDGER_FED: usize = 4;
 pub enum Sources {
     /// For ledger nodes, for what a relay passes through, and for a worker, whose head comes first.
     Ledgers,
+    /// The same, for an old batch that a relay is asked for, since an auditor takes its word.
+    LedgersForFollowers,
     /// For a relay's new batches: the relays of the level above its own, and then the ledger nodes,
     /// of which the leader is last.
     Upstream,
@@ -41,7 +43,7 @@ impl Sources {
         let head = roster.named(follower).and_then(Member::head);
         let all = |role| Vec::from_iter(roster.with_role(role));
         let tiers = match self {
-            Self::Ledgers => vec![all(Role::Ledger)],
+            Self::Ledgers | Self::LedgersForFollowers => vec![all(Role::Ledger)],
             Self::Upstream => {
                 let above = level_above(place);
                 let relays = roster.with_role(Role::Relay).take(above.end).skip(above.start);

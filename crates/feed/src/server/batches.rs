@@ -7,11 +7,11 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, ready};
 use parking_lot::Mutex;
 use rootbook_protocol::{BatchNumber, Evidence, Form, Published, SignedHeader};
-use rootbook_rpc::Refusal;
+use rootbook_rpc::{Refusal, StatusCode};
 use tokio::sync::{Semaphore, watch};
 
 use crate::archive::{Held, Wanted};
-use crate::{Archive, FeedClient, FeedError, ReadError};
+use crate::{Archive, FeedClient, FeedError, ReadError, Sources};
 use rootbook_rpc::newest;
 
 /// Old batches being fetched at once. This bounds the memory that joining followers can claim, and
@@ -72,7 +72,14 @@ impl BatchSource {
     ) -> Result<Arc<Held>, Refusal> {
         match self.archive.held(batch, wanted).await {
             Ok(held) => Ok(held),
-            Err(error) => self.fetch(self.upstream_for(error)?, batch)?.await,
+            Err(error) => {
+                let fetched = self.fetch(self.upstream_for(error.clone())?, batch)?.await;
+                fetched.map_err(|refusal| match (refusal.status, &error) {
+                    // This node may have the only copy.
+                    (StatusCode::GONE, ReadError::Unreadable(_)) => error.into(),
+                    _ => refusal,
+                })
+            }
         }
     }
 
@@ -97,7 +104,10 @@ impl BatchSource {
 
     fn upstream_for(&self, error: ReadError) -> Result<&FeedClient, Refusal> {
         match (&self.upstream, &error) {
-            (Some(upstream), ReadError::Gone(_) | ReadError::Damaged(_)) => Ok(upstream),
+            (
+                Some(upstream),
+                ReadError::Gone(_) | ReadError::Damaged(_) | ReadError::Unreadable(_),
+            ) => Ok(upstream),
             _ => Err(error.into()),
         }
     }
@@ -114,7 +124,8 @@ impl BatchSource {
         } else if fetches.len() >= MOST_FETCHES {
             return Err(Refusal::unavailable("too many old batches are being fetched"));
         }
-        let (archive, upstream) = (self.archive.clone(), upstream.clone());
+        let (archive, upstream) =
+            (self.archive.clone(), upstream.reading(Sources::LedgersForFollowers));
         let (turn, fetched) = (self.turns.clone().acquire_owned(), self.fetched.clone());
         let contradiction = self.contradiction.clone();
         let fetch = async move {
@@ -149,6 +160,9 @@ impl From<ReadError> for Refusal {
             // A damaged batch is of no more use to a follower than a pruned one.
             ReadError::Gone(_) => Self::gone(error),
             ReadError::Damaged(_) => Self::gone("this node's copy is damaged"),
+            ReadError::Unreadable(_) => {
+                Self::unavailable("this node cannot read its copy just now")
+            }
             ReadError::NoSuchSlice { .. } => Self::bad_request(error),
         }
     }

@@ -7,6 +7,7 @@ mod asset_lists;
 mod backfill;
 mod cosignature_store;
 mod disks;
+mod doubts;
 mod following;
 mod late_sources;
 mod old_cosignatures;

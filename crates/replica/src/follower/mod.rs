@@ -328,6 +328,7 @@ impl<R: StoredRecord> Follower<R> {
             batch,
             merge_until: batch,
             is_exact: files.is_next_unjudged(),
+            awaits_unread: self.is_auditing && before.is_some(),
             anchor: before.map(|before| before.signed),
             is_outdated: std::mem::take(&mut self.is_outdated),
             stopgaps: self.provable(files),

@@ -45,6 +45,7 @@ impl Replica {
             goal: &goal,
             tell: &drop,
             without_segment: Default::default(),
+            unread: Default::default(),
             is_outdated: false,
             failed_merge: BatchNumber::GENESIS,
         };

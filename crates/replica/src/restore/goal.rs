@@ -22,6 +22,8 @@ pub struct Goal {
     pub batch: BatchNumber,
     /// Whether to wait for ever rather than land on a later batch.
     pub is_exact: bool,
+    /// Whether to wait a while for a segment that cannot be read, rather than land on a later batch.
+    pub awaits_unread: bool,
     /// That batch's header, if the node has accepted it. The result must descend from it.
     pub anchor: Option<SignedHeader>,
     /// Whether the batch after it is known to be gone, so that landing there would be no use.
@@ -37,6 +39,7 @@ impl Goal {
         Self {
             batch,
             is_exact: false,
+            awaits_unread: false,
             anchor: None,
             is_outdated: false,
             merge_until: BatchNumber::MAX,

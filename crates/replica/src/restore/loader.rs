@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rootbook_feed::FeedError;
+use parking_lot::Mutex;
+use rootbook_feed::{Failures, FeedError};
 use rootbook_io::{Lane, Workers};
 use rootbook_protocol::{BatchNumber, Totals};
 use rootbook_store::{Error, Store};
@@ -20,6 +21,7 @@ pub struct SliceLoader<'a> {
     pub store: Store,
     pub sources: &'a Sources<'a>,
     pub goal: &'a Goal,
+    pub unread: Arc<Mutex<Failures<usize>>>,
 }
 
 impl SliceLoader<'_> {
@@ -48,6 +50,9 @@ impl SliceLoader<'_> {
         let unread = |error: Error| {
             if matches!(error, Error::Damaged(_)) {
                 reader.count_damaged_segment(slice);
+            }
+            if error.is_unread() {
+                self.unread.lock().note(slice);
             }
             unusable(&error)
         };
@@ -115,6 +120,13 @@ impl SliceLoader<'_> {
             return Err(AttemptError::Transient(format!(
                 "batch {} is unjudged, and slice {slice} can only be had from after it",
                 self.goal.batch + 1
+            )));
+        } else if self.goal.awaits_unread
+            && head.batch > self.goal.batch
+            && self.unread.lock().is_awaited(&slice)
+        {
+            return Err(AttemptError::Transient(format!(
+                "the disk cannot read slice {slice}, and to fetch it would skip batches"
             )));
         }
         let info = self.sources.info(head.batch).await?;

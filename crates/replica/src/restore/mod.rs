@@ -24,7 +24,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use rootbook_feed::{Archive, FeedClient, FeedError};
+use rootbook_feed::{Archive, Failures, FeedClient, FeedError};
 use rootbook_io::{Lane, Retry, reached};
 use rootbook_protocol::{BatchNumber, Evidence, SignedHeader, SliceRange};
 use rootbook_store::Store;
@@ -61,6 +61,8 @@ struct Restore<'a, R> {
     tell: &'a (dyn Fn(String) + Sync),
     /// Slices whose own segment has been tried and is of no use.
     without_segment: BTreeSet<usize>,
+    /// Slices whose own segment the disk would not give.
+    unread: Arc<Mutex<Failures<usize>>>,
     is_outdated: bool,
     /// A merged replay to this batch went wrong. Only a single batch can be judged, so it is taken
     /// in steps.
@@ -114,6 +116,7 @@ impl<R: StoredRecord> Replica<R> {
             goal,
             tell,
             without_segment,
+            unread: Arc::default(),
             is_outdated,
             failed_merge: BatchNumber::GENESIS,
         }
@@ -158,7 +161,8 @@ impl<R: StoredRecord> Restore<'_, R> {
     async fn attempt(&mut self) -> Result<(), AttemptError> {
         let Layout { store, range } = self.layout().await?;
         let workers = self.replica.host.workers.clone();
-        let loader = SliceLoader { workers, store, sources: self.sources, goal: self.goal };
+        let unread = self.unread.clone();
+        let loader = SliceLoader { workers, store, sources: self.sources, goal: self.goal, unread };
 
         let outdated = self.outdated_slices().await;
         self.hand_to_upkeep(&outdated).await;
@@ -309,6 +313,7 @@ impl<R: StoredRecord> Restore<'_, R> {
 
     fn take(&mut self, slice: Slice<R>, range: SliceRange) {
         self.without_segment.remove(&slice.number());
+        self.unread.lock().retain(|other| *other != slice.number());
         reached!("replica: it takes a slice");
         if self.replica.slices.insert(slice.number(), slice).is_some() {
             // The view would keep the outdated trees alive beside the new, in twice the memory.

@@ -1,8 +1,11 @@
 //! Following with a window, as a proof server does.
 
+use std::time::Duration;
+
 use rootbook_io::MemoryDisk;
 use rootbook_protocol::{Amount, BatchNumber, OpenRecord, Path, Tag};
-use rootbook_replica::{Follower, Phase, Progress, ProveError, Reader, Settings};
+use rootbook_replica::{Accepted, Follower, Phase, Progress, ProveError, Reader, Settings};
+use rootbook_replica::{SEGMENTS_FOLDER, segment_name};
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -181,4 +184,39 @@ async fn a_join_judges_each_batch_between_its_pieces_even_if_a_later_one_hides_t
     until("it halted", || follower.progress.borrow().phase == Phase::Halted).await;
     let evidence = follower.progress.borrow().evidence.clone().unwrap();
     assert_eq!(evidence.check(&keyring()).unwrap().batch, Some(BatchNumber(4)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_auditor_waits_for_a_segment_that_it_cannot_read_before_it_skips_batches() {
+    // In the segment's framing, or among its records. The fault passes, or it stays.
+    for (byte, passes) in [(0, true), (1000, true), (1000, false)] {
+        let (world, disk) = (World::new(Chain::new(2, 200), 1).await, MemoryDisk::new());
+        let audit = |disk: &MemoryDisk| {
+            let (host, shutdown) = (host(disk), CancellationToken::new());
+            let follower =
+                Follower::<OpenRecord>::new(host.clone(), world.feed(&host), settings(1));
+            let (sender, accepted) = watch::channel(Vec::new());
+            let note = move |it: Accepted| sender.send_modify(|all| all.push(it.batch().0));
+            tokio::spawn(follower.auditing().run(note, shutdown.clone()));
+            (accepted, shutdown.drop_guard())
+        };
+        let (accepted, running) = audit(&disk);
+        until("it joined", || accepted.borrow().contains(&0)).await;
+        settle().await;
+        drop(running);
+
+        let (head, disk) = (world.grow(9), disk.power_cut(0));
+        world.feed_server().pieces = vec![head; 4];
+        let file = format!("{SEGMENTS_FOLDER}/{}", segment_name(1));
+        disk.set_unreadable(&file, Some(byte));
+        let (accepted, _running) = audit(&disk);
+        tokio::time::sleep(Duration::from_secs(500)).await;
+        assert_eq!(*accepted.borrow(), [0]);
+        if passes {
+            disk.set_unreadable(&file, None);
+        }
+        tokio::time::sleep(Duration::from_secs(110)).await;
+        let expected = if passes { Vec::from_iter(0..=9) } else { vec![0, 9] };
+        assert_eq!(*accepted.borrow(), expected);
+    }
 }

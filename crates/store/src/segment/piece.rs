@@ -10,6 +10,7 @@ use rootbook_io::{Disk, File};
 use rootbook_protocol::{BatchNumber, Record, Slicing};
 
 use super::format::{BLOCK_RECORDS, Fault, HEAD_BYTES, Label, Layout, file_name, slice_named};
+use crate::error::UNREAD;
 use crate::{Damage, Error};
 
 /// A slice's records at one batch. It stays readable for as long as it is held, even once
@@ -124,9 +125,7 @@ impl<R: Record> Piece<R> {
         for bytes in ranges {
             let read = self.file.read_at(bytes.start as u64, &mut joined[filled..][..bytes.len()]);
             filled += bytes.len();
-            read.map_err(|_| {
-                damage(self.slice(), Fault { bytes, cause: "the disk cannot read it" })
-            })?;
+            read.map_err(|_| damage(self.slice(), Fault { bytes, cause: UNREAD }))?;
         }
         Ok(joined)
     }
