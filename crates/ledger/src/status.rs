@@ -87,6 +87,14 @@ pub fn status(node: &Node) -> Status {
         {
             (State::Stale, Some("it votes no more: finish `rootbook ledger remove`".into()))
         }
+        // It keeps up on its peers' signatures, but could not stand in for them.
+        State::Ready
+            if let Some(key) = view.as_ref().map(|view| view.newest.header.next_key)
+                && node.keys.signing.iter().all(|held| held.public() != key) =>
+        {
+            let remedy = "copy the signing keys from another ledger node, and restart it";
+            (State::Stale, Some(format!("it lacks the signing key in force: {remedy}")))
+        }
         State::Ready if !witnessed => (State::Joining, Some(node.witnesses.why_waiting())),
         State::Ready if let Some(what) = node.history.uncopied() => {
             (State::Joining, Some(format!("copying {what}")))

@@ -39,9 +39,17 @@ pub struct NewLedger<'a> {
 }
 
 impl NewLedger<'_> {
-    /// Whether an earlier run has begun to shut out the old ledger.
-    pub fn has_keys(&self) -> Result<bool> {
-        self.work.keys().is_there()
+    /// Whether an earlier run has begun to shut out the old ledger, which its change of the
+    /// exchange's key shows. Any other keys that a run has left are dropped, since the old ledger
+    /// may have gone on.
+    pub fn resume(&self) -> Result<bool> {
+        let keys = self.work.keys();
+        let in_use = NodeKey::from_pem(&self.cluster.folder(EXCHANGE).credentials()?.key_pem)?;
+        let has_begun = keys.has(EXCHANGE)? && keys.key(EXCHANGE)?.public() == in_use.public();
+        if !has_begun {
+            discard(&keys.path)?;
+        }
+        Ok(has_begun)
     }
 
     /// Replaces the keys of the ledger nodes, their workers and the exchange, with no overlap. An old node can then

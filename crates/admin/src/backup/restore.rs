@@ -124,7 +124,7 @@ impl Restore<'_> {
         let Self { cluster, work, ledgers: members, restoring: Restoring { backup, .. }, .. } =
             self;
         let new = NewLedger { cluster, work, backup, members };
-        let is_resumed = new.has_keys()?;
+        let is_resumed = new.resume()?;
         if !is_resumed {
             self.refuse_if_needless().await?;
         }

@@ -66,7 +66,10 @@ pub(crate) fn is_pending(folder: &Folder) -> Result<bool> {
 ///
 /// That is as safe as any empty disk, and safer than genesis, which would be a very old one.
 pub(crate) async fn forgo_if_founded(folder: &Folder, transport: &Transport) -> Result<()> {
-    if !is_pending(folder)? {
+    // Half of a genesis would pass for a disk that has lost the rest.
+    if folder.has(PENDING)? && files::finish_killed_draft(&folder.data())? {
+        return end_pending(folder);
+    } else if !is_pending(folder)? {
         return Ok(());
     }
     tracing::warn!("this node has no data, and `rootbook genesis` has not run: asking its peers");
@@ -157,7 +160,9 @@ pub fn make_genesis(
         Some(secret) => secret,
     };
     let range = folder.roster()?.named(&name).and_then(Member::slices);
-    let draft = DraftFolder::of(&data)?;
+    // If so, the books are read only to check them, and to say what they hold.
+    let is_made = files::finish_killed_draft(&data)?;
+    let draft = if is_made { DraftFolder::joining(&data)? } else { DraftFolder::of(&data)? };
     let homes = [(range.unwrap_or(charter.slicing.all()), draft.path().to_owned())];
     let loading = Loading { scratch: draft.path().to_owned(), ..loading };
     let books = Books::write(&homes, folder.trust()?.ledger, &charter, &secret, dump, &loading)?;
@@ -168,10 +173,12 @@ pub fn make_genesis(
         if role == Role::Worker { ", or not its secret" } else { "" },
         made.root,
     );
-    if role == Role::Ledger {
-        books.found(&folder, draft.path(), &charter)?;
+    if !is_made {
+        if role == Role::Ledger {
+            books.found(&folder, draft.path(), &charter)?;
+        }
+        draft.finish()?;
     }
-    draft.finish()?;
     end_pending(&folder).map(|()| made)
 }
 

@@ -3,6 +3,7 @@
 //! order, and no node restarts.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -250,6 +251,7 @@ impl Cluster {
     ) -> Result<Vec<String>> {
         let ask = async |node: &Member| {
             let mut retry = Retry::every(RETRY_PAUSE).within(RELOAD_PATIENCE);
+            let mut only_hangs_up = true;
             loop {
                 let call =
                     transport.peer(&node.name).get(Route::Status.path()).timeout(ANSWER_PATIENCE);
@@ -258,7 +260,11 @@ impl Cluster {
                     Err(_) if !self.is_listening(node).await => return Ok(Some(node.name.clone())),
                     Err(error) => error,
                 };
-                ensure!(retry.again().await, "{}: {error}", node.name);
+                only_hangs_up &= is_hang_up(&error);
+                if !retry.again().await {
+                    ensure!(only_hangs_up, "{}: {error}", node.name);
+                    return Ok(Some(node.name.clone()));
+                }
             }
         };
         join_all(nodes.into_iter().map(ask))
@@ -282,6 +288,14 @@ impl Cluster {
         let members = changing(roster).map(|member| member.name.clone()).collect();
         Ok(Rotated { members, authority: self.has_next_authority()?, unchecked })
     }
+}
+
+/// That is what a gateway does for a node that is down. A node shows its own certificate before it
+/// judges the caller's, so one that runs gets further, whatever its keys.
+fn is_hang_up(error: &CallError) -> bool {
+    use ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+    matches!(error, CallError::Unreachable(cause)
+        if matches!(cause.kind(), BrokenPipe | ConnectionReset | UnexpectedEof))
 }
 
 /// The operator may have put a certificate of their own under the same file name.

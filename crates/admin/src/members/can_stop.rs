@@ -8,7 +8,7 @@ use rootbook_client::status::{SILENT_AFTER, status, status_within};
 use rootbook_feed::calls::{Backfilled, backfilled, deltas_of};
 use rootbook_history::Catalog;
 use rootbook_protocol::{BatchNumber, Slicing, Trust};
-use rootbook_rpc::newest::newest;
+use rootbook_rpc::newest::{PATIENCE, newest};
 use rootbook_rpc::{
     CallError, Member, NodeStatus, Role, Roster, Route, State, StatusCode, Transport,
 };
@@ -17,7 +17,6 @@ use tokio::time::{Instant, sleep};
 use crate::Cluster;
 use crate::members::auditors::set_requirement;
 
-const NEWEST_PATIENCE: Duration = Duration::from_secs(1);
 const BATCH_PATIENCE: Duration = Duration::from_secs(10);
 const REPORT_PAUSE: Duration = Duration::from_millis(200);
 
@@ -53,7 +52,7 @@ impl Cluster {
         let node = node.head().and_then(|head| roster.named(head)).unwrap_or(node);
         let name = node.name.as_str();
         // States are judged by the furthest node in reach, which may itself be cut off.
-        let newest = newest(&transport, NEWEST_PATIENCE).await;
+        let newest = newest(&transport, PATIENCE).await;
         let states = match node.role.is_auditor() {
             true => states_reported_since(&transport, name, asked_at).await,
             false => status(&transport).await.nodes,
@@ -111,12 +110,10 @@ impl Cluster {
         };
         let unready: Vec<_> = unready.iter().map(|member| member.name.as_str()).collect();
         let result = match caught_up.and_then(|()| check()).and_then(|()| Ok(newest.map(drop)?)) {
-            // It cannot say which pins it has, and as it computes nothing, nothing waits for it.
-            Ok(()) if lacks_a_worker(&roster, name, &states) => Ok(()),
             Ok(()) if node.role.is_auditor() => {
                 self.require_history_copied(&transport, name, &ready).await
             }
-            Ok(()) => require_pins_copied(&transport, node).await,
+            Ok(()) => require_pins_copied(&transport, node, &states).await,
             refused => refused,
         };
         Ok(result.map_err(|reason| match unready.is_empty() {
@@ -227,36 +224,80 @@ async fn why_too_late(transport: &Transport, leaving: &str, relay: &Member) -> O
 }
 
 /// A new disk is ready before it has copied the pins, which no replay may be able to make again.
-async fn require_pins_copied(transport: &Transport, node: &Member) -> Result<()> {
+async fn require_pins_copied(
+    transport: &Transport,
+    node: &Member,
+    states: &[NodeStatus],
+) -> Result<()> {
     if !matches!(node.role, Role::Ledger | Role::Prover) {
         return Ok(());
     }
-    let mut answers = Catalog::of_each(transport, node.role).await;
-    let own = answers.extract_if(.., |(peer, _)| peer.name() == node.name).next();
+    let (name, roster) = (&*node.name, transport.roster());
+    let mut alike = Catalog::of_each(transport, node.role).await;
+    let mut own = Vec::from_iter(alike.extract_if(.., |(peer, _)| peer.name() == name));
+    ensure!(!own.is_empty(), "the node has left the roster");
+    // Such a head cannot say which pins it has, but the workers that are left can.
+    if lacks_a_worker(&roster, name, states) {
+        let is_down =
+            |it: &str| states.iter().any(|one| one.name == it && one.state == State::Down);
+        let is_left =
+            |it: &str| roster.named(it).and_then(Member::head) == Some(name) && !is_down(it);
+        own = Catalog::of_each(transport, Role::Worker).await;
+        own.retain(|(worker, _)| is_left(worker.name()));
+    }
     // Ledger nodes keep only the bases that proof servers lack, so a copy on those counts.
     let provers = match node.role {
         Role::Ledger => Catalog::of_each(transport, Role::Prover).await,
         _ => Vec::new(),
     };
-    let others = answers.iter().chain(&provers).filter_map(|(_, catalog)| catalog.as_ref().ok());
-    let others = Vec::from_iter(others);
+    let [alike, provers] =
+        [alike, provers].map(|all| Vec::from_iter(all.into_iter().map(|(_, answer)| answer)));
+    own.into_iter().try_for_each(|(holder, own)| {
+        require_copies_among((holder.name(), node.role), own, &alike, &provers)
+    })
+}
+
+/// `alike` has the answers of the other nodes of that role.
+fn require_copies_among(
+    (name, role): (&str, Role),
+    own: Result<Catalog, CallError>,
+    alike: &[Result<Catalog, CallError>],
+    provers: &[Result<Catalog, CallError>],
+) -> Result<()> {
     // Ledger nodes of 0.3.0 keep no pins, and an upgrade must get past them.
-    let keeps_none = |answer: &Result<Catalog, CallError>| {
-        answer.as_ref().is_err_and(|error| error.status() == Some(StatusCode::NOT_FOUND))
-    };
-    let (name, own) = (&node.name, own.context("the node has left the roster")?.1);
-    if keeps_none(&own) || answers.iter().all(|(_, answer)| keeps_none(answer)) {
+    if own.as_ref().is_err_and(|error| error.status() == Some(StatusCode::NOT_FOUND)) {
         return Ok(());
     }
     let own = own.with_context(|| format!("{name} does not say which pins it has"))?;
+    let others = Vec::from_iter(alike.iter().chain(provers).flatten());
     if let Some(batch) = own.only_copy(&others) {
         bail!("history could be lost: only {name} has all of pinned batch {batch}");
     }
-    let (ledgers, provers) = others.split_at(answers.iter().filter(|it| it.1.is_ok()).count());
-    if let Some(batch) = own.awaited_copy(ledgers, provers).filter(|_| node.role == Role::Ledger) {
+    let (ledgers, provers) = others.split_at(alike.iter().flatten().count());
+    if let Some(batch) = own.awaited_copy(ledgers, provers).filter(|_| role == Role::Ledger) {
         bail!(
             "history could be lost: the other ledger nodes have yet to copy pinned batch {batch}"
         );
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use rootbook_rpc::Refusal;
+
+    use super::*;
+
+    #[test]
+    fn a_ledger_node_that_keeps_no_pins_can_be_spared_but_is_no_copy() {
+        let keeps_none = || Err(CallError::from(Refusal::no_route()));
+        let holder = || Ok(Catalog { genesis: vec![0], ..Catalog::default() });
+        let spare = |own, provers: &[_]| {
+            let alike = [keeps_none(), keeps_none()];
+            require_copies_among(("ledger-1", Role::Ledger), own, &alike, provers)
+        };
+        assert!(spare(holder(), &[]).unwrap_err().to_string().contains("only ledger-1 has"));
+        spare(holder(), &[holder()]).unwrap();
+        spare(keeps_none(), &[]).unwrap();
+    }
 }

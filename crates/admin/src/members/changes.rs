@@ -120,7 +120,8 @@ impl Cluster {
         bail!(
             "this copy of the cluster folder is out of date: its roster was not derived from the \
              one at {holders}, and they differ in [{}]. Use the newest copy, or put its \
-             roster.toml and trust.json over each one here, and make this copy's changes again. \
+             roster.toml and trust.json over each one here, and a ledger node's signing keys in \
+             offline/, and make this copy's changes again. \
              If it is those nodes that are wrong, stop them, give them {EXCHANGE}/roster.toml, \
              and start them",
             differences(&own.roster, &theirs.roster)

@@ -13,6 +13,8 @@ use tempfile::{Builder, TempDir};
 /// What an empty volume has at its top.
 pub const LOST_AND_FOUND: &str = "lost+found";
 const DRAFT: &str = ".draft-of-rootbook-";
+/// A draft that is complete, while its contents are moved out into the folder that it is in.
+const WHOLE_DRAFT: &str = ".draft-of-rootbook-whole";
 
 /// Who may read a file.
 #[derive(Clone, Copy)]
@@ -118,12 +120,46 @@ fn parent(path: &Path) -> &Path {
 
 /// Locks `folder`, and removes the drafts that killed runs have left in it.
 fn take_over(folder: &Path) -> Result<File> {
+    let lock = lock(folder)?;
+    remove_drafts(folder).map(|()| lock)
+}
+
+fn lock(folder: &Path) -> Result<File> {
     let lock = File::open(folder)?;
     ensure!(
         !matches!(lock.try_lock(), Err(TryLockError::WouldBlock)),
         "another process is using it"
     );
-    remove_drafts(folder).map(|()| lock)
+    Ok(lock)
+}
+
+/// Moves the rest of a whole draft into `folder`, if a killed run began to, and says whether it did.
+pub fn finish_killed_draft(folder: &Path) -> Result<bool> {
+    let draft = folder.join(WHOLE_DRAFT);
+    if !draft.is_dir() {
+        return Ok(false);
+    }
+    let finish = || {
+        let _alone = lock(folder)?;
+        for entry in fs::read_dir(&draft)? {
+            // Something else has used the folder since.
+            if is_there(&folder.join(entry?.file_name()))? {
+                return Ok(false);
+            }
+        }
+        move_out(&draft, folder)?;
+        anyhow::Ok(true)
+    };
+    Ok(!is_free(folder)?
+        && finish().with_context(|| format!("cannot write {}", folder.display()))?)
+}
+
+fn move_out(draft: &Path, folder: &Path) -> std::io::Result<()> {
+    for entry in fs::read_dir(draft)?.collect::<Result<Vec<_>, _>>()? {
+        fs::rename(entry.path(), folder.join(entry.file_name()))?;
+    }
+    fs::remove_dir(draft)?;
+    File::open(folder)?.sync_all()
 }
 
 /// The caller must know that no draft in `folder` is still being built.
@@ -145,16 +181,17 @@ pub struct DraftFolder<'a> {
     target: &'a Path,
     folder: TempDir,
     /// Shows that the draft inside `target` is not one that a killed run has left.
-    _lock: Option<File>,
+    lock: Option<File>,
 }
 
 impl<'a> DraftFolder<'a> {
     /// `target` must be missing or empty.
     pub fn of(target: &'a Path) -> Result<Self> {
+        finish_killed_draft(target)?;
         ensure!(is_free(target)?, "{} already exists and is not empty", target.display());
         let lock = is_there(target)?.then(|| take_over(target)).transpose();
         let lock = lock.with_context(|| format!("cannot write in {}", target.display()))?;
-        Ok(Self { _lock: lock, ..Self::joining(target)? })
+        Ok(Self { lock, ..Self::joining(target)? })
     }
 
     /// Its contents join whatever `target` holds, and must have other names.
@@ -176,7 +213,7 @@ impl<'a> DraftFolder<'a> {
             Ok(folder)
         });
         let folder = folder.with_context(|| format!("cannot write in {}", place.display()))?;
-        Ok(Self { target, folder, _lock: None })
+        Ok(Self { target, folder, lock: None })
     }
 
     /// For a member's folder, in which an operator may later put keys of their own.
@@ -196,10 +233,14 @@ impl<'a> DraftFolder<'a> {
                 fs::rename(self.path(), self.target)?;
                 return File::open(parent(self.target))?.sync_all();
             }
-            for entry in fs::read_dir(self.path())?.collect::<Result<Vec<_>, _>>()? {
-                fs::rename(entry.path(), self.target.join(entry.file_name()))?;
+            if self.lock.is_none() {
+                return move_out(self.path(), self.target);
             }
-            File::open(self.target)?.sync_all()
+            // No one rename fills the folder, so this one tells a later run to go on.
+            let whole = self.target.join(WHOLE_DRAFT);
+            fs::rename(self.path(), &whole)?;
+            File::open(self.target)?.sync_all()?;
+            move_out(&whole, self.target)
         };
         finish().with_context(|| format!("cannot write {}", self.target.display()))
     }

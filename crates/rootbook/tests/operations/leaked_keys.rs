@@ -86,3 +86,20 @@ fn a_copy_that_the_servers_refuse_does_not_pass_for_a_cluster_that_has_never_sta
     let add = format!("relay add -c copy --at 127.0.0.1:{}", own_ports());
     site.shell.run(&add).fails_with("it takes most ledger nodes");
 }
+
+#[test]
+fn a_ledger_node_that_lacks_the_key_in_force_says_so_and_is_no_spare() {
+    let site = Site::running(SMALL);
+    hand_over(&site);
+    site.stop("ledger-1", Signal::TERM);
+    site.rename("c/ledger-1/signing-key-2.pem", "key-in-force.pem");
+    site.start("ledger-1");
+    site.pay(1);
+    eventually("it says so", || {
+        let node = site.status().into_iter().find(|node| node["name"] == "ledger-1").unwrap();
+        assert_ne!(node["state"], "ready");
+        node["detail"].to_string().contains("lacks the signing key in force")
+    });
+    let refusal = site.shell.run("can-stop -c c ledger-2 --json").json(1);
+    assert!(refusal["reason"].to_string().contains("ledger-1"), "{refusal}");
+}

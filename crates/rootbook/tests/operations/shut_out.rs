@@ -12,7 +12,7 @@ const NEWEST: &str = "c/exchange/roster.toml";
 const REVOKE: &str = "auditor revoke --name auditor-2 --require 1 --last-batch 0";
 
 /// Like [`send_far`], and leaves its keys in the cluster folder.
-fn send_copy_far(site: &Site, name: &str) {
+pub fn send_copy_far(site: &Site, name: &str) {
     send_far(site, name);
     fs::create_dir(site.shell.path(&format!("c/{name}"))).unwrap();
     for file in site.shell.list(&format!("far-{name}")).iter().filter(|file| *file != "data") {
