@@ -10,4 +10,4 @@
 
 **Test:** `quotes_in_two_memos_do_not_swallow_the_rows_between` in `crates/books/tests/readings.rs`.
 
-**Cost:** With an unquoted asset, a true memo with a line such as `Flat 2,Block,14` is refused, as a longer line already was.
+**Cost:** With an unquoted asset, a true memo that ends in a line such as `Flat 2,Block,14,High St` is refused.

@@ -72,7 +72,7 @@ fn only_commas_between_cells_settle_the_decimal_mark() {
 fn an_amount_does_not_spill_into_a_column_that_other_rows_leave_out() {
     let read = |rows: &str| read(&format!("account,asset,change,note\n{rows}"));
     let far = "max,USDT,75,rent\n".repeat(70_000);
-    for amount in ["1,000", "-1,250.50", "1,5", "1,5E-8", "2,5e+3", "1,5-"] {
+    for amount in ["1,000", "-1,250.50", "1,5", "1,5E-8", "2,5e+3", "1,5-", "1,000-"] {
         assert_refused(read(&format!("kim,USDT,250\nlee,USDT,{amount}\n")), 3, "one amount");
         assert_refused(read(&format!("lee,USDT,{amount}\n{far}kim,USDT,250\n")), 2, "one amount");
     }
@@ -97,6 +97,18 @@ fn quotes_in_two_memos_do_not_swallow_the_rows_between() {
     }
     let letter = "account,asset,balance,memo\n1,BTC,1,\"To:\n12 High St, Leeds, 4021, UK\"\n";
     assert_eq!(read(letter), "1=1");
+}
+
+#[test]
+fn a_memo_of_two_lines_may_have_a_large_number_or_an_address() {
+    for memo in ["USD 1,250,000", "total $1,250,000.00", "1 High St,Leeds,4021", "1,2,3\nthanks"] {
+        for rest in ["", ",2027-01-01"] {
+            let file =
+                format!("account,asset,balance,memo,date\nkim,BTC,1,\"Acme\n{memo}\"{rest}\n");
+            assert_eq!(read(&file), "kim=1", "{file}");
+        }
+    }
+    assert_eq!(read("asset,balance,account,memo\nBTC,1,kim,\"Kim\nBerlin, 10115\"\n"), "kim=1");
 }
 
 #[test]

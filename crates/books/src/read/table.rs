@@ -147,8 +147,21 @@ impl Table {
 
     /// How many lines of `text` would be rows in an export that quotes nothing.
     pub fn rows_within(&self, text: &str) -> usize {
-        let rows = text.split(['\n', '\r']).filter_map(|line| self.split(line));
+        let lines = text.trim_end_matches(['\n', '\r']).split(['\n', '\r']);
+        let cells = |line| str::split(line, char::from(self.separator));
         // An address has a space after each comma.
-        rows.filter(|row| self.is_row(row) && (self.spaced || !row.asset.starts_with(' '))).count()
+        let is_row = |line| {
+            self.split(line).is_some_and(|row| {
+                self.is_row(&row) && (self.spaced || !row.asset.starts_with(' '))
+            })
+        };
+        // Text such as `USD 1,250,000` reads as a row that leaves out its last cells. But a stray
+        // quote ends in a row, and in neither its asset nor its amount.
+        let may_be_short = lines.clone().next_back().is_some_and(|last| {
+            let is_ours = |at| [self.asset, self.amount].contains(&Some(at));
+            is_row(last) && !cells(last).enumerate().any(|(at, it)| is_ours(at) && it.contains('"'))
+        });
+        let is_long_enough = |line| may_be_short || cells(line).count() >= self.named_columns;
+        lines.filter(|&line| is_long_enough(line) && is_row(line)).count()
     }
 }
