@@ -69,7 +69,7 @@ impl Passing {
         let answered = async {
             let answer = call.timeout(CALL_TIMEOUT).send_unchecked().await?;
             let (status, json) = (answer.status(), answer.bytes(MOST_ANSWER_BYTES).await?);
-            Ok::<_, CallError>(reply::with_status(status, reply::typed(reply::JSON, json)))
+            Ok::<_, CallError>((status, json))
         };
         let given_up = async {
             loop {
@@ -88,10 +88,21 @@ impl Passing {
             async { drop(status.wait_for(|it| it.leader.as_ref() != Some(&self.leader)).await) };
         tokio::select! {
             biased;
-            answered = answered => answered.map_err(|_| undecided()),
+            answered = answered => self.relay(answered.map_err(|_| undecided())?),
             refused = given_up => refused,
             () = deposed => Err(undecided()),
         }
+    }
+
+    /// A caller would take these two statuses as final, though they may be about this node's call.
+    fn relay(&self, (status, json): (StatusCode, Bytes)) -> Result<Response, Refusal> {
+        if let StatusCode::FORBIDDEN | StatusCode::NOT_FOUND = status {
+            let (leader, cause) = (&self.leader, Refusal::decode(status, &json).message);
+            return Err(Refusal::unavailable(format!(
+                "the leader does not take the file from this node ({cause}): send it to {leader}"
+            )));
+        }
+        Ok(reply::with_status(status, reply::typed(reply::JSON, json)))
     }
 }
 

@@ -151,6 +151,21 @@ async fn any_node_gives_the_leaders_answer_to_a_file() {
     assert!(began.elapsed() < Duration::from_secs(10));
 }
 
+/// A 403 would say that the exchange's own key is refused, by every node.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_the_leader_shuts_out_sends_the_caller_there() {
+    let cluster = Cluster::start(3).await;
+    cluster.expect_all_level().await;
+    let leader = cluster.leader().await;
+    let (removed, leading) = (cluster.others(leader)[0], cluster.running_transport(leader));
+    let key = leading.roster().named(&cluster.machines[removed].name).unwrap().key;
+    leading.set_roster(leading.roster().without_keys(&[key]));
+    let call = cluster.peer(removed).request(Method::PUT, "/v1/batches/1?after=any", FILE);
+    let Err(CallError::Refused(refusal)) = call.send().await else { panic!("it is not refused") };
+    assert_eq!(refusal.status, StatusCode::SERVICE_UNAVAILABLE, "{refusal}");
+    assert!(refusal.message.contains(&format!("send it to {}", leading.name())), "{refusal}");
+}
+
 /// The node that passes a file on may not yet know that a key was replaced.
 #[tokio::test(start_paused = true)]
 async fn the_leader_takes_a_passed_file_only_for_a_key_that_may_submit() {
