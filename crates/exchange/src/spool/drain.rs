@@ -13,7 +13,7 @@ use rootbook_client::status::status;
 use rootbook_client::submit::{FULL_DISK_PAUSE, Outcome, Reason, SubmitterSettings};
 use rootbook_protocol::{BatchNumber, Root};
 use rootbook_rpc::newest::newest;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::folder::Stamp;
 use super::times::Times;
@@ -194,7 +194,7 @@ impl Run<'_> {
     async fn pipeline(&mut self) -> Result<Break> {
         let (mut waiting, mut sent) = (BTreeSet::new(), VecDeque::<Sent>::new());
         let (mut depth, mut report_at) = (1, Instant::now());
-        loop {
+        'filling: loop {
             let (folder, listed) = (self.drain.spool.stamp_of_folder(), Instant::now());
             if waiting.is_empty() {
                 waiting = self.list()?;
@@ -226,7 +226,7 @@ impl Run<'_> {
                 waiting.pop_first();
             }
 
-            let Some(oldest) = sent.front_mut() else {
+            if sent.is_empty() {
                 self.lower_flag();
                 if self.drain.until == Until::Empty && self.list()?.is_empty() {
                     return Ok(Break::Empty);
@@ -234,36 +234,41 @@ impl Run<'_> {
                 depth = 1;
                 self.idle(folder, listed.elapsed()).await;
                 continue;
-            };
+            }
             if was_idle {
                 report_at = Instant::now() + PATIENCE;
             }
-            let look_at = if waiting.is_empty() { Instant::now() + POLL } else { report_at };
-            let Ok(outcome) = timeout_at(look_at, &mut oldest.outcome).await else {
-                if Instant::now() >= report_at {
-                    if !self.waits_on(&sent) {
+            let outcome = loop {
+                if let Ok(outcome) = timeout(POLL, &mut sent[0].outcome).await {
+                    break outcome;
+                } else if sent.iter().any(|it| self.drain.spool.stamp(&it.name) != it.stamp) {
+                    // A ledger that came back would save rows that have been replaced.
+                    return Ok(Break::StartAgain);
+                } else if Instant::now() >= report_at {
+                    if !self.waits_on() {
                         return Ok(Break::StartAgain);
                     }
                     report_at = Instant::now() + PATIENCE;
                 }
-                continue;
+                if waiting.is_empty() {
+                    continue 'filling;
+                }
             };
+            let oldest = sent.pop_front().expect("the oldest");
             report_at = Instant::now() + PATIENCE;
             if oldest.has_new_id {
                 depth = PIPELINE_DEPTH;
             }
-            if let Some(end) = self.settle(sent.pop_front().expect("the oldest"), outcome).await? {
+            if let Some(end) = self.settle(oldest, outcome).await? {
                 return Ok(end);
             }
         }
     }
 
-    /// Reports that `sent` has no answer yet, and says whether those submits are still of use.
-    fn waits_on(&mut self, sent: &VecDeque<Sent>) -> bool {
+    /// Reports that there is no answer yet, and says whether the submits under way are still of use.
+    fn waits_on(&mut self) -> bool {
         let Exchange { cluster, transport, .. } = &self.exchange;
-        let goes_on = !transport.is_shut_out()
-            && cluster.is_key_known_to(transport)
-            && sent.iter().all(|it| self.drain.spool.stamp(&it.name) == it.stamp);
+        let goes_on = !transport.is_shut_out() && cluster.is_key_known_to(transport);
         let cause = self.exchange.submitter().trouble();
         match goes_on {
             true => (self.tell)(Event::Outage { cause: &cause }),

@@ -351,3 +351,23 @@ fn a_drain_waits_until_the_ledger_has_room() {
     assert_eq!(drain.wait(), Some(0));
     assert_eq!(last_id(&shell), 3);
 }
+
+/// Until it is read again, a ledger that came back would save the rows that it had.
+#[test]
+fn a_batch_that_is_replaced_during_an_outage_is_read_again_before_the_next_report() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
+    let up = shell.up();
+    add(&shell, BatchId(1), BatchId(0), "kim,BTC,1");
+    let submitter = shell.start_with_errors("spool follow -c c s");
+    while !submitter.next_line().starts_with("saved") {}
+    up.stop(Signal::TERM);
+    add(&shell, BatchId(2), BatchId(1), "kim,BTC,1");
+    while !submitter.next_line().contains("waiting for the ledger") {}
+    submitter.signal(Signal::STOP);
+    let (spool, name) = (Spool::open(shell.path("s")), Name::new(2, 1, Format::Csv));
+    spool.unwrap().replace(&name.unwrap(), changes("kim,BTC,x").as_bytes()).unwrap();
+    submitter.signal(Signal::CONT);
+    let mut lines = std::iter::repeat_with(|| submitter.next_line());
+    let next = lines.find(|it| it.contains("STOPPED") || it.contains("waiting for")).unwrap();
+    assert!(next.contains("STOPPED"), "{next}");
+}
