@@ -327,3 +327,12 @@ threading.Thread(target=work).start()
 """
     assert subprocess.check_output([sys.executable, "-c", program], text=True) == "Saved\n"
     assert (tmp_path / "exchange/seen").exists()
+
+
+def test_a_ledger_whose_every_ticket_takes_over_two_seconds_is_reached(books: Books) -> None:
+    def from_afar(call: Call) -> Reply:
+        time.sleep(2.2)
+        return call.deliver()
+
+    books.between.ticket_faults = [from_afar] * 1000
+    books.assert_saved_once(books.submit())

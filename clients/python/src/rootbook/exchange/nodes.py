@@ -19,6 +19,7 @@ from .seen import later
 from .threads import Resolver, in_thread
 
 _TICKET_SECONDS = 2
+_FAR_TICKET_SECONDS = 10  # A first call takes several round trips.
 _ANSWER_SECONDS = 20
 _HEAD_START_SECONDS = 0.05
 _HELD_CALL_SECONDS = 12  # A node holds a call for a later term for 10.
@@ -107,13 +108,26 @@ class Nodes:
 
     async def find_leader(self, id: int, min_term: int | None = None) -> Ticket:
         """Asks until a node leads, for as long as it takes."""
-        while True:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(_HELD_CALL_SECONDS if min_term else _TICKET_SECONDS):
-                    ticket = await _first(*(self._poll(n, id, min_term) for n in self._nodes))
-                self._leader = ticket.leader
-                return ticket
+
+        async def search(seconds: float) -> Ticket:
+            while True:
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(seconds):
+                        return await _first(*(self._poll(n, id, min_term) for n in self._nodes))
+                self._reload()
+
+        async def afresh() -> Ticket:
+            """A call that is lost must not hold us up for as long as a slow one may take."""
+            await asyncio.sleep(_TICKET_SECONDS)
             self._reload()
+            return await search(_TICKET_SECONDS)
+
+        if min_term:
+            ticket = await search(_HELD_CALL_SECONDS)
+        else:
+            ticket = await _first(search(_FAR_TICKET_SECONDS), afresh())
+        self._leader = ticket.leader
+        return ticket
 
     async def find_leader_again(self, id: int, last: Ticket, pause: float) -> Ticket:
         """After a call to `last` has failed. Only a new leader cuts the pause short."""
