@@ -87,6 +87,9 @@ pub async fn run_on(
     } else {
         (None, None)
     };
+    if let Some(pins) = pins.clone() {
+        history.archive.lend_room(move || pins.ordered_bytes());
+    }
     let proof_of_commit = history.archive.head().map(|head| (SEEN_HEADER, head.signed.to_string()));
     let consensus = rootbook_raft::Settings { proof_of_commit, ..settings.consensus.clone() };
     let (log, events) = Consensus::start(&host, &transport, consensus).await?;

@@ -62,7 +62,8 @@ impl Archive {
     /// The most bytes of deltas that its settings and its disk let it keep.
     pub(crate) async fn room_bytes(&self) -> u64 {
         let free = self.on_disk(Lane::Background, Space::free_on).await.unwrap_or(Space::ENDLESS);
-        room_bytes(self.0.state.lock().space(), free, &self.0.settings)
+        let stored = self.0.state.lock().space();
+        room_bytes(stored, free, self.lent_bytes(), &self.0.settings)
     }
 
     /// Whether the delta of `signed` would outlast the next pruning. Without its size, it is taken
@@ -86,7 +87,8 @@ impl Archive {
             (stored, Space { bytes, files: state.unwritten.len() as u64 + 1 })
         };
         let free = self.on_disk(Lane::Background, Space::free_on).await?;
-        Ok(excess(stored.plus(more), free.less(more), &self.0.settings).is_zero())
+        Ok(excess(stored.plus(more), free.less(more), self.lent_bytes(), &self.0.settings)
+            .is_zero())
     }
 
     /// As [`Self::append`], for a batch behind the head. It takes no place in the cache, which is

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rootbook_io::{Counter, Disk, Host, Lane, Metrics, Turns, Workers};
@@ -41,6 +41,7 @@ pub(super) struct Shared {
     pub(super) durable: watch::Sender<Option<BatchNumber>>,
     pub(super) cold_reads: Turns,
     pub(super) meters: Meters,
+    lent: OnceLock<Box<dyn Fn() -> u64 + Send + Sync>>,
 }
 
 pub(super) struct Meters {
@@ -92,6 +93,7 @@ impl Archive {
             head: watch::Sender::new(head),
             cold_reads: Turns::new(host.workers.clone(), Lane::Disk, COLD_READS),
             meters,
+            lent: OnceLock::new(),
         })))
     }
 
@@ -122,6 +124,16 @@ impl Archive {
             self.0.to_write.notify_one();
             self.0.to_repair.notify_one();
         }
+    }
+
+    /// The deltas leave as much free as they take. Files of so many `bytes` may lie in that part and
+    /// cost them nothing, since those make way when the disk fills. Call it once, before [`Self::run`].
+    pub fn lend_room(&self, bytes: impl Fn() -> u64 + Send + Sync + 'static) {
+        assert!(self.0.lent.set(Box::new(bytes)).is_ok(), "the room is lent already");
+    }
+
+    pub(super) fn lent_bytes(&self) -> u64 {
+        self.0.lent.get().map_or(0, |bytes| bytes())
     }
 
     /// Whether the backlog is full, so that [`Self::append`] would wait.

@@ -36,18 +36,19 @@ impl Space {
     }
 }
 
-/// How much of the `stored` deltas must go.
-pub(super) fn excess(stored: Space, free: Space, settings: &ArchiveSettings) -> Space {
+/// How much of the `stored` deltas must go. [`lent`](super::Archive::lend_room) bytes count as free.
+pub(super) fn excess(stored: Space, free: Space, lent: u64, settings: &ArchiveSettings) -> Space {
     // Holding no more than is left free also shares a disk fairly among archives.
     let past_half = stored.less(free);
-    let bytes = (past_half.bytes / 2)
+    let bytes = (past_half.bytes.saturating_sub(lent) / 2)
         .max(stored.bytes.saturating_sub(settings.keep_bytes))
         .max(settings.leave_free_bytes.saturating_sub(free.bytes));
     Space { bytes, files: past_half.files.div_ceil(2) }
 }
 
 /// How many bytes of deltas the disk has room for, those that are `stored` included.
-pub(super) fn room_bytes(stored: Space, free: Space, settings: &ArchiveSettings) -> u64 {
+pub(super) fn room_bytes(stored: Space, free: Space, lent: u64, settings: &ArchiveSettings) -> u64 {
     let both = stored.bytes.saturating_add(free.bytes);
-    (both / 2).min(both.saturating_sub(settings.leave_free_bytes)).min(settings.keep_bytes)
+    let half = both.saturating_add(lent) / 2;
+    half.min(both.saturating_sub(settings.leave_free_bytes)).min(settings.keep_bytes)
 }

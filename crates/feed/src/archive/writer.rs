@@ -257,9 +257,10 @@ impl Archive {
             return false;
         }
         let held_from = self.hold().map_or(BatchNumber::MAX, |hold| hold.start);
+        let lent = self.lent_bytes();
         let choose = move |disk: &dyn Disk| {
             let free = Space::free_on(disk).unwrap_or(Space::ENDLESS);
-            let mut excess = excess(stored, free, &settings);
+            let mut excess = excess(stored, free, lent, &settings);
             // A write can find no space on a disk that has room, as when a thin pool runs out.
             // Deleting would not help then.
             excess.bytes = excess.bytes.max(wanted_bytes.saturating_sub(free.bytes));

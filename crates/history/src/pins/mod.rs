@@ -15,6 +15,7 @@ mod joining;
 mod keeper;
 mod of_workers;
 mod pin;
+mod room;
 mod schedule;
 mod serve;
 mod settings;

@@ -120,6 +120,11 @@ impl Pin {
         SliceFile::new(self.disk.clone(), &self.published, slice)
     }
 
+    /// Of the slices that are written.
+    pub(super) fn bytes(&self) -> u64 {
+        self.state().written.iter().map(|&slice| self.file(slice).bytes()).sum()
+    }
+
     pub(super) fn front(&self) -> Front {
         let (published, assets) = (self.published.clone(), self.assets.clone());
         Front { published, assets, cosignatures: self.state().cosignatures.clone() }
@@ -183,7 +188,7 @@ impl Pin {
     }
 
     pub(super) fn listed(&self, trust: &Trust, ordered_ms: u64) -> Listed {
-        let (header, state) = (self.header(), self.state());
+        let (header, bytes, state) = (self.header(), self.bytes(), self.state());
         let sound: Vec<_> = state.written.difference(&state.damaged).map(|&it| it as u8).collect();
         let run = |run: &[u8]| SliceRange::new(run[0], run[run.len() - 1]).expect("they rise");
         Listed {
@@ -197,7 +202,7 @@ impl Pin {
             until_ms: state.promised_ms.max(ordered_ms),
             promised_ms: state.promised_ms,
             slices: sound.chunk_by(|a, b| *a == b - 1).map(run).collect(),
-            bytes: state.written.iter().map(|&slice| self.file(slice).bytes()).sum(),
+            bytes,
             trouble: state.trouble.clone(),
         }
     }

@@ -24,7 +24,7 @@ use super::settings::pause;
 use super::status::{PinStatus, Round};
 use super::{Pin, folder};
 use crate::catalog::{Catalogs, SAFE_COPIES};
-use crate::{Catalog, Front, Order, ScheduleTime};
+use crate::{Catalog, Front, ScheduleTime};
 
 /// While an order may be unknown, the pause before the next round starts at this and doubles.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
@@ -104,27 +104,6 @@ impl Keeper {
             self.genesis.release().await;
             self.show_genesis();
         }
-    }
-
-    /// New batches also come before a ledger node's copy of an ordered pin, unless that is one of
-    /// the last.
-    async fn give_up_ordered_pins_for_room(&self, catalogs: &Catalogs) {
-        let needed = self.reserved_bytes.saturating_add(self.settings.leave_free_bytes);
-        let free = self.pins.in_background(|disk| disk.free_bytes()).await;
-        let is_short = free.is_ok_and(|free| free < needed);
-        let Some(slicing) = self.reader.newest().map(|it| it.published().header().slicing) else {
-            return;
-        };
-        let is_copied = |order: &Order| {
-            let pins = || catalogs.of_provers().filter_map(|catalog| catalog.pin(order.batch));
-            let lasting = || pins().filter(|it| it.until_ms >= order.until_ms && it.is_cosigned);
-            let mut slices = self.range.unwrap_or(slicing.all()).slices();
-            slices.all(|slice| lasting().filter(|it| it.holds(slice)).count() >= SAFE_COPIES)
-        };
-        let orders = self.pins.0.orders.lock().all().to_vec();
-        let spare =
-            orders.into_iter().filter(|it| is_short && !it.is_withdrawal() && is_copied(it));
-        *self.given_up.lock() = spare.map(|order| order.batch).collect();
     }
 
     fn show(&self, schedule: &Schedule, now_ms: u64, orders_ms: Option<u64>) {

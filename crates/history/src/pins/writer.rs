@@ -10,8 +10,7 @@ use rootbook_io::Disk;
 use rootbook_protocol::BatchNumber;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::bases::Need;
-use super::settings::{SLICES_LEFT_FREE, pause, time_for};
+use super::settings::{pause, time_for};
 use super::slice_file::Check;
 use super::{Keeper, Pin, folder};
 use crate::rebuild::Stored;
@@ -101,27 +100,6 @@ impl Keeper {
             let _only_a_check_reads_it = self.pins.in_background(mark).await;
         }
         Ok(())
-    }
-
-    /// An older pin never makes way: it was promised, and the new one can be written later. One
-    /// that nobody ordered leaves as much free as it takes, or daily pins would use up the room that
-    /// the live tree needs to grow, and that an ordered pin needs. On a ledger node an ordered pin
-    /// leaves the reserve too, and what two bases need.
-    async fn require_room(&self, pin: &Pin, slices: &[usize]) -> io::Result<()> {
-        let sizes = || slices.iter().map(|&slice| pin.file(slice).bytes());
-        let is_base = self.needs.lock().get(&pin.batch()) == Some(&Need::Write);
-        let (copies, reserve) = match self.pins.ordered_ms(pin.batch()) {
-            0 => (2, 0),
-            _ if self.keeps_bases() && !is_base => (4, self.reserved_bytes),
-            _ => (1, 0),
-        };
-        let spare = self.settings.leave_free_bytes.saturating_add(reserve);
-        let needed = copies * sizes().sum::<u64>() + SLICES_LEFT_FREE * sizes().max().unwrap_or(0);
-        let free = self.pins.in_background(|disk| disk.free_bytes()).await?;
-        match needed.saturating_add(spare).saturating_sub(free).div_ceil(1 << 20) {
-            0 => Ok(()),
-            short => Err(io::Error::other(format!("the disk needs {short} MiB more free"))),
-        }
     }
 
     pub(super) async fn scrub(&self) {

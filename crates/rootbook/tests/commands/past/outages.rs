@@ -340,3 +340,20 @@ fn an_ordered_pin_outlives_its_deltas_and_every_proof_servers_disk() {
     let _second = start(&shell, "prover-2");
     eventually("a spare copy makes way", || !is_kept(1));
 }
+
+/// With one proof server, or one of two down, the copy once stayed and every batch was rejected.
+#[test]
+fn a_ledger_nodes_copy_of_a_pin_makes_way_for_batches_if_any_server_has_one() {
+    let shell = cluster(1, "--auditors 0");
+    let [ledger, _server] = ["ledger-1", "prover-1"].map(|node| start(&shell, node));
+    let is_kept = || shell.path("c/ledger-1/data/pins/1.003.slice").exists();
+    pin_next(&shell, BatchId(1));
+    eventually("the ledger node has a copy", is_kept);
+    ledger.stop(Signal::TERM);
+
+    let no_room = "settings.feed.archive.leave_free_bytes = 1_000_000_000_000_000_000";
+    configure(&shell, "ledger-1", no_room);
+    let _ledger = start(&shell, "ledger-1");
+    eventually("the copy makes way", || !is_kept());
+    assert_proves(&shell, BatchNumber(1), "prover-1");
+}
