@@ -10,4 +10,4 @@
 
 **Test** `crates/follower/src/prover/tests/ranges.rs`, `no_fresh_answer_is_older_than_an_earlier_answer`.
 
-**Cost** Just after a batch, a routed request may wait for its holder to get it. Two servers behind one load balancer can still differ by two batches.
+**Cost** Just after a batch, a routed request may wait for its holder to get it. With the only holder's feed 1.3 s late, 8 of 29 routed answers said `stale`, and none before the fix. Two servers behind one load balancer can still differ by two batches.

@@ -265,10 +265,13 @@ fn a_pin_that_waits_for_room_keeps_its_deltas_past_their_retention() {
     let shell = cluster(1, "--auditors 0");
     configure(&shell, "ledger-1", FOLDS_AT_ONCE);
     configure(&shell, "ledger-1", "settings.pins = { every_ms = 0, sync_ms = 200 }");
+    // Or the ledger node would write the pin, and no delta would be needed.
+    let no_room = "settings.pins.leave_free_bytes = 1_000_000_000_000_000_000";
+    configure(&shell, "ledger-1", no_room);
     let [ledger, server] = ["ledger-1", "prover-1"].map(|node| start(&shell, node));
     wait_for_pin(&shell, BatchNumber(0), 1);
     server.stop(Signal::TERM);
-    configure(&shell, "prover-1", "settings.pins.leave_free_bytes = 1_000_000_000_000_000_000");
+    configure(&shell, "prover-1", no_room);
     let server = start(&shell, "prover-1");
     submit(&shell, 1..=2);
     let pinning = shell.start("pin -c c --batch 2");
