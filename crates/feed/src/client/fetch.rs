@@ -1,5 +1,7 @@
 //! Single requests for a batch, a slice, the asset list or a snapshot piece.
 
+use std::cmp::Reverse;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -10,7 +12,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rootbook_io::Lane;
 use rootbook_protocol::{AssetList, BatchNumber, Digest, Encoded, Form, FrameKind, Header};
 use rootbook_protocol::{DecodeError, Evidence, Published, SliceRange};
-use rootbook_rpc::{CallError, Member, Peer, Reply, Route};
+use rootbook_rpc::{CallError, Member, Peer, Reply, Role, Route};
+use serde::Deserialize;
 
 use super::{FeedClient, FeedError, Miss, Sources, expect};
 use crate::batch::slice_count;
@@ -24,6 +27,18 @@ const MAX_LIST_BYTES: usize = 2 << 20;
 pub struct Piece {
     pub source: String,
     pub chunks: Chunks,
+}
+
+/// As much of the answer to `GET /v1/pins` as says who holds what.
+#[derive(Deserialize)]
+struct Catalog {
+    pins: Vec<Pin>,
+}
+
+#[derive(Deserialize)]
+struct Pin {
+    batch: BatchNumber,
+    slices: Vec<SliceRange>,
 }
 
 impl FeedClient {
@@ -179,6 +194,32 @@ impl FeedClient {
             Ok(Piece { source: source.name().into(), chunks: reply.into_stream(silence) })
         })
         .await
+    }
+
+    /// The newest pinned copy of a slice within `batches`, as an open piece whose blinder is zeros.
+    /// Each `attempt` takes the next best.
+    pub async fn pinned_piece(
+        &self,
+        slice: usize,
+        batches: RangeInclusive<BatchNumber>,
+        attempt: usize,
+    ) -> Option<Piece> {
+        let list = async |server: Peer| {
+            let Catalog { pins } = self.get(&server, Route::Pins.path()).json().await.ok()?;
+            let is_of_use = |pin: &Pin| {
+                batches.contains(&pin.batch) && pin.slices.iter().any(|it| it.contains(slice))
+            };
+            Some((pins.into_iter().filter(is_of_use).map(|pin| pin.batch).max()?, server))
+        };
+        let servers = [Role::Prover, Role::Ledger].map(|role| self.0.transport.peers(role));
+        let listed = join_all(servers.into_iter().flatten().map(list)).await;
+        let mut holders = Vec::from_iter(listed.into_iter().flatten());
+        holders.sort_by_key(|(batch, _)| Reverse(*batch));
+        let (batch, holder) = &holders[attempt.checked_rem(holders.len())?];
+        let path = Route::PinSlice.with(&[batch, &slice]);
+        let reply = self.get(holder, &path).send().await.ok()?;
+        let silence = Duration::from_millis(self.0.settings.request_ms);
+        Some(Piece { source: holder.name().into(), chunks: reply.into_stream(silence) })
     }
 
     /// Asks a split node's worker, so that the bytes need not pass through its head.

@@ -125,6 +125,32 @@ async fn a_repair_never_lands_past_a_batch_whose_replay_differed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_open_auditor_judges_that_batch_from_a_pin_if_the_pieces_are_past_it() {
+    for is_bad in [false, true] {
+        let mut rig = Rig::new(Form::Open, 1).await;
+        let _prover = rig.world.add_prover().await;
+        rig.start();
+        rig.cosigns(rig.world.grow(4)).await;
+        settle().await;
+        let mut chain = rig.world.chain();
+        let beside = touch_one(&mut chain, is_bad);
+        if !is_bad {
+            chain.grow(5);
+        }
+        rig.flip_bit(&beside, 1, 0);
+        rig.disk.flip_bit(&segment_of(&rig, 0).0, 1000);
+        rig.world.feed_server().pieces = vec![BatchNumber(5); 4];
+        rig.world.serve(&chain);
+        if is_bad {
+            assert_eq!(rig.halts().await.batch, Some(BatchNumber(5)));
+        } else {
+            rig.cosigns(BatchNumber(10)).await;
+        }
+        assert!(rig.cosigned().into_iter().eq(0..=if is_bad { 4 } else { 10 }));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_flipped_bit_in_the_last_accepted_header_lets_no_fork_in() {
     for slot in [3, 128 + 3] {
         let mut rig = Rig::following(Form::Blind, 3).await;

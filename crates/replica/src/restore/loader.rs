@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rootbook_feed::{Failures, FeedError};
 use rootbook_io::{Lane, Workers};
-use rootbook_protocol::{BatchNumber, Totals};
+use rootbook_protocol::{BatchNumber, Form, SliceHead, Totals};
 use rootbook_store::{Error, Store};
 
 use super::merged::MergedDeltas;
@@ -113,6 +113,10 @@ impl SliceLoader<'_> {
         attempt: usize,
     ) -> Result<Slice<R>, AttemptError> {
         let mut piece = PieceReader::start(self.sources.feed, R::FORM, slice, attempt).await?;
+        let pinned = self.pinned_instead::<R>(piece.head, earliest, attempt).await;
+        // A pin has no blinder. As with a segment, the subtree vouches for its totals.
+        let blinder = piece.head.blinder.filter(|_| pinned.is_none());
+        piece = pinned.unwrap_or(piece);
         let head = piece.head;
         if head.batch < earliest {
             return Err(piece.refuse("is older than any delta that is kept").into());
@@ -153,7 +157,7 @@ impl SliceLoader<'_> {
         let loaded = self.workers.run(Lane::Compute, move || loader.finish(&assets)).await;
         let loaded = loaded.map_err(|error| not_loaded(&piece, error))?;
 
-        let slice_totals = SliceTotals::new(totals, head.blinder);
+        let slice_totals = SliceTotals::new(totals, blinder);
         if loaded.subtree() != signed.subtree {
             return Err(piece.refuse("has another subtree than the ledger signed").into());
         } else if slice_totals.contradict(signed.totals) {
@@ -168,6 +172,23 @@ impl SliceLoader<'_> {
         }
         let tree = self.workers.run(Lane::Disk, move || loaded.keep()).await;
         Ok(Slice::new(tree.map_err(AttemptError::transient)?, slice_totals, info))
+    }
+
+    /// A pin to replay from, if `offered` is past a batch that may not be skipped. Pins are open. One
+    /// can be a day old, so it does not replace a segment that the disk may yet read.
+    async fn pinned_instead<R: StoredRecord>(
+        &self,
+        offered: SliceHead,
+        earliest: BatchNumber,
+        attempt: usize,
+    ) -> Option<PieceReader> {
+        let (slice, goal) = (offered.slice, self.goal);
+        let is_too_late = goal.is_exact && offered.batch > goal.batch;
+        if !is_too_late || R::FORM != Form::Open || self.unread.lock().is_awaited(&slice) {
+            return None;
+        }
+        let piece = self.sources.feed.pinned_piece(slice, earliest..=goal.batch, attempt).await?;
+        PieceReader::open(piece, Form::Open, slice).await.ok()
     }
 }
 

@@ -9,6 +9,7 @@ use futures::stream;
 use parking_lot::{Mutex, MutexGuard};
 use rootbook_feed::calls::Report;
 use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Evidence, Form, FrameKind, SliceRange};
+use rootbook_protocol::{Blinder, SliceHead};
 use rootbook_rpc::{Refusal, Request, Response, StatusCode, Transport};
 use rootbook_rpc::{parse, query, read_body, read_json, reply, segments};
 use tokio::time::sleep;
@@ -196,6 +197,17 @@ impl FeedServerState {
             ["assets", count] => {
                 let newest = &self.chain.at(self.chain.head()).assets;
                 Ok(newest.prefix(parse(count, "count")?).unwrap().encode())
+            }
+            ["pins"] => {
+                let (batch, slices) = (self.pieces[0], self.chain.slicing.all());
+                Ok(format!(r#"{{"pins":[{{"batch":{batch},"slices":["{slices}"]}}]}}"#).into())
+            }
+            ["pins", batch, slice] => {
+                let (batch, slice) = (parse(batch, "batch")?, parse(slice, "slice")?);
+                let piece = self.chain.piece(batch, Form::Open, slice);
+                let (head, records) = piece.split_at(Form::Open.head_bytes());
+                let head = SliceHead::decode(head).unwrap();
+                Ok([&SliceHead { blinder: Some(Blinder::ZERO), ..head }.encode(), records].concat())
             }
             ["pieces", form, slice] => {
                 let slice: usize = parse(slice, "slice")?;
