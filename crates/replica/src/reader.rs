@@ -36,6 +36,7 @@ struct Shared<R> {
     retained_versions: usize,
     newest: watch::Sender<Option<BatchNumber>>,
     damaged: watch::Sender<BTreeSet<usize>>,
+    is_out_of_room: watch::Sender<bool>,
     damaged_count: Counter,
     repaired_count: Counter,
 }
@@ -56,12 +57,13 @@ pub enum PinError {
 
 impl<R: StoredRecord> Reader<R> {
     pub(crate) fn new(retained_versions: usize, metrics: &Metrics) -> Self {
-        let (view, newest, damaged) = Default::default();
+        let (view, newest, damaged, is_out_of_room) = Default::default();
         Self(Arc::new(Shared {
             view,
             retained_versions,
             newest,
             damaged,
+            is_out_of_room,
             damaged_count: metrics.counter("damaged_slices", "Slices of the tree found damaged"),
             repaired_count: metrics.counter("repaired_slices", "Damaged slices restored"),
         }))
@@ -134,6 +136,18 @@ impl<R: StoredRecord> Reader<R> {
     pub async fn damaged(&self) {
         let mut damaged = self.0.damaged.subscribe();
         damaged.wait_for(|slices| !slices.is_empty()).await.expect("we hold the sender");
+    }
+
+    /// Returns once memory or the disk has room for more changes.
+    pub(crate) async fn room(&self) {
+        let mut is_out_of_room = self.0.is_out_of_room.subscribe();
+        is_out_of_room.wait_for(|is_out| !is_out).await.expect("we hold the sender");
+    }
+
+    pub(crate) fn set_out_of_room(&self, is_out: bool) {
+        if !self.0.is_out_of_room.send_replace(is_out) && is_out {
+            tracing::warn!("neither memory nor the disk has room for more changes");
+        }
     }
 
     pub(crate) fn found_damage(&self, slice: usize, cause: &dyn std::fmt::Display) {

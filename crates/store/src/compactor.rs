@@ -72,6 +72,7 @@ pub struct Compactor<R> {
     /// The files that the last compactions retired, by slice, for the next to write over. Each has
     /// the name of its slice's temporary file, so a compaction of that slice must take that one.
     spares: BTreeMap<usize, Spare>,
+    is_stuck: bool,
 }
 
 impl<R> Default for Compactor<R> {
@@ -83,6 +84,7 @@ impl<R> Default for Compactor<R> {
             under_way: None,
             replaced: Vec::new(),
             spares: BTreeMap::new(),
+            is_stuck: false,
         }
     }
 }
@@ -108,6 +110,11 @@ impl<R: Hashable> Compactor<R> {
     /// delta from more than minutes before it, or seconds if the store is small.
     pub fn age(&mut self, elapsed: Duration) {
         self.aged += elapsed;
+    }
+
+    /// Whether changes were over their memory at the last step, and the disk took none of them.
+    pub fn is_stuck(&self) -> bool {
+        self.is_stuck
     }
 
     /// Whether a quarter more changes are ready to be compacted than an even pace would leave. That
@@ -147,6 +154,7 @@ impl<R: Hashable> Compactor<R> {
         // Work that errors held up must not all come due at once afterwards.
         let compacted = compacted.inspect_err(|_| self.due = self.due.min(1.0));
         let (resized, spilled) = (resize::step(slices), spill::step(slices));
+        self.is_stuck = compacted.is_err() && spilled.is_err();
         resized.and(spilled).and(compacted)
     }
 

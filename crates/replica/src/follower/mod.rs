@@ -242,6 +242,11 @@ impl<R: StoredRecord> Follower<R> {
         let reader = self.reader();
         let mut batches = self.short_slices.follow(&self.feed, start.signed, R::FORM, start.slices);
         loop {
+            // Falling behind is better than being killed for memory.
+            let next = async {
+                reader.room().await;
+                batches.next_so_far().await
+            };
             let batch = tokio::select! {
                 biased;
                 Some(durable) = pending.durable(files) => {
@@ -249,7 +254,7 @@ impl<R: StoredRecord> Follower<R> {
                     continue;
                 }
                 () = reader.damaged() => return Stop::Damaged,
-                batch = batches.next_so_far(), if !pending.is_full() => batch,
+                batch = next, if !pending.is_full() => batch,
             };
             // The feed has checked the signature, the link, the asset list and the plain slices.
             let mut batch = match batch {

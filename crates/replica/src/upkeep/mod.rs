@@ -143,6 +143,7 @@ impl<R: StoredRecord> Shared<R> {
             true => jobs.compactor.catch_up(&slices, compaction_limit, &*self.workers),
             false => jobs.compactor.step(&slices, compaction_limit),
         };
+        self.reader.set_out_of_room(jobs.compactor.is_stuck());
         let has_compacted = compacted.as_ref().is_ok_and(|compacted| compacted.segments > 0);
         match compacted {
             Ok(_) => jobs.is_disk_failing &= !has_compacted,

@@ -2,6 +2,7 @@
 
 mod cuts;
 mod follow;
+mod full_disk;
 mod ledger;
 mod support;
 
