@@ -270,6 +270,14 @@ impl Restore<'_> {
             );
         }
 
+        let retired = self.cluster.trust()?.ledger_keys.into_iter().filter_map(|it| it.last_batch);
+        let end = newest.batch().max(published);
+        if let Some(handover) = retired.max().filter(|handover| *handover > end) {
+            bail!(
+                "the trust file knows of batch {handover}, the last of a retired key, but all that is at hand ends at batch {end}, and signing the next again would fork the history. Bring a newer backup, relay or disk"
+            );
+        }
+
         self.require_last_saved_root(mirror, round).await?;
 
         self.require_old_ledger_stopped(newest.batch()).await?;

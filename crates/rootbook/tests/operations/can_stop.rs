@@ -1,5 +1,7 @@
 //! `can-stop` counts only those who would do the job.
 
+use std::fs;
+
 use rustix::process::Signal;
 
 use crate::rosters::copy_without_nodes;
@@ -69,6 +71,31 @@ fn a_ledger_node_that_has_lost_a_worker_can_be_spared() {
     site.pay(1);
     wait_until_spare(&site.shell, "ledger-1");
     assert!(site.shell.run("ledger remove -c c ledger-1").succeeds().contains("keep its data/"));
+}
+
+#[test]
+fn a_ledger_node_that_has_lost_a_worker_is_no_spare_while_another_has_the_only_pin() {
+    let site = Site::running(&format!("{SMALL} --ledger-ranges 2"));
+    let (shell, others) = (&site.shell, ["ledger-2-worker-2", "ledger-3-worker-2"]);
+    site.pay(1);
+    site.wait_until_level();
+    shell.run("pin -c c --batch 1").succeeds();
+    let pin = |name: &str, file: &str| shell.path(&format!("c/{name}/data/pins/1.{file}"));
+    for name in others.into_iter().chain(["ledger-1-worker-2"]) {
+        eventually("it has the pin", || pin(name, "whole-2-3").exists());
+    }
+    for name in others.into_iter().chain(["prover-1", "ledger-1-worker-1"]) {
+        site.stop(name, Signal::KILL);
+    }
+    for name in others {
+        // No copy can be written where a folder stands.
+        ["whole-2-3", "002.slice"].iter().for_each(|it| fs::remove_file(pin(name, it)).unwrap());
+        fs::create_dir(pin(name, "002.slice")).unwrap();
+        site.start(name);
+    }
+    eventually("it is refused", || {
+        shell.run("can-stop -c c ledger-1").stdout.contains("only ledger-1-worker-2 has all")
+    });
 }
 
 #[test]

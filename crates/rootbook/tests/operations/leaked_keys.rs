@@ -3,6 +3,7 @@
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::backup::{back_up, restore};
 use crate::rosters::copy_without_nodes;
 use crate::shell::{eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site};
@@ -102,4 +103,19 @@ fn a_ledger_node_that_lacks_the_key_in_force_says_so_and_is_no_spare() {
     });
     let refusal = site.shell.run("can-stop -c c ledger-2 --json").json(1);
     assert!(refusal["reason"].to_string().contains("ledger-1"), "{refusal}");
+}
+
+#[test]
+fn a_restore_does_not_end_before_a_handover_that_only_the_trust_file_shows() {
+    let site = Site::running(SMALL);
+    back_up(&site);
+    hand_over(&site);
+    site.shell.run("signing-key retire -c c").succeeds();
+    for name in ["relay-1", "prover-1", "auditor-1"] {
+        site.stop(name, Signal::KILL);
+    }
+    site.lose_ledger("old");
+    std::fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
+    restore(&site, "--absent relay-1 --absent prover-1 --absent auditor-1")
+        .fails_with("the trust file knows of batch 1");
 }
