@@ -85,6 +85,7 @@ These notes record each design decision: the problem, what was tried, and what f
 ## Testing
 
 - [The test tools](test-tools.md)
+- [Tests that failed now and then](flaky-tests.md)
 - [Seeded simulation](simulation.md)
 - [Torture](torture.md)
 - [The check from outside](outside-check.md)

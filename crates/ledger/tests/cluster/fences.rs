@@ -293,6 +293,8 @@ async fn outcome_ends_a_submit_whose_task_has_not_run_yet() {
         let _spawning_there = busy.enter();
         cluster.submit(BatchId(1), changes(DEPOSIT))
     };
+    // The clock is real, and only a round trip shorter than this shows which of the two came first.
+    sleep(Duration::from_secs(1)).await;
     let asked = cluster.other_submitter().outcome(BatchId(1)).await;
     sleep(Duration::from_millis(200)).await;
     let submitted = tokio::task::spawn_blocking(move || busy.block_on(running)).await.unwrap();

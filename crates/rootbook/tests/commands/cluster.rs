@@ -14,6 +14,12 @@ fn reason(printed: &Value) -> &str {
     printed["reason"].as_str().unwrap()
 }
 
+/// Until the process has gone, a task may still note that another node has stopped too.
+fn has_stopped(log: &str) -> bool {
+    let rest = log.split_once(": stopped\n").map(|(_, rest)| rest);
+    rest.is_some_and(|rest| rest.lines().all(|line| line.contains(" INFO ")))
+}
+
 #[test]
 fn a_batch_becomes_a_receipt_that_verifies_offline() {
     let shell = Shell::with_cluster("--provers 2 --relays 2 --auditors 3 --genesis-id 40");
@@ -58,7 +64,7 @@ fn a_batch_becomes_a_receipt_that_verifies_offline() {
     }
     for node in nodes {
         let log = shell.read(&format!("c/{}/node.log", node["name"].as_str().unwrap()));
-        assert!(log.trim_end().ends_with("stopped") && !log.contains("abandoned"), "{log}");
+        assert!(has_stopped(&log) && !log.contains("abandoned"), "{log}");
         assert!(!log.contains(SECRET) && !log.contains("kim"), "{log}");
     }
 }
@@ -186,7 +192,7 @@ fn a_long_log_is_rotated_while_its_node_runs() {
     eventually("the log is short again", || log.metadata().unwrap().len() < 1 << 20);
     assert_eq!(up.stop(Signal::TERM), Some(0));
     assert!(shell.read("c/relay-1/node.log.1").contains("starting"));
-    assert!(shell.read("c/relay-1/node.log").trim_end().ends_with("stopped"));
+    assert!(has_stopped(&shell.read("c/relay-1/node.log")));
 }
 
 #[test]

@@ -1,0 +1,63 @@
+# Tests that failed now and then
+
+One process test failed in CI after it had passed here, so the whole suite was searched for others.
+
+## What finds them
+
+CPU load alone found little, since it slows every process alike. Most failures came with a small library, loaded with `LD_PRELOAD` and not kept, that delayed processes unevenly:
+
+- half of all node starts, by up to 1.2 to 2 s;
+- in some rounds, one sync in 40 by up to 0.1 to 0.4 s, and one command in 8 by up to 0.4 s.
+
+Whole runs, on a machine with 32 cores and a load average of mostly 200 to 500, while the code was changing:
+
+| Tests | Runs |
+|---|---|
+| `commands`, `operations`, `bench` | 11, 10, 6 |
+| `crash`, `leaks`, `ranges`, `splitting`, `overload`, `torture` | 3, 3, 3, 7, 3, 2 |
+| The cluster tests of the ledger and of Raft, with no delays | 12, 4 |
+| The other crates' tests but the model checks, with no delays | 4 to 6 each |
+| Python, OpenAPI | 3, 3 |
+| TypeScript, PostgreSQL, interop, the status page, the outside check | 1 each |
+
+Most had their folders in memory. None was held to a few cores.
+
+## Failures that were seen
+
+| Test | Cause | Change |
+|---|---|---|
+| `every_batch_applies_once_through_kills_of_the_leader…` | Two ledger nodes can save a batch while the third is starting, and that one then needs both. | It waits for all three. |
+| `an_outage_longer_than_the_feed_keeps…`, `lost_deltas_are_fetched_again…` | [A bug in the product](bugs/own-history-gets-no-base-after-a-gap.md). | Fixed. |
+| `each_node_is_split_and_split_anew_under_load` | It split the next node at the first yes from `can-stop`, while the last one's workers were not ready. | It asks until `split` gives neither of those two refusals. |
+| `a_surviving_disks_older_deltas…` | One wait of 60 s had to cover a hundred batches and ten backups. | The hundred come first. |
+| Python's `test_slow_tickets_never_end_a_submit…` | It took the fence to be under 0.3 s old, which a slow `outcome` undoes. | The delay adds the time that `outcome` took. |
+| `a_pin_that_waits_for_room_keeps_its_deltas…` | Ledger nodes now write ordered pins, so the deltas were held only for a moment. | The ledger node has no room either. |
+| `a_batch_becomes_a_receipt…` | A task may log a line between `stopped` and the exit. | Lines of level INFO may follow. |
+| `outcome_ends_a_submit_whose_task_has_not_run_yet` | On a real clock, slow round trips could not show that the submit came first, so it was rightly unknown. | A second passes before `outcome`. |
+
+## Found by reading
+
+- **Ports.** The tests in `bench.rs` let `init` pick at random, all at the same moment, so two could get the same. The others' ports were in the range from which `init` picks for the clients' tests. Every Rust test now takes its own from 20000 to 31999, and the outside check from 32100 up.
+- **Pauses.** A process runs on after `SIGSTOP` is sent, until one of its threads takes it. The Rust, Python and OpenAPI tests now wait until it has stopped.
+- **`restore --timeout`** of 3 or 4 s had to cover the start of the followers, or a relay's noticing that the ledger was gone. The tests in `backup.rs` wait for those first.
+- **`a_time_in_the_middle_of_a_backlog…`** left its last batch out of the gaps that it measured. Its branch for a starved machine took any exit 2, and now takes only the refusal for an idle ledger.
+- **A lock** that a test took on a data folder could live on in another test's child.
+
+A test that fails now prints its own nodes' logs and keeps its folder.
+
+## Earlier changes that were checked
+
+| Change | Verdict |
+|---|---|
+| 8713b25e, the split tests | As strict. Only a refusal from `can-stop` is repeated, it changes nothing, and each expected answer must still come. |
+| 9351c0a7, the added node | Stricter. |
+| `a_server_that_cannot_save_an_extension…` | As strict. The first pin still ends before the one whose end is awaited. |
+| The ledger harness's `start_all` | Only a precondition. The process tests still submit during a first start. |
+| `a_generator_of_proofs_alone_catches…` | Narrower. It now also runs with the default `sync_ms`, where the server cannot tell what is pinned and its refusals must count as failed proofs. |
+
+## Not explained
+
+- `a_monitor_that_slept…` did not fail again. Nor did `a_later_pin_never_shortens…`, `a_split_that_would_stop…` or `every_form_and_shape…`, which had been mended.
+- **Open:** `a_folder_and_followers_of_the_release…` failed in 3 of the last 5 rounds, at load averages near 400 or above. Each time the auditor, which is of 0.3.0, last wrote `accepted` about 5 s after the batch, too late for `prove`, and within seconds of a change of the roster. It runs at a lower priority, so it may have been starved, but the three delays are alike enough to suggest a timer.
+- Once a `submit` printed `saved` and then ended by a signal, with nothing on standard error or in the kernel's log.
+- `the_override_starts_a_cluster…`, `roots_that_reach_no_relay…` and `every_ledger_node_and_relay_is_replaced…` failed once each while the disk was saturated and the load average was near 800. That run was cut short and its output was not kept. They passed 12, 12 and 4 runs of their own, and every later round.
