@@ -77,6 +77,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [A node's keys apart from its data](keys-and-data.md)
 - [Monitoring](monitoring.md)
 - [The units under systemd](systemd.md)
+- [Ten contradictions in the manual](contradictions.md)
 - [Overload and bad input](overload.md)
 - [What a process must not run out of](starved-processes.md)
 - [The defaults](defaults.md)
