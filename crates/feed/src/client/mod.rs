@@ -17,6 +17,7 @@ mod headers;
 mod hedge;
 mod merger;
 mod probe;
+mod proof_servers;
 mod reading;
 mod sources;
 

@@ -1,8 +1,10 @@
-//! The members' port: status, other servers' shares of a proof, and pins.
+//! The members' port: status, other servers' shares of a proof, their pieces, and pins.
 
 use std::sync::Arc;
 
-use rootbook_rpc::{Caller, Refusal, Request, Response, Route, Transport, reply};
+use rootbook_feed::Pieces;
+use rootbook_protocol::Form;
+use rootbook_rpc::{Caller, Refusal, Request, Response, Role, Route, Transport, parse, reply};
 
 use crate::prover::routing::serve_shares;
 use crate::prover::server::Prover;
@@ -13,9 +15,14 @@ pub async fn handle(
     caller: Caller,
     request: Request,
 ) -> Result<Response, Refusal> {
-    match Route::find(request.method(), request.uri().path())?.0 {
-        Route::Status => Ok(reply::json(&prover.status(transport.name()).await)),
-        Route::Shares => serve_shares(prover, request),
+    let uri = request.uri().clone();
+    match Route::find(request.method(), uri.path())? {
+        (Route::Status, _) => Ok(reply::json(&prover.status(transport.name()).await)),
+        (Route::Shares, _) => serve_shares(prover, request),
+        // Any other reader of pieces needs their blinders.
+        (Route::Piece, ["open", slice, ..]) if caller.role == Role::Prover => {
+            prover.pieces.piece(Form::Open, parse(slice, "the slice")?).await.map(reply::stream)
+        }
         _ => prover.pins.handle(caller, request).await,
     }
 }

@@ -8,7 +8,7 @@ use rootbook_feed::{CosignatureStore, FeedClient, LiveTrust};
 use rootbook_history::{PinStatus, Pins};
 use rootbook_io::{Host, Lane, Turns, reached};
 use rootbook_protocol::{BatchNumber, SliceRange, Tag};
-use rootbook_replica::{Follower, Phase, PinError, Pinned, Progress, ProveError, Reader};
+use rootbook_replica::{Follower, Phase, Pieces, PinError, Pinned, Progress, ProveError, Reader};
 use rootbook_rpc::{NodeStatus, Refusal, Role, State, Transport};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -38,6 +38,7 @@ pub struct Prover {
     pub freshness_checker: FreshnessChecker,
     pub holders: Holders,
     pub pins: Pins,
+    pub pieces: Pieces,
     pub disk_proofs: DiskProofs,
     pub trust: LiveTrust,
     pub requests: Gate,
@@ -70,6 +71,7 @@ impl Prover {
             freshness_checker: FreshnessChecker::default(),
             holders: Holders::new(transport.clone(), settings.routing),
             pins,
+            pieces: Pieces::without_blinders(host, follower.reader()),
             disk_proofs: DiskProofs::new(host, settings.pinned_requests_at_once),
             trust,
             slices: settings.replica.slices,

@@ -10,6 +10,7 @@ const STRETCH_RECORDS: u64 = 16_384;
 
 pub struct PieceReader {
     pub head: SliceHead,
+    form: Form,
     arriving: Arriving,
     records_left: u64,
 }
@@ -21,14 +22,22 @@ struct Arriving {
 }
 
 impl PieceReader {
-    /// Each `attempt` begins with another source.
+    /// Each `attempt` begins with another source. A proof server whose feed has no piece takes
+    /// another's. That has no blinder, like a segment from its own disk.
     pub async fn start(
         feed: &FeedClient,
         form: Form,
         slice: usize,
         attempt: usize,
     ) -> Result<Self, FeedError> {
-        Self::open(feed.piece(form, slice, attempt).await?, form, slice).await
+        let refusal = match feed.piece(form, slice, attempt).await {
+            Ok(piece) => return Self::open(piece, form, slice).await,
+            Err(refusal) => refusal,
+        };
+        let piece = feed.piece_of_proof_server(slice, attempt).await.ok_or(refusal)?;
+        let mut reader = Self::open(piece, form, slice).await?;
+        reader.head.blinder = None;
+        Ok(reader)
     }
 
     pub async fn open(piece: Piece, form: Form, slice: usize) -> Result<Self, FeedError> {
@@ -37,7 +46,7 @@ impl PieceReader {
         let head = SliceHead::decode(&arriving.take(form.head_bytes()).await?).ok();
         let head = head.filter(|head| (head.form(), head.slice) == (form, slice));
         let head = head.ok_or_else(|| arriving.refuse("is not the one asked for"))?;
-        Ok(Self { head, arriving, records_left: head.count })
+        Ok(Self { head, form, arriving, records_left: head.count })
     }
 
     /// The next whole records.
@@ -47,7 +56,7 @@ impl PieceReader {
             return self.arriving.finish().await.map(|()| None);
         }
         self.records_left -= records;
-        self.arriving.take(records as usize * self.head.form().record_bytes()).await.map(Some)
+        self.arriving.take(records as usize * self.form.record_bytes()).await.map(Some)
     }
 
     pub fn refuse(&self, flaw: impl std::fmt::Display) -> FeedError {

@@ -73,6 +73,8 @@ pub struct Switches {
     /// Added to the newest batch in answers to `/v1/seal`: batches that the feed has not carried.
     pub seals_ahead: AtomicU64,
     pub seals_are_down: AtomicBool,
+    /// As on a relay whose ledger nodes are down.
+    pub has_no_pieces: AtomicBool,
 }
 
 pub struct Ledger {
@@ -122,8 +124,12 @@ impl Ledger {
         let handler = move |caller, request: Request| {
             let seal = head.borrow().as_ref().unwrap().batch() + watched.seals_ahead.load(SeqCst);
             let (feed, is_down) = (feed.clone(), watched.seals_are_down.load(SeqCst));
+            let has_no_pieces = watched.has_no_pieces.load(SeqCst);
             async move {
                 match request.uri().path() {
+                    path if has_no_pieces && path.starts_with("/v1/pieces/") => {
+                        Err(Refusal::unavailable("no ledger node answers"))
+                    }
                     "/v1/seal" if is_down => std::future::pending().await,
                     "/v1/seal" => Ok(reply::bytes(seal.to_be_bytes().to_vec())),
                     _ => feed.handle(caller, request).await,

@@ -389,3 +389,17 @@ async fn the_only_holder_is_given_up_on_once_it_is_silent() {
     let refused = front.server.fetch(&request(Some(BatchNumber(0)), 0..20)).await;
     assert!(matches!(refused, Err(FetchError::Unavailable(_))));
 }
+
+#[tokio::test]
+async fn an_empty_server_whose_feed_has_no_pieces_takes_its_twins() {
+    let mut ledger = Ledger::start().await;
+    let _others = (start(&ledger, 1, patient()).await, start(&ledger, 3, patient()).await);
+    ledger.publish(5).await;
+    ledger.switches.has_no_pieces.store(true, SeqCst);
+    let Running { server, .. } = start(&ledger, 2, patient()).await;
+    ledger.publish(1).await;
+    for batch in [0, 5, 6].map(BatchNumber) {
+        let answer = server.fetch(&request(Some(batch), accounts_in(1))).await.unwrap();
+        check(&ledger, &answer, accounts_in(1));
+    }
+}
