@@ -310,7 +310,8 @@ impl Relay {
             let head = self.archive.head().map(|head| head.signed);
             head.into_iter().chain(self.ledgers.newest_seen()).max_by_key(|it| it.header.batch)
         };
-        if let Some(answer) = answer_rollback_check(&request, newest) {
+        let has_stored = || self.archive.durable().borrow().is_some();
+        if let Some(answer) = answer_rollback_check(&request, has_stored, newest) {
             return Ok(answer);
         }
         let route = Route::find(request.method(), request.uri().path());

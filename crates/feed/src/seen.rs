@@ -15,10 +15,15 @@ pub fn seen_header(request: &Request) -> Option<SignedHeader> {
 }
 
 /// A follower's answer, if `request` asks for the `newest` header that it knows of.
+///
+/// Genesis contradicts no history, so it is shown only if the follower `has_stored` a header. The
+/// ledger takes one that had a header, and has none after a power cut, for one that lost its disk.
 pub fn answer_rollback_check(
     request: &Request,
+    has_stored: impl FnOnce() -> bool,
     newest: impl FnOnce() -> Option<SignedHeader>,
 ) -> Option<Response> {
     let is_asked = (request.method(), request.uri().path()) == (&Method::GET, Route::Seen.path());
-    is_asked.then(|| reply::bytes(joined(newest().as_slice())))
+    let shown = || newest().filter(|signed| signed.header.batch > 0 || has_stored());
+    is_asked.then(|| reply::bytes(joined(shown().as_slice())))
 }

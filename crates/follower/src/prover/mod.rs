@@ -144,7 +144,8 @@ pub async fn run(
         move |caller, request| {
             // Until its accepted headers are read, it would answer wrongly that it has none.
             let may_answer_rollback_check = progress.borrow().has_read_accepted_log;
-            match answer_rollback_check(&request, || feed.newest_seen()) {
+            let has_stored = || progress.borrow().accepted.is_some();
+            match answer_rollback_check(&request, has_stored, || feed.newest_seen()) {
                 Some(answer) => Either::Left(ready(
                     may_answer_rollback_check.then_some(answer).ok_or_else(catching_up),
                 )),

@@ -347,6 +347,20 @@ async fn disks_that_know_of_no_follower_await_the_relay_all_the_same() {
     cluster.trade(1).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_a_power_cut_would_leave_empty_does_not_count_as_following() {
+    let (mut cluster, disk) = (Cluster::found(3), MemoryDisk::new());
+    cluster.list_relay();
+    start_relay_on(&cluster, disk.clone());
+    sleep(Duration::from_secs(1)).await;
+    disk.set_capacity(Some(0));
+    cluster.start_all().await;
+    sleep(Duration::from_secs(10)).await;
+    assert!(!cluster.status(0).await.unwrap().relayed);
+    disk.set_capacity(None);
+    cluster.until(0, "aware of the relay", |status| status.relayed).await;
+}
+
 fn run_relay(cluster: &mut Cluster) {
     cluster.list_relay();
     start_relay(cluster);
@@ -354,8 +368,12 @@ fn run_relay(cluster: &mut Cluster) {
 
 /// With an empty disk.
 fn start_relay(cluster: &Cluster) {
+    start_relay_on(cluster, MemoryDisk::new());
+}
+
+fn start_relay_on(cluster: &Cluster, disk: MemoryDisk) {
     let trust = tokio::sync::watch::channel(cluster.trust.clone().into()).1;
-    let (host, transport) = (Host::inline(MemoryDisk::new()), cluster.transport("relay"));
+    let (host, transport) = (Host::inline(disk), cluster.transport("relay"));
     let shutdown = CancellationToken::new();
     tokio::spawn(rootbook_feed::relay::run(host, transport, trust, Default::default(), shutdown));
 }
