@@ -1,6 +1,6 @@
 # One dead proof server keeps all pins from ending
 
-**Status:** open. No safe fix was found, and no code was changed.
+**Status:** open. The one fix that was tried loses pins.
 
 **Found by** a model that tried the followers' known faults.
 
@@ -15,5 +15,7 @@
 - The one node that two majorities share may have an old or empty disk. Orders are not in the Raft log, which alone is guarded against that.
 
 Orders and promises would have to become log entries. Until then a late end costs only room, and an early one loses history. Removing the dead server ends the wait.
+
+**Failed attempts** A model that tested the fixes to proof servers let most ledger nodes say that there is no order. The script passed. Then a pin was extended to seven years while one server was down, the server that knew stopped, and the only ledger node's `pins/` went back to a copy from before. The other server answered 410 for that pin, which it proves without the change. It was taken out again.
 
 **Test** `testing/known/known-followers/dead-proof-server-stops-expiry.py`, expected to fail.
