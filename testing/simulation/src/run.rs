@@ -134,7 +134,8 @@ fn listen(faults: Arc<Mutex<Faults>>) {
     let timer: fn(&mut Writer<'_>) -> fmt::Result = |to| write!(to, "{:.3}", now().as_secs_f64());
     let log =
         tracing_subscriber::fmt::layer().with_timer(timer).with_ansi(false).with_writer(io::stderr);
-    let log = EnvFilter::try_from_default_env().ok().map(|filter| log.with_filter(filter));
+    // With no filter at all, some seeds take another course than when they are replayed with logs.
+    let log = log.with_filter(EnvFilter::try_from_default_env().unwrap_or(EnvFilter::new("off")));
     let points = points::layer(move |point| faults.lock().reached(point));
     tracing_subscriber::registry().with(points).with(log).init();
 }
