@@ -34,6 +34,7 @@ Most had their folders in memory. None was held to a few cores.
 | `a_pin_that_waits_for_room_keeps_its_deltas…` | Ledger nodes now write ordered pins, so the deltas were held only for a moment. | The ledger node has no room either. |
 | `a_batch_becomes_a_receipt…` | A task may log a line between `stopped` and the exit. | Lines of level INFO may follow. |
 | `outcome_ends_a_submit_whose_task_has_not_run_yet` | On a real clock, slow round trips could not show that the submit came first, so it was rightly unknown. | A second passes before `outcome`. |
+| `a_relay_that_follows_a_ledger_node_that_is_cut_off…` | `can-stop` refused, as it must, but gave another reason first. Which one was not recorded. | It must refuse each time, until it gives the expected reason. |
 
 ## Found by reading
 

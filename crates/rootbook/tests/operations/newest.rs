@@ -86,8 +86,11 @@ fn a_relay_that_follows_a_ledger_node_that_is_cut_off_is_no_spare() {
     // From where the operator is, every node may be as cut off as that one.
     shell.run("can-stop -c c relay-1 --wait 60").succeeds();
     misdirect(shell, "c/exchange", &LEDGERS[1..]);
-    let refusal = shell.run("can-stop -c c relay-1 --json").json(1);
-    assert!(refusal["reason"].as_str().unwrap().starts_with("the newest batch is not known"));
+    // It must refuse every time, but names this cause only when it has found no other.
+    eventually("that is all that is in the way", || {
+        let refusal = shell.run("can-stop -c c relay-1 --json").json(1);
+        refusal["reason"].as_str().unwrap().starts_with("the newest batch is not known")
+    });
 }
 
 #[test]
