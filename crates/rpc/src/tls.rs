@@ -1,5 +1,6 @@
 //! The rustls configurations.
 
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -96,6 +97,14 @@ pub(crate) fn public_client(authority_pem: Option<&str>) -> Result<TlsConnector,
 /// The Ed25519 key that the other side proved it holds.
 pub(crate) fn peer_key(connection: &CommonState) -> Option<[u8; 32]> {
     key_in(connection.peer_certificates()?.first()?)
+}
+
+/// Keeps `InvalidData` for a handshake that fails with a server which could be a member.
+pub(crate) fn name_no_tls(error: io::Error) -> io::Error {
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(Error::InvalidMessage(_)) => io::Error::other("what answers there does not speak TLS"),
+        _ => error,
+    }
 }
 
 fn key_in(certificate: &CertificateDer<'_>) -> Option<[u8; 32]> {

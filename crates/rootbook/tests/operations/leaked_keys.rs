@@ -1,11 +1,14 @@
 //! After the runbook for a leaked key, that key counts for nothing.
 
+use std::io::Write;
+use std::net::TcpListener;
+
 use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::backup::{back_up, restore};
 use crate::rosters::copy_without_nodes;
-use crate::shell::{eventually, own_ports};
+use crate::shell::{Shell, eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site};
 
 fn hand_over(site: &Site) {
@@ -118,4 +121,19 @@ fn a_restore_does_not_end_before_a_handover_that_only_the_trust_file_shows() {
     std::fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
     restore(&site, "--absent relay-1 --absent prover-1 --absent auditor-1")
         .fails_with("the trust file knows of batch 1");
+}
+
+#[test]
+fn another_program_on_a_nodes_port_does_not_pass_for_a_cluster_that_has_started() {
+    let shell = Shell::with_cluster(&format!("{SMALL} --no-data"));
+    let web_server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = web_server.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for mut caller in web_server.incoming().flatten() {
+            _ = caller.write_all(b"HTTP/1.1 400 Bad Request\r\n\r\n");
+            _ = std::io::copy(&mut caller, &mut std::io::sink());
+        }
+    });
+    shell.write("c/exchange/addresses.toml", format!("ledger-1 = \"{address}\"\n"));
+    shell.run(&format!("move -c c ledger-1 --to 127.0.0.1:{}", own_ports())).succeeds();
 }
