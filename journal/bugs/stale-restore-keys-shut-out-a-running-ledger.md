@@ -6,6 +6,6 @@
 
 **Cause.** That folder alone marked a run as resumed, which skips the refusal and the trial round. It is made before anything changes, so the ledger could go on after a kill.
 
-**Fix.** A run is resumed only if the exchange already uses the new key in that folder. Otherwise those keys are dropped.
+**Fix.** A run is resumed only if the exchange already uses the new key in that folder, or the roster lists it. Otherwise those keys are dropped.
 
 **Test.** `crates/rootbook/tests/operations/unfinished.rs`, `keys_that_a_killed_restore_never_used_do_not_let_the_next_shut_out_a_running_ledger`.

@@ -40,16 +40,20 @@ pub struct NewLedger<'a> {
 
 impl NewLedger<'_> {
     /// Whether an earlier run has begun to shut out the old ledger, which its change of the
-    /// exchange's key shows. Any other keys that a run has left are dropped, since the old ledger
-    /// may have gone on.
+    /// exchange's key shows, in that folder or in the roster. Any other keys that a run has left are
+    /// dropped, since the old ledger may have gone on.
     pub fn resume(&self) -> Result<bool> {
-        let keys = self.work.keys();
-        let in_use = NodeKey::from_pem(&self.cluster.folder(EXCHANGE).credentials()?.key_pem)?;
-        let has_begun = keys.has(EXCHANGE)? && keys.key(EXCHANGE)?.public() == in_use.public();
-        if !has_begun {
-            discard(&keys.path)?;
+        let (cluster, keys) = (self.cluster, self.work.keys());
+        if keys.has(EXCHANGE)? {
+            let (new, roster) = (keys.key(EXCHANGE)?.public(), cluster.roster()?);
+            let in_use = NodeKey::from_pem(&cluster.folder(EXCHANGE).credentials()?.key_pem)?;
+            if new == in_use.public() || roster.admit(&new).is_some() {
+                return Ok(true);
+            }
+            // If an old copy was put over `exchange/`, these are the only keys that followers know.
+            cluster.require_up_to_date(&roster, &cluster.trust()?)?;
         }
-        Ok(has_begun)
+        discard(&keys.path).map(|()| false)
     }
 
     /// Replaces the keys of the ledger nodes, their workers and the exchange, with no overlap. An old node can then

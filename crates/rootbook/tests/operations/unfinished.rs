@@ -4,7 +4,7 @@ use std::fs;
 
 use rootbook_rpc::NodeKey;
 
-use crate::backup::{restore, with_stale_backup};
+use crate::backup::{restore, resume, with_stale_backup};
 use crate::shell::Shell;
 use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
 
@@ -46,4 +46,27 @@ fn keys_that_a_killed_restore_never_used_do_not_let_the_next_shut_out_a_running_
     restore(&site, "").fails_with("the ledger is running");
     assert_eq!(site.shell.read("c/exchange/roster.toml"), roster);
     site.assert_sound();
+}
+
+#[test]
+fn an_old_exchange_folder_put_over_a_killed_restores_does_not_cost_it_its_keys() {
+    let site = with_stale_backup();
+    site.lose_ledger("old");
+    site.copy("c/exchange", "old/exchange");
+    restore(&site, "").json(0);
+    // As if it had been killed once the followers had the new roster.
+    fs::create_dir_all(site.shell.path("c/.restoring/keys")).unwrap();
+    for name in LEDGERS.into_iter().chain(["exchange"]) {
+        site.copy(&format!("c/{name}/key.pem"), &format!("c/.restoring/keys/{name}"));
+    }
+    for name in LEDGERS {
+        fs::remove_dir_all(site.shell.path(&format!("c/{name}/data"))).unwrap();
+    }
+    for file in ["key.pem", "cert.pem", "roster.toml"] {
+        site.copy(&format!("old/exchange/{file}"), &format!("c/exchange/{file}"));
+    }
+
+    restore(&site, "").fails_with("has a change that exchange/roster.toml lacks");
+    site.copy("c/ledger-1/roster.toml", "c/exchange/roster.toml");
+    resume(&site, "");
 }
