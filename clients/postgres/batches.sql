@@ -67,8 +67,9 @@ alter table rootbook.batches add column if not exists lacks_changes boolean not 
 alter table rootbook.settings add column if not exists watched_catalog xid, add column if not exists watched_versions text[];
 
 -- A closed batch cannot change, so what the ledger would reject must not commit.
+-- Were it not volatile, the planner would run it even on entries that a `where` leaves out.
 create or replace function rootbook.require_fit(account text, asset text, balance numeric)
-returns numeric immutable language plpgsql as $$
+returns numeric volatile language plpgsql as $$
 begin
     if balance = 0 or octet_length(convert_to(account, 'UTF8')) between 1 and 128 and asset ~ '^[A-Za-z0-9._-]{1,20}$'
         and balance between 0 and 340282366920938463463.374607431768211455 and min_scale(balance) <= 18
@@ -228,6 +229,11 @@ end;
 create or replace procedure rootbook.require_entries_of_the_row() language plpgsql as $$
 declare
     culprit text;
+    -- Without one, a `timestamptz` is made from a date in the session's zone, and turned back in the same.
+    reads_an_instant boolean := exists (
+        select from pg_attribute
+        where attrelid = 'balances'::regclass and attname = any (rootbook.columns()) and atttypid = 'timestamptz'::regtype
+    );
 begin
     -- In a parsed body, that kind of range is a table or a view. `pg_depend` would not tell `balances` from its row.
     select oid::regprocedure into culprit from pg_proc
@@ -235,6 +241,23 @@ begin
     if found then
         raise '% must read no table, and have a "begin atomic" body that shows it', culprit
             using hint = 'Keep the account and the asset in columns of the row, or work them out from those.';
+    end if;
+    -- Most stable functions, such as `concat`, are marked so only because they print a value of any type.
+    with recursive bodies (body) as (
+        select concat(prosqlbody, proargdefaults) collate "C" from pg_proc where oid in (select rootbook.functions())
+        union
+        select coalesce(prosqlbody::text, proname || '()')
+        from bodies, regexp_matches(body, ':(?:op)?funcid ([0-9]+)', 'g') as called join pg_proc on oid = called[1]::oid
+        where provolatile <> 'i' and (
+            prosqlbody is not null or provolatile = 'v' or pronargs = 0 or proname = 'current_setting'
+            or reads_an_instant and 'timestamptz'::regtype = any (proargtypes)
+        )
+    )
+    select case when body like '%()' then body else 'the time or the user' end into culprit
+    from bodies where body like '%()' or body like '%{SQLVALUEFUNCTION %';
+    if found then
+        raise 'rootbook.entries uses %, which can change while the row does not', culprit
+            using hint = 'Keep the outcome in a column of the row. If only the time zone varies, name one with "at time zone".';
     end if;
     select attname into culprit from pg_attribute
     where attrelid = 'balances'::regclass and attname = any (rootbook.columns()) and attgenerated = 'v';
@@ -252,7 +275,9 @@ begin atomic
         where tgrelid = any (tables::oid[]) and tgname in ('rootbook', 'rootbook_truncate')
         union select format('partition %s %s', inhrelid, xmin) from pg_inherits
         where inhparent = any (tables::oid[]) and not inhdetachpending
-        union select format('function %s %s', oid, md5(prosqlbody::text)) from pg_proc where oid = any (functions)
+        -- Less the places of its words, which differ when a migration gives the same definition again.
+        union select format('function %s %s', oid, md5(regexp_replace(prosqlbody::text, ':(\w*location|stmt_len) -?\d+', '', 'g')))
+        from pg_proc where oid = any (functions)
         union select format('label %s %s', pg_enum.oid, enumlabel) from pg_enum join pg_attribute on atttypid = enumtypid
         where attrelid = 'balances'::regclass and attname = any (columns)
         order by 1

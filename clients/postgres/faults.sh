@@ -12,6 +12,7 @@ faults=(
   a_new_meaning_for_the_same_rows
   an_upgraded_server
   entries_with_a_lookup
+  entries_with_a_changing_value
   a_virtual_column
   mending_under_other_names
   mending_with_a_list
@@ -25,6 +26,7 @@ faults=(
   a_failed_dump
   a_killed_follow
   an_unfit_row
+  entries_of_one_select
   a_large_transaction
   a_transaction_just_over_the_limit
   an_open_transaction_at_install
@@ -182,6 +184,7 @@ a_new_meaning_for_the_same_rows() {
   step 1 >/dev/null 2>&1
   close
   sql "alter type coin add value 'ust'"
+  sql 'create or replace function code(currency coin) returns text return upper(currency::text)'
   close
   is_noticed "alter type coin rename value 'ust' to 'ustc'"
   is_noticed "create or replace function code(currency coin) returns text return 'X' || upper(currency::text)"
@@ -207,6 +210,23 @@ entries_with_a_lookup() {
     'parsed(held.user_id)' 'unparsed(held.user_id)'; do
     sed "s/held.user_id::text/$account/" "$recipe/entries.sql" >entries.sql
     fails_with 'must read no table' step 1
+  done
+}
+
+entries_with_a_changing_value() {
+  create_table
+  sql "create function today() returns text immutable return now()::text;
+       create function dated(day date default current_date) returns text return day::text"
+  for value in 'now()' current_date 'random()' "current_setting('app.tenant')" "age(timestamp '2020-01-01')" 'today()' 'dated()'; do
+    sed "s/held.user_id::text/& || $value/" "$recipe/entries.sql" >entries.sql
+    fails_with 'can change while the row does not' step 1
+  done
+  sql 'alter table balances add column expiry timestamptz, add column day date'
+  sed "s/held.user_id::text/& || to_char(held.expiry, 'DD')/" "$recipe/entries.sql" >entries.sql
+  fails_with 'can change while the row does not' step 1
+  for value in "format('%s', 1) || 1" "to_char(held.day, 'DD')" "to_char(held.expiry at time zone 'UTC', 'DD')"; do
+    sed "s/held.user_id::text/concat(&, $value)/" "$recipe/entries.sql" >entries.sql
+    step 1 >/dev/null 2>&1
   done
 }
 
@@ -382,6 +402,16 @@ an_unfit_row() {
     fails_with 'the ledger cannot hold this row' sql "insert into balances values ($row)"
   done
   sql "insert into balances values (repeat('é', 64), repeat('a', 20), 1.50000000000000000000000)"
+}
+
+# The planner merges such a function into the trigger's query.
+entries_of_one_select() {
+  create_table
+  sed -i "/held.amount, 0)),/d; s/^ *(held.user_id.*/select held.user_id, held.currency, held.amount where held.currency is distinct from 'play money';/" entries.sql
+  step 1 >/dev/null 2>&1
+  sql "insert into balances values ('1', 'play money', 1); delete from balances where currency = 'luna'"
+  [[ $(sql 'select account, asset, change from rootbook.changes') == '1|luna|-7' ]]
+  fails_with 'the ledger cannot hold this row' sql "insert into balances values ('1', 'b c', 1)"
 }
 
 a_large_transaction() {
