@@ -10,4 +10,4 @@
 
 **Test** `crates/feed/tests/feed/following.rs`, `a_stolen_keys_fork_is_passed_over_only_by_a_follower_that_has_left_that_key_behind`.
 
-**Cost** An exchange can disown an old fork by publishing its key as stolen, though the evidence still holds in `explain`. After a plain `retire` a second header still halts followers, on purpose: otherwise every routine change of key would disown all earlier forks. The Python and TypeScript auditors halt in both cases.
+**Cost** An exchange can disown an old fork by publishing its key as stolen, though the evidence still holds in `explain`. After a plain `retire` a second header still halts followers, on purpose: otherwise every routine change of key would disown all earlier forks.

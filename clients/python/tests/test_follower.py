@@ -399,6 +399,26 @@ def test_it_passes_over_a_relays_evidence_that_a_thief_could_sign(cluster: Clust
         cluster.await_cosignature(3)
 
 
+@pytest.mark.parametrize("is_stolen", [True, False])
+def test_a_second_header_under_a_retired_key_halts_it_unless_the_key_was_stolen(
+    cluster: Cluster, is_stolen: bool
+) -> None:
+    cluster.ledger.publish({39: 5}, hand_over=True)
+    cluster.grow(1)
+    retired = replace(KEYRING.keys[0], last_batch=1, certifies=not is_stolen)
+    successor = LedgerKey(decode(SignedHeader.read, cluster.ledger.handovers).next_key)
+    cluster.keyring = replace(KEYRING, keys=(retired, successor))
+    with cluster.auditing():
+        cluster.await_cosignature(2)
+    misled, sound = cluster.relays
+    misled.ledger = ModelLedger()
+    misled.ledger.publish({39: 77})
+    cluster.grow(1)
+    with cluster.auditing() as store:
+        eventually(lambda: store.evidence() or 3 in sound.cosignatures)
+        assert (store.evidence() is None) == is_stolen
+
+
 def test_a_folder_that_another_key_has_audited_in_is_refused(cluster: Cluster) -> None:
     with cluster.auditing():
         cluster.await_cosignature(0)

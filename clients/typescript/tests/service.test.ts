@@ -416,6 +416,32 @@ test("passes over a relay's evidence that a thief could sign", async (t) => {
   await until(() => cosigned(first, 3n));
 });
 
+for (const isStolen of [true, false]) {
+  test(`a second header under a ${isStolen ? "stolen key is passed over" : "retired key halts it"}`, async (t) => {
+    const { ledger, first, second, start, stop } = await setUp(t);
+    const successor = Identity.fromSeed(new Uint8Array(32).fill(0x44));
+    ledger.publish([[1, 2]], successor);
+    ledger.publish([[1, 3]]);
+    const retired = trustUpTo(1).ledgerKeys.map((key) => ({ ...key, certifies: !isStolen }));
+    const trust = {
+      ...TRUST,
+      ledgerKeys: [...retired, { key: successor.publicKey, lastBatch: null, certifies: true }],
+    };
+    start(trust);
+    await until(() => cosigned(second, 2n));
+    first.ledger = new ModelLedger(2, 60);
+    first.ledger.publish([[1, 77]]);
+    first.contradictionsAsked = 0;
+    // It compares heads as often as it asks for evidence.
+    await until(() => second.evidence ?? first.contradictionsAsked >= (isStolen ? 3 : Infinity));
+    await stop();
+    ledger.publish([[1, 4]]);
+    start(trust);
+    await until(() => second.evidence ?? cosigned(second, 3n));
+    assert.equal(second.evidence === null, isStolen);
+  });
+}
+
 test("refuses a folder that another key has audited in", async (t) => {
   const { ledger, first, dataFolder, start, stop } = await setUp(t);
   start();

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from .errors import Halted
+from .errors import Halted, require
 from .evidence import Fault, encode_evidence
 from .headers import SignedHeader
 from .keyring import Keyring
@@ -15,13 +15,25 @@ class Chain:
         """`accepted` are from before a join. They show forks, but introduce no key."""
         self.keyring = keyring
         self._held = {header.batch: header for header in accepted}
+        self._newest = self._held[max(self._held)] if self._held else None
 
     def observe(self, header: SignedHeader) -> None:
-        """Refuses an untrusted header, and halts on a fork with a held one."""
+        """Refuses an untrusted header or a thief's, and halts on a fork with a held one."""
         self.keyring.check_header(header)
         held = self._held.get(header.batch)
         if held is not None and held.hash != header.hash:
+            require(
+                not self._is_a_thiefs(held, header),
+                f"a stolen key has signed a second header {header.batch}",
+            )
             raise halt(Fault.FORK, held.encoded, header.encoded)
+        if self._newest is None or header.batch > self._newest.batch:
+            self._newest = header
+
+    def _is_a_thiefs(self, *fork: SignedHeader) -> bool:
+        """Whether stolen keys alone signed it, and the ledger has gone on under another."""
+        has_gone_on = self._newest is not None and self.keyring.is_in_use(self._newest.key_id)
+        return has_gone_on and all(self.keyring.is_stolen(header.key_id) for header in fork)
 
     def hold(self, header: SignedHeader) -> None:
         self._held[header.batch] = header

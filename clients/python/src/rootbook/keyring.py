@@ -28,7 +28,7 @@ class Keyring:
     def after(self, header: SignedHeader) -> "Keyring":
         """The keyring once a trusted header has introduced its `next_key`."""
         # A thief can date a header as they please, so a retired key names no successor.
-        if any(known.last_batch is not None for known in self._with_id(header.key_id)):
+        if self._is_retired(header.key_id):
             return self
         return self._with_key(header.next_key)
 
@@ -59,6 +59,12 @@ class Keyring:
 
     def is_stolen(self, signer: bytes) -> bool:
         return any(not known.certifies for known in self._with_id(signer))
+
+    def is_in_use(self, signer: bytes) -> bool:
+        return bool(self._with_id(signer)) and not self._is_retired(signer)
+
+    def _is_retired(self, signer: bytes) -> bool:
+        return any(known.last_batch is not None for known in self._with_id(signer))
 
     def check_header(self, header: SignedHeader) -> None:
         require(header.ledger == self.ledger, "the header is of another ledger")

@@ -1,12 +1,11 @@
 import { equal, sized } from "../verifier/bytes.js";
-import { run } from "../verifier/noble.js";
+import { decode } from "../verifier/reader.js";
 import { demand, unlessRefused } from "../verifier/refusal.js";
-import { keyIdOf } from "../verifier/signature.js";
-import type { Form, Trust } from "../verifier/trust.js";
+import type { Form } from "../verifier/trust.js";
 import { assetsAfter, type Assets } from "./assets.js";
 import { digest, fromBinary, toBinary, type Binary } from "./digest.js";
 import { badSliceEvidence, Halt, haltFor } from "./evidence.js";
-import { follows, type SignedHeader } from "./header.js";
+import { follows, readSignedHeader, type SignedHeader } from "./header.js";
 import type { Identity } from "./identity.js";
 import { judgeEvidence, placeOf } from "./judge.js";
 import type { Keyring } from "./keyring.js";
@@ -33,6 +32,7 @@ export class Auditor {
   since: bigint;
   private last: Published;
   private halt: Halt | null = null;
+  private newestSeen: SignedHeader | null = null;
   private readonly held = new Map<bigint, Binary>();
 
   /**
@@ -68,7 +68,7 @@ export class Auditor {
     if (this.halt) throw this.halt;
   }
 
-  /** Refuses a header that is not trusted, and halts if it is a fork. */
+  /** Refuses a header that is not trusted or is a thief's, and halts if it is a fork. */
   observe(header: SignedHeader): void {
     this.demandRunning();
     this.keyring.checkHeader(header);
@@ -76,13 +76,10 @@ export class Auditor {
   }
 
   /** Halts on another's evidence if it holds, and leaves no sound batch to be cosigned. Refuses it if it is unfounded. */
-  heed(evidence: Uint8Array, trust: Trust): void {
+  heed(evidence: Uint8Array): void {
     const place = placeOf(evidence);
     if (place) {
-      const isStolen = trust.ledgerKeys.some(
-        ({ key, certifies }) => !certifies && equal(run(keyIdOf(key)), place.signer),
-      );
-      const isAThiefs = isStolen && !equal(place.signer, this.header.keyId);
+      const isAThiefs = this.keyring.isStolen(place.signer) && !equal(place.signer, this.header.keyId);
       if (isAThiefs || place.batch > this.header.batch + 1n) return;
     }
     throw this.stop(new Halt(`${judgeEvidence(this.keyring, evidence).fault}, by a relay's evidence`, evidence));
@@ -91,8 +88,11 @@ export class Auditor {
   private compare(header: SignedHeader): void {
     const held = this.held.get(header.batch);
     if (held !== undefined && !held.startsWith(toBinary(header.message))) {
-      throw this.stop(haltFor("fork", header.batch, [fromBinary(held), header.bytes]));
+      const first = decode(fromBinary(held), readSignedHeader);
+      this.keyring.refuseAThiefs(first, header, this.newestSeen ?? first);
+      throw this.stop(haltFor("fork", header.batch, [first.bytes, header.bytes]));
     }
+    if (header.batch > (this.newestSeen?.batch ?? -1n)) this.newestSeen = header;
   }
 
   private hold(header: SignedHeader): void {
@@ -100,9 +100,12 @@ export class Auditor {
     this.held.set(header.batch, toBinary(header.bytes));
   }
 
-  /** Binds the auditor to what it accepted before it joined. It must cosign nothing before the last of those. */
+  /**
+   * Binds the auditor to what it accepted before it joined. It must cosign nothing before the last of those.
+   * That one is taken first, since its key tells whether an earlier fork is a thief's.
+   */
   resume(accepted: readonly SignedHeader[], stretch: Stretch | undefined): void {
-    for (const header of accepted) this.hold(header);
+    for (const header of [...accepted].reverse()) this.hold(header);
     const isUnbroken = stretch?.form === this.form && this.since <= stretch.last.batch;
     if (isUnbroken && stretch.since < this.since) this.since = stretch.since;
   }

@@ -34,7 +34,7 @@ export class Join {
 
   async run(): Promise<Auditor> {
     const saved = this.store.header;
-    const sliceCount = await this.fromAnyRelay(async (relay) => {
+    const newest = await this.fromAnyRelay(async (relay) => {
       const head = decode(await relay.get("/v1/head", this.signal), readPublished);
       const handovers = await relay.handovers(this.signal);
       const keyring = Keyring.of(this.trust).withHandovers(handovers);
@@ -44,15 +44,18 @@ export class Join {
       this.keyring.checkHeader(head.header);
       // A fork may be too short yet for replay to meet it, and its pieces may be out of reach.
       const held = this.store.headers.find(({ batch }) => batch === head.header.batch);
-      if (held && !equal(held.hash, head.header.hash))
+      if (held && !equal(held.hash, head.header.hash)) {
+        this.keyring.refuseAThiefs(held, head.header, saved ?? held);
         throw haltFor("fork", held.batch, [held.bytes, head.header.bytes]);
-      return head.rows.length;
+      }
+      return head;
     });
 
     const pieces: Piece[] = [];
-    while (pieces.length < sliceCount)
+    while (pieces.length < newest.rows.length)
       pieces.push(await this.fromAnyRelay((relay) => this.fetchPiece(relay, pieces.length)));
     const auditor = new Auditor(this.keyring, this.form, pieces, HEADERS_KEPT);
+    auditor.observe(newest.header);
     auditor.resume(this.store.headers, this.store.stretches.at(-1));
     if (saved) await this.bridge(saved, auditor);
     return auditor;

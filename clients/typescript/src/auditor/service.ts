@@ -304,7 +304,7 @@ class Service {
       if (batch === undefined || batch !== this.auditor?.header.batch) continue;
       try {
         const evidence = await relay.get("/v1/contradiction", signal);
-        if (!this.hasNewTrust()) (this.auditor as Auditor | null)?.heed(evidence, this.trust);
+        if (!this.hasNewTrust()) (this.auditor as Auditor | null)?.heed(evidence);
       } catch (error) {
         if (error instanceof Halt) this.enterHalt(error);
         else if (!isPassing(error)) throw error;
