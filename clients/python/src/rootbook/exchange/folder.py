@@ -16,6 +16,11 @@ from .seen import Seen
 _BEFORE_ED25519_KEY = bytes.fromhex("302a300506032b6570032100")
 
 
+def key_in(certificate: bytes) -> str:
+    """From DER, in hex."""
+    return certificate.partition(_BEFORE_ED25519_KEY)[2][:32].hex()
+
+
 @dataclass(frozen=True, slots=True)
 class Node:
     name: str
@@ -58,8 +63,7 @@ class Folder:
         """In hex, as the roster lists it."""
         pem = (self.path / "cert.pem").read_bytes()
         certificate = pem.partition(b"-----BEGIN CERTIFICATE-----")[2]
-        encoded = base64.b64decode(certificate.partition(b"-----END")[0])
-        return encoded.partition(_BEFORE_ED25519_KEY)[2][:32].hex()
+        return key_in(base64.b64decode(certificate.partition(b"-----END")[0]))
 
     def _own_addresses(self) -> dict[str, str]:
         try:

@@ -16,6 +16,7 @@ from ..strict_json import hex_bytes, parse, u64
 from .folder import Folder, Node
 from .outcomes import Unknown
 from .seen import later
+from .server_keys import ServerKeys, UnlistedKey
 from .threads import Resolver, in_thread
 
 _TICKET_SECONDS = 2
@@ -24,6 +25,8 @@ _ANSWER_SECONDS = 20
 _HEAD_START_SECONDS = 0.05
 _HELD_CALL_SECONDS = 12  # A node holds a call for a later term for 10.
 _MAX_ERROR_BODY = 300
+_MAX_ROSTER = 2 << 20
+_ONCE = {"Connection": "close"}
 
 JSON = {"Content-Type": "application/json"}
 FRAMES = {"Content-Type": "application/octet-stream"}
@@ -65,7 +68,8 @@ class Ticket:
 class Nodes:
     def __init__(self, folder: Folder) -> None:
         self._folder = folder
-        self._nodes, self._tls, self._seen = folder.ledger_nodes(), folder.tls(), folder.seen()
+        self._keys = ServerKeys(folder)
+        self._nodes, self._tls, self._seen = folder.ledger_nodes(), self._keys.tls(), folder.seen()
         self._key = folder.own_key()
         self._session: aiohttp.ClientSession | None = None
         self._leader: Node | None = None
@@ -220,14 +224,27 @@ class Nodes:
                 why = "the answer is not a JSON object"
         except (aiohttp.ClientError, OSError, Refused) as error:
             why = f"{type(error).__name__}: {error}"
+            if isinstance(error.__cause__, UnlistedKey):
+                await self._ask_for_roster(self._session, node)
         if is_awaited:
             self._troubles[node.name] = why
         raise Undecided(why, status)
 
+    async def _ask_for_roster(self, session: aiohttp.ClientSession, node: Node) -> None:
+        """A roster is signed, so any server may hand it over."""
+        url = f"https://{node.address}/v1/roster?after={self._keys.edition}"
+        with suppress(aiohttp.ClientError, OSError, ValueError, EOFError):
+            tls = self._folder.tls()
+            async with session.get(
+                url, headers=_ONCE, allow_redirects=False, ssl=tls, server_hostname=node.name
+            ) as response:
+                if 0 < (length := response.content_length or 0) <= _MAX_ROSTER:
+                    self._keys.learn(await response.content.readexactly(length))
+
     def _reload(self) -> None:
         """Nodes move and certificates change, perhaps while the files are half copied."""
         try:
-            self._nodes, self._tls = self._folder.ledger_nodes(), self._folder.tls()
+            self._nodes, self._tls = self._folder.ledger_nodes(), self._keys.tls()
             self._key = self._folder.own_key()
         except OSError as error:
             self._troubles["the folder"] = str(error)
