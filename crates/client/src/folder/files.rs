@@ -136,8 +136,14 @@ fn lock(folder: &Path) -> Result<File> {
 /// Moves the rest of a whole draft into `folder`, if a killed run began to, and says whether it did.
 pub fn finish_killed_draft(folder: &Path) -> Result<bool> {
     let draft = folder.join(WHOLE_DRAFT);
-    if !draft.is_dir() {
-        return Ok(false);
+    match fs::metadata(&draft).map_err(|error| (error.kind(), error)) {
+        Ok(_) => {}
+        Err((std::io::ErrorKind::NotFound | std::io::ErrorKind::NotADirectory, _)) => {
+            return Ok(false);
+        }
+        Err((_, error)) => {
+            return Err(error).with_context(|| format!("cannot read {}", folder.display()));
+        }
     }
     let finish = || {
         let _alone = lock(folder)?;

@@ -110,6 +110,11 @@ impl Membership {
     fn take(&mut self, text: &[u8]) -> Result<()> {
         let authorities = self.folder.authorities()?;
         let offered = SignedRoster::verify(text, &authorities)?;
+        // The file may have a later edition than was last seen there, which the offer must follow too.
+        let on_disk = self.folder.signed_roster().ok().filter(|it| it.number > self.number());
+        if on_disk.is_some() {
+            let _the_next_look_says_why = self.read_files();
+        }
         if let Some(held) = self.edition.as_ref().filter(|held| !offered.follows(held)) {
             ensure!(
                 held.follows(&offered),

@@ -77,7 +77,10 @@ fn a_relay_that_has_not_finished_copying_or_cannot_tell_is_no_spare() {
     site.shell.configure("relay-2", "settings.archive.backfill_bytes_per_s = 1000000");
     site.start("relay-2");
     site.wait_until_level();
-    assert!(refusal().contains("relay-2 cannot tell what relay-1 holds"));
+    // It must refuse every time, but may first name a cause that passes.
+    crate::shell::eventually("that is the cause", || {
+        refusal().contains("relay-2 cannot tell what relay-1 holds")
+    });
     site.start("relay-1");
     site.shell.run("can-stop -c c relay-1 --wait 60").succeeds();
 }

@@ -40,7 +40,7 @@ fn a_roster_reaches_servers_auditors_clients_and_nodes_that_were_down() {
     let site = Site::running(SMALL);
     let shell = &site.shell;
     ["ledger-2", "relay-1", "prover-1", "auditor-1"].iter().for_each(|name| send_far(&site, name));
-    site.copy("c", "client");
+    site.copy_cluster("client");
     site.stop("../far-prover-1", Signal::KILL);
     add_prover(shell, "c");
     let has_it = |folder: &str| shell.read(&format!("{folder}/roster.toml")) == shell.read(NEWEST);
@@ -57,7 +57,7 @@ fn a_roster_reaches_servers_auditors_clients_and_nodes_that_were_down() {
 #[test]
 fn a_change_from_an_old_copy_of_the_folder_undoes_none_since() {
     let site = Site::running(SMALL);
-    site.copy("c", "copy");
+    site.copy_cluster("copy");
     add_prover(&site.shell, "c");
     add_prover(&site.shell, "copy");
     eventually("both are listed", || site.nodes().contains(&"prover-3".to_owned()));

@@ -101,6 +101,14 @@ impl Site {
         assert!(Command::new("cp").arg("-R").args(paths).status().unwrap().success());
     }
 
+    /// The cluster folder, but for the nodes' data, whose files come and go while they run.
+    pub fn copy_cluster(&self, to: &str) {
+        let script = format!("mkdir {to} && tar -C c --exclude=data -cf - . | tar -C {to} -xf -");
+        let copied =
+            Command::new("sh").args(["-c", &script]).current_dir(self.shell.path("")).status();
+        assert!(copied.unwrap().success());
+    }
+
     pub fn saved(&self) -> u64 {
         self.saved.get()
     }
