@@ -311,6 +311,7 @@ mod tests {
     use std::io;
 
     use rootbook_io::{Listener, Network, Stream};
+    use rootbook_rpc::Authority;
     use tokio::time::Instant;
 
     use super::*;
@@ -364,5 +365,34 @@ mod tests {
             let gap = times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
             assert!(gap <= Duration::from_millis(500), "{ledger} was not called for {gap:?}");
         }
+    }
+
+    #[test]
+    fn an_offer_never_replaces_a_rival_that_a_command_has_just_written() {
+        let authority = Authority::new(NodeKey::from_seed([9; 32]));
+        let key = NodeKey::from_seed([1; 32]);
+        let edition = |number, other: &str, before: Option<&SignedRoster>| {
+            let member = |name: &str, key| {
+                let (name, role) = (name.into(), Role::Exchange);
+                Member { name, role, key, address: None, public_url: None, part: None }
+            };
+            let roster = Roster::new(vec![member(EXCHANGE, key.public()), member(other, [2; 32])]);
+            SignedRoster::sign(&roster.unwrap(), number, before, authority.key()).unwrap()
+        };
+        let first = edition(1, "first", None);
+        let written = edition(2, "written", Some(&first));
+        let offered = edition(3, "offered", Some(&first));
+
+        let place = tempfile::tempdir().unwrap();
+        let folder = Folder::at(place.path().into());
+        folder.write_credentials(&authority.issue(EXCHANGE, &[], &key).unwrap()).unwrap();
+        folder.write_roster(&written).unwrap();
+        let transport =
+            Transport::plain(Arc::new(Dials::default()), EXCHANGE, first.roster.clone());
+        let mut own = Membership { folder, transport, credentials: None, edition: Some(first) };
+
+        assert!(own.take(offered.text.as_bytes()).is_err());
+        assert_eq!(own.folder.signed_roster().unwrap().text, written.text);
+        assert_eq!(*own.transport.roster(), written.roster);
     }
 }
