@@ -32,9 +32,10 @@ Most had their folders in memory. None was held to a few cores.
 | `a_surviving_disks_older_deltas…` | One wait of 60 s had to cover a hundred batches and ten backups. | The hundred come first. |
 | Python's `test_slow_tickets_never_end_a_submit…` | It took the fence to be under 0.3 s old, which a slow `outcome` undoes. | The delay adds the time that `outcome` took. |
 | `a_pin_that_waits_for_room_keeps_its_deltas…` | Ledger nodes now write ordered pins, so the deltas were held only for a moment. | The ledger node has no room either. |
-| `a_batch_becomes_a_receipt…` | A task may log a line between `stopped` and the exit. | Lines of level INFO may follow. |
-| `outcome_ends_a_submit_whose_task_has_not_run_yet` | On a real clock, slow round trips could not show that the submit came first, so it was rightly unknown. | A second passes before `outcome`. |
-| `a_relay_that_follows_a_ledger_node_that_is_cut_off…` | `can-stop` refused, as it must, but gave another reason first. Which one was not recorded. | It must refuse each time, until it gives the expected reason. |
+| `a_batch_becomes_a_receipt…` | A task may log a line between `stopped` and the exit. | The node ends its tasks before it writes that line. |
+| `outcome_ends_a_submit_whose_task_has_not_run_yet` | On a real clock, slow round trips could not show that the submit came first, so it was rightly unknown. | With a second before `outcome` it must be fenced. With none it may be unknown, and must not apply. |
+| `a_change_from_an_old_copy_of_the_folder…` | [A bug in the product](bugs/offered-roster-overwrites-a-newer-file.md), and a copy of files that came and went. | Fixed. The copy leaves out the nodes' data. |
+| `a_relay_that_follows_a_ledger_node_that_is_cut_off…`, `a_relay_that_has_not_finished_copying…` | `can-stop` refused, as it must, but gave another reason first. Which one was not recorded. | It must refuse each time, until it gives the expected reason. |
 
 ## Found by reading
 

@@ -23,6 +23,7 @@ use crate::{Platform, RealPlatform, files, membership};
 
 /// All that a node has promised is on disk already, so a slow stop is simply cut short.
 const STOP_LIMIT: Duration = Duration::from_secs(5);
+const LAST_TASKS_LIMIT: Duration = Duration::from_secs(1);
 /// On a shared machine, auditors give way to the nodes that people are waiting for.
 const AUDITOR_NICENESS: i32 = 5;
 
@@ -116,8 +117,9 @@ impl Node {
                 }
             }).await
         }));
-        runtime.shutdown_background();
-        ended?
+        // Its tasks end first, so that none of them writes to the log after the last line.
+        runtime.shutdown_timeout(LAST_TASKS_LIMIT);
+        ended?.inspect(|()| tracing::info!("stopped"))
     }
 
     /// Like [`Self::run`], on a runtime that is the node's alone and ends with it.
@@ -171,7 +173,6 @@ impl Node {
             ),
             () = overdue => tracing::warn!("some work was still running, and is abandoned"),
         }
-        tracing::info!("stopped");
         Ok(())
     }
 

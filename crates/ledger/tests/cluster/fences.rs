@@ -287,18 +287,25 @@ async fn a_batch_follows_a_repeat_whose_rows_are_in_another_order() {
 /// younger than an `outcome` that was asked after it, and was saved although that said "rejected".
 #[tokio::test]
 async fn outcome_ends_a_submit_whose_task_has_not_run_yet() {
+    // The clock is real, and only a round trip shorter than the pause shows which came first.
+    assert_eq!(submit_that_starts_after_outcome(Duration::from_secs(1)).await, FENCED);
+    let at_once = submit_that_starts_after_outcome(Duration::ZERO).await;
+    assert!(matches!(at_once, FENCED | Outcome::Unknown { .. }), "{at_once:?}");
+}
+
+async fn submit_that_starts_after_outcome(pause: Duration) -> Outcome {
     let cluster = Cluster::start(1).await;
     let busy = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let running = {
         let _spawning_there = busy.enter();
         cluster.submit(BatchId(1), changes(DEPOSIT))
     };
-    // The clock is real, and only a round trip shorter than this shows which of the two came first.
-    sleep(Duration::from_secs(1)).await;
-    let asked = cluster.other_submitter().outcome(BatchId(1)).await;
+    sleep(pause).await;
+    assert_eq!(cluster.other_submitter().outcome(BatchId(1)).await, FENCED);
     sleep(Duration::from_millis(200)).await;
     let submitted = tokio::task::spawn_blocking(move || busy.block_on(running)).await.unwrap();
-    assert_eq!([asked, submitted], [FENCED, FENCED]);
+    assert_eq!(cluster.other_submitter().outcome(BatchId(1)).await, FENCED);
+    submitted
 }
 
 /// A node once dated each fence that it had not seen raised by its own start, so a submit that had

@@ -14,10 +14,8 @@ fn reason(printed: &Value) -> &str {
     printed["reason"].as_str().unwrap()
 }
 
-/// Until the process has gone, a task may still note that another node has stopped too.
 fn has_stopped(log: &str) -> bool {
-    let rest = log.split_once(": stopped\n").map(|(_, rest)| rest);
-    rest.is_some_and(|rest| rest.lines().all(|line| line.contains(" INFO ")))
+    log.trim_end().ends_with("stopped")
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::fs;
 
 use rustix::process::Signal;
 
-use crate::shell::Shell;
+use crate::shell::{Shell, eventually};
 use crate::site::{LEDGERS, Site, THIS_BUILD};
 
 const RELAYS: [&str; 2] = ["relay-1", "relay-2"];
@@ -70,17 +70,16 @@ fn a_relay_that_has_not_finished_copying_or_cannot_tell_is_no_spare() {
         let answer = site.shell.run("can-stop -c c relay-1 --json").json(1);
         answer["reason"].as_str().unwrap().to_owned()
     };
-    assert!(refusal().contains("relay-2 is still copying older batches"));
+    // It must refuse every time, but may first name a cause that passes.
+    let refuses_since = |cause| eventually(cause, || refusal().contains(cause));
+    refuses_since("relay-2 is still copying older batches");
 
     site.stop("relay-1", Signal::TERM);
     site.stop("relay-2", Signal::TERM);
     site.shell.configure("relay-2", "settings.archive.backfill_bytes_per_s = 1000000");
     site.start("relay-2");
     site.wait_until_level();
-    // It must refuse every time, but may first name a cause that passes.
-    crate::shell::eventually("that is the cause", || {
-        refusal().contains("relay-2 cannot tell what relay-1 holds")
-    });
+    refuses_since("relay-2 cannot tell what relay-1 holds");
     site.start("relay-1");
     site.shell.run("can-stop -c c relay-1 --wait 60").succeeds();
 }

@@ -103,7 +103,8 @@ impl Site {
 
     /// The cluster folder, but for the nodes' data, whose files come and go while they run.
     pub fn copy_cluster(&self, to: &str) {
-        let script = format!("mkdir {to} && tar -C c --exclude=data -cf - . | tar -C {to} -xf -");
+        let copy = format!("tar -C c --exclude=data -cf {to}.tar . && tar -C {to} -xf {to}.tar");
+        let script = format!("mkdir {to} && {copy}");
         let copied =
             Command::new("sh").args(["-c", &script]).current_dir(self.shell.path("")).status();
         assert!(copied.unwrap().success());
