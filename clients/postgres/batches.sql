@@ -65,6 +65,8 @@ alter table rootbook.changes replica identity full;
 alter table rootbook.batches add column if not exists lacks_changes boolean not null default false;
 -- `rootbook.catalog()` and `rootbook.versions()`, as of the last close or `watch`.
 alter table rootbook.settings add column if not exists watched_catalog xid, add column if not exists watched_versions text[];
+-- By name, the settings under which `entries` runs.
+alter table rootbook.settings add column if not exists formats jsonb;
 
 -- A closed batch cannot change, so what the ledger would reject must not commit.
 -- Were it not volatile, the planner would run it even on entries that a `where` leaves out.
@@ -229,11 +231,6 @@ end;
 create or replace procedure rootbook.require_entries_of_the_row() language plpgsql as $$
 declare
     culprit text;
-    -- Without one, a `timestamptz` is made from a date in the session's zone, and turned back in the same.
-    reads_an_instant boolean := exists (
-        select from pg_attribute
-        where attrelid = 'balances'::regclass and attname = any (rootbook.columns()) and atttypid = 'timestamptz'::regtype
-    );
 begin
     -- In a parsed body, that kind of range is a table or a view. `pg_depend` would not tell `balances` from its row.
     select oid::regprocedure into culprit from pg_proc
@@ -248,16 +245,13 @@ begin
         union
         select coalesce(prosqlbody::text, proname || '()')
         from bodies, regexp_matches(body, ':(?:op)?funcid ([0-9]+)', 'g') as called join pg_proc on oid = called[1]::oid
-        where provolatile <> 'i' and (
-            prosqlbody is not null or provolatile = 'v' or pronargs = 0 or proname = 'current_setting'
-            or reads_an_instant and 'timestamptz'::regtype = any (proargtypes)
-        )
+        where provolatile <> 'i' and (prosqlbody is not null or provolatile = 'v' or pronargs = 0 or proname = 'current_setting')
     )
     select case when body like '%()' then body else 'the time or the user' end into culprit
     from bodies where body like '%()' or body like '%{SQLVALUEFUNCTION %';
     if found then
         raise 'rootbook.entries uses %, which can change while the row does not', culprit
-            using hint = 'Keep the outcome in a column of the row. If only the time zone varies, name one with "at time zone".';
+            using hint = 'Keep the outcome in a column of the row.';
     end if;
     select attname into culprit from pg_attribute
     where attrelid = 'balances'::regclass and attname = any (rootbook.columns()) and attgenerated = 'v';
@@ -396,6 +390,21 @@ begin atomic
     from (select account from rootbook.changes union select entry.account from balances, rootbook.entries(balances) as entry) as known
     where octet_length(account) between 1 and 128;
 end;
+
+-- How a value is written depends on these settings, and each session may have its own. So every caller of `entries`
+-- gets those of the session that first ran this, or one row could name two accounts.
+update rootbook.settings set formats = (
+    select jsonb_object_agg(name, current_setting(name))
+    from unnest('{TimeZone, DateStyle, IntervalStyle, extra_float_digits, bytea_output, lc_monetary, lc_numeric, lc_time}'::text[]) as name
+) where formats is null;
+do $$
+declare
+    clauses text := (select string_agg(format('set %I = %L', key, value), ' ') from rootbook.settings, jsonb_each_text(formats));
+begin
+    execute 'alter function rootbook.record ' || clauses;
+    execute 'alter function rootbook.books ' || clauses;
+    execute 'alter function rootbook.accounts ' || clauses;
+end $$;
 
 -- When a batch closed, as a header has it. It tells apart two batches with one id.
 create or replace function rootbook.closed_ms(batch bigint) returns bigint stable language sql

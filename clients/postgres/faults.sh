@@ -13,6 +13,7 @@ faults=(
   an_upgraded_server
   entries_with_a_lookup
   entries_with_a_changing_value
+  sessions_with_other_formats
   a_virtual_column
   mending_under_other_names
   mending_with_a_list
@@ -222,11 +223,29 @@ entries_with_a_changing_value() {
     fails_with 'can change while the row does not' step 1
   done
   sql 'alter table balances add column expiry timestamptz, add column day date'
-  sed "s/held.user_id::text/& || to_char(held.expiry, 'DD')/" "$recipe/entries.sql" >entries.sql
-  fails_with 'can change while the row does not' step 1
   for value in "format('%s', 1) || 1" "to_char(held.day, 'DD')" "to_char(held.expiry at time zone 'UTC', 'DD')"; do
     sed "s/held.user_id::text/concat(&, $value)/" "$recipe/entries.sql" >entries.sql
     step 1 >/dev/null 2>&1
+  done
+}
+
+# Drivers set some of these for each session. Every value here is part of the account's name.
+sessions_with_other_formats() {
+  create_table
+  sql "alter table balances add column expiry timestamptz default '2027-03-04 23:00+00', add column term interval default '1 day',
+         add column strike float8 default 0.1::float8 + 0.2, add column code bytea default 'a'"
+  sed -i "s/held.user_id::text/concat(&, held.expiry::text, to_char(held.expiry, 'DD'), held.term, held.strike, held.code)/" entries.sql
+  step 1 >/dev/null 2>&1
+  close
+  local option books accounts
+  books=$(sql 'select * from rootbook.books(0) order by 1, 2')
+  accounts=$(sql 'select * from rootbook.accounts() order by 1')
+  for option in timezone=Asia/Tokyo datestyle=german intervalstyle=iso_8601 extra_float_digits=0 bytea_output=escape; do
+    PGOPTIONS="-c $option" sql "update balances set amount = amount + 1 where user_id = '2'"
+    [[ $(sql 'select * from rootbook.books(0) order by 1, 2') == "$books" ]]
+    PGOPTIONS="-c $option" step 8 >/dev/null 2>&1
+    [[ $(PGOPTIONS="-c $option" sql 'select * from rootbook.books(0) order by 1, 2') == "$books" ]]
+    [[ $(PGOPTIONS="-c $option" sql 'select * from rootbook.accounts() order by 1') == "$accounts" ]]
   done
 }
 
