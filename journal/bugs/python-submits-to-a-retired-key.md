@@ -10,4 +10,4 @@
 
 **Test** `clients/python/tests/test_server_keys.py`.
 
-**Cost** A client believes the old key until it has a roster without it, and keeps a connection that is open. The Python and TypeScript auditors are given no roster, and still check only the authority and the host. `certificates add --authority` shuts an old key out of those.
+**Cost** A client believes the old key until it has a roster without it.

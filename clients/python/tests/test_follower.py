@@ -17,6 +17,7 @@ from rootbook.follower import Follower, Settings
 from rootbook.headers import SignedHeader
 from rootbook.identity import client_context
 from rootbook.keyring import LedgerKey
+from rootbook.relay_keys import RelayKeys
 from rootbook.store import Store
 from rootbook.wire import decode
 
@@ -42,7 +43,10 @@ class Cluster:
             tls = client_context(self.folder / "ca.pem", self.folder / "key.pem", store.folder)
             addresses = [relay.address for relay in self.relays]
             is_open = self.form == "open"
-            settings = Settings(addresses, tls, lambda: self.keyring, self.key, is_open, slices)
+            keys = RelayKeys(self.folder / "ca.pem", store)
+            settings = Settings(
+                addresses, tls, keys, lambda: self.keyring, self.key, is_open, slices
+            )
             follower = Follower(settings, store)
             thread = threading.Thread(target=follower.run, daemon=True)
             thread.start()

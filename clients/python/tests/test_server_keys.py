@@ -54,3 +54,16 @@ def test_an_old_roster_gives_way_only_to_a_later_one_that_is_signed(
     keys.learn(new)
     keys.learn(old)
     assert keys.edition > first
+
+
+def test_an_open_connection_ends_when_its_key_is_retired(changed: Cluster, tmp_path: Path) -> None:
+    changed.close()
+    before = tmp_path / "before"
+    client = shutil.copytree(before / "exchange", tmp_path / "client/exchange")
+    with closing(Cluster(before)) as thief:
+        thief.revive()
+        with Exchange(client.parent) as exchange:
+            assert isinstance(exchange.submit(Changes(), id=1, after=0), Saved)
+            shutil.copy(changed.folder / "exchange/roster.toml", client)
+            assert isinstance(exchange.submit(Changes(), id=2, after=1, timeout=2), Unknown)
+        assert thief.status()["id"] == 1

@@ -39,6 +39,7 @@ export class Cluster {
   constructor(
     genesis: Row[],
     private readonly auditors: number,
+    starts = true,
   ) {
     const counts = ["--ledgers", "1", "--provers", "1", "--relays", "1", "--auditors", String(auditors)];
     const made = succeed([
@@ -50,6 +51,7 @@ export class Cluster {
       "--json",
     ]);
     this.url = `${(JSON.parse(made) as { urls: string[] }).urls.join()}/`;
+    if (!starts) return;
     for (const name of readdirSync(this.folder)) if (/^(ledger|prover|relay|auditor)-\d+$/.test(name)) this.start(name);
   }
 

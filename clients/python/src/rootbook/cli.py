@@ -19,6 +19,7 @@ from .identity import client_context, load_key
 from .outlet import Outlet
 from .proofs import verify_proof
 from .receipts import verify_joint_receipt, verify_receipt
+from .relay_keys import RelayKeys
 from .statements import verify_statement
 from .store import Store
 from .strict_json import hex_bytes, parse
@@ -128,8 +129,8 @@ def _audit(arguments: argparse.Namespace) -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with closing(Store(arguments.data)) as store:
         tls = client_context(arguments.ca, arguments.key, store.folder)
-        is_open = arguments.form == "open"
-        settings = Settings(arguments.relay, tls, keyring, key, is_open, arguments.slices)
+        keys, is_open = RelayKeys(arguments.ca, store), arguments.form == "open"
+        settings = Settings(arguments.relay, tls, keys, keyring, key, is_open, arguments.slices)
         follower = Follower(settings, store)
         with suppress(KeyboardInterrupt):
             follower.run()

@@ -8,6 +8,8 @@ from urllib.parse import urlsplit
 
 from .errors import Refused, require
 from .headers import SignedHeader
+from .relay_keys import RelayKeys
+from .roster import MAX_ROSTER_BYTES, key_in
 from .wire import decode_joined
 
 BINARY = "application/octet-stream"
@@ -28,7 +30,7 @@ class FeedError(Exception):
 class Relay:
     """Keeps one connection alive between calls, so each thread needs its own."""
 
-    def __init__(self, address: str, tls: Callable[[], ssl.SSLContext]) -> None:
+    def __init__(self, address: str, tls: Callable[[], ssl.SSLContext], keys: RelayKeys) -> None:
         try:
             parts = urlsplit("//" + address.removeprefix("https://"))
             host, port = parts.hostname, parts.port
@@ -38,6 +40,7 @@ class Relay:
             raise Refused(f"the relay address {address!r} is not HOST:PORT")
         self.address = address
         self._host, self._port, self._tls = host, port, tls
+        self._keys, self._key = keys, ""
         self._connection = self._dial()
 
     def _dial(self) -> HTTPSConnection:
@@ -54,6 +57,11 @@ class Relay:
     def handovers(self) -> list[SignedHeader]:
         return decode_joined(SignedHeader.read, self.get("/v1/handovers"))
 
+    def later_roster(self) -> bytes:
+        """Empty if there is none. It is signed, so it is asked of a relay with any key."""
+        with self._call("GET", f"/v1/roster?after={self._keys.edition}", any_key=True) as response:
+            return response.read(MAX_ROSTER_BYTES)
+
     def post(self, path: str, body: bytes, content_type: str = BINARY) -> None:
         with self._call("POST", path, body, content_type) as response:
             response.read()
@@ -63,18 +71,32 @@ class Relay:
         with closing(self), self._call("GET", path) as response:
             while True:
                 prefix = _read_exactly(response, 5)
+                self._require_listed()
                 length = int.from_bytes(prefix[1:])
                 require(length <= _MAX_FRAME, "a frame is over 64 MiB")
                 yield prefix[0], _read_exactly(response, length)
 
+    def _require_listed(self) -> None:
+        if not self._keys.admits(self._key):
+            raise ConnectionError(f"the roster does not list its key {self._key}")
+
     @contextmanager
     def _call(
-        self, method: str, path: str, body: bytes | None = None, content_type: str = BINARY
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        content_type: str = BINARY,
+        any_key: bool = False,
     ) -> Iterator[HTTPResponse]:
         headers = {} if body is None else {"Content-Type": content_type}
-        if self._connection.sock is None:
-            self._connection = self._dial()
         try:
+            if self._connection.sock is None:
+                self._connection = self._dial()
+                self._connection.connect()
+                self._key = key_in(self._connection.sock.getpeercert(True) or b"")
+            if not any_key:
+                self._require_listed()
             self._connection.request(method, path, body, headers)
             with self._connection.getresponse() as response:
                 if response.status // 100 != 2:

@@ -22,6 +22,7 @@ from .headers import SignedHeader
 from .joining import join
 from .keyring import Keyring
 from .published import PublishedBatch
+from .relay_keys import RelayKeys
 from .slices import form_name
 from .store import Store, Stretch
 from .uploader import RESENT_COSIGNATURES, Uploader
@@ -33,6 +34,7 @@ _RETRY_SECONDS = 0.25
 _STALL_SECONDS = 5
 _SILENT_RELAY_SECONDS = 300
 _SAVE_EVIDENCE_SECONDS = 1
+_ROSTER_SECONDS = 2
 
 log = logging.getLogger(__name__)
 
@@ -41,6 +43,7 @@ log = logging.getLogger(__name__)
 class Settings:
     relays: Sequence[str]
     tls: Callable[[], ssl.SSLContext]
+    relay_keys: RelayKeys
     keyring: Callable[[], Keyring]
     key: Ed25519PrivateKey
     is_open: bool
@@ -69,11 +72,11 @@ class Follower:
         self.evidence = store.evidence()
         self._settings = settings
         self._store = store
-        self._relays = [Relay(address, settings.tls) for address in settings.relays]
-        self._uploaders = [Uploader(Relay(address, settings.tls)) for address in settings.relays]
+        self._relays = [self._relay(address) for address in settings.relays]
+        self._uploaders = [Uploader(self._relay(address)) for address in settings.relays]
         self._stopping = threading.Event()
         self._contradictions = [
-            Contradictions(Relay(address, settings.tls), self._position, self._stopping)
+            Contradictions(self._relay(address), self._position, self._stopping)
             for address in settings.relays
         ]
         self._durable = store.last_header()
@@ -96,8 +99,8 @@ class Follower:
         for uploader in self._uploaders:
             uploader.start()
         for address in self._settings.relays:
-            relay = Relay(address, self._settings.tls)
-            Backlog(relay, self._store, self._settings.key, self._stopping).start()
+            Backlog(self._relay(address), self._store, self._settings.key, self._stopping).start()
+            threading.Thread(target=self._follow_rosters, args=[address], daemon=True).start()
         try:
             if evidence is None:
                 self._audit_until_stopped()
@@ -109,6 +112,18 @@ class Follower:
             self.stop()
             for uploader in self._uploaders:
                 uploader.stop()
+
+    def _relay(self, address: str) -> Relay:
+        return Relay(address, self._settings.tls, self._settings.relay_keys)
+
+    def _follow_rosters(self, address: str) -> None:
+        relay = self._relay(address)
+        while not self._stopping.is_set():
+            offered = b""
+            with suppress(FeedError), closing(relay):
+                offered = relay.later_roster()
+            self._settings.relay_keys.learn(offered)
+            self._stopping.wait(_ROSTER_SECONDS)
 
     def _stay_halted(self, why: str, evidence: bytes, is_saved: bool) -> None:
         """Others are told whether or not the disk takes the evidence."""

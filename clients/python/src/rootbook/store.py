@@ -44,6 +44,7 @@ class Store:
         self.evidence_path = folder / "evidence.bin"
         self._header_path = folder / "last-header.bin"
         self._repair_path = folder / "repairing"
+        self._roster_path = folder / "last-roster.toml"
         # Two processes on one folder could each cosign a side of a fork.
         self._lock = (folder / "lock").open("w")
         try:
@@ -105,6 +106,12 @@ class Store:
 
     def save_evidence(self, evidence: bytes) -> None:
         self._replace_durably(self.evidence_path, evidence)
+
+    def roster(self) -> bytes | None:
+        return _read_if_there(self._roster_path)
+
+    def save_roster(self, roster: bytes) -> None:
+        self._replace_durably(self._roster_path, roster)
 
     def _replace_durably(self, path: Path, data: bytes) -> None:
         staged = path.with_suffix(".new")

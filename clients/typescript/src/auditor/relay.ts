@@ -1,8 +1,12 @@
-import type { IncomingMessage } from "node:http";
+import assert from "node:assert";
+import type { ClientRequest, IncomingMessage } from "node:http";
 import { Agent, request } from "node:https";
+import { TLSSocket } from "node:tls";
+import { toHex } from "../verifier/bytes.js";
 import { decodeJoined } from "../verifier/reader.js";
 import { readSignedHeader, type SignedHeader } from "./header.js";
 import type { Identity } from "./identity.js";
+import { keyIn, MOST_ROSTER_BYTES, type RelayKeys } from "./roster.js";
 import { selfSignedCertificate } from "./x509.js";
 
 const SILENCE_MS = 5_000;
@@ -25,15 +29,35 @@ export function hasStatus(error: unknown, ...statuses: number[]): boolean {
   return error instanceof FeedError && error.status !== null && statuses.includes(error.status);
 }
 
-async function collect(chunks: AsyncIterable<Buffer>): Promise<Buffer> {
+async function collect(chunks: AsyncIterable<Buffer>, mostBytes = MOST_BODY_BYTES): Promise<Buffer> {
   const parts: Buffer[] = [];
   let length = 0;
   for await (const chunk of chunks) {
     length += chunk.length;
-    if (length > MOST_BODY_BYTES) throw new FeedError("the answer is too large");
+    if (length > mostBytes) throw new FeedError("the answer is too large");
     parts.push(chunk);
   }
   return Buffer.concat(parts);
+}
+
+const peerKeys = new WeakMap<TLSSocket, Uint8Array>();
+
+/** Once the call has a connection, which may be one that was kept. */
+function peerKey(call: ClientRequest): Promise<Uint8Array> {
+  return new Promise((resolve, reject) => {
+    call.on("error", reject).on("socket", (socket) => {
+      assert(socket instanceof TLSSocket);
+      const known = peerKeys.get(socket);
+      if (known) resolve(known);
+      else
+        socket.once("secureConnect", () => {
+          const certificate = socket.getPeerX509Certificate();
+          const key = certificate ? keyIn(certificate) : new Uint8Array();
+          peerKeys.set(socket, key);
+          resolve(key);
+        });
+    });
+  });
 }
 
 /** One feed server, over mutual TLS. */
@@ -45,11 +69,19 @@ export class Relay {
   constructor(
     readonly address: string,
     private readonly caPem: () => string,
+    private readonly keys: RelayKeys,
     identity: Identity,
   ) {
     this.origin = new URL(address.startsWith("https://") ? address : `https://${address}`);
     const cert = selfSignedCertificate(identity, "auditor");
-    this.agent = new Agent({ cert, key: identity.toPem(), minVersion: "TLSv1.3", keepAlive: true });
+    // A resumed session shows no certificate.
+    this.agent = new Agent({
+      cert,
+      key: identity.toPem(),
+      minVersion: "TLSv1.3",
+      keepAlive: true,
+      maxCachedSessions: 0,
+    });
   }
 
   get(path: string, signal: AbortSignal): Promise<Buffer> {
@@ -60,12 +92,30 @@ export class Relay {
     return decodeJoined(await this.get("/v1/handovers", signal), readSignedHeader);
   }
 
+  /** Empty if there is none. It is signed, so it is asked of a relay with any key. */
+  laterRoster(signal: AbortSignal): Promise<Buffer> {
+    const anyKey = () => true;
+    return collect(this.call(`/v1/roster?after=${this.keys.edition}`, signal, anyKey), MOST_ROSTER_BYTES);
+  }
+
   async post(path: string, body: Uint8Array | string, signal: AbortSignal): Promise<void> {
     await collect(this.stream(path, signal, body));
   }
 
   /** The answer's body as it comes. A `body` makes the call a POST, in JSON if it is a string. */
-  async *stream(path: string, signal: AbortSignal, body?: Uint8Array | string): AsyncGenerator<Buffer> {
+  stream(path: string, signal: AbortSignal, body?: Uint8Array | string): AsyncGenerator<Buffer> {
+    return this.call(path, signal, (key) => this.keys.admits(key), body);
+  }
+
+  private async *call(
+    path: string,
+    signal: AbortSignal,
+    admits: (key: Uint8Array) => boolean,
+    body?: Uint8Array | string,
+  ): AsyncGenerator<Buffer> {
+    const requireListed = (key: Uint8Array) => {
+      if (!admits(key)) throw new FeedError(`${this.address}${path}: the roster does not list its key ${toHex(key)}`);
+    };
     const call = request(new URL(path, this.origin), {
       agent: this.agent,
       ca: this.caPem(),
@@ -78,6 +128,8 @@ export class Relay {
     let silence = setTimeout(abort, SILENCE_MS);
     try {
       signal.throwIfAborted();
+      const key = await peerKey(call);
+      requireListed(key);
       const response = await new Promise<IncomingMessage>((resolve, reject) => {
         call.on("response", resolve).on("error", reject).end(body);
       });
@@ -88,6 +140,7 @@ export class Relay {
       }
       for await (const chunk of response as AsyncIterable<Buffer>) {
         clearTimeout(silence);
+        requireListed(key);
         yield chunk;
         silence = setTimeout(abort, SILENCE_MS);
       }

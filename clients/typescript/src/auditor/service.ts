@@ -16,6 +16,7 @@ import { Outbox } from "./outbox.js";
 import { Pace } from "./pace.js";
 import { readPublished } from "./published.js";
 import { FeedError, hasStatus, Relay } from "./relay.js";
+import { RelayKeys } from "./roster.js";
 import { StorageFailure, Store } from "./store.js";
 import { readStream } from "./stream.js";
 
@@ -25,6 +26,7 @@ const IDLE_BEATS_A_CHECK = 3;
 const FORK_CHECK_MS = 2_000;
 const IDLE_MS = 2_000;
 const GAP_CHECK_MS = 5_000;
+const ROSTER_MS = 2_000;
 const SILENT_RELAY_MS = 300_000;
 
 export interface AuditorOptions {
@@ -34,6 +36,8 @@ export interface AuditorOptions {
   caPem: string | (() => string);
   /** A function must give the same object until the trust file changes. */
   trust: Trust | (() => Trust);
+  /** Gives the operator's `roster.toml`, which counts if it is signed and later than the relays'. */
+  roster?: () => Buffer | null;
   identity: Identity;
   form: Form;
   dataFolder: string;
@@ -50,6 +54,7 @@ function isPassing(error: unknown): error is Error {
 
 class Service {
   private readonly store: Store;
+  private readonly relayKeys: RelayKeys;
   private readonly outboxes: Outbox[];
   private readonly stopping = new AbortController();
   private readonly halting = new AbortController();
@@ -69,7 +74,10 @@ class Service {
     this.store = new Store(dataFolder);
     demand(equal(this.store.header?.ledger ?? trust.ledger, trust.ledger), "the data folder is of another ledger");
     this.store.claim(identity.publicKey);
-    this.outboxes = relays.map((address) => new Outbox(new Relay(address, () => current(caPem), identity), log));
+    const authorities = () => current(caPem);
+    const keys = (this.relayKeys = new RelayKeys(authorities, this.store, log));
+    keys.learn(options.roster?.() ?? null);
+    this.outboxes = relays.map((address) => new Outbox(new Relay(address, authorities, keys, identity), log));
     setMaxListeners(0, this.stopping.signal, this.halting.signal);
   }
 
@@ -83,6 +91,7 @@ class Service {
       this.watchForForks(outbox.relay),
       this.watchForEvidence(outbox.relay),
       this.sendOlder(outbox.relay),
+      this.followRosters(outbox.relay),
     ]);
     await Promise.all([this.audit(), ...tasks].map((task) => task.catch(this.fail)));
     signal.removeEventListener("abort", this.stop);
@@ -309,6 +318,19 @@ class Service {
         if (error instanceof Halt) this.enterHalt(error);
         else if (!isPassing(error)) throw error;
       }
+    }
+  }
+
+  private async followRosters(relay: Relay): Promise<void> {
+    const { signal } = this.stopping;
+    while (!signal.aborted) {
+      try {
+        this.relayKeys.learn(this.options.roster?.() ?? null);
+        this.relayKeys.learn(await relay.laterRoster(signal));
+      } catch (error) {
+        if (!isPassing(error)) throw error;
+      }
+      await this.pause(ROSTER_MS);
     }
   }
 

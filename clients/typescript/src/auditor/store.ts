@@ -74,6 +74,7 @@ export class Store {
   headers: readonly SignedHeader[] = [];
   private readonly headerPath: string;
   private readonly repairPath: string;
+  private readonly rosterPath: string;
   readonly evidencePath: string;
 
   constructor(private readonly folder: string) {
@@ -81,6 +82,7 @@ export class Store {
     sync(dirname(folder));
     this.headerPath = join(folder, "header.bin");
     this.repairPath = join(folder, "repairing");
+    this.rosterPath = join(folder, "last-roster.toml");
     this.evidencePath = join(folder, "evidence.bin");
     const stored = readIfThere(this.headerPath);
     if (!stored) return;
@@ -125,6 +127,14 @@ export class Store {
 
   beginRepair(): void {
     this.write(this.repairPath, new Uint8Array());
+  }
+
+  get roster(): Buffer | null {
+    return readIfThere(this.rosterPath);
+  }
+
+  saveRoster(text: Uint8Array): void {
+    this.write(this.rosterPath, text);
   }
 
   loadHalt(): Halt | null {

@@ -1,6 +1,7 @@
 #!/usr/bin/env node
 import { X509Certificate } from "node:crypto";
 import { readFileSync } from "node:fs";
+import { dirname, join } from "node:path";
 import { createInterface } from "node:readline";
 import { buffer } from "node:stream/consumers";
 import { parseArgs } from "node:util";
@@ -45,6 +46,14 @@ function readAuthorities(content: Buffer): string {
   return content.toString();
 }
 
+function rosterBeside(authorities: string): Buffer | null {
+  try {
+    return readFileSync(join(dirname(authorities), "roster.toml"));
+  } catch {
+    return null;
+  }
+}
+
 async function verify(args: string[]): Promise<void> {
   const { values, positionals } = parseArgs({ args, options: { trust: STRING }, allowPositionals: true });
   if (positionals.length > 1) throw new Error("verify takes one receipt");
@@ -76,6 +85,7 @@ async function audit(args: string[]): Promise<void> {
     relays: required(values.relay, "--relay"),
     caPem: watched(required(values.ca, "--ca"), readAuthorities, log),
     trust: watched(required(values.trust, "--trust"), readTrust, log),
+    roster: () => rosterBeside(required(values.ca, "--ca")),
     identity: Identity.fromPem(readOption(values.key, "--key").toString()),
     form: asForm(required(values.form, "--form")),
     dataFolder: required(values.data, "--data"),

@@ -10,15 +10,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from ..errors import Refused, require
+from ..roster import key_in
 from ..strict_json import array, text
 from .seen import Seen
-
-_BEFORE_ED25519_KEY = bytes.fromhex("302a300506032b6570032100")
-
-
-def key_in(certificate: bytes) -> str:
-    """From DER, in hex."""
-    return certificate.partition(_BEFORE_ED25519_KEY)[2][:32].hex()
 
 
 @dataclass(frozen=True, slots=True)
