@@ -197,6 +197,12 @@ impl Pins {
         troubles
     }
 
+    /// With those that it has heard of and not saved, since a withdrawal is what makes room.
+    fn known_orders(&self) -> Orders {
+        let own = self.0.orders.lock().all().to_vec();
+        self.0.findings.borrow().round.iter().flat_map(Round::orders).chain(own).collect()
+    }
+
     fn ordered_ms(&self, batch: BatchNumber) -> u64 {
         self.0.orders.lock().standing(batch).map_or(0, |order| order.until_ms)
     }

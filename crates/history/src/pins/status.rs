@@ -82,6 +82,10 @@ impl Round {
         self.promises.iter().map(|(&batch, &ms)| (batch, ms)).filter(move |&(_, ms)| ms > now_ms)
     }
 
+    pub fn orders(&self) -> impl Iterator<Item = Order> {
+        self.orders.iter().flatten().flat_map(Orders::all).copied()
+    }
+
     pub fn is_whole(&self) -> bool {
         self.orders.iter().all(Option::is_some)
     }

@@ -123,12 +123,12 @@ impl Keeper {
     }
 
     async fn want(&self, schedule: &Schedule, schedule_ms: u64, now_ms: u64) {
-        let mut wanted = schedule.marks.clone();
+        let (mut wanted, orders) = (schedule.marks.clone(), self.pins.known_orders());
         if self.keeps_bases() {
             let needs = self.needs.lock();
             wanted.retain(|batch, _| needs.get(batch) == Some(&Need::Write));
             let given_up = self.given_up.lock().clone();
-            for order in self.pins.0.orders.lock().all() {
+            for order in orders.all() {
                 if order.until_ms > now_ms && !given_up.contains(&order.batch) {
                     wanted.entry(order.batch).or_insert(0);
                 }
@@ -136,7 +136,7 @@ impl Keeper {
         } else if self.duty == Duty::OwnHistory {
             // Its orders are for the batches at which runs of deltas begin, and no earlier pin is of
             // use. They end as scheduled pins do, since those deltas are dated by their headers.
-            let orders = self.pins.0.orders.lock().all().to_vec();
+            let orders = orders.all();
             wanted.retain(|&batch, _| orders.first().is_some_and(|first| first.batch <= batch));
             let lasts_ms = self.settings.keep_ms.saturating_add(self.settings.every_ms);
             for order in orders {
@@ -148,7 +148,7 @@ impl Keeper {
                 }
             }
         } else {
-            for order in self.pins.0.orders.lock().all().iter().filter(|it| it.until_ms > now_ms) {
+            for order in orders.all().iter().filter(|it| it.until_ms > now_ms) {
                 wanted.entry(order.batch).or_insert(0);
             }
             let findings = self.pins.0.findings.borrow();

@@ -365,6 +365,24 @@ fn a_server_that_cannot_save_an_extension_still_keeps_the_pin() {
 }
 
 #[test]
+fn a_server_that_cannot_save_a_withdrawal_still_ends_the_pin() {
+    let shell = cluster(2, "--auditors 0");
+    let _nodes = ["ledger-1", "prover-1", "prover-2"].map(|node| start(&shell, node));
+    submit(&shell, 1..=2);
+    let file = |name: &str| shell.path(&format!("c/prover-2/data/pins/{name}"));
+    for batch in 1..=2 {
+        shell.run(&format!("pin -c c --batch {batch} --keep 7years")).succeeds();
+        eventually("it is written", || file(&format!("{batch}.002.slice")).exists());
+    }
+
+    // A folder in the draft's place fails the write, as a full disk does.
+    fs::create_dir(file("orders.draft")).unwrap();
+    shell.run("unpin -c c --batch 1").succeeds();
+    eventually("the pin goes, which makes room", || !file("1.002.slice").exists());
+    assert!(file("2.002.slice").exists(), "the other pin was deleted");
+}
+
+#[test]
 fn an_order_that_no_server_took_is_given_again() {
     let shell = cluster(1, "--auditors 0");
     let _nodes = ["ledger-1", "prover-1"].map(|node| start(&shell, node));
