@@ -5,7 +5,7 @@
 -- not. A time or a sequence number would not do: transactions do not commit in their order.
 
 create table if not exists rootbook.batches (
-    id bigint primary key,
+    id bigint,
     snapshot pg_snapshot not null,
     closed_at timestamptz not null,
     -- It is the row's `xmin` unless the row was copied here.
@@ -29,39 +29,46 @@ create table if not exists rootbook.settings (
     watched_columns text[]
 );
 
--- Every trade queues behind a request for these locks, so it soon gives way and tries again.
-create or replace procedure rootbook.lock_out_trades() language plpgsql
+drop procedure if exists rootbook.lock_out_trades();
+
+-- Every trade queues behind a request for these locks, so it soon gives way and tries again. `mode` is for the recipe's own tables.
+create or replace procedure rootbook.lock_out_trades(mode text) language plpgsql
 set search_path from current set lock_timeout = 0 as $$
 declare
     patience_ms integer := 100;
-    one regclass;
+    traded text;
 begin
     loop
+        -- Some of these may have left `balances`, and `watch` must not wait for them with trades locked out.
+        select concat_ws(', ', 'balances', string_agg(tgrelid::regclass::text, ', ')) into traded from pg_trigger
+        where tgfoid = to_regproc('rootbook.record') and tgname = 'rootbook' and tgenabled <> 'D' and tgparentid = 0;
         begin
+            -- No trade waits for this one. Autovacuum gives way only to a request that outlasts `deadlock_timeout`.
+            execute format('lock table %s, rootbook.batches, rootbook.changes, rootbook.settings in share update exclusive mode', traded);
             perform set_config('lock_timeout', patience_ms::text, true);
-            lock table balances in share row exclusive mode;
-            -- Some of these may have left `balances`, and `watch` must not wait for them with trades locked out.
-            for one in
-                select tgrelid from pg_trigger
-                where tgfoid = to_regproc('rootbook.record') and tgname = 'rootbook' and tgenabled <> 'D' and tgparentid = 0
-            loop
-                execute format('lock table %s in share row exclusive mode', one);
-            end loop;
-            lock table rootbook.batches, rootbook.changes, rootbook.settings;
+            -- A dump holds every table, and trades do not use this one.
+            execute format('lock table rootbook.batches in %s mode', mode);
+            execute format('lock table %s in share row exclusive mode', traded);
+            execute format('lock table rootbook.changes, rootbook.settings in %s mode', mode);
             return;
         exception when lock_not_available then
-            raise notice 'waiting for the transactions that are open on balances';
+            raise notice 'waiting for the transactions that are open on balances, or on the tables of rootbook';
         end;
         -- Under `deadlock_timeout`, so that no trade is chosen as a deadlock's victim.
         patience_ms := least(2 * patience_ms, 900);
         perform pg_sleep(patience_ms / 500.0);
     end loop;
 end $$;
-call rootbook.lock_out_trades();
+call rootbook.lock_out_trades('access exclusive');
 
 create index if not exists changes_xact_idx on rootbook.changes (xact);
+-- `pg_repack` copies the rows of every table with a key, and batches would then pass for another database's.
+alter table rootbook.batches drop constraint if exists batches_pkey;
+alter table rootbook.batches alter id drop not null;
+create unique index if not exists batches_id_idx on rootbook.batches (id);
 -- A publication of all tables forbids deleting from one that has neither this nor a key.
 alter table rootbook.changes replica identity full;
+alter table rootbook.batches replica identity full;
 alter table rootbook.batches add column if not exists lacks_changes boolean not null default false;
 -- `rootbook.catalog()` and `rootbook.versions()`, as of the last close or `watch`.
 alter table rootbook.settings add column if not exists watched_catalog xid, add column if not exists watched_versions text[];
@@ -314,7 +321,12 @@ begin atomic
         update rootbook.settings set watched_catalog = rootbook.catalog(), watched_versions = rootbook.versions()
         where watched_catalog <> rootbook.catalog() or watched_versions <> rootbook.versions()
     )
-    insert into rootbook.batches values (rootbook.next_id(), pg_current_snapshot(), statement_timestamp())
+    insert into rootbook.batches values (
+        rootbook.next_id(), pg_current_snapshot(),
+        -- The time of the snapshot. At these levels that is taken before any wait for a lock, and at the others after it.
+        case when current_setting('transaction_isolation') in ('repeatable read', 'serializable')
+            then statement_timestamp() else clock_timestamp() end
+    )
     on conflict do nothing returning id;
 end;
 
@@ -330,7 +342,7 @@ begin
         raise 'balances is another table than the recipe was installed on: run step 1 again';
     end if;
     call rootbook.require_entries_of_the_row();
-    call rootbook.lock_out_trades();
+    call rootbook.lock_out_trades('exclusive');
     insert into rootbook.settings default values on conflict do nothing;
     is_step_1 := (select xmin = pg_current_xact_id()::xid from pg_proc where oid = 'rootbook.entries(balances)'::regprocedure);
     if not is_step_1 and (select watched_columns <> rootbook.columns() from rootbook.settings) then
@@ -370,6 +382,21 @@ begin atomic
     where xact >= pg_snapshot_xmax(seen) or xact = any (array(select pg_snapshot_xip(seen)));
 end;
 
+-- To a snapshot from before a migration that rewrote it, a table is empty. Call this with the tables locked.
+create or replace function rootbook.require_no_rewrite() returns boolean stable language plpgsql as $$
+declare
+    rewritten regclass := (
+        select oid from pg_class
+        where oid = any (rootbook.tables()::oid[] || 'rootbook.changes'::regclass::oid) and relfilenode <> pg_relation_filenode(oid)
+        limit 1
+    );
+begin
+    if rewritten is not null then
+        raise '% was rewritten after this began: run it again', rewritten using errcode = 'serialization_failure';
+    end if;
+    return true;
+end $$;
+
 -- The books as of a batch: today's, less all that came after it. It fails if a policy could hide a row.
 create or replace function rootbook.books(batch bigint)
 returns table (account text, asset text, balance numeric) stable language sql set row_security = off
@@ -380,6 +407,7 @@ begin atomic
         union all
         select account, asset, -change from rootbook.changes_after(rootbook.snapshot(batch))
     ) as parts
+    where rootbook.require_no_rewrite()
     group by account, asset having sum(balance) <> 0;
 end;
 
@@ -388,7 +416,7 @@ create or replace function rootbook.accounts() returns table (account text) stab
 begin atomic
     select account
     from (select account from rootbook.changes union select entry.account from balances, rootbook.entries(balances) as entry) as known
-    where octet_length(account) between 1 and 128;
+    where rootbook.require_no_rewrite() and octet_length(account) between 1 and 128;
 end;
 
 -- How a value is written depends on these settings, and each session may have its own. So every caller of `entries`

@@ -22,6 +22,12 @@ faults=(
   a_table_that_has_left
   a_job_on_a_detached_partition
   a_job_on_a_former_child
+  mending_during_a_migration
+  a_close_that_waits_for_a_lock
+  a_repacked_database
+  a_turkish_locale
+  watching_during_a_dump
+  installing_during_autovacuum
   hidden_rows
   a_server_that_falls_silent
   a_failed_dump
@@ -181,7 +187,7 @@ an_interrupted_detach() {
 a_new_meaning_for_the_same_rows() {
   sql "create type coin as enum ('luna'); create table balances (user_id text, currency coin, amount numeric not null);
        create function code(currency coin) returns text return upper(currency::text)"
-  sed -i 's/upper(held/code(held/' entries.sql
+  sed -i 's/upper([^)]*)/code(held.currency)/' entries.sql
   step 1 >/dev/null 2>&1
   close
   sql "alter type coin add value 'ust'"
@@ -329,13 +335,13 @@ a_table_that_has_left() {
   sql 'truncate archive'
 }
 
-# Leaves a write to the table open, until file 3 is closed.
+# Leaves a write to the table open, or another statement that locks it, until file 3 is closed.
 start_job_on() {
   mkfifo job
   psql --quiet <job &
   exec 3>job
-  echo "begin; delete from $1;" >&3
-  await "[[ \$(sql \"select 1 from pg_locks where relation = '$1'::regclass and mode = 'RowExclusiveLock'\") ]]"
+  echo "begin; ${2:-delete from $1};" >&3
+  await "[[ \$(sql \"select 1 from pg_locks where relation = '$1'::regclass and pid in (select pid from pg_stat_activity where state = 'idle in transaction')\") ]]"
 }
 
 a_job_on_a_detached_partition() {
@@ -363,6 +369,91 @@ a_job_on_a_former_child() {
   sql "set lock_timeout = '30s'; update balances set amount = 2 where user_id = '2'"
   exec 3>&-
   wait "$watching"
+}
+
+# Runs a command, which has to wait for the open job, and then commits that with these last words.
+behind_the_job() {
+  "${@:2}" 3>&- &
+  local waiting=$!
+  await '[[ $(sql "select 1 from pg_locks where not granted") ]]'
+  echo "$1; commit;" >&3
+  exec 3>&-
+  rm job
+  wait "$waiting"
+}
+
+mending_during_a_migration() {
+  go_live 'partition by list (currency)'
+  close
+  for migration in 'balances add column version serial' 'rootbook.changes set unlogged'; do
+    start_job_on "${migration%% *}" "alter table $migration"
+    behind_the_job '' fails_with 'was rewritten after this began' ./mend c
+  done
+  (($(saved) == 0))
+  ./mend c >/dev/null
+  catch_up
+}
+
+# The batch's time is before the trade exactly if it lacks the trade.
+a_close_that_waits_for_a_lock() {
+  create_table
+  sql 'create table trades (at timestamptz, xact xid8)'
+  step 1 >/dev/null 2>&1
+  for level in 'read\ committed' 'repeatable\ read'; do
+    start_job_on rootbook.batches 'lock table rootbook.batches'
+    PGOPTIONS="-c default_transaction_isolation=$level" behind_the_job \
+      'delete from trades; insert into trades values (clock_timestamp(), pg_current_xact_id())' close
+    [[ $(sql "select (at < closed_at) = pg_visible_in_snapshot(xact, snapshot) from trades, rootbook.batches where id = $(newest)") == t ]]
+  done
+}
+
+# `pg_repack` takes every table that has a unique index on columns that are not null. This begins with such a key.
+a_repacked_database() {
+  create_table
+  step 1 >/dev/null 2>&1
+  close
+  sql 'alter table rootbook.batches drop constraint if exists batches_pkey, add primary key (id)'
+  step 8 >/dev/null 2>&1
+  [[ -z $(sql "select 1 from pg_index join pg_attribute on attrelid = indrelid and attnum = any (indkey)
+               where indrelid = 'rootbook.batches'::regclass and indisunique and attnotnull") ]]
+  fails_with 'duplicate key' sql 'insert into rootbook.batches select * from rootbook.batches'
+}
+
+a_turkish_locale() {
+  sql 'create table balances (user_id text, currency text collate "tr-x-icu", amount numeric not null)'
+  step 1 >/dev/null 2>&1
+  sql "insert into balances values ('1', 'link', 1)"
+  [[ $(sql 'select asset from rootbook.changes') == LINK ]]
+}
+
+watching_during_a_dump() {
+  create_table
+  step 1 >/dev/null 2>&1
+  close
+  start_job_on rootbook.batches 'lock table balances, rootbook.changes, rootbook.settings, rootbook.batches in access share mode'
+  sql "set statement_timeout = '30s'; call rootbook.watch()"
+  # An upgrade has to wait, and must do so without a lock that a trade needs.
+  step 8 >/dev/null 2>upgrade.log 3>&- &
+  local upgrading=$!
+  await '[[ $(sql "select 1 from pg_locks where not granted") ]]'
+  until (($(grep -c 'waiting for the' upgrade.log) >= 4)); do
+    sql "begin; lock table balances, rootbook.changes in row exclusive mode nowait; commit"
+  done
+  exec 3>&-
+  wait "$upgrading"
+}
+
+installing_during_autovacuum() {
+  create_table
+  sql "insert into balances select n, 'usdt', 1 from generate_series(100, 300000) as n;
+       alter table balances set (autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1)"
+  sql "alter system set autovacuum_naptime = 1"
+  sql 'select pg_reload_conf()' >/dev/null
+  await "[[ \$(sql \"select 1 from pg_locks where relation = 'balances'::regclass and mode = 'ShareUpdateExclusiveLock'\") ]]"
+  PGOPTIONS='-c statement_timeout=30s' step 1 >/dev/null 2>&1
+  sql 'drop table balances cascade' 2>/dev/null
+  sql 'alter system reset autovacuum_naptime'
+  sql 'select pg_reload_conf()' >/dev/null
 }
 
 hidden_rows() {
