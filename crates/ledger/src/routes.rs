@@ -71,7 +71,8 @@ impl Routes {
             if let Some(seen) = seen.filter(|seen| !node.is_at(seen)) {
                 rollback::hear_exchange(node, seen).await?;
             }
-            node.witnesses.wait_until_vouched().await
+            node.witnesses.wait_until_vouched().await?;
+            rollback::examine_later_than_the_log(node).await
         };
         match route {
             Route::Ticket => {

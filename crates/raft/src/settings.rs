@@ -37,7 +37,7 @@ pub struct Settings {
     /// without them. It is never read from a file, where it could be forgotten.
     #[serde(skip)]
     pub absent_voters: Vec<String>,
-    /// An HTTP header that recovery sends when it copies a log. It shows the holder what was committed
+    /// An HTTP header that recovery sends when it polls or copies. It shows a peer what was committed
     /// before this start, to [hold its log against](crate::Consensus::handle_checking_copies).
     #[serde(skip)]
     pub proof_of_commit: Option<(&'static str, String)>,

@@ -4,16 +4,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use rootbook_feed::seen_header;
 use rootbook_io::Knowledge::Has;
 use rootbook_io::{Lane, reached};
 use rootbook_protocol::{BatchNumber, Encoded, SignedHeader, TrustError};
-use rootbook_rpc::{Caller, Peer, Refusal, Request, Response, Role, Route};
+use rootbook_rpc::{Peer, Refusal, Role, Route};
 use serde::Deserialize;
 
 use super::marks::CONTRADICTION_FILE;
 use crate::halt::Halt;
-use crate::node::{Node, sealed_batch};
+use crate::node::Node;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Signature {
@@ -138,23 +137,7 @@ pub async fn hear_peer(node: &Node, seen: SignedHeader) -> Result<(), Refusal> {
     examine(node, seen).await.map(drop)
 }
 
-/// Hands a peer's call to the log. Old disks gain a later term as soon as they elect a leader, so a
-/// newer disk's recovery would replace its own log with theirs. It shows its newest header as it copies.
-pub async fn pass_to_log(node: &Node, caller: Caller, call: Request) -> Result<Response, Refusal> {
-    let seen = seen_header(&call).filter(|seen| signature(node, seen) != Signature::Forged);
-    let mut lacked = None;
-    let may_copy = |newest| {
-        lacked = seen.filter(|seen| sealed_batch(newest).is_some_and(|it| it < seen.header.batch));
-        lacked.is_none()
-    };
-    let answer = node.log.handle_checking_copies(caller, call, may_copy).await;
-    match lacked {
-        Some(seen) => Err(halt(node, seen).await),
-        None => answer,
-    }
-}
-
-async fn halt(node: &Node, seen: SignedHeader) -> Refusal {
+pub(super) async fn halt(node: &Node, seen: SignedHeader) -> Refusal {
     reached!("rollback check: halts on a header that it lacks");
     let (halt, disk) = (Halt::Contradicted { batch: seen.header.batch }, node.host.disk.clone());
     let kept =

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rootbook_client::submit::Outcome;
+use rootbook_client::submit::{Batch, Outcome};
 use rootbook_io::{Disk, DiskImage, MemoryDisk};
 use rootbook_protocol::{BatchId, BatchNumber};
 use rootbook_rpc::newest::{ask_for_seal, seal_path};
@@ -48,6 +48,48 @@ async fn newer_disks_outrank_an_old_one_that_no_witness_has_halted() {
         cluster.until(2, "halted", |status| status.node.state == State::Halted).await;
         relay_the_head(&cluster).await;
         cluster.trade(1).await;
+    }
+}
+
+/// It copies nothing, and may stop before the others next ask for its header, since their leader lacks
+/// its entries. They have passed the rollback check, on its old disk's answer.
+#[tokio::test(start_paused = true)]
+async fn a_newer_disk_whose_log_ranks_highest_keeps_old_ones_from_signing_its_batch_again() {
+    for (checkpoint_ms, restarts) in [(20, 1), (20, 3), (600_000, 1), (600_000, 3)] {
+        for had_led in [false, true] {
+            let mut cluster = Cluster::found(3);
+            cluster.machines.iter_mut().for_each(|it| it.settings.checkpoint_ms = checkpoint_ms);
+            cluster.start_all().await;
+            cluster.trade(2).await;
+            let old = images(&cluster);
+            for _ in 0..restarts {
+                cluster.kill_all();
+                cluster.start_all().await;
+            }
+            cluster.trade(2).await;
+            sleep(Duration::from_secs(1)).await;
+            let newer = images(&cluster);
+            cluster.nodes().for_each(|node| put_in(&mut cluster, node, &old[node]));
+            cluster.start_all().await;
+            sleep(Duration::from_secs(3)).await;
+
+            let leader = cluster.leader().await;
+            let node = if had_led { leader } else { cluster.others(leader)[0] };
+            put_in(&mut cluster, node, &newer[node]);
+            cluster.boot(node);
+            sleep(Duration::from_millis(100)).await;
+            let batch = Batch { id: 9, after: None, rows: changes(&[]) };
+            match cluster.other_submitter().submit(batch).await {
+                Outcome::Saved { batch, .. } => assert_eq!(batch, 5),
+                _ => {
+                    for other in cluster.others(node) {
+                        let status = cluster.status(other).await.unwrap().node;
+                        assert_eq!(status.state, State::Halted);
+                        assert!(status.batch <= Some(BatchNumber(2)));
+                    }
+                }
+            }
+        }
     }
 }
 

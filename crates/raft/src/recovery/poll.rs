@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use crate::log::State;
 use crate::node::Node;
-use crate::rpc::ask;
+use crate::rpc::ask_for_entries;
 use crate::rpc::messages::{AskLog, LogSummary};
 use crate::{LogId, Members, Term};
 
@@ -93,9 +93,9 @@ async fn ask_everyone(node: &Node, members: &Members, excused: &[String], is_stu
         let is_awaited = (is_member || is_stuck) && !excused.contains(&name);
         let patience = if is_awaited { node.settings.stall() } else { node.settings.election() };
         let peer = node.transport.peer(&name);
-        let (summary, roster) =
-            join(ask(&peer, AskLog, patience), take_up_roster(node, &peer, patience)).await;
-        Some((name, roster.and(summary.ok())?))
+        let asked = ask_for_entries(&peer, AskLog, node.settings.proof_of_commit.clone(), patience);
+        let (answer, roster) = join(asked, take_up_roster(node, &peer, patience)).await;
+        Some((name, roster.and(answer.ok())?.0))
     }));
     let answers = answers.await.into_iter().flatten();
     answers.chain([(node.name().to_owned(), node.log.look(summary))]).collect()
