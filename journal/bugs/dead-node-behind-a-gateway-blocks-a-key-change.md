@@ -10,4 +10,4 @@
 
 **Test.** `crates/rootbook/tests/operations/gateway.rs`: `a_dead_node_behind_a_gateway_does_not_hold_up_a_change_of_keys`, and for the other side `a_node_with_its_old_key_behind_a_gateway_is_not_taken_for_dead`.
 
-**Cost.** A gateway that holds the connection open in silence looks like a paused node, and still holds up the change.
+**Cost.** A gateway that holds the connection open in silence needed [a second fix](silent-gateway-blocks-a-key-change.md).

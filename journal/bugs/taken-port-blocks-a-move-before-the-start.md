@@ -10,4 +10,4 @@
 
 **Test.** `crates/rootbook/tests/operations/leaked_keys.rs`, `another_program_on_a_nodes_port_does_not_pass_for_a_cluster_that_has_started`.
 
-**Cost.** A TLS server on that port still blocks the move, since it looks like the cluster after a change of authority. Stop it, or run `init` again.
+**Cost.** A TLS server on that port needed [a second fix](tls-server-blocks-a-move-before-the-start.md).

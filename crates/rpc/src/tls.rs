@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use rustls::AlertDescription::{HandshakeFailure, ProtocolVersion, UnrecognisedName};
 use rustls::client::Resumption;
 use rustls::client::danger::HandshakeSignatureValid;
 use rustls::crypto::{
@@ -44,7 +45,7 @@ pub(crate) fn mutual(
         .with_client_cert_verifier(Arc::new(holder))
         .with_single_cert(chain.clone(), key.clone_key())
         .map_err(CredentialError::of("the certificate"))?;
-    let mut client = client_builder(MEMBER_VERSIONS)
+    let mut client = client_builder(only_ed25519(provider()), MEMBER_VERSIONS)
         .with_root_certificates(roots(&credentials.authority_pem)?)
         .with_client_auth_cert(chain, key)
         .map_err(CredentialError::of("the certificate"))?;
@@ -87,8 +88,9 @@ pub(crate) fn public_client(authority_pem: Option<&str>) -> Result<TlsConnector,
             _ = trusted.add_parsable_certificates(rustls_native_certs::load_native_certs().certs)
         }
     }
-    let mut client =
-        client_builder(PUBLIC_VERSIONS).with_root_certificates(trusted).with_no_client_auth();
+    let mut client = client_builder(provider(), PUBLIC_VERSIONS)
+        .with_root_certificates(trusted)
+        .with_no_client_auth();
     // Proof servers give no tickets, and a session that a proxy resumed would link a user's visits.
     client.resumption = Resumption::disabled();
     Ok(Arc::new(client).into())
@@ -100,9 +102,14 @@ pub(crate) fn peer_key(connection: &CommonState) -> Option<[u8; 32]> {
 }
 
 /// Keeps `InvalidData` for a handshake that fails with a server which could be a member.
-pub(crate) fn name_no_tls(error: io::Error) -> io::Error {
+pub(crate) fn name_a_stranger(error: io::Error) -> io::Error {
     match error.get_ref().and_then(|cause| cause.downcast_ref()) {
         Some(Error::InvalidMessage(_)) => io::Error::other("what answers there does not speak TLS"),
+        // No member objects to the version, the ciphers or Ed25519.
+        Some(
+            cause @ (Error::PeerIncompatible(_)
+            | Error::AlertReceived(HandshakeFailure | ProtocolVersion | UnrecognisedName)),
+        ) => io::Error::other(format!("what answers there is no Rootbook server: {cause}")),
         _ => error,
     }
 }
@@ -112,21 +119,32 @@ fn key_in(certificate: &CertificateDer<'_>) -> Option<[u8; 32]> {
     info.strip_prefix(SPKI_PREFIX)?.try_into().ok()
 }
 
-fn provider() -> Arc<CryptoProvider> {
+fn provider() -> CryptoProvider {
     let mut provider = aws_lc_rs::default_provider();
     // The cheaper cipher first: every batch crosses the wire dozens of times.
     let fastest = aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256;
     provider.cipher_suites.sort_by_key(|suite| *suite != fastest);
-    Arc::new(provider)
+    provider
+}
+
+/// Every member's key is of that kind, so a web server gives itself away by refusing.
+fn only_ed25519(mut provider: CryptoProvider) -> CryptoProvider {
+    let schemes = &mut provider.signature_verification_algorithms.mapping;
+    let ed25519 = schemes.iter().find(|(scheme, _)| *scheme == SignatureScheme::ED25519);
+    *schemes = std::slice::from_ref(ed25519.expect("the provider has Ed25519"));
+    provider
 }
 
 fn server_builder(versions: Versions) -> ConfigBuilder<ServerConfig, WantsVerifier> {
-    let builder = ServerConfig::builder_with_provider(provider());
+    let builder = ServerConfig::builder_with_provider(provider().into());
     builder.with_protocol_versions(versions).expect("the provider has every version")
 }
 
-fn client_builder(versions: Versions) -> ConfigBuilder<ClientConfig, WantsVerifier> {
-    let builder = ClientConfig::builder_with_provider(provider());
+fn client_builder(
+    provider: CryptoProvider,
+    versions: Versions,
+) -> ConfigBuilder<ClientConfig, WantsVerifier> {
+    let builder = ClientConfig::builder_with_provider(provider.into());
     builder.with_protocol_versions(versions).expect("the provider has every version")
 }
 
@@ -216,6 +234,26 @@ mod tests {
             let (dialled, accepted) = tokio::join!(client.connect(name, near), server.accept(far));
             dialled.unwrap();
             accepted.unwrap();
+        }
+    }
+
+    /// Before the first start, only a member on a node's port shows that the cluster has run.
+    #[tokio::test]
+    async fn a_web_server_is_told_from_a_member_under_another_authority() {
+        let issue = || {
+            let authority = Authority::new(NodeKey::generate());
+            authority.issue("ledger-1", &[], &NodeKey::generate()).unwrap()
+        };
+        let (_, client) = mutual(&issue(), SystemTime::now).unwrap();
+        let (member, _) = mutual(&issue(), SystemTime::now).unwrap();
+        let site = rcgen::generate_simple_self_signed(["example.com".to_owned()]).unwrap();
+        let web_server = public_server(&site.cert.pem(), &site.signing_key.serialize_pem());
+        let (could_be_one, is_none) = (io::ErrorKind::InvalidData, io::ErrorKind::Other);
+        for (server, kind) in [(member, could_be_one), (web_server.unwrap(), is_none)] {
+            let (near, far) = tokio::io::duplex(1 << 16);
+            let name = "ledger-1".try_into().unwrap();
+            let (dialled, _) = tokio::join!(client.connect(name, near), server.accept(far));
+            assert_eq!(name_a_stranger(dialled.unwrap_err()).kind(), kind);
         }
     }
 }

@@ -227,7 +227,8 @@ impl Transport {
         };
         let server_name = ServerName::try_from(name.to_owned()).map_err(io::Error::other)?;
         let stream = BufReader::with_capacity(READ_AHEAD_BYTES, stream);
-        let mut stream = connector.connect(server_name, stream).await.map_err(tls::name_no_tls)?;
+        let mut stream =
+            connector.connect(server_name, stream).await.map_err(tls::name_a_stranger)?;
         let member = holder(tls::peer_key(stream.get_ref().1))?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_AHEAD_BYTES));
         Ok((Box::new(stream), member))

@@ -251,7 +251,7 @@ impl Cluster {
     ) -> Result<Vec<String>> {
         let ask = async |node: &Member| {
             let mut retry = Retry::every(RETRY_PAUSE).within(RELOAD_PATIENCE);
-            let mut only_hangs_up = true;
+            let mut says_nothing = true;
             loop {
                 let call =
                     transport.peer(&node.name).get(Route::Status.path()).timeout(ANSWER_PATIENCE);
@@ -260,9 +260,9 @@ impl Cluster {
                     Err(_) if !self.is_listening(node).await => return Ok(Some(node.name.clone())),
                     Err(error) => error,
                 };
-                only_hangs_up &= is_hang_up(&error);
+                says_nothing &= is_from_no_node(&error);
                 if !retry.again().await {
-                    ensure!(only_hangs_up, "{}: {error}", node.name);
+                    ensure!(says_nothing, "{}: {error}", node.name);
                     return Ok(Some(node.name.clone()));
                 }
             }
@@ -290,12 +290,12 @@ impl Cluster {
     }
 }
 
-/// That is what a gateway does for a node that is down. A node shows its own certificate before it
-/// judges the caller's, so one that runs gets further, whatever its keys.
-fn is_hang_up(error: &CallError) -> bool {
-    use ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+/// For a node that is down, a gateway hangs up or stays silent. A node shows its own certificate before
+/// it judges the caller's, so one that runs gets further, whatever its keys.
+fn is_from_no_node(error: &CallError) -> bool {
+    use ErrorKind::{BrokenPipe, ConnectionReset, TimedOut, UnexpectedEof};
     matches!(error, CallError::Unreachable(cause)
-        if matches!(cause.kind(), BrokenPipe | ConnectionReset | UnexpectedEof))
+        if matches!(cause.kind(), BrokenPipe | ConnectionReset | TimedOut | UnexpectedEof))
 }
 
 /// The operator may have put a certificate of their own under the same file name.

@@ -68,6 +68,21 @@ fn a_dead_node_behind_a_gateway_does_not_hold_up_a_change_of_keys() {
     }
 }
 
+/// It takes the call, and holds it while it tries to reach its node.
+#[test]
+fn a_silent_gateway_does_not_hold_up_a_change_of_keys() {
+    let site = Site::running(SMALL);
+    let gateway = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let line = format!("relay-1 = \"{}\"\n", gateway.local_addr().unwrap());
+    std::thread::spawn(move || Vec::from_iter(gateway.incoming()));
+    site.shell.write("c/exchange/addresses.toml", line);
+    site.shell.run("certificates add -c c exchange").succeeds();
+    for step in ["use", "retire"] {
+        let said = site.shell.run(&format!("certificates {step} -c c")).succeeds();
+        assert!(said.contains("not checked: relay-1"), "{said}");
+    }
+}
+
 #[test]
 fn a_node_with_its_old_key_behind_a_gateway_is_not_taken_for_dead() {
     let site = Site::running(SMALL);
