@@ -588,8 +588,12 @@ components:
           description: At least this long has passed since `outcome` last called the id rejected. If your submit may have begun before that, see step 3 in clients/README.md.
         fence_may_be_older:
           type: boolean
-          description: No node that answers saw that question, so any longer may have passed.
+          description: No node that answers knows when that was asked, so any longer may have passed.
         last_id: {$ref: "#/components/schemas/Id", description: The last saved id.}
+        reading:
+          type: array
+          description: The submits that have a request at the leader whose close is not in the log yet.
+          items: {type: string, pattern: "^[0-9a-f]{32}$"}
         held:
           type: [object, "null"]
           description: The newest batch in the leader's log. If it is yours, those rows need not be sent again.

@@ -10,4 +10,4 @@
 
 **Test.** `crates/rootbook/tests/operations/restore_faults.rs`: `the_rejections_in_a_surviving_log_outlast_a_restore`.
 
-**Cost.** With no surviving log, nothing knows which ids were rejected. A fence on every id would refuse every such `PUT` for good. A call that was under way is still stopped, by the exchange's new key.
+**Cost.** With no surviving log, nothing knows which ids were rejected. [A later fix](restore-without-a-log-forgets-rejections.md) deals with that, and moves the log's start.

@@ -10,6 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from books import Books
@@ -75,6 +76,36 @@ def test_a_lost_answer_is_asked_for_again_with_the_same_ticket(books: Books) -> 
     books.assert_saved_once(books.submit())
     assert len(books.between.submits()) >= 6
     assert len({call.ticket() for call in books.between.submits()}) == 1
+
+
+@pytest.mark.parametrize("is_arriving", [True, False], ids=["arriving", "lost"])
+def test_a_slow_batch_is_sent_again_only_if_the_leader_is_not_reading_it(
+    books: Books, monkeypatch: pytest.MonkeyPatch, is_arriving: bool
+) -> None:
+    name, resent = bytes(16), threading.Event()
+    overtaken: list[bool] = []
+    secrets = SimpleNamespace(token_bytes=lambda _: name)
+    monkeypatch.setattr("rootbook.exchange.upload.secrets", secrets)
+
+    def tell(call: Call) -> Reply:
+        if (reply := call.deliver()) is None or reply[0] != 200:
+            return reply
+        ticket = json.loads(reply[1]) | {"reading": [name.hex()] if is_arriving else []}
+        return 200, json.dumps(ticket).encode()
+
+    def hold_up(call: Call) -> Reply:
+        overtaken.append(resent.wait(5 if is_arriving else 25))
+        return call.deliver()
+
+    def note(call: Call) -> Reply:
+        if call.term() == books.between.submits()[0].term() or not is_arriving:
+            resent.set()
+        return call.deliver()
+
+    monkeypatch.setattr("rootbook.exchange.nodes._ANSWER_SECONDS", 2)
+    books.between.ticket_faults, books.between.faults = [tell] * 10_000, [hold_up, note]
+    books.assert_saved_once(books.submit())
+    assert True not in overtaken if is_arriving else resent.is_set()
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])

@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::commit::{checkpoints, driver, slow_archive};
 use crate::halt::Halt;
+use crate::leader::fence_dating;
 use crate::node::{Keys, Node, PublishedBatches, pins};
 use crate::offline::restore::require_unmixed;
 use crate::rollback::{self, Memory};
@@ -205,6 +206,7 @@ async fn commit_until_halted(
         never = slow_archive::watch(&node) => match never {},
         never = rollback::rollback_check(&node) => match never {},
         never = node.clocks.watch() => match never {},
+        never = fence_dating::copy_dates(&node) => match never {},
         never = node.history.mend() => match never {},
     }
 }

@@ -15,6 +15,8 @@ pub const NEXT_TICKET_HEADER: &str = "rootbook-next-ticket";
 /// that term or a later one, and refuses it after [`LONGEST_WAIT`].
 pub const MIN_TERM_HEADER: &str = "rootbook-min-term";
 pub const LONGEST_WAIT: Duration = Duration::from_secs(10);
+/// A submit that begins this soon after a fence may take itself for one that the fence has ended.
+pub const LEAST_FENCE_MARGIN: Duration = Duration::from_millis(5);
 /// An HTTP header with the newest signed header that the caller has seen, in hex.
 pub const SEEN_HEADER: &str = "rootbook-seen";
 /// An HTTP header on a submit: when the exchange closed the batch, in milliseconds since 1970.
@@ -37,20 +39,23 @@ pub struct TicketQuery {
 }
 
 /// Places a submit among the `outcome` calls, so that a later call can end it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ticket {
     pub ticket: u64,
     pub term: u64,
     pub max_rows: u32,
     /// If the id is fenced: at least this long has passed since `outcome` last called it rejected.
     pub fenced_ms_ago: Option<u64>,
-    /// No node that answers saw that fence raised, so it may be any older than it seems.
+    /// No node that answers knows when that fence was raised, so it may be any older than it seems.
     #[serde(default)]
     pub fence_may_be_older: bool,
     /// The last saved id.
     pub last_id: Option<BatchId>,
     /// The newest batch in the leader's log, open or closed, unless it was dropped.
     pub held: Option<Held>,
+    /// The submits that have a request at the leader whose close is not in the log yet.
+    #[serde(default)]
+    pub reading: Vec<SubmitName>,
 }
 
 /// Rows that need not be sent again.

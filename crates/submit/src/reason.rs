@@ -35,7 +35,7 @@ pub enum Reason {
     IdTooHigh { highest_id: u64 },
     #[error("it must follow id {after}, but the last saved id is {last_id}")]
     NotAfter { after: u64, last_id: u64 },
-    #[error("it must follow id {after}, which was rejected")]
+    #[error("it must follow id {after}, and that or an earlier batch of its pipeline was rejected")]
     AfterRejected { after: u64 },
     #[error("not saved, and every attempt under way has been ended; it may be submitted again")]
     Fenced,
@@ -63,7 +63,7 @@ impl Reason {
 mod tests {
     use super::*;
 
-    /// A debit of an unlisted asset gets this reason too, though it would list nothing.
+    /// An earlier release gives this reason to a debit too, though that would list nothing.
     #[test]
     fn a_full_list_of_assets_is_blamed_only_for_lacking_the_rows_asset() {
         let message = Reason::TooManyAssets { row: 0, limit: 2 }.to_string();

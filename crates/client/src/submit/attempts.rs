@@ -31,7 +31,7 @@ use super::{Outcome, Reason};
 
 /// Well within the 10 s for which a leader waits on a silent request.
 const KEEP_ALIVE: Duration = Duration::from_secs(2);
-/// A call lasts as long as its batch is open, and is bounded only from the close.
+/// A call lasts as long as its batch is open, and its rows may take any time to arrive.
 const NO_TIMEOUT: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 
 pub(super) struct Submit {
@@ -83,8 +83,7 @@ impl Submit {
             () = out_of_patience => Outcome::Unknown { cause: shared.finder.trouble() },
         };
         shared.pipeline.note(&outcome);
-        self.place.pass_on(&outcome).await;
-        let _nobody_waits = told.send(outcome);
+        let _nobody_waits = told.send(self.place.pass_on(outcome).await);
     }
 
     async fn decide(&mut self, began: RangeInclusive<Instant>) -> Outcome {
@@ -177,9 +176,10 @@ impl Submit {
                 return Step::Done(Outcome::Unknown { cause });
             }
         };
+        let name = self.name;
         let overdue = async {
             outbox.closed.cancelled().await;
-            sleep(shared.settings.attempt_timeout).await;
+            shared.finder.until_overdue(leader, name).await;
         };
         let answer = tokio::select! {
             biased;

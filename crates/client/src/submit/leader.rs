@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::api::{LONGEST_WAIT, MIN_TERM_HEADER, SEEN_HEADER, Ticket, TicketQuery};
+use super::frames::SubmitName;
 use super::{HeaderKeeper, SubmitterSettings};
 
 /// Each round of asking waits this share of the outage so far, so a long one draws few calls.
@@ -117,6 +118,17 @@ impl LeaderFinder {
             biased;
             successor = self.known_after(Some(leader.term())) => successor,
             successor = asking => successor,
+        }
+    }
+
+    /// Ends once the answer to a closed batch is late, but not while `leader` is still reading it.
+    pub async fn until_overdue(&self, leader: &Leader, submit: SubmitName) {
+        loop {
+            sleep(self.settings.attempt_timeout).await;
+            let Ticket { term, reading, .. } = self.find(NO_ID).await.ticket;
+            if term != leader.term() || !reading.contains(&submit) {
+                return;
+            }
         }
     }
 
@@ -238,10 +250,10 @@ impl LeaderFinder {
             let term = known.as_ref().map(Leader::term);
             // A node's own word counts even for a lower term, as after most disks were put back.
             let is_same_node = known.as_ref().is_some_and(|it| it.is(peer));
-            if is_same_node || term <= Some(ticket.term) {
+            if is_same_node || term <= Some(leader.term()) {
                 *known = Some(leader.clone());
             }
-            term < Some(ticket.term)
+            term < Some(leader.term())
         });
         leader
     }

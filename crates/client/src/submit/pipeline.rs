@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use super::Outcome;
+use super::{Outcome, Reason};
 
 /// How many submits of a pipeline use the network at once: twice what a ledger works on. Each takes
 /// connections, which the oldest must not have to compete for.
@@ -150,6 +150,14 @@ impl Progress {
     }
 }
 
+fn blames_the_one_before(outcome: &Outcome) -> bool {
+    match outcome {
+        Outcome::Rejected(Reason::AfterRejected { .. }) => true,
+        Outcome::Rejected(Reason::NotAfter { after, last_id }) => last_id < after,
+        _ => false,
+    }
+}
+
 async fn until_ended(progress: &mut watch::Receiver<Progress>) {
     while progress.changed().await.is_ok() {}
 }
@@ -189,13 +197,21 @@ impl Place {
     }
 
     /// Outcomes come in order, but none other than "saved" waits for a batch that is still open.
-    pub async fn pass_on(&mut self, outcome: &Outcome) {
+    pub async fn pass_on(&mut self, mut outcome: Outcome) -> Outcome {
         if let Some(before) = &mut self.before
             && (before.closed.is_cancelled() || matches!(outcome, Outcome::Saved { .. }))
         {
             until_ended(&mut before.progress).await;
         }
-        let ending = match (outcome, self.before()) {
+        // The ledger goes by ids and tickets, so it may blame the submit before for another's fence,
+        // or for an attempt that decided nothing.
+        if blames_the_one_before(&outcome)
+            && self.before().is_some_and(|(_, its)| !matches!(its.ending, Ending::Rejected))
+        {
+            let cause = "the ledger did not find it behind the batch before it; send it again";
+            outcome = Outcome::Unknown { cause: cause.into() };
+        }
+        let ending = match (&outcome, self.before()) {
             (Outcome::Rejected(_), _) => Ending::Rejected,
             (Outcome::Unknown { .. }, _) => Ending::Unknown,
             (Outcome::Saved { .. }, None) => Ending::AllSaved,
@@ -203,5 +219,6 @@ impl Place {
             (Outcome::Saved { .. }, Some((_, its))) => its.ending,
         };
         self.progress.send_modify(|progress| progress.ending = ending);
+        outcome
     }
 }

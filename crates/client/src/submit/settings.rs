@@ -17,7 +17,7 @@ pub struct SubmitterSettings {
     pub retry_pause: Duration,
     /// How long a call for a ticket may go unanswered before another is made.
     pub ticket_timeout: Duration,
-    /// Bounds one attempt, from the batch's close to its answer.
+    /// Bounds one attempt from the batch's close, and starts again if its rows are still arriving.
     pub attempt_timeout: Duration,
     /// Treat a full ledger as an outage, and never answer `Reason::DiskFull`.
     pub waits_for_room: bool,

@@ -9,13 +9,13 @@ use std::time::Duration;
 use rootbook_protocol::BatchId;
 use tokio::time::Instant;
 
-use super::api::Ticket;
+use super::api::{LEAST_FENCE_MARGIN, Ticket};
 use super::leader::LeaderFinder;
 use super::sleep::SleepWatch;
 
 /// How long `outcome` waits between a rejection and returning.
 pub(super) const FENCE_MARGIN: RangeInclusive<Duration> =
-    Duration::from_millis(5)..=Duration::from_millis(250);
+    LEAST_FENCE_MARGIN..=Duration::from_millis(250);
 /// Older than every fence.
 const ENDED: u64 = 0;
 /// No number of calls can place a submit that began within a round trip of the fence.
@@ -38,7 +38,7 @@ pub(super) async fn take_ticket(
     let mut first = None;
     for _ in 0..MOST_CALLS {
         let leader = finder.find(id).await;
-        let first = *first.get_or_insert(leader.ticket);
+        let first = first.get_or_insert_with(|| leader.ticket.clone()).clone();
         let asked = leader.asked_at - *began.end();
         let answered = (leader.asked_at + leader.took - *began.start())
             .saturating_add(sleep.slept_since(*began.start()));

@@ -1,5 +1,6 @@
 //! Ledger nodes asking each other how old a fence is. [`FenceAges`](crate::node::FenceAges) says why.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -8,6 +9,8 @@ use rootbook_rpc::{Peer, Response, Role, Route, reply};
 use tokio::time::timeout;
 
 use crate::node::{FenceAge, Node};
+use crate::rules::command::Ticket;
+use crate::rules::result::CommandResult;
 
 /// An HTTP header on an answer, for [`FenceAge::is_first_hand`].
 const FIRST_HAND_HEADER: &str = "rootbook-first-hand";
@@ -19,16 +22,36 @@ pub async fn consult_peers(node: &Node, index: u64, term: Term) {
     if node.fence_ages.was_raised_in(index, term) {
         return;
     }
-    let ask = async |peer: Peer| {
-        let call =
-            peer.post_json(Route::FenceAge.path(), &index).repeatable().timeout(patience(node));
-        let Ok(reply) = call.send().await else { return };
-        let is_first_hand = reply.headers().contains_key(FIRST_HAND_HEADER);
-        if let Ok(least) = reply.json().await {
-            node.fence_ages.learn(index, FenceAge { least, is_first_hand });
+    let peers = node.transport.peers(Role::Ledger);
+    join_all(peers.iter().map(|peer| ask(node, peer, index))).await;
+}
+
+/// Has a follower ask the leader about each new fence, so that its date outlasts that leader.
+pub async fn copy_dates(node: &Node) -> Infallible {
+    let mut seen = Ticket(0);
+    loop {
+        let newest = node.views.when(|view| view.state.ticket > seen).await.state.ticket;
+        let leader = node.log.status().borrow().leader.clone();
+        if let Some(leader) = leader.filter(|leader| leader != node.transport.name()) {
+            let (leader, applied) = (node.transport.peer(&leader), node.views.newest_applied());
+            let fences =
+                applied.iter().filter(|it| matches!(it.result, CommandResult::Fence { .. }));
+            let new = fences.map(|it| it.position.index).filter(|index| *index > seen.0);
+            for index in Vec::from_iter(new) {
+                ask(node, &leader, index).await;
+            }
         }
-    };
-    join_all(node.transport.peers(Role::Ledger).into_iter().map(ask)).await;
+        seen = newest;
+    }
+}
+
+async fn ask(node: &Node, peer: &Peer, index: u64) {
+    let call = peer.post_json(Route::FenceAge.path(), &index).repeatable().timeout(patience(node));
+    let Ok(reply) = call.send().await else { return };
+    let is_first_hand = reply.headers().contains_key(FIRST_HAND_HEADER);
+    if let Ok(least) = reply.json().await {
+        node.fence_ages.learn(index, FenceAge { least, is_first_hand });
+    }
 }
 
 /// The age of the fence at `index`, which this node may be just about to see committed.

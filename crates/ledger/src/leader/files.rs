@@ -11,11 +11,12 @@ use rootbook_io::{Lane, Workers};
 use rootbook_protocol::BatchId;
 use rootbook_rpc::header::{CONTENT_RANGE, CONTENT_TYPE, EXPECT, USER_AGENT};
 use rootbook_rpc::{self as rpc, BodyReader, Refusal, Response, StatusCode, reply};
-use rootbook_submit::api::{Answer, TIME_HEADER};
+use rootbook_submit::api::{Answer, LEAST_FENCE_MARGIN, TIME_HEADER};
 use rootbook_submit::frames::Close;
 use rootbook_submit::request::After;
 use rootbook_submit::{ChunkBuilder, ChunkTable, Kind, Reason, RowsChunk};
 use serde::Serialize;
+use tokio::time::sleep;
 
 use crate::leader::passing::{Passing, undecided};
 use crate::leader::requests::{header, whole_milliseconds};
@@ -147,7 +148,9 @@ async fn submit(
     let own_ticket = asked.ticket.unwrap_or(view.state.ticket.0);
     // Nobody knows when a call with no ticket began: it may have stalled in the network since before
     // its id was called rejected. So every fence on the id must stop it.
-    let is_stopped = asked.ticket.is_none() && view.state.fences.may_cover(asked.id);
+    let fences = &view.state.fences;
+    let is_stopped =
+        asked.ticket.is_none() && (fences.may_cover(asked.id) || fences.are_some_lost());
     let after = asked.after.map(|id| match id == view.state.last_id {
         true => After::saved(id),
         false => After { id, ticket: own_ticket },
@@ -221,7 +224,11 @@ async fn fence(node: &Node, id: BatchId, ticket: Option<u64>) -> Answer {
         return Answer::Retry;
     }
     match leader.decide(Record::Fence { id }).await {
-        Ok(Some(CommandResult::Fence { .. })) => Answer::Rejected { reason: Reason::Fenced },
+        Ok(Some(CommandResult::Fence { .. })) => {
+            // Whoever calls `outcome` waits like this, but a stock client does not.
+            sleep(LEAST_FENCE_MARGIN).await;
+            Answer::Rejected { reason: Reason::Fenced }
+        }
         Ok(Some(CommandResult::Stopped { reason })) => Answer::Rejected { reason },
         _ => Answer::Retry,
     }
@@ -296,8 +303,14 @@ fn respond(node: &Node, answer: Answer, lines: &RowLines) -> Result<Response, Re
     Ok(match answer {
         Answer::Saved { .. } => reply::json(&answer),
         Answer::Rejected { reason } => {
-            let ticket = node.view().map_or(0, |view| view.state.ticket.0);
+            let (ticket, are_some_lost) = node.view().map_or((0, false), |view| {
+                (view.state.ticket.0, view.state.fences.are_some_lost())
+            });
             let message = match reason {
+                Reason::Fenced if are_some_lost => format!(
+                    "this id may have been rejected, before a restore or since; to submit it anew, \
+                     add ticket={ticket}, and keep that in the calls for later ids"
+                ),
                 Reason::Fenced => format!(
                     "this id was rejected before, or `outcome` was asked about it; \
                      to submit it anew, add ticket={ticket}"

@@ -7,6 +7,7 @@ pub mod fence_dating;
 pub mod files;
 pub mod leadership;
 pub mod passing;
+mod reading;
 pub mod requests;
 mod right_of_way;
 pub mod term;

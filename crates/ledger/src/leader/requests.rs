@@ -42,15 +42,18 @@ pub async fn ticket(
         fence_dating::consult_peers(node, index, leader.term).await;
     }
     let (leader, view) = node.require_leader()?;
-    let fence_age = view.state.fences.asked_by(query.id).map(|index| node.fence_ages.age(index));
+    let (fences, ages) = (&view.state.fences, &node.fence_ages);
+    let asked = fences.asked_by(query.id);
     Ok(reply::json(&Ticket {
         ticket: view.state.ticket.0,
         term: leader.term.0,
         max_rows: view.state.max_rows,
-        fenced_ms_ago: fence_age.map(|age| age.least.as_millis() as u64),
-        fence_may_be_older: fence_age.is_some_and(|age| !age.is_first_hand),
+        fenced_ms_ago: asked.map(|index| ages.age(index).least.as_millis() as u64),
+        fence_may_be_older: asked
+            .is_some_and(|index| fences.is_floor(index) || !ages.age(index).is_first_hand),
         last_id: Some(view.state.last_id),
         held: leader.sequencer().held(),
+        reading: leader.reading.names(),
     }))
 }
 
@@ -167,7 +170,7 @@ pub async fn outcome(node: &Node, query: OutcomeQuery) -> Result<Response, Refus
     drop(view);
     node.history.require_header_of(id).await?;
     let result = leader.decide(Record::Fence { id }).await?;
-    Ok(reply::json(&answer(node, result).await))
+    Ok(reply::json(&answer(node, id, result).await))
 }
 
 /// A node without the chain's key can publish only after a peer has, so each is asked first.

@@ -13,6 +13,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::Settings;
+use crate::leader::reading::Reading;
 use crate::leader::right_of_way::RightOfWay;
 use crate::node::Views;
 use crate::rules::machine::{Inherited, MAX_DRAFTS};
@@ -28,6 +29,7 @@ pub struct Leader {
     /// Cancelled when the term ends.
     pub over: CancellationToken,
     pub(super) right_of_way: RightOfWay,
+    pub(super) reading: Reading,
     log: Consensus,
     views: Arc<Views>,
     backlog_rows: u32,
@@ -59,6 +61,7 @@ impl Leader {
             term,
             over: CancellationToken::new(),
             right_of_way: RightOfWay::default(),
+            reading: Reading::default(),
             sequencer: Mutex::new(Sequencer::new(settings.step_rows, inherited)),
             under_way: Mutex::new(undecided.into_iter().rev().map_while(occupy).collect()),
             room,

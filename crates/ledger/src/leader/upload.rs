@@ -38,8 +38,8 @@ pub struct Admission {
 pub struct Upload {
     admission: Admission,
     received: Received,
-    /// Another request may carry on where this one ends.
-    has_name: bool,
+    /// With one, another request may carry on where this one ends.
+    name: Option<Arc<SubmitName>>,
     /// The newest entry of rows, until it is in the log. Rows that come meanwhile make the next.
     proposed: Option<Proposed>,
 }
@@ -74,7 +74,8 @@ impl Admission {
             |number| SubmitName((u128::from(term.0) << 64 | u128::from(number)).to_be_bytes());
         let open = |number: u64| Open { id, kind, submit: name.unwrap_or(made_up(number)) };
         let received = self.leader.sequencer().begin(open);
-        Ok(Upload { admission: self, received, has_name: name.is_some(), proposed: None })
+        let name = name.map(|name| self.leader.reading.enter(name));
+        Ok(Upload { admission: self, received, name, proposed: None })
     }
 }
 
@@ -157,7 +158,8 @@ impl Upload {
             node.timings.reached_at(position, Stage::Arrived, self.admission.arrived);
             node.timings.reached_at(position, Stage::Received, received_at);
         }
-        let answer = async move { answer(&node, leader.result(position).await).await };
+        let id = self.received.open.id;
+        let answer = async move { answer(&node, id, leader.result(position).await).await };
         Ok(Closed { answer: answer.boxed(), next_ticket: Some(position.index) })
     }
 
@@ -170,7 +172,7 @@ impl Upload {
         }
         node.history.require_header_of(self.received.open.id).await?;
         let time_ms = node.clocks.batch_time_ms(closed_ms).await?;
-        Ok(Close {
+        let close = Close {
             ticket,
             rows,
             digest: Digest(digest),
@@ -178,7 +180,8 @@ impl Upload {
             after,
             after_rows: after_rows.map(Digest),
             limits_id: true,
-        })
+        };
+        Ok(node.view().ok_or_else(deposed)?.state.spared(self.received.open.id, close))
     }
 
     /// Gives the close's position, and whether an earlier attempt logged it.
@@ -222,7 +225,7 @@ impl Upload {
         let (node, chunks) = (&self.admission.node, self.received.chunks.clone());
         let (workers, secret) = (node.host.workers.clone(), node.keys.secret);
         let compare = move || repeat(&*workers, &secret, open, &chunks, &saved);
-        answer(node, Some(node.host.workers.run(Lane::Compute, compare).await)).await
+        answer(node, open.id, Some(node.host.workers.run(Lane::Compute, compare).await)).await
     }
 
     /// A saved id sent again changes nothing, so it can be answered when the log has no room.
@@ -271,7 +274,7 @@ impl Closed {
 
 impl Drop for Upload {
     fn drop(&mut self) {
-        if !self.has_name {
+        if self.name.is_none() {
             self.abort();
         }
         self.admission.leader.sequencer().end(&self.received);
@@ -304,7 +307,7 @@ fn gap(Gap: Gap) -> Refusal {
 }
 
 /// What the exchange is told. With no `result`, as when the term ended first, it must ask again.
-pub async fn answer(node: &Node, result: Option<CommandResult>) -> Answer {
+pub async fn answer(node: &Node, id: BatchId, result: Option<CommandResult>) -> Answer {
     match result {
         Some(CommandResult::Publish { batch, .. } | CommandResult::AlreadySaved { batch }) => {
             node.history.archive.header(batch).await.map_or(Answer::Retry, |signed| Answer::Saved {
@@ -314,10 +317,12 @@ pub async fn answer(node: &Node, result: Option<CommandResult>) -> Answer {
             })
         }
         Some(CommandResult::Reject { rejection, .. }) => {
-            Answer::Rejected { reason: rejection.reason }
+            Answer::Rejected { reason: rejection.told() }
         }
         Some(CommandResult::Fence { reason, .. } | CommandResult::Stopped { reason }) => {
-            Answer::Rejected { reason }
+            let earlier = node.view().and_then(|view| view.state.fences.rejection(id));
+            let repeated = earlier.filter(|earlier| earlier.reason == reason);
+            Answer::Rejected { reason: repeated.map_or(reason, |earlier| earlier.told()) }
         }
         Some(CommandResult::ChangeKey { .. } | CommandResult::Void) | None => Answer::Retry,
     }

@@ -3,9 +3,10 @@
 //! A fence stops a submit by its ticket. A submit that is still looking for the leader has no ticket
 //! yet, so it compares its own age with the fence's. For that, a fence must be dated after `outcome`
 //! was asked, or it would let such a submit through, and before it was answered, or it would end a
-//! later one. Each node that executed the fence read it between the two. One that was away read it
-//! later, and so takes the earliest date that any peer has. Once all who saw it raised
-//! have restarted, its age is only a bound, and the submit is told so.
+//! later one. The leader that raised the fence read it between the two. Any other node may have been
+//! away and read it later, so it asks that leader, and takes the earliest date that any peer has.
+//! Once all who know that leader's date have restarted, the age is only a bound, and the submit is
+//! told so.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -29,7 +30,7 @@ pub struct FenceAges {
 pub struct FenceAge {
     /// May be too low, but never too high.
     pub least: Duration,
-    /// Whether a node that saw the fence raised has dated it.
+    /// Whether this is the date of the leader that raised the fence.
     pub is_first_hand: bool,
 }
 
@@ -56,8 +57,8 @@ impl FenceAges {
 
     /// `position` is a fence that has taken effect, or the end of a checkpoint that may hold some.
     pub fn note(&self, position: LogId, time: Instant) {
-        let is_first_hand =
-            position.index > self.inherited && position.term == self.status.borrow().term;
+        let Status { term, leading, .. } = *self.status.borrow();
+        let is_first_hand = leading && position.term == term && position.index > self.inherited;
         let (term, mut sightings) = (Some(position.term), self.sightings.lock());
         let sighting = Sighting { term, time, age_then: Duration::ZERO, is_first_hand };
         sightings.entry(position.index).or_insert(sighting);

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use rootbook_feed::Batch;
 use rootbook_io::{Disk, Knowledge, Workers};
-use rootbook_protocol::{BatchId, Header, PublicKey, Published, Secret, SignedHeader, SigningKey};
+use rootbook_protocol::{
+    BatchId, BatchNumber, Header, PublicKey, Published, Secret, SignedHeader, SigningKey,
+};
 use rootbook_raft::{Checkpoint, LogId};
 use rootbook_replica::Replica;
 use rootbook_submit::request::{Attempt, Request};
@@ -23,15 +25,23 @@ use crate::rules::state::State;
 /// release removes its archive's drafts before it opens its log.
 const UNSTARTED: &str = "unstarted.draft";
 const ARCHIVE: &str = "archive";
-/// Where a restored log begins. A fence stops only tickets below its index.
-const FIRST: LogId = LogId { index: 1, ..LogId::GENESIS };
+/// A restored log begins at this many entries for each batch, which is far more than batches take.
+/// So it can tell the tickets of lost logs from its own, also after several restores.
+const ENTRIES_A_BATCH: u64 = 1 << 16;
 
-/// The ids that old logs have called rejected.
-pub struct Rejections(Vec<Fences>);
+/// The ids that old logs have called rejected, each with the batch at which that log ends.
+pub struct Rejections(Vec<(Fences, BatchNumber)>);
 
 impl Rejections {
     pub fn of<'a>(logs: impl Iterator<Item = &'a OldLog>) -> Self {
-        Self(logs.map(|log| log.fences.clone()).collect())
+        Self(logs.map(|log| (log.fences.clone(), log.newest_batch())).collect())
+    }
+
+    /// A fence is on most voters' disks, so any fewer may all lack it.
+    fn carried_over(&self, newest: &Header, voters: usize, index: u64) -> Fences {
+        let current = self.0.iter().filter(|(_, batch)| *batch >= newest.batch).count();
+        let old = Vec::from_iter(self.0.iter().map(|(fences, _)| fences));
+        Fences::restored(&old, current > voters / 2, newest.id, index)
     }
 }
 
@@ -49,9 +59,10 @@ pub fn start_log(
     mark(&**data, Reach::Audited)?;
     data.folder(ARCHIVE)?.replace(UNSTARTED, &[])?;
     let mut state = State::at(newest, max_rows);
-    state.ticket = Ticket(FIRST.index);
-    rejections.0.iter().for_each(|old| state.fences.inherit(old, newest.id, FIRST.index));
-    rootbook_raft::bootstrap_at(data, voters, Checkpoint { applied: FIRST, state: state.encode() })
+    let applied = LogId { index: (newest.batch.0 + 1) * ENTRIES_A_BATCH, ..LogId::GENESIS };
+    state.ticket = Ticket(applied.index);
+    state.fences = rejections.carried_over(newest, voters.len(), applied.index);
+    rootbook_raft::bootstrap_at(data, voters, Checkpoint { applied, state: state.encode() })
 }
 
 /// Fails if a restored folder was copied over an old one. The old log's files would pass for the new

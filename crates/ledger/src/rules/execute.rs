@@ -5,12 +5,12 @@
 use std::sync::Arc;
 
 use rootbook_io::{Workers, reached};
-use rootbook_protocol::{BatchId, Header, Secret};
+use rootbook_protocol::{AssetList, BatchId, Header, Secret};
 use rootbook_replica::{Replica, RowsDigest, StageError, Staged, Tagger};
 use rootbook_submit::{ChunkTable, Kind, Malformed, Reason, RowsChunk};
 
 use crate::rules::command::{Command, Open, Submit, highest_id_after};
-use crate::rules::fences::Rejection;
+use crate::rules::fences::{Rejection, Remark};
 use crate::rules::result::CommandResult;
 use crate::rules::state::State;
 
@@ -153,6 +153,14 @@ impl Execution {
         Ok(self.reject(match error {
             StageError::Damaged { slice } => return Err(Damaged { slice }),
             StageError::Refused(reason) => reason,
+            StageError::ListFull { row, fault } => {
+                let limit = AssetList::MAX_ASSETS as u32;
+                let mut result = self.reject(Reason::TooManyAssets { row, limit });
+                if let CommandResult::Reject { rejection, .. } = &mut result {
+                    rejection.remark = Remark(fault);
+                }
+                return Ok(result);
+            }
             StageError::Malformed(malformed) => match malformed {
                 Malformed::Checksum => return Ok(garbled()),
                 Malformed::Format => Reason::Unreadable,

@@ -35,6 +35,16 @@ pub struct Fences {
     /// An id below the last saved one has no fence, so only these pass its rejection on.
     #[serde(default)]
     broken: VecDeque<Link>,
+    /// The fence that the last saved id had when it was saved, or 0. Any newer one is for a resend
+    /// with other rows. No result depends on this, and a checkpoint may not say.
+    #[serde(default)]
+    before_save: Option<u64>,
+    /// Where the log began, if a restore began it. Lower tickets are of a lost log.
+    #[serde(default)]
+    restored_at: u64,
+    /// A lost log may have had a fence on any id. No result depends on this.
+    #[serde(default)]
+    are_some_lost: bool,
 }
 
 /// A submit, as the one behind it in a pipeline names it.
@@ -77,13 +87,38 @@ pub struct Rejection {
     ticket: Ticket,
     /// Enough of a digest of what was asked to tell two submits apart. It only picks the message.
     asked: u32,
+    #[serde(default, skip_serializing_if = "Remark::is_none")]
+    pub remark: Remark,
+}
+
+/// A better reason than the one that is agreed. All remarks are equal, since old logs and nodes of
+/// earlier releases have none, and a result that differed from theirs would halt a node.
+#[derive(Clone, Copy, Debug, Default, Eq, Serialize, Deserialize)]
+pub struct Remark(pub Option<Reason>);
+
+impl Remark {
+    fn is_none(&self) -> bool {
+        self.0.is_none()
+    }
+}
+
+impl PartialEq for Remark {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 impl Rejection {
     pub fn of(Submit { close, .. }: &Submit, reason: Reason) -> Self {
         let after = close.after.map_or(Vec::new(), |after| after.id.to_be_bytes().into());
         let [a, b, c, d, ..] = sha256(&[&close.digest.0, &after]);
-        Self { reason, ticket: close.ticket, asked: u32::from_be_bytes([a, b, c, d]) }
+        let asked = u32::from_be_bytes([a, b, c, d]);
+        Self { reason, ticket: close.ticket, asked, remark: Remark(None) }
+    }
+
+    /// What the exchange is told.
+    pub fn told(&self) -> Reason {
+        self.remark.0.unwrap_or(self.reason)
     }
 }
 
@@ -93,6 +128,20 @@ impl Fences {
         ticket.0 < self.floor || self.by_id.get(&id).is_some_and(|fence| ticket.0 < fence.index)
     }
 
+    /// Whether the ticket is stopped only by what stands for the fences of other ids.
+    pub fn stops_by_mistake(&self, id: BatchId, ticket: Ticket) -> bool {
+        self.stops(id, ticket) && !self.may_cover(id) && ticket.0 >= self.restored_at
+    }
+
+    pub fn are_some_lost(&self) -> bool {
+        self.are_some_lost
+    }
+
+    /// Whether the last saved id was certainly not rejected between this ticket and its save.
+    pub fn was_saved_unfenced_since(&self, ticket: Ticket) -> bool {
+        self.before_save.is_some_and(|index| index <= ticket.0)
+    }
+
     /// What to tell a submit that a fence has stopped.
     pub fn reason_for(&self, submit: &Submit) -> Reason {
         self.rejection(submit.open.id)
@@ -100,13 +149,14 @@ impl Fences {
             .map_or(Reason::Fenced, |earlier| earlier.reason)
     }
 
-    /// Whether `id` may ever have been called rejected, if it can still be saved.
+    /// Whether `id` may ever have been called rejected, if it can still be saved and no fence is lost.
     pub fn may_cover(&self, id: BatchId) -> bool {
         self.by_id.contains_key(&id) || self.may_be_crowded_out(id)
     }
 
     fn may_be_crowded_out(&self, id: BatchId) -> bool {
-        self.floor > 0 && id <= self.floor_id && !self.gaps.iter().any(|gap| gap.contains(&id.0))
+        let has_crowded_out = self.floor > 0 && self.floor_id > BatchId(0);
+        has_crowded_out && id <= self.floor_id && !self.gaps.iter().any(|gap| gap.contains(&id.0))
     }
 
     pub fn rejection(&self, id: BatchId) -> Option<Rejection> {
@@ -117,7 +167,7 @@ impl Fences {
     /// stopped a pipeline. An id that was too high is left out, since no batch was waiting on it.
     pub fn first_rejected_after(&self, saved_id: BatchId) -> Option<(BatchId, Reason)> {
         let later = self.by_id.iter().filter(|(id, fence)| **id > saved_id && !fence.is_passed);
-        let mut rejected = later.filter_map(|(id, fence)| Some((*id, fence.rejection?.reason)));
+        let mut rejected = later.filter_map(|(id, fence)| Some((*id, fence.rejection?.told())));
         rejected.find(|(_, reason)| !matches!(reason, Reason::IdTooHigh { .. }))
     }
 
@@ -125,6 +175,11 @@ impl Fences {
     pub fn asked_by(&self, id: BatchId) -> Option<u64> {
         let own = self.by_id.get(&id).and_then(Fence::asked);
         own.or(self.may_be_crowded_out(id).then_some(self.floor))
+    }
+
+    /// Whether the fence at `index` stands for those that were crowded out, which may be any older.
+    pub fn is_floor(&self, index: u64) -> bool {
+        index == self.floor
     }
 
     /// `rejection` is `None` for `outcome`, which keeps the id's last one.
@@ -156,9 +211,17 @@ impl Fences {
         self.by_id.remove(&id);
     }
 
-    /// For a log that begins at `index`, after `saved_id`: takes on the fences of a lost one. Their
-    /// ages are lost, so they count as unasked.
-    pub fn inherit(&mut self, old: &Self, saved_id: BatchId, index: u64) {
+    /// For a log that a restore begins at `index`, after `saved_id`. They stop every ticket of the
+    /// `old` logs. `are_all` says whether those logs hold every fence that was raised.
+    pub fn restored(old: &[&Self], are_all: bool, saved_id: BatchId, index: u64) -> Self {
+        let mut new = Self::default();
+        old.iter().for_each(|old| new.inherit(old, saved_id, index));
+        let are_some_lost = !are_all || old.iter().any(|old| old.are_some_lost);
+        Self { floor: index, restored_at: index, are_some_lost, ..new }
+    }
+
+    /// Their ages are lost, so they count as unasked.
+    fn inherit(&mut self, old: &Self, saved_id: BatchId, index: u64) {
         if old.floor > 0 && old.floor_id > saved_id {
             if self.floor == 0 {
                 self.gaps = old.gaps.clone();
@@ -188,6 +251,8 @@ impl Fences {
 
     /// No id below a saved one can be saved or followed, so its fence has nothing left to stop.
     pub fn drop_below(&mut self, saved_id: BatchId) {
+        let crowded_out = if self.may_be_crowded_out(saved_id) { self.floor } else { 0 };
+        self.before_save = Some(self.by_id.get(&saved_id).map_or(crowded_out, |it| it.index));
         self.by_id = self.by_id.split_off(&saved_id);
         self.by_id.values_mut().for_each(|fence| fence.is_passed = true);
         self.gaps.retain(|gap| gap.end > saved_id.0);
@@ -197,6 +262,21 @@ impl Fences {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn rejected(reason: Reason) -> Rejection {
+        Rejection { reason, ticket: Ticket(0), asked: 0, remark: Remark(None) }
+    }
+
+    #[test]
+    fn a_remark_does_not_make_a_rejection_differ_from_the_one_in_an_old_log() {
+        let old = r#"{"reason":{"code":"too_many_assets","row":0,"limit":2},"ticket":0,"asked":0}"#;
+        let (full, fault) =
+            (Reason::TooManyAssets { row: 0, limit: 2 }, Reason::Overdraft { row: 0 });
+        let new = Rejection { remark: Remark(Some(fault)), ..rejected(full) };
+        assert_eq!(serde_json::from_str::<Rejection>(old).unwrap(), new);
+        assert_eq!(serde_json::to_string(&rejected(full)).unwrap(), old);
+        assert_eq!((new.told(), rejected(full).told()), (fault, full));
+    }
 
     #[test]
     fn a_fence_stops_older_tickets_of_its_own_id_only() {
@@ -240,7 +320,7 @@ mod tests {
     #[test]
     fn a_rejection_is_shown_only_until_a_batch_is_saved_even_with_a_lower_id() {
         let (mut fences, mistyped, reason) = (Fences::default(), BatchId(1132), Reason::Fenced);
-        let rejection = Some(Rejection { reason, ticket: Ticket(0), asked: 0 });
+        let rejection = Some(rejected(reason));
         fences.raise(mistyped, 1, rejection);
         assert_eq!(fences.first_rejected_after(BatchId(132)), Some((mistyped, reason)));
         fences.drop_below(BatchId(133));
@@ -265,8 +345,17 @@ mod tests {
     }
 
     #[test]
+    fn a_restore_stops_old_tickets_and_never_finds_lost_fences_again() {
+        let (id, first) = (BatchId(9), Fences::restored(&[], false, BatchId(0), 5));
+        assert!(first.stops(id, Ticket(4)) && !first.stops_by_mistake(id, Ticket(4)));
+        assert!(!first.stops(id, Ticket(5)));
+        assert_eq!((first.asked_by(id), first.asked_by(BatchId(0))), (None, None));
+        assert!(Fences::restored(&[&first], true, BatchId(0), 50).are_some_lost());
+    }
+
+    #[test]
     fn a_rejection_is_no_question_and_hides_none() {
-        let rejection = Some(Rejection { reason: Reason::Unreadable, ticket: Ticket(0), asked: 0 });
+        let rejection = Some(rejected(Reason::Unreadable));
         let mut fences = Fences::default();
         fences.raise(BatchId(7), 10, rejection);
         assert_eq!(fences.asked_by(BatchId(7)), None);

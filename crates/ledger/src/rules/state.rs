@@ -7,9 +7,10 @@ use rootbook_io::reached;
 use rootbook_protocol::{BatchId, BatchNumber, Digest, Header, PublicKey};
 use rootbook_raft::Checkpoint;
 use rootbook_submit::Reason;
+use rootbook_submit::request::After;
 use serde::{Deserialize, Serialize};
 
-use crate::rules::command::{Command, Submit, Ticket};
+use crate::rules::command::{Close, Command, Submit, Ticket};
 use crate::rules::fences::Fences;
 use crate::rules::result::CommandResult;
 
@@ -98,6 +99,24 @@ impl State {
         if is_broken {
             self.fences.break_link(submit);
         }
+    }
+
+    /// `close` with tickets that pass the fences which are known not to concern it. A leader logs
+    /// this, since a change to the rules would make an old log replay to other results.
+    pub fn spared(&self, id: BatchId, close: Close) -> Close {
+        let renewed = |id, ticket| match self.fences.stops_by_mistake(id, ticket) {
+            true => self.ticket,
+            false => ticket,
+        };
+        let after = close.after.map(|after @ After { id, ticket }| match Ticket(ticket) {
+            // In a pipeline it names one submit, which may itself be a refused resend.
+            _ if close.after_rows.is_some() => after,
+            ticket if id == self.last_id && self.fences.was_saved_unfenced_since(ticket) => {
+                After::saved(id)
+            }
+            ticket => After { id, ticket: renewed(id, ticket).0 },
+        });
+        Close { ticket: renewed(id, close.ticket), after, ..close }
     }
 
     /// Why a batch cannot come next, going by the one that it must follow.

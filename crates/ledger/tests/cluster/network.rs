@@ -14,6 +14,8 @@ use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
 const BUFFER_BYTES: usize = 64 << 10;
+/// More than any call takes that has no rows.
+const SHORT_BYTES: usize = 1000;
 
 type Door = (mpsc::UnboundedSender<Box<dyn Stream>>, CancellationToken);
 
@@ -24,6 +26,10 @@ pub struct Wires {
     /// Bytes from or to these hosts are held, and delivered late.
     cut_off: watch::Sender<BTreeSet<String>>,
     delay: Arc<Mutex<Option<Duration>>>,
+    /// For the connections that these hosts make: how many bytes of a long write pass in a second.
+    slow: Arc<Mutex<BTreeMap<String, usize>>>,
+    /// Cancelled to lose all that is sent on the connections that a host has made so far.
+    forgotten: Arc<Mutex<BTreeMap<String, CancellationToken>>>,
     traffic: Arc<Mutex<BTreeMap<String, Traffic>>>,
 }
 
@@ -49,6 +55,15 @@ impl Wires {
         *self.delay.lock() = Some(delay);
     }
 
+    pub fn slow_down(&self, name: &str, bytes_a_second: usize) {
+        self.slow.lock().insert(name.into(), bytes_a_second);
+    }
+
+    /// As a gateway does that restarts: neither end is told, and new connections work.
+    pub fn forget_connections(&self, name: &str) {
+        self.forgotten.lock().remove(name).inspect(|it| it.cancel());
+    }
+
     pub fn heal(&self) {
         self.cut_off.send_modify(BTreeSet::clear);
     }
@@ -65,6 +80,7 @@ impl Wires {
         mut to: impl AsyncWrite + Unpin,
     ) -> io::Result<()> {
         let (mut buffer, mut cut_off) = (vec![0; BUFFER_BYTES], self.cut_off.subscribe());
+        let forgotten = self.forgotten.lock().entry(ends[0].clone()).or_default().clone();
         loop {
             let length = from.read(&mut buffer).await?;
             self.traffic.lock().entry(ends[0].clone()).or_default().bytes += length;
@@ -73,10 +89,18 @@ impl Wires {
             if let Some(delay) = delay {
                 tokio::time::sleep(delay).await;
             }
-            if length == 0 {
+            if forgotten.is_cancelled() {
+                return std::future::pending().await;
+            } else if length == 0 {
                 return to.shutdown().await;
             }
-            to.write_all(&buffer[..length]).await?;
+            let rate = self.slow.lock().get(&ends[0]).copied().filter(|_| length > SHORT_BYTES);
+            for part in buffer[..length].chunks(rate.unwrap_or(length)) {
+                if rate.is_some() {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                }
+                to.write_all(part).await?;
+            }
         }
     }
 }

@@ -173,3 +173,119 @@ async fn a_submit_that_slept_through_the_question_is_not_saved() {
     sleep(SECOND).await;
     assert_eq!(sleeper.submit(batch()).await, cluster.book(BatchId(1), DEPOSIT));
 }
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+/// The close quotes a ticket from before id 1 was saved.
+#[tokio::test(start_paused = true)]
+async fn a_refused_resend_does_not_stop_a_batch_that_began_before_the_first_send() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.leader().await;
+    let writer = cluster.other_submitter();
+    let next = writer.open_batch(BatchId(2), Some(BatchId(1)), Kind::Changes);
+    sleep(SECOND).await;
+    let _ = cluster.save(BatchId(1), DEPOSIT).await;
+    let resent = cluster.submit(BatchId(1), changes(&[])).await;
+    assert_eq!(resent, Outcome::Rejected(Reason::SavedWithOtherRows { batch: 1 }));
+    assert_eq!(next.close().await, cluster.book(BatchId(2), &[]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_resend_does_not_hide_a_rejection_from_before_the_save() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.leader().await;
+    let writer = cluster.other_submitter();
+    let next = writer.open_batch(BatchId(2), Some(BatchId(1)), Kind::Changes);
+    sleep(SECOND).await;
+    assert!(matches!(cluster.submit(BatchId(1), changes(OVERDRAFT)).await, Outcome::Rejected(_)));
+    let _ = cluster.save(BatchId(1), DEPOSIT).await;
+    assert!(matches!(cluster.submit(BatchId(1), changes(&[])).await, Outcome::Rejected(_)));
+    assert_eq!(next.close().await, Outcome::Rejected(Reason::AfterRejected { after: 1 }));
+}
+
+/// Our submit of id 1 was ended, but is a repeat by the time that it arrives, and so is saved.
+#[tokio::test(start_paused = true)]
+async fn a_pipelined_batch_is_not_told_that_a_saved_one_was_rejected() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.leader().await;
+    cluster.wires.delay_all(MILLISECOND);
+    let writer = cluster.other_submitter();
+    let first = writer.open_batch(BatchId(1), None, Kind::Changes);
+    let second = writer.open_batch(BatchId(2), Some(BatchId(1)), Kind::Changes).close();
+    sleep(SECOND).await;
+    assert_eq!(cluster.submitter.outcome(BatchId(1)).await, FENCED);
+    let saved = cluster.save(BatchId(1), &[]).await;
+    assert_eq!(first.close().await, saved);
+    let second = second.await;
+    assert!(matches!(second, Outcome::Unknown { .. }), "{second:?}");
+    let again = writer.submit(Batch { id: 2, after: Some(1), rows: changes(&[]) });
+    assert_eq!(again.await, cluster.book(BatchId(2), &[]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_fences_of_other_ids_end_no_batch_however_many_they_are() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.leader().await;
+    let writer = cluster.other_submitter();
+    let open = |id| writer.open_batch(BatchId(id), Some(BatchId(id - 1)), Kind::Changes);
+    let (next, later) = (open(1), open(4));
+    sleep(SECOND).await;
+    for id in (100..1200).map(BatchId) {
+        assert_eq!(cluster.submitter.outcome(id).await, FENCED);
+    }
+    assert_eq!(next.close().await, cluster.book(BatchId(1), &[]));
+    assert_eq!(later.close().await, Outcome::Rejected(Reason::NotAfter { after: 3, last_id: 1 }));
+}
+
+/// The library's answers are slower than the `PUT`'s was.
+#[tokio::test(start_paused = true)]
+async fn a_submit_that_follows_a_fenced_put_at_once_is_not_fenced() {
+    for delay_ms in 1..=3 {
+        let mut cluster = Cluster::start(1).await;
+        assert_eq!(cluster.submitter.outcome(BatchId(1)).await, FENCED);
+        sleep(SECOND).await;
+        assert_eq!(put(&cluster, 1, "after=0", 1).await.0, "fenced");
+        cluster.wires.delay_all(delay_ms * MILLISECOND);
+        let _ = cluster.save(BatchId(1), DEPOSIT).await;
+    }
+}
+
+/// Only a node that was cut off at the time has run since the question.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_heard_of_a_question_late_does_not_end_a_later_submit() {
+    let mut cluster = Cluster::found(3);
+    let never_leads = &mut cluster.machines[2].settings.consensus;
+    (never_leads.election_min_ms, never_leads.election_max_ms) = (600, 700);
+    cluster.start_all().await;
+    cluster.expect_all_level().await;
+    cluster.cut_off(2);
+    assert_eq!(cluster.submitter.outcome(BatchId(1)).await, FENCED);
+    sleep(50 * MILLISECOND).await;
+    cluster.wires.cut_off("second");
+    let later =
+        cluster.other_submitter().submit(Batch { id: 1, after: None, rows: changes(DEPOSIT) });
+    sleep(50 * MILLISECOND).await;
+    cluster.wires.heal();
+    cluster.wires.cut_off("second");
+    sleep(SECOND).await;
+    for node in [0, 1] {
+        cluster.kill(node);
+        cluster.boot(node);
+        cluster.expect_all_level().await;
+    }
+    cluster.wires.heal();
+    assert_eq!(later.await, cluster.book(BatchId(1), DEPOSIT));
+}
+
+/// Unlike other requests, a `PUT` names no term.
+#[tokio::test(start_paused = true)]
+async fn a_put_stays_rejected_through_a_restart_of_every_node() {
+    let mut cluster = Cluster::start(3).await;
+    let (_, ticket) = put(&cluster, 1, "after=0", -1).await;
+    assert!(matches!(cluster.submitter.outcome(BatchId(1)).await, Outcome::Rejected(_)));
+    assert_eq!(cluster.submitter.outcome(BatchId(2)).await, FENCED);
+    cluster.kill_all();
+    cluster.start_all().await;
+    assert_eq!(put(&cluster, 2, "after=0", 1).await.0, "fenced");
+    assert_eq!(put(&cluster, 1, &format!("after=0&ticket={ticket}"), 1).await.0, "fenced");
+}

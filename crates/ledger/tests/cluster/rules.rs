@@ -429,3 +429,28 @@ async fn an_id_that_would_leave_too_few_to_follow_is_rejected_for_good() {
     }
     cluster.expect_all_level().await;
 }
+
+/// Such rows list no asset, so it does not matter that the list is full.
+#[tokio::test(start_paused = true)]
+async fn a_faulty_entry_of_an_unlisted_asset_is_blamed_for_its_own_fault() {
+    for workers in [[0, 0, 0], [2, 0, 2]] {
+        let mut cluster = Cluster::found_split(&workers);
+        cluster.start_all().await;
+        let limit = AssetList::MAX_ASSETS as u32;
+        let all = (1..limit).map(|n| (1, asset(&format!("X{n:05}")), Sign::Plus, 1));
+        let filled = cluster.submit(BatchId(1), wide_rows(Kind::Changes, all)).await;
+        assert!(matches!(filled, Outcome::Saved { .. }));
+        let (debit, credit) = ((1, "NEW", -1), (2, "NEW", 1));
+        for (kind, lines, reason) in [
+            (Kind::Changes, &[debit][..], Reason::Overdraft { row: 0 }),
+            (Kind::Changes, &[(1, "X00001", 2), debit], Reason::Overdraft { row: 1 }),
+            (Kind::Balances, &[(1, "NEW", 0); 2], Reason::Duplicate { row: 1, first_row: 0 }),
+            (Kind::Changes, &[credit, debit], Reason::Overdraft { row: 1 }),
+            (Kind::Changes, &[credit], Reason::TooManyAssets { row: 0, limit }),
+        ] {
+            let outcome = cluster.submit(BatchId(2), rows(kind, lines)).await;
+            assert_eq!(outcome, Outcome::Rejected(reason));
+            assert_eq!(cluster.submitter.outcome(BatchId(2)).await, outcome);
+        }
+    }
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::{FutureExt, StreamExt, stream};
 use rootbook_client::submit::api::{Answer, Ticket, TicketQuery};
 use rootbook_client::submit::request::Request;
-use rootbook_client::submit::{Outcome, Reason};
+use rootbook_client::submit::{Batch, Kind, Outcome, Reason, Submitter, SubmitterSettings};
 use rootbook_protocol::{BatchId, Digest};
 use rootbook_rpc::{Body, CallError, Method, Route, StatusCode};
 use tokio::time::{Instant, sleep};
@@ -198,4 +198,30 @@ async fn a_body_of_unknown_length_gets_time_only_for_the_bytes_that_have_come() 
     let late = stream::once(sleep(Duration::from_millis(10_500)).map(|()| Ok("\n".into())));
     let long = stream::iter([Ok([FILE, &"\n".repeat(900_000)].concat().into())]);
     assert_eq!(put(Body::stream(long.chain(late))).await, 200);
+}
+
+/// Its one chunk takes longer than an attempt may.
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_is_still_arriving_is_not_sent_again() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.leader().await;
+    let settings = SubmitterSettings { patience: Duration::from_secs(600), ..Default::default() };
+    let submitter = Submitter::new(cluster.transport("second"), settings);
+    let lines = Vec::from_iter((0..500).map(|account| (account, "BTC", 1 + account as i128)));
+    cluster.wires.slow_down("second", 25);
+    let began = Instant::now();
+    let outcome = submitter.submit(Batch { id: 1, after: None, rows: changes(&lines) }).await;
+    assert_eq!(outcome, cluster.book(BatchId(1), &lines));
+    assert!(began.elapsed() > 2 * settings.attempt_timeout);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_the_leader_has_lost_is_sent_again() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.leader().await;
+    let submitter = cluster.other_submitter();
+    let batch = submitter.open_batch(BatchId(1), None, Kind::Changes);
+    sleep(Duration::from_secs(1)).await;
+    cluster.wires.forget_connections("second");
+    assert_eq!(batch.close().await, cluster.book(BatchId(1), &[]));
 }

@@ -11,6 +11,10 @@ pub enum StageError {
     /// Of all the rows that break a rule, this names the first.
     #[error(transparent)]
     Refused(Reason),
+    /// The list has no room for the asset of `row`. `fault` is the first other rule that the rows of
+    /// unlisted assets break.
+    #[error("the list of assets is full")]
+    ListFull { row: u32, fault: Option<Reason> },
     /// Call [`restore`](crate::Replica::restore), which repairs the slice, and give the batch again
     /// from its start.
     #[error("slice {slice} is damaged")]

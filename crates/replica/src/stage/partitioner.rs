@@ -74,7 +74,7 @@ impl Partitioner {
     pub fn finish(mut self) -> Result<(PartitionedRows, Arc<AssetList>), StageError> {
         self.require_well_formed()?;
         let listed = self.unlisted.list(self.kind, self.tagging.slicing, &mut self.assets);
-        Ok((PartitionedRows(vec![listed.map_err(StageError::Refused)?]), self.assets))
+        Ok((PartitionedRows(vec![listed?]), self.assets))
     }
 
     fn require_well_formed(&self) -> Result<(), StageError> {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use rootbook_protocol::{Asset, AssetList, Slicing};
 use rootbook_submit::{Kind, Reason};
 
+use super::error::StageError;
 use super::net::Net;
 use super::rows::Rows;
 use super::tagging::{Run, TaggedRow};
@@ -32,7 +33,7 @@ impl Unlisted {
         kind: Kind,
         slicing: Slicing,
         assets: &mut Arc<AssetList>,
-    ) -> Result<Run, Reason> {
+    ) -> Result<Run, StageError> {
         let mut first_rows = BTreeMap::new();
         for entry in self.rows.entries_from(0) {
             let first_row = match entry.duplicate(kind) {
@@ -46,7 +47,7 @@ impl Unlisted {
             }
         }
         for (asset, row) in first_rows {
-            let full = |_| Reason::TooManyAssets { row, limit: AssetList::MAX_ASSETS as u32 };
+            let full = |_| StageError::ListFull { row, fault: self.first_fault(kind) };
             Arc::make_mut(assets).insert(asset).map_err(full)?;
         }
 
@@ -55,5 +56,14 @@ impl Unlisted {
         let rows = self.rows.as_slice();
         let slices = Vec::from_iter(rows.iter().map(|row| slicing.slice_of(&row.path) as u8));
         Ok(Run::new(slicing, &slices, |place| TaggedRow { asset: index(place), ..rows[place] }))
+    }
+
+    /// Needs no slice, since each of these entries starts at zero.
+    fn first_fault(&mut self, kind: Kind) -> Option<Reason> {
+        let faults = self.rows.entries_from(0).filter_map(|entry| match entry.duplicate(kind) {
+            Some((row, first_row)) => Some(Reason::Duplicate { row, first_row }),
+            None => entry.added_to(Net::default()).applied_to(0).err().map(|it| entry.blame(it)),
+        });
+        faults.min_by_key(Reason::row)
     }
 }

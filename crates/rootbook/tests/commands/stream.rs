@@ -294,5 +294,6 @@ fn the_batches_behind_a_rejected_one_are_decided_before_it_ends() {
     shell.write("input", overdraft + &later);
     assert_eq!(outcomes(&shell.redirect("input", "stream -c c --after 0 --json")), "1 rejected");
     let last = shell.run("outcome -c c --id 8 --json").json(1);
-    assert_eq!(last["reason"], "it must follow id 7, which was rejected");
+    let reason = "it must follow id 7, and that or an earlier batch of its pipeline was rejected";
+    assert_eq!(last["reason"], reason);
 }

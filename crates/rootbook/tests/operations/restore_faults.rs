@@ -288,12 +288,38 @@ fn the_rejections_in_a_surviving_log_outlast_a_restore() {
     assert_eq!(put_without_ticket(&site, 5)["outcome"], "saved");
 }
 
+/// curl reads its key anew for each retry, so a call can outlast a restore.
+#[test]
+fn no_put_from_before_a_restore_is_saved_though_every_log_is_lost() {
+    let site = with_stale_backup();
+    assert_eq!(site.shell.run("outcome -c c --id 4 --json").json(1)["outcome"], "rejected");
+    let old_ticket = format!("&ticket={}", put_without_ticket(&site, 4)["ticket"]);
+    assert_eq!(site.shell.run("outcome -c c --id 6 --json").json(1)["outcome"], "rejected");
+    site.lose_ledger("old");
+    restore(&site, "").json(0);
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.wait_until_level();
+
+    assert_eq!(put_without_ticket(&site, 4)["reason"]["code"], "fenced");
+    let fenced = put(&site, 6, &old_ticket);
+    assert_eq!(fenced["reason"]["code"], "fenced");
+    let ticket = format!("&ticket={}", fenced["ticket"]);
+    assert_eq!(put(&site, 4, &ticket)["outcome"], "saved");
+    assert_eq!(put_without_ticket(&site, 4)["outcome"], "saved");
+    assert_eq!(put(&site, 5, &ticket)["outcome"], "saved");
+    assert_eq!(put_without_ticket(&site, 7)["reason"]["code"], "fenced");
+}
+
 fn put_without_ticket(site: &Site, id: u64) -> Value {
+    put(site, id, "")
+}
+
+fn put(site: &Site, id: u64, query: &str) -> Value {
     let (runtime, cluster) =
         (Runtime::new().unwrap(), Cluster::open(&site.shell.path("c")).unwrap());
     let put = async |name: &str| {
         let (peer, path) =
-            (cluster.transport().unwrap().peer(name), format!("/v1/batches/{id}?after=any"));
+            (cluster.transport().unwrap().peer(name), format!("/v1/batches/{id}?after=any{query}"));
         let call = peer.request(Method::PUT, &path, "account,asset,change\neve,BTC,9\n");
         let answer: Value = call.send_unchecked().await.ok()?.json().await.ok()?;
         ["saved", "rejected"].map(Value::from).contains(&answer["outcome"]).then_some(answer)

@@ -73,7 +73,8 @@ async def _attempt(nodes: Nodes, upload: Upload, number: int, ticket: Ticket) ->
         if upload.row_count() > ticket.max_rows:
             raise Undecided("too many rows", _TOO_LARGE)
         body = upload.body(ticket.term, number, ticket.held)
-        return _read(await nodes.call_leader(ticket, "/v1/batches", body, FRAMES))
+        batch = upload.name, upload.closed
+        return _read(await nodes.call_leader(ticket, "/v1/batches", body, FRAMES, batch))
     except Undecided as undecided:
         # `outcome` ends everybody's submits of the id, so a batch that may yet be aborted waits.
         if undecided.status == _TOO_LARGE:

@@ -61,6 +61,7 @@ class Ticket:
     may_be_older: bool
     last_id: int | None
     held: Held | None
+    reading: frozenset[bytes]
     asked: float
     answered: float
 
@@ -143,16 +144,34 @@ class Nodes:
         return await _first(self._successor(last.term), ask_later())
 
     async def call_leader(
-        self, ticket: Ticket, path: str, body: Body, headers: Mapping[str, str]
+        self,
+        ticket: Ticket,
+        path: str,
+        body: Body,
+        headers: Mapping[str, str],
+        batch: tuple[bytes, asyncio.Event] | None = None,
     ) -> dict[str, Any]:
-        """One attempt. A paused leader closes no connection, so a successor ends it too."""
+        """One attempt. A paused leader closes no connection, so a successor ends it too.
+
+        `batch` is a submit's name, and what is set when it closes.
+        """
 
         async def give_way() -> dict[str, Any]:
             await self._successor(ticket.term)
             raise Undecided("another node leads now")
 
+        async def time_out(name: bytes, closed: asyncio.Event) -> dict[str, Any]:
+            """Socket buffers hide whether the rows still move, so only the leader can say."""
+            await closed.wait()
+            while True:
+                await asyncio.sleep(_ANSWER_SECONDS)
+                if name not in (await self.find_leader(0)).reading:
+                    self._troubles[ticket.leader.name] = why = "no answer in time"
+                    raise Undecided(why)
+
+        call = self._post(ticket.leader, path, body, headers, is_timed=batch is None)
         try:
-            return await _first(self._post(ticket.leader, path, body, headers), give_way())
+            return await _first(call, give_way(), *([time_out(*batch)] if batch else []))
         except Undecided:
             if self._leader == ticket.leader:
                 self._leader = None
@@ -191,7 +210,13 @@ class Nodes:
             await asyncio.sleep(seconds)
 
     async def _post(
-        self, node: Node, path: str, body: Body, headers: Mapping[str, str], is_awaited: bool = True
+        self,
+        node: Node,
+        path: str,
+        body: Body,
+        headers: Mapping[str, str],
+        is_awaited: bool = True,
+        is_timed: bool = True,
     ) -> dict[str, Any]:
         if self._session is None:
             self._session = aiohttp.ClientSession(
@@ -209,6 +234,7 @@ class Nodes:
                 f"https://{node.address}{path}",
                 data=body,
                 headers=headers,
+                timeout=self._session.timeout if is_timed else aiohttp.ClientTimeout(),
                 allow_redirects=False,
                 ssl=self._tls,
                 # By name, since other members on the same host have certificates for that too.
@@ -252,7 +278,7 @@ class Nodes:
 
 def _read_ticket(node: Node, answer: dict[str, Any], asked: float) -> Ticket:
     number, term, max_rows = (u64(answer.get(name)) for name in ("ticket", "term", "max_rows"))
-    fenced, held = answer.get("fenced_ms_ago"), None
+    fenced, reading, held = answer.get("fenced_ms_ago"), answer.get("reading"), None
     if isinstance(told := answer.get("held"), dict):
         held = Held(hex_bytes(told.get("submit")), u64(told.get("rows")))
     last_id, may_be_older = answer.get("last_id"), answer.get("fence_may_be_older") is True
@@ -265,6 +291,7 @@ def _read_ticket(node: Node, answer: dict[str, Any], asked: float) -> Ticket:
         may_be_older,
         last_id and u64(last_id),
         held,
+        frozenset(map(hex_bytes, reading if isinstance(reading, list) else ())),
         asked,
         time.monotonic(),
     )

@@ -25,8 +25,8 @@ class Upload:
         self.closed = asyncio.Event()
         self.follows_saved = False
         """Whether `after` is known to be saved, so that no rejection of that id concerns this."""
+        self.name = secrets.token_bytes(16)
         self._rows = rows
-        self._name = secrets.token_bytes(16)
         self._chunks = frames.Chunks(rows.kind)
         self._last_count: int | None = None
         self._closed_ms = 0
@@ -45,9 +45,9 @@ class Upload:
     async def body(self, term: int, ticket: int, held: Held | None) -> AsyncIterator[bytes]:
         """One attempt: the rows that the leader lacks, then each as it comes, then the close."""
         chunks = self._chunks
-        is_ours = held is not None and held.submit == self._name
+        is_ours = held is not None and held.submit == self.name
         sent = bisect_left(chunks.first_rows, held.rows) if held and is_ours else 0
-        yield frames.opening(self.id, term, self._rows.kind, self._name)
+        yield frames.opening(self.id, term, self._rows.kind, self.name)
         spoke = time.monotonic()
         while True:
             is_closed, count = self.closed.is_set(), self.row_count()
