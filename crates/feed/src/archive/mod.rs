@@ -15,6 +15,7 @@ mod backfill;
 mod batch_file;
 mod handle;
 mod header_file;
+mod header_repair;
 mod held;
 mod offline;
 mod read;
@@ -25,6 +26,7 @@ mod space;
 mod state;
 mod writer;
 
+pub(crate) use repair::RepairError;
 use rootbook_io::Damage;
 use rootbook_protocol::{BatchNumber, SignedHeader};
 

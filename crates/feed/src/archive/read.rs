@@ -153,15 +153,26 @@ impl Archive {
         from: BatchNumber,
         count: usize,
     ) -> Result<Vec<SignedHeader>, ReadError> {
+        self.run_of_headers(from, count, false).await
+    }
+
+    /// If it `may_skip`, the run begins with the first of those `count` headers that is here.
+    pub(crate) async fn run_of_headers(
+        &self,
+        from: BatchNumber,
+        count: usize,
+        may_skip: bool,
+    ) -> Result<Vec<SignedHeader>, ReadError> {
         let newest = self.0.state.lock().newest().filter(|&newest| newest >= from);
         let end = newest.ok_or(ReadError::NotYet(from))? + 1;
         let end = end.min(from + count.clamp(1, MAX_HEADERS) as u64);
         let slots = self.slots(Lane::Disk, from..end).await;
-        let run: Vec<_> = slots.iter().map_while(Slot::header).copied().collect();
-        if run.len() < slots.len() {
-            self.found_absent_header(from + run.len() as u64, &slots);
+        if let Some(absent) = slots.iter().position(|slot| slot.header().is_none()) {
+            self.found_absent_header(from + absent as u64, &slots);
         }
-        match &slots[0] {
+        let first = slots.iter().position(|slot| !may_skip || slot.header().is_some()).unwrap_or(0);
+        let run = Vec::from_iter(slots[first..].iter().map_while(Slot::header).copied());
+        match &slots[first] {
             Slot::Filled(_) => Ok(run),
             Slot::Empty => Err(ReadError::Gone(from)),
             Slot::Damaged(damage) => Err(damage.clone().into()),

@@ -1,19 +1,18 @@
 //! Finding damage and gaps in the background, and filling them from peers.
 
 use std::convert::Infallible;
-use std::ops::Range;
 use std::time::Duration;
 
 use futures::FutureExt;
 use rootbook_io::{Lane, Retry};
-use rootbook_protocol::{BatchNumber, Form, SignedHeader};
+use rootbook_protocol::{BatchNumber, Form};
 use tokio::time::sleep;
 
 use super::header_file::{self, Slot};
 use super::{Archive, ReadError, Wanted, asset_file};
 use crate::{FeedClient, FeedError, MAX_HEADERS};
 
-const RUN: u64 = MAX_HEADERS as u64;
+pub(super) const RUN: u64 = MAX_HEADERS as u64;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum RepairError {
@@ -25,6 +24,9 @@ pub(crate) enum RepairError {
     Write(#[from] super::WriteError),
     #[error("the peers' headers do not join ours at batch {0}")]
     Unjoined(BatchNumber),
+    /// Every peer has said so.
+    #[error("no peer has the header of batch {0}")]
+    Lost(BatchNumber),
 }
 
 impl Archive {
@@ -174,29 +176,6 @@ impl Archive {
         ((settled as u64) < needed.end - needed.start).then_some("the deltas that a restart needs")
     }
 
-    /// Fetches the headers that are known to be absent, newest first.
-    pub(crate) async fn repair_absent_headers(
-        &self,
-        peers: &FeedClient,
-    ) -> Result<(), RepairError> {
-        let _turn = self.0.repairing_headers.lock().await;
-        let (absent, mut outcome) = (self.0.state.lock().absent_headers.clone(), Ok(()));
-        for batch in absent.into_iter().rev() {
-            let repaired = self.repair_headers(peers, batch).await;
-            let is_lost = matches!(repaired, Err(RepairError::Fetch(FeedError::Gone)))
-                && peers.unheard().is_empty();
-            let mut state = self.0.state.lock();
-            if repaired.is_ok() || is_lost {
-                state.uncopied_headers.remove(&batch);
-            }
-            match repaired {
-                Ok(()) => _ = state.absent_headers.remove(&batch),
-                failed => outcome = failed,
-            }
-        }
-        outcome
-    }
-
     /// The newest files may have failed at the start through a passing fault, and so may the peers'.
     async fn reread_past_head(&self) -> Result<(), RepairError> {
         let unread = {
@@ -258,61 +237,6 @@ impl Archive {
         self.flush().await?;
         tracing::info!(batch = batch.0, "repaired a batch in the archive");
         self.0.meters.repaired.inc();
-        Ok(())
-    }
-
-    /// Fills the absent slots around `batch`, and on downwards for as long as there are any.
-    async fn repair_headers(
-        &self,
-        peers: &FeedClient,
-        batch: BatchNumber,
-    ) -> Result<(), RepairError> {
-        let newest = self.until(|state| state.newest()).await;
-        for first in (0..=batch.0 / RUN).rev().map(|run| BatchNumber(run * RUN)) {
-            let slots = self.slots(Lane::Background, first..(first + RUN).min(newest + 1)).await;
-            let mut start = first;
-            for run in slots.chunk_by(|one, next| one.header().is_some() == next.header().is_some())
-            {
-                let end = start + run.len() as u64;
-                if run[0].header().is_none() {
-                    self.fill_headers(peers, start..end).await?;
-                }
-                start = end;
-            }
-            if slots.first().is_none_or(|slot| slot.header().is_some()) {
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    async fn fill_headers(
-        &self,
-        peers: &FeedClient,
-        gap: Range<BatchNumber>,
-    ) -> Result<(), RepairError> {
-        let mut run: Vec<SignedHeader> = Vec::new();
-        while let Some(next) = BatchNumber::each(gap.clone()).nth(run.len()) {
-            match self.read_file(Lane::Background, next, Wanted::Front).await {
-                Ok(own) => run.push(own.published.signed),
-                Err(_) => run.extend(peers.headers(next, (gap.end - next) as usize).await?),
-            }
-        }
-        let before = self.slots(Lane::Background, gap.start.saturating_sub(1)..gap.start).await;
-        let after = self.slots(Lane::Background, gap.end..gap.end + 1).await;
-        let chain = before.iter().filter_map(Slot::header).chain(&run);
-        let chain: Vec<_> = chain.chain(after.iter().filter_map(Slot::header)).collect();
-        let is_broken =
-            |pair: &&[&SignedHeader]| pair[1].header.check_follows(&pair[0].header).is_err();
-        if let Some(pair) = chain.windows(2).find(is_broken) {
-            return Err(RepairError::Unjoined(pair[1].header.batch));
-        }
-
-        self.0.state.lock().note_handovers(&run);
-        self.0.state.lock().unwritten_headers.extend(BatchNumber::each(gap.clone()).zip(run));
-        self.0.to_write.notify_one();
-        self.until(|state| (!state.unwritten_headers.contains_key(&gap.start)).then_some(())).await;
-        tracing::info!(first = gap.start.0, last = (gap.end - 1).0, "filled in headers");
         Ok(())
     }
 }

@@ -7,7 +7,7 @@ use rootbook_protocol::{BatchNumber, Encoded, Evidence, Keyring, Published};
 use rootbook_protocol::{SignedHeader, TrustError};
 use rootbook_rpc::{Call, CallError, Peer, Route};
 
-use super::{FeedClient, FeedError, Miss, expect};
+use super::{FeedClient, FeedError, Miss, Sources, expect};
 use crate::frames::malformed;
 use crate::{MAX_HEADERS, SEEN};
 
@@ -58,6 +58,15 @@ impl FeedClient {
             && self.newest_seen().is_some_and(|newest| is_in_use(newest.header.key_id))
     }
 
+    /// Whether a stolen key signed any, and a source may have followed the thief. No ledger node does.
+    pub(crate) fn may_be_a_thiefs<'a>(
+        &self,
+        mut headers: impl Iterator<Item = &'a SignedHeader>,
+    ) -> bool {
+        let keyring = self.keyring();
+        self.1 != Sources::Ledgers && headers.any(|signed| keyring.is_stolen(signed.header.key_id))
+    }
+
     /// The trust file's keys, and those that they are known to have handed over to.
     pub fn keyring(&self) -> Keyring {
         let trust = self.0.trust.borrow().clone();
@@ -80,8 +89,19 @@ impl FeedClient {
         from: BatchNumber,
         count: usize,
     ) -> Result<Vec<SignedHeader>, FeedError> {
+        self.run_of_headers(from, count, false).await
+    }
+
+    /// If it `may_skip`, the run can begin with any of those `count` headers. So they are
+    /// [gone](FeedError::Gone) only if the sources have none of them.
+    pub(crate) async fn run_of_headers(
+        &self,
+        from: BatchNumber,
+        count: usize,
+        may_skip: bool,
+    ) -> Result<Vec<SignedHeader>, FeedError> {
         self.ask(|source| async move {
-            let run = self.unchecked_headers(&source, from, count).await?;
+            let run = self.unchecked_headers(&source, from, count, may_skip).await?;
             self.check_signed(&source, &run[0]).await?;
             let keyring = self.keyring();
             let check = move || check_run(keyring, &run).map(|()| run);
@@ -140,7 +160,7 @@ impl FeedClient {
         source: &Peer,
         batch: BatchNumber,
     ) -> Result<SignedHeader, CallError> {
-        Ok(self.unchecked_headers(source, batch, 1).await?[0])
+        Ok(self.unchecked_headers(source, batch, 1, false).await?[0])
     }
 
     async fn unchecked_headers(
@@ -148,16 +168,17 @@ impl FeedClient {
         source: &Peer,
         from: BatchNumber,
         count: usize,
+        may_skip: bool,
     ) -> Result<Vec<SignedHeader>, CallError> {
-        let count = count.clamp(1, MAX_HEADERS);
-        let call =
-            self.get(source, &format!("{}?from={from}&count={count}", Route::Headers.path()));
-        let bytes = call.bytes(count * SignedHeader::BYTES).await?;
+        let (count, skip) = (count.clamp(1, MAX_HEADERS), if may_skip { "&skip=true" } else { "" });
+        let path = format!("{}?from={from}&count={count}{skip}", Route::Headers.path());
+        let bytes = self.get(source, &path).bytes(count * SignedHeader::BYTES).await?;
         let run = SignedHeader::decode_joined(&bytes).map_err(malformed)?;
-        let is_in_place = |(signed, index): (&SignedHeader, u64)| {
-            signed.header.batch.checked_since(from) == Some(index)
-        };
-        expect(!run.is_empty() && run.iter().zip(0..).all(is_in_place), "they are other headers")?;
+        let skipped = run.first().and_then(|first| first.header.batch.checked_since(from));
+        let places = skipped.filter(|_| may_skip).unwrap_or(0)..count as u64;
+        let held = run.iter().map(|signed| signed.header.batch.checked_since(from));
+        let is_in_place = held.eq(places.take(run.len()).map(Some));
+        expect(!run.is_empty() && is_in_place, "they are other headers")?;
         Ok(run)
     }
 }

@@ -87,10 +87,13 @@ impl BatchSource {
         &self,
         from: BatchNumber,
         count: usize,
+        may_skip: bool,
     ) -> Result<Vec<SignedHeader>, Refusal> {
-        match self.archive.headers(from, count).await {
+        match self.archive.run_of_headers(from, count, may_skip).await {
             Ok(run) => Ok(run),
-            Err(error) => Ok(self.upstream_for(error)?.headers(from, count).await?),
+            Err(error) => {
+                Ok(self.upstream_for(error)?.run_of_headers(from, count, may_skip).await?)
+            }
         }
     }
 

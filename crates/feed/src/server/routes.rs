@@ -48,7 +48,8 @@ impl FeedServer {
             }
             (Route::Headers, _) => match query(&uri, "count")?.unwrap_or(1) {
                 count @ 1..=MAX_HEADERS => {
-                    Ok(reply::bytes(joined(&source.headers(from()?, count).await?)))
+                    let may_skip = query(&uri, "skip")?.unwrap_or(false);
+                    Ok(reply::bytes(joined(&source.headers(from()?, count, may_skip).await?)))
                 }
                 _ => Err(Refusal::bad_request(format!("count must be from 1 to {MAX_HEADERS}"))),
             },

@@ -236,3 +236,71 @@ async fn a_newest_batch_that_could_not_be_read_at_the_start_is_read_again() {
     pass_seconds(20).await;
     assert_eq!(kept.archive.head().unwrap().batch(), BatchNumber(5));
 }
+
+/// The batches up to `newest` whose headers the archive cannot give.
+async fn lacking_headers(archive: &Archive, newest: BatchNumber) -> Vec<u64> {
+    let mut lacking = Vec::new();
+    for batch in BatchNumber::GENESIS.through(newest) {
+        lacking.extend(archive.header(batch).await.is_err().then_some(batch.0));
+    }
+    lacking
+}
+
+/// One such header once kept out every older one, and its neighbours on both sides.
+#[tokio::test(start_paused = true)]
+async fn headers_that_no_peer_has_keep_no_other_out_and_cost_few_calls() {
+    let newest = BatchNumber(MAX_HEADERS as u64 + 20);
+    let (mut cluster, chain) = (Cluster::new(3, 0), Chain::sized(newest, 1, 1));
+    cluster.settings.archive.cache_bytes = 0;
+    let lost = Vec::from_iter([5, 7].into_iter().chain(100..600).chain([4095, 4096, 4100]));
+    let mut servers = Vec::new();
+    for (name, lost_here) in [("ledger-2", [6, 600]), ("ledger-3", [8, 99])] {
+        let server = cluster.feed_server(name, &chain, BatchNumber(0)..=BatchNumber(0)).await;
+        let kept = (1..=newest.0).filter(|it| !lost.contains(it) && !lost_here.contains(it));
+        for batch in kept.map(BatchNumber) {
+            server.kept.add(&chain, batch..=batch).await;
+        }
+        servers.push(server);
+    }
+    let kept = Kept::uncached(&MemoryDisk::new()).await;
+    kept.add(&chain, newest..=newest).await;
+    kept.archive.set_floor(newest);
+
+    let (archive, peers) = (kept.archive.clone(), cluster.client("ledger-1", Sources::Ledgers));
+    tokio::spawn(async move { archive.mend(&peers).await });
+    pass_seconds(1).await;
+    assert_eq!(kept.archive.uncopied(), None);
+    let calls: usize = servers.iter().map(|it| it.calls_to("/v1/headers")).sum();
+    assert!(calls < 100, "{calls} calls");
+    assert_eq!(lacking_headers(&kept.archive, newest).await, lost);
+
+    servers[0].kept.add(&chain, BatchNumber(5)..=BatchNumber(5)).await;
+    pass_seconds(20).await;
+    assert_eq!(lacking_headers(&kept.archive, newest).await, lost[1..]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn behind_a_lost_header_only_ledger_nodes_are_believed_about_a_stolen_key() {
+    let mut chain = Chain::new(BatchNumber(5));
+    let thiefs = chain.branch(BatchNumber(2), |header| header.id.0 += 1);
+    chain.hand_over(1);
+    let (cluster, newest) = (Cluster::new(2, 1), BatchNumber(6));
+    cluster.trust.send_modify(|trust| {
+        let keys = &mut std::sync::Arc::make_mut(trust).ledger_keys;
+        (keys[0].last_batch, keys[0].certifies) = (Some(newest), false);
+        keys.push(rootbook_protocol::LedgerKey::new(key(1).public()));
+    });
+    let kept = Kept::uncached(&MemoryDisk::new()).await;
+    kept.add(&chain, BatchNumber(5)..=newest).await;
+
+    for (name, its, sources, lacking) in [
+        ("relay-1", &thiefs, Sources::FeedServers, &[0, 1, 2, 3, 4][..]),
+        ("ledger-2", &chain, Sources::Ledgers, &[4]),
+    ] {
+        let peer = cluster.feed_server(name, its, BatchNumber(0)..=BatchNumber(3)).await;
+        peer.kept.add(&chain, BatchNumber(5)..=newest).await;
+        let peers = cluster.client("ledger-1", sources);
+        tokio::select! { biased; _ = kept.archive.mend(&peers) => {}, () = pass_seconds(20) => {} }
+        assert_eq!(lacking_headers(&kept.archive, newest).await, lacking);
+    }
+}

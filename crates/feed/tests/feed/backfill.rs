@@ -371,3 +371,21 @@ async fn a_peer_that_falls_silent_in_a_transfer_holds_up_the_backfill_only_brief
         assert_eq!(outcome(&cluster, "relay-1").await, Backfilled::default());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_header_that_all_have_lost_is_no_lack_unless_a_peer_is_silent() {
+    let (cluster, chain) = (Cluster::new(2, 1), Chain::new(BatchNumber(9)));
+    let holed = async |name| {
+        let server = cluster.feed_server(name, &chain, BatchNumber(0)..=BatchNumber(4)).await;
+        server.kept.add(&chain, BatchNumber(6)..=BatchNumber(9)).await;
+        server
+    };
+    let (_first, disk) = (holed("ledger-1").await, MemoryDisk::new());
+    let _relay = cluster.relay("relay-1", &disk);
+    pass_seconds(30).await;
+    assert!(outcome(&cluster, "relay-1").await.lack.is_some());
+
+    let _second = holed("ledger-2").await;
+    assert_eq!(outcome(&cluster, "relay-1").await.lack, None);
+    assert_eq!(deltas(&disk), [0, 1, 2, 3, 4, 6, 7, 8, 9].map(BatchNumber));
+}

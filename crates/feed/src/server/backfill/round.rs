@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::deltas;
 use super::inventory::{Gap, Inventory, gaps};
+use crate::archive::RepairError;
 use crate::calls::Backfilled;
 use crate::cosignature_store::GROUP_BATCHES;
 use crate::frames::malformed;
@@ -122,8 +123,11 @@ impl<'a> Copier<'a> {
         if !std::mem::replace(&mut self.has_sampled_headers, true) {
             self.archive.sample_headers().await;
         }
-        let repaired = self.archive.repair_absent_headers(&self.client).await;
-        repaired.map_err(|error| format!("lacks headers: {error}"))
+        match self.archive.repair_absent_headers(&self.client).await {
+            // It is as full a copy as any other.
+            Ok(()) | Err(RepairError::Lost(_)) => Ok(()),
+            Err(error) => Err(format!("lacks headers: {error}")),
+        }
     }
 
     async fn gaps(&self, others: &[Answer]) -> Vec<Gap> {
