@@ -10,4 +10,4 @@
 
 **Test** `crates/follower/tests/auditor/damage.rs`, `a_long_outage_of_the_whole_disk_at_a_start_hides_no_fork`.
 
-**Cost** A bad sector on a full disk is waited for until there is room. A fault of that one file which lasts 15 s at a start still counts as damage.
+**Cost** A bad sector on a full disk is waited for until there is room. A fault of that one file was [fixed later](unreadable-accepted-file-lets-a-fork-in.md).

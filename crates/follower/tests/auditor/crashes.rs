@@ -174,16 +174,17 @@ async fn with_a_stalled_disk(form: Form, forge_batch_6: bool) -> Rig {
 
 #[tokio::test(start_paused = true)]
 async fn one_sync_covers_a_backlog_and_a_torn_one_leaves_no_batch_uncosigned() {
-    // Rewriting the file for batch 3, then two writes for each of six batches, and one sync.
-    let calls = 5 + 2 * 6 + 1;
+    // Rewriting the file and its spare for batch 3, three writes for each of six batches, and one
+    // sync of each file.
+    let calls = 2 * 5 + 3 * 6 + 2;
     let rig = with_a_stalled_disk(Form::Blind, false).await;
     let before = rig.disk.calls();
     rig.cosigns(BatchNumber(9)).await;
     assert_eq!(rig.disk.calls() - before, calls);
 
-    for seed in 0..40 {
+    for (seed, syncs_left) in (0..40).flat_map(|seed| [(seed, 2), (seed, 1)]) {
         let mut rig = with_a_stalled_disk(Form::Blind, false).await;
-        rig.disk.fail_after(calls - 1, DiskFault::PowerOff);
+        rig.disk.fail_after(calls - syncs_left, DiskFault::PowerOff);
         settle().await;
         rig.cut_power(seed).await;
         rig.start();

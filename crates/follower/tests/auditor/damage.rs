@@ -293,6 +293,37 @@ async fn a_long_outage_of_the_whole_disk_at_a_start_hides_no_fork() {
     assert_eq!(rig.halts().await.fault, Fault::Fork);
 }
 
+/// After 15 s it once joined afresh, and cosigned other headers for the same batches.
+#[tokio::test(start_paused = true)]
+async fn accepted_headers_that_stay_unreadable_hide_no_fork() {
+    for (has_spare, is_forked) in [(true, true), (true, false), (false, true)] {
+        let mut rig = Rig::following(Form::Blind, 3).await;
+        rig.cut_power(1).await;
+        let mut chain = rig.world.chain();
+        if is_forked {
+            chain = chain.fork_after(BatchNumber(2));
+        }
+        chain.grow(2);
+        rig.world.serve(&chain);
+        rig.disk.set_all_unreadable("accepted");
+        if !has_spare {
+            rig.disk.remove("accepted.spare").unwrap();
+        }
+        rig.start();
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        if is_forked {
+            assert_eq!(rig.cosigned(), [0, 1, 2, 3]);
+            if !has_spare {
+                rig.disk.set_unreadable("accepted", None);
+            }
+            assert_eq!(rig.halts().await.fault, Fault::Fork);
+        } else {
+            rig.cosigns(BatchNumber(5)).await;
+            assert!(rig.world.feed_server().cosignatures.values().all(|one| one.since == 0));
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_check_misses_the_accepted_headers_only_of_a_node_that_has_joined() {
     let mut rig = Rig::new(Form::Blind, 1).await;

@@ -1,8 +1,9 @@
 //! The headers that a follower has accepted, kept so that it never accepts a fork of them.
 //!
-//! The file is a ring of slots, so accepting a batch is one sync and no rename. Each entry is in
+//! The file is a ring of slots, so accepting a batch takes no rename. Each entry is in
 //! the ring twice, far apart: losing the newest to a flipped bit would let the node accept another
-//! header for a batch that it has already cosigned.
+//! header for a batch that it has already cosigned. A *spare* file holds the ring once more, since
+//! one fault can take a whole file.
 //!
 //! A second, longer ring follows, of every 64th header: the *milestones*. Any follower's recent
 //! headers include one, so two followers can compare histories that were taken days apart.
@@ -27,6 +28,7 @@ use rootbook_protocol::{
 use super::salvage::{Salvaged, salvage};
 
 pub const ACCEPTED_FILE: &str = "accepted";
+const SPARE_FILE: &str = "accepted.spare";
 const STRETCHES_FILE: &str = "stretches";
 /// The last such file that could not be read whole. It is still read, in case the fault passes.
 const SET_ASIDE_FILE: &str = "stretches.unreadable";
@@ -40,7 +42,8 @@ const ENTRIES: usize = 128;
 pub const MAX_GROUP: usize = 8;
 /// One sector, so that a torn write harms no neighbour.
 const SLOT_BYTES: usize = 512;
-const RECENT_BYTES: usize = 2 * ENTRIES * SLOT_BYTES;
+const RING_BYTES: usize = ENTRIES * SLOT_BYTES;
+const RECENT_BYTES: usize = 2 * RING_BYTES;
 const MILESTONE_BATCHES: u64 = 64;
 /// Twelve days at two batches a second, in 16 MiB.
 const MILESTONES: u64 = 32_768;
@@ -89,11 +92,13 @@ impl Accepted {
         is_whole.then_some(accepted).ok_or(DecodeError::Invalid("the entry fails its checksum"))
     }
 
+    fn ring_offset(&self) -> usize {
+        (self.batch() % ENTRIES as u64) as usize * SLOT_BYTES
+    }
+
     fn offsets(&self) -> impl Iterator<Item = usize> {
-        let place = (self.batch() % ENTRIES as u64) as usize;
-        [place * SLOT_BYTES, (ENTRIES + place) * SLOT_BYTES]
-            .into_iter()
-            .chain(self.milestone_offset())
+        let first = self.ring_offset();
+        [first, RING_BYTES + first].into_iter().chain(self.milestone_offset())
     }
 
     fn milestone_offset(&self) -> Option<usize> {
@@ -115,21 +120,52 @@ pub fn read(file: &[u8]) -> [Vec<Accepted>; 2] {
     })
 }
 
-/// Fails if a recent entry cannot be read and its other copy cannot stand in, since it may be the
-/// newest. A milestone that cannot be read is lost, like a damaged one.
-fn read_one_copy_of_each(disk: &dyn Disk) -> io::Result<Vec<u8>> {
-    let Salvaged { bytes, mut unread } = salvage(disk, ACCEPTED_FILE, SLOT_BYTES)?;
-    let is_sound = |offset: usize| {
-        let is_unused_or_whole =
-            |slot: &[u8]| slot.iter().all(|&byte| byte == 0) || Accepted::from_slot(slot).is_ok();
-        unread.iter().all(|(at, _)| *at != offset)
-            && bytes.get(offset..offset + SLOT_BYTES).is_some_and(is_unused_or_whole)
-    };
-    let other_copy = |offset| (offset + RECENT_BYTES / 2) % RECENT_BYTES;
-    match unread.iter().position(|&(at, _)| at < RECENT_BYTES && !is_sound(other_copy(at))) {
-        Some(unknown) => Err(unread.swap_remove(unknown).1),
-        None => Ok(bytes),
+/// The slot at `offset`, if it was read, and is unused or whole.
+fn sound_slot(file: &Salvaged, offset: usize) -> Option<&[u8]> {
+    let slot = file.bytes.get(offset..offset + SLOT_BYTES)?;
+    let is_unused_or_whole =
+        slot.iter().all(|&byte| byte == 0) || Accepted::from_slot(slot).is_ok();
+    (is_unused_or_whole && file.unread.iter().all(|(at, _)| *at != offset)).then_some(slot)
+}
+
+/// The offsets in the ring of which neither copy is sound.
+fn lost_slots(file: &Salvaged) -> Vec<usize> {
+    let is_lost =
+        |&at: &usize| sound_slot(file, at).or(sound_slot(file, RING_BYTES + at)).is_none();
+    (0..RING_BYTES).step_by(SLOT_BYTES).filter(is_lost).collect()
+}
+
+/// Fails if a copy of a lost entry cannot be read, since it may be the newest. A milestone that
+/// cannot be read is lost, like a damaged one.
+fn require_one_copy_of_each(mut file: Salvaged) -> io::Result<Salvaged> {
+    let lost = lost_slots(&file);
+    let may_hide_one =
+        |(at, _): &(usize, _)| *at < RECENT_BYTES && lost.contains(&(at % RING_BYTES));
+    match file.unread.iter().position(may_hide_one) {
+        Some(unknown) => Err(file.unread.swap_remove(unknown).1),
+        None => Ok(file),
     }
+}
+
+fn read_one_copy_of_each(disk: &dyn Disk) -> io::Result<Salvaged> {
+    require_one_copy_of_each(salvage(disk, ACCEPTED_FILE, SLOT_BYTES)?)
+}
+
+/// The bytes of `file`, with the spare's entries for those that it has lost.
+fn mend_from_spare(disk: &dyn Disk, mut file: Salvaged) -> io::Result<Vec<u8>> {
+    let lost = lost_slots(&file);
+    if file.bytes.is_empty() || lost.is_empty() {
+        return Ok(file.bytes);
+    }
+    let spare = salvage(disk, SPARE_FILE, SLOT_BYTES)?;
+    file.bytes.resize(file.bytes.len().max(RING_BYTES), 0);
+    for offset in lost {
+        if let Some(slot) = sound_slot(&spare, offset) {
+            file.bytes[offset..][..SLOT_BYTES].copy_from_slice(slot);
+            file.unread.retain(|(at, _)| *at != offset);
+        }
+    }
+    Ok(require_one_copy_of_each(file)?.bytes)
 }
 
 /// The last batch of each earlier stretch of unbroken replay that can be read now, oldest first.
@@ -152,7 +188,8 @@ pub fn ended_stretches(data: &dyn Disk) -> Vec<Accepted> {
 
 /// The slots that are neither unused nor whole.
 pub fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
-    Ok([check_file(data, ACCEPTED_FILE)?, check_file(data, STRETCHES_FILE)?].concat())
+    let found = [ACCEPTED_FILE, SPARE_FILE, STRETCHES_FILE].map(|name| check_file(data, name));
+    Ok(found.into_iter().collect::<io::Result<Vec<_>>>()?.concat())
 }
 
 fn check_file(data: &dyn Disk, name: &str) -> io::Result<Vec<Damage>> {
@@ -169,8 +206,8 @@ fn check_file(data: &dyn Disk, name: &str) -> io::Result<Vec<Damage>> {
 /// Every call blocks.
 pub struct AcceptedLog {
     disk: Arc<dyn Disk>,
-    /// `None` until the whole file has been written, and again after any failure.
-    file: Option<Arc<dyn File>>,
+    /// The file and its spare. `None` until both have been written whole, and again after any failure.
+    files: Option<[Arc<dyn File>; 2]>,
     /// Oldest first.
     entries: VecDeque<Accepted>,
     /// Until the file is replaced. Otherwise a read that fails is waited out, or the milestones
@@ -182,16 +219,17 @@ impl AcceptedLog {
     /// The last process may have died before its sync, so nothing in it is cosigned or proved
     /// before [`Self::make_durable`].
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        Ok(Self::holding(&read_one_copy_of_each(&*disk)?, disk))
+        Ok(Self::holding(&mend_from_spare(&*disk, read_one_copy_of_each(&*disk)?)?, disk))
     }
 
-    /// Counts what cannot be read as damaged, but only on a disk that otherwise works.
+    /// Gives up what cannot be read, but only on a disk that otherwise works, and only if the spare
+    /// has the recent entries among it.
     pub fn open_around_bad_sectors(disk: Arc<dyn Disk>) -> io::Result<Self> {
         disk.replace(PROBE_FILE, &PREAMBLE)?;
         disk.read(PROBE_FILE)?;
         disk.remove(PROBE_FILE)?;
-        let log = Self::holding(&salvage(&*disk, ACCEPTED_FILE, SLOT_BYTES)?.bytes, disk);
-        Ok(Self { has_bad_sectors: true, ..log })
+        let bytes = mend_from_spare(&*disk, salvage(&*disk, ACCEPTED_FILE, SLOT_BYTES)?)?;
+        Ok(Self { has_bad_sectors: true, ..Self::holding(&bytes, disk) })
     }
 
     fn holding(bytes: &[u8], disk: Arc<dyn Disk>) -> Self {
@@ -199,7 +237,7 @@ impl AcceptedLog {
         if recent.is_empty() && !bytes.is_empty() {
             tracing::warn!("no accepted header can be read back, so this node joins afresh");
         }
-        let mut log = Self { disk, file: None, entries: recent.into(), has_bad_sectors: false };
+        let mut log = Self { disk, files: None, entries: recent.into(), has_bad_sectors: false };
         log.drop_torn_group();
         log
     }
@@ -239,15 +277,17 @@ impl AcceptedLog {
             self.end_stretch(last)?;
         }
         // A file whose write or sync has failed can never be believed again, so it is replaced.
-        match self.file.take() {
+        match self.files.take() {
             None => self.rewrite(group)?,
-            Some(file) => {
+            Some([file, spare]) => {
                 for accepted in group {
                     let slot = accepted.to_slot();
                     accepted.offsets().try_for_each(|at| file.write_at(at as u64, &slot))?;
+                    spare.write_at(accepted.ring_offset() as u64, &slot)?;
                 }
                 file.sync()?;
-                self.file = Some(file);
+                spare.sync()?;
+                self.files = Some([file, spare]);
             }
         }
         self.entries.extend(group);
@@ -279,7 +319,7 @@ impl AcceptedLog {
     fn rewrite(&mut self, group: &[Accepted]) -> io::Result<()> {
         let [_, milestones] = read(&match self.has_bad_sectors {
             true => salvage(&*self.disk, ACCEPTED_FILE, SLOT_BYTES)?.bytes,
-            false => read_one_copy_of_each(&*self.disk)?,
+            false => read_one_copy_of_each(&*self.disk)?.bytes,
         });
         let old = milestones.iter().filter_map(|entry| Some((entry, entry.milestone_offset()?)));
         let recent = self.entries.iter().chain(group);
@@ -291,7 +331,8 @@ impl AcceptedLog {
         }
         self.disk.replace(ACCEPTED_FILE, &bytes)?;
         self.has_bad_sectors = false;
-        self.file = Some(self.disk.open(ACCEPTED_FILE)?);
+        self.disk.replace(SPARE_FILE, &bytes[..RING_BYTES])?;
+        self.files = Some([self.disk.open(ACCEPTED_FILE)?, self.disk.open(SPARE_FILE)?]);
         Ok(())
     }
 }
