@@ -12,4 +12,14 @@
 
 **Cost** An honest relay that was away since before the change of key answers 503 until it has caught up.
 
-**Still open** if the relay lacks the new `trust.json`. Each reader would have to link every header of a stolen key to the handover, which may be millions of headers later. Two scripts in `testing/known/review-replica/` show it: `relay-with-an-old-trust-file-shows-a-thiefs-books.py` and `stolen-keys-header-halts-outside-auditors.py`.
+## A relay that lacks the new `trust.json`
+
+It did not know that it must keep silent, so `totals` still gave the thief's figures.
+
+**Fix** The reader applies the rule too. It takes a stolen key's header from a relay only once that relay's newest header is under a sound key, which no thief's chain reaches. A handover is not enough, since a thief can sign one. Otherwise it asks the next source.
+
+**Test** `crates/feed/tests/feed/following.rs`, `a_stolen_keys_header_is_taken_only_from_a_relay_that_has_left_that_key_behind`.
+
+**Cost** One call for each relay and stolen key. If the handover is the ledger's newest batch, a reader that reaches only relays waits for the next.
+
+**Limits** The Python and TypeScript auditors do not apply the rule, and rely on the relay's. A relay that the thief runs can show the true head beside false older headers. To catch that, each reader would have to link every header to the handover, which may be millions of headers later.

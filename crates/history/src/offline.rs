@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use futures::future::{BoxFuture, ready};
-use rootbook_feed::{Archive, Chunks, CosignatureStore, FeedServer, LiveTrust, Pieces};
+use rootbook_feed::{Archive, Chunks, CosignatureStore, FeedServer, LiveTrust, Pieces, Sources};
 use rootbook_io::{Disk, Host, Pipes, Workers};
 use rootbook_protocol::Form;
 use rootbook_rpc::{Member, Refusal, Role, Roster, Transport};
@@ -45,7 +45,9 @@ impl Past {
         };
         tokio::spawn(feed_end.listen().await?.serve(answer_feed, CancellationToken::new()));
         tokio::spawn(pins_end.listen().await?.serve(answer_pins, CancellationToken::new()));
-        Ok(Some(Self { last_kept: Some(head.batch()), ..Self::new(workers, own_end, trust) }))
+        let feed = (Sources::OwnHistory, Default::default());
+        let past = Self::on(&Self::diskless(workers), own_end, trust, feed);
+        Ok(Some(Self { last_kept: Some(head.batch()), ..past }))
     }
 }
 

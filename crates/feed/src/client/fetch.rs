@@ -21,7 +21,7 @@ use crate::{Batch, Chunks};
 
 const SLICES_AT_ONCE: usize = 8;
 /// Above the longest table and the longest asset list.
-const MAX_LIST_BYTES: usize = 2 << 20;
+pub(super) const MAX_LIST_BYTES: usize = 2 << 20;
 
 /// A snapshot piece on its way. Nothing in it is checked: only building its tree can do that.
 pub struct Piece {

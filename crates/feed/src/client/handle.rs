@@ -38,6 +38,8 @@ pub(super) struct Seen {
     /// The keys that signed headers have named, each after its header's signer, whom the trust file
     /// may yet retire.
     pub(super) keys: BTreeSet<(KeyId, PublicKey)>,
+    /// Each relay that is known to have gone on from a stolen key, and that key.
+    pub(super) left_behind: BTreeSet<(String, KeyId)>,
 }
 
 /// A source that failed or lagged, and is tried after the others for a while.

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use rootbook_io::Lane;
-use rootbook_protocol::{BatchNumber, Encoded, Evidence, Keyring, Published};
+use rootbook_protocol::{BatchNumber, Encoded, Evidence, KeyId, Keyring, Published};
 use rootbook_protocol::{SignedHeader, TrustError};
-use rootbook_rpc::{Call, CallError, Peer, Route};
+use rootbook_rpc::{Call, CallError, Peer, Role, Route};
 
+use super::fetch::MAX_LIST_BYTES;
 use super::{FeedClient, FeedError, Miss, Sources, expect};
 use crate::frames::malformed;
 use crate::{MAX_HEADERS, SEEN};
@@ -129,14 +130,45 @@ impl FeedClient {
         source: &Peer,
         signed: &SignedHeader,
     ) -> Result<(), Miss> {
-        let keyring = self.keyring();
         let is_seen = self.0.seen.lock().headers.get(&signed.header.batch) == Some(signed);
-        let is_known = is_seen && keyring.knows(signed.header.key_id);
-        if !is_known && keyring.check(signed).is_err() {
+        if !(is_seen && self.keyring().knows(signed.header.key_id)) {
+            self.check_signature(source, signed).await?;
+            self.require_not_misled(source, signed.header.key_id).await?;
+        }
+        self.remember(signed).map_err(Miss::Ledger)
+    }
+
+    async fn check_signature(&self, source: &Peer, signed: &SignedHeader) -> Result<(), Miss> {
+        if self.keyring().check(signed).is_err() {
             self.learn_handovers(source).await?;
             self.keyring().check(signed).map_err(malformed)?;
         }
-        self.remember(signed).map_err(Miss::Ledger)
+        Ok(())
+    }
+
+    /// A stolen key's headers are trusted up to its last batch, and a relay with an old trust file
+    /// may be serving a thief's. A thief can sign a handover too, but no chain of theirs reaches a
+    /// header under a sound key.
+    async fn require_not_misled(&self, source: &Peer, signer: KeyId) -> Result<(), Miss> {
+        let is_relay = || {
+            let roster = self.0.transport.roster();
+            roster.named(source.name()).is_some_and(|member| member.role == Role::Relay)
+        };
+        let asked = || (source.name().to_owned(), signer);
+        if !self.keyring().is_stolen(signer)
+            || self.1 == Sources::OwnHistory
+            || !is_relay()
+            || self.0.seen.lock().left_behind.contains(&asked())
+        {
+            return Ok(());
+        }
+        let bytes = self.get(source, Route::Head.path()).bytes(MAX_LIST_BYTES).await?;
+        let head = Published::decode(&bytes).map_err(malformed)?.signed;
+        self.check_signature(source, &head).await?;
+        let is_past = !self.keyring().is_stolen(head.header.key_id);
+        expect(is_past, "its newest batch is under a stolen key, so its chain may be a thief's")?;
+        self.0.seen.lock().left_behind.insert(asked());
+        Ok(())
     }
 
     async fn learn_handovers(&self, source: &Peer) -> Result<Vec<SignedHeader>, Miss> {

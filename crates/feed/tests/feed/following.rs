@@ -450,3 +450,32 @@ async fn dead_sources_do_not_hide_one_that_lagged_earlier() {
     expect_batches(&mut follower, &chain, (101..=110).map(BatchNumber)).await;
     assert!(began.elapsed() <= Duration::from_secs(3), "it took {:?}", began.elapsed());
 }
+
+/// A relay that has an old trust file does not know that it must keep silent.
+#[tokio::test(start_paused = true)]
+async fn a_stolen_keys_header_is_taken_only_from_a_relay_that_has_left_that_key_behind() {
+    let mut chain = Chain::new(BatchNumber(2));
+    let thiefs = chain.branch(BatchNumber(2), |header| header.id.0 += 1);
+    chain.hand_over(1);
+    let (chain, batch) = (chain.grown_to(BatchNumber(4)), BatchNumber(3));
+    let cluster = Cluster::new(1, 2);
+    cluster.trust.send_modify(|trust| {
+        let keys = &mut Arc::make_mut(trust).ledger_keys;
+        (keys[0].last_batch, keys[0].certifies) = (Some(batch), false);
+        keys.push(LedgerKey::new(key(1).public()));
+    });
+    let shown = async |sources| {
+        let client = || cluster.client("auditor-1", sources);
+        let header = client().headers(batch, 1).await.ok().map(|run| run[0]);
+        assert_eq!(client().published(batch).await.ok().map(|it| it.signed), header);
+        header
+    };
+    let true_one = Some(chain.batch(batch).published.signed);
+
+    let _ledger = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=batch).await;
+    let _misled = cluster.feed_server("relay-1", &thiefs, BatchNumber(0)..=batch).await;
+    assert_eq!(shown(Sources::FeedServers).await, None);
+    assert_eq!(shown(Sources::RelaysThenLedgers).await, true_one);
+    let _sound = cluster.feed_server("relay-2", &chain, BatchNumber(0)..=BatchNumber(4)).await;
+    assert_eq!(shown(Sources::FeedServers).await, true_one);
+}
