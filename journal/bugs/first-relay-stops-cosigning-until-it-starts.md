@@ -10,4 +10,12 @@
 
 **Test** `crates/rpc/tests/rpc/calls.rs`, `the_ledger_nodes_stay_feed_servers_until_the_first_relay_answers`.
 
-**Still open** for an auditor or proof server that restarts before the relay runs: `testing/known/leads/restart-before-the-first-relay-stops-cosigning.py`. The roster cannot say that a relay is yet to start, since released followers refuse unknown fields. To fall back at every start would send all auditors to the ledger nodes whenever the relays are down.
+## After a restart
+
+An auditor or proof server that restarted before the relay ran had forgotten that. The roster cannot say that a relay is yet to start, since released followers refuse unknown fields. To fall back at every start would send all auditors to the ledger nodes whenever the relays are down.
+
+**Fix** A follower keeps `data/no-relay-yet` for as long as the ledger nodes are its feed servers, and starts with them if that file is there.
+
+**Test** `crates/rootbook/tests/operations/members.rs`, `followers_that_restart_before_the_first_relay_runs_still_give_receipts`.
+
+**Cost** One empty file. A follower that starts with an empty `data/` in that time waits for the relay.

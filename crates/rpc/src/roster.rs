@@ -105,7 +105,7 @@ pub struct Roster {
     members: Vec<Member>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     second_keys: BTreeMap<String, SecondKey>,
-    /// This process has known the cluster without a relay, and has reached none since.
+    /// This member has known the cluster without a relay, and has reached none since.
     #[serde(skip)]
     pub(crate) awaits_first_relay: bool,
 }
@@ -261,6 +261,11 @@ impl Roster {
         let ledgers_serve = !has_relays || self.awaits_first_relay;
         let ledgers = self.with_role(Role::Ledger).filter(move |_| ledgers_serve);
         self.with_role(Role::Relay).chain(ledgers)
+    }
+
+    /// For a member that had reached no relay when it last ran.
+    pub fn awaiting_first_relay(&self) -> Self {
+        Self { awaits_first_relay: true, ..self.clone() }
     }
 
     /// Whether a connection that was admitted as `member` may go on.

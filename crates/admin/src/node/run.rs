@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 use crate::config::Config;
 use crate::folder::{self, Folder};
 use crate::founding::genesis;
+use crate::node::first_relay;
 use crate::node::process::{stop_signal, supervisor_gone};
 use crate::node::reload;
 use crate::node::retention::Retention;
@@ -138,6 +139,9 @@ impl Node {
             host.network = platform.public_network(self.config.machine.public_loops());
         }
         vitals::start(platform.clone(), &self.folder, &self.config, transport.vitals()).await?;
+        if self.config.role == Role::Prover || self.config.role.is_auditor() {
+            tokio::spawn(first_relay::keep_note(host.clone(), transport.clone()));
+        }
         let (trust, watched_trust) = watch::channel(Arc::new(self.folder.trust()?));
         tokio::spawn(membership::keep(platform.clone(), self.folder.clone(), transport.clone()));
         tokio::spawn(reload::trust(platform.clone(), self.folder.clone(), trust));
@@ -184,7 +188,8 @@ impl Node {
             "{} is missing: copy in ca.pem, roster.toml and trust.json from the exchange's enrolment",
             roster_path.display()
         );
-        let transport = self.folder.transport(&*self.platform, name)?;
+        let transport =
+            first_relay::recall(&self.folder, self.folder.transport(&*self.platform, name)?);
         let roster = transport.roster();
         let member = roster.named(name);
         let member = member

@@ -214,3 +214,21 @@ fn what_the_cluster_cannot_do_without_is_not_removed() {
     add_and_start(&site, "ledger");
     site.assert_sound();
 }
+
+#[test]
+fn followers_that_restart_before_the_first_relay_runs_still_give_receipts() {
+    let site = Site::running(&SMALL.replace("--relays 1", "--relays 0"));
+    let followers = ["auditor-1", "prover-1"].map(String::from);
+    site.wait_until_level();
+    let relay = add(&site, "relay");
+    restart(&site, &followers);
+    site.pay(1);
+    site.wait_until_level();
+    site.assert_sound();
+
+    site.start(&relay);
+    for name in followers {
+        let note = site.shell.path(&format!("c/{name}/data/no-relay-yet"));
+        eventually("it keeps to the relay from now on", || !note.exists());
+    }
+}
