@@ -106,6 +106,14 @@ impl Survey {
         by_batch.into_values().map(|held| Pinned::of(&held, slicing)).collect()
     }
 
+    /// The batches that are ordered pinned past `now_ms`, and that no node in reach lists.
+    pub fn missing(&self, now_ms: u64) -> Vec<BatchNumber> {
+        let catalogs = || self.catalogs.iter().chain(&self.ledgers).map(|(_, catalog)| catalog);
+        let mut ordered = Catalog::ordered(catalogs(), now_ms);
+        ordered.retain(|&batch| catalogs().all(|catalog| catalog.pin(batch).is_none()));
+        ordered
+    }
+
     /// Whether every slice has a proof server that answers.
     fn covers(&self, roster: &Roster, slicing: Slicing) -> bool {
         let members = self.catalogs.iter().filter_map(|(server, _)| roster.named(server.name()));

@@ -19,8 +19,8 @@ use rootbook_protocol::{Root, SliceRange};
 use rootbook_rpc::{CallError, Peer, Role, Route, StatusCode, Transport};
 use serde::{Deserialize, Serialize};
 
-use crate::PastError;
 pub(crate) use crate::orders::Order;
+use crate::{Orders, PastError};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 /// The runbook lets any one node lose its disk.
@@ -32,7 +32,7 @@ const FRONT_LIMIT_BYTES: usize = 8 << 20;
 pub struct Catalog {
     /// Oldest first.
     pub pins: Vec<Listed>,
-    /// As [`Orders`](crate::Orders) has them.
+    /// As [`Orders`] has them.
     pub orders: Vec<Order>,
     /// The slices of batch 0 that a ledger node keeps as segments, until it has pinned that batch.
     #[serde(default)]
@@ -142,8 +142,15 @@ impl Catalog {
         held.find(|&(batch, slice)| is_awaited(batch, slice)).map(|(batch, _)| batch)
     }
 
+    /// The batches that any of `catalogs` has an order to keep past `now_ms`, oldest first.
+    pub fn ordered<'a>(catalogs: impl Iterator<Item = &'a Self>, now_ms: u64) -> Vec<BatchNumber> {
+        let orders = Orders::from_iter(catalogs.flat_map(|it| it.orders.iter().copied()));
+        // For each batch, only the order that stands can be other than a withdrawal.
+        orders.all().iter().filter(|it| it.until_ms > now_ms).map(|it| it.batch).collect()
+    }
+
     /// In a pin, or in the segments of genesis.
-    pub(crate) fn holds(&self, batch: BatchNumber, slice: usize) -> bool {
+    pub fn holds(&self, batch: BatchNumber, slice: usize) -> bool {
         (batch == BatchNumber::GENESIS && self.genesis.contains(&slice))
             || self.pin(batch).is_some_and(|pin| pin.holds(slice))
     }

@@ -1,5 +1,6 @@
 //! Whether the cluster can do without one node, as during an upgrade.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -113,7 +114,10 @@ impl Cluster {
             Ok(()) if node.role.is_auditor() => {
                 self.require_history_copied(&transport, name, &ready).await
             }
-            Ok(()) => require_pins_copied(&transport, node, &states).await,
+            Ok(()) => {
+                let now_ms = self.platform().clock().unix_ms();
+                require_pins_copied(&transport, node, &states, now_ms).await
+            }
             refused => refused,
         };
         Ok(result.map_err(|reason| match unready.is_empty() {
@@ -228,6 +232,7 @@ async fn require_pins_copied(
     transport: &Transport,
     node: &Member,
     states: &[NodeStatus],
+    now_ms: u64,
 ) -> Result<()> {
     if !matches!(node.role, Role::Ledger | Role::Prover) {
         return Ok(());
@@ -237,9 +242,11 @@ async fn require_pins_copied(
     let mut own = Vec::from_iter(alike.extract_if(.., |(peer, _)| peer.name() == name));
     ensure!(!own.is_empty(), "the node has left the roster");
     // Such a head cannot say which pins it has, but the workers that are left can.
+    let mut dead = Vec::new();
     if lacks_a_worker(&roster, name, states) {
         let is_down =
             |it: &str| states.iter().any(|one| one.name == it && one.state == State::Down);
+        dead.extend(roster.workers_of(name).filter(|it| is_down(&it.name)));
         let is_left =
             |it: &str| roster.named(it).and_then(Member::head) == Some(name) && !is_down(it);
         own = Catalog::of_each(transport, Role::Worker).await;
@@ -252,9 +259,26 @@ async fn require_pins_copied(
     };
     let [alike, provers] =
         [alike, provers].map(|all| Vec::from_iter(all.into_iter().map(|(_, answer)| answer)));
+    let others = Vec::from_iter(alike.iter().chain(&provers).flatten());
+    let heard = own.iter().flat_map(|(_, answer)| answer).chain(others.iter().copied());
+    // Nobody can ask a dead worker, so it is taken to have its part of every pin that is known of.
+    let mut known = BTreeSet::from_iter(Catalog::ordered(heard.clone(), now_ms));
+    known.extend(heard.flat_map(|catalog| &catalog.pins).map(|pin| pin.batch));
     own.into_iter().try_for_each(|(holder, own)| {
         require_copies_among((holder.name(), node.role), own, &alike, &provers)
-    })
+    })?;
+    for worker in dead {
+        let mut slices = worker.slices().into_iter().flat_map(|range| range.slices());
+        let uncopied =
+            |slice| known.iter().find(|&&batch| !others.iter().any(|it| it.holds(batch, slice)));
+        if let Some(batch) = slices.find_map(uncopied) {
+            bail!(
+                "history could be lost: only {}, which is down, may have all of pinned batch {batch}",
+                worker.name
+            );
+        }
+    }
+    Ok(())
 }
 
 /// `alike` has the answers of the other nodes of that role.

@@ -87,6 +87,11 @@ impl Pins {
                 }
             }
         }
+        let missing = survey.missing(calendar::unix_ms(Timestamp::now()));
+        for batch in &missing {
+            text +=
+                &format!("\nBatch {batch} was ordered pinned, but no node that answers has it.");
+        }
         if !survey.silent.is_empty() {
             text += &format!("\nNo answer from {}.", survey.silent.join(", "));
         }
@@ -94,7 +99,8 @@ impl Pins {
             "pins": rows,
             "archived_from": archived_from,
             "rebuildable": runs,
-        "newest": newest.batch,
+            "missing": missing,
+            "newest": newest.batch,
             "silent": survey.silent,
         });
         output.print(fields, text)

@@ -360,3 +360,32 @@ fn a_ledger_nodes_copy_of_a_pin_makes_way_for_batches_if_any_server_has_one() {
     eventually("the copy makes way", || !is_kept());
     assert_proves(&shell, BatchNumber(1), "prover-1");
 }
+
+#[test]
+fn pins_names_an_ordered_pin_that_every_disk_has_lost() {
+    let shell = cluster(1, "--auditors 1");
+    configure(&shell, "ledger-1", FOLDS_AT_ONCE);
+    configure(&shell, "ledger-1", "settings.feed.archive.keep_bytes = 0");
+    let [ledger, _auditor, server] =
+        ["ledger-1", "auditor-1", "prover-1"].map(|node| start(&shell, node));
+    submit(&shell, 1..=2);
+    shell.run("pin -c c --batch 2").succeeds();
+    let missing = || shell.run("pins -c c --json").json(0)["missing"].clone();
+    assert_eq!(missing(), json!([]));
+    fold_past(&shell, &["ledger-1", "prover-1"], BatchNumber(8), BatchId(2));
+    let delta = shell.path("c/ledger-1/data/archive/000000000002.batch");
+    eventually("its delta has gone", || !delta.exists());
+
+    for (node, running) in [("prover-1", server), ("ledger-1", ledger)] {
+        running.stop(Signal::TERM);
+        let folder = format!("c/{node}/data/pins");
+        for name in shell.list(&folder).iter().filter(|name| name.starts_with("2.")) {
+            fs::remove_file(shell.path(&format!("{folder}/{name}"))).unwrap();
+        }
+    }
+    let _again = ["ledger-1", "prover-1"].map(|node| start(&shell, node));
+    assert_eq!(missing(), json!([2]));
+    assert!(shell.run("pins -c c").succeeds().contains("Batch 2 was ordered pinned"));
+    shell.run("unpin -c c --batch 2").succeeds();
+    assert_eq!(missing(), json!([]));
+}
