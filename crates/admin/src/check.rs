@@ -81,10 +81,15 @@ fn damaged_spots(folder: &Folder, name: &str, role: Role) -> Result<Vec<rootbook
     if role == Role::OpenAuditor {
         spots.extend(damaged_totals(&*disk));
     }
-    if let Some(holder) = holder(folder, name, role)? {
-        let mut lacking = rootbook_replica::check_complete(&*disk, holder)?;
+    let mut add = |mut lacking: Vec<rootbook_io::Damage>| {
         lacking.retain(|lack| spots.iter().all(|spot| spot.file != lack.file));
         spots.extend(lacking);
+    };
+    if let Some(holder) = holder(folder, name, role)? {
+        add(rootbook_replica::check_complete(&*disk, holder)?);
+    }
+    if matches!(role, Role::Ledger | Role::Relay) {
+        add(rootbook_feed::missing_deltas(&*disk, None)?);
     }
     Ok(spots)
 }

@@ -57,7 +57,7 @@ pub fn check_complete(data: &dyn Disk, holder: Holder) -> io::Result<Vec<Damage>
             let slicing = newest.header.slicing;
             let mut found = missing(slicing.all());
             match oldest_segment(data, slicing) {
-                Ok(oldest) => found.extend(rootbook_feed::missing_deltas(data, oldest)?),
+                Ok(oldest) => found.extend(rootbook_feed::missing_deltas(data, Some(oldest))?),
                 // A whole segment of the blind form passes every checksum.
                 Err(Error::Damaged(damage)) => found.extend(on_disk(damage)),
                 Err(Error::Io(error)) => return Err(error),

@@ -23,9 +23,10 @@ impl Archive {
         &self.0.settings
     }
 
-    /// Waits until the archive has a head, and its owner has let the settings decide what it keeps.
+    /// Waits until the archive has a head. It may have no floor yet, since its owner may need the
+    /// backfill's deltas to find one.
     pub(crate) async fn until_started(&self) {
-        self.until(|state| state.floor.and(state.newest())).await;
+        self.until(|state| state.newest()).await;
     }
 
     /// Waits until the head jumps, or a damaged batch cannot be repaired from the ledger nodes.

@@ -16,29 +16,46 @@ pub(crate) fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
     let mut batches: Vec<_> = disk.list()?.iter().filter_map(|n| batch_file::number(n)).collect();
     batches.sort_unstable();
     let asset_file::Filed { list, damage: mut found, .. } = asset_file::read(disk);
-    let read = batches.iter().map(|&batch| batch_file::read(disk, batch, Wanted::Whole, &list));
-    found.extend(read.filter_map(Result::err).map(|failed| failed.damage));
+    let damage = |&batch: &BatchNumber| match batch_file::read(disk, batch, Wanted::Whole, &list) {
+        Ok(whole) => {
+            let slot = header_file::read(disk, batch..batch + 1).remove(0);
+            let is_other = slot.header().is_some_and(|it| it.header != *whole.published.header());
+            is_other.then(|| in_batch_file(batch, "its header is not the archive's".into()))
+        }
+        Err(failed) => Some(failed.damage),
+    };
+    found.extend(batches.iter().filter_map(damage));
     if let Some(newest) = batches.last() {
         check_headers(slots(disk, newest.next())?, &mut found);
     }
     Ok(found)
 }
 
-/// Names the first of each run of batch files that is missing between `after` and the newest. Blocks.
-pub fn missing_deltas(data: &dyn Disk, after: BatchNumber) -> io::Result<Vec<Damage>> {
+/// Names the first of each run of batch files that is missing between `after` and the newest. With
+/// no `after`, it begins at the oldest, since those before may have been pruned. Blocks.
+pub fn missing_deltas(data: &dyn Disk, after: Option<BatchNumber>) -> io::Result<Vec<Damage>> {
     let names = data.folder(FOLDER)?.list()?;
-    let later = names.iter().filter_map(|name| batch_file::number(name)).filter(|&it| it > after);
-    let mut batches = Vec::from_iter(later.chain([after]));
+    let mut batches = Vec::from_iter(names.iter().filter_map(|name| batch_file::number(name)));
+    // The newest is never pruned.
+    if batches.is_empty() {
+        let first = newest_headers(data)?.first().map(|signed| signed.header.batch);
+        return Ok(Vec::from_iter(
+            first.map(|it| in_batch_file(it, "every delta is missing".into())),
+        ));
+    }
+    batches.retain(|&batch| Some(batch) > after);
+    batches.extend(after);
     batches.sort_unstable();
     let gaps = batches.windows(2).map(|pair| (pair[0] + 1, pair[1])).filter(|(from, to)| from < to);
-    let damage = |(from, to)| Damage {
-        file: format!("{FOLDER}/{}", batch_file::name(from)),
-        offset: 0,
-        problem: format!(
-            "the deltas from it up to batch {to} are missing, and a restart needs them"
-        ),
+    let harm = if after.is_some() { ", and a restart needs them" } else { "" };
+    let damage = |(from, to)| {
+        in_batch_file(from, format!("the deltas from it up to batch {to} are missing{harm}"))
     };
     Ok(gaps.map(damage).collect())
+}
+
+fn in_batch_file(batch: BatchNumber, problem: String) -> Damage {
+    Damage { file: format!("{FOLDER}/{}", batch_file::name(batch)), offset: 0, problem }
 }
 
 /// The header of a stopped node's newest batch file, and every later one. Headers are written first,

@@ -1,7 +1,7 @@
 //! What the archive keeps, and how it gets back what it lacks.
 
 use rootbook_feed::*;
-use rootbook_io::{Host, MemoryDisk};
+use rootbook_io::{Disk, Host, MemoryDisk};
 use rootbook_protocol::{BatchId, BatchNumber, Form, SliceRange};
 
 use crate::support::*;
@@ -303,4 +303,18 @@ async fn behind_a_lost_header_only_ledger_nodes_are_believed_about_a_stolen_key(
         tokio::select! { biased; _ = kept.archive.mend(&peers) => {}, () = pass_seconds(20) => {} }
         assert_eq!(lacking_headers(&kept.archive, newest).await, lacking);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_check_names_a_whole_batch_file_from_another_branch() {
+    let (chain, [disk, other_disk]) =
+        (Chain::new(BatchNumber(4)), [(); 2].map(|()| MemoryDisk::new()));
+    let other = chain.branch(BatchNumber(2), |header| header.id.0 += 1);
+    Kept::uncached(&disk).await.add(&chain, BatchNumber(0)..=BatchNumber(4)).await;
+    Kept::uncached(&other_disk).await.add(&other, BatchNumber(0)..=BatchNumber(3)).await;
+    let name = "000000000003.batch";
+    let file = other_disk.folder("archive").unwrap().read(name).unwrap().unwrap();
+    disk.folder("archive").unwrap().replace(name, &file).unwrap();
+    let found = Vec::from_iter(check(&disk).unwrap().into_iter().map(|damage| damage.file));
+    assert_eq!(found, [format!("archive/{name}")]);
 }

@@ -380,7 +380,7 @@ async fn a_delta_that_is_missing_after_a_given_batch_is_named() {
     kept.add(&chain, BatchNumber(0)..=BatchNumber(2)).await;
     kept.add(&chain, BatchNumber(5)..=BatchNumber(6)).await;
     let missing = |after| {
-        let found = missing_deltas(&disk, BatchNumber(after)).unwrap();
+        let found = missing_deltas(&disk, Some(BatchNumber(after))).unwrap();
         Vec::from_iter(found.into_iter().map(|damage| damage.file))
     };
     assert_eq!(missing(1), ["archive/000000000003.batch"]);

@@ -8,10 +8,10 @@ use rootbook_io::{Damage, Disk};
 
 use super::chain::Slot;
 use super::file::FOLDER;
-use super::manifest::Manifest;
+use super::manifest::{FILE_NAME, Manifest};
 use super::record::Stamp;
 use super::recover::Recovered;
-use crate::{Checkpoint, Entry, LogId};
+use crate::{Checkpoint, Entry, LogId, Term};
 
 /// Writes the log that a new cluster starts from into a node's `data/` folder: a checkpoint at
 /// [`LogId::GENESIS`] that holds `state`. Every voter must get the same `voters` and `state`.
@@ -45,7 +45,14 @@ pub fn has_log_files(data: &dyn Disk) -> io::Result<bool> {
 
 /// Reads the whole log in a stopped node's `data/` folder. A torn tail is not damage.
 pub fn check(data: &Arc<dyn Disk>) -> io::Result<Vec<Damage>> {
-    Ok(Recovered::read(&*data.folder(FOLDER)?)?.damage)
+    let Recovered { manifest, files, mut damage, .. } = Recovered::read(&*data.folder(FOLDER)?)?;
+    // Only a log that no node has run on is without a file, and it has seen no election.
+    if files.is_empty() && manifest.is_some_and(|it| it.checkpoint.applied.term > Term(0)) {
+        let (file, problem) =
+            (format!("{FOLDER}/{FILE_NAME}"), "the log files beside it are missing");
+        damage.push(Damage { file, offset: 0, problem: problem.into() });
+    }
+    Ok(damage)
 }
 
 /// What a stopped node's log holds, for starting again once the cluster is lost.

@@ -12,6 +12,7 @@ mod dates;
 mod gateway;
 mod known_later;
 mod leaked_keys;
+mod lost_files;
 mod members;
 mod newest;
 mod other_ledgers;
