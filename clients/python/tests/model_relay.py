@@ -55,6 +55,7 @@ class ModelRelay(ThreadingHTTPServer):
         self.streams_refused = 0
         self.damages_slices = False
         self.stalls_within_batches = False
+        self.closes_kept_connections = False
         self.seconds_a_batch = 0.01
         self.contradiction = b""
         self.contradictions_asked = 0
@@ -147,5 +148,9 @@ class _Handler(BaseHTTPRequestHandler):
 
     def _answer(self, status: int, body: bytes = b"") -> None:
         self.send_response(status)
+        if body and self.server.closes_kept_connections:
+            self.send_header("Connection", "keep-alive")
+            self.send_header("Content-Length", str(len(body)))
+            self.close_connection = True
         self.end_headers()
         self.wfile.write(body)

@@ -96,6 +96,15 @@ def test_it_joins_from_pieces_of_different_batches(cluster: Cluster) -> None:
     assert relay.report["root"] == cluster.ledger.batches[6].root.hex()
 
 
+def test_it_joins_although_each_kept_connection_is_closed(cluster: Cluster) -> None:
+    """A real relay does so whenever a piece takes 30 s to load."""
+    for relay in cluster.relays:
+        relay.closes_kept_connections = True
+    cluster.grow(2)
+    with cluster.auditing():
+        cluster.await_cosignature(2)
+
+
 def test_it_cosigns_only_its_key_range(cluster: Cluster) -> None:
     cluster.grow(2)
     with cluster.auditing(range(1, 3)):

@@ -2,7 +2,7 @@
 
 import ssl
 from collections.abc import Callable, Generator, Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from http.client import HTTPException, HTTPResponse, HTTPSConnection
 from urllib.parse import urlsplit
 
@@ -91,14 +91,7 @@ class Relay:
     ) -> Iterator[HTTPResponse]:
         headers = {} if body is None else {"Content-Type": content_type}
         try:
-            if self._connection.sock is None:
-                self._connection = self._dial()
-                self._connection.connect()
-                self._key = key_in(self._connection.sock.getpeercert(True) or b"")
-            if not any_key:
-                self._require_listed()
-            self._connection.request(method, path, body, headers)
-            with self._connection.getresponse() as response:
+            with self._send(method, path, body, headers, any_key) as response:
                 if response.status // 100 != 2:
                     why = response.read(_MAX_ERROR_BODY).decode(errors="replace")
                     self.close()
@@ -107,6 +100,25 @@ class Relay:
         except (OSError, HTTPException) as error:
             self.close()
             raise FeedError(f"{path}: {error}") from error
+
+    def _send(
+        self, method: str, path: str, body: bytes | None, headers: dict[str, str], any_key: bool
+    ) -> HTTPResponse:
+        def exchange() -> HTTPResponse:
+            if not any_key:
+                self._require_listed()
+            self._connection.request(method, path, body, headers)
+            return self._connection.getresponse()
+
+        if self._connection.sock is not None:
+            # A relay closes a connection that is idle, and every call is safe to repeat.
+            with suppress(ConnectionError, ssl.SSLError):
+                return exchange()
+            self.close()
+        self._connection = self._dial()
+        self._connection.connect()
+        self._key = key_in(self._connection.sock.getpeercert(True) or b"")
+        return exchange()
 
 
 def _read_exactly(response: HTTPResponse, length: int) -> bytes:

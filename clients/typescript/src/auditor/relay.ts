@@ -122,7 +122,12 @@ export class Relay {
       method: body === undefined ? "GET" : "POST",
       headers: body === undefined ? {} : { "content-type": typeof body === "string" ? "application/json" : OCTETS },
     });
-    const abort = () => call.destroy();
+    const end = { isOurs: false };
+    const abort = () => {
+      end.isOurs = true;
+      call.destroy();
+    };
+    let response: IncomingMessage | undefined;
     signal.addEventListener("abort", abort);
     // Runs only while waiting on the relay, so that slow replay is not mistaken for silence.
     let silence = setTimeout(abort, SILENCE_MS);
@@ -130,7 +135,7 @@ export class Relay {
       signal.throwIfAborted();
       const key = await peerKey(call);
       requireListed(key);
-      const response = await new Promise<IncomingMessage>((resolve, reject) => {
+      response = await new Promise<IncomingMessage>((resolve, reject) => {
         call.on("response", resolve).on("error", reject).end(body);
       });
       const status = response.statusCode ?? 0;
@@ -146,7 +151,11 @@ export class Relay {
       }
     } catch (error) {
       call.on("error", () => undefined).destroy();
-      throw error instanceof FeedError ? error : new FeedError(`${this.address}${path}: ${String(error)}`);
+      if (error instanceof FeedError) throw error;
+      if (response || !call.reusedSocket || end.isOurs || signal.aborted)
+        throw new FeedError(`${this.address}${path}: ${String(error)}`);
+      // A relay closes a connection that is idle, and every call is safe to repeat.
+      yield* this.call(path, signal, admits, body);
     } finally {
       clearTimeout(silence);
       signal.removeEventListener("abort", abort);
