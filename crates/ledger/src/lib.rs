@@ -39,7 +39,7 @@ pub use rules::command::highest_id_after;
 pub use run::{Error, run, run_on};
 pub use settings::Settings;
 pub use split::{run_worker, run_worker_on};
-pub use status::Status;
+pub use status::{LACKS_SIGNING_KEY, Status};
 
 #[cfg(feature = "fuzzing")]
 #[doc(hidden)]

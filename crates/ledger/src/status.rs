@@ -11,6 +11,10 @@ use crate::node::Node;
 use crate::node::timings::BatchTimings;
 use crate::rollback::{Reach, Why};
 
+/// The detail of a node that would otherwise be ready.
+pub const LACKS_SIGNING_KEY: &str = "it lacks the signing key in force: copy the signing keys from \
+    another ledger node, and restart it";
+
 /// What every node reports, and what only a ledger node has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -87,17 +91,16 @@ pub fn status(node: &Node) -> Status {
         {
             (State::Stale, Some("it votes no more: finish `rootbook ledger remove`".into()))
         }
+        State::Ready if !witnessed => (State::Joining, Some(node.witnesses.why_waiting())),
+        State::Ready if let Some(what) = node.history.uncopied() => {
+            (State::Joining, Some(format!("copying {what}")))
+        }
         // It keeps up on its peers' signatures, but could not stand in for them.
         State::Ready
             if let Some(key) = view.as_ref().map(|view| view.newest.header.next_key)
                 && node.keys.signing.iter().all(|held| held.public() != key) =>
         {
-            let remedy = "copy the signing keys from another ledger node, and restart it";
-            (State::Stale, Some(format!("it lacks the signing key in force: {remedy}")))
-        }
-        State::Ready if !witnessed => (State::Joining, Some(node.witnesses.why_waiting())),
-        State::Ready if let Some(what) = node.history.uncopied() => {
-            (State::Joining, Some(format!("copying {what}")))
+            (State::Stale, Some(LACKS_SIGNING_KEY.into()))
         }
         _ => (state, detail),
     };

@@ -8,6 +8,7 @@ use futures::future::join_all;
 use rootbook_client::status::{SILENT_AFTER, status, status_within};
 use rootbook_feed::calls::{Backfilled, backfilled, deltas_of};
 use rootbook_history::Catalog;
+use rootbook_ledger::LACKS_SIGNING_KEY;
 use rootbook_protocol::{BatchNumber, Slicing, Trust};
 use rootbook_rpc::newest::{PATIENCE, newest};
 use rootbook_rpc::{
@@ -60,8 +61,14 @@ impl Cluster {
         };
 
         let is_alike = |member: &&Member| member.role.kind() == node.role.kind();
+        let state_of = |name: &str| states.iter().find(|one| one.name == name);
+        let lacks_key = |name: &str| {
+            state_of(name).is_some_and(|one| one.detail.as_deref() == Some(LACKS_SIGNING_KEY))
+        };
+        // A ledger node without the signing key still votes, so it can stand in for another such.
         let is_ready = |member: &&Member| {
-            states.iter().any(|one| one.name == member.name && one.state == State::Ready)
+            state_of(&member.name).is_some_and(|one| one.state == State::Ready)
+                || absence == Absence::Brief && lacks_key(name) && lacks_key(&member.name)
         };
         let others = roster.members().iter().filter(is_alike).filter(|member| member.name != name);
         let (ready, unready): (Vec<_>, Vec<_>) = others.partition(is_ready);
@@ -89,6 +96,8 @@ impl Cluster {
                 let gone = usize::from(absence == Absence::ForGood);
                 let majority = (roster.with_role(Role::Ledger).count() - gone) / 2 + 1;
                 ensure!(ready.len() >= majority, "roots need {majority} other ledger nodes");
+                let can_sign = ready.iter().any(|it| !lacks_key(&it.name));
+                ensure!(can_sign, "roots need a ledger node that has the signing key");
                 require_in_touch(&ready, &broken_links, majority)?;
                 require_copies(majority)
             }

@@ -109,6 +109,30 @@ fn a_ledger_node_that_lacks_the_key_in_force_says_so_and_is_no_spare() {
 }
 
 #[test]
+fn two_ledger_nodes_that_lack_the_key_in_force_can_be_stopped_in_turn_but_not_the_third() {
+    let site = Site::running(SMALL);
+    hand_over(&site);
+    let until_it_says_so = |name: &str| {
+        eventually("it says so", || {
+            let node = site.status().into_iter().find(|node| node["name"] == name).unwrap();
+            node["detail"].to_string().contains("lacks the signing key in force")
+        });
+    };
+    for name in ["ledger-1", "ledger-2"] {
+        site.stop(name, Signal::TERM);
+        site.rename(&format!("c/{name}/signing-key-2.pem"), "key-in-force.pem");
+        site.start(name);
+        until_it_says_so(name);
+    }
+    site.pay(1);
+    site.shell.run("can-stop -c c ledger-3 --json").json(1);
+    site.shell.run("can-stop -c c ledger-1 --wait 60").succeeds();
+    site.stop("ledger-1", Signal::TERM);
+    site.pay(1);
+    site.shell.run("can-stop -c c ledger-2 --json").json(1);
+}
+
+#[test]
 fn a_restore_does_not_end_before_a_handover_that_only_the_trust_file_shows() {
     let site = Site::running(SMALL);
     back_up(&site);
