@@ -78,7 +78,7 @@ impl NewLedger<'_> {
                     exchange.write_credentials(&exchange.credentials()?)?;
                     exchange.write(folder::NEXT_KEY, key.to_pem(), Readers::Owner)?;
                     exchange.write_credentials(&cluster.credentials_for(member, &key)?)?;
-                    fs::remove_file(exchange.file(folder::NEXT_KEY))?;
+                    exchange.remove(folder::NEXT_KEY)?;
                 }
             }
         }

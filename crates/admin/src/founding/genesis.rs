@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use rootbook_books::{Dump, Error, Loading, Sorted};
 use rootbook_io::{Disk, OsDisk};
@@ -93,10 +93,7 @@ fn end_pending(folder: &Folder) -> Result<()> {
     if folder.is_read_only() {
         return Ok(());
     }
-    let file = folder.file(PENDING);
-    let removed =
-        std::fs::remove_file(&file).and_then(|()| std::fs::File::open(&folder.path)?.sync_all());
-    removed.with_context(|| format!("cannot remove {}", file.display()))
+    folder.remove(PENDING)
 }
 
 /// Most disks of a new cluster must be made by genesis, or the nodes wait for an operator as they start.

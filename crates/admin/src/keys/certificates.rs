@@ -93,7 +93,7 @@ impl Cluster {
             if folder.has(NEXT_KEY)?
                 && Some(folder.key(NEXT_KEY)?.public()) != roster.second_key(name)
             {
-                fs::remove_file(folder.file(NEXT_KEY))?;
+                folder.remove(NEXT_KEY)?;
             }
             roster.set_second_key(name, self.next_key(&folder, NEXT_KEY)?.public())?;
         }
@@ -143,7 +143,7 @@ impl Cluster {
         second_keys.into_iter().try_for_each(|(name, key)| roster.set_second_key(name, key))?;
         self.publish(&roster, &self.trust()?)?;
         for (member, _) in next {
-            fs::remove_file(self.folder(&member.name).file(NEXT_KEY))?;
+            self.folder(&member.name).remove(NEXT_KEY)?;
         }
         self.rotated(&roster, unchecked)
     }

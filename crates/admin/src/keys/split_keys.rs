@@ -1,7 +1,5 @@
 //! Gives each of the exchange's jobs a key that can do that job and no other.
 
-use std::fs;
-
 use anyhow::{Result, ensure};
 use rootbook_io::reached;
 use rootbook_protocol::Trust;
@@ -45,9 +43,9 @@ impl Cluster {
         let exchange = self.folder(EXCHANGE);
         for (number, key) in exchange.keys(Purpose::Signing)? {
             let name = self.folder(OFFLINE).made()?.write_signing_key(number, &key)?;
-            fs::remove_file(exchange.file(&name))?;
+            exchange.remove(&name)?;
         }
-        Ok(fs::File::open(&exchange.path)?.sync_all()?)
+        Ok(())
     }
 
     fn add_secret_checks(&self) -> Result<()> {

@@ -94,6 +94,13 @@ impl Folder {
         files::replace(&self.file(name), contents, readers)
     }
 
+    /// For good: no power cut brings it back.
+    pub fn remove(&self, name: &str) -> Result<()> {
+        let file = self.file(name);
+        let removed = std::fs::remove_file(&file).and_then(|()| File::open(&self.path)?.sync_all());
+        removed.with_context(|| format!("cannot remove {}", file.display()))
+    }
+
     /// The folder's own, unless the node has since fetched one that was derived from it.
     pub fn signed_roster(&self) -> Result<SignedRoster> {
         let own = files::parse(&self.file(ROSTER), SignedRoster::read)?;

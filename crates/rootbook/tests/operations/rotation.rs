@@ -6,6 +6,7 @@ use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{Authority, NodeKey};
 use rustix::process::Signal;
 
+use crate::seen::run_under;
 use crate::shell::{Shell, eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site};
 
@@ -249,6 +250,28 @@ fn a_next_key_file_that_outlived_its_use_is_not_taken_for_a_new_key() {
     ["add ledger-1", "use", "retire"].iter().for_each(|line| _ = step(line).succeeds());
     assert_ne!(shell.read("c/ledger-1/key.pem"), next);
     assert!(shell.read("c/exchange/roster.toml").contains("name = \"ledger-1\""));
+}
+
+/// Otherwise a power cut brings the file back, and `retire` is refused.
+#[test]
+fn the_next_keys_are_not_in_use_until_their_files_are_durably_gone() {
+    let no_sync_after_a_removal = r#"
+        #include <errno.h>
+        #include <fcntl.h>
+        #include <string.h>
+        #include <unistd.h>
+        static int is_removed;
+        int unlink(const char *path) {
+            is_removed |= strstr(path, "next-key.pem") != 0;
+            return unlinkat(AT_FDCWD, path, 0);
+        }
+        int fsync(int file) { return is_removed ? (errno = EIO, -1) : fdatasync(file); }"#;
+    let shell = Shell::with_cluster(SMALL);
+    shell.run("certificates add -c c ledger-1").succeeds();
+    let ran = run_under(&shell, no_sync_after_a_removal, "certificates use -c c");
+    assert!(String::from_utf8_lossy(&ran.stderr).contains("cannot remove"), "{ran:?}");
+    shell.run("certificates use -c c").succeeds();
+    shell.run("certificates retire -c c").succeeds();
 }
 
 #[test]

@@ -25,17 +25,21 @@ fn batch_seen(shell: &Shell) -> anyhow::Result<u64> {
     Ok(Cluster::open(&shell.path("c"))?.seen()?.unwrap().header.batch.0)
 }
 
-/// Submits an empty batch, with the C functions of `fault` in place of the system's.
 fn submit_under(shell: &Shell, fault: &str, id: u64) -> Output {
-    shell.write("fault.c", fault);
     shell.write("empty.csv", "account,asset,change\n");
+    run_under(shell, fault, &format!("submit -c c empty.csv --id {id}"))
+}
+
+/// Runs a command with the C functions of `fault` in place of the system's.
+pub fn run_under(shell: &Shell, fault: &str, line: &str) -> Output {
+    shell.write("fault.c", fault);
     let run = |command: &mut Command, line: &str| {
         command.args(line.split(' ')).current_dir(shell.path("")).output().unwrap()
     };
     assert!(run(&mut Command::new("cc"), "-shared -fPIC -o fault.so fault.c").status.success());
     let mut faulty = Command::new(env!("CARGO_BIN_EXE_rootbook"));
     faulty.env("LD_PRELOAD", shell.path("fault.so"));
-    run(&mut faulty, &format!("submit -c c empty.csv --id {id}"))
+    run(&mut faulty, line)
 }
 
 #[test]
