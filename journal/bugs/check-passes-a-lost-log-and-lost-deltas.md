@@ -13,3 +13,5 @@
 **Cost.** A server that was away for long fails `check` until it has filled its gap, or the older deltas have expired.
 
 **What it cannot see.** The loss of the oldest deltas looks like pruning. That of the newest delta or log file looks like a crash or an old disk.
+
+A model that tested the operator's tools found that it also passed damaged `data/retention.*`. It now names a note that does not parse: `crates/rootbook/tests/commands/offline.rs`, `check_names_a_damaged_note_of_the_retention`.

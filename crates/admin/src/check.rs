@@ -14,6 +14,7 @@ use serde::Serialize;
 
 use crate::config::Config;
 use crate::folder::{self, Folder};
+use crate::node::retention;
 use crate::{Cluster, files};
 
 #[derive(Debug, Serialize)]
@@ -81,6 +82,7 @@ fn damaged_spots(folder: &Folder, name: &str, role: Role) -> Result<Vec<rootbook
     if role == Role::OpenAuditor {
         spots.extend(damaged_totals(&*disk));
     }
+    spots.extend(retention::damaged_notes(folder));
     let mut add = |mut lacking: Vec<rootbook_io::Damage>| {
         lacking.retain(|lack| spots.iter().all(|spot| spot.file != lack.file));
         spots.extend(lacking);

@@ -11,6 +11,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail};
 use rootbook_feed::ArchiveSettings;
 use rootbook_history::PinSettings;
+use rootbook_io::Damage;
 use toml::{Table, Value};
 
 use crate::files::{self, Readers};
@@ -133,6 +134,14 @@ impl Retention {
             }
         }
     }
+}
+
+/// The notes that cannot be read or parsed.
+pub(crate) fn damaged_notes(folder: &Folder) -> impl Iterator<Item = Damage> {
+    NOTES.into_iter().filter_map(|name| {
+        let problem = read_note(&folder.data().join(name)).err()?.root_cause().to_string();
+        Some(Damage { file: name.into(), offset: 0, problem })
+    })
 }
 
 fn read_note(path: &Path) -> Result<Option<Table>> {
