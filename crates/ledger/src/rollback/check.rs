@@ -177,12 +177,13 @@ impl StartCheck<'_> {
         let node = self.node;
         let (survey, peers) = self.ask_everybody().await;
         let own_reach = node.witnesses.reach();
-        let (peers_reach, heard) = (peers.reach, peers.heard.clone());
+        let Peers { reach: peers_reach, remembered_reach, .. } = peers;
+        let heard = peers.heard.clone();
         let answers = examine_answers(node, survey, peers).await?;
         let newest = node.newest_seal().ok_or_else(|| Refusal::unavailable("not voting"))?;
         // At a first start, the node that goes on first is followed at once, and would hold up the
-        // rest.
-        let reach = if newest == 0 { own_reach } else { own_reach.max(peers_reach) };
+        // rest. But empty disks must heed what an old one remembers, or they would vouch for it.
+        let reach = own_reach.max(if newest == 0 { remembered_reach } else { peers_reach });
         // Batches that were still on their way to this node's own archive at the stop may not have
         // reached anybody else either.
         let in_flight = newest.saturating_sub(node.settings.max_unsealed as u64)..=newest;
@@ -294,6 +295,8 @@ struct Peers {
     /// Each one's term if it is vouched for, and the term that it doubts.
     terms: Vec<(String, Option<Term>, Option<Term>)>,
     reach: Reach,
+    /// That of those which are not vouched for yet, and so know only what their disks said.
+    remembered_reach: Reach,
     shown: Vec<(String, SignedHeader)>,
     ever_shown: Vec<(String, SignedHeader)>,
 }
@@ -302,7 +305,8 @@ async fn ask_peers(node: &Node) -> Peers {
     let (silent, terms, shown, ever_shown) = Default::default();
     let (name, own_boot) = (node.transport.name(), node.log.boot());
     let heard = Boots::from([(name.to_owned(), own_boot)]);
-    let mut peers = Peers { silent, heard, terms, reach: Reach::Unfollowed, shown, ever_shown };
+    let (reach, remembered_reach) = (Reach::Unfollowed, Reach::Unfollowed);
+    let mut peers = Peers { silent, heard, terms, reach, remembered_reach, shown, ever_shown };
     let others = node.transport.peers(Role::Ledger);
     let answers = join_all(others.iter().map(|peer| ask_peer(node, peer))).await;
     for (peer, answer) in others.iter().zip(answers) {
@@ -327,6 +331,9 @@ async fn ask_peers(node: &Node) -> Peers {
                 }
                 peers.heard.extend(boot.map(|boot| (peer.name().to_owned(), boot)));
                 peers.reach = peers.reach.max(reach);
+                if term.is_none() {
+                    peers.remembered_reach = peers.remembered_reach.max(reach);
+                }
                 peers.shown.extend(shown);
                 peers.ever_shown.extend(ever_shown);
             }

@@ -347,6 +347,39 @@ async fn disks_that_know_of_no_follower_await_the_relay_all_the_same() {
     cluster.trade(1).await;
 }
 
+/// They took it for a first start, passed the check, and were the majority that vouched for it.
+#[tokio::test(start_paused = true)]
+async fn empty_disks_do_not_vouch_for_one_that_went_back_to_before_the_first_batch() {
+    let mut cluster = Cluster::found_split(&[0; 3]);
+    cluster.start_all().await;
+    cluster.list_relay();
+    let relay = relay_the_head(&cluster).await;
+    for node in cluster.nodes() {
+        cluster.until(node, "aware of the relay", |status| status.relayed).await;
+    }
+    let old: Vec<_> = cluster.machines.iter().map(|machine| machine.disk.image()).collect();
+    cluster.trade(2).await;
+    relay.cancel();
+    cluster.kill_all();
+    for (machine, image) in cluster.machines.iter_mut().zip(old) {
+        machine.disk = machine.disk.restore(image);
+    }
+    sleep(Duration::from_secs(1)).await;
+    start_relay(&cluster);
+    cluster.start_all().await;
+    for node in [1, 2] {
+        cluster.kill(node);
+        cluster.machines[node].disk = MemoryDisk::new();
+        cluster.boot(node);
+        sleep(Duration::from_secs(10)).await;
+    }
+    for node in cluster.nodes() {
+        let status = cluster.status(node).await.unwrap();
+        assert!(!status.witnessed, "node {node}");
+        assert!(status.awaited.contains_key("relay"), "{:?}", status.awaited);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_relay_that_a_power_cut_would_leave_empty_does_not_count_as_following() {
     let (mut cluster, disk) = (Cluster::found(3), MemoryDisk::new());
