@@ -1,7 +1,7 @@
 // A real Prometheus, on the files that `rootbook monitor --print` gives, while faults are caused.
 
 import assert from "node:assert/strict";
-import { execFileSync, spawnSync } from "node:child_process";
+import { execFileSync } from "node:child_process";
 import { writeFileSync } from "node:fs";
 
 import { BASE_PORT, MONITOR, NODES, ROOTBOOK } from "./cluster.mjs";
@@ -29,16 +29,13 @@ function giveCertificateOfThreeDays(prover) {
 
 /** The mount is private to the node's process. */
 function startOnSmallDisk(node) {
-  const mounting = (then) => ["-rm", "sh", "-c", `mount -t tmpfs -o size=600m tmpfs c/${node}/data && ${then}`];
-  const isAllowed = spawnSync("unshare", mounting("true")).status === 0;
-  if (isAllowed) start(node, "unshare", ...mounting(`exec "$0" node c/${node}`), ROOTBOOK);
-  else console.log("skipped: DiskLow, since this user cannot mount a small disk");
-  return isAllowed;
+  const mount = `mount -t tmpfs -o size=600m tmpfs c/${node}/data`;
+  start(node, "unshare", "-rm", "sh", "-c", `${mount} && exec "$0" node c/${node}`, ROOTBOOK);
 }
 
 init();
 giveCertificateOfThreeDays("prover-2");
-const hasSmallDisk = startOnSmallDisk("auditor-6");
+startOnSmallDisk("auditor-6");
 await run();
 writeFileSync("prometheus.yml", rootbook(`monitor --print config --listen ${MONITOR}`));
 writeFileSync("rootbook.rules.yml", rootbook("monitor --print rules"));
@@ -60,5 +57,5 @@ await Promise.all([fires("NoLeader"), fires("NoNewRoot"), fires("ProofServerStal
 followers.forEach((name) => start(name, ROOTBOOK, "node", `c/${name}`));
 await until("NoLeader ends", async () => (await query('ALERTS{alertname="RootbookNoLeader"}')).length === 0);
 await Promise.all([fires("RootLate"), fires("NodeDown", "auditor-3"), fires("AuditorLagging", "auditor-3")]);
-if (hasSmallDisk) await fires("DiskLow", "auditor-6");
+await fires("DiskLow", "auditor-6");
 process.exit(0);

@@ -13,7 +13,7 @@ use rootbook_rpc::{Route, State, StatusCode};
 use tokio::time::sleep;
 
 use crate::books::{changes, traffic};
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, Machine, eventually};
 
 #[tokio::test(start_paused = true)]
 async fn a_power_cut_everywhere_resumes_at_the_last_root_with_the_whole_window() {
@@ -307,4 +307,33 @@ async fn ordered_pins_cost_the_archive_no_delta_even_at_a_restart() {
     cluster.trade(2).await;
     sleep(Duration::from_secs(10)).await;
     assert!(bytes_of(&cluster, ".batch") > deltas);
+}
+
+/// Or daily pins would use up the room that the live tree needs to grow. This one is genesis.
+#[tokio::test(start_paused = true)]
+async fn a_pin_that_nobody_ordered_leaves_as_much_room_as_it_takes() {
+    const SPARE: u64 = 64 << 20;
+    let pinned = async |disk: &MemoryDisk| {
+        sleep(Duration::from_secs(20)).await;
+        let slices = disk.files().into_iter().filter(|(name, _)| name.ends_with(".slice"));
+        Vec::from_iter(slices.map(|(_, bytes)| bytes))
+    };
+    let start = async |capacity| {
+        let mut cluster = Cluster::found_split(&[0]);
+        let Machine { settings, disk, .. } = &mut cluster.machines[0];
+        (settings.pins.leave_free_bytes, settings.pins.sync_ms) = (SPARE, 100);
+        disk.set_capacity(capacity);
+        cluster.start_all().await;
+        cluster
+    };
+    let whole = pinned(&start(None).await.machines[0].disk).await;
+    let (bytes, largest) = (whole.iter().sum::<u64>(), whole.iter().max().unwrap());
+
+    let cluster = start(Some(SPARE)).await;
+    let disk = &cluster.machines[0].disk;
+    assert_eq!(pinned(disk).await, [0; 0]);
+    for (halves, expected) in [(3, &[][..]), (5, &whole)] {
+        disk.set_capacity(Some(disk.used_bytes() + SPARE + 4 * largest + halves * bytes / 2));
+        assert_eq!(pinned(disk).await, expected, "with room for {halves} halves");
+    }
 }

@@ -47,6 +47,7 @@ pub struct Machine {
     pub name: String,
     pub disk: MemoryDisk,
     pub disk_time: DiskTime,
+    pub paging_time: DiskTime,
     pub keys: Keys,
     pub settings: Settings,
     /// In place of the cluster's.
@@ -128,6 +129,7 @@ impl Cluster {
             disk: genesis(&names, (workers == 0).then(|| slicing().all())),
             workers: Vec::new(),
             disk_time: DiskTime::default(),
+            paging_time: DiskTime::default(),
             keys: Keys { secret: SECRET, signing: vec![key(1)] },
             settings: small_settings(),
             clock: None,
@@ -245,7 +247,8 @@ impl Cluster {
         let network = self.wires.host(&machine.name, killed.clone());
         let transport = Transport::plain(network.clone(), &machine.name, self.roster.clone());
         let hashing_time = machine.hashing_time.max(self.hashing_time);
-        let workers = Arc::new(SlowWorkers { hashing_time, disk_time: DiskTime::default() });
+        let (paging_time, disk_time) = Default::default();
+        let workers = Arc::new(SlowWorkers { hashing_time, paging_time, disk_time });
         let host = Host { network, workers, ..Host::inline(machine.disk.clone()) };
         let trust = watch::channel(Arc::new(self.trust.clone())).1;
         settings.replica.slices = Some(machine.range);
@@ -263,7 +266,8 @@ impl Cluster {
         let transport = Transport::plain(network.clone(), &machine.name, self.roster.clone());
         let disk = StuckDisk::new(machine.disk.clone(), self.archives_are_stuck.clone());
         let (hashing_time, disk_time) = (self.hashing_time, machine.disk_time.clone());
-        let workers = Arc::new(SlowWorkers { hashing_time, disk_time });
+        let paging_time = machine.paging_time.clone();
+        let workers = Arc::new(SlowWorkers { hashing_time, paging_time, disk_time });
         let clock = machine.clock.clone().unwrap_or(Arc::new(StoppedClock));
         let host = Host { network, workers, clock, ..Host::inline(disk) };
         let trust = watch::channel(Arc::new(self.trust.clone())).1;

@@ -149,6 +149,18 @@ async fn a_leader_hands_over_before_its_archive_stops_it() {
     assert_ne!(leaders.last(), Some(&stuck));
 }
 
+/// Its log syncs as quickly as ever.
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_tree_hangs_on_a_page_hands_over() {
+    let mut cluster = Cluster::found_split(&[0; 3]);
+    cluster.start_all().await;
+    trade_within(&mut cluster, 3, LONGEST_GAP).await;
+    let hung = cluster.leader().await;
+    *cluster.machines[hung].paging_time.lock() = FOR_EVER;
+    let leaders = trade_within(&mut cluster, 4, LONGEST_GAP).await;
+    assert_ne!(leaders.last(), Some(&hung));
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_lead_stays_when_every_disk_is_slow() {
     let mut cluster = Cluster::start(3).await;

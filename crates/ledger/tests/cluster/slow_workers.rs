@@ -11,12 +11,17 @@ pub type DiskTime = Arc<Mutex<Duration>>;
 
 pub struct SlowWorkers {
     pub hashing_time: Duration,
+    /// What each compute job waits beyond that for the pages of the tree.
+    pub paging_time: DiskTime,
     pub disk_time: DiskTime,
 }
 
 impl Workers for SlowWorkers {
     fn spawn(&self, lane: Lane, job: Job) {
-        let time = if lane == Lane::Compute { self.hashing_time } else { *self.disk_time.lock() };
+        let time = match lane {
+            Lane::Compute => self.hashing_time + *self.paging_time.lock(),
+            _ => *self.disk_time.lock(),
+        };
         if time.is_zero() {
             return job();
         }

@@ -2,20 +2,25 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 
 use rootbook_protocol::{BatchId, BatchNumber};
 
-use crate::shell::{Shell, eventually};
+use crate::shell::{Running, Shell, eventually};
 
 /// An open file can still be written and synced once it has no name, so batches went on being
 /// `saved` into a log that no restart would find.
 fn nothing_is_saved_after(lose: impl Fn(&Path)) {
+    nothing_is_saved(Shell::start, |data, _| lose(data));
+}
+
+fn nothing_is_saved(start: fn(&Shell, &str) -> Running, lose: impl Fn(&Path, &Running)) {
     let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
-    let mut node = shell.start("node c/ledger-1");
+    let mut node = start(&shell, "node c/ledger-1");
     shell.wait_for_node("ledger-1", "ready", Some(BatchNumber(0)));
     shell.submit(BatchId(1), "1001,BTC,1").json(0);
 
-    lose(&shell.path("c/ledger-1/data"));
+    lose(&shell.path("c/ledger-1/data"), &node);
     let rows = "account,asset,change\n1002,BTC,1\n";
     let second = shell.pipe(rows, "submit -c c - --id 2 --timeout 2 --json");
     assert_eq!(second.json(2)["outcome"], "unknown");
@@ -31,7 +36,16 @@ fn nothing_is_saved_once_the_data_folder_is_removed() {
     nothing_is_saved_after(|data| eventually("it is gone", || fs::remove_dir_all(data).is_ok()));
 }
 
-/// Which is how a mount over the folder looks, too.
+#[test]
+fn nothing_is_saved_once_a_disk_is_mounted_over_the_folder() {
+    nothing_is_saved(Shell::start_with_own_mounts, |data, node| {
+        let mut mount = Command::new("nsenter");
+        mount.args(["--user", "--mount", "--preserve-credentials", "--target"]);
+        mount.arg(node.id().to_string()).args(["mount", "-t", "tmpfs", "tmpfs"]).arg(data);
+        assert!(mount.status().unwrap().success());
+    });
+}
+
 #[test]
 fn nothing_is_saved_once_another_folder_has_taken_its_place() {
     nothing_is_saved_after(|data| {

@@ -151,6 +151,11 @@ impl Shell {
         self.start_script(&format!("exec \"$0\" {line} 2>&1"))
     }
 
+    /// With mounts of its own, which `nsenter` can add to.
+    pub fn start_with_own_mounts(&self, line: &str) -> Running {
+        self.start_script(&format!("exec unshare --map-root-user --mount \"$0\" {line}"))
+    }
+
     fn start_script(&self, script: &str) -> Running {
         let mut command = Command::new("sh");
         command.args(["-c", script]);

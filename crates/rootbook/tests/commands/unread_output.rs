@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
@@ -51,6 +51,26 @@ fn commands_go_on_working_and_fail_at_the_end_if_a_result_went_unread() {
     assert_eq!(spool.0.stop(Signal::TERM), Some(1));
     // It may not have come to print that it is ready, and so either code is right.
     assert!(up.0.stop(Signal::TERM).is_some());
+}
+
+/// Nothing is ever written to the pipe, so the read is like one from a disk that hangs.
+#[test]
+fn a_node_that_is_stuck_exits_a_minute_after_it_is_told_to_stop() {
+    const MINUTE: Duration = Duration::from_secs(60);
+    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
+    let key = shell.path("c/ledger-1/key.pem");
+    std::fs::remove_file(&key).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &key, 0o600.into()).unwrap();
+    let mut node = shell.start("node c/ledger-1");
+    let _being_read = File::options().write(true).open(key).unwrap();
+    let told = Instant::now();
+    node.signal(Signal::TERM);
+    while node.is_running() {
+        assert!(told.elapsed() < 2 * MINUTE, "it is still running");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    assert!(told.elapsed() >= MINUTE, "it was not stuck");
+    assert_eq!(node.wait(), Some(1));
 }
 
 fn command(shell: &Shell, line: &str) -> Command {
