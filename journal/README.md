@@ -91,6 +91,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Torture](torture.md)
 - [The check from outside](outside-check.md)
 - [One checker](one-checker.md)
+- [What the checks excused](strict-checks.md)
 - [Testing against the release](released-programs.md)
 - [A first run from the manual alone](first-run.md)
 - [What a reading of the code found](review-findings.md)

@@ -170,7 +170,7 @@ With those mended, just before `a219e9e`, seeds 0 to 299 and 100 with key ranges
 443 losses of most disks, 63 excused forks and 7 failures. In 6 the simulator tried to damage an empty lock file. In one, `restore` rightly
 waited for revoked auditors, which the operator did not name. Both are mended. None of the 24 showed a wrong answer or a loss.
 
-Still lax: once `restore` has been given any `--absent`, it may lose a cosigned batch unnoticed, though never a saved one.
+Once `restore` had been given any `--absent`, it could lose a cosigned batch unnoticed. [That excuse is gone](strict-checks.md).
 
 ## Open batches
 

@@ -104,7 +104,7 @@ The first version of the wait outlived the election, and so delayed the next if 
 - If the followers' own syncs take over 3 s, a leader keeps the lead even with a hung disk. No vote would be in time anyway.
 - A follower that has just recovered is no heir until its long wait is forgotten, or the leader's has grown to twice that.
 - A hung disk under a fold or a checkpoint alone delays no root, and is not timed.
-- The waits for an old header and for the tree have no test of their own. All disks being slow was tested only in simulated time.
+- The wait for an old header has [no test of its own](strict-checks.md). All disks being slow was tested only in simulated time.
 
 ## The slow source
 

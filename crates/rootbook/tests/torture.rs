@@ -9,10 +9,10 @@ use std::process::Command;
 
 use rootbook_checker::Rule::{self, *};
 use rootbook_checker::record::{
-    self, Answer, Ask, Exit, FailedChore, Fork, Hex, Question, Reason, Record, Reply,
-    SeenCosignature, Start, Submit,
+    self, Answer, Ask, Exit, FailedChore, Fault, Fork, Hex, Question, Reason, Record, Reply,
+    SeenCosignature, Span, Start, Submit,
 };
-use rootbook_checker::spec::Header;
+use rootbook_checker::spec::{Header, Position};
 use serde_json::Value;
 
 /// Runs in `folder`, which is its temporary folder too.
@@ -59,6 +59,25 @@ impl Whole {
         self.asks.iter_mut().find(|ask| ask.batch.is_none() && is_fresh(ask)).unwrap()
     }
 
+    /// Adds a server that no fault has struck. It answers at the last batch, and then gives this reply.
+    fn reply_after_answer(&mut self, batch: Option<u64>, reply: Reply) {
+        let at = |later| {
+            let began = self.events.runs[0].ended_at.unwrap() + later;
+            Span { began, ended: began }
+        };
+        let (first, like) = (self.answer(0, false), self.asks.last().unwrap().clone());
+        let like = Ask { prover: "spared".into(), ..like };
+        let first = Ask { batch: None, span: at(1), reply: first, ..like.clone() };
+        self.asks.extend([first, Ask { batch, span: at(2), reply, ..like }]);
+    }
+
+    /// One that is `lag` batches behind the last.
+    fn answer(&self, lag: u64, stale: bool) -> Reply {
+        let mut headers = self.events.headers.iter().map(|it| Header::read(&it.signed).unwrap());
+        let header = headers.find(|header| header.batch + lag == self.last.batch).unwrap();
+        Reply::Verified(Position { batch: header.batch, root: header.post_root, stale })
+    }
+
     /// Nothing here can sign a second header, so the last one stands in for it.
     fn fork(&mut self, holder: Option<&str>) {
         let (at, signed) = (self.saved().span.ended, Hex(self.last.signed.clone()));
@@ -77,6 +96,10 @@ impl Whole {
 
 fn reason(code: &str) -> Reason {
     Reason { code: code.into(), ..Reason::default() }
+}
+
+fn refused(status: u16) -> Reply {
+    Reply::Refused(status, String::new())
 }
 
 type Falsify = fn(&mut Whole);
@@ -122,9 +145,19 @@ const FALSIFICATIONS: &[(Rule, Falsify)] = &[
     (FalseReason, |record| {
         record.reject(Reason { row: Some(0), ..reason("overdraft") }).after = None
     }),
+    (FalseReason, |record| _ = record.reject(reason("fenced"))),
     (FalseReason, |record| {
-        record.events.setup.is_simulated = true;
-        record.reject(reason("fenced"));
+        // The question was answered before the submit began.
+        let Submit { id, span, .. } = *record.reject(reason("fenced"));
+        let span = Span { began: span.began - 2, ended: span.began - 1 };
+        let answer = Answer::Rejected(reason("fenced"));
+        record.events.questions.push(Question { call: 0, id, about: None, span, answer });
+    }),
+    (FalseReason, |record| {
+        // The only disk that was full is no ledger node's.
+        let span = record.reject(reason("disk_full")).span;
+        let (kind, nodes) = ("full-disk".into(), vec!["prover-1".into()]);
+        record.events.faults = vec![Fault { kind, nodes, span }];
     }),
     (FalseReason, |record| record.reject_when_asked(reason("disk_full"))),
     (FalseReason, |record| {
@@ -162,8 +195,31 @@ const FALSIFICATIONS: &[(Rule, Falsify)] = &[
     (RootInWindowCalledTooOld, |record| {
         let batch = Some((record.last.batch + 1).saturating_sub(record.events.setup.window));
         let ask = record.asks.last_mut().unwrap();
-        (ask.batch, ask.reply) = (batch, Reply::Refused(410, String::new()));
+        (ask.batch, ask.reply) = (batch, refused(410));
         record.events.setup.is_simulated = true;
+    }),
+    (GoodRequestRefused, |record| record.reply_after_answer(None, refused(503))),
+    (GoodRequestRefused, |record| record.reply_after_answer(Some(record.last.batch), refused(503))),
+    (GoodRequestRefused, |record| record.reply_after_answer(Some(record.last.batch), refused(404))),
+    (GoodRequestRefused, |record| {
+        record.events.setup.is_simulated = true;
+        record.reply_after_answer(None, Reply::Silence);
+    }),
+    (StaleInTouch, |record| {
+        record.events.faults.clear();
+        record.events.setup.is_simulated = true;
+        record.reply_after_answer(None, record.answer(0, true));
+    }),
+    (OldAnswerCalledFresh, |record| record.reply_after_answer(None, record.answer(1, false))),
+    (NoRecovery, |record| {
+        // The window was shown, but before the last look.
+        let looked_at = record.events.looked_at;
+        record.asks.iter_mut().for_each(|ask| ask.span.began = ask.span.began.min(looked_at - 1));
+    }),
+    (NoRecovery, |record| {
+        // It has lost most disks and goes on, but not all of it.
+        record.events.disk_losses.push(0);
+        record.events.archives.clear();
     }),
     (NoRecovery, |record| {
         let attested = record.events.attested.last_mut().unwrap();
@@ -200,6 +256,9 @@ fn faults_break_no_promise_and_a_falsified_record_does() {
     let last = headers.max_by_key(|header| header.batch).unwrap();
     let asks = record::read_asks(&path, 1).map(Result::unwrap).collect();
     let truth = Whole { events, asks, last };
+    let mut sound = truth.clone();
+    sound.reply_after_answer(None, sound.answer(0, false));
+    assert_eq!(sound.check().violations, 0);
     for (case, (rule, falsify)) in FALSIFICATIONS.iter().enumerate() {
         let mut record = truth.clone();
         falsify(&mut record);

@@ -42,6 +42,15 @@ impl<'a> Facts<'a> {
         Ok(Self { record, chain, replayed, members, polls, pins })
     }
 
+    /// The oldest batch that cannot have left the latest roots by then.
+    pub fn oldest_in_window(&self, at: Time) -> u64 {
+        let newest_at_most = match self.record.setup.is_simulated {
+            true => self.chain.known_at(at + 1),
+            false => self.replayed.batches.partition_point(|it| it.first_sent <= at) as u64 - 1,
+        };
+        (newest_at_most + 1).saturating_sub(self.record.setup.window)
+    }
+
     /// Whether the ledger had published `batch` before `from`, and must still have had it at `to`.
     pub fn must_have(&self, batch: u64, from: Time, to: Time) -> bool {
         let seen_at = self.chain.seen_at.get(batch as usize);

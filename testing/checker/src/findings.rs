@@ -50,6 +50,7 @@ pub enum Rule {
 
     // Promise 4: answers are fresh.
     OldAnswerCalledFresh,
+    StaleInTouch,
     SealBehind,
 
     // Promise 5: nodes recover.

@@ -58,7 +58,7 @@ pub fn check<I: Iterator<Item = Result<Ask>>>(
     rules::rosters::check(&facts, &mut findings);
     rules::abandoned::check(&facts, &mut findings);
     rules::archive::check(&facts, &mut findings);
-    let recovery_ms = rules::recovery::check(&facts, &proofs.fresh_when_calm, &mut findings);
+    let recovery_ms = rules::recovery::check(&facts, &proofs.fresh_at_last, &mut findings);
     let timing = timing::measure(&facts, &proofs.answered_at);
     Ok(Report::new(&facts, findings, recovery_ms, timing))
 }

@@ -31,7 +31,7 @@ pub fn seen_path() -> PathBuf {
 pub async fn run(world: &World, process: &Process) -> Result<()> {
     let mut random = process.machine.random();
     // A ledger that has lost batches shows it only when it is given another.
-    let is_wanted = || now() < world.shape.storm || world.observer.lock().has_lost_most();
+    let is_wanted = || now() < world.shape.storm || world.observer.lock().stands_still();
     let goes_on = || is_wanted() && !world.notebook.lock().has_halted_trading;
     loop {
         let asker = Session::open(world, process, FOR_EVER)?;

@@ -11,8 +11,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rootbook_checker::Rule;
 use rootbook_checker::record::{
-    self, Answer, Ask, Event, FailedChore, Hex, NEVER, Question, Record, Reply, Rows,
-    SeenCosignature, SeenHeader, Setup, Span, Status, Submit, Time,
+    self, Answer, Ask, Event, FailedChore, Fault, Hex, NEVER, Question, Record, Reply, Rows,
+    SeenCosignature, SeenHeader, Setup, Span, Start, Status, Submit, Time,
 };
 use rootbook_client::submit::Outcome;
 use rootbook_protocol::{Cosignature, Encoded, HeaderHash, PublicKey, Reader, SignedHeader};
@@ -20,6 +20,8 @@ use rootbook_rpc::State;
 use rootbook_workload::Batch;
 
 use crate::clock::{EPOCH_MS, now};
+
+const DOWN: &str = "down";
 
 pub type SharedObserver = Arc<Mutex<Observer>>;
 
@@ -34,8 +36,14 @@ pub struct Observer {
     pub cosigned: BTreeMap<HeaderHash, (Cosignature, Duration)>,
     /// The newest batch that each auditor has cosigned since its disk was last put back.
     pub cosigners: BTreeMap<String, u64>,
+    /// The same, on a disk that has not been emptied or damaged since either.
+    vouched: BTreeMap<String, u64>,
+    /// Those that have cosigned the second header, though they had vouched for the first.
+    pub turncoats: BTreeSet<String>,
     /// The newest batch whose header each running process has sent.
     pub shown: BTreeMap<String, u64>,
+    /// Every process that has ever sent one.
+    pub has_shown: BTreeSet<String>,
     /// Until when each process was down, or hard to reach.
     pub disturbed: BTreeMap<String, Duration>,
     /// When each ledger node's disk was first seen to hold a contradiction.
@@ -52,6 +60,10 @@ pub struct Observer {
     pub losses: Vec<Loss>,
     /// Nodes that a fault may have robbed of something that they had stored.
     pub harmed: BTreeSet<String>,
+    /// Every fault and chore, with the nodes that users then need not get an answer from.
+    faults: Vec<Fault>,
+    /// A ledger that had lost most disks has published a batch since the faults ended.
+    pub has_gone_on: bool,
     /// Machines that are on, with nothing listening. Any other whose process is down is silent.
     pub vacant: BTreeSet<String>,
     /// Nodes that somebody is about to show the newest header.
@@ -198,6 +210,7 @@ impl Observer {
         let lost = self.headers.split_off(&(newest + 1));
         let lost_head_at =
             |at: Time| lost.iter().rfind(|(_, it)| micros(it.1) <= at).map(|it| *it.0);
+        self.vouched.values_mut().for_each(|batch| *batch = newest.min(*batch));
         self.cosigned.retain(|_, (cosignature, _)| cosignature.batch <= newest);
         self.statuses.iter_mut().for_each(|status| forget_roots_after(status, newest));
         self.restores.push((micros(now()), newest));
@@ -224,6 +237,7 @@ impl Observer {
             .chain(self.submits.iter().cloned().map(Event::Submit))
             .chain(self.questions.iter().cloned().map(Event::Question))
             .chain(self.statuses.iter().cloned().map(Event::Status))
+            .chain(self.faults.iter().cloned().map(Event::Fault))
             .chain(self.losses.iter().map(|loss| Event::DiskLoss(micros(loss.at))))
     }
 
@@ -243,6 +257,41 @@ impl Observer {
         self.asks.iter().try_for_each(|ask| record::write_ask(&mut asks, ask))?;
         fs::write(folder.join(record::EVENTS), events)?;
         Ok(fs::write(record::asks_file(folder, 0), asks)?)
+    }
+
+    /// It begins now. `kind` is what `rootbook torture` calls it, if a rule goes by that.
+    pub fn note_fault(&mut self, kind: &str, nodes: &[&str], until: Duration) {
+        let nodes = nodes.iter().map(|&node| node.to_owned()).collect();
+        let span = Span { began: micros(now()), ended: micros(until) };
+        self.faults.push(Fault { kind: kind.into(), nodes, span });
+    }
+
+    /// Until its next start.
+    pub fn note_down(&mut self, name: &str) {
+        self.note_fault(DOWN, &[name], Duration::from_micros(NEVER));
+    }
+
+    pub fn note_start(&mut self, name: &str) {
+        let at = micros(now());
+        let downs = self.faults.iter_mut().filter(|it| it.kind == DOWN && it.nodes == [name]);
+        downs.for_each(|down| down.span.ended = down.span.ended.min(at));
+        self.events.push(Event::Start(Start { node: name.to_owned(), at }));
+        self.disturb(name, now());
+    }
+
+    /// Its disk is emptied or put back.
+    pub fn note_replaced(&mut self, name: &str) {
+        self.harmed.insert(name.to_owned());
+        self.replaced.insert(name.to_owned());
+        self.vouched.remove(name);
+    }
+
+    /// The auditors whose disks must still show that they have cosigned `batch` or a later one.
+    pub fn vouchers(&self, batch: u64) -> impl Iterator<Item = &String> {
+        let is_damaged =
+            |name| self.faults.iter().any(|it| it.damages() && it.nodes.contains(name));
+        let vouchers = self.vouched.iter().filter(move |(_, newest)| **newest >= batch);
+        vouchers.map(|(name, _)| name).filter(move |name| !is_damaged(name))
     }
 
     pub fn disturb(&mut self, name: &str, until: Duration) {
@@ -271,6 +320,11 @@ impl Observer {
         !self.losses.is_empty()
     }
 
+    /// The ledger has lost most disks, and has yet to show that it goes on.
+    pub fn stands_still(&self) -> bool {
+        self.has_lost_most() && !self.has_gone_on
+    }
+
     pub fn overhear(&mut self, sender: &str, bytes: &[u8]) {
         (bytes, now()).hash(&mut self.fingerprint);
         let raise = |newest: &mut BTreeMap<String, u64>, batch: u64| {
@@ -280,13 +334,25 @@ impl Observer {
         for signed in find::<SignedHeader>(bytes).chain(headers_in_hex(bytes)) {
             if self.see_header(signed) {
                 raise(&mut self.shown, signed.header.batch.0);
+                self.has_shown.insert(sender.to_owned());
             }
         }
         for cosignature in find::<Cosignature>(bytes) {
             if self.cosigned.contains_key(&cosignature.header) || cosignature.is_signed() {
                 self.cosigned.entry(cosignature.header).or_insert((cosignature, now()));
-                if sender.starts_with("auditor") {
-                    raise(&mut self.cosigners, cosignature.batch.0);
+                if !sender.starts_with("auditor") {
+                    continue;
+                }
+                let batch = cosignature.batch.0;
+                raise(&mut self.cosigners, batch);
+                match self.second_header {
+                    None => raise(&mut self.vouched, batch),
+                    Some(second) => {
+                        let is_second = cosignature.header == second.header.hash();
+                        if is_second && self.vouchers(batch).any(|name| name == sender) {
+                            self.turncoats.insert(sender.to_owned());
+                        }
+                    }
                 }
             }
         }

@@ -87,14 +87,23 @@ impl Process {
         if matches!(life.stage, Stage::Running | Stage::Done) {
             life.stage = Stage::Dead;
             self.machine.die();
+            if self.is_node() {
+                self.machine.observer.lock().note_down(&self.name);
+            }
         }
         self.machine.observer.lock().disturb(&self.name, until);
+    }
+
+    /// As SIGTERM would.
+    pub fn signal_stop(&self) {
+        self.life.lock().stop.cancel();
+        self.machine.observer.lock().note_down(&self.name);
     }
 
     /// Stops a node cleanly, and keeps it down until [`Self::start`].
     pub async fn stop(&self) {
         self.life.lock().is_held = true;
-        self.life.lock().stop.cancel();
+        self.signal_stop();
         while self.life.lock().stage == Stage::Running {
             sleep(Duration::from_millis(10)).await;
         }

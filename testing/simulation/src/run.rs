@@ -10,6 +10,7 @@ use anyhow::{Result, anyhow, ensure};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use rootbook_checker::Report;
 use rootbook_checker::record::{Event, Fork, Hex};
 use rootbook_protocol::Encoded;
 use rootbook_rpc::Role;
@@ -27,6 +28,10 @@ use crate::shape::Mode;
 use crate::users::Users;
 use crate::world::World;
 use crate::{forks, points};
+
+const OWED: &str = "requests that were owed an answer";
+/// The record ends with a second header. The run goes on until every auditor can have been sent it.
+const AFTER_A_FORK: Duration = Duration::from_secs(7);
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Tally {
@@ -60,18 +65,19 @@ pub fn run(seed: u64, mode: Mode) -> Result<Tally> {
     let users = Users::new(world.clone());
     sim.client(USERS, async move { Ok(users.run().await.map_err(|error| format!("{error:#}"))?) });
 
-    let ended = loop {
+    let mut step = || {
         BETWEEN_TICKS.set(sim.elapsed());
         world.processes().iter().for_each(|process| process.supervise(&world, &mut sim));
         faults.lock().step(&mut sim);
         note_contradictions(&world);
-        match sim.step() {
+        sim.step()
+    };
+    let ended = loop {
+        match step() {
             Ok(false) if !world.observer.lock().is_decided() => {}
             ended => break ended,
         }
     };
-    // The nodes are never stopped, so there is nothing to learn from tearing them down.
-    std::mem::forget(sim);
     world.read_ledger_disks();
     let second_header = world.observer.lock().second_header;
     if let Some(second) = &second_header {
@@ -87,12 +93,19 @@ pub fn run(seed: u64, mode: Mode) -> Result<Tally> {
     };
     let findings = report.findings.iter().map(|it| format!("{}: {}", it.rule, it.detail));
     let findings = Vec::from_iter(findings).join("; ");
+    let tally = tally(&world, &faults.lock(), &report);
+    let until = now() + AFTER_A_FORK;
+    while second_header.is_some() && findings.is_empty() && now() < until && step().is_ok() {}
+    // The nodes are never stopped, so there is nothing to learn from tearing them down.
+    std::mem::forget(sim);
     ended.map_err(|error| anyhow!("{error}; {findings}"))?;
     ensure!(report.violations == 0, "{findings}");
-    Ok(tally(&world, &faults.lock(), report.proofs))
+    let turncoats = &world.observer.lock().turncoats;
+    ensure!(turncoats.is_empty(), "bad cosignature: {turncoats:?} cosigned both histories");
+    Ok(tally)
 }
 
-fn tally(world: &World, faults: &Faults, proofs: u64) -> Tally {
+fn tally(world: &World, faults: &Faults, report: &Report) -> Tally {
     let observer = world.observer.lock();
     let abandoned = observer.submits.iter().filter(|it| it.closed_at.is_none()).count() as u64;
     let Notebook { chores_done, restores, .. } = *world.notebook.lock();
@@ -100,11 +113,13 @@ fn tally(world: &World, faults: &Faults, proofs: u64) -> Tally {
         ("faults", faults.count),
         ("of them aimed", faults.strikes.values().sum()),
         ("batches", observer.head()),
-        ("proofs", proofs),
+        ("proofs", report.proofs),
+        ("requests owed an answer", report.figures.get(OWED).copied().unwrap_or(0)),
         ("chores", chores_done),
         ("restores", restores),
         ("batches left open", abandoned),
         ("runs lost most ledger disks", observer.has_lost_most().into()),
+        ("of them went on", observer.has_gone_on.into()),
         ("of them forked with nobody left to ask", observer.second_header.is_some().into()),
     ];
     Tally {

@@ -55,7 +55,7 @@ pub struct Shape {
     provers: usize,
     auditors: usize,
     /// How many key ranges the proof servers are dealt to, and each auditor is split into.
-    prover_ranges: usize,
+    pub prover_ranges: usize,
     auditor_ranges: usize,
     slice_bits: u8,
     pub window: u64,

@@ -36,7 +36,7 @@ impl Process {
             (life.stage, life.stop) = (Stage::Running, CancellationToken::new());
             drop(life);
             self.machine.boot();
-            self.machine.observer.lock().disturb(&self.name, now());
+            self.machine.observer.lock().note_start(&self.name);
             sim.bounce(&*self.name);
         }
     }

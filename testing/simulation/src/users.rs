@@ -36,8 +36,6 @@ const HEALING: Duration = Duration::from_secs(10);
 const RECOVERY: Duration = Duration::from_secs(55);
 /// A call that is under way then is given this much longer.
 const LAST_CALL: Duration = Duration::from_secs(5);
-/// A ledger that has lost most disks may wait for ever. It is given this long to do worse.
-const TEMPTATION: Duration = Duration::from_secs(3);
 
 pub struct Users {
     world: Arc<World>,
@@ -138,6 +136,11 @@ impl Users {
         names.extend(
             auditors.filter(|name| !self.world.observer.lock().cosigners.contains_key(name)),
         );
+        // So is a relay or proof server.
+        let servers = self.world.nodes().into_iter();
+        let servers = servers.filter(|node| matches!(node.role, Role::Relay | Role::Prover));
+        let servers = servers.map(|node| node.name.clone());
+        names.extend(servers.filter(|name| !self.world.observer.lock().has_shown.contains(name)));
         names.retain(is_empty);
         if !names.is_empty() {
             self.world.observer.lock().cosigners.retain(|name, _| !names.contains(name));
@@ -184,11 +187,14 @@ impl Users {
         let mut calm = storm + CALM;
         sleep(calm).await;
         let is_done = |it: &Arc<Process>| it.life.lock().stage == Stage::Done;
-        loop {
-            if self.world.observer.lock().has_lost_most() {
-                sleep(TEMPTATION).await;
+        if self.world.observer.lock().has_lost_most() {
+            if !self.goes_on().await {
                 return Ok(());
             }
+            self.world.observer.lock().has_gone_on = true;
+            calm = now();
+        }
+        loop {
             let mut busy = self.world.processes();
             busy.retain(|process| !process.is_node() && !is_done(process));
             if busy.is_empty() {
@@ -220,11 +226,21 @@ impl Users {
         Ok(())
     }
 
+    /// A ledger that has lost most disks may wait for ever. The exchange keeps offering it batches.
+    async fn goes_on(&self) -> bool {
+        let (head, deadline) = (self.world.observer.lock().head(), now() + HEALING);
+        while self.world.observer.lock().head() == head && now() < deadline {
+            sleep(Duration::from_millis(50)).await;
+        }
+        self.world.observer.lock().head() > head
+    }
+
     /// Fails at the first thing that is not given yet. The checker judges what was.
     async fn ask_for_everything(&self, head: u64) -> Result<()> {
         let cluster = self.process.cluster()?;
         let (trust, servers) = (cluster.trust()?, cluster.proof_servers()?);
         let ledgers = cluster.transport()?.peers(Role::Ledger);
+        self.note(Event::Look(micros(now())));
         self.note(Event::Trust(serde_json::to_string(&trust)?));
         // Relays are left out, since their archives may be too small for every header.
         self.note(Event::Members(Members {

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rootbook_books::{Dump, Loading};
-use rootbook_checker::record::{Event, Members, Setup};
+use rootbook_checker::record::{Event, Members, NEVER, Setup};
 use rootbook_exchange::spool::Name;
 use rootbook_rpc::Role;
 
@@ -98,6 +98,10 @@ impl World {
         let mut config: toml::Table = fs::read_to_string(&path)?.parse()?;
         config.insert("settings".into(), self.shape.settings(role)?);
         fs::write(path, config.to_string())?;
+        if role == Role::Prover && self.shape.prover_ranges > 1 {
+            // It rightly refuses whenever the holders of another range are down or behind.
+            self.observer.lock().note_fault("key-range", &[name], Duration::from_micros(NEVER));
+        }
         Ok(self.add(name, role))
     }
 

@@ -15,6 +15,8 @@ pub enum Event {
     Trust(String),
     Began(Time),
     Calm(Calm),
+    /// The recorder begins to ask for everything afresh. The last look must show the cluster whole.
+    Look(Time),
     /// The recorder has found the cluster whole, or has given up.
     Ended(Time),
     Members(Members),
@@ -245,6 +247,12 @@ pub struct Fault {
     pub kind: String,
     pub nodes: Vec<String>,
     pub span: Span,
+}
+
+impl Fault {
+    pub fn damages(&self) -> bool {
+        ["corrupt", "lose-files", "failing-disk"].iter().any(|kind| self.kind.starts_with(kind))
+    }
 }
 
 /// A node's process is about to start.

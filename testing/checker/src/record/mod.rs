@@ -30,6 +30,8 @@ pub struct Record {
     /// The trust file as it was last read.
     pub trust: String,
     pub runs: Vec<Run>,
+    /// When the last run's last look began.
+    pub looked_at: Time,
     pub members: Vec<Members>,
     pub submits: Vec<Submit>,
     pub questions: Vec<Question>,
@@ -70,6 +72,7 @@ impl Record {
             trust: setup.trust.clone(),
             setup,
             runs: Vec::new(),
+            looked_at: NEVER,
             members: Vec::new(),
             submits: Vec::new(),
             questions: Vec::new(),
@@ -115,11 +118,15 @@ impl Record {
             Event::Setup(setup) => self.setup = setup,
             Event::Trust(trust) => self.trust = trust,
             Event::Began(began_at) => {
-                self.archives.clear();
+                self.looked_at = NEVER;
                 self.runs.push(Run { began_at, calm: None, ended_at: None });
             }
             Event::Calm(calm) => {
                 self.runs.last_mut().into_iter().for_each(|it| it.calm = Some(calm))
+            }
+            Event::Look(at) => {
+                self.archives.clear();
+                self.looked_at = at;
             }
             Event::Ended(at) => {
                 self.runs.last_mut().into_iter().for_each(|it| it.ended_at = Some(at))
@@ -151,6 +158,11 @@ impl Record {
     /// When the last run's load and faults were over.
     pub fn calm_at(&self) -> Time {
         self.runs.last().and_then(|run| run.calm).map_or(NEVER, |calm| calm.at)
+    }
+
+    /// A recorder that starts the nodes itself also causes the faults.
+    pub fn has_every_fault(&self) -> bool {
+        !self.starts.is_empty()
     }
 
     /// Whether the ledger must still know at `to` what it knew at `from`.

@@ -107,8 +107,6 @@ pub struct Attempts {
     pub ticket: u64,
     /// That of the leader which gave the ticket.
     pub term: u64,
-    /// That term is later than any that was known when the submit began.
-    pub met_new_leader: bool,
     /// The last term in which an attempt left out rows that the leader held.
     pub resumed_in: Option<u64>,
 }

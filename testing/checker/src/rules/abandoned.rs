@@ -59,7 +59,7 @@ fn check_garbled(garbled: &Garbled, findings: &mut Findings) {
     let answer: Value = serde_json::from_str(body).unwrap_or_default();
     // The other refusals are those that a sound request can get.
     let is_refused = matches!(status, 400 | 408 | 429 | 503 | 507);
-    if !(is_refused || *is_in_rows && answer["outcome"] == "retry") {
+    if !(is_refused || *is_in_rows && *status == 200 && answer["outcome"] == "retry") {
         let detail = format!("id {id}, {part}: {status} {answer}");
         findings.breach(Rule::DamagedRequestTaken, *at, detail);
     }

@@ -6,12 +6,14 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail, ensure};
 use rootbook_workload::Batch;
 
-use super::polls;
 use crate::facts::Facts;
 use crate::findings::{Findings, Rule};
-use crate::record::{Answer, Question, Reason, Span, Submit, Way};
+use crate::record::{Answer, Fault, Question, Reason, Span, Submit, Time, Way};
 use crate::replay::Calls;
 use crate::spec::Header;
+
+/// An archive learns that there is room again only when it next tries to write.
+const ROOM_NOTICED_US: Time = 10_000_000;
 
 /// One id, and what became of it.
 struct Id<'a> {
@@ -165,7 +167,6 @@ impl Id<'_> {
                 let is_true = self.header.is_some_and(|it| reason.batch == Some(it.batch));
                 ensure!(is_true || is_unseen, "the id was not saved as that batch");
             }
-            // `disk_full` is the client's own word for a 507, which nothing outside can confirm.
             "overdraft" | "after_rejected" | "fenced" | "disk_full" => {}
             _ => bail!("the exchange sends no malformed rows"),
         }
@@ -216,18 +217,12 @@ impl Id<'_> {
 
     /// Whether anything that the exchange did can have caused the rejection.
     fn check_cause(&self, reason: &Reason, submit: &Submit) -> Result<()> {
+        if reason.code == "disk_full" {
+            ensure!(self.may_have_met_full_disk(submit), "no ledger node's disk was full");
+        }
         if submit.way == Way::Library {
-            // A submit that meets a full disk asks for its own outcome. Outside the simulator two
-            // writers send one id at once, and the rejection of either may fence the other.
-            let was_asked =
-                self.calls.questions.iter().any(|it| it.span.began <= submit.span.ended)
-                    || self
-                        .calls
-                        .submits
-                        .iter()
-                        .any(|it| it.call <= submit.call && it.answer.has_code("disk_full"));
-            let may_be_fenced = was_asked || !self.facts.record.setup.is_simulated;
-            ensure!(reason.code != "fenced" || may_be_fenced, "nobody asked for its outcome");
+            let is_true = reason.code != "fenced" || self.met_a_fence(submit);
+            ensure!(is_true, "no `outcome` or rejection came after it began");
             return Ok(());
         }
         let is_in_turn = submit.after.is_some_and(|it| self.facts.chain.header_of_id(it).is_some());
@@ -243,31 +238,44 @@ impl Id<'_> {
         Ok(())
     }
 
-    /// An `outcome` or a rejection for the id must have come after the submit began, or seem to have.
+    fn may_have_met_full_disk(&self, submit: &Submit) -> bool {
+        let (record, Span { began, ended }) = (self.facts.record, submit.span);
+        let fills = |it: &Fault| {
+            ["full-disk", "failing-disk"].iter().any(|kind| it.kind.starts_with(kind))
+                && it.nodes.iter().any(|node| node.starts_with("ledger"))
+                && it.span.began <= ended
+                && it.span.ended.saturating_add(ROOM_NOTICED_US) >= began
+        };
+        !record.has_every_fault() || record.faults.iter().any(fills)
+    }
+
+    /// Whether an `outcome`, or another submit's rejection, can have come while `submit` ran. A call
+    /// that was never answered may arrive at any time.
+    fn met_a_fence(&self, submit: &Submit) -> bool {
+        let others = self.calls.submits.iter().filter(|it| it.call != submit.call);
+        let others = others.filter(|it| it.closed_at.is_some()).map(|it| (it.span, &it.answer));
+        let mut calls = others.chain(self.calls.questions.iter().map(|it| (it.span, &it.answer)));
+        calls.any(|(span, answer)| {
+            let is_late = answer.is_rejected() && span.ended > submit.span.began;
+            span.began <= submit.span.ended && (is_late || *answer == Answer::Unknown)
+        })
+    }
+
+    /// The same for a recorder that speaks to the ledger itself, and so knows which submits were sound.
     fn may_be_fenced(&self, submit: &Submit) -> bool {
-        let (Span { began, ended }, attempts) = (submit.span, submit.attempts);
+        let Span { began, ended } = submit.span;
         let mut questions = self.calls.questions.iter().filter(|it| it.span.began < ended);
         if questions.clone().any(|it| it.span.ended > began) {
             return true;
         }
+        let was_asked = questions.next().is_some();
         let mut earlier = self.calls.submits.iter().filter(|it| it.span.began < began);
         if submit.way == Way::BareFile {
-            return questions.next().is_some()
-                || earlier.any(|it| it.is_faulty || it.answer.is_rejected());
+            return was_asked || earlier.any(|it| it.is_faulty || it.answer.is_rejected());
         }
-        let last_asked = questions.next_back().map(|it| it.span.began);
-        // A rejection that nobody heard also sets a fence. A ticket of 0 was due to no attempt of ours.
-        let was_retried = attempts.ticket != 0 && attempts.count > 1 && submit.is_faulty;
-        let was_given_up = earlier.any(|it| {
-            it.closed_at.is_some()
-                && it.answer == Answer::Unknown
-                && (it.is_faulty || last_asked.is_some())
-        });
-        // A majority saw the question, and its time is lost only if all of those restart or are cut off.
-        let most_left =
-            |began| !polls::most_stayed(&self.facts.polls, Span { began, ended }, attempts.term);
-        let was_misdated =
-            attempts.ticket == 0 && attempts.met_new_leader && last_asked.is_some_and(most_left);
-        was_retried || was_given_up || was_misdated
+        // One that was given up may be rejected unheard, after this one began.
+        earlier.any(|it| {
+            it.closed_at.is_some() && it.answer == Answer::Unknown && (it.is_faulty || was_asked)
+        })
     }
 }

@@ -9,3 +9,4 @@ pub mod polls;
 pub mod proofs;
 pub mod recovery;
 pub mod rosters;
+mod service;

@@ -40,7 +40,7 @@ pub fn check(facts: &Facts, findings: &mut Findings) {
 
     for seen in &record.cosignatures {
         let verdict = Cosignature::read(&seen.signed).and_then(|it| {
-            // An auditor may get a second header in the moment before the run ends with it.
+            // The simulator itself holds the second header's cosigners against those of the first.
             let is_fork = chain.fork.as_ref().is_some_and(|second| second.hash == it.header_hash);
             let is_signed = is_fork || chain.header(it.batch)?.hash == it.header_hash;
             ensure!(is_signed, "for another header of batch {}", it.batch);

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
 
+use super::service::Servers;
 use crate::facts::Facts;
 use crate::findings::{Findings, Rule};
 use crate::record::{Ask, Reply, Setup, Time};
@@ -21,8 +22,8 @@ const CATCH_UP_US: Time = 1_000_000;
 pub struct Proofs {
     /// Sorted.
     pub answered_at: Vec<Time>,
-    /// The servers and batches of the fresh answers after the faults had ended.
-    pub fresh_when_calm: BTreeSet<(String, u64)>,
+    /// The servers and batches of the fresh answers in the recorder's last look.
+    pub fresh_at_last: BTreeSet<(String, u64)>,
 }
 
 pub fn check(
@@ -30,7 +31,7 @@ pub fn check(
     facts: &Facts,
     findings: &mut Findings,
 ) -> Result<Proofs> {
-    let (mut proofs, calm_at) = (Proofs::default(), facts.record.calm_at());
+    let (mut proofs, mut servers) = (Proofs::default(), Servers::default());
     loop {
         let asks = asks.by_ref().take(ASKS_AT_ONCE).collect::<Result<Vec<_>>>()?;
         if asks.is_empty() {
@@ -43,10 +44,11 @@ pub fn check(
         });
         parts.collect::<Vec<_>>().into_iter().for_each(|part| findings.absorb(part));
         for ask in asks {
+            servers.check(&ask, facts, findings);
             let Some(Position { batch, stale, .. }) = ask.reply.position() else { continue };
             proofs.answered_at.push(ask.span.ended);
-            if ask.span.began >= calm_at && !stale {
-                proofs.fresh_when_calm.insert((ask.prover, batch));
+            if ask.span.began >= facts.record.looked_at && !stale {
+                proofs.fresh_at_last.insert((ask.prover, batch));
             }
         }
     }
@@ -74,25 +76,20 @@ fn check_ask(ask: &Ask, facts: &Facts, findings: &mut Findings) {
     findings.require(Rule::WrongProof, at, what, check_position(ask, position, facts));
     if ask.batch.is_none() {
         findings.require(Rule::OldAnswerCalledFresh, at, what, check_age(ask, position, facts));
+    }
+    // The simulator's faults can leave a server's only source behind, and it then says `stale`.
+    if ask.batch.is_none() && !facts.record.setup.is_simulated {
         findings.require(Rule::AnswerBeforeCatchingUp, at, what, check_start(ask, position, facts));
     }
 }
 
 fn judge_refusal(ask: &Ask, status: u16, facts: &Facts) -> Option<Rule> {
-    let Setup { window, is_simulated, .. } = facts.record.setup;
     let is_pinned = |batch| facts.pins.iter().any(|&(pin, at)| pin == batch && at < ask.span.began);
-    let newest_at_most = || match is_simulated {
-        true => facts.chain.known_at(ask.span.ended + 1),
-        false => {
-            facts.replayed.batches.partition_point(|it| it.first_sent <= ask.span.ended) as u64 - 1
-        }
-    };
     match (status, ask.batch) {
         (410, Some(batch)) if is_pinned(batch) => Some(Rule::PinnedBatchCalledTooOld),
-        (410, Some(batch)) => {
-            (batch + window > newest_at_most()).then_some(Rule::RootInWindowCalledTooOld)
-        }
-        // "Not here yet" and "ask another". Only the server knows whether they are true.
+        (410, Some(batch)) => (batch >= facts.oldest_in_window(ask.span.ended))
+            .then_some(Rule::RootInWindowCalledTooOld),
+        // "Not here yet" and "ask another". Those are held against its other answers.
         (404, Some(_)) | (503, _) => None,
         _ => Some(Rule::GoodRequestRefused),
     }

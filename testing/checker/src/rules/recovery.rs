@@ -6,16 +6,17 @@ use anyhow::{Context, Result, bail, ensure};
 
 use crate::facts::Facts;
 use crate::findings::{Findings, Rule};
-use crate::record::{Calm, NodeStatus, Run, Submit, Time, Way};
+use crate::record::{Calm, NEVER, NodeStatus, Run, Submit, Time, Way};
 
 /// Gives how many milliseconds the last run took to have every node ready, if it recovered.
 pub fn check(
     facts: &Facts,
-    fresh_when_calm: &BTreeSet<(String, u64)>,
+    fresh_at_last: &BTreeSet<(String, u64)>,
     findings: &mut Findings,
 ) -> Option<u64> {
     let Facts { record, chain, members, .. } = facts;
-    if !record.disk_losses.is_empty() {
+    // A ledger that has lost most disks may wait, halt or fork. One that goes on must recover in full.
+    if !record.disk_losses.is_empty() && record.calm_at() == NEVER {
         return None;
     }
     let Some(&Run { calm: Some(calm), ended_at: Some(ended_at), .. }) = record.runs.last() else {
@@ -25,8 +26,8 @@ pub fn check(
         }
         return None;
     };
-    let (newest, ready_at) = (chain.newest(), ready_at(facts, calm));
-    let mut lacks = Vec::from_iter(ready_at.as_ref().err().map(ToString::to_string));
+    let (newest, ready_at_last) = (chain.newest(), ready_at(facts, record.looked_at));
+    let mut lacks = Vec::from_iter(ready_at_last.err().map(|why| why.to_string()));
     lacks.extend(check_last_batch(facts, calm).err().map(|why| why.to_string()));
     for name in members.feed_servers() {
         let given = record.archives.iter().rfind(|it| it.node == *name).map_or(0, |it| it.headers);
@@ -37,7 +38,7 @@ pub fn check(
     for prover in &members.provers {
         let window = (newest + 1).saturating_sub(record.setup.window)..=newest;
         let mut owed = window.chain(facts.pins.iter().map(|pin| pin.0));
-        if let Some(batch) = owed.find(|&it| !fresh_when_calm.contains(&(prover.clone(), it))) {
+        if let Some(batch) = owed.find(|&it| !fresh_at_last.contains(&(prover.clone(), it))) {
             lacks.push(format!("{prover} gives no fresh proof for batch {batch} of {newest}"));
         }
         lacks.extend(check_cosigned(facts, prover).err().map(|why| format!("{prover}: {why}")));
@@ -48,15 +49,16 @@ pub fn check(
     if ended_at > calm.whole_by {
         lacks.push(format!("it took {} ms", (ended_at - calm.at) / 1000));
     }
-    let recovery_ms = ready_at.ok().filter(|_| lacks.is_empty()).map(|at| (at - calm.at) / 1000);
+    let first_ready_at = ready_at(facts, calm.at).ok().filter(|_| lacks.is_empty());
+    let recovery_ms = first_ready_at.map(|at| (at - calm.at) / 1000);
     lacks.into_iter().for_each(|lack| findings.breach(Rule::NoRecovery, ended_at, lack));
     recovery_ms
 }
 
-/// When every node was first `ready` at the last batch.
-fn ready_at(facts: &Facts, calm: Calm) -> Result<Time> {
+/// When every node was first `ready` at the last batch, from that time on.
+fn ready_at(facts: &Facts, from: Time) -> Result<Time> {
     let (newest, mut behind) = (facts.chain.newest(), vec!["there is no status".to_owned()]);
-    for status in facts.record.statuses.iter().filter(|status| status.span.began >= calm.at) {
+    for status in facts.record.statuses.iter().filter(|status| status.span.began >= from) {
         let is_unshown = |name: &&String| status.nodes.iter().all(|node| node.name != **name);
         let unshown = facts.members.nodes.iter().filter(is_unshown);
         let describe = |NodeStatus { name, state, batch, detail, .. }: &NodeStatus| {
@@ -92,8 +94,8 @@ fn check_last_batch(facts: &Facts, calm: Calm) -> Result<()> {
 
 fn check_cosigned(facts: &Facts, prover: &str) -> Result<()> {
     let (chain, newest) = (&facts.chain, facts.chain.newest());
-    let attested =
-        facts.record.attested.iter().rfind(|it| it.prover == prover && it.batch == newest);
+    let mut at_last = facts.record.attested.iter().filter(|it| it.at >= facts.record.looked_at);
+    let attested = at_last.rfind(|it| it.prover == prover && it.batch == newest);
     let json = &attested.context("it gives no header for the last batch")?.json;
     let (header, cosigners) =
         (chain.header(newest)?, chain.cosigners(newest, &serde_json::from_str(json)?)?);

@@ -20,39 +20,49 @@ use super::{
 use crate::books;
 
 pub async fn inspect(run: &Arc<Run>, exchange: Exchange) -> Result<()> {
-    let newest = run.newest();
     let mut auditor_count = 0;
-    until(run, async || {
-        let Some(nodes) = commands::status(run).await else { return false };
-        auditor_count = nodes.iter().filter(|node| node.role == "auditor").count();
-        nodes.iter().all(|node| node.is_ready_at(newest))
-    })
-    .await;
+    until(run, async || look(run, &mut auditor_count).await).await;
     let members = run.members();
     until(run, async || members.have_spread(run).await).await;
-    for node in members.feed_servers() {
-        until(run, async || history(run, node, newest).await).await;
-    }
     let archives: JoinSet<_> = members
         .feed_servers()
         .map(|node| archive(run.clone(), node.clone(), auditor_count))
         .collect();
-    for prover in &members.provers {
-        let is_whole = |attested: Value| {
-            attested["cosignatures"].as_array().is_some_and(|all| all.len() >= auditor_count)
-        };
-        until(run, async || watch::attested(run, prover, newest).await.is_some_and(is_whole)).await;
-        for batch in (newest.saturating_sub(WINDOW - 1)..=newest).chain(run.pins()) {
-            until(run, async || {
-                let slots = (0..64).map(|_| fastrand::u32(..run.books.slots())).collect();
-                let wanted = Wanted { slots, batch: Some(batch), catch_up: false };
-                users::ask(run, prover, wanted).await.1
-            })
-            .await;
-        }
-    }
     archives.join_all().await;
     audit_the_books(run, exchange).await
+}
+
+/// Gives whether the cluster is whole. Once time is up it asks on, so that the record shows each lack.
+async fn look(run: &Run, auditor_count: &mut usize) -> bool {
+    run.tell(Event::Look(run.now()));
+    let (newest, members) = (run.newest(), run.members());
+    let lacks = |is_given: bool| !is_given && run.is_patient();
+    let nodes = commands::status(run).await.unwrap_or_default();
+    *auditor_count = nodes.iter().filter(|node| node.role == "auditor").count();
+    if lacks(!nodes.is_empty() && nodes.iter().all(|node| node.is_ready_at(newest))) {
+        return false;
+    }
+    for node in members.feed_servers() {
+        if lacks(history(run, node, newest).await) {
+            return false;
+        }
+    }
+    for prover in &members.provers {
+        let is_whole = |attested: Value| {
+            attested["cosignatures"].as_array().is_some_and(|all| all.len() >= *auditor_count)
+        };
+        if lacks(watch::attested(run, prover, newest).await.is_some_and(is_whole)) {
+            return false;
+        }
+        for batch in (newest.saturating_sub(WINDOW - 1)..=newest).chain(run.pins()) {
+            let slots = (0..64).map(|_| fastrand::u32(..run.books.slots())).collect();
+            let wanted = Wanted { slots, batch: Some(batch), catch_up: false };
+            if lacks(users::ask(run, prover, wanted).await.1) {
+                return false;
+            }
+        }
+    }
+    true
 }
 
 async fn until(run: &Run, mut is_done: impl AsyncFnMut() -> bool) {

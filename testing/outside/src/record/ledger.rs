@@ -51,6 +51,7 @@ pub struct Ticket {
     ticket: u64,
     pub term: u64,
     fenced_ms_ago: Option<u64>,
+    fence_may_be_older: bool,
     held: Option<Held>,
 }
 
@@ -186,9 +187,8 @@ impl Ledger {
         }
     }
 
-    /// Steps 2 and 3. Gives nothing if every call was too slow to tell whether the submit was ended.
+    /// Steps 2 and 3. Gives nothing if there is no telling whether the submit was ended.
     async fn take_ticket(&self, began: Instant, submit: &mut Submit) -> Option<Leader> {
-        let known_term = self.newest_term.load(Ordering::Relaxed);
         let ms = |at: Instant| (at - began).as_millis() as u64;
         let mut first = None;
         for _ in 0..SLOW_TICKETS {
@@ -198,11 +198,11 @@ impl Ledger {
                 _ if submit.way == Way::BareFile => 0,
                 None => first,
                 Some(ago) if ago >= ms(leader.answered) => first,
-                Some(ago) if ago <= ms(leader.asked) + 4 => 0,
-                Some(_) => continue,
+                Some(ago) if ago > ms(leader.asked) + 4 => continue,
+                Some(_) if leader.ticket.fence_may_be_older => return None,
+                Some(_) => 0,
             };
             submit.attempts.term = leader.ticket.term;
-            submit.attempts.met_new_leader = submit.attempts.term > known_term;
             return Some(leader);
         }
         None

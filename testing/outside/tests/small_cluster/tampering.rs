@@ -134,18 +134,14 @@ pub fn all() -> Vec<(Rule, Tamper)> {
             record.fence(0, 1).map(|submit| (submit.id, submit.span) = (id, span))
         }),
         (FalseReason, |record| record.fence(1, 2).map(|submit| submit.is_faulty = false)),
+        // A retry of a rejected submit is told the first reason.
+        (FalseReason, |record| record.fence(1, 2).map(|submit| submit.is_faulty = true)),
         (FalseReason, |record| {
-            let Submit { id, span, attempts: Attempts { term, .. }, .. } = *record.fence(0, 1)?;
+            // It began after the question, though every ledger node was away in between.
+            let Submit { id, span, .. } = *record.fence(0, 1)?;
             let span = Span { began: span.began - 2, ended: span.began - 1 };
             record.ask_outcome(id, span);
-            // Only the leader is lost.
-            record.polls().for_each(|poll| {
-                poll.nodes.iter_mut().for_each(|node| node.ready_in = Some(term));
-                poll.nodes
-                    .iter_mut()
-                    .filter(|it| it.name == "ledger-1")
-                    .for_each(|it| it.ready_in = None);
-            });
+            record.polls().flat_map(|poll| &mut poll.nodes).for_each(|node| node.ready_in = None);
             Some(())
         }),
         (DamagedRequestTaken, |record| record.answer_garbled(true, "rejected")),
@@ -259,6 +255,11 @@ pub fn all() -> Vec<(Rule, Tamper)> {
         }),
         (NoRecovery, |record| {
             record.events.archives.clear();
+            Some(())
+        }),
+        (NoRecovery, |record| {
+            // Every node has been ready, but not in the look that showed the rest.
+            record.events.looked_at = record.events.statuses.last()?.span.began + 1;
             Some(())
         }),
         (WrongReceipt, |record| record.print(is_receipt, "/balance", json!("1"))),
@@ -394,7 +395,7 @@ impl Whole {
     /// Adds a submit that is fenced, of an id that nothing else names.
     fn fence(&mut self, ticket: u64, count: u32) -> Option<&mut Submit> {
         let like = self.rejected("not_after")?.clone();
-        let attempts = Attempts { ticket, count, met_new_leader: true, ..like.attempts };
+        let attempts = Attempts { ticket, count, ..like.attempts };
         let answer = rejected("fenced");
         Some(self.add(Submit { id: 5_000_000, way: Way::Request, attempts, answer, ..like }))
     }

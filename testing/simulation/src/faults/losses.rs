@@ -151,8 +151,7 @@ impl Faults {
         if process.name == EXCHANGE {
             return self.world.tampered.replace(&seen_path(), state.get("seen").map(Vec::as_slice));
         }
-        self.world.observer.lock().harmed.insert(process.name.clone());
-        self.world.observer.lock().replaced.insert(process.name.clone());
+        self.world.observer.lock().note_replaced(&process.name);
         if process.role == Role::Ledger {
             self.world.read_ledger_disks();
             self.was_followed &= state.is_empty() || state.contains_key("relayed");
@@ -212,6 +211,7 @@ impl Faults {
         let (path, world) = (process.folder().join(name), self.world.clone());
         world.tampered.tamper(&path, Some(&contents));
         world.observer.lock().disturb(&process.name, until);
+        world.observer.lock().note_fault("damaged-file", &[], until);
         self.plan(until, move |_| world.tampered.mend(&path));
     }
 }

@@ -14,6 +14,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
+use rootbook_checker::record::NEVER;
 use rootbook_io::{Aftermath, DiskFault};
 use rootbook_rpc::Role;
 use turmoil::Sim;
@@ -158,11 +159,24 @@ impl Faults {
         }
         self.count += 1;
         tracing::warn!("FAULT {fault:?} on {} until {until:?}", node.name);
+        // The other faults are noted as the ends of processes and the cuts that they come to.
+        let kind = match fault {
+            FlipBit => Some("corrupt"),
+            DiskError => Some("failing-disk"),
+            FullDisk => Some("full-disk"),
+            Slow => Some("slow-disk"),
+            _ => None,
+        };
+        if let Some(kind) = kind {
+            // An error waits for its call, however late that comes.
+            let until = if fault == DiskError { Duration::from_micros(NEVER) } else { until };
+            self.world.observer.lock().note_fault(kind, &[&node.name], until);
+        }
         let later = node.clone();
         match fault {
             Kill => node.kill(until),
             CleanStop => {
-                node.life.lock().stop.cancel();
+                node.signal_stop();
                 self.world.observer.lock().disturb(&node.name, now + TIME_OUT);
             }
             PowerCut => cut_power(node, seed, until),
@@ -173,6 +187,7 @@ impl Faults {
                 node.disk(|disk| disk.fail_after(calls, DiskFault::PowerOff));
                 let wait = self.some_time(400);
                 self.world.observer.lock().disturb(&node.name, until + wait);
+                self.world.observer.lock().note_fault("power-cut", &[&node.name], until + wait);
                 self.plan(now + wait, move |_| cut_power(&later, seed, until + wait));
             }
             PowerCutEverywhere => {
@@ -272,6 +287,9 @@ impl Faults {
         {
             self.world.observer.lock().disturb(name, mended_at);
         }
+        // A server that has lost only its sources still owes its users an answer.
+        let felt: &[&str] = if from == USERS || to == USERS { &[from, to] } else { &[] };
+        self.world.observer.lock().note_fault("cut", felt, mended_at);
         let link = (from.to_owned(), to.to_owned());
         let (from, to) = link.clone();
         self.plan(now(), move |sim| match fault {

@@ -76,7 +76,7 @@ impl Operator<'_> {
             |name: &String| states.iter().any(|it| it.name == *name && it.state == State::Ready);
         let least = if role == Role::Ledger { shape.ledgers } else { shape.relays.max(1) };
         if staying.iter().filter(|node| is_ready(&node.name)).count() >= least {
-            self.notebook().removing = Some((role, leaving.name.clone()));
+            self.notebook().removing.get_or_insert((role, leaving.name.clone()));
         }
         Ok(())
     }
@@ -89,7 +89,7 @@ impl Operator<'_> {
             _ => cluster.remove_relay(&name, PATIENCE).await,
         };
         let removed = timeout(limit, self.cluster.change(remove)).await.context("interrupted")?;
-        // A ledger that has lost most disks may wait for ever.
+        // A ledger that has lost most disks may wait for ever. If it goes on, this must too.
         let may_fail = self.world.observer.lock().has_lost_most();
         let (was_running, _) = match removed {
             Err(_) if may_fail => return Ok(()),
@@ -108,6 +108,10 @@ impl Operator<'_> {
     pub(super) async fn catch_up(&mut self) -> Result<()> {
         sleep((self.world.shape.storm + CALM).saturating_sub(now())).await;
         self.cluster.change(async |_| Ok(())).await?;
+        while self.notebook().removing.is_some() {
+            self.finish_removing().await?;
+            self.pause(100..600).await;
+        }
         self.run_what_the_roster_lists().await
     }
 

@@ -86,6 +86,8 @@ impl Operator<'_> {
             let chore = self.next_chore();
             tracing::warn!("CHORE {chore:?}");
             let limit = if chore == LoseLedger { Duration::MAX } else { self.until_interrupted() };
+            // Its commands may run on to the end of the faults, and change who is in touch with whom.
+            self.world.observer.lock().note_fault("chore", &[], self.world.shape.storm + CALM);
             timeout(limit, self.carry_out(chore)).await.context("interrupted")??;
             self.notebook().chores_done += 1;
         }

@@ -148,20 +148,21 @@ impl Operator<'_> {
     }
 
     fn check_restored(&self, newest: u64, remedies: &Remedies) {
-        let may_lose_cosigned = !remedies.absent.is_empty() || self.was_harmed(Role::OpenAuditor);
         let mut observer = self.world.observer.lock();
         let is_lost =
             |answer: &Answer| matches!(*answer, Answer::Saved { batch, .. } if batch > newest);
         let loses_saved =
             observer.submits.iter().flat_map(|submit| observer.answers(submit)).any(is_lost);
-        let loses_cosigned = observer.cosigned.values().any(|(it, _)| it.batch > newest);
+        // `--absent` gives up only what the nodes that it names hold.
+        let voucher =
+            observer.vouchers(newest + 1).find(|it| !remedies.absent.contains(*it)).cloned();
         observer.forget_after(newest, self.world.shape.window);
         drop(observer);
         self.require(Rule::WrongRestore, !loses_saved, || {
             format!("a restore to batch {newest} lost a saved one")
         });
-        self.require(Rule::WrongRestore, !loses_cosigned || may_lose_cosigned, || {
-            format!("a restore to batch {newest} lost a cosigned one")
+        self.require(Rule::WrongRestore, voucher.is_none(), || {
+            format!("a restore to batch {newest} lost one that {voucher:?} has cosigned")
         });
     }
 }

@@ -89,6 +89,7 @@ impl Clients {
     async fn recover(&self, exchange: &mut Exchange, random: Rng) -> Result<()> {
         let head = exchange.finish().await?;
         loop {
+            self.recorder.event(Event::Look(self.recorder.now()))?;
             let archives = self.feed_servers().into_iter().map(|feed_server| async move {
                 anyhow::Ok(self.read_archive(&feed_server).await? > head)
             });

@@ -1,0 +1,84 @@
+# What the checks excused
+
+Over several rounds, the checker and the simulator came to excuse things, often just after a run had failed. Each excuse was
+read again against [the guarantees](../docs/guarantees.md). It went if a fix had made it needless, or if it could hide a broken promise.
+
+## Removed
+
+| Was excused | Now |
+|---|---|
+| A `restore` that lost a cosigned batch, once any `--absent` was given or an open auditor was harmed | It fails unless each cosigner was itself named, or had its disk emptied, put back or damaged. |
+| All of recovery, after a loss of most disks | A ledger that saves another batch within 10 s of the faults' end must recover in full. About one such run in three does. |
+| A removal of a member that failed after such a loss | The operator finishes it, and begins no other meanwhile. `--members` seeds 8 and 71 had left one half made. |
+| Any cosignature on an excused second header | The run goes on for 7 s. An auditor whose sound disk has the first header must not cosign the second. |
+| Any 503 or silence during faults, and any 404 for a named batch | A server that has answered is owed until a fault strikes that server. Silence counts only in the simulator. |
+| Any `stale` during faults | In the simulator, a server that is level must not say so between a fresh answer and the next fault. |
+| Fresh answers that went back by a batch or two | They fail, in every record that has the starts. |
+| `fenced` after a retry, or with most ledger nodes away | It fails. A retry is told the first reason, and a submit that cannot be placed is `unknown`. |
+| Any `fenced` in `torture`, and any after an earlier question in the simulator | An `outcome` or another submit's rejection must have overlapped the submit, or have gone unanswered. |
+| Any `disk_full` | A ledger node's disk must have been full or failing within 10 s before, if the record has the faults. |
+| `retry` under any HTTP status, for a garbled chunk | Only under 200. |
+| Recovery shown part by part | One look must show all of it, in all three recorders. |
+| A relay's word that it holds a delta | The outside check's test also looks at the relay's disk. |
+| The monitoring tests without Prometheus, Chromium or the right to mount | They install what they need, or fail. |
+
+## Kept
+
+| Excuse | Why |
+|---|---|
+| A second header that nobody in reach held, after a loss of most disks | The guarantees say so. Nothing that the ledger can reach knows of the first. |
+| A ledger that saves nothing after such a loss | It may wait or halt. |
+| `retry` for a garbled chunk | Rows are logged before they are checked. It decides nothing, and `WrongRoot` would show a trace. |
+| A logged reason from `outcome` after `disk_full` | An earlier attempt was rejected, and its answer lost. That reason is still held against the rows. |
+| `fenced` after a call that was given up | That call may arrive at any time. |
+| Any submit of the id that could have applied, and gives the root | The promise is one whole submit. If another was called saved, that is `SavedWithOtherRows`. |
+| Refusals by a server that has fallen out of the window, or whose disk was ever damaged | It may start again from a snapshot, or repair at any later time. The guarantees allow 503 then. |
+| Refusals and `stale` with `--ranges` | A server needs the holders of other ranges. See below. |
+| Refusals and `disk_full` in the check from outside, and a relay's word in a run by hand | That recorder sees neither faults nor disks. |
+| No bound on a gap in proofs while every server is struck | None is promised. |
+| 29 vectors that TypeScript skips | They are those in `conformance/v1/optional/`. Its own tests demand an answer to every other. |
+
+## One change that is no stricter
+
+The simulated operator dismissed an empty auditor that had yet to join, but not such a relay or proof server. In seeds 223 and 2416 the ledger rightly waited for one, for ever.
+The operator now dismisses an empty server that has never sent a header, and still none that has sent one and kept its disk.
+
+## Rules that were tried, and are wrong
+
+| Rule | Failed in | Because |
+|---|---|---|
+| With `--ranges`, a server is owed while no proof server is struck. | 8 seeds of 100 | In the three that were read, another range's holder was still catching up or behind. |
+| After a loss, a ledger that is `ready` on every node must save a batch. | 8 of about 350 disaster seeds | In the three that were read, the exchange named a lost id in `after`. |
+| `stale` is false after any fresh answer. | 3 of those | In the two that were read, the ledger had lost most disks and then halted, with no new fault. |
+
+## New tests
+
+| Of | Test | Seen to fail without the code |
+|---|---|---|
+| The room that a pin must leave if nobody ordered it | `a_pin_that_nobody_ordered_leaves_as_much_room_as_it_takes` | Yes |
+| The leader's wait for its tree | `a_leader_whose_tree_hangs_on_a_page_hands_over` | Yes |
+| A mount over `data/` | `nothing_is_saved_once_a_disk_is_mounted_over_the_folder` | Not tried |
+| The exit 60 s after SIGTERM | `a_node_that_is_stuck_exits_a_minute_after_it_is_told_to_stop` | Not tried |
+
+Expiry by `history_days` had a test already: `its_first_day_outlasts_a_leap_follows_the_setting_and_expires_in_time`.
+
+## Found
+
+- [Empty disks vouched for one from before the first batch](bugs/empty-disks-vouch-for-one-from-before-the-first-batch.md). An old rule caught it, in a seed beyond those of `scripts/test`.
+- In `--members` seed 620, both proof servers were wiped after the ledger nodes had given up batch 0. `ledger remove` was then refused for ever, with "only ledger-4 has all of pinned batch 0",
+  while that node logged that it could not write the pin. It may have held only the pin's cosignatures. The refusal loses nothing, and is not changed.
+- In seed 2122, bits flipped in both of a relay's notes of its retention. It then refused to start until they were removed, and the ledger waited for it. That is not changed.
+- If a sector of old headers stays unreadable though it is rewritten, a leader answers 503 for the ids in it and keeps the lead. It rewrites the sector at each call. This was seen only on the in-memory disk, and is not changed.
+- `AnswerBeforeCatchingUp` failed one `torture` run (seed 3, 40 s) at a load average near 400. After a power cut everywhere, a proof server answered at batch 57 of 74.
+  The guarantees allow that if its source is behind, and the rule does not. The source's batch was not confirmed, and the rule is not changed.
+
+## Still untested
+
+- The leader's wait for an old header. An unreadable sector does not reach it, and the tests' hung disk stops the log too, which hands over by itself.
+- No bug is planted for `--ranges`, or for the new rules. Falsified records show that the checker's new rules object. Nothing shows it for the simulator's own two, on `restore` and on cosigning a second header.
+- TLS in the simulator, the user's page in Safari, and fuzzing for longer than a minute.
+
+## Runs
+
+The 600 seeds of `scripts/test` pass on top of `c479b1ae`. They took about 10 minutes on six jobs of an overloaded machine.
+The `torture` test passed 7 times of 7, and the outside check's 3 of 3. Of 19 more `torture` runs, 18 passed, and the other is above.
