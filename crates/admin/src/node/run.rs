@@ -97,10 +97,11 @@ impl Node {
         if role.is_auditor() && machine.share < 1.0 {
             let _best_effort = rustix::process::nice(AUDITOR_NICENESS);
         }
-        // The other ledger nodes elect as soon as their connections to a dead leader close.
-        // A head gives up on a dead worker just as soon.
         if matches!(role, Role::Ledger | Role::Worker) {
+            // The other ledger nodes elect as soon as their connections to a dead leader close.
+            // A head gives up on a dead worker just as soon.
             rootbook_io::close_sockets_first_at_death();
+            sync_what_was_copied(&self.folder)?;
         }
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(machine.network_threads(*role))
@@ -227,5 +228,17 @@ fn require_one_data_folder(own: &Path, data: &Path) -> Result<()> {
         own.display(),
         data.display()
     );
+    Ok(())
+}
+
+/// `rsync` and `cp` sync nothing, and a saved batch rests on every file that the node finds. An
+/// archive has too many to sync one by one.
+fn sync_what_was_copied(folder: &Folder) -> Result<()> {
+    for path in [folder.path.clone(), folder.data()] {
+        if files::is_there(&path)? {
+            let synced = std::fs::File::open(&path).and_then(|it| Ok(rustix::fs::syncfs(it)?));
+            synced.with_context(|| format!("cannot sync {}", path.display()))?;
+        }
+    }
     Ok(())
 }

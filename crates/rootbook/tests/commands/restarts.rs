@@ -31,3 +31,21 @@ fn the_log_stays_within_its_settings() {
     let _node = shell.start("node c/ledger-1 --log warn");
     eventually("the files of early starts are gone", || sizes().len() < 16);
 }
+
+/// `rsync` and `cp` sync nothing, so a power cut once emptied the files under saved batches.
+#[test]
+fn a_ledger_node_syncs_the_files_that_it_was_given_before_it_listens() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
+    fs::rename(shell.path("c/ledger-1/data"), shell.path("elsewhere")).unwrap();
+    std::os::unix::fs::symlink(shell.path("elsewhere"), shell.path("c/ledger-1/data")).unwrap();
+    // The node is killed as it begins to listen.
+    let trace = "-f -y -o calls -e trace=syncfs,listen -e inject=listen:signal=KILL";
+    let mut strace = std::process::Command::new("strace");
+    strace.args(trace.split(' ')).args([env!("CARGO_BIN_EXE_rootbook"), "node", "c/ledger-1"]);
+    strace.current_dir(shell.path("")).output().expect("this test needs strace");
+    let calls = shell.read("calls");
+    let (before, _) = calls.split_once("listen(").expect("it never listened");
+    for folder in ["/c/ledger-1>", "/elsewhere>"] {
+        assert!(before.contains(folder), "{folder} was not synced: {calls}");
+    }
+}
