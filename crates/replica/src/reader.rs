@@ -139,9 +139,15 @@ impl<R: StoredRecord> Reader<R> {
     }
 
     /// Returns once memory or the disk has room for more changes.
-    pub(crate) async fn room(&self) {
+    pub async fn room(&self) {
         let mut is_out_of_room = self.0.is_out_of_room.subscribe();
         is_out_of_room.wait_for(|is_out| !is_out).await.expect("we hold the sender");
+    }
+
+    /// Returns once neither has. Safe to cancel.
+    pub async fn out_of_room(&self) {
+        let mut is_out_of_room = self.0.is_out_of_room.subscribe();
+        is_out_of_room.wait_for(|is_out| *is_out).await.expect("we hold the sender");
     }
 
     pub(crate) fn set_out_of_room(&self, is_out: bool) {

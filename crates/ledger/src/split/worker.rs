@@ -40,6 +40,8 @@ const ROWS_PER_WRITES_REPLY: usize = 512;
 /// A head that has lost a link calls again sooner than this.
 const FOLLOWING_PAUSE: Duration = Duration::from_millis(250);
 
+const NO_ROOM: &str = "neither its memory nor its disk has room for more changes";
+
 type Links = UnboundedReceiver<Link<Reply, Order>>;
 
 struct Worker {
@@ -190,6 +192,7 @@ impl Worker {
                     break io::Error::other("its head has called again");
                 }
                 () = self.reader.damaged(), if is_level => break io::Error::other("a slice is damaged"),
+                () = self.reader.out_of_room(), if is_level => break io::Error::other(NO_ROOM),
                 order = link.next() => order,
             };
             match order {
@@ -234,7 +237,15 @@ impl Worker {
             pins::keep_genesis(&self.host, goal.header.slicing, self.range).await;
         }
         let tell = |detail| *self.state.lock() = (State::Joining, Some(detail));
-        replica.restore_from(&self.feed, goal, &tell).await
+        // Its node is better left behind than killed for memory.
+        loop {
+            tokio::select! {
+                biased;
+                () = self.reader.out_of_room() => tell(NO_ROOM.into()),
+                restored = replica.restore_from(&self.feed, goal, &tell) => return restored,
+            }
+            self.reader.room().await;
+        }
     }
 
     fn status(&self) -> NodeStatus {

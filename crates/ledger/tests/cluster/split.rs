@@ -434,3 +434,27 @@ async fn a_worker_that_holds_another_history_halts_and_a_restart_mends_it() {
     cluster.boot_worker(0, 0);
     cluster.expect_level(0).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_with_a_full_disk_waits_once_its_memory_is_full_too_and_goes_on_with_room() {
+    let mut cluster = start(&[1, 1, 1]).await;
+    let node = cluster.others(cluster.leader().await)[0];
+    cluster.machines[node].settings.replica.store.memory_mib = 2;
+    let disk = cluster.machines[node].workers[0].disk.clone();
+    let reached = |cluster: &Cluster| *cluster.holder(node, 0).window().unwrap().end();
+    // At the second start it has a backlog.
+    for _ in 0..2 {
+        cluster.kill_worker(node, 0);
+        disk.set_capacity(Some(0));
+        cluster.boot_worker(node, 0);
+        for _ in 0..40 {
+            let (id, more) = (BatchId(cluster.id.0 + 1), (0..2000).map(|it| (it, "ETH", 1)));
+            let lines = Vec::from_iter(traffic(id).into_iter().chain(more));
+            let _saved = cluster.save(id, &lines).await;
+            sleep(Duration::from_millis(200)).await;
+        }
+        assert!(reached(&cluster) < cluster.batch - 5, "{}", reached(&cluster));
+    }
+    disk.set_capacity(None);
+    expect_results_from(&mut cluster, node).await;
+}
