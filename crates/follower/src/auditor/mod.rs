@@ -107,7 +107,7 @@ impl<R: StoredRecord> Auditor<R> {
         let feed =
             FeedClient::new(&host, transport.clone(), trust, Sources::FeedServers, settings.feed);
         let follower = Follower::new(host.clone(), feed.clone(), settings.replica.clone())
-            .auditing()
+            .auditing(kept_header)
             .with_short_slices(settings.short_slices);
         let (sender, recent) = watch::channel(VecDeque::new());
         let (progress, history_from) = (follower.progress(), watch::Sender::new(None));

@@ -1,5 +1,6 @@
 //! Whatever wrong thing the ledger signs halts every auditor that can see it, with evidence.
 
+use rootbook_follower::auditor::{Identity, run};
 use rootbook_protocol::BatchNumber;
 use rootbook_protocol::*;
 use rootbook_replica::{Replica, RestoreError};
@@ -447,4 +448,45 @@ async fn a_halted_relays_evidence_halts_its_auditors_only_if_it_holds() {
     assert!(!rig.has_halted());
     rig.world.feed_server().contradiction = link(4);
     assert_eq!(rig.halts().await.fault, Fault::BrokenLink(LinkError::PreRoot));
+}
+
+/// Its memory has only the last hundred or so headers, and the other history stops short of those.
+#[tokio::test(start_paused = true)]
+async fn a_fork_that_ends_long_before_the_last_accepted_batch() {
+    for restarts in [false, true] {
+        let mut rig = Rig::new(Form::Blind, 1).await;
+        let start = |rig: &Rig| {
+            let (host, shutdown) = (crate::host(&rig.disk), crate::CancellationToken::new());
+            let identity = Identity { key: crate::SigningKey::from_seed([2; 32]), form: rig.form };
+            let (transport, settings) = (rig.world.transport(), rig.settings.clone());
+            tokio::spawn(run(
+                host,
+                transport,
+                crate::trust(),
+                identity,
+                settings,
+                shutdown.clone(),
+            ));
+            shutdown.drop_guard()
+        };
+        let mut running = start(&rig);
+        rig.cosigns(rig.world.grow(300)).await;
+        let first = rig.world.chain();
+
+        // A feed server that is only behind is no fork.
+        rig.world.serve(&first.fork_after(BatchNumber(8)));
+        tokio::time::sleep(std::time::Duration::from_secs(20)).await;
+        assert!(!rig.has_halted());
+
+        if restarts {
+            rig.cut_power(1).await;
+            drop(running);
+            running = start(&rig);
+        }
+        let mut second = first.fork_after(BatchNumber(5));
+        second.grow(3);
+        rig.world.serve(&second);
+        assert_eq!(rig.halts().await, Finding { batch: Some(BatchNumber(8)), fault: Fault::Fork });
+        drop(running);
+    }
 }

@@ -13,6 +13,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use rootbook_feed::{Ages, Batch, FeedClient, FeedError};
 use rootbook_io::{Host, Lane, reached};
 use rootbook_protocol::{
@@ -29,6 +30,7 @@ pub use files::{EVIDENCE_FILE, OWNER_FILE};
 use files::{Files, RetryingDisk};
 use pending::{Pending, Replayed};
 pub use progress::{NewestTotals, Phase, Progress};
+use relayed::KeptHeader;
 use short::ShortSlices;
 
 use crate::batch_info::BatchInfo;
@@ -50,7 +52,8 @@ pub struct Follower<R = OpenRecord> {
     ages: Ages,
     /// Whether the sources have said that the next batch is no longer kept.
     is_outdated: bool,
-    is_auditing: bool,
+    /// Only an auditor has one.
+    kept_header: Option<KeptHeader>,
     short_slices: ShortSlices,
 }
 
@@ -81,15 +84,15 @@ impl<R: StoredRecord> Follower<R> {
         };
         let ages = Ages::new(&host);
         let (replica, progress) = (Replica::new(host, settings), watch::Sender::new(start));
-        let (totals, is_outdated, is_auditing, short_slices) = Default::default();
-        Self { replica, feed, progress, totals, ages, is_outdated, is_auditing, short_slices }
+        let (totals, is_outdated, kept_header, short_slices) = Default::default();
+        Self { replica, feed, progress, totals, ages, is_outdated, kept_header, short_slices }
     }
 
     /// For one that vouches for what it accepts. It refuses another member's folder, and halts on a
-    /// relay's evidence.
-    pub fn auditing(self) -> Self {
+    /// relay's evidence, or on a head that differs from its `kept` header.
+    pub fn auditing(self, kept: KeptHeader) -> Self {
         self.replica.upkeep.compact_by_time();
-        Self { is_auditing: true, ..self }
+        Self { kept_header: Some(kept), ..self }
     }
 
     /// Has it ask for slices in their short form, which saves bytes on a long link.
@@ -136,7 +139,7 @@ impl<R: StoredRecord> Follower<R> {
         }
         if let Some(owner) = files.owner().await
             && owner != self.feed.member()
-            && self.is_auditing
+            && self.kept_header.is_some()
         {
             let detail = format!("its data folder is a copy of {owner}'s: give it an empty one");
             return self.halt(detail, None);
@@ -161,10 +164,13 @@ impl<R: StoredRecord> Follower<R> {
         }
 
         loop {
-            let relayed = relayed::evidence(self.feed.clone(), self.progress());
+            let relayed = OptionFuture::from(self.kept_header.map(|kept| {
+                let (host, feed) = (self.replica.host.clone(), self.feed.clone());
+                relayed::fault(host, feed, self.progress(), kept)
+            }));
             let ended = tokio::select! {
                 biased;
-                evidence = relayed, if self.is_auditing => Ok(Err(Box::new(evidence).into())),
+                Some(evidence) = relayed => Ok(Err(Box::new(evidence).into())),
                 bytes = disk.evidence_arrives(self.replica.settings.upkeep_pause()) => Err(bytes),
                 ended = self.restore_and_follow(&mut files, &mut on_accepted) => Ok(ended),
             };
@@ -333,7 +339,7 @@ impl<R: StoredRecord> Follower<R> {
             batch,
             merge_until: batch,
             is_exact: files.is_next_unjudged(),
-            awaits_unread: self.is_auditing && before.is_some(),
+            awaits_unread: self.kept_header.is_some() && before.is_some(),
             anchor: before.map(|before| before.signed),
             is_outdated: std::mem::take(&mut self.is_outdated),
             stopgaps: self.provable(files),
@@ -391,7 +397,7 @@ impl<R: StoredRecord> Follower<R> {
 
     /// The accepted headers. Only a proof server has a use for its tree while it cannot follow.
     fn provable(&self, files: &Files) -> Vec<SignedHeader> {
-        files.accepted().iter().filter(|_| !self.is_auditing).map(|it| it.signed).collect()
+        files.accepted().iter().filter(|_| self.kept_header.is_none()).map(|it| it.signed).collect()
     }
 
     async fn confirm(&self, evidence: &Evidence) -> Option<Finding> {

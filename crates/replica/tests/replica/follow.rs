@@ -197,7 +197,7 @@ async fn an_auditor_waits_for_a_segment_that_it_cannot_read_before_it_skips_batc
                 Follower::<OpenRecord>::new(host.clone(), world.feed(&host), settings(1));
             let (sender, accepted) = watch::channel(Vec::new());
             let note = move |it: Accepted| sender.send_modify(|all| all.push(it.batch().0));
-            tokio::spawn(follower.auditing().run(note, shutdown.clone()));
+            tokio::spawn(follower.auditing(|_, _, _| None).run(note, shutdown.clone()));
             (accepted, shutdown.drop_guard())
         };
         let (accepted, running) = audit(&disk);
