@@ -9,7 +9,7 @@ use futures::future::join_all;
 use rootbook_client::folder::polling;
 use rootbook_feed::calls::cosignatures_of;
 use rootbook_io::Retry;
-use rootbook_protocol::{Auditor, BatchNumber, Form, PublicKey, Slicing, Trust};
+use rootbook_protocol::{Auditor, BatchNumber, Form, PublicKey, Requirement, Slicing, Trust};
 use rootbook_rpc::newest::{PATIENCE, newest};
 use rootbook_rpc::{Member, NodeKey, Part, Roster};
 
@@ -94,7 +94,7 @@ impl Cluster {
         if !files::is_there(&pack.path)? {
             files::make_private_folder(&pack.path)?;
         }
-        self.publish(&roster, &trust)?;
+        self.publish_requiring(&roster, &trust, require)?;
         Ok(pack.path)
     }
 
@@ -139,7 +139,7 @@ impl Cluster {
                 // cosignatures.
                 let so_far = newest().await?;
                 let (roster, trust) = self.without_auditor(revoking, &names, so_far)?;
-                self.require_up_to_date(&roster, &trust)?;
+                self.require_up_to_date_but_for(&roster, &trust, revoking.require)?;
                 self.until_other_key_cosigns(revoking.key, so_far).await?;
                 self.hand_out(&self.signed(&roster, None)?)?;
                 self.spread().await?;
@@ -149,7 +149,7 @@ impl Cluster {
             }
         };
         let (roster, trust) = self.without_auditor(revoking, &names, last_batch)?;
-        self.publish(&roster, &trust).map(|()| last_batch)
+        self.publish_requiring(&roster, &trust, revoking.require).map(|()| last_batch)
     }
 
     /// `status` has one row for both of an auditor's keys, and the one that stays cosigns no batch from
@@ -239,6 +239,11 @@ fn require_majority(trust: &Trust) -> Result<()> {
     Ok(())
 }
 
+/// The one that `--require` sets.
+pub(super) fn general_requirement(trust: &mut Trust) -> Option<&mut Requirement> {
+    trust.require.iter_mut().find(|one| !one.open && one.group.is_none())
+}
+
 /// Sets how many cosigners of any kind are needed, and refuses demands that nobody is left to meet.
 pub(crate) fn set_requirement(
     trust: &mut Trust,
@@ -247,7 +252,7 @@ pub(crate) fn set_requirement(
     slicing: Slicing,
 ) -> Result<()> {
     if let Some(at_least) = at_least {
-        let general = trust.require.iter_mut().find(|one| !one.open && one.group.is_none());
+        let general = general_requirement(trust);
         general.context("the trust file has no general requirement to change")?.at_least = at_least;
     }
     trust.validate()?;

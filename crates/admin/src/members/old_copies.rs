@@ -6,6 +6,7 @@ use anyhow::{Result, bail};
 use rootbook_protocol::{Auditor, BatchNumber, PublicKey, Trust};
 use rootbook_rpc::Roster;
 
+use super::auditors::general_requirement;
 use crate::Cluster;
 use crate::cluster::EXCHANGE;
 use crate::cluster::ISSUER;
@@ -17,10 +18,13 @@ impl Cluster {
     pub(crate) fn copies_of_trust(&self, roster: &Roster) -> Vec<(String, Trust)> {
         let names = roster.members().iter().map(|member| member.name.as_str()).chain([ISSUER]);
         let copy = |name: &str| Some((format!("{name}/{TRUST}"), self.folder(name).trust().ok()?));
-        // Only this one comes from the servers, so only it shows that the whole folder is old.
-        let signed = self.folder(EXCHANGE).signed_roster().ok().and_then(|it| it.trust());
-        let signed = signed.map(|trust| (format!("{EXCHANGE}/{ROSTER}"), trust));
+        let signed = self.trust_in_roster().map(|trust| (format!("{EXCHANGE}/{ROSTER}"), trust));
         names.filter(|name| *name != EXCHANGE).filter_map(copy).chain(signed).collect()
+    }
+
+    /// Only this copy comes from the servers, so only it shows that the whole folder is old.
+    fn trust_in_roster(&self) -> Option<Trust> {
+        self.folder(EXCHANGE).signed_roster().ok()?.trust()
     }
 
     /// For a change that writes keys or folders before it publishes, and must be refused first.
@@ -30,15 +34,30 @@ impl Cluster {
     }
 
     pub(crate) fn require_up_to_date(&self, roster: &Roster, trust: &Trust) -> Result<()> {
-        for (file, copy) in self.copies_of_trust(roster) {
-            if let Some(key) = undone(&copy, trust, roster) {
-                bail!(
-                    "trust.json lacks what {file} says of the key {key}, so it is an old \
-                     copy: put the newest in its place, or repeat the command that was cut short. \
-                     If you edited it on purpose, copy it over each subfolder's trust.json, and \
-                     delete the line `# trust file` from {EXCHANGE}/{ROSTER}"
-                );
-            }
+        self.require_up_to_date_but_for(roster, trust, None)
+    }
+
+    /// `require` is the number of cosigners that the operator has just asked for.
+    pub(super) fn require_up_to_date_but_for(
+        &self,
+        roster: &Roster,
+        trust: &Trust,
+        require: Option<usize>,
+    ) -> Result<()> {
+        let lost_key = self.copies_of_trust(roster).into_iter().find_map(|(file, copy)| {
+            Some(format!("{file} says of the key {}", undone(&copy, trust, roster)?))
+        });
+        let lost_terms = self.trust_in_roster().and_then(|published| {
+            let what = changed_terms(published, trust, require)?;
+            Some(format!("{EXCHANGE}/{ROSTER} says of {what}"))
+        });
+        if let Some(lost) = lost_key.or(lost_terms) {
+            bail!(
+                "trust.json lacks what {lost}, so it is an old copy: put the newest in its place, \
+                 or repeat the command that was cut short. If you edited it on purpose, copy it \
+                 over each subfolder's trust.json, and delete the line `# trust file` from \
+                 {EXCHANGE}/{ROSTER}"
+            );
         }
         let later = self.later_copy(roster, &self.folder(EXCHANGE).signed_roster()?);
         if let Some((name, _)) = later.filter(|(_, copy)| copy.roster != *roster) {
@@ -78,4 +97,21 @@ fn undone(old: &Trust, new: &Trust, roster: &Roster) -> Option<PublicKey> {
         None => roster.admit(&was.key.0).is_some(),
     });
     ledger_key.map(|was| was.key).or(auditor.map(|was| was.key))
+}
+
+/// What `new` changes, unasked, in which cosignatures a receipt needs. Demands rise and fall, so
+/// nothing tells an older one from a newer, and every difference counts.
+fn changed_terms(mut published: Trust, new: &Trust, require: Option<usize>) -> Option<String> {
+    if let (Some(general), Some(at_least)) = (general_requirement(&mut published), require) {
+        general.at_least = at_least;
+    }
+    if published.require != new.require {
+        return Some("the cosigners that a receipt needs".into());
+    }
+    // Old receipts rest on a revoked auditor too.
+    let is_kept = |was: &&Auditor| {
+        new.auditors.iter().any(|now| now.key == was.key && now.groups == was.groups)
+    };
+    let changed = published.auditors.iter().find(|was| !is_kept(was))?;
+    Some(format!("the auditor {}", changed.name))
 }

@@ -30,7 +30,17 @@ impl Cluster {
     /// Writes both to every member's folder that is here. The exchange's trust file follows the
     /// others', so that an unfinished change shows as not made.
     pub(crate) fn publish(&self, roster: &Roster, trust: &Trust) -> Result<()> {
-        self.require_up_to_date(roster, trust)?;
+        self.publish_requiring(roster, trust, None)
+    }
+
+    /// [`Self::publish`], for a command whose `--require` has gone into `trust`.
+    pub(super) fn publish_requiring(
+        &self,
+        roster: &Roster,
+        trust: &Trust,
+        require: Option<usize>,
+    ) -> Result<()> {
+        self.require_up_to_date_but_for(roster, trust, require)?;
         let edition = self.signed(roster, Some(trust))?;
         let authorities = self.folder(EXCHANGE).authorities()?;
         // It is about to replace everybody's.

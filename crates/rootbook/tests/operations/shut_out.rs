@@ -3,6 +3,7 @@
 use std::fs;
 
 use rustix::process::Signal;
+use serde_json::{Value, json};
 
 use crate::rosters::{WITH_SPARES, copy_without_nodes, send_far, wait_for_two_copies_of_genesis};
 use crate::shell::{Shell, eventually, own_ports};
@@ -150,6 +151,37 @@ fn an_old_copy_of_the_folder_does_not_count_a_revoked_auditor_again() {
     shell.run(&add).fails_with("old copy");
     site.copy("c/trust.json", "copy/trust.json");
     shell.run(&add).succeeds();
+}
+
+#[test]
+fn an_old_copy_of_the_folder_does_not_change_which_cosignatures_a_receipt_needs() {
+    let site = Site::running(WITH_SPARES);
+    let (shell, add) = (&site.shell, format!("relay add -c copy --at 127.0.0.1:{}", own_ports()));
+    let made = shell.run("auditor keygen outside --name maker --json").json(0);
+    let key = made["key"].as_str().unwrap();
+    let enrol = |require| format!("auditor enrol --name maker --key {key} --require {require}");
+    let revoke = "auditor revoke --name maker --last-batch 0".to_owned();
+    copy_without_nodes(&site);
+    let is_refused_after = |changes: &[String], what: &str| {
+        site.copy("c/trust.json", "copy/trust.json");
+        changes.iter().for_each(|change| _ = shell.run(&format!("{change} -c c")).succeeds());
+        shell.run(&add).fails_with(what);
+    };
+    is_refused_after(&[enrol(2), revoke], "the auditor maker");
+    for require in [1, 2] {
+        let change = format!("auditor revoke --name maker --last-batch 0 --require {require}");
+        is_refused_after(&[change], "the cosigners that a receipt needs");
+    }
+
+    let mut edited: Value = serde_json::from_str(&shell.read("c/trust.json")).unwrap();
+    edited["auditors"][0]["groups"] = json!(["regulators"]);
+    shell.write("copy/trust.json", edited.to_string());
+    shell.run(&add).fails_with("the auditor auditor-1");
+    let roster = shell.read("copy/exchange/roster.toml");
+    let rest = roster.split_inclusive('\n').filter(|line| !line.starts_with("# trust file"));
+    shell.write("copy/exchange/roster.toml", String::from_iter(rest));
+    shell.run(&add).succeeds();
+    shell.run("split-keys -c c").fails_with("the auditor auditor-1");
 }
 
 #[test]
