@@ -34,7 +34,8 @@ pub struct Report {
     /// The newest header that it accepted.
     pub header: Option<SignedHeader>,
     pub detail: Option<String>,
-    /// The oldest batch that it can rebuild from its own history, if it keeps one.
+    /// The oldest batch that it can rebuild from its own history, or the one after `batch` if it keeps
+    /// none. Other auditors than this release's may not say, and older relays drop it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history_from: Option<BatchNumber>,
 }

@@ -3,20 +3,40 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use rootbook_feed::calls::Reported;
 use rootbook_history::Past;
-use rootbook_rpc::{Member, Route, Transport};
+use rootbook_protocol::BatchNumber;
+use rootbook_rpc::{Member, Role, Route, Transport};
 use tokio::sync::watch;
 
 use crate::{Cluster, Survey};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 
+#[derive(Clone, Copy)]
+enum OwnHistory {
+    From(BatchNumber),
+    None,
+    Unknown,
+}
+
+impl OwnHistory {
+    /// By the auditor's newest report that says.
+    fn of(name: &str, reports: &[Reported]) -> Self {
+        let own = reports.iter().filter(|it| it.name == name && it.report.history_from.is_some());
+        match own.min_by_key(|it| it.age_ms).map(|it| (it.report.history_from, it.report.batch)) {
+            Some((Some(first), Some(newest))) if newest < first => Self::None,
+            Some((Some(first), _)) => Self::From(first),
+            _ => Self::Unknown,
+        }
+    }
+}
+
 impl Cluster {
     /// Fails if neither the exchange nor any of the auditors that are `ready` can rebuild as far back
-    /// as the auditor `name`.
+    /// as the auditor `name`. An open one that does not say how far that is may have every batch.
     pub(super) async fn require_history_copied(
         &self,
         transport: &Transport,
@@ -24,18 +44,21 @@ impl Cluster {
         ready: &[&Member],
     ) -> Result<()> {
         let roster = transport.roster();
+        let is_open = roster.named(name).is_some_and(|it| it.role == Role::OpenAuditor);
         let ask = |server: &Member| {
             let call = transport.peer(&server.name).get(Route::Reports.path());
             call.timeout(TIMEOUT).json::<Vec<Reported>>()
         };
         let answers = join_all(roster.feed_servers().map(ask)).await;
         let reports = Vec::from_iter(answers.into_iter().flatten().flatten());
-        let history_from = |name: &str| {
-            let own = reports.iter().filter(|it| it.name == name);
-            own.min_by_key(|it| it.age_ms)?.report.history_from
+        let stated = OwnHistory::of(name, &reports);
+        let first = match stated {
+            OwnHistory::From(first) => first,
+            OwnHistory::Unknown if is_open => BatchNumber::GENESIS,
+            OwnHistory::Unknown | OwnHistory::None => return Ok(()),
         };
-        let Some(first) = history_from(name) else { return Ok(()) };
-        if ready.iter().filter_map(|other| history_from(&other.name)).any(|it| it <= first) {
+        let mut others = ready.iter().map(|other| OwnHistory::of(&other.name, &reports));
+        if others.any(|it| matches!(it, OwnHistory::From(theirs) if theirs <= first)) {
             return Ok(());
         }
 
@@ -45,10 +68,14 @@ impl Cluster {
         let survey = Survey::take(transport).await.with_context(unknown)?;
         let newest = past.furthest_held().await.with_context(unknown)?;
         let runs = past.archived().await.reach(survey.bases(newest.slicing));
+        if runs.iter().any(|&[from, to]| from <= first && newest.batch <= to) {
+            return Ok(());
+        }
         ensure!(
-            runs.iter().any(|&[from, to]| from <= first && newest.batch <= to),
-            "history could be lost: only {name} can rebuild every batch from {first} on"
+            matches!(stated, OwnHistory::From(_)),
+            "history could be lost: {name} does not say whether it keeps its own, so it is down, or \
+             it or its relay is of an earlier release. Keep its data/ if it has `history_days`"
         );
-        Ok(())
+        bail!("history could be lost: only {name} can rebuild every batch from {first} on")
     }
 }

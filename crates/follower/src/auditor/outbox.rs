@@ -89,7 +89,7 @@ impl Outbox {
             root,
             header: accepted,
             detail,
-            history_from: *self.history_from.borrow(),
+            history_from: self.history_from.borrow().or(batch.map(|newest| newest + 1)),
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Stopping nodes one at a time.
 
+use std::ffi::OsStr;
 use std::os::unix::net::UnixDatagram;
 use std::time::Duration;
 
@@ -16,6 +17,10 @@ use tokio::runtime::Runtime;
 use crate::released;
 use crate::shell::{Ran, Shell, eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
+
+const FORGETFUL: &str = "[settings]\ncheckpoint_ms = 20\nlog_kept_entries = 2\n\
+    replica.store = { retained_versions = 3, fold_cycle_batches = 2 }\n\
+    feed.archive.keep_bytes = 1";
 
 fn founded_by_the_release(flags: &str) -> Shell {
     let shell = Shell::new();
@@ -65,10 +70,7 @@ fn ledger_nodes_are_upgraded_together_and_the_rest_in_turn_and_no_batch_or_proof
 #[test]
 fn a_relay_of_the_release_is_a_spare_only_if_it_has_the_old_batches() {
     let shell = founded_by_the_release(&SMALL.replace("--relays 1", "--relays 2"));
-    let forgetful = "[settings]\ncheckpoint_ms = 20\nlog_kept_entries = 2\n\
-                     replica.store = { retained_versions = 3, fold_cycle_batches = 2 }\n\
-                     feed.archive.keep_bytes = 1";
-    LEDGERS.iter().for_each(|name| shell.configure(name, forgetful));
+    LEDGERS.iter().for_each(|name| shell.configure(name, FORGETFUL));
     let site = Site::run_by(THIS_BUILD, shell);
     let start_older = || {
         site.start_with(released::command(), "relay-2", |_| {});
@@ -103,6 +105,28 @@ fn a_relay_of_the_release_is_a_spare_only_if_it_has_the_old_batches() {
     site.stop("relay-2", Signal::TERM);
     site.start("relay-2");
     site.shell.run("can-stop -c c relay-1 --wait 60").succeeds();
+}
+
+#[test]
+fn an_open_auditor_that_does_not_say_what_history_it_keeps_is_no_spare_until_it_is_upgraded() {
+    let shell = founded_by_the_release(
+        "--ledgers 1 --provers 1 --relays 0 --auditors 6 --slice-bits 2 --compute-threads 2",
+    );
+    shell.configure("ledger-1", FORGETFUL);
+    let site = Site::run_by(THIS_BUILD, shell);
+    let restart_with = |program: &OsStr| {
+        site.stop("auditor-1", Signal::TERM);
+        std::fs::remove_dir_all(site.shell.path("c/auditor-1/data")).unwrap();
+        site.start_with(program, "auditor-1", |_| {});
+    };
+    restart_with(released::command().as_ref());
+    eventually("the exchange lacks the first batches, and it is refused", || {
+        site.pay(5);
+        let answer = site.shell.run("can-stop -c c auditor-1 --json");
+        answer.stdout.contains("auditor-1 does not say whether it keeps its own")
+    });
+    restart_with(THIS_BUILD.as_ref());
+    site.shell.run("can-stop -c c auditor-1 --wait 60").succeeds();
 }
 
 /// With no checkpoint, this build reads all of that log, and must pass over the same batch.
