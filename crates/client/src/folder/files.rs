@@ -10,6 +10,8 @@ use anyhow::{Context, Result, ensure};
 use rootbook_io::inherit_owner;
 use tempfile::{Builder, TempDir};
 
+use super::draft_file;
+
 /// What an empty volume has at its top.
 pub const LOST_AND_FOUND: &str = "lost+found";
 const DRAFT: &str = ".draft-of-rootbook-";
@@ -69,8 +71,8 @@ pub fn replace(path: &Path, contents: impl AsRef<[u8]>, readers: Readers) -> Res
         Readers::Anyone => 0o644,
     };
     let write = || -> std::io::Result<()> {
-        let mut draft =
-            Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(parent(path))?;
+        draft_file::remove_abandoned(parent(path));
+        let mut draft = draft_file::create(parent(path), mode)?;
         inherit_owner(draft.as_file(), draft.path())?;
         draft.write_all(contents.as_ref())?;
         draft.as_file().sync_all()?;

@@ -4,6 +4,7 @@
 //! exchange's programs and the nodes share. Commands that change a cluster are in `rootbook_admin`.
 
 mod cluster;
+pub mod draft_file;
 pub mod fields;
 pub mod files;
 pub mod member;

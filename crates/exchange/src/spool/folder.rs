@@ -1,14 +1,15 @@
 //! The files of a spool: adding, listing, reading and putting away.
 
 use std::collections::BTreeSet;
-use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail};
 use rootbook_books::Source;
+use rootbook_client::folder::draft_file;
 use rootbook_io::{Clock, SystemClock, inherit_owner};
 use sha2::{Digest, Sha256};
 use tempfile::NamedTempFile;
@@ -131,8 +132,7 @@ impl Spool {
     }
 
     fn draft(&self, contents: &[u8]) -> io::Result<NamedTempFile> {
-        let mode = Permissions::from_mode(FILE_MODE);
-        let mut draft = tempfile::Builder::new().permissions(mode).tempfile_in(&self.0)?;
+        let mut draft = draft_file::create(&self.0, FILE_MODE)?;
         draft.write_all(contents)?;
         draft.as_file().sync_all()?;
         Ok(draft)
@@ -163,6 +163,7 @@ impl Spool {
             }
             locked => locked.with_context(|| format!("cannot lock {}", path.display()))?,
         }
+        draft_file::remove_abandoned(&self.0);
         self.finish_moves().with_context(|| format!("cannot tidy {}", self.0.display()))?;
         Ok(file)
     }

@@ -6,6 +6,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use rootbook_client::folder::draft_file;
 use tempfile::{NamedTempFile, TempPath};
 
 /// Only its owner can read it, and it takes the path's place only once it is whole.
@@ -27,10 +28,11 @@ impl OutFile {
             // Opening these again would give a position of our own, which later output overwrites.
             (Some(1), _) => shared(io::stdout().as_fd()),
             (Some(2), _) => shared(io::stderr().as_fd()),
-            (None, Some(folder)) => NamedTempFile::new_in(folder).map(|draft| {
-                let (file, draft) = draft.into_parts();
-                (file, Some(draft))
-            }),
+            (None, Some(folder)) => {
+                draft_file::remove_abandoned(folder);
+                let parts = draft_file::create(folder, 0o600).map(NamedTempFile::into_parts);
+                parts.map(|(file, draft)| (file, Some(draft)))
+            }
             _ => File::options().append(true).open(path).map(|file| (file, None)),
         };
         let (file, draft) = opened.with_context(|| format!("cannot write {}", path.display()))?;

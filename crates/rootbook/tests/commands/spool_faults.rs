@@ -38,6 +38,20 @@ fn it_goes_on_after_dying_between_two_moves_though_saved_is_emptied() {
 }
 
 #[test]
+fn the_draft_of_a_writer_that_was_killed_goes_when_a_submitter_starts() {
+    let shell = Shell::with_cluster(ALONE);
+    let _up = shell.up();
+    add(&shell, 1, CREDIT);
+    shell.write("next.csv", CREDIT);
+    let mut writer = Command::new("sh");
+    writer.args(["-c", "ulimit -c 0; ulimit -f 0; exec \"$0\" spool add s next.csv --id 2"]);
+    let killed = writer.arg(env!("CARGO_BIN_EXE_rootbook")).current_dir(shell.path("")).output();
+    assert_eq!(shell.list("s").len(), 3, "{killed:?}");
+    shell.run("spool drain -c c s").succeeds();
+    assert_eq!(shell.list("s"), [".lock", "saved"]);
+}
+
+#[test]
 fn a_disk_that_takes_no_more_bytes_still_gets_a_stopped_file() {
     let shell = Shell::with_cluster(ALONE);
     let _up = shell.up();

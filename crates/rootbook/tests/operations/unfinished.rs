@@ -1,6 +1,7 @@
 //! What a killed command has left neither blocks nor misleads the next.
 
 use std::fs;
+use std::process::Command;
 
 use rootbook_rpc::NodeKey;
 
@@ -69,4 +70,24 @@ fn an_old_exchange_folder_put_over_a_killed_restores_does_not_cost_it_its_keys()
     restore(&site, "").fails_with("has a change that exchange/roster.toml lacks");
     site.copy("c/ledger-1/roster.toml", "c/exchange/roster.toml");
     resume(&site, "");
+}
+
+/// A limit of no bytes on files kills the command at its first write.
+#[test]
+fn the_draft_of_a_command_that_was_killed_goes_with_the_next_run() {
+    let shell = Shell::with_cluster(SMALL);
+    shell.write("accounts.csv", "account\nkim\n");
+    fs::create_dir(shell.path("out")).unwrap();
+    for (line, folder) in [
+        ("certificates add -c c relay-1", "c/relay-1"),
+        ("key -c c --accounts accounts.csv --out out/keys.csv", "out"),
+    ] {
+        let hidden = || shell.list(folder).iter().filter(|name| name.starts_with('.')).count();
+        let mut limited = Command::new("sh");
+        limited.args(["-c", &format!("ulimit -c 0; ulimit -f 0; exec \"$0\" {line}"), THIS_BUILD]);
+        let killed = limited.current_dir(shell.path("")).output().unwrap();
+        assert_eq!(hidden(), 1, "{killed:?}");
+        shell.run(line).succeeds();
+        assert_eq!(hidden(), 0, "{line}");
+    }
 }
