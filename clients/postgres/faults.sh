@@ -17,6 +17,7 @@ faults=(
   a_virtual_column
   mending_under_other_names
   mending_with_a_list
+  mending_accounts_with_odd_names
   a_swapped_table
   a_swapped_column
   a_table_that_has_left
@@ -288,6 +289,18 @@ mending_with_a_list() {
   close
   fails_with 'no known account' ./mend c
   ./mend c books.csv >/dev/null
+  catch_up
+}
+
+mending_accounts_with_odd_names() {
+  create_table
+  sql "insert into balances select name, 'odd', 8 from unnest(array[
+         ' ', E'\t', E'\r\n', U&'\00A0', U&'\FEFF', '\.', '\N', '\"', 'account', E'a\n\nb']) as name"
+  found_the_ledger
+  sql "update balances set amount = 0 where currency = 'odd'"
+  close
+  ./mend c >/dev/null
+  sql "delete from balances where currency = 'odd'"
   catch_up
 }
 

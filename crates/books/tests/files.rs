@@ -136,6 +136,8 @@ fn a_list_of_accounts_needs_only_that_column() {
         Ok::<_, String>(text.collect::<String>())
     };
     assert_eq!(listed("Our users\n\nAccount\n07\nkim").unwrap(), "07[]kim[]");
+    let blank_names = "account\n\" \"\n \n\"\"\n\"\r\n\"\n\"\u{a0}\"\n";
+    assert_eq!(listed(blank_names).unwrap(), " []\r\n[]\u{a0}[]");
     assert_eq!(listed("account,balance\n07,1\n").unwrap(), "07[]");
     assert_eq!(listed("account,asset\n07,btc\n07,X\nkim,\n").unwrap(), "07[BTC, X]kim[]");
     assert!(listed("account\n07\nAccount\nkim").unwrap_err().starts_with("line 3: the header is"));

@@ -48,7 +48,7 @@ impl Table {
         let mut has_short_row = false;
         while let Some((line, record)) = cells.next_row() {
             let Record { cells, text, lines } = record.map_err(|cause| cause.at(line))?;
-            if cells.iter().all(Cell::is_blank) {
+            if cells.iter().all(Cell::is_blank) && !self.lists_blank_name(cells) {
                 continue;
             } else if lines > 1 && !self.quotes_asset(cells) && self.rows_within(text) > 1 {
                 return Err(Cause::RowsInQuotes.at(line));
@@ -114,6 +114,12 @@ impl Table {
             return Err(Cause::RepeatedHeader);
         }
         Ok(RawRow { line, account, asset: text(self.asset), amount: text(self.amount) })
+    }
+
+    /// In a list with nothing but names, quotes are all that tells one of white space from a blank row.
+    fn lists_blank_name(&self, row: &[Cell]) -> bool {
+        self.asset.or(self.amount).is_none()
+            && row.get(self.account).is_some_and(|cell| cell.quoted && !cell.text.is_empty())
     }
 
     /// No asset has a quote of its own, so this shows an export that quotes its cells.
