@@ -28,6 +28,7 @@ use rootbook_protocol::Trust;
 use tokio::sync::watch;
 
 pub use ages::Ages;
+pub use archive::own_deltas::OwnDeltas;
 pub use archive::{Archive, ReadError, WriteError, missing_deltas, newest_headers};
 pub use batch::Batch;
 pub use check::check;

@@ -6,6 +6,7 @@ use futures::future::join_all;
 use rootbook_feed::calls::deltas_of;
 use rootbook_io::Knowledge;
 use rootbook_protocol::BatchNumber;
+use rootbook_rpc::{Member, Peer, Role};
 
 use crate::Past;
 
@@ -14,7 +15,7 @@ pub struct Archived<'a> {
     past: &'a Past,
     /// Every feed server's runs of batches, by their starts.
     runs: Vec<Range<BatchNumber>>,
-    is_anyone_silent: bool,
+    pub(crate) is_anyone_silent: bool,
 }
 
 impl Past {
@@ -23,6 +24,24 @@ impl Past {
         let feed_servers = Vec::from_iter(
             roster.feed_servers().map(|feed_server| self.transport.peer(&feed_server.name)),
         );
+        self.archived_by(&feed_servers).await
+    }
+
+    /// For a ledger node or a worker: what its own archive has, or its head's.
+    pub(crate) async fn archived_here(&self) -> Archived<'_> {
+        let (roster, name) = (self.transport.roster(), self.transport.name());
+        let head = roster.named(name).and_then(Member::head).unwrap_or(name);
+        self.archived_by(&[self.transport.peer(head)]).await
+    }
+
+    /// With the ledger nodes, even where there are relays.
+    pub(crate) async fn archived_anywhere(&self) -> Archived<'_> {
+        let roster = self.transport.roster();
+        let all = roster.with_role(Role::Relay).chain(roster.with_role(Role::Ledger));
+        self.archived_by(&Vec::from_iter(all.map(|it| self.transport.peer(&it.name)))).await
+    }
+
+    async fn archived_by(&self, feed_servers: &[Peer]) -> Archived<'_> {
         let (mut runs, mut is_anyone_silent) = (Vec::new(), false);
         for answer in join_all(feed_servers.iter().map(deltas_of)).await {
             match answer {
@@ -50,6 +69,15 @@ impl Archived<'_> {
             }
         }
         reached
+    }
+
+    /// Whether the lists show no gap between `base` and `last`.
+    pub(crate) fn leads_to(&self, base: BatchNumber, last: BatchNumber) -> bool {
+        leads_on(&self.runs, base, last)
+    }
+
+    pub(crate) fn begins_after(&self, batch: BatchNumber) -> bool {
+        self.runs.first().is_some_and(|run| run.start > batch)
     }
 
     /// Whether a replay from `base` reaches `last`, or the feed servers' newest batch if that comes

@@ -25,6 +25,15 @@ impl Order {
     /// The end of the year 9999, which every JSON reader holds exactly.
     pub const FOR_EVER: u64 = 253_402_300_800_000;
 
+    /// A ledger node's own, for a batch to replay from. Any order of the exchange's outranks it.
+    pub(crate) fn for_base(batch: BatchNumber, until_ms: u64) -> Self {
+        Self { batch, revision: 0, until_ms: until_ms.min(Self::FOR_EVER - 1) }
+    }
+
+    pub(crate) fn is_for_base(&self) -> bool {
+        *self == Self::for_base(self.batch, self.until_ms)
+    }
+
     pub fn is_withdrawal(&self) -> bool {
         self.until_ms == 0
     }
@@ -35,7 +44,7 @@ impl Order {
     /// The result is never less than either, so every server's order rises to the same one.
     pub fn merged(self, other: Self) -> Self {
         let (earlier, later) = (self.min(other), self.max(other));
-        // Revision 0 is a server's stand-in for an order that it has lost.
+        // Revision 0 is a node's own: for a base, or in place of an order that it has lost.
         if later.is_withdrawal() || earlier.revision == 0 {
             return later;
         }

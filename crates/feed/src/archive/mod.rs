@@ -18,6 +18,7 @@ mod header_file;
 mod header_repair;
 mod held;
 mod offline;
+pub(crate) mod own_deltas;
 mod read;
 mod refill;
 mod repair;

@@ -27,6 +27,7 @@ mod proving;
 mod routing;
 mod server;
 mod settings;
+mod slow_ledger;
 #[cfg(test)]
 mod tests;
 
@@ -35,7 +36,7 @@ use std::sync::Arc;
 
 use futures::future::{Either, ready};
 use rootbook_feed::seen::answer_rollback_check;
-use rootbook_feed::{CosignatureStore, FeedClient, LiveTrust, Sources};
+use rootbook_feed::{CosignatureStore, FeedClient, LiveTrust, OwnDeltas, Sources};
 use rootbook_history::{Duty, Keeper, Pins};
 use rootbook_io::{Host, reached};
 use rootbook_protocol::{BatchNumber, PROVABLE_ROOTS};
@@ -47,6 +48,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use server::{Prover, catching_up};
 pub use settings::{RoundSettings, RoutingSettings, Settings};
+use slow_ledger::DeltaKeeper;
 
 /// Runs a proof server until `shutdown`. It fails only if it cannot start.
 pub async fn run(
@@ -66,6 +68,8 @@ pub async fn run(
         CosignatureStore::open(&host, trust.clone(), settings.cosignature_store).await?;
     let sources = Sources::RelaysThenLedgers;
     let feed = FeedClient::new(&host, transport.clone(), trust.clone(), sources, settings.feed);
+    let deltas = OwnDeltas::new(&host);
+    feed.read_from(deltas.clone());
     let follower =
         Follower::new(host.clone(), feed.clone(), settings.replica.clone()).with_short_slices(true);
     let pins = Pins::open(&host, trust.clone()).await?;
@@ -128,7 +132,15 @@ pub async fn run(
             // Copy again from the start: only now is the oldest provable batch known.
             copying().await
         };
-        tokio::join!(catching_up, prover.handovers.keep_current(&prover.reader, &feed))
+        let keeper = DeltaKeeper {
+            deltas: &deltas,
+            reader: &prover.reader,
+            feed: &feed,
+            transport: &transport,
+            leave_free_bytes: settings.pins.leave_free_bytes,
+        };
+        let handovers = prover.handovers.keep_current(&prover.reader, &feed);
+        tokio::join!(catching_up, handovers, keeper.run())
     };
     let answer_user = {
         // Each thread counts its own references, or every request would write to one cache line.

@@ -13,6 +13,7 @@ mod folder;
 mod genesis;
 mod joining;
 mod keeper;
+mod new_base;
 mod of_workers;
 mod pin;
 mod room;
@@ -133,6 +134,15 @@ impl Pins {
             *self.0.held.lock() = Some((newest.batch, live_segments(reader, newest.batch)));
         }
         Some(newest)
+    }
+
+    /// The held segments that a pin of `batch` can be made from. They stay held if they are for another.
+    fn held_for(&self, batch: BatchNumber) -> Segments {
+        let mut held = self.0.held.lock();
+        let segments = held.iter().flat_map(|(_, segments)| segments);
+        let usable = segments.filter(|segment| segment.batch() <= batch).cloned().collect();
+        held.take_if(|(of, _)| *of == batch);
+        usable
     }
 
     /// Whether the last try to write it found no base that leads to it.

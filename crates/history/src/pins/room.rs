@@ -38,8 +38,10 @@ impl Keeper {
     pub(super) async fn require_room(&self, pin: &Pin, slices: &[usize]) -> io::Result<()> {
         let sizes = || slices.iter().map(|&slice| pin.file(slice).bytes());
         let is_base = self.needs.lock().get(&pin.batch()) == Some(&Need::Write);
+        let order = self.pins.0.orders.lock().standing(pin.batch());
         let (copies, reserve) = match self.pins.ordered_ms(pin.batch()) {
             0 => (2, 0),
+            _ if order.is_some_and(|it| it.is_for_base()) => (2, 0),
             _ if self.keeps_bases() && !is_base => (4, self.reserved_bytes),
             _ => (1, 0),
         };

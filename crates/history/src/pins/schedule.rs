@@ -32,13 +32,13 @@ impl Schedule {
         past: &Past,
         newest: Header,
         now_ms: u64,
-        PinSettings { every_ms, keep_ms, .. }: PinSettings,
+        settings @ PinSettings { every_ms, keep_ms, .. }: PinSettings,
     ) -> Result<(), PastError> {
         if every_ms == 0 {
             return Ok(());
         }
         let start_of_period = |time_ms: u64| time_ms - time_ms % every_ms;
-        let end_of_period = |time_ms| start_of_period(time_ms).saturating_add(every_ms);
+        let end_of_period = |time_ms| settings.end_of_period(time_ms);
         let last_before = async |first, time_ms| {
             let found = past.last_where(first, newest, |header| header.time_ms < time_ms).await;
             found.map(|header| {

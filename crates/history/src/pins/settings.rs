@@ -46,6 +46,13 @@ impl Default for PinSettings {
     }
 }
 
+impl PinSettings {
+    /// `every_ms` is not 0.
+    pub(super) fn end_of_period(&self, time_ms: u64) -> u64 {
+        (time_ms - time_ms % self.every_ms).saturating_add(self.every_ms)
+    }
+}
+
 /// How long `bytes` take at `bytes_per_s`.
 pub fn time_for(bytes: u64, bytes_per_s: u64) -> Duration {
     Duration::from_secs_f64(bytes as f64 / bytes_per_s.max(1) as f64)

@@ -176,10 +176,10 @@ impl Keeper {
         }
     }
 
-    async fn adopt(&self, front: Front) -> Arc<Pin> {
+    pub(super) async fn adopt(&self, front: Front) -> Arc<Pin> {
         let pin = Pin::new(self.pins.0.disk.clone(), self.pins.0.alarms.clone(), front);
-        let held = self.pins.0.held.lock().take_if(|(batch, _)| *batch == pin.batch());
-        pin.state().segments = held.map_or_else(|| self.segments(pin.batch()), |(_, held)| held);
+        pin.state().segments = self.segments(pin.batch());
+        pin.state().segments.extend(self.pins.held_for(pin.batch()));
         let find = move |disk: &dyn Disk| {
             folder::find_slices(disk, &pin);
             Arc::new(pin)
@@ -239,7 +239,7 @@ impl Keeper {
     /// Learns what this node missed: orders, batches that are no longer recent, and cosignatures.
     async fn sync(&self, mut joining: Option<Joining>) {
         let (longest_pause, mut next_pause) = (pause(self.settings.sync_ms), FIRST_PAUSE);
-        let mut short_since = BTreeMap::new();
+        let (mut short_since, mut candidate) = (BTreeMap::new(), None);
         loop {
             let now_ms = async || self.now().await.map_or(0, |(_, now_ms)| now_ms);
             let asked_ms = now_ms().await;
@@ -263,6 +263,9 @@ impl Keeper {
                 self.give_up_ordered_pins_for_room(&catalogs).await;
             }
             self.fetch_fronts(&catalogs).await;
+            if self.keeps_bases() {
+                candidate = self.require_base(&catalogs, candidate).await;
+            }
             for (server, catalog) in catalogs.iter() {
                 self.copy_cosignatures(server, catalog).await;
             }

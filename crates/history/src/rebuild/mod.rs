@@ -16,13 +16,15 @@ mod task;
 use std::cmp::Reverse;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use rootbook_feed::FeedError;
 use rootbook_io::Lane;
 use rootbook_protocol::{AssetList, BatchNumber, OpenRecord, Published, Record};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use self::base::{Base, Reading};
 pub(crate) use self::base::{STRETCH_RECORDS, Stored, decode_records, live_segments};
@@ -48,6 +50,8 @@ const SNAPSHOT_ATTEMPTS: usize = 2;
 const ASKS_FOR_AN_EARLIER_PIECE: usize = 10;
 /// With a base this near, the ledger's nodes are not troubled for a piece, which is about as old.
 const NEAR_BATCHES: u64 = 1_000;
+/// How long to wait for a piece that would only shorten the replay.
+const SHORTCUT_PATIENCE: Duration = Duration::from_secs(5);
 
 /// One past batch, ready to have its slices rebuilt. Cheap to clone.
 #[derive(Clone)]
@@ -58,6 +62,8 @@ pub struct Rebuild {
     stored: Arc<[Arc<dyn Stored>]>,
     at_once: usize,
     bytes_per_s: Option<u64>,
+    /// Whether a piece has been late, so that the other slices do without.
+    is_ledger_silent: Arc<AtomicBool>,
 }
 
 /// How hard to look for a base.
@@ -99,6 +105,7 @@ impl Rebuild {
             stored: stored.into(),
             at_once,
             bytes_per_s: None,
+            is_ledger_silent: Arc::default(),
         }
     }
 
@@ -192,12 +199,18 @@ impl Rebuild {
             bases.extend(pins.map(|pin| Base::Pinned { server: server.clone(), batch: pin.batch }));
         }
         bases.retain(|base| base.batch() <= self.batch());
-        if search == Search::Everywhere || !self.is_near(bases.iter().map(Base::batch).max()).await
-        {
+        if search == Search::Everywhere || bases.is_empty() {
             match self.snapshots(slice).await {
                 Ok(snapshots) => bases.extend(snapshots),
                 Err(error) if bases.is_empty() => return Err(error),
                 Err(_) => {}
+            }
+        } else if !self.is_ledger_silent.load(Relaxed)
+            && !self.is_near(bases.iter().map(Base::batch).max()).await
+        {
+            match timeout(SHORTCUT_PATIENCE, self.snapshots(slice)).await {
+                Ok(snapshots) => bases.extend(snapshots.unwrap_or_default()),
+                Err(_) => self.is_ledger_silent.store(true, Relaxed),
             }
         }
         bases.sort_by_key(|base| Reverse(base.batch()));

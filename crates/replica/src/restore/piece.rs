@@ -30,13 +30,9 @@ impl PieceReader {
         slice: usize,
         attempt: usize,
     ) -> Result<Self, FeedError> {
-        let refusal = match feed.piece(form, slice, attempt).await {
-            Ok(piece) => return Self::open(piece, form, slice).await,
-            Err(refusal) => refusal,
-        };
-        let piece = feed.piece_of_proof_server(slice, attempt).await.ok_or(refusal)?;
+        let (piece, is_of_proof_server) = feed.any_piece(form, slice, attempt).await?;
         let mut reader = Self::open(piece, form, slice).await?;
-        reader.head.blinder = None;
+        reader.head.blinder.take_if(|_| is_of_proof_server);
         Ok(reader)
     }
 

@@ -1,4 +1,4 @@
-//! Where past batches come from: the node's own archive first, then the feed.
+//! Where past batches come from: the node's own disk first, then the feed.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -49,6 +49,8 @@ impl<'a> Sources<'a> {
             && let Ok(published) = archive.published(batch).await
         {
             return Ok(published);
+        } else if let Some(own) = self.feed.own_batch(batch, None).await {
+            return Ok(own.published);
         }
         self.feed.published(batch).await
     }
@@ -125,10 +127,12 @@ pub struct Deltas<'a> {
 impl Deltas<'_> {
     pub async fn next(&mut self) -> Result<Batch, FeedError> {
         let Sources { feed, archive, form, patience, .. } = *self.sources;
-        let batch = if let Some(archive) = archive
-            && let Ok(batch) =
-                archive.batch(self.last.header.batch + 1, form, Some(self.range)).await
-        {
+        let (number, range) = (self.last.header.batch + 1, Some(self.range));
+        let kept = match archive {
+            Some(archive) => archive.batch(number, form, range).await.ok(),
+            None => feed.own_batch(number, range).await,
+        };
+        let batch = if let Some(batch) = kept {
             self.stream = None;
             require_link(self.last, batch.published.signed).map_err(contradiction)?;
             batch

@@ -217,7 +217,9 @@ fn a_gap_in_the_middle_of_a_day_calls_for_a_new_base() {
 
     let _ledger = start(&shell, "ledger-1");
     let server = start(&shell, "prover-1");
-    assert_eq!(shell.run("pins -c c --json").json(0)["archived_from"], Value::Null);
+    let archived_from = || shell.run("pins -c c --json").json(0)["archived_from"].as_u64();
+    assert!(archived_from().is_none_or(|first| first > 3));
+    eventually("a base leads to the newest batch", || archived_from().is_some_and(|it| it > 3));
     close_on(&shell, BatchId(last + 1), "03-02");
     server.stop(Signal::TERM);
     close_on(&shell, BatchId(last + 2), "03-03");
@@ -267,4 +269,30 @@ fn the_last_seven_days_keep_a_base_when_the_clock_takes_up_a_backlog() {
     let _ledger = start(&shell, "ledger-1");
     eventually("the old bases go", || bases(&shell).0 == [4, 5]);
     assert_eq!(shell.run("totals -c c --batch 6 --json").json(0)["totals"][0]["total"], "8.5");
+}
+
+/// Nobody once pinned anything until the next day, so that day's batches could never be rebuilt.
+#[test]
+fn batches_after_the_loss_of_every_pin_get_a_base_of_their_own() {
+    const NODES: [&str; 2] = ["ledger-1", "prover-1"];
+    let shell = cluster(1, "--auditors 0 --closed-at 2020-03-01T12:00:00Z");
+    configure(&shell, "ledger-1", FOLDS_AT_ONCE);
+    configure(&shell, "ledger-1", "settings.pins.sync_ms = 200");
+    let running = NODES.map(|node| start(&shell, node));
+    eventually("it has pinned genesis", || bases(&shell) == (vec![BatchNumber(0)], false));
+    fold_up_to(&shell, &NODES, BatchId(0), "03-01");
+    for (node, running) in NODES.into_iter().zip(running) {
+        running.stop(Signal::TERM);
+        fs::remove_dir_all(shell.path(&format!("c/{node}/data/pins"))).unwrap();
+    }
+
+    let _running = NODES.map(|node| start(&shell, node));
+    let listed = || shell.run("pins -c c --json").json(0);
+    eventually("a base leads to the newest batch", || listed()["archived_from"].is_u64());
+    let asked = listed()["newest"].as_u64().unwrap() + 1;
+    close_on(&shell, BatchId(asked), "03-01");
+    fold_up_to(&shell, &NODES, BatchId(asked), "03-01");
+    shell.run(&format!("rebuild -c c --batch {asked}")).succeeds();
+    // The ledger node's is not the only copy.
+    wait_for_pin(&shell, BatchNumber(listed()["archived_from"].as_u64().unwrap()), 1);
 }

@@ -389,3 +389,83 @@ fn pins_names_an_ordered_pin_that_every_disk_has_lost() {
     shell.run("unpin -c c --batch 2").succeeds();
     assert_eq!(missing(), json!([]));
 }
+
+fn cluster_with_a_relay(provers: usize) -> Shell {
+    let flags = format!("--ledgers 1 --relays 1 --slice-bits 2 --provers {provers} --auditors 0");
+    Shell::with_cluster(&flags)
+}
+
+fn wait_for_proof(shell: &Shell, batch: BatchNumber, server: &str) {
+    let prove = format!("prove -c c 1001 BTC --batch {batch} --from {server}");
+    eventually("it proves", || shell.run(&prove).code == Some(0));
+    assert_proves(shell, batch, server);
+}
+
+/// For each slice, it once waited out every relay and ledger node first.
+#[test]
+fn an_empty_server_does_not_wait_for_a_silent_ledger() {
+    let shell = cluster_with_a_relay(2);
+    configure(&shell, "relay-1", "settings.client.request_ms = 3_600_000");
+    configure(&shell, "prover-2", "settings.feed.request_ms = 3_600_000");
+    let [ledger, _relay, _first] =
+        ["ledger-1", "relay-1", "prover-1"].map(|node| start(&shell, node));
+    submit(&shell, 1..=2);
+    shell.wait_for_node("prover-1", "ready", Some(BatchNumber(2)));
+    eventually("the relay has genesis", || {
+        shell.path("c/relay-1/data/archive/000000000000.batch").exists()
+    });
+    ledger.signal(Signal::STOP);
+    fs::remove_dir_all(shell.path("c/prover-2/data")).ok();
+    let _second = shell.start("node c/prover-2");
+    wait_for_proof(&shell, BatchNumber(2), "prover-2");
+}
+
+/// Only ledger nodes once kept the deltas since its segments, if those were past their retention.
+#[test]
+fn a_server_restarts_without_the_ledger_though_the_relay_has_dropped_its_deltas() {
+    let shell = cluster_with_a_relay(1);
+    configure(&shell, "relay-1", "settings.archive = { keep_ms = 1, cache_bytes = 0 }");
+    configure(&shell, "prover-1", "settings.pins.leave_free_bytes = 0");
+    let [ledger, _relay, server] =
+        ["ledger-1", "relay-1", "prover-1"].map(|node| start(&shell, node));
+    let mut last = 0;
+    eventually("the relay has dropped the first", || {
+        last += 1;
+        submit(&shell, last..=last);
+        last > 3 && !shell.path("c/relay-1/data/archive/000000000001.batch").exists()
+    });
+    eventually("it has its own copies", || {
+        (0..=last).all(|it| shell.path(&format!("c/prover-1/data/deltas/{it:012}.batch")).exists())
+    });
+    ledger.stop(Signal::TERM);
+    server.stop(Signal::TERM);
+    shell.run("check c/prover-1").succeeds();
+    let _server = shell.start("node c/prover-1");
+    [last, 1].into_iter().for_each(|it| wait_for_proof(&shell, BatchNumber(it), "prover-1"));
+}
+
+/// For each slice, it once waited out every relay and ledger node for a piece that it did not need.
+#[test]
+fn a_rebuild_from_a_far_base_does_not_wait_for_a_silent_ledger() {
+    let flags = "--ledgers 1 --relays 1 --provers 1 --auditors 0 --closed-at 2020-03-01T12:00:00Z";
+    let shell = Shell::with_cluster(flags);
+    configure(&shell, "prover-1", "settings.pins.leave_free_bytes = 0");
+    configure(&shell, "ledger-1", "settings.pins.every_ms = 0");
+    let [ledger, _relay, _server] =
+        ["ledger-1", "relay-1", "prover-1"].map(|node| start(&shell, node));
+    wait_for_pin(&shell, BatchNumber(0), 1);
+    let batch = |id| {
+        let close = json!({ "close": id, "rows": 0, "closed_at": "2020-03-01T12:00:00Z" });
+        format!("{}\n{close}\n", json!({ "open": id }))
+    };
+    shell.write("batches", String::from_iter((1..=1010).map(batch)));
+    shell.redirect("batches", "stream -c c --after 0").succeeds();
+    shell.wait_for_node("relay-1", "ready", Some(BatchNumber(1010)));
+    eventually("the relay has genesis", || {
+        shell.path("c/relay-1/data/archive/000000000000.batch").exists()
+    });
+    ledger.signal(Signal::STOP);
+    let mut rebuild = shell.start("rebuild -c c --batch 1005");
+    eventually("it ends", || !rebuild.is_running());
+    assert_eq!(rebuild.wait(), Some(0));
+}

@@ -1,0 +1,154 @@
+//! A base for the batches to come, when no pin leads to the newest one: after a restore, the loss of
+//! every copy, or a gap in the deltas. Segments move on within minutes, so without it nothing could be
+//! rebuilt until the next scheduled pin.
+//!
+//! A ledger node [orders](Order::for_base) a recent batch pinned, and so every node comes to keep it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rootbook_io::reached;
+use rootbook_protocol::{BatchNumber, Header, PROVABLE_ROOTS};
+use tokio::time::Instant;
+
+use super::settings::pause;
+use super::{Keeper, Pin};
+use crate::catalog::Catalogs;
+use crate::{Archived, Front, Order};
+
+/// A silent node may have a base, and only be restarting. The wait loses no batch, since the
+/// segments are held meanwhile.
+const SILENCE: Duration = Duration::from_secs(300);
+/// Nodes that choose at about the same time choose the same batch, if it is a multiple of this.
+const ROUND_BATCHES: u64 = 20;
+
+/// The batch that will be pinned unless a base turns up. Its segments are held.
+pub(super) struct Candidate {
+    front: Front,
+    since: Instant,
+}
+
+enum Outlook {
+    /// There is a base, or nothing more to be done about one.
+    Settled,
+    /// One is about to be tried.
+    Pending,
+    Lacking {
+        is_anyone_silent: bool,
+    },
+}
+
+impl Keeper {
+    /// Call it once a round, with what the last call gave.
+    pub(super) async fn require_base(
+        &self,
+        catalogs: &Catalogs,
+        candidate: Option<Candidate>,
+    ) -> Option<Candidate> {
+        // With either, the settings do not ask that a period's batches can be rebuilt.
+        if self.settings.every_ms == 0 || self.settings.keep_ms == 0 {
+            return None;
+        }
+        let Some((newest, now_ms)) = self.now().await else { return candidate };
+        let patience = match self.outlook(catalogs, &newest, now_ms).await {
+            Outlook::Settled => {
+                self.pins.0.held.lock().take();
+                return None;
+            }
+            Outlook::Pending => Duration::MAX,
+            Outlook::Lacking { is_anyone_silent: true } => SILENCE,
+            // Catalogs are read one by one, so one round may miss a pin that is changing hands.
+            Outlook::Lacking { is_anyone_silent: false } => pause(self.settings.sync_ms),
+        };
+        match candidate {
+            None => self.choose_base().await,
+            Some(candidate) if candidate.since.elapsed() < patience => Some(candidate),
+            Some(Candidate { front, .. }) => {
+                self.order_base(front, &newest).await;
+                None
+            }
+        }
+    }
+
+    async fn outlook(&self, catalogs: &Catalogs, newest: &Header, now_ms: u64) -> Outlook {
+        let own = self.pins.catalog();
+        let all = || catalogs.iter().map(|(_, catalog)| catalog).chain([&own]);
+        let newest_copy = |slice| {
+            let pinned = all().flat_map(|it| &it.pins).filter(|pin| pin.holds(slice));
+            let genesis = all().any(|it| it.genesis.contains(&slice));
+            pinned.map(|pin| pin.batch).max().or(genesis.then_some(BatchNumber::GENESIS))
+        };
+        let base = self.range.unwrap_or(newest.slicing.all()).slices().map(newest_copy).min();
+        let is_served = |archived: &Archived| {
+            base.flatten().is_some_and(|base| archived.leads_to(base, newest.batch))
+        };
+        if is_served(&self.past.archived_here().await) {
+            return Outlook::Settled;
+        }
+        let archived = self.past.archived_anywhere().await;
+        if is_served(&archived) {
+            return Outlook::Settled;
+        }
+
+        let is_of_use = |batch| archived.leads_to(batch, newest.batch);
+        let mut is_pending = own.pins.iter().any(|pin| {
+            let is_unwritten = |it: Arc<Pin>| !it.missing(self.range).is_empty();
+            pin.trouble.is_none()
+                && is_of_use(pin.batch)
+                && self.pins.get(pin.batch).is_some_and(is_unwritten)
+        });
+        let orders = self.pins.known_orders();
+        for &Order { batch, .. } in
+            orders.all().iter().filter(|it| it.is_for_base() && it.until_ms > now_ms)
+        {
+            // An archive that is too small for a period would soon leave the next base behind too.
+            if archived.begins_after(batch + 1) {
+                return Outlook::Settled;
+            } else if is_of_use(batch) && !self.pins.is_lost(batch) {
+                match self.pins.troubles().contains_key(&batch) {
+                    // Another would wait for room as well, and the alert is raised.
+                    true => return Outlook::Settled,
+                    false => is_pending = true,
+                }
+            }
+        }
+        let is_anyone_silent = archived.is_anyone_silent || !catalogs.silent.is_empty();
+        if is_pending { Outlook::Pending } else { Outlook::Lacking { is_anyone_silent } }
+    }
+
+    /// Early enough to serve the batches since the loss, and late enough that the other nodes'
+    /// segments have not passed it when they hear of the order.
+    async fn choose_base(&self) -> Option<Candidate> {
+        let (archived, orders) = (self.past.archived_anywhere().await, self.pins.known_orders());
+        let (oldest, newest) = self.reader.window()?.into_inner();
+        let middle = newest.saturating_sub(PROVABLE_ROOTS / 2).0;
+        let first = oldest.max(BatchNumber(middle - middle % ROUND_BATCHES));
+        let batch = BatchNumber::each(first..=newest)
+            .find(|&batch| orders.of(batch).is_empty() && archived.leads_to(batch, newest))?;
+        let recent = self.reader.pin(batch).ok()?;
+        *self.pins.0.held.lock() = Some((batch, self.segments(batch)));
+        let (published, assets) = (recent.published().clone(), recent.assets().clone());
+        let front = Front { published, assets, cosignatures: Vec::new() };
+        Some(Candidate { front, since: Instant::now() })
+    }
+
+    /// It lasts as long as the pin that this period should have begun with.
+    async fn order_base(&self, front: Front, newest: &Header) {
+        let until_ms = self.settings.end_of_period(newest.time_ms);
+        let order = Order::for_base(
+            front.published.batch(),
+            until_ms.saturating_add(self.settings.keep_ms),
+        );
+        // Or the pin could be ended for want of its order.
+        let _no_pin_ends = self.schedule.lock().await;
+        self.adopt(front).await;
+        reached!("pins: a new base is ordered");
+        tracing::warn!(
+            batch = order.batch.0,
+            "no pin leads to the newest batch, so this is pinned"
+        );
+        if let Err(error) = self.pins.take_orders(vec![order]).await {
+            tracing::warn!(%error, "cannot save the order for a new base");
+        }
+    }
+}
