@@ -141,7 +141,7 @@ impl Keeper {
         );
         // Or the pin could be ended for want of its order.
         let _no_pin_ends = self.schedule.lock().await;
-        self.adopt(front).await;
+        self.save(&self.adopt(front).await).await;
         reached!("pins: a new base is ordered");
         tracing::warn!(
             batch = order.batch.0,

@@ -194,7 +194,7 @@ impl Keeper {
         pin
     }
 
-    async fn save(&self, pin: &Arc<Pin>) {
+    pub(super) async fn save(&self, pin: &Arc<Pin>) {
         if pin.state().is_saved {
             return;
         }
