@@ -6,7 +6,8 @@
 
 create table if not exists rootbook.batches (
     id bigint,
-    snapshot pg_snapshot not null,
+    -- A `pg_snapshot`. A logical replica finds rows with no key by comparing them, which that type does not allow.
+    snapshot text not null,
     closed_at timestamptz not null,
     -- It is the row's `xmin` unless the row was copied here.
     closed_by xid8 not null default pg_current_xact_id()
@@ -42,6 +43,17 @@ begin
         -- Some of these may have left `balances`, and `watch` must not wait for them with trades locked out.
         select concat_ws(', ', 'balances', string_agg(tgrelid::regclass::text, ', ')) into traded from pg_trigger
         where tgfoid = to_regproc('rootbook.record') and tgname = 'rootbook' and tgenabled <> 'D' and tgparentid = 0;
+        -- It waits for this transaction to end, so one of the two would be ended as a deadlock.
+        perform pg_stat_clear_snapshot();
+        if exists (
+            select from pg_stat_progress_create_index as building join pg_locks as held using (pid)
+            where datname = current_database() and held.mode = 'ShareUpdateExclusiveLock' and relation in (
+                select 'balances'::regclass union select relid from pg_partition_tree('balances')
+                union select oid from pg_class where relnamespace = 'rootbook'::regnamespace
+            )
+        ) then
+            raise 'an index is being built concurrently: run this again when it is done' using errcode = 'object_in_use';
+        end if;
         begin
             -- No trade waits for this one. Autovacuum gives way only to a request that outlasts `deadlock_timeout`.
             execute format('lock table %s, rootbook.batches, rootbook.changes, rootbook.settings in share update exclusive mode', traded);
@@ -62,6 +74,15 @@ end $$;
 call rootbook.lock_out_trades('access exclusive');
 
 create index if not exists changes_xact_idx on rootbook.changes (xact);
+do $$
+begin
+    if (select atttypid = 'pg_snapshot'::regtype from pg_attribute where (attrelid, attname) = ('rootbook.batches'::regclass, 'snapshot')) then
+        -- The new type gives every row this transaction's `xmin`.
+        update rootbook.batches set closed_by = pg_current_xact_id() where xmin = closed_by::xid;
+        drop function if exists rootbook.close();
+        alter table rootbook.batches alter snapshot type text;
+    end if;
+end $$;
 -- `pg_repack` copies the rows of every table with a key, and batches would then pass for another database's.
 alter table rootbook.batches drop constraint if exists batches_pkey;
 alter table rootbook.batches alter id drop not null;
@@ -168,7 +189,7 @@ end $$;
 -- Another server numbers its transactions anew, so a copied snapshot would lose changes and repeat others.
 create or replace function rootbook.snapshot(batch bigint) returns pg_snapshot stable language plpgsql as $$
 declare
-    found_snapshot pg_snapshot := (select snapshot from rootbook.batches where id = batch);
+    found_snapshot pg_snapshot := (select snapshot::pg_snapshot from rootbook.batches where id = batch);
     -- The oldest tells even once a copy has closed batches of its own.
     copied bigint := (
         select id from rootbook.batches
@@ -449,14 +470,16 @@ create or replace function rootbook.next_lines(inout sent bigint, inout sent_ms 
 stable language plpgsql as $$
 declare
     previous pg_snapshot := rootbook.snapshot(sent);
-    batch rootbook.batches;
+    batch record;
     batch_lines text;
 begin
     if rootbook.closed_ms(sent) <> sent_ms then
         raise 'this database has another batch % than the one that was sent', sent;
     end if;
     lines := '';
-    for batch in select * from rootbook.batches where id > sent order by id limit 20 loop
+    for batch in
+        select id, snapshot::pg_snapshot, closed_at, lacks_changes from rootbook.batches where id > sent order by id limit 20
+    loop
         if batch.lacks_changes then
             exit when lines <> '';
             raise 'batch % may lack changes: see "When follow stops" in clients/postgres/README.md', batch.id;

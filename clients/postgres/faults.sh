@@ -29,6 +29,9 @@ faults=(
   a_turkish_locale
   watching_during_a_dump
   installing_during_autovacuum
+  watching_during_an_index_build
+  a_logical_replica
+  upgrading_the_batches
   hidden_rows
   a_server_that_falls_silent
   a_failed_dump
@@ -416,7 +419,7 @@ a_close_that_waits_for_a_lock() {
     start_job_on rootbook.batches 'lock table rootbook.batches'
     PGOPTIONS="-c default_transaction_isolation=$level" behind_the_job \
       'delete from trades; insert into trades values (clock_timestamp(), pg_current_xact_id())' close
-    [[ $(sql "select (at < closed_at) = pg_visible_in_snapshot(xact, snapshot) from trades, rootbook.batches where id = $(newest)") == t ]]
+    [[ $(sql "select (at < closed_at) = pg_visible_in_snapshot(xact, snapshot::pg_snapshot) from trades, rootbook.batches where id = $(newest)") == t ]]
   done
 }
 
@@ -467,6 +470,49 @@ installing_during_autovacuum() {
   sql 'drop table balances cascade' 2>/dev/null
   sql 'alter system reset autovacuum_naptime'
   sql 'select pg_reload_conf()' >/dev/null
+}
+
+watching_during_an_index_build() {
+  create_table
+  step 1 >/dev/null 2>&1
+  start_job_on balances
+  sql 'create index concurrently on balances (amount)' 3>&- &
+  local building=$!
+  await '[[ $(sql "select 1 from pg_locks where not granted") ]]'
+  fails_with 'an index is being built' sql "set statement_timeout = '30s'; call rootbook.watch()"
+  exec 3>&-
+  wait "$building"
+  sql 'call rootbook.watch()'
+}
+
+a_logical_replica() {
+  create_table
+  sql 'alter table balances add primary key (user_id, currency)'
+  step 1 >/dev/null 2>&1
+  createdb replica
+  pg_dump --schema-only | psql --quiet --set ON_ERROR_STOP=1 replica >/dev/null
+  sql 'create publication everything for all tables'
+  sql "select pg_create_logical_replication_slot('replica', 'pgoutput')" >/dev/null
+  local source="host=$PGHOST dbname=$PGDATABASE user=postgres"
+  PGDATABASE=replica sql "create subscription replica connection '$source' publication everything with (create_slot = false, copy_data = false)"
+  close && close
+  sql 'call rootbook.forget(1)'
+  sql "insert into balances values ('new', 'btc', 1)"
+  await '[[ $(PGDATABASE=replica sql "select 1 from balances") ]]'
+  [[ $(PGDATABASE=replica sql 'select id from rootbook.batches') == 1 ]]
+  PGDATABASE=replica sql 'drop subscription replica' 2>/dev/null
+}
+
+# The table is first put as the last release made it, with one row that another database closed.
+upgrading_the_batches() {
+  create_table
+  step 1 >/dev/null 2>&1
+  sql 'drop function rootbook.close; alter table rootbook.batches alter snapshot type pg_snapshot using snapshot::pg_snapshot, add primary key (id)'
+  sql 'insert into rootbook.batches values (0, pg_current_snapshot(), now())'
+  sql "insert into rootbook.batches values (1, pg_current_snapshot(), now(), '3'); update balances set amount = 0"
+  step 8 >/dev/null 2>&1
+  [[ $(sql 'select count(*) from rootbook.books(0)') == 16 ]]
+  fails_with 'closed in another database' sql 'select rootbook.snapshot(1)'
 }
 
 hidden_rows() {

@@ -9,4 +9,7 @@
 **Fix.** `rootbook.batches` has a unique index and no key, so `pg_repack` skips it.
 Telling a copy by the catalog was rejected: a subscriber that began as a physical clone has the same catalog and other transaction numbers.
 
-**Test.** `clients/postgres/faults.sh`: `a_repacked_database`, which checks the condition by which `pg_repack` chooses. The tester's script ran the real program.
+**A bug in the first fix.** A model that reviewed it found that `forget` then stopped a logical replica, which finds a row with no key by comparing every column, and cannot compare a `pg_snapshot`.
+The column is now text. Changing its type at an upgrade can make step 2 exit once.
+
+**Test.** `clients/postgres/faults.sh`: `a_logical_replica`, `upgrading_the_batches` and `a_repacked_database`, which checks the condition by which `pg_repack` chooses. The tester's script ran the real program.
