@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use rootbook_follower::auditor::TOTALS_FILE;
+use rootbook_follower::auditor::{TOTALS_FILE, check_headers};
 use rootbook_io::{Disk, ReadOnlyDisk};
 use rootbook_protocol::{LedgerId, Opening, SignedHeader};
 use rootbook_replica::{ACCEPTED_FILE, AcceptedHeaders, Holder};
@@ -78,6 +78,9 @@ fn damaged_spots(folder: &Folder, name: &str, role: Role) -> Result<Vec<rootbook
     }
     if matches!(role, Role::Ledger | Role::Worker | Role::Prover | Role::OpenAuditor) {
         spots.extend(rootbook_history::check(&*disk)?);
+    }
+    if role.is_auditor() {
+        spots.extend(check_headers(&*disk, &folder.trust()?.keyring())?);
     }
     if role == Role::OpenAuditor {
         spots.extend(damaged_totals(&*disk));

@@ -7,8 +7,8 @@
 use std::collections::VecDeque;
 use std::io;
 
-use rootbook_io::{Disk, Host, Lane};
-use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Keyring, SignedHeader};
+use rootbook_io::{Damage, Disk, Host, Lane};
+use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Header, Keyring, SignedHeader};
 use rootbook_replica::Accepted;
 use tokio::sync::watch;
 
@@ -32,6 +32,40 @@ pub fn kept_header(data: &dyn Disk, batch: BatchNumber, keyring: &Keyring) -> Op
     data.folder(FOLDER).ok()?.open(&name).ok()?.read_at(offset, &mut slot).ok()?;
     let signed = SignedHeader::decode(&slot).ok()?;
     (keyring.check(&signed).ok()?.batch == batch).then_some(signed)
+}
+
+/// The first damaged slot of each file. An empty slot is none, since the ring may have gaps. Blocks.
+pub fn check_headers(data: &dyn Disk, keyring: &Keyring) -> io::Result<Vec<Damage>> {
+    let (folder, mut found) = (data.folder(FOLDER)?, Vec::new());
+    for name in folder.list()? {
+        let (offset, problem) = match folder.read(&name) {
+            Ok(bytes) => match first_damaged(&name, &bytes.unwrap_or_default(), keyring) {
+                Some(offset) => (offset, "it is not the header that the ledger signed".into()),
+                None => continue,
+            },
+            Err(error) => (0, error.to_string()),
+        };
+        found.push(Damage { file: format!("{FOLDER}/{name}"), offset, problem });
+    }
+    Ok(found)
+}
+
+fn first_damaged(name: &str, file: &[u8], keyring: &Keyring) -> Option<u64> {
+    let mut before: Option<Header> = None;
+    let slots = file.chunks(SignedHeader::BYTES).zip((0..).step_by(SignedHeader::BYTES));
+    for (slot, offset) in slots.filter(|(slot, _)| slot.iter().any(|&byte| byte != 0)) {
+        let Ok(signed) = SignedHeader::decode(slot) else { return Some(offset) };
+        let header = signed.header;
+        let previous = before.replace(header).filter(|it| it.batch + 1 == header.batch);
+        // The trust file may be older than a change of key, and then only the links tell.
+        if place(header.batch) != (name.to_owned(), offset)
+            || previous.is_some_and(|previous| header.check_follows(&previous).is_err())
+            || (keyring.knows(header.key_id) && keyring.check(&signed).is_err())
+        {
+            return Some(offset);
+        }
+    }
+    None
 }
 
 /// Writes each header as it is accepted, until the follower has stopped.

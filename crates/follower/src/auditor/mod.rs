@@ -25,7 +25,7 @@ use rootbook_rpc::Transport;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-pub use header_ring::kept_header;
+pub use header_ring::{check_headers, kept_header};
 use outbox::{MOST_UNSENT, Outbox};
 pub use settings::Settings;
 pub use totals_file::TOTALS_FILE;

@@ -185,6 +185,26 @@ fn check_names_a_missing_segment() {
 }
 
 #[test]
+fn check_names_an_auditors_damaged_older_header() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 1");
+    let file = "c/auditor-1/data/headers/000";
+    let read = || std::fs::read(shell.path(file)).unwrap_or_default();
+    let (_ledger, auditor) = (shell.start("node c/ledger-1"), shell.start("node c/auditor-1"));
+    eventually("it has kept a header", || !read().is_empty());
+    assert_eq!(auditor.stop(Signal::TERM), Some(0));
+    shell.run("check c/auditor-1").succeeds();
+
+    let sound = read();
+    for at in [0, sound.len() - 1] {
+        let mut damaged = sound.clone();
+        damaged[at] ^= 1;
+        shell.write(file, damaged);
+        let found = shell.run("check c/auditor-1 --json").json(1);
+        assert!(found["damage"][0]["file"].as_str().unwrap().ends_with(file), "{found}");
+    }
+}
+
+#[test]
 fn check_names_an_auditors_damaged_totals() {
     let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 1");
     let file = "c/auditor-1/data/totals";
