@@ -71,6 +71,16 @@ impl Whole {
         self.asks.extend([first, Ask { batch, span: at(2), reply, ..like }]);
     }
 
+    /// Adds a server that starts after the last look, along with `others`, and is too far behind.
+    fn stale_after_start(&mut self, others: &[&str]) {
+        let at = self.events.runs[0].ended_at.unwrap() + 1;
+        let starts = others.iter().chain(&["late"]).map(|&node| Start { node: node.into(), at });
+        self.events.starts.extend(starts);
+        let (span, reply) = (Span { began: at + 1, ended: at + 1 }, self.answer(3, true));
+        let like = self.asks.last().unwrap().clone();
+        self.asks.push(Ask { prover: "late".into(), batch: None, span, reply, ..like });
+    }
+
     /// One that is `lag` batches behind the last.
     fn answer(&self, lag: u64, stale: bool) -> Reply {
         let mut headers = self.events.headers.iter().map(|it| Header::read(&it.signed).unwrap());
@@ -192,6 +202,7 @@ const FALSIFICATIONS: &[(Rule, Falsify)] = &[
         let node = ask.prover.clone();
         record.events.starts.push(Start { node, at: late.began - 1 });
     }),
+    (AnswerBeforeCatchingUp, |record| record.stale_after_start(&[])),
     (RootInWindowCalledTooOld, |record| {
         let batch = Some((record.last.batch + 1).saturating_sub(record.events.setup.window));
         let ask = record.asks.last_mut().unwrap();
@@ -258,6 +269,7 @@ fn faults_break_no_promise_and_a_falsified_record_does() {
     let truth = Whole { events, asks, last };
     let mut sound = truth.clone();
     sound.reply_after_answer(None, sound.answer(0, false));
+    sound.stale_after_start(&["relay-1"]);
     assert_eq!(sound.check().violations, 0);
     for (case, (rule, falsify)) in FALSIFICATIONS.iter().enumerate() {
         let mut record = truth.clone();

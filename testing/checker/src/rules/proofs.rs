@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use super::service::Servers;
 use crate::facts::Facts;
 use crate::findings::{Findings, Rule};
-use crate::record::{Ask, Reply, Setup, Time};
+use crate::record::{Ask, Record, Reply, Setup, Span, Time};
 use crate::spec::{MOST_LAG, Position, Query};
 
 const ASKS_AT_ONCE: usize = 100_000;
@@ -77,7 +77,7 @@ fn check_ask(ask: &Ask, facts: &Facts, findings: &mut Findings) {
     if ask.batch.is_none() {
         findings.require(Rule::OldAnswerCalledFresh, at, what, check_age(ask, position, facts));
     }
-    // The simulator's faults can leave a server's only source behind, and it then says `stale`.
+    // The simulator takes no statuses during its faults, so it cannot show how far a source was.
     if ask.batch.is_none() && !facts.record.setup.is_simulated {
         findings.require(Rule::AnswerBeforeCatchingUp, at, what, check_start(ask, position, facts));
     }
@@ -110,14 +110,36 @@ fn check_age(ask: &Ask, Position { batch, stale, .. }: Position, facts: &Facts) 
     Ok(())
 }
 
-/// A server that starts on an old disk must not answer from it, even with `stale`.
-fn check_start(ask: &Ask, Position { batch, .. }: Position, facts: &Facts) -> Result<()> {
+/// A server that starts on an old disk must not answer from it. Only with `stale` may it get no
+/// further than a source that is behind.
+fn check_start(ask: &Ask, Position { batch, stale, .. }: Position, facts: &Facts) -> Result<()> {
     let mut starts = facts.record.starts.iter();
     let start = starts.rfind(|it| it.at < ask.span.began && it.node == ask.prover);
-    let known = start.map_or(0, |start| facts.chain.known_at(start.at));
+    let Some(start) = start else { return Ok(()) };
+    let (known, reach) = (facts.chain.known_at(start.at), batch.saturating_add(MOST_LAG));
+    let since = Span { began: start.at, ended: ask.span.ended };
     ensure!(
-        batch.saturating_add(MOST_LAG) >= known,
+        reach >= known || (stale && reach >= least_source(since, facts.record)),
         "it gave batch {batch}, and started after {known}"
     );
     Ok(())
+}
+
+/// The batch that every feed server had throughout `span`, as far as the statuses show. One that
+/// restarts may have lost any number, to a power cut or an old disk.
+fn least_source(span: Span, record: &Record) -> u64 {
+    let (before, later) =
+        record.statuses.split_at(record.statuses.partition_point(|it| it.span.ended < span.began));
+    let reached = |name: &String| {
+        let (shown_at, batch) = before.iter().rev().find_map(|status| {
+            Some((status.span.began, status.nodes.iter().find(|it| it.name == *name)?.batch?))
+        })?;
+        let mut starts = record.starts.iter().filter(|it| it.node == *name);
+        starts.all(|it| !(shown_at..=span.ended).contains(&it.at)).then_some(batch)
+    };
+    let around =
+        before.last().into_iter().chain(later.iter().take_while(|it| it.span.began <= span.ended));
+    let sources =
+        around.flat_map(|it| &it.nodes).filter(|it| ["ledger", "relay"].contains(&&*it.role));
+    sources.map(|it| reached(&it.name).unwrap_or(0)).min().unwrap_or(0)
 }
