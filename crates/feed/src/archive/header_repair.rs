@@ -14,6 +14,9 @@ use crate::{FeedClient, FeedError};
 type Headers = BTreeMap<BatchNumber, SignedHeader>;
 type Outcome = Result<(), RepairError>;
 
+/// About 24 MB. Those that are dropped are fetched again when somebody asks for one.
+const MOST_UNREADABLE: usize = 1 << 16;
+
 /// A header that is lost is the least of failures, since asking again is unlikely to mend it.
 fn worse(one: Outcome, other: Outcome) -> Outcome {
     match one {
@@ -105,12 +108,32 @@ impl Archive {
 
         if let Some((&first, &last)) = found.keys().next().zip(found.keys().next_back()) {
             self.0.state.lock().note_handovers(found.values());
-            self.0.state.lock().unwritten_headers.extend(found);
+            self.0.state.lock().unwritten_headers.extend(&found);
             self.0.to_write.notify_one();
             self.until(|state| (!state.unwritten_headers.contains_key(&first)).then_some(())).await;
             tracing::info!(first = first.0, last = last.0, "filled in headers");
+            self.hold_unreadable(found, first..last + 1).await;
         }
         outcome
+    }
+
+    /// Keeps in memory those of `written` that cannot be read back. Otherwise each call for one would
+    /// fail, and have it written again.
+    async fn hold_unreadable(&self, mut written: Headers, batches: Range<BatchNumber>) {
+        let (first, slots) = (batches.start, self.slots(Lane::Background, batches).await);
+        written.retain(|&batch, _| slots[(batch - first) as usize].header().is_none());
+        if written.is_empty() {
+            return;
+        }
+        tracing::error!(
+            first = first.0,
+            "the disk cannot read the headers that it has just written"
+        );
+        let held = &mut self.0.state.lock().unreadable_headers;
+        if held.len() >= MOST_UNREADABLE {
+            held.clear();
+        }
+        held.extend(written);
     }
 
     /// Those of `gap` that our own deltas or any peer has, and why there are no more.

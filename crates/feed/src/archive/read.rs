@@ -243,14 +243,15 @@ impl Archive {
 
     pub(super) async fn slots(&self, lane: Lane, batches: Range<BatchNumber>) -> Vec<Slot> {
         // Taken first: a header leaves this queue only once the file has it.
-        let unwritten: Vec<_> = {
+        let in_memory: Vec<_> = {
             let state = self.0.state.lock();
-            state.unwritten_headers.range(batches.clone()).map(|(_, signed)| *signed).collect()
+            let both = [&state.unreadable_headers, &state.unwritten_headers].into_iter();
+            both.flat_map(|it| it.range(batches.clone())).map(|(_, signed)| *signed).collect()
         };
         let first = batches.start;
         let read = move |disk: &dyn Disk| header_file::read(disk, batches);
         let mut slots = self.read_in(lane, read).await;
-        for signed in unwritten {
+        for signed in in_memory {
             slots[(signed.header.batch - first) as usize] = Slot::Filled(signed);
         }
         slots

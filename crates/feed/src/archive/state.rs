@@ -29,6 +29,8 @@ pub(super) struct State {
     /// In the order that they came, and until they are durable.
     pub(super) unwritten: VecDeque<Batch>,
     pub(super) unwritten_headers: BTreeMap<BatchNumber, SignedHeader>,
+    /// Repaired headers that the disk took, and still cannot read.
+    pub(super) unreadable_headers: BTreeMap<BatchNumber, SignedHeader>,
     pub(super) backlog_bytes: u64,
     /// How many batches ever joined `unwritten`.
     pub(super) enqueued: u64,

@@ -211,6 +211,19 @@ async fn an_old_id_whose_header_is_out_of_reach_holds_up_no_new_batch() {
     cluster.trade(1).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_leader_answers_for_an_old_id_whose_sector_no_rewrite_mends() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.trade(30).await;
+    sleep(Duration::from_secs(5)).await;
+    let leader = cluster.leader().await;
+    cluster.machines[leader].disk.set_unreadable("archive/000000000000.headers", Some(400));
+    let repeat = cluster.submit(BatchId(1), changes(&traffic(BatchId(1)))).await;
+    assert!(matches!(repeat, Outcome::Saved { .. }), "{repeat:?}");
+    assert!(matches!(cluster.submitter.outcome(BatchId(1)).await, Outcome::Saved { .. }));
+    cluster.trade(1).await;
+}
+
 /// Their workers are ahead of them, so none can lead.
 #[tokio::test(start_paused = true)]
 async fn heads_on_old_disks_halt_without_a_leader() {
