@@ -81,11 +81,38 @@ impl Keeper {
             let held = slices.iter().filter(|&&slice| earlier.holds(slice));
             stored.extend(held.map(|&slice| Arc::new(earlier.file(slice)) as Arc<dyn Stored>));
         }
-        let rebuild =
-            Rebuild::new(self.past.clone(), pin.front(), self.past.catalogs().await, stored);
+        let catalogs = self.past.catalogs().await;
+        let has_copy = |&slice: &usize| {
+            stored.iter().any(|it| (it.batch(), it.slice()) == (pin.batch(), slice))
+                || catalogs.iter().any(|(_, catalog)| catalog.holds(pin.batch(), slice))
+        };
+        let mut copies = Vec::from_iter(slices.iter().copied().filter(has_copy));
+        let are_all_copies = copies.len() == slices.len();
+        let rebuild = Rebuild::new(self.past.clone(), pin.front(), catalogs, stored)
+            .paced(self.settings.write_bytes_per_s);
+        if let Err(error) = self.write_slices(pin, &rebuild, slices).await {
+            // A slice that is lost must not leave the others with one copy for good.
+            copies.retain(|&slice| !are_all_copies && !pin.holds(slice));
+            let _tried_again_later = self.write_slices(pin, &rebuild, copies).await;
+            return Err(error);
+        }
+        if pin.missing(self.range).is_empty() {
+            let (batch, range) = (pin.batch(), self.range.unwrap_or(pin.header().slicing.all()));
+            let mark = move |disk: &dyn Disk| folder::mark_whole(disk, batch, range);
+            let _only_a_check_reads_it = self.pins.in_background(mark).await;
+        }
+        Ok(())
+    }
+
+    /// Stops at the first that fails.
+    async fn write_slices(
+        &self,
+        pin: &Arc<Pin>,
+        rebuild: &Rebuild,
+        slices: Vec<usize>,
+    ) -> Result<(), PastError> {
         let drafted = pin.clone();
         let mut drafts = rebuild
-            .paced(self.settings.write_bytes_per_s)
             .slices(slices, move |slice| drafted.file(slice).draft(drafted.assets().clone()));
         while self.pins.get(pin.batch()).is_some()
             && let Some((slice, draft)) = drafts.try_next().await?
@@ -93,11 +120,6 @@ impl Keeper {
             let signed = pin.published().table[slice].subtree;
             self.pins.in_background(move |_| draft.install(signed)).await?;
             pin.found_sound(slice);
-        }
-        if pin.missing(self.range).is_empty() {
-            let (batch, range) = (pin.batch(), self.range.unwrap_or(pin.header().slicing.all()));
-            let mark = move |disk: &dyn Disk| folder::mark_whole(disk, batch, range);
-            let _only_a_check_reads_it = self.pins.in_background(mark).await;
         }
         Ok(())
     }

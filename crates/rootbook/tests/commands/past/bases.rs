@@ -196,6 +196,26 @@ fn the_last_ledger_node_with_the_segments_of_genesis_is_no_spare() {
     });
 }
 
+/// A lost slice once kept the later ones from being copied, so their holder could never be removed.
+#[test]
+fn what_is_left_of_a_pin_is_copied_though_its_first_slice_is_lost() {
+    let shell = cluster(2, "--auditors 0");
+    configure(&shell, "ledger-1", FOLDS_AT_ONCE);
+    configure(&shell, "ledger-1", "settings.pins.sync_ms = 200");
+    let holders = ["ledger-1", "prover-1"];
+    let running = holders.map(|node| start(&shell, node));
+    wait_for_pin(&shell, BatchNumber(0), 1);
+    fold_past(&shell, &holders, BatchNumber(2), BatchId(0));
+    eventually("it has pinned genesis", || bases(&shell) == (vec![BatchNumber(0)], false));
+    for (node, running) in holders.into_iter().zip(running) {
+        running.stop(Signal::TERM);
+        fs::remove_file(shell.path(&format!("c/{node}/data/pins/0.000.slice"))).unwrap();
+    }
+    let _running = ["ledger-1", "prover-1", "prover-2"].map(|node| start(&shell, node));
+    eventually("the rest is copied", || shell.path("c/prover-2/data/pins/0.003.slice").exists());
+    eventually("it is not needed", || shell.run("prover remove -c c prover-1").code == Some(0));
+}
+
 /// Only a base's next delta was once looked for. So no later base was kept, and `pins` said that
 /// every batch could be rebuilt.
 #[test]
