@@ -65,12 +65,10 @@ Expiry by `history_days` had a test already: `its_first_day_outlasts_a_leap_foll
 ## Found
 
 - [Empty disks vouched for one from before the first batch](bugs/empty-disks-vouch-for-one-from-before-the-first-batch.md). An old rule caught it, in a seed beyond those of `scripts/test`.
-- In `--members` seed 620, both proof servers were wiped after the ledger nodes had given up batch 0. `ledger remove` was then refused for ever, with "only ledger-4 has all of pinned batch 0",
-  while that node logged that it could not write the pin. It may have held only the pin's cosignatures. The refusal loses nothing, and is not changed.
-- In seed 2122, bits flipped in both of a relay's notes of its retention. It then refused to start until they were removed, and the ledger waited for it. That is not changed.
-- If a sector of old headers stays unreadable though it is rewritten, a leader answers 503 for the ids in it and keeps the lead. It rewrites the sector at each call. This was seen only on the in-memory disk, and is not changed.
-- `AnswerBeforeCatchingUp` failed one `torture` run (seed 3, 40 s) at a load average near 400. After a power cut everywhere, a proof server answered at batch 57 of 74.
-  The guarantees allow that if its source is behind, and the rule does not. The source's batch was not confirmed, and the rule is not changed.
+- In `--members` seed 620, `ledger remove` was refused for ever, for a pin that nobody could write. [A lost slice kept the others from being copied](bugs/lost-slice-keeps-a-pins-others-uncopied.md).
+- In seed 2122, [damage to both notes of its retention kept a relay down](bugs/two-damaged-notes-stop-a-node.md).
+- [A leader refused old ids whose sector no rewrite mended](bugs/leader-refuses-ids-in-a-bad-sector.md).
+- `AnswerBeforeCatchingUp` failed one `torture` run. [The rule was wrong](bugs/checker-demands-more-than-a-source-has.md).
 
 ## Still untested
 
