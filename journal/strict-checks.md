@@ -49,6 +49,7 @@ The operator now dismisses an empty server that has never sent a header, and sti
 |---|---|---|
 | With `--ranges`, a server is owed while no proof server is struck. | 8 seeds of 100 | In the three that were read, another range's holder was still catching up or behind. |
 | After a loss, a ledger that is `ready` on every node must save a batch. | 8 of about 350 disaster seeds | In the three that were read, the exchange named a lost id in `after`. |
+| After a loss, a ledger that saves a batch must recover in full, even if a node has halted. | `--members` seed 23 at `5e1b99ab` | A rolled-back node rightly stayed halted, while two that had the header went on. |
 | `stale` is false after any fresh answer. | 3 of those | In the two that were read, the ledger had lost most disks and then halted, with no new fault. |
 
 ## New tests

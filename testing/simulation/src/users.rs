@@ -188,7 +188,7 @@ impl Users {
         sleep(calm).await;
         let is_done = |it: &Arc<Process>| it.life.lock().stage == Stage::Done;
         if self.world.observer.lock().has_lost_most() {
-            if !self.goes_on().await {
+            if !self.goes_on().await || self.has_halted_node() {
                 return Ok(());
             }
             self.world.observer.lock().has_gone_on = true;
@@ -233,6 +233,12 @@ impl Users {
             sleep(Duration::from_millis(50)).await;
         }
         self.world.observer.lock().head() > head
+    }
+
+    /// One that was rolled back stays halted until its operator acts, even if the others go on.
+    fn has_halted_node(&self) -> bool {
+        let (nodes, observer) = (self.world.nodes(), self.world.observer.lock());
+        nodes.iter().any(|node| matches!(observer.states.get(&node.name), Some((State::Halted, _))))
     }
 
     /// Fails at the first thing that is not given yet. The checker judges what was.
