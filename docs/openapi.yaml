@@ -104,7 +104,7 @@ paths:
           schema: {type: integer, minimum: 0}
         - name: ticket
           in: query
-          description: Needed only for an id that has been called rejected. Give the one that came with the rejection.
+          description: Needed only for an id that has been called rejected, and for every id after a restore. Give the one that came with the rejection.
           schema: {type: integer, minimum: 0}
         - name: decimal-mark
           in: query

@@ -10,4 +10,4 @@
 
 **Test.** `crates/rootbook/tests/operations/restore_faults.rs`: `the_rejections_in_a_surviving_log_outlast_a_restore`.
 
-**Cost.** With no surviving log, nothing knows which ids were rejected. [A later fix](restore-without-a-log-forgets-rejections.md) deals with that, and moves the log's start.
+**Cost.** With no surviving log, nothing knows which ids were rejected. [A later fix](restore-without-a-log-forgets-rejections.md) deals with that, and moves the log's start. [Another](restore-trusts-old-logs-for-rejections.md) replaced this fix and its test.

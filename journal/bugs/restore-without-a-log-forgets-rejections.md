@@ -14,6 +14,6 @@
 
 **Cost** After such a restore, a script must add one constant `ticket=` to its calls, for good. The first answer names it.
 
-**What it assumes** Logs that reach the newest batch were not all put back to before a later rejection. Two restores with no batch between them begin at the same index, so the second does not end the tickets of the first.
+**What it assumed** That [logs were not put back](restore-trusts-old-logs-for-rejections.md), and that [a batch lay between two restores](second-restore-lets-a-rejected-put-through.md). Later fixes removed both guesses.
 
 **A lead that did not reproduce** A `PUT` names no term, but a restart of every node loses no fence. `a_put_stays_rejected_through_a_restart_of_every_node` in `crates/ledger/tests/cluster/reasons.rs` passes with and without this change.

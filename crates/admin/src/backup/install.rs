@@ -9,7 +9,6 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use rootbook_io::reached;
-use rootbook_ledger::Rejections;
 use rootbook_protocol::Header;
 use rootbook_replica::{SEGMENTS_FOLDER, segment_name};
 use rootbook_rpc::{Member, NodeKey, Role};
@@ -97,7 +96,7 @@ impl NewLedger<'_> {
     }
 
     /// The new keys leave the work folder first, so no later restore takes them for unused.
-    pub fn install(&self, newest: &Header, rejections: &Rejections) -> Result<()> {
+    pub fn install(&self, newest: &Header) -> Result<()> {
         let (cluster, keys) = (self.cluster, self.work.keys());
         let read = |member: &Member| keys.key(&member.name);
         let node_keys = self.members.iter().map(read).collect::<Result<Vec<_>>>()?;
@@ -124,11 +123,12 @@ impl NewLedger<'_> {
 
         let voters = self.members.iter().filter(|member| member.role == Role::Ledger);
         let voters = Vec::from_iter(voters.map(|member| member.name.clone()));
+        let edition = cluster.folder(EXCHANGE).signed_roster()?.number;
         let start_log = |data: &Path| {
             let place = Folder::at(data.to_owned()).with_data(Some(data));
             let disk = place.claim_data(|data| cluster.platform().lock(data))?;
             let max_rows = cluster.max_rows()?;
-            anyhow::Ok(rootbook_ledger::start_log(&disk, newest, max_rows, &voters, rejections)?)
+            anyhow::Ok(rootbook_ledger::start_log(&disk, newest, max_rows, &voters, edition)?)
         };
         // From here on it is the only source of what the old disks held.
         start_log(&self.work.copy().data())?;

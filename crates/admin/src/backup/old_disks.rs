@@ -48,10 +48,6 @@ impl OldLogs {
         Ok(())
     }
 
-    pub fn all(&self) -> impl Iterator<Item = &OldLog> {
-        self.0.iter().map(|(_, log)| log)
-    }
-
     /// Fails if damage has cut a log short. Another that seems to go as far is no excuse, since it
     /// may be from before an earlier restore, after which terms start again.
     pub fn require_whole(&self) -> Result<()> {

@@ -15,7 +15,7 @@ use futures::future::join_all;
 use rootbook_client::submit::Rows;
 use rootbook_feed::{FeedClient, Sources};
 use rootbook_io::{Retry, reached};
-use rootbook_ledger::{Rejections, Sealed, Why};
+use rootbook_ledger::{Sealed, Why};
 use rootbook_protocol::{BatchId, BatchNumber, Published, Root, SignedHeader};
 use rootbook_rpc::{Member, NodeStatus, Role, State};
 use serde::Serialize;
@@ -107,7 +107,6 @@ struct CaughtUp {
     newest: Arc<Published>,
     /// Of the batches that only a log has sealed.
     ids_only_in_log: Vec<BatchId>,
-    rejections: Rejections,
 }
 
 /// Only the final round signs a header that nobody has seen, since only then can nobody show
@@ -143,11 +142,10 @@ impl Restore<'_> {
         new.tell_followers().await?;
         // Whoever answers the new exchange key has the new roster, so has heard the last of the old
         // ledger. Only now is what they say final.
-        let CaughtUp { newest, ids_only_in_log, rejections } =
-            self.catch_up(&mut mirror, Round::Final).await?;
+        let CaughtUp { newest, ids_only_in_log } = self.catch_up(&mut mirror, Round::Final).await?;
         mirror.close().await?;
         reached!("restore: about to write the nodes' folders");
-        new.install(newest.header(), &rejections)?;
+        new.install(newest.header())?;
         let ledgers = self.ledgers.iter().map(|member| member.name.clone()).collect();
         Ok(Restored {
             at: Backup::at(&newest),
@@ -286,7 +284,7 @@ impl Restore<'_> {
         ensure!(has_key, "offline/ lacks the signing key {}", newest.header().next_key);
         let only_in_log = replayed.iter().filter(|one| one.batch > shown);
         let ids_only_in_log = only_in_log.map(|one| one.id).collect();
-        Ok(CaughtUp { newest, ids_only_in_log, rejections: Rejections::of(logs.all()) })
+        Ok(CaughtUp { newest, ids_only_in_log })
     }
 
     /// Adds the batches from `first` on, from the rows that were submitted.

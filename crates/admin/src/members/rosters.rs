@@ -21,6 +21,11 @@ use rootbook_client::folder::SignedRoster;
 /// A push is answered after a sync.
 const PUSH_PATIENCE: Duration = Duration::from_secs(3);
 
+const MINUTE_MS: u64 = 60_000;
+/// A restored log's tickets begin at its edition. If the clock cannot say how long the log before
+/// has had to grow, this leaves it room for 88 billion entries.
+const LEAP_MS: u64 = 24 * 60 * MINUTE_MS;
+
 impl Cluster {
     /// Pushes the exchange's roster to every server, and gives those that have not taken it.
     pub async fn spread(&self) -> Result<Vec<String>> {
@@ -77,8 +82,7 @@ impl Cluster {
         {
             return Ok(newest);
         }
-        // By the clock, so that two copies of this folder give no two editions one number.
-        let number = newest.number.saturating_add(1).max(self.platform().clock().unix_ms());
+        let number = next_edition(newest.number, self.platform().clock().unix_ms());
         // The newest, so that whoever takes a roster with its certificates' keys has it in `ca.pem`.
         let authority = self.authority().context("only the authority can sign a roster")?;
         SignedRoster::sign_with(roster, trust.as_ref(), number, Some(&newest), authority.key())
@@ -124,4 +128,22 @@ pub(crate) async fn push(transport: &Transport, edition: &SignedRoster) -> Vec<S
         Some(peer.name().to_owned())
     };
     join_all(servers(transport).into_iter().map(offer)).await.into_iter().flatten().collect()
+}
+
+/// By the clock, so that two copies of a folder give no two editions one number.
+fn next_edition(newest: u64, now_ms: u64) -> u64 {
+    let is_clock_behind = now_ms.saturating_add(MINUTE_MS) < newest;
+    newest.saturating_add(if is_clock_behind { LEAP_MS } else { 1 }).max(now_ms)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_edition_follows_the_clock_and_leaps_if_that_has_gone_back() {
+        let now = 1_800_000_000_000;
+        assert_eq!((next_edition(1, now), next_edition(now, now)), (now, now + 1));
+        assert_eq!(next_edition(now, now - 2 * MINUTE_MS), now + LEAP_MS);
+    }
 }

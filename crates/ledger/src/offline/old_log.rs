@@ -10,7 +10,6 @@ use rootbook_raft::{Entry, LogId, StoredLog};
 use rootbook_submit::RowsChunk;
 
 use crate::rules::command::Command;
-use crate::rules::fences::Fences;
 use crate::rules::pending::Pending;
 use crate::rules::record::{Record, Seal};
 use crate::rules::result::CommandResult;
@@ -24,7 +23,6 @@ pub struct OldLog {
     pub last: Option<LogId>,
     /// Where it ended before it was damaged.
     pub lost_up_to: Option<LogId>,
-    pub(crate) fences: Fences,
 }
 
 pub struct Sealed {
@@ -40,9 +38,8 @@ impl OldLog {
     /// Reads a node's `data/` folder, and changes no file. Blocks.
     pub fn read(data: &dyn Disk) -> io::Result<Self> {
         let StoredLog { checkpoint, entries, last, lost_up_to } = StoredLog::read(data)?;
-        let (sealed, fences) = Default::default();
         let mut log =
-            Self { checkpoint_batch: BatchNumber::GENESIS, sealed, last, lost_up_to, fences };
+            Self { checkpoint_batch: BatchNumber::GENESIS, sealed: Vec::new(), last, lost_up_to };
         let Some(checkpoint) = checkpoint else { return Ok(log) };
         let too_new = || io::Error::other("its log is from a later version");
         let mut state = Arc::new(State::decode(&checkpoint).ok_or_else(too_new)?);
@@ -61,7 +58,6 @@ impl OldLog {
                 log.sealed.push(Sealed { batch, id, header, command, chunks, next_key });
             }
         }
-        log.fences = state.fences.clone();
         Ok(log)
     }
 

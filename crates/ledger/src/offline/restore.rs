@@ -5,16 +5,14 @@ use std::sync::Arc;
 
 use rootbook_feed::Batch;
 use rootbook_io::{Disk, Knowledge, Workers};
-use rootbook_protocol::{
-    BatchId, BatchNumber, Header, PublicKey, Published, Secret, SignedHeader, SigningKey,
-};
+use rootbook_protocol::{BatchId, Header, PublicKey, Published, Secret, SignedHeader, SigningKey};
 use rootbook_raft::{Checkpoint, LogId};
 use rootbook_replica::Replica;
 use rootbook_submit::request::{Attempt, Request};
 use rootbook_submit::{MAX_ROWS, Rows, RowsChunk};
 
 use super::lost_headers::{self, Unfound};
-use super::old_log::{OldLog, Sealed};
+use super::old_log::Sealed;
 use crate::rollback::{Memory, Reach, mark};
 use crate::rules::command::{Command, Submit, Ticket};
 use crate::rules::execute::{Candidate, Execution, Executor};
@@ -25,43 +23,32 @@ use crate::rules::state::State;
 /// release removes its archive's drafts before it opens its log.
 const UNSTARTED: &str = "unstarted.draft";
 const ARCHIVE: &str = "archive";
-/// A restored log begins at this many entries for each batch, which is far more than batches take.
-/// So it can tell the tickets of lost logs from its own, also after several restores.
-const ENTRIES_A_BATCH: u64 = 1 << 16;
-
-/// The ids that old logs have called rejected, each with the batch at which that log ends.
-pub struct Rejections(Vec<(Fences, BatchNumber)>);
-
-impl Rejections {
-    pub fn of<'a>(logs: impl Iterator<Item = &'a OldLog>) -> Self {
-        Self(logs.map(|log| (log.fences.clone(), log.newest_batch())).collect())
-    }
-
-    /// A fence is on most voters' disks, so any fewer may all lack it.
-    fn carried_over(&self, newest: &Header, voters: usize, index: u64) -> Fences {
-        let current = self.0.iter().filter(|(_, batch)| *batch >= newest.batch).count();
-        let old = Vec::from_iter(self.0.iter().map(|(fences, _)| fences));
-        Fences::restored(&old, current > voters / 2, newest.id, index)
-    }
-}
+/// A restored log begins at this many entries for each unit of the roster's edition, which goes up
+/// by at least one a millisecond. No log grows that fast, so its tickets are above those of every
+/// earlier log, whether or not that survives. They stay below 2^53, for clients that have only floats.
+const ENTRIES_A_MILLISECOND: u64 = 1 << 10;
 
 /// Completes a data folder whose segments and archive reach `newest`. Blocks.
 ///
 /// The caller must make sure that no later header exists, or ever will but through this log.
+/// `edition` is the number of the roster that shuts out the old ledger.
 pub fn start_log(
     data: &Arc<dyn Disk>,
     newest: &Header,
     max_rows: u32,
     voters: &[String],
-    rejections: &Rejections,
+    edition: u64,
 ) -> io::Result<()> {
     // This folder too may be put back one day, and the history that it continues has had followers.
     mark(&**data, Reach::Audited)?;
     data.folder(ARCHIVE)?.replace(UNSTARTED, &[])?;
     let mut state = State::at(newest, max_rows);
-    let applied = LogId { index: (newest.batch.0 + 1) * ENTRIES_A_BATCH, ..LogId::GENESIS };
+    let index = edition.checked_mul(ENTRIES_A_MILLISECOND);
+    let index = index.ok_or_else(|| io::Error::other("the roster's edition is too high"))?;
+    let applied = LogId { index, ..LogId::GENESIS };
     state.ticket = Ticket(applied.index);
-    state.fences = rejections.carried_over(newest, voters.len(), applied.index);
+    // Any old log may have been put back to before a rejection, so none can vouch for an id.
+    state.fences = Fences::restored(index);
     rootbook_raft::bootstrap_at(data, voters, Checkpoint { applied, state: state.encode() })
 }
 

@@ -39,12 +39,10 @@ pub struct Fences {
     /// with other rows. No result depends on this, and a checkpoint may not say.
     #[serde(default)]
     before_save: Option<u64>,
-    /// Where the log began, if a restore began it. Lower tickets are of a lost log.
+    /// Where the log began, if a restore began it. Lower tickets are of a lost log, which may have had
+    /// a fence on any id. No result depends on this.
     #[serde(default)]
     restored_at: u64,
-    /// A lost log may have had a fence on any id. No result depends on this.
-    #[serde(default)]
-    are_some_lost: bool,
 }
 
 /// A submit, as the one behind it in a pipeline names it.
@@ -134,7 +132,7 @@ impl Fences {
     }
 
     pub fn are_some_lost(&self) -> bool {
-        self.are_some_lost
+        self.restored_at > 0
     }
 
     /// Whether the last saved id was certainly not rejected between this ticket and its save.
@@ -211,30 +209,13 @@ impl Fences {
         self.by_id.remove(&id);
     }
 
-    /// For a log that a restore begins at `index`, after `saved_id`. They stop every ticket of the
-    /// `old` logs. `are_all` says whether those logs hold every fence that was raised.
-    pub fn restored(old: &[&Self], are_all: bool, saved_id: BatchId, index: u64) -> Self {
-        let mut new = Self::default();
-        old.iter().for_each(|old| new.inherit(old, saved_id, index));
-        let are_some_lost = !are_all || old.iter().any(|old| old.are_some_lost);
-        Self { floor: index, restored_at: index, are_some_lost, ..new }
-    }
-
-    /// Their ages are lost, so they count as unasked.
-    fn inherit(&mut self, old: &Self, saved_id: BatchId, index: u64) {
-        if old.floor > 0 && old.floor_id > saved_id {
-            if self.floor == 0 {
-                self.gaps = old.gaps.clone();
-            }
-            // Of two floors' gaps, only those that both have stay open.
-            self.gaps.retain(|gap| old.gaps.contains(gap) || gap.start > old.floor_id.0);
-            self.floor_id = self.floor_id.max(old.floor_id);
-            self.floor = index;
-        }
-        for &id in old.by_id.keys().filter(|id| **id > saved_id) {
-            self.raise(id, index, None);
-            self.by_id.entry(id).and_modify(|fence| fence.is_unasked = true);
-        }
+    /// For a log that a restore begins at `index`. They stop every ticket of earlier logs.
+    ///
+    /// The floor stands for a fence on any id, and the gap takes that back. A release that knows
+    /// neither `gaps` nor `restored_at` drops both from its checkpoints, and so stops more, not less.
+    pub fn restored(index: u64) -> Self {
+        let gaps = Vec::from([Range { start: 0, end: BatchId::MAX.0 }]);
+        Self { floor: index, floor_id: any_id(), gaps, restored_at: index, ..Self::default() }
     }
 
     /// Lets nothing be saved that is pipelined behind this submit.
@@ -332,25 +313,24 @@ mod tests {
     }
 
     #[test]
-    fn a_new_log_covers_every_id_that_any_old_one_did() {
-        let ids = |step: u64| (1..=2 * MAX_FENCES as u64).map(move |n| BatchId(step * n));
-        let mut new = Fences::default();
-        for step in [3, 5] {
-            let mut old = Fences::default();
-            ids(step).zip(7..).for_each(|(id, index)| old.raise(id, index, None));
-            new.inherit(&old, BatchId(0), 1);
-        }
-        assert!(ids(3).chain(ids(5)).all(|id| new.may_cover(id) && new.stops(id, Ticket(0))));
-        assert!(!new.may_cover(BatchId(1 << 20)) && !new.stops(BatchId(3), Ticket(1)));
+    fn a_restore_stops_old_tickets_and_spares_its_own_through_any_number_of_fences() {
+        let (id, mut fences) = (BatchId(5000), Fences::restored(5));
+        assert!(fences.stops(id, Ticket(4)) && !fences.stops(id, Ticket(5)));
+        assert_eq!((fences.asked_by(id), fences.asked_by(BatchId(0))), (None, None));
+        (6..6 + 2 * MAX_FENCES as u64).for_each(|n| fences.raise(BatchId(2 * n), n, None));
+        assert!(fences.stops_by_mistake(id, Ticket(5)) && !fences.stops_by_mistake(id, Ticket(4)));
+        assert!(fences.may_cover(BatchId(12)) && fences.are_some_lost());
     }
 
     #[test]
-    fn a_restore_stops_old_tickets_and_never_finds_lost_fences_again() {
-        let (id, first) = (BatchId(9), Fences::restored(&[], false, BatchId(0), 5));
-        assert!(first.stops(id, Ticket(4)) && !first.stops_by_mistake(id, Ticket(4)));
-        assert!(!first.stops(id, Ticket(5)));
-        assert_eq!((first.asked_by(id), first.asked_by(BatchId(0))), (None, None));
-        assert!(Fences::restored(&[&first], true, BatchId(0), 50).are_some_lost());
+    fn a_restores_stop_outlasts_a_checkpoint_of_an_earlier_release() {
+        let mut kept = serde_json::to_value(Fences::restored(5)).unwrap();
+        let known = ["by_id", "floor", "floor_id", "broken"];
+        kept.as_object_mut().unwrap().retain(|name, _| known.contains(&&**name));
+        let (fences, id) = (serde_json::from_value::<Fences>(kept).unwrap(), BatchId(9));
+        assert!(fences.may_cover(id));
+        assert!(fences.stops(id, Ticket(4)) && !fences.stops_by_mistake(id, Ticket(4)));
+        assert!(!fences.stops(id, Ticket(5)));
     }
 
     #[test]

@@ -48,10 +48,13 @@ pub struct RemoteTree {
     _publishing: AbortOnDropHandle<()>,
 }
 
+type Listed = Result<Arc<AssetList>, StageError>;
+
 /// How far a command has come when the head's own threads are done with it.
 enum Begun {
     Ended(Executed),
-    Closing(Kind, Arc<AssetList>),
+    /// With the batch's list, or why it fails whatever the workers say.
+    Closing(Kind, Listed),
 }
 
 impl RemoteTree {
@@ -103,9 +106,9 @@ impl RemoteTree {
         let node = self.node.clone();
         let begin = move || (self.begin(&execution), self, execution);
         let (begun, mut tree, execution) = node.host.workers.run(Lane::Compute, begin).await;
-        let (kind, assets) = match begun {
+        let (kind, listed) = match begun {
             Begun::Ended(executed) => return Ok((tree, executed)),
-            Begun::Closing(kind, assets) => (kind, assets),
+            Begun::Closing(kind, listed) => (kind, listed),
         };
         node.timings.reach(position, Stage::Tagged);
         reached!("head: it has sent a close to its workers");
@@ -114,13 +117,22 @@ impl RemoteTree {
         let refusals = closed.iter().filter_map(|part| part.as_ref().err().copied());
         let refusal = refusals.min_by_key(Reason::row);
         let batch = tree.newest_staged().0 + 1;
-        if let Some(first) = refusal {
-            reached!("head: a worker refuses a batch");
-            let staging = tree.workers.iter_mut().zip(closed).filter(|(_, part)| part.is_ok());
-            try_join_all(staging.map(|(worker, _)| worker.deltas()).collect::<Vec<_>>()).await?;
-            tree.discard_after(batch - 1);
-            return Ok((tree, execution.reject(first).into()));
-        }
+        let assets = match (listed, refusal) {
+            (Ok(assets), None) => Ok(assets),
+            (Ok(_), Some(first)) => Err(StageError::Refused(first)),
+            (Err(full), _) => Err(full.or_earlier(refusal)),
+        };
+        let assets = match assets {
+            Ok(assets) => assets,
+            Err(error) => {
+                reached!("head: a worker refuses a batch");
+                let staging = tree.workers.iter_mut().zip(closed).filter(|(_, part)| part.is_ok());
+                try_join_all(staging.map(|(worker, _)| worker.deltas()).collect::<Vec<_>>())
+                    .await?;
+                tree.discard_after(batch - 1);
+                return Ok((tree, failed(&execution, error)));
+            }
+        };
         let parts = closed.into_iter().flatten();
         let staged = Staged::join((batch, tree.slicing), kind, assets.clone(), parts);
         let mut executed = execution.conclude(&node.keys.secret, staged);
@@ -154,22 +166,26 @@ impl RemoteTree {
         let executed = match execution.without_tree(&*node.host.workers, &node.keys.secret) {
             Ok(result) => result.into(),
             Err(kind) => match self.close(kind, execution.unapplied()) {
-                Ok(assets) => return Begun::Closing(kind, assets),
-                Err(error) => {
-                    execution.fail(error).ok().expect("a partitioner has no tree to damage").into()
-                }
+                Ok(listed) => return Begun::Closing(kind, listed),
+                Err(error) => failed(execution, error),
             },
         };
         self.discard_after(self.newest_staged().0);
         Begun::Ended(executed)
     }
 
-    fn close(&mut self, kind: Kind, chunks: &[RowsChunk]) -> Result<Arc<AssetList>, StageError> {
+    fn close(&mut self, kind: Kind, chunks: &[RowsChunk]) -> Result<Listed, StageError> {
         let last = self.opened(kind).partition(chunks, reader(kind))?;
-        let (listed, assets) = self.partitioner.take().expect("it is open").finish()?;
+        let (listed, assets) = match self.partitioner.take().expect("it is open").finish() {
+            Err(full) if full.awaits_slices() => {
+                self.send_rows(&[last], |rows| Order::Close { rows, assets: None });
+                return Ok(Err(full));
+            }
+            finished => finished?,
+        };
         let longer = (assets.count() > self.newest_staged().1.count()).then_some(&*assets);
         self.send_rows(&[last, listed], |rows| Order::Close { rows, assets: longer.cloned() });
-        Ok(assets)
+        Ok(Ok(assets))
     }
 
     fn opened(&mut self, kind: Kind) -> &mut Partitioner {
@@ -220,6 +236,10 @@ impl RemoteTree {
         });
         select_all(ended).await.0
     }
+}
+
+fn failed(execution: &Execution, error: StageError) -> Executed {
+    execution.fail(error).ok().expect("a head has no tree to damage").into()
 }
 
 impl Worker {

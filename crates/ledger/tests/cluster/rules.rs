@@ -446,11 +446,18 @@ async fn a_faulty_entry_of_an_unlisted_asset_is_blamed_for_its_own_fault() {
             (Kind::Changes, &[(1, "X00001", 2), debit], Reason::Overdraft { row: 1 }),
             (Kind::Balances, &[(1, "NEW", 0); 2], Reason::Duplicate { row: 1, first_row: 0 }),
             (Kind::Changes, &[credit, debit], Reason::Overdraft { row: 1 }),
+            (Kind::Changes, &[(1, "X00001", -2), debit], Reason::Overdraft { row: 0 }),
+            (Kind::Changes, &[debit, (1, "X00001", -2)], Reason::Overdraft { row: 0 }),
             (Kind::Changes, &[credit], Reason::TooManyAssets { row: 0, limit }),
         ] {
             let outcome = cluster.submit(BatchId(2), rows(kind, lines)).await;
             assert_eq!(outcome, Outcome::Rejected(reason));
             assert_eq!(cluster.submitter.outcome(BatchId(2)).await, outcome);
         }
+        // The credit of a rejected batch above has left nothing behind.
+        let spend = |units| rows(Kind::Changes, &[(1, "X00001", units)]);
+        let overdrawn = cluster.submit(BatchId(2), spend(-2)).await;
+        assert_eq!(overdrawn, Outcome::Rejected(Reason::Overdraft { row: 0 }));
+        assert!(matches!(cluster.submit(BatchId(2), spend(1)).await, Outcome::Saved { .. }));
     }
 }

@@ -150,9 +150,13 @@ impl Replica<OpenRecord> {
         let Open { partitioner, slices } = self.opened();
         let partitioner = partitioner.take().expect("it was opened with the secret");
         let (kind, mut assets) = (partitioner.kind(), None);
+        let finished = partitioner.finish();
+        if let Some(&full) = finished.as_ref().err().filter(|it| it.awaits_slices()) {
+            return Err(self.first_fault(full));
+        }
         // The close repeats any error.
         _ = advance(slices, |slices| {
-            let (listed, list) = partitioner.finish()?;
+            let (listed, list) = finished?;
             slices.take(listed.0);
             assets = Some(list);
             Ok(())
@@ -160,6 +164,19 @@ impl Replica<OpenRecord> {
         let part = self.close_part(assets)?;
         let place = (self.newest_staged(), self.info().header().slicing);
         Ok(Staged::join(place, kind, self.staged_assets().clone(), [part]))
+    }
+
+    /// Ends a batch whose assets do not fit in the list.
+    fn first_fault(&mut self, full: StageError) -> StageError {
+        let before = self.newest_staged();
+        match self.close_part(None) {
+            Ok(_) => {
+                self.discard_after(before);
+                full
+            }
+            Err(StageError::Refused(reason)) => full.or_earlier(Some(reason)),
+            Err(other) => other,
+        }
     }
 }
 

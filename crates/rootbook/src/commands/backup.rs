@@ -136,7 +136,9 @@ impl Restore {
         let mut text = format!(
             "Restored to batch {} (id {}, root {}) from a backup of batch {}.\nStart {}, after \
              copying each folder to its machine. They and the exchange have new keys, so copy \
-             exchange/, monitor/ and backup/ to wherever they are used, and destroy the old copies.",
+             exchange/, monitor/ and backup/ to wherever they are used, and destroy the old copies.\n\
+             From now on a PUT, as from curl, needs a new ticket. The first is fenced: add the \
+             ticket= from its answer to every later call. The commands and libraries need nothing.",
             restored.at.batch,
             restored.at.id,
             restored.at.root,

@@ -274,18 +274,43 @@ fn a_ledger_node_that_is_out_of_reach_is_not_taken_for_stopped() {
     assert_eq!(restore(&site, "--absent ledger-2").json(0)["batch"], 3);
 }
 
+fn restore_and_start(site: &Site) {
+    restore(site, "").json(0);
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.wait_until_level();
+}
+
+/// Any log may have been put back to before a rejection, so id 5 is stopped as id 4 is.
 #[test]
-fn the_rejections_in_a_surviving_log_outlast_a_restore() {
+fn a_put_needs_a_ticket_after_a_restore_though_every_log_survives() {
     let site = with_stale_backup();
     assert_eq!(site.shell.run("outcome -c c --id 4 --json").json(1)["outcome"], "rejected");
     stop(&site, &LEDGERS);
-    restore(&site, "").json(0);
+    let restored = site.shell.run("restore -c c b");
+    assert!(restored.stdout.contains("needs a new ticket"), "{}", restored.stderr);
     LEDGERS.iter().for_each(|name| site.start(name));
     site.wait_until_level();
     assert_eq!(put_without_ticket(&site, 4)["reason"]["code"], "fenced");
     // A submit that begins now is another.
     site.assert_sound();
-    assert_eq!(put_without_ticket(&site, 5)["outcome"], "saved");
+    let fenced = put_without_ticket(&site, 5);
+    assert_eq!(fenced["reason"]["code"], "fenced");
+    assert_eq!(put(&site, 5, &format!("&ticket={}", fenced["ticket"]))["outcome"], "saved");
+}
+
+#[test]
+fn a_second_restore_at_one_batch_ends_the_tickets_of_the_first() {
+    let site = with_stale_backup();
+    site.lose_ledger("old");
+    restore_and_start(&site);
+    let ticket = format!("&ticket={}", put_without_ticket(&site, 4)["ticket"]);
+    assert_eq!(site.shell.run("outcome -c c --id 5 --json").json(1)["outcome"], "rejected");
+    site.lose_ledger("older");
+    restore_and_start(&site);
+    for _ in 0..5 {
+        assert_eq!(site.shell.run("outcome -c c --id 9 --json").json(1)["outcome"], "rejected");
+    }
+    assert_eq!(put(&site, 5, &ticket)["reason"]["code"], "fenced");
 }
 
 /// curl reads its key anew for each retry, so a call can outlast a restore.
@@ -296,9 +321,7 @@ fn no_put_from_before_a_restore_is_saved_though_every_log_is_lost() {
     let old_ticket = format!("&ticket={}", put_without_ticket(&site, 4)["ticket"]);
     assert_eq!(site.shell.run("outcome -c c --id 6 --json").json(1)["outcome"], "rejected");
     site.lose_ledger("old");
-    restore(&site, "").json(0);
-    LEDGERS.iter().for_each(|name| site.start(name));
-    site.wait_until_level();
+    restore_and_start(&site);
 
     assert_eq!(put_without_ticket(&site, 4)["reason"]["code"], "fenced");
     let fenced = put(&site, 6, &old_ticket);
