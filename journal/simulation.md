@@ -184,6 +184,27 @@ Of seeds 0 to 599 at `434f4e5`, one failed, and the fault was in the simulator's
 later did, and then every ledger node restarted. An empty disk is unknown, so the ledger rightly waited. The operator dismissed empty auditors that were enrolled later, and
 not those from `init` that had yet to join. It now dismisses any that has never cosigned, and still none that has cosigned and kept its disk.
 
+## New seeds under the strict checks
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| `5e1b99ab` | The 600 of `scripts/test` | 23 with `--members` |
+| `5e1b99ab` | 7100000 to 7100199: plain, `--members` and `--workers` | 7100155 with `--workers` |
+| `837a328f` | 7100000 to 7100199 with `--ranges`, and 7100200 to 7100399 with `--members` | None |
+| `e4b7fa4b` | The 600 of `scripts/test` | None |
+| `e4b7fa4b` | 7100200 to 7100399 in the other three modes, 7100400 to 7100799 in all four, and 7100800 to 7100999 plain and with `--members` | 7100323, plain |
+
+That is 3,600 new seeds. None showed a loss or a wrong answer.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 23 | No recovery after a loss of most disks | [The rule was wrong](strict-checks.md#rules-that-were-tried-and-are-wrong): a rolled-back node had rightly halted. The seed took another course before the rule was changed, so it does not show the change. |
+| 7100155 | A ledger node stayed down, and no backup could be taken | [Both notes of its retention were damaged](bugs/two-damaged-notes-stop-a-node.md). That is open. |
+| 7100323 | The last batch was saved 7.6 s late | The spool stood still for 20 s after a change of leader, which is its `attempt_timeout`. All ledger nodes were `ready`, and none logged its close until the next attempt. That is not changed. |
+
+In 7100323 a one-way partition was in force as the new leader began. The guess is that it swallowed the request, since `turmoil` sends nothing again. That was not confirmed, nor tried on real processes.
+If so, the client could ask the leader sooner whether it is reading a request that has no status line yet. Seeds 7100068 and 7100371 with `--members` once showed the spool late too, and passed here.
+
 ## What it cannot see
 
 [The README](../testing/simulation/README.md#what-it-leaves-out) has the list. `torture.md` and `review-findings.md` cover real threads, mapped files and TLS.
