@@ -192,7 +192,8 @@ not those from `init` that had yet to join. It now dismisses any that has never 
 | `5e1b99ab` | 7100000 to 7100199: plain, `--members` and `--workers` | 7100155 with `--workers` |
 | `837a328f` | 7100000 to 7100199 with `--ranges`, and 7100200 to 7100399 with `--members` | None |
 | `e4b7fa4b` | The 600 of `scripts/test` | None |
-| `e4b7fa4b` | 7100200 to 7100399 in the other three modes, 7100400 to 7100799 in all four, and 7100800 to 7100999 plain and with `--members` | 7100323, plain |
+| `e4b7fa4b` | 7100200 to 7100399 in the other three modes, 7100400 to 7100799 in all four, and 7100800 to 7100999 plain and with `--members` | 7100323 and 7100929, both plain |
+| `15ea5a96` | The 600 of `scripts/test` | None |
 
 That is 3,600 new seeds. None showed a loss or a wrong answer.
 
@@ -201,8 +202,9 @@ That is 3,600 new seeds. None showed a loss or a wrong answer.
 | 23 | No recovery after a loss of most disks | [The rule was wrong](strict-checks.md#rules-that-were-tried-and-are-wrong): a rolled-back node had rightly halted. The seed took another course before the rule was changed, so it does not show the change. |
 | 7100155 | A ledger node stayed down, and no backup could be taken | [Both notes of its retention were damaged](bugs/two-damaged-notes-stop-a-node.md). That is open. |
 | 7100323 | The last batch was saved 7.6 s late | The spool stood still for 20 s after a change of leader, which is its `attempt_timeout`. All ledger nodes were `ready`, and none logged its close until the next attempt. That is not changed. |
+| 7100929 | The last batch was saved 9.4 s late | The same 20 s, under one leader. |
 
-In 7100323 a one-way partition was in force as the new leader began. The guess is that it swallowed the request, since `turmoil` sends nothing again. That was not confirmed, nor tried on real processes.
+In both, a partition was in force as the stall began. The guess is that it swallowed the request, since `turmoil` sends nothing again. That was not confirmed, nor tried on real processes.
 If so, the client could ask the leader sooner whether it is reading a request that has no status line yet. Seeds 7100068 and 7100371 with `--members` once showed the spool late too, and passed here.
 
 ## What it cannot see
