@@ -325,6 +325,41 @@ async fn accepted_headers_that_stay_unreadable_hide_no_fork() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn accepted_headers_that_are_zeroed_emptied_or_lost_hide_no_fork() {
+    type Harm = fn(Vec<u8>) -> Option<Vec<u8>>;
+    let harms: [Harm; 4] = [
+        |whole| Some(vec![0; whole.len()]),
+        |_| Some(Vec::new()),
+        |_| None,
+        |mut whole| {
+            [3, 128 + 3].iter().for_each(|slot| whole[slot * 512..][..512].fill(0));
+            Some(whole)
+        },
+    ];
+    for (harm, is_forked) in harms.into_iter().flat_map(|harm| [(harm, true), (harm, false)]) {
+        let mut rig = Rig::following(Form::Blind, 3).await;
+        rig.cut_power(1).await;
+        match harm(rig.disk.read("accepted").unwrap().unwrap()) {
+            Some(rest) => rig.disk.replace("accepted", &rest).unwrap(),
+            None => rig.disk.remove("accepted").unwrap(),
+        }
+        let mut chain = rig.world.chain();
+        if is_forked {
+            chain = chain.fork_after(BatchNumber(2));
+        }
+        chain.grow(2);
+        rig.world.serve(&chain);
+        rig.start();
+        if is_forked {
+            assert_eq!(rig.halts().await.fault, Fault::Fork);
+        } else {
+            rig.cosigns(BatchNumber(5)).await;
+            assert!(rig.world.feed_server().cosignatures.values().all(|one| one.since == 0));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_check_misses_the_accepted_headers_only_of_a_node_that_has_joined() {
     let mut rig = Rig::new(Form::Blind, 1).await;
     let lacking = |rig: &Rig| {

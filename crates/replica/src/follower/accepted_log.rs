@@ -151,16 +151,28 @@ fn read_one_copy_of_each(disk: &dyn Disk) -> io::Result<Salvaged> {
     require_one_copy_of_each(salvage(disk, ACCEPTED_FILE, SLOT_BYTES)?)
 }
 
-/// The bytes of `file`, with the spare's entries for those that it has lost.
+fn batch_at(file: &Salvaged, offset: usize) -> Option<BatchNumber> {
+    Some(Accepted::from_slot(sound_slot(file, offset)?).ok()?.batch())
+}
+
+/// The bytes of `file`, with the spare's entries for those that it lacks. A slot that a fault has
+/// zeroed looks unused, so the spare is always consulted.
 fn mend_from_spare(disk: &dyn Disk, mut file: Salvaged) -> io::Result<Vec<u8>> {
     let lost = lost_slots(&file);
-    if file.bytes.is_empty() || lost.is_empty() {
-        return Ok(file.bytes);
+    let holds_none = (0..RECENT_BYTES).step_by(SLOT_BYTES).all(|at| batch_at(&file, at).is_none());
+    let mut spare = match salvage(disk, SPARE_FILE, SLOT_BYTES) {
+        Err(_) if lost.is_empty() && !holds_none => return Ok(file.bytes),
+        spare => spare?,
+    };
+    if holds_none && let Some((_, may_hide_the_newest)) = spare.unread.pop() {
+        return Err(may_hide_the_newest);
     }
-    let spare = salvage(disk, SPARE_FILE, SLOT_BYTES)?;
-    file.bytes.resize(file.bytes.len().max(RING_BYTES), 0);
-    for offset in lost {
-        if let Some(slot) = sound_slot(&spare, offset) {
+    for offset in (0..RING_BYTES).step_by(SLOT_BYTES) {
+        let held = batch_at(&file, offset).max(batch_at(&file, RING_BYTES + offset));
+        if (lost.contains(&offset) || batch_at(&spare, offset) > held)
+            && let Some(slot) = sound_slot(&spare, offset)
+        {
+            file.bytes.resize(file.bytes.len().max(RING_BYTES), 0);
             file.bytes[offset..][..SLOT_BYTES].copy_from_slice(slot);
             file.unread.retain(|(at, _)| *at != offset);
         }
