@@ -28,4 +28,4 @@ pub use pins::{
     Duty, Keeper, Pin, PinSettings, PinStatus, Pins, answer_for_workers, check, foreign_pin,
 };
 pub use rebuild::{Entry, Rebuild, Sink};
-pub use recorder::Recorder;
+pub use recorder::{Beginning, Recorder};

@@ -35,6 +35,16 @@ const SWEEP_PAUSE_FACTOR: u32 = 100;
 
 type Failure = Box<dyn Error + Send + Sync>;
 
+/// Where an auditor's own history begins.
+#[derive(Clone, Copy)]
+pub enum Beginning {
+    /// Its files are not open yet.
+    Unknown,
+    Nowhere,
+    /// The oldest batch that is pinned whole.
+    At(BatchNumber),
+}
+
 /// Records every batch that an open auditor accepts. It reads the feed on a stream of its own, so
 /// that a slow or full disk here never delays a cosignature.
 pub struct Recorder {
@@ -47,8 +57,7 @@ pub struct Recorder {
     /// The auditor's tree, which has every slice.
     pub reader: Reader,
     pub keep_days: u32,
-    /// Is told the oldest batch that is pinned whole, where the history begins.
-    pub history_from: watch::Sender<Option<BatchNumber>>,
+    pub history_from: watch::Sender<Beginning>,
 }
 
 impl Recorder {
@@ -178,7 +187,8 @@ impl Recorder {
             let is_whole =
                 |pin: &Listed| slices.is_some_and(|all| all.slices().all(|it| pin.holds(it)));
             let oldest = pins.catalog().pins.into_iter().find(is_whole);
-            self.history_from.send_replace(oldest.map(|pin| pin.batch));
+            self.history_from
+                .send_replace(oldest.map_or(Beginning::Nowhere, |pin| Beginning::At(pin.batch)));
             sleep(FIRST_PAUSE).await;
         }
     }

@@ -73,8 +73,8 @@ impl Cluster {
         }
         ensure!(
             matches!(stated, OwnHistory::From(_)),
-            "history could be lost: {name} does not say whether it keeps its own, so it is down, or \
-             it or its relay is of an earlier release. Keep its data/ if it has `history_days`"
+            "history could be lost: {name} does not say whether it keeps its own, so it is down or \
+             starting, or it or its relay is of an earlier release. Keep its data/ if it has `history_days`"
         );
         bail!("history could be lost: only {name} can rebuild every batch from {first} on")
     }

@@ -16,7 +16,7 @@ use std::future::ready;
 
 use futures::future::OptionFuture;
 use rootbook_feed::{FeedClient, LiveTrust, Sources};
-use rootbook_history::Recorder;
+use rootbook_history::{Beginning, Recorder};
 use rootbook_io::Host;
 use rootbook_protocol::SigningKey;
 use rootbook_protocol::{BlindRecord, Cosignature, Form, OpenRecord};
@@ -110,7 +110,9 @@ impl<R: StoredRecord> Auditor<R> {
             .auditing(kept_header)
             .with_short_slices(settings.short_slices);
         let (sender, recent) = watch::channel(VecDeque::new());
-        let (progress, history_from) = (follower.progress(), watch::Sender::new(None));
+        let beginning =
+            if settings.history_days > 0 { Beginning::Unknown } else { Beginning::Nowhere };
+        let (progress, history_from) = (follower.progress(), watch::Sender::new(beginning));
         let outbox =
             Outbox { host, transport, feed, key, progress, recent, history_from, settings };
         Self { follower, recent: sender, outbox }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rootbook_feed::FeedClient;
 use rootbook_feed::calls::Report;
+use rootbook_history::Beginning;
 use rootbook_io::Host;
 use rootbook_protocol::{BatchNumber, Cosignature, SigningKey};
 use rootbook_replica::{Accepted, Phase, Progress};
@@ -31,8 +32,7 @@ pub struct Outbox {
     /// The last [`MOST_UNSENT`], oldest first. Older ones are made again when a feed server lacks
     /// them.
     pub recent: watch::Receiver<VecDeque<(Accepted, Cosignature)>>,
-    /// Where its own history begins.
-    pub history_from: watch::Sender<Option<BatchNumber>>,
+    pub history_from: watch::Sender<Beginning>,
     pub settings: Settings,
 }
 
@@ -89,7 +89,11 @@ impl Outbox {
             root,
             header: accepted,
             detail,
-            history_from: self.history_from.borrow().or(batch.map(|newest| newest + 1)),
+            history_from: match *self.history_from.borrow() {
+                Beginning::Unknown => None,
+                Beginning::Nowhere => batch.map(|newest| newest + 1),
+                Beginning::At(first) => Some(first),
+            },
         }
     }
 }
