@@ -75,7 +75,8 @@ impl SigningKey {
                 let certificates = match stolen {
                     true => {
                         "All certificates are withdrawn: copy issuer/ to the web tier, and give users \
-                        their proof keys again"
+                        their proof keys again. Submit a batch now: auditors can join only after one \
+                        under the new key"
                     }
                     false => "Destroy it, since it can still certify, or repeat this with --stolen",
                 };

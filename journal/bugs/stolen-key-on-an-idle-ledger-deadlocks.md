@@ -1,0 +1,13 @@
+# After `retire --stolen`, an idle ledger can wait for an auditor that waits for it
+
+**Open.** `testing/known/review-replica/stolen-key-on-an-idle-ledger-deadlocks.py` shows it.
+
+**Found by** a model that reviewed [the rule for misled relays](misled-relay-answers-with-a-thiefs-books.md).
+
+**How it shows.** The handover is the newest batch, an auditor is emptied, and most ledger nodes restart. No batch is saved until `dismiss`.
+
+**Cause.** The ledger waits for the empty witness, which can join only from a relay that has a batch under the new key.
+
+**Done.** `retire --stolen` and the operator's guide say to submit a batch first.
+
+**Not chosen.** Believing the handover is unsafe, since a thief can sign one to the true new key. Refusing `retire --stolen` until the next batch would keep a thief's certificates valid for longer. Neither was built.
