@@ -6,7 +6,7 @@
 
 **Cause** They checked the authority and the host, and certificates never expire. The spec did not say how a roster is signed or fetched.
 
-**Fix** Each keeps the latest signed roster, from any relay or from beside `ca.pem`. It checks the relay's key before each call and as a stream goes on. No option changes, so a change of keys still needs nothing from an auditor. The spec has the signature and the call.
+**Fix** Each keeps the latest signed roster, from any relay or from beside `ca.pem`. It checks the relay's key before each call and as a stream goes on. No option changes, and a change of keys needs nothing from an auditor unless its relays run 0.3.0. Those serve no roster, so each new one must be copied beside `ca.pem`. The spec has the signature and the call.
 
 **Test** `clients/python/tests/test_relay_keys.py` and `clients/typescript/tests/roster.test.ts`.
 

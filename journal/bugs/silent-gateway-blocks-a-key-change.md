@@ -10,4 +10,4 @@
 
 **Test.** `crates/rootbook/tests/operations/gateway.rs`, `a_silent_gateway_does_not_hold_up_a_change_of_keys`.
 
-**Cost.** A paused node is now treated as one that is down: if it still has its old key, `retire` shuts it out until its files are copied. Most ledger nodes must still answer.
+**Cost.** A paused node is now treated as one that is down: if it still has its old key, `retire` shuts it out until its files are copied and it is restarted. Without `--authority`, it exits 1 after the copy, and blames "`move` or `restore`". Most ledger nodes must still answer.

@@ -24,6 +24,8 @@ export class MockRelay {
   oldestDelta = 1;
   streamsRefused = 0;
   isDown = false;
+  refusesPosts = false;
+  postsRefused = 0;
   /** Batches after this one have not reached the relay. */
   cutOffAt = Infinity;
   damagesSlices = false;
@@ -38,7 +40,7 @@ export class MockRelay {
   /** How many requests for headers it has answered with 410. */
   headersRefused = 0;
   mostCosignaturesAtOnce = Infinity;
-  /** Posts of cosignatures are answered only once this is settled. */
+  /** Posts of cosignatures end only once this is settled. */
   answering: Promise<unknown> = Promise.resolve();
   private readonly server = createServer({ key: SERVER.toPem(), cert: CA_PEM }, (request, response) => {
     this.serve(request, response).catch(() => response.destroy());
@@ -84,6 +86,11 @@ export class MockRelay {
       response.writeHead(503).end();
       return;
     }
+    if (this.refusesPosts && request.method === "POST") {
+      this.postsRefused++;
+      response.writeHead(403).end("not enrolled");
+      return;
+    }
     if (call === "stream") {
       if (from < this.oldestDelta) {
         this.streamsRefused++;
@@ -100,7 +107,10 @@ export class MockRelay {
       const posted = decodeJoined(body, readCosignature);
       if (posted.length > this.mostCosignaturesAtOnce) response.writeHead(413);
       else this.cosignatures.push(...posted);
+      // The auditor gives up on a silent call, and would then race the clock instead of the answer.
+      const drip = setInterval(() => response.write("."), 50).unref();
       await this.answering;
+      clearInterval(drip);
     }
     if (call === "uncosigned" && !this.tellsGaps) response.writeHead(404);
     else if (call === "uncosigned") {

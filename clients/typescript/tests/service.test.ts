@@ -238,6 +238,21 @@ test("delivers every cosignature that it makes during one post", async (t) => {
   assert.equal(new Set(first.cosignatures.map(({ batch }) => batch)).size, 121);
 });
 
+// An open stream once kept it `ready`, with nothing in its log, while every post failed.
+test("says once why it cannot post", async (t) => {
+  const { ledger, first, logged, start } = await setUp(t);
+  start();
+  await until(() => cosigned(first, 0n) && first.state === "ready");
+  first.refusesPosts = true;
+  ledger.publish([[1, 2]]);
+  const refusals = (call: string) => logged.filter((line) => line.endsWith(`/v1/${call}: 403 not enrolled`));
+  await until(() => refusals("cosignatures").length > 0 && first.postsRefused > 4);
+  assert.equal(refusals("cosignatures").length, 1);
+  assert.equal(refusals("reports").length, 1);
+  first.refusesPosts = false;
+  await until(() => cosigned(first, 1n));
+});
+
 test("after a restart, signs again what a relay lacks, but nothing that it did not replay", async (t) => {
   const { ledger, first, second, logged, start, stop } = await setUp(t);
   for (const amount of [2, 3, 4]) ledger.publish([[1, amount]]);

@@ -11,6 +11,8 @@ export class Outbox {
   private unsent: Uint8Array[] = [];
   private isSending = false;
   private hasLostTouch = false;
+  /** What was last logged for each kind of post that still fails. */
+  private readonly failures = new Map<string, string>();
 
   constructor(
     readonly relay: Relay,
@@ -25,6 +27,20 @@ export class Outbox {
   /** The relay may have restarted and forgotten what it was sent. */
   lostTouch(): void {
     this.hasLostTouch = true;
+  }
+
+  /** Logs why a post fails, once for as long as it does. An open stream can keep the auditor `ready` meanwhile. */
+  async send(path: string, body: Uint8Array | string, signal: AbortSignal): Promise<void> {
+    try {
+      await this.relay.post(path, body, signal);
+      this.failures.delete(path);
+    } catch (error) {
+      if (error instanceof FeedError && !signal.aborted && this.failures.get(path) !== error.message) {
+        this.failures.set(path, error.message);
+        this.log(`cannot post to ${error.message}`);
+      }
+      throw error;
+    }
   }
 
   /** Sends what is owed. After a failure, the next call sends the most recent again. */
@@ -49,7 +65,7 @@ export class Outbox {
 
   private async post(cosignatures: Uint8Array[], signal: AbortSignal): Promise<void> {
     try {
-      await this.relay.post("/v1/cosignatures", concat(cosignatures), signal);
+      await this.send("/v1/cosignatures", concat(cosignatures), signal);
     } catch (error) {
       if (!hasStatus(error, 400, 413)) throw error;
       // Sending these again can never work, and one of them must not take the others down with it.

@@ -367,9 +367,9 @@ class Service {
     while (!signal.aborted) {
       const interval = this.pause(REPORT_MS);
       try {
-        await outbox.relay.post("/v1/reports", this.position(), signal);
+        await outbox.send("/v1/reports", this.position(), signal);
         if (!this.halt) await outbox.flush(this.halting.signal);
-        else if (!hasEvidence) hasEvidence = await this.postEvidence(outbox.relay, this.halt);
+        else if (!hasEvidence) hasEvidence = await this.postEvidence(outbox, this.halt);
       } catch (error) {
         if (!isPassing(error)) throw error;
         outbox.lostTouch();
@@ -379,9 +379,9 @@ class Service {
     }
   }
 
-  private async postEvidence(relay: Relay, halt: Halt): Promise<true> {
+  private async postEvidence(outbox: Outbox, halt: Halt): Promise<true> {
     try {
-      await relay.post("/v1/evidence", halt.evidence, this.stopping.signal);
+      await outbox.send("/v1/evidence", halt.evidence, this.stopping.signal);
     } catch (error) {
       if (!hasStatus(error, 400, 413)) throw error;
       this.options.log(`the evidence was refused: ${String(error)}`);
