@@ -15,7 +15,8 @@ read again against [the guarantees](../docs/guarantees.md). It went if a fix had
 | Any `stale` during faults | In the simulator, a server that is level must not say so between a fresh answer and the next fault. |
 | Fresh answers that went back by a batch or two | They fail, in every record that has the starts. |
 | `fenced` after a retry, or with most ledger nodes away | It fails. A retry is told the first reason, and a submit that cannot be placed is `unknown`. |
-| Any `fenced` in `torture`, and any after an earlier question in the simulator | An `outcome` or another submit's rejection must have overlapped the submit, or have gone unanswered. |
+| Any `fenced` in `torture`, and any after an earlier question in the simulator | An `outcome` or another submit's rejection must have overlapped the submit, or have gone unanswered. An unanswered submit counts only if it could raise a fence: it overdrew, may have been out of turn, may have met a full disk, or `outcome` had been asked. |
+| A submit that the outside recorder gives up for `fence_may_be_older` | The polls must show trouble within a second of the question, or most ledger nodes away since. |
 | Any `disk_full` | A ledger node's disk must have been full or failing within 10 s before, if the record has the faults. |
 | `retry` under any HTTP status, for a garbled chunk | Only under 200. |
 | Recovery shown part by part | One look must show all of it, in all three recorders. |
@@ -27,7 +28,9 @@ read again against [the guarantees](../docs/guarantees.md). It went if a fix had
 | Excuse | Why |
 |---|---|
 | A second header that nobody in reach held, after a loss of most disks | The guarantees say so. Nothing that the ledger can reach knows of the first. |
-| A ledger that saves nothing after such a loss | It may wait or halt. |
+| A ledger that saves nothing after such a loss | It may wait or halt. That is about two such runs in three, whose recovery is not judged. A wrong wait would hide there. |
+| A second cosignature by an auditor whose disk was damaged or failing at any time in the run | The simulator does not track what a fault destroyed. One passing disk error is enough, which is wider than needed. |
+| `AnswerBeforeCatchingUp` in the simulator | It is judged only on real processes. |
 | `retry` for a garbled chunk | Rows are logged before they are checked. It decides nothing, and `WrongRoot` would show a trace. |
 | A logged reason from `outcome` after `disk_full` | An earlier attempt was rejected, and its answer lost. That reason is still held against the rows. |
 | `fenced` after a call that was given up | That call may arrive at any time. |
@@ -38,10 +41,22 @@ read again against [the guarantees](../docs/guarantees.md). It went if a fix had
 | No bound on a gap in proofs while every server is struck | None is promised. |
 | 29 vectors that TypeScript skips | They are those in `conformance/v1/optional/`. Its own tests demand an answer to every other. |
 
-## One change that is no stricter
+## Changes that are no stricter
 
 The simulated operator dismissed an empty auditor that had yet to join, but not such a relay or proof server. In seeds 223 and 2416 the ledger rightly waited for one, for ever.
 The operator now dismisses an empty server that has never sent a header, and still none that has sent one and kept its disk.
+That is an easing. Seed 223 passed before [the fix for empty disks](bugs/empty-disks-vouch-for-one-from-before-the-first-batch.md) and failed after it, so that fix probably caused the wait.
+
+A model that reviewed these checks found this dismissal unconditional, so that it would hide a first start that wrongly awaits empty servers.
+It is now allowed only once a follower that had sent a header was wiped, put back, removed or named absent.
+
+The same review found two rules looser than before. Any unanswered submit excused a later `fenced`, and nothing checked `fence_may_be_older`. Both are as the first table says now, and a falsified record tests each.
+The first still allows the simulator two causes that it once did not: an unanswered submit that may have been out of turn, or may have met a full disk.
+
+Two changes remain no stricter:
+
+- The operator begins no second removal while one is pending, which cuts the workload.
+- The test `a_relay_that_has_not_finished_copying…` demands a refusal at all times, but the right reason only in the end. It does not say which other reasons are allowed.
 
 ## Rules that were tried, and are wrong
 
@@ -81,3 +96,5 @@ Expiry by `history_days` had a test already: `its_first_day_outlasts_a_leap_foll
 
 The 600 seeds of `scripts/test` pass on top of `c479b1ae`. They took about 10 minutes on six jobs of an overloaded machine.
 The `torture` test passed 7 times of 7, and the outside check's 3 of 3. Of 19 more `torture` runs, 18 passed, and the other is above.
+
+With the narrower dismissal and the two mended rules, the 600 seeds pass on top of `15ea5a96`, and so do `torture` (2 of 2) and the outside check (1 of 1).

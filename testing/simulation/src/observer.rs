@@ -44,6 +44,8 @@ pub struct Observer {
     pub shown: BTreeMap<String, u64>,
     /// Every process that has ever sent one.
     pub has_shown: BTreeSet<String>,
+    /// A follower that had sent one has lost its disk, been removed, or been named as absent.
+    pub has_lost_a_witness: bool,
     /// Until when each process was down, or hard to reach.
     pub disturbed: BTreeMap<String, Duration>,
     /// When each ledger node's disk was first seen to hold a contradiction.
@@ -284,6 +286,13 @@ impl Observer {
         self.harmed.insert(name.to_owned());
         self.replaced.insert(name.to_owned());
         self.vouched.remove(name);
+        self.note_gone(name);
+    }
+
+    /// The ledger can no longer ask it for the headers that it had.
+    pub fn note_gone(&mut self, name: &str) {
+        let is_follower = ["relay", "prover", "auditor"].iter().any(|kind| name.starts_with(kind));
+        self.has_lost_a_witness |= is_follower && self.has_shown.contains(name);
     }
 
     /// The auditors whose disks must still show that they have cosigned `batch` or a later one.

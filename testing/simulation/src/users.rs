@@ -136,11 +136,16 @@ impl Users {
         names.extend(
             auditors.filter(|name| !self.world.observer.lock().cosigners.contains_key(name)),
         );
-        // So is a relay or proof server.
-        let servers = self.world.nodes().into_iter();
-        let servers = servers.filter(|node| matches!(node.role, Role::Relay | Role::Prover));
-        let servers = servers.map(|node| node.name.clone());
-        names.extend(servers.filter(|name| !self.world.observer.lock().has_shown.contains(name)));
+        // So is a relay or proof server. But the ledger has no cause to wait for one while every
+        // follower that it had can still speak, as at a first start.
+        if self.world.observer.lock().has_lost_a_witness {
+            let servers = self.world.nodes().into_iter();
+            let servers = servers.filter(|node| matches!(node.role, Role::Relay | Role::Prover));
+            let servers = servers.map(|node| node.name.clone());
+            names.extend(
+                servers.filter(|name| !self.world.observer.lock().has_shown.contains(name)),
+            );
+        }
         names.retain(is_empty);
         if !names.is_empty() {
             self.world.observer.lock().cosigners.retain(|name, _| !names.contains(name));

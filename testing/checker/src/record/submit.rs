@@ -107,6 +107,8 @@ pub struct Attempts {
     pub ticket: u64,
     /// That of the leader which gave the ticket.
     pub term: u64,
+    /// It was given up, because the ticket said `fence_may_be_older`.
+    pub met_undated_fence: bool,
     /// The last term in which an attempt left out rows that the leader held.
     pub resumed_in: Option<u64>,
 }

@@ -3,9 +3,10 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rootbook_workload::Batch;
 
+use super::polls;
 use crate::facts::Facts;
 use crate::findings::{Findings, Rule};
 use crate::record::{Answer, Fault, Question, Reason, Span, Submit, Time, Way};
@@ -14,6 +15,8 @@ use crate::spec::Header;
 
 /// An archive learns that there is room again only when it next tries to write.
 const ROOM_NOTICED_US: Time = 10_000_000;
+/// How long followers have to copy a fence's date from the leader that raised it.
+const DATE_COPIED_US: Time = 1_000_000;
 
 /// One id, and what became of it.
 struct Id<'a> {
@@ -85,6 +88,12 @@ impl Id<'_> {
                 let verdict = self.check_reason(reason, submit);
                 let verdict = verdict.and_then(|()| self.check_cause(reason, submit));
                 findings.require(Rule::FalseReason, at, what, verdict);
+                return;
+            }
+            Answer::Unknown if submit.attempts.met_undated_fence => {
+                let is_true = self.may_have_lost_date(submit);
+                let why = "most ledger nodes knew its fence's date";
+                findings.require(Rule::FalseReason, at, what, is_true.then_some(()).context(why));
                 return;
             }
             Answer::Saved { .. } | Answer::Unknown => return,
@@ -252,13 +261,31 @@ impl Id<'_> {
     /// Whether an `outcome`, or another submit's rejection, can have come while `submit` ran. A call
     /// that was never answered may arrive at any time.
     fn met_a_fence(&self, submit: &Submit) -> bool {
+        let Span { began, ended } = submit.span;
+        let is_late = |span: Span, answer: &Answer| answer.is_rejected() && span.ended > began;
+        let mut questions = self.calls.questions.iter().filter(|it| it.span.began <= ended);
+        let was_asked = questions.clone().next().is_some();
         let others = self.calls.submits.iter().filter(|it| it.call != submit.call);
-        let others = others.filter(|it| it.closed_at.is_some()).map(|it| (it.span, &it.answer));
-        let mut calls = others.chain(self.calls.questions.iter().map(|it| (it.span, &it.answer)));
-        calls.any(|(span, answer)| {
-            let is_late = answer.is_rejected() && span.ended > submit.span.began;
-            span.began <= submit.span.ended && (is_late || *answer == Answer::Unknown)
-        })
+        let mut others = others.filter(|it| it.closed_at.is_some() && it.span.began <= ended);
+        questions.any(|it| is_late(it.span, &it.answer) || it.answer == Answer::Unknown)
+            || others.any(|it| match it.answer {
+                Answer::Unknown => was_asked || self.gave_cause_to_reject(it),
+                _ => is_late(it.span, &it.answer),
+            })
+    }
+
+    /// A sound submit that comes in turn raises no fence, unless a full disk makes it ask `outcome`.
+    fn gave_cause_to_reject(&self, submit: &Submit) -> bool {
+        let Facts { chain, replayed, .. } = self.facts;
+        let may_be_out_of_turn = |after: u64| {
+            let is_passed = |it: &Header| self.must_have(it.batch + 1, submit.span, submit.knew);
+            let has_failed = |it: &Calls| it.answers().any(|(_, answer)| !answer.is_saved());
+            chain.header_of_id(after).is_none_or(is_passed)
+                || replayed.by_id.get(&after).is_some_and(has_failed)
+        };
+        submit.is_faulty
+            || submit.after.is_some_and(may_be_out_of_turn)
+            || self.may_have_met_full_disk(submit)
     }
 
     /// The same for a recorder that speaks to the ledger itself, and so knows which submits were sound.
@@ -277,5 +304,20 @@ impl Id<'_> {
         earlier.any(|it| {
             it.closed_at.is_some() && it.answer == Answer::Unknown && (it.is_faulty || was_asked)
         })
+    }
+
+    /// A fence's date is lost only if its leader goes before the others have copied it, or if most
+    /// of those then restart or are cut off.
+    fn may_have_lost_date(&self, submit: &Submit) -> bool {
+        let (polls, ended) = (&self.facts.polls, submit.span.ended);
+        let most_left =
+            |began| !polls::most_stayed(polls, Span { began, ended }, submit.attempts.term);
+        let mut questions = self.calls.questions.iter().filter(|it| it.span.began < ended);
+        // An id that nobody asked about has the fence that stands for those crowded out.
+        most_left(submit.span.began)
+            || questions.any(|&&Question { span: Span { began, ended }, .. }| {
+                let copying = Span { began, ended: ended.saturating_add(DATE_COPIED_US) };
+                !polls::were_calm(polls, copying) || most_left(began)
+            })
     }
 }

@@ -194,15 +194,18 @@ impl Ledger {
         for _ in 0..SLOW_TICKETS {
             let leader = self.find_leader(submit.id, 0).await;
             let first = *first.get_or_insert(leader.ticket.ticket);
+            submit.attempts.term = leader.ticket.term;
             submit.attempts.ticket = match leader.ticket.fenced_ms_ago {
                 _ if submit.way == Way::BareFile => 0,
                 None => first,
                 Some(ago) if ago >= ms(leader.answered) => first,
                 Some(ago) if ago > ms(leader.asked) + 4 => continue,
-                Some(_) if leader.ticket.fence_may_be_older => return None,
+                Some(_) if leader.ticket.fence_may_be_older => {
+                    submit.attempts.met_undated_fence = true;
+                    return None;
+                }
                 Some(_) => 0,
             };
-            submit.attempts.term = leader.ticket.term;
             return Some(leader);
         }
         None

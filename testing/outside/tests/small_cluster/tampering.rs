@@ -6,7 +6,8 @@ use rootbook_checker::{
     Rule::{self, *},
     record::{
         Abandoned, Answer, Ask, Attempts, Command, Ending, Garbled, Hex, Kept, NodeStatus, Poll,
-        Purpose, Question, Reason, Record, Reply, Rows, SeenHeader, Span, Submit, Way,
+        PolledNode, Purpose, Question, Reason, Record, Reply, Rows, SeenHeader, Span, Start,
+        Submit, Way,
     },
     spec::Header,
 };
@@ -142,6 +143,43 @@ pub fn all() -> Vec<(Rule, Tamper)> {
             let span = Span { began: span.began - 2, ended: span.began - 1 };
             record.ask_outcome(id, span);
             record.polls().flat_map(|poll| &mut poll.nodes).for_each(|node| node.ready_in = None);
+            Some(())
+        }),
+        (FalseReason, |record| {
+            // A sound submit that was given up raises no fence, if nobody asks for its outcome.
+            let fenced = record.fence(0, 1)?;
+            (fenced.way, fenced.after) = (Way::Library, None);
+            let fenced = fenced.clone();
+            record.add(Submit { answer: Answer::Unknown, is_faulty: false, ..fenced });
+            // The record then counts as having every fault, and none is a full disk.
+            record.events.starts.push(Start { node: "ledger-1".into(), at: 0 });
+            Some(())
+        }),
+        (FalseReason, |record| {
+            // The fence's date is called lost, though only its leader has gone since.
+            let began = record.polls().next()?.span.began;
+            let at = |seconds: u64| Span {
+                began: began + seconds * 1_000_000,
+                ended: began + seconds * 1_000_000 + 1,
+            };
+            let submit = record.fence(0, 0)?;
+            (submit.answer, submit.span) = (Answer::Unknown, at(15));
+            (submit.attempts.term, submit.attempts.met_undated_fence) = (2, true);
+            let id = submit.id;
+            record.ask_outcome(id, at(0));
+            for poll in record.polls() {
+                let node = |name: &str, later: Option<u64>| PolledNode {
+                    name: name.into(),
+                    leads_in: None,
+                    ready_in: if poll.span.began < at(2).began { Some(1) } else { later },
+                    seal: None,
+                };
+                poll.nodes = vec![
+                    node("ledger-1", None),
+                    node("ledger-2", Some(2)),
+                    node("ledger-3", Some(2)),
+                ];
+            }
             Some(())
         }),
         (DamagedRequestTaken, |record| record.answer_garbled(true, "rejected")),

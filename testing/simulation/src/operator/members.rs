@@ -39,6 +39,7 @@ impl Operator<'_> {
                 self.world.read_ledger_disks();
                 node.disk(|disk| *disk = disk.restore(DiskImage::default()));
                 self.notebook().newcomers.insert(node.name.clone());
+                self.world.observer.lock().note_gone(&node.name);
                 if self.random.random_bool(0.3) {
                     let port = self.random.random_range(8000..9000);
                     self.cluster.move_node(&node.name, &format!("{}:{port}", node.name))?;
@@ -182,6 +183,7 @@ impl Operator<'_> {
                 sleep(POLL).await;
             }
             self.world.observer.lock().forgetful.remove(&process.name);
+            self.world.observer.lock().note_gone(&process.name);
             self.world.processes.lock().retain(|other| other.name != process.name);
         }
         let nodes = roster.members().iter().filter(|member| member.role != Role::Exchange);

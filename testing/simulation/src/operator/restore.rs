@@ -36,6 +36,7 @@ impl Operator<'_> {
                 self.check_restored(restored.at.batch.0, &remedies);
                 self.world.observer.lock().vacant.clear();
                 self.notebook().has_halted_trading = false;
+                remedies.absent.iter().for_each(|name| self.world.observer.lock().note_gone(name));
                 // One that never joined the old ledger is empty too, and the new one waits for it.
                 self.notebook().newcomers.extend(remedies.absent);
                 self.notebook().remedies = None;

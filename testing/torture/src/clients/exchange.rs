@@ -244,7 +244,7 @@ impl Writer {
         let batch = block_in_place(|| recipe.batch(&recorder.setup.books));
         let rows = block_in_place(|| Rows::seeded(recipe, &batch));
         let submit = Submit::new(recorder.next_call(), id, Some(after), rows, recorder.now());
-        (Submit { under_way_at: NEVER, ..submit }, batch)
+        (Submit { under_way_at: NEVER, is_faulty: recipe.overdraws, ..submit }, batch)
     }
 
     fn submit(&self, order: Order, patience: Duration) -> Result<Pending> {
