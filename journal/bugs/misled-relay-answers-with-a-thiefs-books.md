@@ -22,4 +22,4 @@ It did not know that it must keep silent, so `totals` still gave the thief's fig
 
 **Cost** One call for each relay and stolen key. If the handover is the ledger's newest batch, a reader that reaches only relays waits for the next.
 
-**Limits** The Python and TypeScript auditors do not apply the rule, and rely on the relay's. A relay that the thief runs can show the true head beside false older headers. To catch that, each reader would have to link every header to the handover, which may be millions of headers later.
+**Limits** The Python and TypeScript auditors [got the rule later](outside-auditors-join-a-thiefs-chain.md). A relay that the thief runs can show the true head beside false older headers. To catch that, each reader would have to link every header to the handover, which may be millions of headers later.

@@ -432,6 +432,22 @@ def test_a_second_header_under_a_retired_key_halts_it_unless_the_key_was_stolen(
         assert (store.evidence() is None) == is_stolen
 
 
+def test_it_takes_no_batch_from_a_relay_whose_newest_is_under_a_stolen_key(
+    cluster: Cluster,
+) -> None:
+    cluster.ledger.publish({39: 5}, hand_over=True)
+    cluster.grow(1)
+    stolen = replace(KEYRING.keys[0], last_batch=1, certifies=False)
+    successor = LedgerKey(decode(SignedHeader.read, cluster.ledger.handovers).next_key)
+    cluster.keyring = replace(KEYRING, keys=(stolen, successor))
+    misled, sound = cluster.relays
+    misled.ledger = ModelLedger()
+    misled.ledger.publish({39: 77})
+    with cluster.auditing() as store:
+        eventually(lambda: store.evidence() or 2 in sound.cosignatures)
+        assert store.evidence() is None
+
+
 def test_a_folder_that_another_key_has_audited_in_is_refused(cluster: Cluster) -> None:
     with cluster.auditing():
         cluster.await_cosignature(0)

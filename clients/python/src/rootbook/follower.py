@@ -19,7 +19,7 @@ from .cosignatures import cosign
 from .errors import Halted, Refused, StateDamaged, require
 from .feed import FeedError, Relay
 from .headers import SignedHeader
-from .joining import join
+from .joining import join, require_not_misled
 from .keyring import Keyring
 from .published import PublishedBatch
 from .relay_keys import RelayKeys
@@ -206,6 +206,7 @@ class Follower:
         )
         self._take_up_trust(auditor)
         self._heed_contradictions(auditor)
+        require_not_misled(relay, self._trusted, auditor.last.header)
         auditor.learn(relay.handovers())
         asset_list, newest_here, caught_up_at = None, 0, time.monotonic()
         pace = _Pace()

@@ -17,6 +17,14 @@ from .wire import decode, decode_joined
 _HEADERS_PER_CALL = 4096
 
 
+def require_not_misled(relay: Relay, keyring: Keyring, last: SignedHeader | None) -> None:
+    """A relay with an old trust file may serve a thief's headers, which never reach a sound key."""
+    if keyring.trusts_a_stolen_key_after(-1 if last is None else last.batch):
+        head = decode(PublishedBatch.read, relay.get("/v1/head")).header
+        keyring.after_handovers(relay.handovers()).check_header(head)
+        require(not keyring.is_stolen(head.key_id), "its newest batch is under a stolen key")
+
+
 def join(
     relay: Relay,
     keyring: Keyring,
@@ -28,6 +36,7 @@ def join(
     """Builds an auditor that halts unless the relay's history passes through the stored headers."""
     chain = Chain(keyring.after_handovers(relay.handovers()), store.headers)
     remembered = store.last_header()
+    require_not_misled(relay, keyring, remembered)
     if remembered is not None:
         chain.observe(remembered)
         chain.hold(remembered)

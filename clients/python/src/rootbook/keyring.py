@@ -60,6 +60,9 @@ class Keyring:
     def is_stolen(self, signer: bytes) -> bool:
         return any(not known.certifies for known in self._with_id(signer))
 
+    def trusts_a_stolen_key_after(self, batch: int) -> bool:
+        return any(not known.certifies and known.signs(batch + 1) for known in self.keys)
+
     def is_in_use(self, signer: bytes) -> bool:
         return bool(self._with_id(signer)) and not self._is_retired(signer)
 

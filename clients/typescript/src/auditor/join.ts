@@ -16,6 +16,21 @@ import type { Store } from "./store.js";
 const HEADERS_KEPT = 100_000;
 const HEADERS_A_CALL = 4_096n;
 
+/** A relay with an old trust file may serve a thief's headers, which never reach a sound key. */
+export async function demandNotMisled(
+  relay: Relay,
+  trust: Trust,
+  last: SignedHeader | null | undefined,
+  signal: AbortSignal,
+): Promise<void> {
+  const batch = last?.batch ?? 0n;
+  if (!trust.ledgerKeys.some(({ certifies, lastBatch }) => !certifies && (lastBatch ?? 0n) > batch)) return;
+  const { header } = decode(await relay.get("/v1/head", signal), readPublished);
+  const keyring = Keyring.of(trust).withHandovers(await relay.handovers(signal));
+  keyring.checkHeader(header);
+  demand(!keyring.isStolen(header.keyId), `the newest batch of ${relay.address} is under a stolen key`);
+}
+
 /** One attempt to build an auditor from the relays' pieces. */
 export class Join {
   private readonly batches = new Map<bigint, { published: Published; assets: Assets | null }>();
@@ -111,7 +126,9 @@ export class Join {
     const errors: Error[] = [];
     while (errors.length < this.relays.length) {
       try {
-        return await fetch(this.relays[this.preferred] as Relay);
+        const relay = this.relays[this.preferred] as Relay;
+        await demandNotMisled(relay, this.trust, this.store.header, this.signal);
+        return await fetch(relay);
       } catch (error) {
         if (!(error instanceof FeedError || error instanceof Refusal)) throw error;
         errors.push(error);

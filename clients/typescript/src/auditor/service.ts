@@ -10,7 +10,7 @@ import { fillGaps } from "./backlog.js";
 import { Halt } from "./evidence.js";
 import { readSignedHeader, type SignedHeader } from "./header.js";
 import type { Identity } from "./identity.js";
-import { Join } from "./join.js";
+import { demandNotMisled, Join } from "./join.js";
 import { Keyring } from "./keyring.js";
 import { Outbox } from "./outbox.js";
 import { Pace } from "./pace.js";
@@ -208,6 +208,7 @@ class Service {
       auditor.trustOnly(Keyring.of(this.trust));
       this.heads.clear();
     }
+    await demandNotMisled(relay, this.trust, auditor.header, this.halting.signal);
     auditor.learn(await relay.handovers(this.halting.signal));
     const path = `/v1/stream/${this.options.form}?from=${auditor.header.batch + 1n}`;
     const pace = new Pace();
