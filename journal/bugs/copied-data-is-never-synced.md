@@ -6,9 +6,12 @@
 
 **Cause.** Neither `rsync` nor `cp` syncs, and a node took the files that it found for durable.
 
-**Fix.** A ledger node or worker syncs the file systems of its folder and its data at each start. The guide also runs `sync`, for the other roles, whose disks no promise rests on.
+**Fix.** At each start, a ledger node or worker syncs every file and folder of its own that changed within ten minutes of the newest. The guide also runs `sync`, for the other roles, whose disks no promise rests on,
+and for a kernel that is set to hold writes for longer.
 The unit now waits for `data/` to be mounted, which the tester noticed by reading. That was not run under systemd.
 
-**Cost.** A start waits until whatever else was unwritten on those file systems is on disk.
+**Failed attempt.** One `syncfs` at each start also waited for other programs' writes. A model that reviewed it saw ledger nodes stay down for over a minute beside compilers.
+
+**Cost.** A start reads the times of all the node's files, and under the brief's load syncs over a thousand. That was not timed with a full archive.
 
 **Test.** `crates/rootbook/tests/commands/restarts.rs`: `a_ledger_node_syncs_the_files_that_it_was_given_before_it_listens`. The tester's script cuts the power on ext4.

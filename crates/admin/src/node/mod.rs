@@ -1,5 +1,6 @@
 //! Runs one node from its folder.
 
+mod copied;
 pub(crate) mod first_relay;
 pub(crate) mod process;
 pub(crate) mod reload;

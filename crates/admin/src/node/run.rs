@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 use crate::config::Config;
 use crate::folder::{self, Folder};
 use crate::founding::genesis;
+use crate::node::copied;
 use crate::node::first_relay;
 use crate::node::process::{stop_signal, supervisor_gone};
 use crate::node::reload;
@@ -101,7 +102,7 @@ impl Node {
             // The other ledger nodes elect as soon as their connections to a dead leader close.
             // A head gives up on a dead worker just as soon.
             rootbook_io::close_sockets_first_at_death();
-            sync_what_was_copied(&self.folder)?;
+            copied::sync(&self.folder)?;
         }
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(machine.network_threads(*role))
@@ -228,17 +229,5 @@ fn require_one_data_folder(own: &Path, data: &Path) -> Result<()> {
         own.display(),
         data.display()
     );
-    Ok(())
-}
-
-/// `rsync` and `cp` sync nothing, and a saved batch rests on every file that the node finds. An
-/// archive has too many to sync one by one.
-fn sync_what_was_copied(folder: &Folder) -> Result<()> {
-    for path in [folder.path.clone(), folder.data()] {
-        if files::is_there(&path)? {
-            let synced = std::fs::File::open(&path).and_then(|it| Ok(rustix::fs::syncfs(it)?));
-            synced.with_context(|| format!("cannot sync {}", path.display()))?;
-        }
-    }
     Ok(())
 }

@@ -38,14 +38,18 @@ fn a_ledger_node_syncs_the_files_that_it_was_given_before_it_listens() {
     let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
     fs::rename(shell.path("c/ledger-1/data"), shell.path("elsewhere")).unwrap();
     std::os::unix::fs::symlink(shell.path("elsewhere"), shell.path("c/ledger-1/data")).unwrap();
+    let segments = shell.list("elsewhere/segments");
+    assert!(!segments.is_empty());
     // The node is killed as it begins to listen.
-    let trace = "-f -y -o calls -e trace=syncfs,listen -e inject=listen:signal=KILL";
+    let trace = "-f -y -o calls -e trace=fsync,syncfs,listen -e inject=listen:signal=KILL";
     let mut strace = std::process::Command::new("strace");
     strace.args(trace.split(' ')).args([env!("CARGO_BIN_EXE_rootbook"), "node", "c/ledger-1"]);
     strace.current_dir(shell.path("")).output().expect("this test needs strace");
     let calls = shell.read("calls");
     let (before, _) = calls.split_once("listen(").expect("it never listened");
-    for folder in ["/c/ledger-1>", "/elsewhere>"] {
-        assert!(before.contains(folder), "{folder} was not synced: {calls}");
+    let files = segments.iter().map(|name| format!("elsewhere/segments/{name}"));
+    for path in files.chain(["c/ledger-1/secret", "c/ledger-1", "elsewhere"].map(String::from)) {
+        assert!(before.contains(&format!("/{path}>")), "{path} was not synced: {calls}");
     }
+    assert!(!calls.contains("syncfs"), "it waits for other programs' writes");
 }
