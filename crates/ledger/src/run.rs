@@ -92,7 +92,11 @@ pub async fn run_on(
         history.archive.lend_room(move || pins.ordered_bytes());
     }
     let proof_of_commit = history.archive.head().map(|head| (SEEN_HEADER, head.signed.to_string()));
-    let consensus = rootbook_raft::Settings { proof_of_commit, ..settings.consensus.clone() };
+    let consensus = rootbook_raft::Settings {
+        proof_of_commit,
+        awaits_leave_to_refill: true,
+        ..settings.consensus.clone()
+    };
     let (log, events) = Consensus::start(&host, &transport, consensus).await?;
     // Only now, so that nothing that it has yet to read can pass for something that it lacks.
     let kind = if settings.workers.is_empty() { PortKind::Usual } else { PortKind::Head };

@@ -32,6 +32,7 @@ mod supervise;
 mod transfer;
 mod types;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,7 +46,7 @@ use tracing::Instrument;
 
 pub use self::events::Events;
 pub use self::health::DiskWait;
-use self::log::Manifest;
+use self::log::{Manifest, State};
 pub use self::log::{StoredLog, bootstrap, bootstrap_at, check, has_log_files};
 pub use self::members::{MemberState, Members};
 use self::node::Node;
@@ -158,6 +159,21 @@ impl Consensus {
     /// The newest entry in this node's log, synced or not.
     pub fn last(&self) -> LogId {
         self.node.log.look(|state| state.chain.last()).unwrap_or(LogId::GENESIS)
+    }
+
+    /// Whether this node has no log at all, as on a new or emptied disk.
+    pub fn is_empty(&self) -> bool {
+        self.node.log.look(State::is_empty)
+    }
+
+    pub async fn until_empty(&self) {
+        self.node.log.until(|state| state.is_empty().then_some(())).await;
+    }
+
+    /// Says that the disk has what these peers keep beside their logs. See
+    /// [`Settings::awaits_leave_to_refill`].
+    pub fn allow_refill_from(&self, peers: BTreeSet<String>) {
+        self.node.refill_sources.send_replace(peers);
     }
 
     /// The members by this node's newest entry, committed or not. They may be none, or old ones,

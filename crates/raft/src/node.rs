@@ -1,6 +1,6 @@
 //! What a voter's tasks share, and what it answers from that alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
@@ -29,6 +29,8 @@ pub struct Node {
     pub disk_waits: DiskWaits,
     pub status: watch::Sender<Status>,
     pub controls: watch::Sender<Controls>,
+    /// The peers whose log an empty disk may copy.
+    pub refill_sources: watch::Sender<BTreeSet<String>>,
     pub stopping: CancellationToken,
     pub links: Arc<Links>,
     pub spares: Arc<Spares>,
@@ -76,6 +78,7 @@ impl Node {
             disk_waits: DiskWaits::new(),
             status: watch::Sender::new(status),
             controls: watch::Sender::default(),
+            refill_sources: watch::Sender::default(),
             stopping: CancellationToken::new(),
             streams: Mutex::default(),
             last_led: Mutex::new(Instant::now()),

@@ -41,6 +41,10 @@ pub struct Settings {
     /// before this start, to [hold its log against](crate::Consensus::handle_checking_copies).
     #[serde(skip)]
     pub proof_of_commit: Option<(&'static str, String)>,
+    /// For a state machine that keeps facts beside the log, which an empty disk has lost too. Such a
+    /// disk then copies a peer's log only once that is [allowed](crate::Consensus::allow_refill_from).
+    #[serde(skip)]
+    pub awaits_leave_to_refill: bool,
 }
 
 impl Default for Settings {
@@ -59,6 +63,7 @@ impl Default for Settings {
             reserve_bytes: 256 << 20,
             absent_voters: Vec::new(),
             proof_of_commit: None,
+            awaits_leave_to_refill: false,
         }
     }
 }

@@ -32,8 +32,36 @@ pub async fn rollback_check(node: &Node) -> Infallible {
     tokio::select! {
         biased;
         never = examine_shown(node) => never,
+        never = inherit_marks(node) => never,
         never = check_the_start(node) => never,
     }
+}
+
+/// An empty disk gets its peers' marks before it may copy a log. Otherwise disks that are emptied in
+/// turn would hand on an old history, and forget who may hold a later one.
+async fn inherit_marks(node: &Node) -> Infallible {
+    loop {
+        node.log.until_empty().await;
+        let peers = ask_peers(node).await;
+        if save_reach(node, peers.reach).await {
+            node.log.allow_refill_from(peers.with_log);
+        }
+        node.witnesses.pause().await;
+    }
+}
+
+/// Whether the disk now has the marks for `reach`.
+async fn save_reach(node: &Node, reach: Reach) -> bool {
+    if reach <= node.witnesses.reach() {
+        return true;
+    }
+    let disk = node.host.disk.clone();
+    let is_saved = node.host.workers.run(Lane::Disk, move || mark(&*disk, reach)).await.is_ok();
+    if is_saved {
+        let mut saved = node.witnesses.reach.lock();
+        *saved = reach.max(*saved);
+    }
+    is_saved
 }
 
 async fn check_the_start(node: &Node) -> Infallible {
@@ -118,12 +146,7 @@ async fn keep_watch(node: &Node) -> Infallible {
             true if quorum.is_some_and(|quorum| quorum.is_met_by(holds)) => Reach::Audited,
             true => Reach::Followed,
         };
-        let (reach, disk) = (seen.max(peers.reach), node.host.disk.clone());
-        if reach > node.witnesses.reach()
-            && node.host.workers.run(Lane::Disk, move || mark(&*disk, reach)).await.is_ok()
-        {
-            *node.witnesses.reach.lock() = reach;
-        }
+        save_reach(node, seen.max(peers.reach)).await;
         if node.witnesses.reach() >= furthest {
             sleep(WATCH_EVERY).await;
         } else {
@@ -176,14 +199,9 @@ impl StartCheck<'_> {
     async fn round(&mut self) -> Result<(Awaited, Boots), Refusal> {
         let node = self.node;
         let (survey, peers) = self.ask_everybody().await;
-        let own_reach = node.witnesses.reach();
-        let Peers { reach: peers_reach, remembered_reach, .. } = peers;
-        let heard = peers.heard.clone();
-        let answers = examine_answers(node, survey, peers).await?;
+        let answers = examine_answers(node, survey, &peers).await?;
         let newest = node.newest_seal().ok_or_else(|| Refusal::unavailable("not voting"))?;
-        // At a first start, the node that goes on first is followed at once, and would hold up the
-        // rest. But empty disks must heed what an old one remembers, or they would vouch for it.
-        let reach = own_reach.max(if newest == 0 { remembered_reach } else { peers_reach });
+        let reach = node.witnesses.reach().max(peers.heeded_reach(Some(newest)));
         // Batches that were still on their way to this node's own archive at the stop may not have
         // reached anybody else either.
         let in_flight = newest.saturating_sub(node.settings.max_unsealed as u64)..=newest;
@@ -196,7 +214,7 @@ impl StartCheck<'_> {
             level: level.or(Some(newest)),
             dismissed: &node.witnesses.dismissed.lock().clone(),
         };
-        Ok((rule.awaited(&answers), heard))
+        Ok((rule.awaited(&answers), peers.heard))
     }
 
     async fn ask_everybody(&mut self) -> (Survey, Peers) {
@@ -207,6 +225,8 @@ impl StartCheck<'_> {
             // That peer may speak for one that stayed up, and that this node never hears.
             *first = (*first).max(*doubted);
         }
+        // The peer that remembers may be emptied while this node waits.
+        save_reach(node, peers.heeded_reach(node.newest_seal())).await;
         (survey, peers)
     }
 
@@ -228,15 +248,15 @@ impl StartCheck<'_> {
 }
 
 /// Holds every header against this node's history.
-async fn examine_answers(node: &Node, survey: Survey, peers: Peers) -> Result<Answers, Refusal> {
+async fn examine_answers(node: &Node, survey: Survey, peers: &Peers) -> Result<Answers, Refusal> {
     let mut answers = Answers {
         followers: BTreeMap::new(),
         shown: Unknown,
-        silent_ledgers: peers.silent,
+        silent_ledgers: peers.silent.clone(),
         objections: BTreeMap::new(),
     };
     let mut shown = node.witnesses.shown_within(Duration::MAX);
-    shown.extend(peers.shown);
+    shown.extend_from_slice(&peers.shown);
     // A report from before the start can contradict the history, but cannot vouch for it.
     let headers = shown.iter().map(|one| (one, true));
     let older = survey.headers.iter().chain(&peers.ever_shown).map(|one| (one, false));
@@ -290,6 +310,8 @@ async fn survey(node: &Node) -> Survey {
 /// What the other ledger nodes say, all together.
 struct Peers {
     silent: BTreeSet<String>,
+    /// Those that have answered, and whose disks are not empty.
+    with_log: BTreeSet<String>,
     /// With this node itself.
     heard: Boots,
     /// Each one's term if it is vouched for, and the term that it doubts.
@@ -301,18 +323,28 @@ struct Peers {
     ever_shown: Vec<(String, SignedHeader)>,
 }
 
+impl Peers {
+    /// At a first start, the node that goes on first is followed at once, and would hold up the
+    /// rest. But a node with no batch must heed what an old disk remembers, or it would vouch for it.
+    fn heeded_reach(&self, newest: Option<BatchNumber>) -> Reach {
+        if newest > Some(BatchNumber::GENESIS) { self.reach } else { self.remembered_reach }
+    }
+}
+
 async fn ask_peers(node: &Node) -> Peers {
-    let (silent, terms, shown, ever_shown) = Default::default();
+    let (silent, with_log, terms, shown, ever_shown) = Default::default();
     let (name, own_boot) = (node.transport.name(), node.log.boot());
     let heard = Boots::from([(name.to_owned(), own_boot)]);
     let (reach, remembered_reach) = (Reach::Unfollowed, Reach::Unfollowed);
-    let mut peers = Peers { silent, heard, terms, reach, remembered_reach, shown, ever_shown };
+    let mut peers =
+        Peers { silent, with_log, heard, terms, reach, remembered_reach, shown, ever_shown };
     let others = node.transport.peers(Role::Ledger);
     let answers = join_all(others.iter().map(|peer| ask_peer(node, peer))).await;
     for (peer, answer) in others.iter().zip(answers) {
         match answer {
             Ok(RollbackAnswer {
                 reach,
+                is_empty,
                 shown,
                 ever_shown,
                 boot,
@@ -330,6 +362,7 @@ async fn ask_peers(node: &Node) -> Peers {
                     }
                 }
                 peers.heard.extend(boot.map(|boot| (peer.name().to_owned(), boot)));
+                peers.with_log.extend((!is_empty).then(|| peer.name().to_owned()));
                 peers.reach = peers.reach.max(reach);
                 if term.is_none() {
                     peers.remembered_reach = peers.remembered_reach.max(reach);
@@ -356,6 +389,7 @@ async fn ask_peer(node: &Node, peer: &Peer) -> Result<RollbackAnswer, CallError>
     let status: Status = peer.get(Route::Status.path()).timeout(patience).json().await?;
     Ok(RollbackAnswer {
         reach: if status.relayed { Reach::Followed } else { Reach::Unfollowed },
+        is_empty: false,
         shown: Vec::new(),
         ever_shown: headers.into_iter().map(|seen| (peer.name().to_owned(), seen)).collect(),
         boot: None,

@@ -21,6 +21,9 @@ const MAX_JSON_BYTES: usize = 128 << 10;
 #[derive(Serialize, Deserialize)]
 pub struct RollbackAnswer {
     pub reach: Reach,
+    /// It has no log, and may have yet to get its marks back.
+    #[serde(default)]
+    pub is_empty: bool,
     /// What witnesses have shown since the caller started. The exchange may call only one node.
     pub shown: Vec<(String, SignedHeader)>,
     /// All that they have shown, and the node's own newest. These can contradict a history, but
@@ -54,6 +57,8 @@ pub async fn handle(node: &Node, route: Route, request: Request) -> Result<Respo
             let own = own.into_iter().chain(halted_on);
             ever_shown.extend(own.map(|own| (node.transport.name().to_owned(), own)));
             Ok(reply::json(&RollbackAnswer {
+                // Read first, since a disk gets its marks before its log.
+                is_empty: node.log.is_empty(),
                 reach: witnesses.reach(),
                 shown,
                 ever_shown,

@@ -347,9 +347,8 @@ async fn disks_that_know_of_no_follower_await_the_relay_all_the_same() {
     cluster.trade(1).await;
 }
 
-/// They took it for a first start, passed the check, and were the majority that vouched for it.
-#[tokio::test(start_paused = true)]
-async fn empty_disks_do_not_vouch_for_one_that_went_back_to_before_the_first_batch() {
+/// Every disk has a mark that a relay follows it, and is from before two batches. The relay is empty.
+async fn put_back_to_before_the_first_batch() -> Cluster {
     let mut cluster = Cluster::found_split(&[0; 3]);
     cluster.start_all().await;
     cluster.list_relay();
@@ -367,16 +366,82 @@ async fn empty_disks_do_not_vouch_for_one_that_went_back_to_before_the_first_bat
     sleep(Duration::from_secs(1)).await;
     start_relay(&cluster);
     cluster.start_all().await;
-    for node in [1, 2] {
-        cluster.kill(node);
-        cluster.machines[node].disk = MemoryDisk::new();
-        cluster.boot(node);
-        sleep(Duration::from_secs(10)).await;
-    }
+    cluster
+}
+
+fn restart_empty(cluster: &mut Cluster, node: usize) {
+    cluster.kill(node);
+    cluster.machines[node].disk = MemoryDisk::new();
+    cluster.boot(node);
+}
+
+async fn expect_all_to_await_the_relay(cluster: &Cluster) {
+    sleep(Duration::from_secs(10)).await;
     for node in cluster.nodes() {
         let status = cluster.status(node).await.unwrap();
         assert!(!status.witnessed, "node {node}");
         assert!(status.awaited.contains_key("relay"), "{:?}", status.awaited);
+    }
+}
+
+/// They took it for a first start, passed the check, and were the majority that vouched for it.
+#[tokio::test(start_paused = true)]
+async fn empty_disks_do_not_vouch_for_one_that_went_back_to_before_the_first_batch() {
+    let mut cluster = put_back_to_before_the_first_batch().await;
+    restart_empty(&mut cluster, 1);
+    sleep(Duration::from_secs(10)).await;
+    restart_empty(&mut cluster, 2);
+    expect_all_to_await_the_relay(&cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_disks_that_are_all_emptied_in_turn_still_await_their_witnesses() {
+    let mut cluster = put_back_to_before_the_first_batch().await;
+    for node in cluster.nodes() {
+        restart_empty(&mut cluster, node);
+        sleep(Duration::from_secs(10)).await;
+    }
+    expect_all_to_await_the_relay(&cluster).await;
+}
+
+/// The other disks may be emptied at any moment after it has a log.
+#[tokio::test(start_paused = true)]
+async fn an_emptied_disk_gets_no_log_until_it_has_saved_the_marks() {
+    let mut cluster = put_back_to_before_the_first_batch().await;
+    // Its first questions go unanswered, and it asks again long after its log could have recovered.
+    cluster.machines[0].settings.canvass_ms = 60_000;
+    [1, 2].into_iter().for_each(|node| cluster.kill(node));
+    restart_empty(&mut cluster, 0);
+    sleep(Duration::from_secs(1)).await;
+    [1, 2].into_iter().for_each(|node| cluster.boot(node));
+    let status = cluster.until(0, "refilled", |status| status.node.batch.is_some()).await;
+    assert!(status.relayed);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mark_that_one_old_disk_alone_has_outlasts_that_disk() {
+    let mut cluster = put_back_to_before_the_first_batch().await;
+    for node in [1, 2] {
+        cluster.kill(node);
+        rootbook_io::Disk::remove(&cluster.machines[node].disk, "relayed").unwrap();
+        cluster.boot(node);
+    }
+    sleep(Duration::from_secs(10)).await;
+    restart_empty(&mut cluster, 0);
+    expect_all_to_await_the_relay(&cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn halted_disks_that_are_all_emptied_in_turn_stay_halted() {
+    let mut cluster = put_back_to_before_the_first_batch().await;
+    let later = cluster.submitter.newest_header().unwrap();
+    let call = cluster.transport("auditor").peer("ledger-0").get("/v1/head");
+    let _refused = call.header("rootbook-seen", later.to_string()).send().await;
+    for emptied in [None, Some(0), Some(1), Some(2)] {
+        emptied.into_iter().for_each(|node| restart_empty(&mut cluster, node));
+        for node in cluster.nodes() {
+            cluster.until(node, "halted", |status| status.node.state == State::Halted).await;
+        }
     }
 }
 

@@ -58,6 +58,10 @@ impl State {
         self.manifest.as_ref().map(|manifest| manifest.checkpoint.applied)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.chain.last().is_none()
+    }
+
     /// By the newest entry, committed or not, as Raft has it.
     pub fn members(&self) -> Members {
         self.members_at(u64::MAX)

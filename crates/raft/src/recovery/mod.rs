@@ -18,12 +18,13 @@ use std::io;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rootbook_io::{Retry, reached};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 pub use self::copy::piece;
 use self::poll::Floor;
 pub use self::poll::summary;
 use crate::LogId;
+use crate::log::State;
 use crate::node::Node;
 use crate::rpc::ask;
 use crate::rpc::messages::{AskLog, MayLead, Vouch};
@@ -56,6 +57,9 @@ pub async fn recover(node: &Node, excused: &[String]) -> io::Result<()> {
             }
         };
         reached!("recovery: a floor is found");
+        if !may_copy_from(node, &floor.holder).await {
+            continue;
+        }
         node.log.save_term(floor.term).await?;
         reached!("recovery: the term is saved");
 
@@ -69,6 +73,16 @@ pub async fn recover(node: &Node, excused: &[String]) -> io::Result<()> {
         reached!("recovery: the floor has gone");
         sleep(node.settings.heartbeat()).await;
     }
+}
+
+/// Once a disk has a log, its peers count it as whole. So whatever else it has lost comes first.
+async fn may_copy_from(node: &Node, holder: &str) -> bool {
+    if !(node.settings.awaits_leave_to_refill && node.log.look(State::is_empty)) {
+        return true;
+    }
+    node.note_waiting(format!("a copy of what {holder} keeps beside its log"));
+    let mut sources = node.refill_sources.subscribe();
+    timeout(node.settings.stall(), sources.wait_for(|it| it.contains(holder))).await.is_ok()
 }
 
 /// This node is silent, so an entry made from now on is committed only by a majority of the others.
