@@ -5,11 +5,18 @@ Each file in [`bugs/`](bugs/) has its own fix's cost in availability or disk. Th
 `rootbook bench cluster --entries 2000000 --auditors 6 --relays 2 --seconds 20`, plain and with `--streamed` and `--csv`, on one idle 32-core AMD EPYC virtual machine.
 The two commits ran in turn, three times each, with 40 batches of 50,000 changes and 20,000 proofs a second. No answer was wrong. Times are in ms, one for each run.
 
-| Close to `saved` | `dcf91ee`, p50 | `0d975eb`, p50 | `dcf91ee`, p99 | `0d975eb`, p99 |
+| Close to `saved` | `dcf91ee`, p50 | `8d074883`, p50 | `dcf91ee`, p99 | `8d074883`, p99 |
 |---|---|---|---|---|
-| Streamed | 8.8, 8.6, 8.9 | 13.9, 17.7, 17.2 | 18, 20, 21 | 23, 28, 29 |
-| Whole | 45, 39, 37 | 43, 44, 42 | 63, 51, 46 | 54, 62, 59 |
-| CSV | 59, 54, 60 | 68, 65, 68 | 76, 69, 72 | 84, 84, 80 |
+| Streamed | 9.0, 9.6, 9.0 | 16.1, 15.9, 15.2 | 52, 20, 19 | 23, 27, 22 |
+| Whole | 37, 39, 39 | 43, 45, 45 | 48, 50, 53 | 59, 57, 55 |
+| CSV | 58, 58, 60 | 63, 66, 63 | 73, 71, 73 | 77, 77, 75 |
 
-A streamed batch takes about twice as long to be reported saved, and a CSV file about a seventh longer. The likely cause is that `exchange/seen` now takes two syncs before the
-caller is answered, where it took one; that was not timed alone. The time to a cosigned root did not move (streamed, p50: 82 to 84 against 81 to 84), nor did a proof's (p50: 1.4 to 1.7 for both).
+| Close to a cosigned proof | `dcf91ee`, p50 | `8d074883`, p50 | `dcf91ee`, p99 | `8d074883`, p99 |
+|---|---|---|---|---|
+| Streamed | 88, 85, 81 | 84, 83, 84 | 111, 92, 86 | 94, 92, 92 |
+| Whole | 107, 109, 108 | 111, 108, 112 | 122, 114, 119 | 119, 118, 117 |
+| CSV | 125, 124, 127 | 126, 126, 126 | 138, 133, 140 | 137, 140, 139 |
+
+A batch is reported saved 5 to 7 ms later in each form. The likely cause is that `exchange/seen` now takes two syncs before the caller is answered, where it took one; that was not timed alone.
+The time to a cosigned proof is within 3 ms at the median, and a proof's did not move (p50: 1.5 to 1.7 for both). A cluster starts about a second later.
+Two later changes to the commit path, 1d9979ab and 15ea5a96, were not timed.

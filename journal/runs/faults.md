@@ -101,6 +101,21 @@ Not reached in these runs: followers' key ranges, changes of certificates or pro
 
 [The journal](../outside-check.md) has the earlier runs, and what they found.
 
+## The run of 8c68ba16
+
+A model that wrote none of the product recorded it, with a checker of its own, for 24 minutes on one 32-core machine whose load average was 86 to 383.
+
+| | |
+|---|---|
+| Size | 10 million entries, 5 ledger nodes, 30 auditors, 2 relays, 2 proof servers |
+| Checked | 1,622 batches with 61 million rows, whose roots it recomputed; 323 `outcome` calls; 8.7 million proofs; 1,000 receipts |
+| Load reached | Half of the full load's changes, and 30% of its proofs |
+| 249 faults | 36 kills, stops and power cuts with simulated syncs; 20 pauses; 53 cuts; 10 throttles; 37 of loss; 27 of delay; 18 damaged or wiped disks; 14 steps of putting back a disk; 18 full, slow or failing disks; 10 clock jumps; 6 file limits |
+| Also | 64 kills of writers, new signing key and authority, a replaced ledger node and relay, and a `move` |
+
+No answer was wrong, and nothing was lost. Five of six recoveries missed their limits of 150 to 180 s, with nodes still catching up, and one auditor was 67 batches behind at the end.
+So it does not show that every auditor cosigns again. It left out time targets, halts, the libraries, split ranges, stolen keys and questions about the past.
+
 ## Changing the members
 
 Going from three ledger nodes to five and back three times, and replacing three relays, made none of 680 roots late: the worst came 61 ms after its close. A new ledger node voted after 15 to 44 s, and
