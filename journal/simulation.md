@@ -201,11 +201,10 @@ That is 3,600 new seeds. None showed a loss or a wrong answer.
 |---|---|---|
 | 23 | No recovery after a loss of most disks | [The rule was wrong](strict-checks.md#rules-that-were-tried-and-are-wrong): a rolled-back node had rightly halted. The seed took another course before the rule was changed, so it does not show the change. |
 | 7100155 | A ledger node stayed down, and no backup could be taken | [Both notes of its retention were damaged](bugs/two-damaged-notes-stop-a-node.md). That is open. |
-| 7100323 | The last batch was saved 7.6 s late | The spool stood still for 20 s after a change of leader, which is its `attempt_timeout`. All ledger nodes were `ready`, and none logged its close until the next attempt. That is not changed. |
+| 7100323 | The last batch was saved 7.6 s late | The spool stood still for 20 s after a change of leader, which is its `attempt_timeout`. All ledger nodes were `ready`, and none logged its close until the next attempt. |
 | 7100929 | The last batch was saved 9.4 s late | The same 20 s, under one leader. |
 
-In both, a partition was in force as the stall began. The guess is that it swallowed the request, since `turmoil` sends nothing again. That was not confirmed, nor tried on real processes.
-If so, the client could ask the leader sooner whether it is reading a request that has no status line yet. Seeds 7100068 and 7100371 with `--members` once showed the spool late too, and passed here.
+In both, a partition was in force as the stall began, and most likely [swallowed the request](bugs/dead-connection-stalls-a-submit.md). Seeds 7100068 and 7100371 with `--members` once showed the spool late too, and passed here.
 
 ## What it cannot see
 

@@ -18,7 +18,9 @@ def running(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 
 
 @pytest.fixture
-def books(running: Cluster, tmp_path: Path) -> Iterator[Books]:
+def books(running: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Books]:
+    # The go-between holds requests that the leader has yet to see, which are not meant as lost.
+    monkeypatch.setattr("rootbook.exchange.attempts._ARRIVAL_SECONDS", 20)
     running.revive()
     with closing(GoBetween(running.folder, tmp_path)) as between, Exchange(tmp_path) as exchange:
         yield Books(running, between, exchange)

@@ -78,6 +78,22 @@ def test_a_lost_answer_is_asked_for_again_with_the_same_ticket(books: Books) -> 
     assert len({call.ticket() for call in books.between.submits()}) == 1
 
 
+def test_a_request_that_never_reaches_the_leader_is_soon_sent_again(
+    books: Books, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    ended = threading.Event()
+
+    def swallow(_: Call) -> Reply:
+        ended.wait()
+        return None
+
+    monkeypatch.undo()
+    books.between.faults = [swallow]
+    outcome = books.submit(timeout=19)  # Too soon for the 20 s of silence to be what saves it.
+    ended.set()
+    books.assert_saved_once(outcome)
+
+
 @pytest.mark.parametrize("is_arriving", [True, False], ids=["arriving", "lost"])
 def test_a_slow_batch_is_sent_again_only_if_the_leader_is_not_reading_it(
     books: Books, monkeypatch: pytest.MonkeyPatch, is_arriving: bool

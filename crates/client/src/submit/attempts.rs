@@ -17,6 +17,7 @@ use futures::future::pending;
 use rootbook_protocol::BatchId;
 use rootbook_rpc::{Body, CallError, Route, StatusCode};
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use super::api::{Answer, NEXT_TICKET_HEADER, Ticket};
 use super::frames::{Close, Frame, Open, SubmitName};
@@ -124,8 +125,9 @@ impl Submit {
             _ticket = self.place.ticket() => shared.finder.find(NO_ID).await,
             never = self.chunks.pack_ahead() => match never {},
         };
+        let mut time_to_arrive = shared.settings.ticket_timeout;
         loop {
-            match self.try_with(&leader).await {
+            match self.try_with(&leader, &mut time_to_arrive).await {
                 Step::Done(outcome) => return outcome,
                 Step::Again => leader = self.next_leader(&leader).await,
                 Step::FromFirstRow if leader.ticket.held.take().is_some() => {}
@@ -148,7 +150,7 @@ impl Submit {
         }
     }
 
-    async fn try_with(&mut self, leader: &Leader) -> Step {
+    async fn try_with(&mut self, leader: &Leader, time_to_arrive: &mut Duration) -> Step {
         let (shared, outbox, limit) =
             (self.shared.clone(), self.outbox.clone(), leader.ticket.max_rows);
         if outbox.count() > limit {
@@ -176,14 +178,21 @@ impl Submit {
                 return Step::Done(Outcome::Unknown { cause });
             }
         };
-        let name = self.name;
+        let (name, has_status) = (self.name, CancellationToken::new());
         let overdue = async {
             outbox.closed.cancelled().await;
-            shared.finder.until_overdue(leader, name).await;
+            // A leader reads a request until it gives the status line, so one with neither is lost.
+            let lost = shared.finder.until_overdue(leader, name, *time_to_arrive);
+            if has_status.run_until_cancelled(lost).await.is_some() {
+                // It may only have been slow, so the next one gets longer.
+                *time_to_arrive = (2 * *time_to_arrive).min(shared.settings.attempt_timeout);
+            } else {
+                shared.finder.until_overdue(leader, name, shared.settings.attempt_timeout).await;
+            }
         };
         let answer = tokio::select! {
             biased;
-            answer = self.send(leader, releases_next) => answer,
+            answer = self.send(leader, releases_next, &has_status) => answer,
             successor = shared.finder.successor(leader, outbox.closed.cancelled()) => return Step::With(successor),
             () = overdue => Err(CallError::TimedOut),
         };
@@ -219,7 +228,12 @@ impl Submit {
     }
 
     /// The status line comes once the close is in the log, and the body once it is decided.
-    async fn send(&mut self, leader: &Leader, releases_next: bool) -> Result<Answer, CallError> {
+    async fn send(
+        &mut self,
+        leader: &Leader,
+        releases_next: bool,
+        has_status: &CancellationToken,
+    ) -> Result<Answer, CallError> {
         let (frames, queued) = unbounded();
         let call =
             leader.peer.post(Route::SubmitFrames.path(), Body::stream(queued)).timeout(NO_TIMEOUT);
@@ -231,6 +245,7 @@ impl Submit {
             _too_many_rows = self.write(leader, Writer(frames)) => return Ok(Answer::Retry),
             reply = call.send() => reply?,
         };
+        has_status.cancel();
         // Without this header the close is in no log, as when a full leader answers a repeat.
         if releases_next && reply.headers().contains_key(NEXT_TICKET_HEADER) {
             self.place.progress.send_modify(|progress| progress.logged_in = Some(leader.term()));

@@ -121,10 +121,10 @@ impl LeaderFinder {
         }
     }
 
-    /// Ends once the answer to a closed batch is late, but not while `leader` is still reading it.
-    pub async fn until_overdue(&self, leader: &Leader, submit: SubmitName) {
+    /// Ends after `wait`, or after a multiple of it if `leader` is still reading `submit`.
+    pub async fn until_overdue(&self, leader: &Leader, submit: SubmitName, wait: Duration) {
         loop {
-            sleep(self.settings.attempt_timeout).await;
+            sleep(wait).await;
             let Ticket { term, reading, .. } = self.find(NO_ID).await.ticket;
             if term != leader.term() || !reading.contains(&submit) {
                 return;

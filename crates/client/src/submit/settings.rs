@@ -15,9 +15,10 @@ pub struct SubmitterSettings {
     /// whether it still leads.
     pub suspicion: Duration,
     pub retry_pause: Duration,
-    /// How long a call for a ticket may go unanswered before another is made.
+    /// How long a call for a ticket may go unanswered before another is made. A closed batch's first
+    /// request has as long to reach the leader.
     pub ticket_timeout: Duration,
-    /// Bounds one attempt from the batch's close, and starts again if its rows are still arriving.
+    /// How long a leader that has read a whole request may take to answer it.
     pub attempt_timeout: Duration,
     /// Treat a full ledger as an outage, and never answer `Reason::DiskFull`.
     pub waits_for_room: bool,

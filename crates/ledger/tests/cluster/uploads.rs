@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
 use rootbook_client::submit::api::{Answer, Ticket, TicketQuery};
 use rootbook_client::submit::request::Request;
@@ -224,4 +225,21 @@ async fn a_request_that_the_leader_has_lost_is_sent_again() {
     sleep(Duration::from_secs(1)).await;
     cluster.wires.forget_connections("second");
     assert_eq!(batch.close().await, cluster.book(BatchId(1), &[]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_never_reaches_the_leader_is_soon_sent_again() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.leader().await;
+    let submitter = cluster.other_submitter();
+    let submit = |id| submitter.submit(Batch { id, after: None, rows: changes(&[]) });
+    // These leave idle connections for both the next ticket and the next request.
+    for (id, outcome) in (1..).zip(join_all((1..=3).map(submit)).await) {
+        assert_eq!(outcome, cluster.book(BatchId(id), &[]));
+    }
+    sleep(PAUSE).await;
+    cluster.wires.forget_connections("second");
+    let began = Instant::now();
+    assert_eq!(submit(4).await, cluster.book(BatchId(4), &[]));
+    assert!(began.elapsed() < Duration::from_secs(10), "{:?}", began.elapsed());
 }

@@ -19,6 +19,7 @@ _OK, _ROWS_MISSING, _TOO_LARGE, _DISK_FULL = 200, 409, 413, 507
 _STOPPED_BY_ANY_FENCE = 0
 _TRIES_TO_DATE_A_FENCE = 8
 _LEAST_OUTCOME_WAIT_MS = 5
+_ARRIVAL_SECONDS = 2.0
 
 Answer = SignedHeader | Rejected
 
@@ -43,11 +44,12 @@ async def submit(nodes: Nodes, upload: Upload, began: Start) -> Answer | Unknown
     # Every attempt carries this one number, so that a fence on one stops them all.
     number, ticket = taken
     upload.follows_saved |= ticket.last_id is not None and ticket.last_id == upload.after
-    waits = pauses()
+    waits, to_arrive = pauses(), _ARRIVAL_SECONDS
     while not began.was_restored():
         try:
-            return await _attempt(nodes, upload, number, ticket)
+            return await _attempt(nodes, upload, number, ticket, to_arrive)
         except Undecided as undecided:
+            to_arrive *= 2  # A request that seemed lost may only have been slow.
             ticket = await nodes.find_leader_again(upload.id, ticket, next(waits))
             if undecided.status in (_OK, _ROWS_MISSING):
                 ticket = replace(ticket, held=None)
@@ -67,13 +69,15 @@ async def _take_ticket(nodes: Nodes, id: int, began: Start) -> tuple[int, Ticket
     return None
 
 
-async def _attempt(nodes: Nodes, upload: Upload, number: int, ticket: Ticket) -> Answer:
+async def _attempt(
+    nodes: Nodes, upload: Upload, number: int, ticket: Ticket, to_arrive: float
+) -> Answer:
     # A refusal speaks only of this attempt: an earlier one may have saved the id, or may yet.
     try:
         if upload.row_count() > ticket.max_rows:
             raise Undecided("too many rows", _TOO_LARGE)
         body = upload.body(ticket.term, number, ticket.held)
-        batch = upload.name, upload.closed
+        batch = upload.name, upload.closed, to_arrive
         return _read(await nodes.call_leader(ticket, "/v1/batches", body, FRAMES, batch))
     except Undecided as undecided:
         # `outcome` ends everybody's submits of the id, so a batch that may yet be aborted waits.

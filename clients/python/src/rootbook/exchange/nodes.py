@@ -149,27 +149,36 @@ class Nodes:
         path: str,
         body: Body,
         headers: Mapping[str, str],
-        batch: tuple[bytes, asyncio.Event] | None = None,
+        batch: tuple[bytes, asyncio.Event, float] | None = None,
     ) -> dict[str, Any]:
         """One attempt. A paused leader closes no connection, so a successor ends it too.
 
-        `batch` is a submit's name, and what is set when it closes.
+        `batch` is a submit's name, what is set when it closes, and its seconds to arrive from then.
         """
+        has_status = asyncio.Event()
 
         async def give_way() -> dict[str, Any]:
             await self._successor(ticket.term)
             raise Undecided("another node leads now")
 
-        async def time_out(name: bytes, closed: asyncio.Event) -> dict[str, Any]:
+        async def until_unread(name: bytes, seconds: float) -> None:
             """Socket buffers hide whether the rows still move, so only the leader can say."""
-            await closed.wait()
-            while True:
-                await asyncio.sleep(_ANSWER_SECONDS)
-                if name not in (await self.find_leader(0)).reading:
-                    self._troubles[ticket.leader.name] = why = "no answer in time"
-                    raise Undecided(why)
+            await asyncio.sleep(seconds)
+            while name in (await self.find_leader(0)).reading:
+                await asyncio.sleep(seconds)
 
-        call = self._post(ticket.leader, path, body, headers, is_timed=batch is None)
+        async def time_out(name: bytes, closed: asyncio.Event, to_arrive: float) -> dict[str, Any]:
+            await closed.wait()
+            # A leader reads a request until it gives the status line, so one with neither is lost.
+            await _first(until_unread(name, min(to_arrive, _ANSWER_SECONDS)), has_status.wait())
+            if has_status.is_set():
+                await until_unread(name, _ANSWER_SECONDS)
+            self._troubles[ticket.leader.name] = why = "no answer in time"
+            raise Undecided(why)
+
+        call = self._post(
+            ticket.leader, path, body, headers, is_timed=batch is None, on_status=has_status.set
+        )
         try:
             return await _first(call, give_way(), *([time_out(*batch)] if batch else []))
         except Undecided:
@@ -217,6 +226,7 @@ class Nodes:
         headers: Mapping[str, str],
         is_awaited: bool = True,
         is_timed: bool = True,
+        on_status: Callable[[], None] = lambda: None,
     ) -> dict[str, Any]:
         if self._session is None:
             self._session = aiohttp.ClientSession(
@@ -240,6 +250,7 @@ class Nodes:
                 # By name, since other members on the same host have certificates for that too.
                 server_hostname=node.name,
             ) as response:
+                on_status()
                 content = await response.read()
             if response.status != 200:
                 status = response.status
