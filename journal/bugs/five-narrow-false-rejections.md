@@ -16,4 +16,4 @@ No rule changes, so old logs replay as they did. The tests are in `crates/ledger
 
 **Cost** One call from each follower for each `outcome` that says rejected, and 5 ms on a fenced `PUT`. The message of `after_rejected` now also names earlier batches of the pipeline.
 
-**Limits** A copied date is late by the time that its answer took to arrive. A client of your own that pipelines [still gets `after_rejected`](own-pipeline-told-after-rejected.md) in the third case.
+**Limits** A copied date is late by the time that its answer took to arrive. [A later fix](own-pipeline-told-after-rejected.md) saves the batch in the third case, for any client.

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared, ready};
+use futures::future::{BoxFuture, Shared, join_all, ready};
 use parking_lot::{Mutex, MutexGuard};
 use rootbook_raft::{Consensus, LogId, Refused, Term};
 use rootbook_rpc::{Refusal, StatusCode};
+use rootbook_submit::request::After;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -15,10 +16,11 @@ use tokio_util::sync::CancellationToken;
 use crate::Settings;
 use crate::leader::reading::Reading;
 use crate::leader::right_of_way::RightOfWay;
-use crate::node::Views;
+use crate::node::{Applied, View, Views};
+use crate::rules::command::{Close, Command, Ticket};
 use crate::rules::machine::{Inherited, MAX_DRAFTS};
 use crate::rules::record::Record;
-use crate::rules::result::CommandResult;
+use crate::rules::result::CommandResult::{self, AlreadySaved, Publish};
 use crate::rules::sequencer::Sequencer;
 
 /// Ready once an entry has its place in the leader's log.
@@ -137,6 +139,36 @@ impl Leader {
         if was_refused {
             self.log_if_any(|sequencer| sequencer.close_refused());
         }
+    }
+
+    /// Whether `close` is pipelined, and may meet a fence on the id of the submit before it.
+    pub fn may_blame_the_one_before(&self, sequencer: &Sequencer, close: &Close) -> bool {
+        close.after.zip(close.after_rows).is_some_and(|(after, rows)| {
+            let stops = |view: Arc<View>| view.state.fences.stops(after.id, Ticket(after.ticket));
+            sequencer.has_closed_other_rows(after.id, rows)
+                || self.views.current().is_some_and(stops)
+        })
+    }
+
+    /// Waits for the commands under way, and lets `close` pass every fence on the id before it if the
+    /// submit that it names was saved and never rejected. The rules take any such fence for that
+    /// submit's rejection, and must go on doing so, or an old log would replay to other results.
+    pub async fn spared_in_pipeline(&self, close: Close) -> Result<Close, Refusal> {
+        let under_way = Vec::from_iter(self.under_way.lock().iter().map(|it| it.0.clone()));
+        if let Some(last) = join_all(under_way).await.into_iter().flatten().max() {
+            self.result(last).await;
+        }
+        let view = self.views.current().ok_or_else(deposed)?;
+        let is_its_save = |Applied { position, command, result }: Applied| {
+            position <= view.applied
+                && matches!(command, Command::Submit(earlier) if close.is_behind(&earlier))
+                && matches!(result, Publish { .. } | AlreadySaved { .. })
+        };
+        let was_saved = self.views.newest_applied().into_iter().any(is_its_save);
+        if !was_saved || view.state.fences.follows_broken_link(&close) {
+            return Ok(close);
+        }
+        Ok(Close { after: close.after.map(|after| After::saved(after.id)), ..close })
     }
 
     /// Logs a fence or a change of key, and waits for its result.

@@ -185,21 +185,28 @@ impl Upload {
     }
 
     /// Gives the close's position, and whether an earlier attempt logged it.
-    async fn log_close(&mut self, close: Close) -> Result<(LogId, bool), Refusal> {
+    async fn log_close(&mut self, mut close: Close) -> Result<(LogId, bool), Refusal> {
         let leader = self.admission.leader.clone();
         check_archive(&self.admission.node)?;
         self.logged().await?;
-        let room = leader.room().await?;
-        let proposed = {
+        let (room, mut must_wait) = (leader.room().await?, false);
+        let proposed = loop {
+            if must_wait {
+                close = leader.spared_in_pipeline(close).await?;
+            }
             let mut sequencer = leader.sequencer();
-            match sequencer.close(&self.received, close) {
+            if !must_wait && leader.may_blame_the_one_before(&sequencer, &close) {
+                must_wait = true;
+                continue;
+            }
+            break match sequencer.close(&self.received, close) {
                 Ok(Closing::Log(record)) => leader.propose(&sequencer, record),
                 Ok(Closing::Logged(position)) => return Ok((position, true)),
                 Err(Gap) if self.received.is_from_start() => {
                     return Err(Refusal::bad_request("the rows do not match the close's digest"));
                 }
                 Err(Gap) => return Err(gap(Gap)),
-            }
+            };
         };
         Ok((leader.hold_room(room, proposed).await?, false))
     }

@@ -78,6 +78,14 @@ impl Command {
     }
 }
 
+impl Close {
+    /// Whether it names `earlier` as the submit before it in a pipeline.
+    pub fn is_behind(&self, Submit { open, close }: &Submit) -> bool {
+        self.after == Some(After { id: open.id, ticket: close.ticket.0 })
+            && self.after_rows == Some(close.digest)
+    }
+}
+
 impl Submit {
     /// Of a request from the past: one that 0.3.0 logged, or whose header exists already.
     pub fn of(request: &Request, time_ms: u64) -> Self {

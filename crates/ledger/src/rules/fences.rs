@@ -11,7 +11,7 @@ use rootbook_protocol::{BatchId, Digest, sha256};
 use rootbook_submit::Reason;
 use serde::{Deserialize, Serialize};
 
-use crate::rules::command::{Submit, Ticket};
+use crate::rules::command::{Close, Submit, Ticket};
 
 /// Past this many, the oldest fence is widened to cover every id, which is safe and takes no room.
 pub const MAX_FENCES: usize = 1024;
@@ -224,7 +224,7 @@ impl Fences {
         self.broken.truncate(MAX_BROKEN_LINKS);
     }
 
-    pub fn follows_broken_link(&self, Submit { close, .. }: &Submit) -> bool {
+    pub fn follows_broken_link(&self, close: &Close) -> bool {
         close.after.zip(close.after_rows).is_some_and(|(after, rows)| {
             self.broken.contains(&Link { id: after.id, ticket: Ticket(after.ticket), rows })
         })

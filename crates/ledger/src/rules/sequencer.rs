@@ -5,13 +5,16 @@
 //! close if it must. So no two writers can keep each other from finishing, and a request's rows are
 //! logged at most twice.
 
+use std::collections::VecDeque;
+
 use rootbook_io::reached;
+use rootbook_protocol::{BatchId, Digest};
 use rootbook_raft::LogId;
 use rootbook_submit::api::Held;
 use rootbook_submit::{ChunkTable, RowsChunk};
 
 use crate::rules::command::{Close, Command, Open, Submit};
-use crate::rules::machine::Inherited;
+use crate::rules::machine::{Inherited, MAX_DRAFTS};
 use crate::rules::record::Record;
 
 /// An open batch that no request feeds is dropped after this many [ticks](Sequencer::tick).
@@ -45,6 +48,8 @@ pub struct Sequencer {
     inherited: Vec<(LogId, Submit)>,
     /// Until this term logs anything.
     newest_inherited: Option<Held>,
+    /// The ids and digests of the newest closes, newest first. Every undecided one is among them.
+    closed: VecDeque<(BatchId, Digest)>,
     requests: u64,
 }
 
@@ -82,7 +87,13 @@ impl Sequencer {
             OpenBatch { open, table, feeder: None, idle_ticks: 0 }
         });
         let newest_inherited = inherited.last().map(held).filter(|_| open.is_none());
-        Self { step_rows, open, inherited, newest_inherited, requests: 0 }
+        let closed = inherited.iter().rev().map(|(_, it)| (it.open.id, it.close.digest)).collect();
+        Self { step_rows, open, inherited, newest_inherited, closed, requests: 0 }
+    }
+
+    /// Whether a recent close of `id` has another digest than `rows`.
+    pub fn has_closed_other_rows(&self, id: BatchId, rows: Digest) -> bool {
+        self.closed.iter().any(|closed| closed.0 == id && closed.1 != rows)
     }
 
     pub fn held(&self) -> Option<Held> {
@@ -159,6 +170,8 @@ impl Sequencer {
         if self.take_open().is_some_and(|batch| batch.open != open) {
             reached!("ledger: a close goes ahead of an open batch");
         }
+        self.closed.push_front((open.id, close.digest));
+        self.closed.truncate(MAX_DRAFTS);
         Ok(Closing::Log(Record::Rows { open, chunks: chunks.to_vec(), close: Some(close) }))
     }
 
@@ -203,8 +216,6 @@ impl Sequencer {
 #[cfg(test)]
 mod tests {
     use std::ops::Range;
-
-    use rootbook_protocol::BatchId;
 
     use super::*;
     use crate::rules::command::Ticket;

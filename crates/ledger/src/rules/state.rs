@@ -93,7 +93,7 @@ impl State {
         let is_broken = match result {
             CommandResult::Reject { .. } | CommandResult::Stopped { .. } => true,
             // A repeat is "saved" whatever it follows, but must not hide a rejection.
-            CommandResult::AlreadySaved { .. } => self.fences.follows_broken_link(submit),
+            CommandResult::AlreadySaved { .. } => self.fences.follows_broken_link(&submit.close),
             _ => false,
         };
         if is_broken {
@@ -128,7 +128,7 @@ impl State {
         } else if after.id != self.last_id {
             Some(Reason::NotAfter { after: after.id.0, last_id: self.last_id.0 })
         } else if submit.close.after_rows.is_some_and(is_other)
-            || self.fences.follows_broken_link(submit)
+            || self.fences.follows_broken_link(&submit.close)
         {
             reached!("ledger: another writer saved the id that a batch follows");
             Some(Reason::AfterRejected { after: after.id.0 })

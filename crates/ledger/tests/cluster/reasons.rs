@@ -4,11 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use rootbook_client::submit::api::{Answer, Ticket, TicketQuery};
+use futures::FutureExt;
+use futures::future::{join, join_all};
+use rootbook_client::submit::api::{AFTER_ROWS_HEADER, Answer, Ticket, TicketQuery};
+use rootbook_client::submit::request::{After, Request};
 use rootbook_client::submit::{Batch, Kind, Outcome, Reason, RowsBuilder, Submitter};
 use rootbook_io::Clock;
-use rootbook_protocol::BatchId;
-use rootbook_rpc::{Method, Route, StatusCode};
+use rootbook_protocol::{BatchId, Digest};
+use rootbook_rpc::{Body, Method, Route, StatusCode};
 use serde_json::Value;
 use tokio::time::sleep;
 
@@ -216,10 +219,93 @@ async fn a_pipelined_batch_is_not_told_that_a_saved_one_was_rejected() {
     assert_eq!(cluster.submitter.outcome(BatchId(1)).await, FENCED);
     let saved = cluster.save(BatchId(1), &[]).await;
     assert_eq!(first.close().await, saved);
-    let second = second.await;
-    assert!(matches!(second, Outcome::Unknown { .. }), "{second:?}");
-    let again = writer.submit(Batch { id: 2, after: Some(1), rows: changes(&[]) });
-    assert_eq!(again.await, cluster.book(BatchId(2), &[]));
+    assert_eq!(second.await, cluster.book(BatchId(2), &[]));
+}
+
+/// Returns at the status line, as a client does that pipelines by the manual.
+async fn send(
+    cluster: &Cluster,
+    leader: usize,
+    mut request: Request,
+    behind: Option<&Request>,
+) -> impl Future<Output = Answer> + use<> {
+    request.after = behind.map(|it| After { id: it.id, ticket: it.attempt.ticket });
+    let mut call = cluster.peer(leader).post(Route::Submit.path(), Body::joined(request.encode()));
+    if let Some(earlier) = behind {
+        call = call.header(AFTER_ROWS_HEADER, Digest(earlier.rows.digest()).to_string());
+    }
+    let reply = call.send().await.unwrap();
+    async { reply.json().await.unwrap() }
+}
+
+/// Sends `earlier` in order, and then `next` behind the first of them. Unless they `are_decided`,
+/// the leader is cut off from its peers until `next` has arrived.
+async fn pipeline(
+    cluster: &Cluster,
+    earlier: &[&Request],
+    next: Request,
+    are_decided: bool,
+) -> Vec<Answer> {
+    let leader = cluster.leader().await;
+    if !are_decided {
+        cluster.others(leader).into_iter().for_each(|node| cluster.cut_off(node));
+    }
+    let mut answers = Vec::new();
+    for &request in earlier {
+        answers.push(send(cluster, leader, request.clone(), None).await);
+    }
+    sleep(10 * MILLISECOND).await;
+    let heal = sleep(10 * MILLISECOND).map(|()| cluster.wires.heal());
+    answers.push(join(send(cluster, leader, next, Some(earlier[0])), heal).await.0);
+    join_all(answers).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_follows_an_ended_submit_that_is_saved_as_a_repeat() {
+    for is_decided in [false, true] {
+        let mut cluster = Cluster::start(3).await;
+        let first = cluster.request(BatchId(1), changes(DEPOSIT)).await;
+        let second = cluster.request(BatchId(2), changes(DEPOSIT)).await;
+        assert_eq!(cluster.submitter.outcome(BatchId(1)).await, FENCED);
+        let _ = cluster.save(BatchId(1), DEPOSIT).await;
+        let answers = pipeline(&cluster, &[&first], second, is_decided).await;
+        assert!(matches!(answers[..], [Answer::Saved { .. }, Answer::Saved { .. }]), "{answers:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_writers_rejection_passes_down_its_own_pipeline_alone() {
+    for is_decided in [false, true] {
+        let cluster = Cluster::start(3).await;
+        let ours = cluster.request(BatchId(1), changes(DEPOSIT)).await;
+        let theirs = cluster.request(BatchId(1), changes(&[])).await;
+        let next = cluster.request(BatchId(2), changes(DEPOSIT)).await;
+        let answers = pipeline(&cluster, &[&ours, &theirs], next, is_decided).await;
+        let [Answer::Saved { .. }, Answer::Rejected { .. }, Answer::Saved { .. }] = answers[..]
+        else {
+            panic!("{answers:?}");
+        };
+
+        let ours = cluster.request(BatchId(2), changes(DEPOSIT)).await;
+        let theirs = cluster.request(BatchId(2), changes(&[])).await;
+        let next = cluster.request(BatchId(3), changes(DEPOSIT)).await;
+        let answers = pipeline(&cluster, &[&theirs, &ours], next, is_decided).await;
+        assert_eq!(answers[2], Answer::Rejected { reason: Reason::AfterRejected { after: 2 } });
+    }
+}
+
+/// The client may have either answer, and must be able to rely on the rejection.
+#[tokio::test(start_paused = true)]
+async fn a_late_copy_that_is_saved_as_a_repeat_does_not_hide_its_submits_rejection() {
+    let mut cluster = Cluster::start(3).await;
+    let first = cluster.request(BatchId(1), changes(DEPOSIT)).await;
+    let second = cluster.request(BatchId(2), changes(DEPOSIT)).await;
+    assert_eq!(cluster.submitter.outcome(BatchId(1)).await, FENCED);
+    assert_eq!(cluster.deliver(&first).await.unwrap(), Answer::Rejected { reason: Reason::Fenced });
+    let _ = cluster.save(BatchId(1), DEPOSIT).await;
+    assert!(matches!(cluster.deliver(&first).await.unwrap(), Answer::Saved { .. }));
+    let two = send(&cluster, cluster.leader().await, second, Some(&first)).await;
+    assert_eq!(two.await, Answer::Rejected { reason: Reason::AfterRejected { after: 1 } });
 }
 
 #[tokio::test(start_paused = true)]
