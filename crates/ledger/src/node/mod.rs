@@ -14,7 +14,7 @@ use rootbook_feed::LiveTrust;
 use rootbook_io::{Host, reached};
 use rootbook_protocol::{BatchNumber, Keyring, Secret, SignedHeader, SigningKey, Trust};
 use rootbook_raft::{Consensus, NewestFlagged, Phase};
-use rootbook_rpc::{Refusal, Transport};
+use rootbook_rpc::{Refusal, StatusCode, Transport};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
@@ -120,6 +120,13 @@ impl Node {
                 }
                 (Phase::DiskFull, _) => "its disk is full".into(),
                 (_, Some(leader)) if !status.leading => format!("the leader is {leader}"),
+                _ if let Some(full) = self.workers.want_of_room() => {
+                    // Among several, another node may yet lead, so the caller must try them.
+                    if self.log.peers().is_empty() {
+                        return Refusal::new(StatusCode::INSUFFICIENT_STORAGE, full);
+                    }
+                    full
+                }
                 _ => "there is no leader yet".into(),
             };
             // A client that gives up reports the last refusal, which is seldom the leader's.

@@ -13,17 +13,19 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use rootbook_io::reached;
 use rootbook_protocol::{AssetList, Digest, Encoded, SignedHeader, SliceRange, Slicing};
-use rootbook_rpc::Route;
+use rootbook_rpc::{NodeStatus, Route};
 use tokio::time::sleep;
 
 use super::link::{Link, out_of_turn};
 use super::messages::{Order, Reply};
 use super::remote_tree::{RemoteTree, Worker};
+use super::states::NO_ROOM;
 use crate::halt::Halt;
 use crate::node::Node;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const STATUS_PAUSE: Duration = Duration::from_millis(250);
 
 /// A worker, and the batch that it has reached.
 struct Level {
@@ -139,11 +141,17 @@ async fn level(
                 Some(link) => link,
                 None => connect(node, &name, range).await?,
             };
-            node.workers.note_awaited(&name, format!("it is fetching batch {}", goal.header.batch));
+            let fetching = format!("it is fetching batch {}", goal.header.batch);
+            node.workers.note_awaited(&name, &fetching);
             // A worker cannot undo a published batch, so it gets none that a crash could take from here.
             node.history.until_durable(goal.header.batch).await;
             link.outbox.send(&Order::Level(Box::new(goal)));
-            match link.next().await? {
+            let reply = tokio::select! {
+                biased;
+                reply = link.next() => reply?,
+                never = watch_room(node, &name, &fetching) => match never {},
+            };
+            match reply {
                 Reply::Level { signed, assets }
                     if (signed.header == goal.header
                         || signed.header.batch > goal.header.batch)
@@ -169,6 +177,18 @@ async fn level(
         // The delta after an old goal may be gone by the time that the worker is back.
         if let Some(view) = node.view().filter(|it| it.newest.header.batch > goal.header.batch) {
             goal = view.newest;
+        }
+    }
+}
+
+/// A worker with no room says nothing on its link until it has some, so its status must tell.
+async fn watch_room(node: &Node, name: &str, otherwise: &str) -> Infallible {
+    loop {
+        sleep(STATUS_PAUSE).await;
+        let call = node.transport.peer(name).get(Route::Status.path()).timeout(CALL_TIMEOUT);
+        if let Ok(NodeStatus { detail, .. }) = call.json().await {
+            let is_full = detail.as_deref() == Some(NO_ROOM);
+            node.workers.note_awaited(name, if is_full { NO_ROOM } else { otherwise });
         }
     }
 }

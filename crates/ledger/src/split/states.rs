@@ -9,6 +9,8 @@ use rootbook_io::{Counter, Metrics};
 use rootbook_protocol::BatchNumber;
 use tokio::time::Instant;
 
+/// A head knows a full worker by this detail of its status.
+pub(super) const NO_ROOM: &str = "neither its memory nor its disk has room for more changes";
 /// Workers that have all reached some batch this recently are about to be level.
 const NEAR: Duration = Duration::from_secs(1);
 /// After this many batches without a word, a worker no longer holds back the archive's pruning.
@@ -60,6 +62,12 @@ impl WorkerStates {
         let awaited =
             if awaited.is_empty() { "the batch that its workers are at" } else { &awaited };
         self.is_gathering.load(Relaxed).then(|| format!("waiting for {awaited}"))
+    }
+
+    /// [`Self::why_waiting`], if some worker has no room.
+    pub fn want_of_room(&self) -> Option<String> {
+        let is_full = self.states.lock().values().any(|it| it.awaited.as_deref() == Some(NO_ROOM));
+        is_full.then(|| self.why_waiting()).flatten()
     }
 
     pub fn are_near(&self) -> bool {

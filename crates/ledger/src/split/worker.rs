@@ -28,6 +28,7 @@ use tokio_util::sync::CancellationToken;
 use super::link::{Link, Outbox, out_of_turn};
 use super::messages::{Order, Reply};
 use super::pieces::HeadsBlinders;
+use super::states::NO_ROOM;
 use crate::node::pins;
 use crate::rollback::is_witness;
 use crate::status::Status;
@@ -39,8 +40,6 @@ const ROWS_PER_WRITES_REPLY: usize = 512;
 
 /// A head that has lost a link calls again sooner than this.
 const FOLLOWING_PAUSE: Duration = Duration::from_millis(250);
-
-const NO_ROOM: &str = "neither its memory nor its disk has room for more changes";
 
 type Links = UnboundedReceiver<Link<Reply, Order>>;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rootbook_client::submit::{Kind, Outcome, Reason};
 use rootbook_io::DiskImage;
 use rootbook_protocol::{BatchId, BatchNumber};
-use rootbook_rpc::{NodeStatus, State, StatusCode};
+use rootbook_rpc::{Method, NodeStatus, State, StatusCode};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
@@ -457,4 +457,35 @@ async fn a_worker_with_a_full_disk_waits_once_its_memory_is_full_too_and_goes_on
     }
     disk.set_capacity(None);
     expect_results_from(&mut cluster, node).await;
+}
+
+/// It once said that it had no leader yet, and that the worker was fetching a batch.
+#[tokio::test(start_paused = true)]
+async fn a_ledger_of_one_node_names_the_worker_whose_disk_is_full() {
+    let mut cluster = Cluster::found_split(&[1]);
+    cluster.machines[0].settings.replica.store.memory_mib = 2;
+    cluster.start_all().await;
+    let worker = &cluster.machines[0].workers[0];
+    let (disk, name) = (worker.disk.clone(), worker.name.clone());
+    disk.set_capacity(Some(0));
+    let mut stalled = None;
+    for id in (1..=40).map(BatchId) {
+        let lines = Vec::from_iter((0..2000).map(|it| (it, "ETH", 1)));
+        if !matches!(cluster.submit(id, changes(&lines)).await, Outcome::Saved { .. }) {
+            stalled = Some(id);
+            break;
+        }
+        sleep(Duration::from_millis(200)).await;
+    }
+    let id = stalled.expect("its memory fills up");
+    let full = format!("{name}: neither its memory nor its disk has room");
+    let path = format!("/v1/batches/{}?after=any", id.0 + 1);
+    let put = || cluster.peer(0).request(Method::PUT, &path, "account,asset,change\n").send();
+    let refused = put().await.err().unwrap();
+    assert!(refused.to_string().contains(&full), "{refused}");
+    assert_eq!(refused.status(), Some(StatusCode::INSUFFICIENT_STORAGE));
+    assert!(cluster.status(0).await.unwrap().node.detail.unwrap().contains(&full));
+
+    disk.set_capacity(None);
+    assert!(eventually(async || put().await.ok()).await.is_some());
 }
