@@ -135,7 +135,7 @@ impl Survey {
         let next = self.order_for(batch).map_or(0, |order| order.revision.saturating_add(1));
         let order = Order { batch, revision: next.max(now_ms), until_ms };
         // A server that missed a withdrawal would add what it ended to this order.
-        let withdrawal = self.orders().of(batch).first().copied().filter(Order::is_withdrawal);
+        let withdrawal = self.orders().of(batch).iter().copied().find(Order::is_withdrawal);
         let give = async |(server, _): &(Peer, Catalog)| {
             if let Some(withdrawal) = withdrawal {
                 withdrawal.give(server).await?;
@@ -197,7 +197,7 @@ impl Cluster {
         let survey = Survey::take(&self.transport()?).await?;
         ensure!(
             survey.order_for(batch).is_some() || !survey.silent.is_empty(),
-            "nobody ordered batch {batch} pinned. A scheduled pin goes when its time is up"
+            "nobody ordered batch {batch} pinned. A scheduled pin or a base goes when its time is up"
         );
         survey.order(batch, 0, self.platform().clock().unix_ms()).await?;
         Ok(survey.silent)

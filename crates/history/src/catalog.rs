@@ -144,9 +144,7 @@ impl Catalog {
 
     /// The batches that any of `catalogs` has an order to keep past `now_ms`, oldest first.
     pub fn ordered<'a>(catalogs: impl Iterator<Item = &'a Self>, now_ms: u64) -> Vec<BatchNumber> {
-        let orders = Orders::from_iter(catalogs.flat_map(|it| it.orders.iter().copied()));
-        // For each batch, only the order that stands can be other than a withdrawal.
-        orders.all().iter().filter(|it| it.until_ms > now_ms).map(|it| it.batch).collect()
+        Orders::from_iter(catalogs.flat_map(|it| it.orders.iter().copied())).kept_past(now_ms)
     }
 
     /// In a pin, or in the segments of genesis.

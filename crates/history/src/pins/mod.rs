@@ -214,7 +214,7 @@ impl Pins {
     }
 
     fn ordered_ms(&self, batch: BatchNumber) -> u64 {
-        self.0.orders.lock().standing(batch).map_or(0, |order| order.until_ms)
+        self.0.orders.lock().until_ms(batch)
     }
 
     /// Oldest first.

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use super::settings::pause;
 use super::{Keeper, Pin};
 use crate::catalog::Catalogs;
-use crate::{Archived, Front, Order};
+use crate::{Archived, Front, Listed, Order};
 
 /// A silent node may have a base, and only be restarting. The wait loses no batch, since the
 /// segments are held meanwhile.
@@ -71,10 +71,16 @@ impl Keeper {
     }
 
     async fn outlook(&self, catalogs: &Catalogs, newest: &Header, now_ms: u64) -> Outlook {
-        let own = self.pins.catalog();
+        let (own, orders) = (self.pins.catalog(), self.pins.known_orders());
+        // One that is kept for the exchange alone may end at any time.
+        let lasts = |pin: &&Listed| {
+            pin.promised_ms > 0
+                || orders.has_base(pin.batch)
+                || orders.standing(pin.batch).is_none()
+        };
         let all = || catalogs.iter().map(|(_, catalog)| catalog).chain([&own]);
         let newest_copy = |slice| {
-            let pinned = all().flat_map(|it| &it.pins).filter(|pin| pin.holds(slice));
+            let pinned = all().flat_map(|it| &it.pins).filter(lasts).filter(|pin| pin.holds(slice));
             let genesis = all().any(|it| it.genesis.contains(&slice));
             pinned.map(|pin| pin.batch).max().or(genesis.then_some(BatchNumber::GENESIS))
         };
@@ -91,13 +97,12 @@ impl Keeper {
         }
 
         let is_of_use = |batch| archived.leads_to(batch, newest.batch);
-        let mut is_pending = own.pins.iter().any(|pin| {
+        let mut is_pending = own.pins.iter().filter(lasts).any(|pin| {
             let is_unwritten = |it: Arc<Pin>| !it.missing(self.range).is_empty();
             pin.trouble.is_none()
                 && is_of_use(pin.batch)
                 && self.pins.get(pin.batch).is_some_and(is_unwritten)
         });
-        let orders = self.pins.known_orders();
         for &Order { batch, .. } in
             orders.all().iter().filter(|it| it.is_for_base() && it.until_ms > now_ms)
         {
@@ -124,7 +129,7 @@ impl Keeper {
         let middle = newest.saturating_sub(PROVABLE_ROOTS / 2).0;
         let first = oldest.max(BatchNumber(middle - middle % ROUND_BATCHES));
         let batch = BatchNumber::each(first..=newest)
-            .find(|&batch| orders.of(batch).is_empty() && archived.leads_to(batch, newest))?;
+            .find(|&batch| !orders.has_base(batch) && archived.leads_to(batch, newest))?;
         let recent = self.reader.pin(batch).ok()?;
         *self.pins.0.held.lock() = Some((batch, self.segments(batch)));
         let (published, assets) = (recent.published().clone(), recent.assets().clone());

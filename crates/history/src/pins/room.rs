@@ -9,7 +9,6 @@ use rootbook_protocol::BatchNumber;
 use super::bases::Need;
 use super::settings::SLICES_LEFT_FREE;
 use super::{Keeper, Pin, Pins};
-use crate::Order;
 use crate::catalog::{Catalogs, SAFE_COPIES};
 
 /// A ledger node's copy of an ordered pin.
@@ -39,9 +38,8 @@ impl Keeper {
         let sizes = || slices.iter().map(|&slice| pin.file(slice).bytes());
         let is_base = self.needs.lock().get(&pin.batch()) == Some(&Need::Write);
         let order = self.pins.0.orders.lock().standing(pin.batch());
-        let (copies, reserve) = match self.pins.ordered_ms(pin.batch()) {
+        let (copies, reserve) = match order.map_or(0, |order| order.until_ms) {
             0 => (2, 0),
-            _ if order.is_some_and(|it| it.is_for_base()) => (2, 0),
             _ if self.keeps_bases() && !is_base => (4, self.reserved_bytes),
             _ => (1, 0),
         };
@@ -62,19 +60,20 @@ impl Keeper {
             return;
         };
         let own = self.pins.catalog();
-        let ordered = |order: &Order| {
-            let (batch, here) = (order.batch, own.pin(order.batch));
+        let orders = self.pins.0.orders.lock().clone();
+        let ordered = |batch| {
+            let (until_ms, here) = (orders.until_ms(batch), own.pin(batch));
             let needs_cosignatures = here.is_some_and(|pin| pin.is_cosigned);
             let theirs = catalogs.of_provers().filter_map(|catalog| catalog.pin(batch));
             let as_good = Vec::from_iter(theirs.filter(|pin| {
-                pin.until_ms >= order.until_ms && (pin.is_cosigned || !needs_cosignatures)
+                pin.until_ms >= until_ms && (pin.is_cosigned || !needs_cosignatures)
             }));
             let copies_of = |slice| as_good.iter().filter(|pin| pin.holds(slice)).count();
             let elsewhere = self.range.unwrap_or(slicing.all()).slices().map(copies_of).min();
             let bytes = here.map_or(0, |pin| pin.bytes);
             Ordered { batch, bytes, elsewhere: elsewhere.expect("there is a slice") }
         };
-        let pins = Vec::from_iter(own.orders.iter().filter(|it| !it.is_withdrawal()).map(ordered));
+        let pins = Vec::from_iter(orders.kept_past(0).into_iter().map(ordered));
         let largest = pins.iter().map(|pin| pin.bytes).max().unwrap_or(0);
         let (reserve, spare) = (self.reserved_bytes, self.settings.leave_free_bytes);
         let least = reserve.saturating_add(reserve / 2);

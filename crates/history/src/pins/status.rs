@@ -33,10 +33,7 @@ fn decide(promised_ms: u64, orders: &[Knowledge<Order>], asked_ms: u64) -> PinSt
             Knowledge::Unknown => is_anyone_silent = true,
         }
     }
-    // Oldest first, so that a withdrawal ends all that came before it, and nothing after.
-    known.sort();
-    let ordered_ms = known.into_iter().reduce(Order::merged).map_or(0, |order| order.until_ms);
-    if promised_ms.max(ordered_ms) > asked_ms {
+    if promised_ms > asked_ms || !Orders::from_iter(known).kept_past(asked_ms).is_empty() {
         PinStatus::Pinned
     } else if is_anyone_silent {
         PinStatus::Unknown

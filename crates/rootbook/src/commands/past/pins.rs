@@ -150,8 +150,9 @@ impl Unpin {
         if !silent.is_empty() {
             note(format_args!("{} will hear of it from the others", silent.join(", ")));
         }
-        let text =
-            format!("Batch {batch} is unpinned. Its files go, unless the schedule keeps it.");
+        let text = format!(
+            "Batch {batch} is unpinned. Its files go, unless the schedule keeps it or it is a base."
+        );
         output.print(json!({ "batch": batch }), text)
     }
 }

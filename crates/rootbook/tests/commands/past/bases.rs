@@ -1,5 +1,6 @@
 //! A ledger node keeps the pins that the archive needs as bases, and only if proof servers do not.
 
+use rootbook_history::Order;
 use rootbook_protocol::{BatchId, BatchNumber};
 
 use super::outages::{fold_past, has_folded_past};
@@ -315,4 +316,71 @@ fn batches_after_the_loss_of_every_pin_get_a_base_of_their_own() {
     shell.run(&format!("rebuild -c c --batch {asked}")).succeeds();
     // The ledger node's is not the only copy.
     wait_for_pin(&shell, BatchNumber(listed()["archived_from"].as_u64().unwrap()), 1);
+}
+
+/// A ledger node and a proof server, whose segments have moved on from genesis.
+fn cluster_past_genesis() -> (Shell, [Running; 2]) {
+    let shell = cluster(1, "--auditors 0 --closed-at 2020-03-01T12:00:00Z");
+    configure(&shell, "ledger-1", FOLDS_AT_ONCE);
+    configure(&shell, "ledger-1", "settings.pins.sync_ms = 200");
+    let running = KEEPERS.map(|node| start(&shell, node));
+    eventually("it has pinned genesis", || bases(&shell) == (vec![BatchNumber(0)], false));
+    fold_up_to(&shell, &KEEPERS, BatchId(0), "03-01");
+    (shell, running)
+}
+
+const KEEPERS: [&str; 2] = ["ledger-1", "prover-1"];
+
+/// Starts both again without the files of the pin of genesis, and waits for the base that replaces it.
+fn lose_genesis(shell: &Shell, running: [Running; 2]) -> ([Running; 2], u64) {
+    for (node, running) in KEEPERS.into_iter().zip(running) {
+        running.stop(Signal::TERM);
+        let folder = format!("c/{node}/data/pins");
+        for name in shell.list(&folder).iter().filter(|name| name.starts_with("0.")) {
+            fs::remove_file(shell.path(&format!("{folder}/{name}"))).unwrap();
+        }
+    }
+    let running = KEEPERS.map(|node| start(shell, node));
+    let mut base = None;
+    eventually("a base is pinned", || {
+        let is_base = |pin: &&Value| pin["copies"] == 1 && pin["until_ms"] != Order::FOR_EVER;
+        base = pins(shell).iter().find(is_base).and_then(|pin| pin["batch"].as_u64());
+        base.is_some()
+    });
+    (running, base.unwrap())
+}
+
+/// Pins one more batch and unpins it, so that both nodes are seen to have acted on earlier orders.
+fn assert_rebuilds_after_unpin(shell: &Shell, unpinned: u64) {
+    let asked = shell.run("pins -c c --json").json(0)["newest"].as_u64().unwrap() + 1;
+    (asked..=asked + 1).for_each(|id| close_on(shell, BatchId(id), "03-01"));
+    shell.run(&format!("pin -c c --batch {}", asked + 1)).succeeds();
+    let has_last =
+        |node| shell.path(&format!("c/{node}/data/pins/{}.000.slice", asked + 1)).exists();
+    eventually("both have the last pin", || KEEPERS.into_iter().all(has_last));
+    fold_up_to(shell, &KEEPERS, BatchId(asked + 1), "03-01");
+    for batch in [unpinned, asked + 1] {
+        shell.run(&format!("unpin -c c --batch {batch}")).succeeds();
+    }
+    eventually("the last pin has gone", || !KEEPERS.into_iter().any(has_last));
+    shell.run(&format!("rebuild -c c --batch {asked}")).succeeds();
+}
+
+/// The withdrawal once ended the ledger's order too, and no batch since could be rebuilt.
+#[test]
+fn a_base_outlasts_a_pin_and_unpin_of_its_batch() {
+    let (shell, running) = cluster_past_genesis();
+    let (_running, base) = lose_genesis(&shell, running);
+    shell.run(&format!("pin -c c --batch {base}")).succeeds();
+    assert_rebuilds_after_unpin(&shell, base);
+    assert_eq!(shell.run("pins -c c --json").json(0)["archived_from"], base);
+}
+
+/// No base was once ordered while the exchange's pin led to the newest batch.
+#[test]
+fn a_pin_that_the_exchange_can_end_stands_in_for_no_base() {
+    let (shell, running) = cluster_past_genesis();
+    shell.run("pin -c c --batch 1").succeeds();
+    let (_running, _) = lose_genesis(&shell, running);
+    assert_rebuilds_after_unpin(&shell, 1);
 }
