@@ -13,7 +13,7 @@ use rootbook_protocol::{BatchNumber, Encoded, SignedHeader};
 use super::FOLDER;
 use crate::Damage;
 
-const SLOT_BYTES: usize = SignedHeader::BYTES + 4;
+pub(super) const SLOT_BYTES: usize = SignedHeader::BYTES + 4;
 /// About nine hours at two batches a second, in 24 MB.
 const SLOTS_PER_FILE: u64 = 1 << 16;
 

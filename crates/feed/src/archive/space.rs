@@ -1,10 +1,18 @@
 //! How much of the past fits on the disk, which decides what is pruned and what is backfilled.
 
+use std::collections::VecDeque;
 use std::io;
+use std::time::Duration;
 
 use rootbook_io::Disk;
+use tokio::time::Instant;
 
 use crate::ArchiveSettings;
+
+/// For how long others must hold room before deltas make way. A full disk stops a node for as long.
+const PATIENCE: Duration = Duration::from_secs(600);
+/// Measurements within this are remembered as one.
+const STEP: Duration = Duration::from_secs(10);
 
 /// A disk can run out of either first.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -23,7 +31,12 @@ impl Space {
     }
 
     pub(super) fn plus(self, more: Self) -> Self {
-        Self { bytes: self.bytes + more.bytes, files: self.files + more.files }
+        let (bytes, files) = (self.bytes, self.files);
+        Self { bytes: bytes.saturating_add(more.bytes), files: files.saturating_add(more.files) }
+    }
+
+    fn max(self, other: Self) -> Self {
+        Self { bytes: self.bytes.max(other.bytes), files: self.files.max(other.files) }
     }
 
     pub(super) fn less(self, other: Self) -> Self {
@@ -33,6 +46,38 @@ impl Space {
 
     pub(super) fn is_zero(self) -> bool {
         self == Self::default()
+    }
+}
+
+/// The room that others have lately left to the archive: what it stores, and what is free.
+///
+/// Its own writes do not change that sum. So they count at once, and what others take counts only
+/// once it has lasted. Erasing is for good, and a disk is often full for just a moment.
+#[derive(Default)]
+pub(super) struct RecentRoom(VecDeque<(Instant, Space)>);
+
+impl RecentRoom {
+    /// For what the archive has written besides deltas, and never erases.
+    pub(super) fn spend(&mut self, bytes: u64) {
+        self.0.iter_mut().for_each(|(_, room)| *room = room.less(Space { bytes, files: 0 }));
+    }
+
+    /// Notes a measurement, and gives what would be free if others took their least of late.
+    pub(super) fn free(&mut self, stored: Space, free: Space, settings: &ArchiveSettings) -> Space {
+        let now = Instant::now();
+        if self.0.is_empty() {
+            // What an earlier run kept had fitted. Not so for inodes: a node needs some to start.
+            let bytes = stored.bytes.max(settings.leave_free_bytes);
+            self.0.push_back((now, stored.plus(Space { bytes, files: 0 })));
+        }
+        self.0.retain(|(since, _)| now - *since < PATIENCE);
+        // The log has no reserve of inodes, so while they are short the deltas must not multiply.
+        let room = stored.plus(Space { files: free.files.min(stored.files), ..free });
+        match self.0.back_mut() {
+            Some((since, most)) if now - *since < STEP => *most = most.max(room),
+            _ => self.0.push_back((now, room)),
+        }
+        self.0.iter().map(|(_, room)| room.less(stored)).fold(free, Space::max)
     }
 }
 

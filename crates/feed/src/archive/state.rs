@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use rootbook_io::{Disk, Workers};
 use rootbook_protocol::{AssetList, BatchNumber, SignedHeader};
+use tokio::time::Instant;
 
 use super::batch_file::{self, Wanted};
-use super::space::Space;
+use super::space::{RecentRoom, Space};
 use super::{Held, WriteError, asset_file, same_header};
 use crate::Batch;
 use crate::Failures;
@@ -38,6 +39,9 @@ pub(super) struct State {
     /// Each batch file's size.
     pub(super) stored: BTreeMap<BatchNumber, u64>,
     stored_bytes: u64,
+    pub(super) recent_room: RecentRoom,
+    /// When the log last said that deltas went for want of room.
+    pub(super) warned_of_room: Option<Instant>,
     /// The list that the asset files hold. Empty for as long as batches hold their own.
     pub(super) filed_assets: AssetList,
     /// Whether one of those files is damaged or behind.

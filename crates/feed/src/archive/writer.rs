@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rootbook_io::{Disk, Lane, reached};
 use rootbook_protocol::{AssetList, BatchNumber, Published, SignedHeader};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::space::{Space, excess};
@@ -20,6 +20,8 @@ const GROUP_BATCHES: usize = 32;
 const PRUNE_BATCHES: usize = 2 * GROUP_BATCHES;
 /// Others fill the disk too, and then no batch may come to wake the writer.
 const IDLE_PRUNE_PERIOD: Duration = Duration::from_secs(5);
+/// A disk that is too small loses a delta with every batch.
+const WARNING_PERIOD: Duration = Duration::from_secs(60);
 /// With fewer free inodes than this, a node cannot count on making the files that it starts with.
 const FEWEST_INODES: u64 = 8;
 
@@ -204,6 +206,7 @@ impl Archive {
         let mut state = self.0.state.lock();
         state.filed_assets = assets;
         state.must_refile_assets &= !files_assets;
+        state.recent_room.spend((headers.len() * header_file::SLOT_BYTES) as u64);
         for signed in headers {
             state.unwritten_headers.remove(&signed.header.batch);
         }
@@ -245,40 +248,59 @@ impl Archive {
         let settings = self.0.settings;
         // First, so that the clock sees every head from the first on.
         let oldest_ms = self.oldest_kept_ms().await;
-        let (candidates, stored) = {
-            let state = self.0.state.lock();
+        // Also while nothing may go, so that the room is known from before the disk fills.
+        let measured = self.on_disk(Lane::Disk, Space::free_on).await;
+        let (candidates, stored, free) = {
+            let mut state = self.0.state.lock();
+            let stored = state.space();
+            let free =
+                measured.map_or(Space::ENDLESS, |it| state.recent_room.free(stored, it, &settings));
             let (Some(floor), Some(durable)) = (state.floor, *self.0.durable.borrow()) else {
                 return false;
             };
             let below = state.stored.range(..floor.min(durable)).take(PRUNE_BATCHES);
-            (below.map(|(&batch, &size)| (batch, size)).collect::<Vec<_>>(), state.space())
+            (below.map(|(&batch, &size)| (batch, size)).collect::<Vec<_>>(), stored, free)
         };
         if candidates.is_empty() {
             return false;
         }
         let held_from = self.hold().map_or(BatchNumber::MAX, |hold| hold.start);
-        let lent = self.lent_bytes();
+        let by_settings = excess(stored, Space::ENDLESS, 0, &settings);
+        let mut excess = excess(stored, free, self.lent_bytes(), &settings);
+        // A write can find no space on a disk that has room, as when a thin pool runs out.
+        // Deleting would not help then.
+        excess.bytes = excess.bytes.max(wanted_bytes.saturating_sub(free.bytes));
+        let is_short = excess != by_settings;
         let choose = move |disk: &dyn Disk| {
-            let free = Space::free_on(disk).unwrap_or(Space::ENDLESS);
-            let mut excess = excess(stored, free, lent, &settings);
-            // A write can find no space on a disk that has room, as when a thin pool runs out.
-            // Deleting would not help then.
-            excess.bytes = excess.bytes.max(wanted_bytes.saturating_sub(free.bytes));
-            let goes = |&(batch, bytes): &(BatchNumber, u64)| {
-                let is_excess = !excess.is_zero();
-                excess = excess.less(Space { bytes, files: 1 });
+            let (mut doomed, mut are_all_expired) = (Vec::new(), true);
+            for (batch, bytes) in candidates {
                 let slot = &header_file::read(disk, batch..batch + 1)[0];
                 let is_old = slot.header().is_some_and(|signed| signed.header.time_ms < oldest_ms);
-                is_excess || (is_old && batch < held_from)
-            };
-            candidates.into_iter().take_while(goes).map(|(batch, _)| batch).collect::<Vec<_>>()
+                let is_expired = is_old && batch < held_from;
+                if excess.is_zero() && !is_expired {
+                    break;
+                }
+                excess = excess.less(Space { bytes, files: 1 });
+                are_all_expired &= is_expired;
+                doomed.push(batch);
+            }
+            (doomed, are_all_expired)
         };
-        let mut doomed = self.on_disk(Lane::Disk, choose).await;
+        let (mut doomed, are_all_expired) = self.on_disk(Lane::Disk, choose).await;
         {
             // Forgotten before they are removed, so that no reader takes the loss for damage.
             let mut state = self.0.state.lock();
             doomed.retain(|&batch| Some(batch) < state.floor);
             doomed.iter().for_each(|&batch| state.forget(batch));
+            if let Some(first) = doomed.first().filter(|_| is_short && !are_all_expired)
+                && state.warned_of_room.is_none_or(|at| at.elapsed() >= WARNING_PERIOD)
+            {
+                state.warned_of_room = Some(Instant::now());
+                tracing::warn!(
+                    from = first.0,
+                    "short of disk: erasing the oldest deltas and their cosignatures before their time"
+                );
+            }
         }
         let remove = move |disk: &dyn Disk| {
             for batch in &doomed {

@@ -257,6 +257,52 @@ async fn a_write_that_finds_no_space_on_a_roomy_disk_costs_no_delta() {
     assert_eq!(kept.archive.oldest(), Some(BatchNumber(0)));
 }
 
+/// An archive of batches 0 to 5 that may prune any.
+async fn prunable(chain: &Chain, disk: &MemoryDisk) -> Kept {
+    let kept = Kept::open(disk, Default::default()).await.unwrap();
+    kept.archive.set_floor(BatchNumber::MAX);
+    kept.add(chain, BatchNumber(0)..=BatchNumber(5)).await;
+    pass_seconds(3600).await;
+    kept
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_others_fill_for_minutes_costs_no_delta() {
+    let fillings: [fn(&MemoryDisk); 3] = [
+        |disk| disk.set_capacity(Some(disk.used_bytes())),
+        |disk| disk.set_capacity(Some(disk.used_bytes() + (1 << 20))),
+        |disk| disk.set_file_capacity(Some(disk.files().len())),
+    ];
+    for fill in fillings {
+        let (chain, disk) = (Chain::new(BatchNumber(7)), MemoryDisk::new());
+        let kept = prunable(&chain, &disk).await;
+        fill(&disk);
+        kept.archive.append(chain.batch(BatchNumber(6))).await.unwrap();
+        pass_seconds(9 * 60).await;
+        disk.set_capacity(None);
+        disk.set_file_capacity(None);
+        kept.add(&chain, BatchNumber(7)..=BatchNumber(7)).await;
+        pass_seconds(3600).await;
+        assert_eq!(kept.archive.oldest(), Some(BatchNumber(0)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deltas_make_way_once_the_disk_has_stayed_full_even_after_a_restart() {
+    let (chain, disk) = (Chain::new(BatchNumber(6)), MemoryDisk::new());
+    drop(prunable(&chain, &disk).await);
+    let disk = disk.kill();
+    disk.set_capacity(Some(disk.used_bytes()));
+    let kept = Kept::open(&disk, Default::default()).await.unwrap();
+    kept.archive.set_floor(BatchNumber::MAX);
+    kept.archive.append(chain.batch(BatchNumber(6))).await.unwrap();
+    pass_seconds(9 * 60).await;
+    assert_eq!(kept.archive.oldest(), Some(BatchNumber(0)));
+    pass_seconds(2 * 60).await;
+    assert_eq!(*kept.archive.durable().borrow(), Some(BatchNumber(6)));
+    assert_eq!(kept.archive.oldest(), Some(BatchNumber(6)));
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_archive_with_no_clock_does_not_follow_a_leap_in_the_headers_time() {
     const YEAR_MS: u64 = 365 * 24 * 3_600_000;
