@@ -13,6 +13,8 @@ use super::batch_file::{self, Failed, Wanted};
 use crate::Batch;
 
 const FOLDER: &str = "deltas";
+/// A file takes whole blocks, and one that only just fits would have to make way again.
+const SLACK_BYTES: u64 = 64 << 10;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -33,6 +35,16 @@ impl Folder {
         let disk = self.opened.get().cloned().map_or_else(|| self.data.folder(FOLDER), Ok)?;
         Ok(self.opened.get_or_init(|| disk).clone())
     }
+
+    /// Removes a damaged file. Blocks.
+    fn read(&self, batch: BatchNumber, wanted: Wanted) -> Option<Batch> {
+        let disk = self.open().ok()?;
+        let read = batch_file::read(&*disk, batch, wanted, &AssetList::default());
+        if matches!(read, Err(Failed { is_unread: false, .. })) {
+            let _there_may_be_none = disk.remove(&batch_file::name(batch));
+        }
+        read.ok()
+    }
 }
 
 impl OwnDeltas {
@@ -48,15 +60,15 @@ impl OwnDeltas {
         range: Option<SliceRange>,
     ) -> Option<Batch> {
         let (folder, wanted) = (self.folder.clone(), range.map_or(Wanted::Front, Wanted::Range));
-        let read = move || {
-            let disk = folder.open().ok()?;
-            let read = batch_file::read(&*disk, batch, wanted, &AssetList::default());
-            if matches!(read, Err(Failed { is_unread: false, .. })) {
-                let _there_may_be_none = disk.remove(&batch_file::name(batch));
-            }
-            read.ok()
-        };
-        self.workers.run(Lane::Disk, read).await
+        self.workers.run(Lane::Disk, move || folder.read(batch, wanted)).await
+    }
+
+    /// Reads the whole of it.
+    pub async fn is_sound(&self, batch: BatchNumber) -> bool {
+        let folder = self.folder.clone();
+        self.workers
+            .run(Lane::Background, move || folder.read(batch, Wanted::Whole).is_some())
+            .await
     }
 
     /// Removes all but those of `batches`, and gives the ones that are left.
@@ -79,13 +91,31 @@ impl OwnDeltas {
         self.workers.run(Lane::Background, prune).await
     }
 
+    /// Removes them until the disk has `leave_free_bytes`, and says how many. The newest go first,
+    /// since relays are likeliest to have those.
+    pub async fn make_way(&self, leave_free_bytes: u64) -> io::Result<usize> {
+        let folder = self.folder.clone();
+        let remove = move || {
+            let (disk, mut removed) = (folder.open()?, 0);
+            for name in disk.list()?.iter().rev().filter(|it| batch_file::number(it).is_some()) {
+                if disk.free_bytes()? >= leave_free_bytes {
+                    break;
+                }
+                disk.remove(name)?;
+                removed += 1;
+            }
+            Ok(removed)
+        };
+        self.workers.run(Lane::Background, remove).await
+    }
+
     /// Takes a whole batch, unless the disk would then have less than `leave_free_bytes`.
     pub async fn keep(&self, batch: Batch, leave_free_bytes: u64) -> io::Result<()> {
         assert!(batch.is_whole(), "a batch file has every slice, in the open form");
         let folder = self.folder.clone();
         let write = move || {
             let disk = folder.open()?;
-            if disk.free_bytes()? < leave_free_bytes.saturating_add(batch.bytes()) {
+            if disk.free_bytes()? < leave_free_bytes.saturating_add(batch.bytes() + SLACK_BYTES) {
                 return Err(io::ErrorKind::StorageFull.into());
             }
             batch_file::write_draft(&*disk, &batch, &AssetList::default())?.0.sync()?;

@@ -137,7 +137,8 @@ pub async fn run(
             reader: &prover.reader,
             feed: &feed,
             transport: &transport,
-            leave_free_bytes: settings.pins.leave_free_bytes,
+            pins: settings.pins,
+            range: settings.replica.slices,
         };
         let handovers = prover.handovers.keep_current(&prover.reader, &feed);
         tokio::join!(catching_up, handovers, keeper.run())

@@ -2,15 +2,19 @@
 //!
 //! Segments trail the newest batch by hundreds of batches, and relays drop deltas by age. On a slow
 //! ledger only ledger nodes would have those between, and a proof server must start without them.
+//! The copies are spares, and give way to pins and compaction.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::error::Error;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use rootbook_feed::calls::deltas_of;
 use rootbook_feed::{FeedClient, FeedError, Follower, OwnDeltas};
-use rootbook_protocol::{BatchNumber, Form};
+use rootbook_history::PinSettings;
+use rootbook_protocol::{BatchNumber, Form, SliceRange};
 use rootbook_replica::Reader;
 use rootbook_rpc::{Role, Transport};
 use tokio::time::{Instant, sleep, timeout};
@@ -28,7 +32,8 @@ pub struct DeltaKeeper<'a> {
     pub reader: &'a Reader,
     pub feed: &'a FeedClient,
     pub transport: &'a Transport,
-    pub leave_free_bytes: u64,
+    pub pins: PinSettings,
+    pub range: Option<SliceRange>,
 }
 
 /// What one round leaves for the next.
@@ -39,10 +44,38 @@ struct Memory {
     /// No source has the deltas before this.
     gone_before: BatchNumber,
     listing_took: Duration,
+    /// The copies that have been read whole since the start.
+    sound: BTreeSet<BatchNumber>,
 }
 
 impl DeltaKeeper<'_> {
     pub async fn run(self) -> Infallible {
+        // Apart, since a round can wait long for the feed.
+        tokio::join!(self.copy(), self.make_way()).0
+    }
+
+    /// `None` until there is a tree.
+    fn room_to_leave(&self) -> Option<u64> {
+        // Changes that spill from memory can need any amount.
+        if self.reader.out_of_room().now_or_never().is_some() {
+            return Some(u64::MAX);
+        }
+        Some(self.pins.room_to_leave(self.reader.newest()?.published(), self.range))
+    }
+
+    async fn make_way(&self) -> Infallible {
+        loop {
+            sleep(LEAST_PAUSE).await;
+            let Some(room) = self.room_to_leave() else { continue };
+            match self.deltas.make_way(room).await {
+                Ok(0) => {}
+                Ok(count) => tracing::warn!(count, "short of disk: dropped deltas for a restart"),
+                Err(error) => tracing::debug!(%error, "cannot drop the deltas for a restart"),
+            }
+        }
+    }
+
+    async fn copy(&self) -> Infallible {
         let mut memory = Memory::default();
         loop {
             sleep((memory.listing_took * PAUSE_FACTOR).clamp(LEAST_PAUSE, LONGEST_PAUSE)).await;
@@ -59,6 +92,12 @@ impl DeltaKeeper<'_> {
         };
         // A tree that is being restored may show an earlier batch than it had accepted.
         let kept = self.deltas.keep_only(oldest..=BatchNumber::MAX).await?;
+        memory.sound.retain(|batch| kept.contains(batch));
+        for batch in &kept - &memory.sound {
+            if self.deltas.is_sound(batch).await {
+                memory.sound.insert(batch);
+            }
+        }
         if memory.oldest.is_none_or(|(batch, ..)| batch != oldest) {
             let time_ms = self.feed.headers(oldest, 1).await?[0].header.time_ms;
             memory.oldest = Some((oldest, time_ms, Instant::now()));
@@ -73,7 +112,7 @@ impl DeltaKeeper<'_> {
 
         let mut stream = None::<Follower>;
         for number in BatchNumber::each(oldest.max(memory.gone_before)..=newest.batch) {
-            if kept.contains(&number) {
+            if memory.sound.contains(&number) {
                 stream = None;
                 continue;
             }
@@ -86,7 +125,7 @@ impl DeltaKeeper<'_> {
                 next => {
                     let batch = next?;
                     let signed = batch.published.signed;
-                    self.deltas.keep(batch, self.leave_free_bytes).await?;
+                    self.deltas.keep(batch, self.room_to_leave().unwrap_or(u64::MAX)).await?;
                     if stream.is_none() && number < newest.batch {
                         stream = Some(self.feed.follow(signed, Form::Open, None));
                     }

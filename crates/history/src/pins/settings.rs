@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rootbook_protocol::{OpenRecord, Published, Record, SliceRange};
 use serde::{Deserialize, Serialize};
 
 /// The live store folds only while the disk has room for two slices.
@@ -47,6 +48,15 @@ impl Default for PinSettings {
 }
 
 impl PinSettings {
+    /// What spare files must leave free, for a tree like that of `newest` to be compacted and
+    /// pinned. A pin needs twice its size, and the third time is for growth until they make way.
+    pub fn room_to_leave(&self, newest: &Published, range: Option<SliceRange>) -> u64 {
+        let slices = || range.unwrap_or(newest.header().slicing.all()).slices();
+        let counts = || slices().map(|slice| newest.table[slice].subtree.count + 1);
+        let records = 3 * counts().sum::<u64>() + SLICES_LEFT_FREE * counts().max().unwrap_or(0);
+        self.leave_free_bytes.saturating_add(records * OpenRecord::BYTES as u64)
+    }
+
     /// `every_ms` is not 0.
     pub(super) fn end_of_period(&self, time_ms: u64) -> u64 {
         (time_ms - time_ms % self.every_ms).saturating_add(self.every_ms)

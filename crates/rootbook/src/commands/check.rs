@@ -31,8 +31,9 @@ impl Check {
         }
         let spots: String = checked.damage.iter().map(spot).collect();
         let count = counted(checked.damage.len() as u64, "damaged spot", "damaged spots");
-        let advice =
-            "A node repairs itself from its peers when it runs, unless a file is another ledger's.";
+        let advice = "A node repairs itself from its peers when it runs. It does not repair an \
+            auditor's older headers in data/headers/, which it does without, nor another \
+            ledger's files.";
         output.print(&checked, format_args!("{spots}{count} in {nodes}. {advice}"))?;
         Ok(ExitCode::FAILURE)
     }

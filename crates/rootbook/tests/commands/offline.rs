@@ -202,6 +202,8 @@ fn check_names_an_auditors_damaged_older_header() {
         let found = shell.run("check c/auditor-1 --json").json(1);
         assert!(found["damage"][0]["file"].as_str().unwrap().ends_with(file), "{found}");
     }
+    let said = shell.run("check c/auditor-1").stdout;
+    assert!(said.contains("does not repair an auditor's older headers"), "{said}");
 }
 
 #[test]

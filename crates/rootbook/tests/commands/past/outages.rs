@@ -444,6 +444,51 @@ fn a_server_restarts_without_the_ledger_though_the_relay_has_dropped_its_deltas(
     [last, 1].into_iter().for_each(|it| wait_for_proof(&shell, BatchNumber(it), "prover-1"));
 }
 
+/// A proof server that has stopped with its own copies of every delta, and the two nodes that feed it.
+fn stopped_with_own_deltas() -> (Shell, [Running; 2]) {
+    let shell = cluster_with_a_relay(1);
+    configure(&shell, "relay-1", "settings.archive = { keep_ms = 1, cache_bytes = 0 }");
+    configure(&shell, "prover-1", "settings.pins.leave_free_bytes = 0");
+    let [ledger, relay, server] =
+        ["ledger-1", "relay-1", "prover-1"].map(|node| start(&shell, node));
+    let mut last = 0;
+    eventually("it has begun to copy", || {
+        last += 1;
+        submit(&shell, last..=last);
+        shell.path(&own_delta(1)).exists()
+    });
+    eventually("it has them all", || (0..=last).all(|it| shell.path(&own_delta(it)).exists()));
+    server.stop(Signal::TERM);
+    (shell, [ledger, relay])
+}
+
+fn own_delta(batch: u64) -> String {
+    format!("c/prover-1/data/deltas/{batch:012}.batch")
+}
+
+/// They once stayed however short the disk was, and pins and compaction stopped.
+#[test]
+fn a_servers_own_deltas_make_way_when_a_pin_would_not_fit() {
+    let (shell, _others) = stopped_with_own_deltas();
+    configure(&shell, "prover-1", "settings.pins.leave_free_bytes = 1_000_000_000_000_000_000");
+    let _server = start(&shell, "prover-1");
+    let folder = shell.path("c/prover-1/data/deltas");
+    eventually("they have gone", || fs::read_dir(&folder).unwrap().next().is_none());
+}
+
+/// Only those that a restart read were once checked.
+#[test]
+fn a_servers_damaged_delta_goes_though_no_restart_reads_it() {
+    let (shell, _others) = stopped_with_own_deltas();
+    // Far beyond the newest batch, so that no restart asks for it.
+    shell.write(&own_delta(1_000_000), "damaged");
+    assert_eq!(shell.run("check c/prover-1").code, Some(1));
+    let server = start(&shell, "prover-1");
+    eventually("it has gone", || !shell.path(&own_delta(1_000_000)).exists());
+    server.stop(Signal::TERM);
+    shell.run("check c/prover-1").succeeds();
+}
+
 /// For each slice, it once waited out every relay and ledger node for a piece that it did not need.
 #[test]
 fn a_rebuild_from_a_far_base_does_not_wait_for_a_silent_ledger() {
