@@ -73,15 +73,6 @@ impl Retention {
     pub fn uphold(folder: &Folder, text: &str, settings: &mut Table) -> Result<Self> {
         let notes = NOTES.map(|name| read_note(&folder.data().join(name)));
         let readable = Vec::from_iter(notes.iter().flatten().flatten());
-        if readable.is_empty()
-            && let [Err(error), _] | [_, Err(error)] = &notes
-        {
-            // The defaults would delete what it said to keep.
-            bail!(
-                "{error:#}. Check the retention in {}, and remove data/retention.*",
-                folder::CONFIG
-            );
-        }
         // A number that one more digit would change stands at the very end.
         let longer = format!("{text}0").parse::<Table>().ok();
         let (mut in_force, mut upheld) = (Table::new(), Vec::new());
@@ -112,6 +103,16 @@ impl Retention {
             }
             in_force.insert(path.to_owned(), value);
         }
+        if readable.is_empty()
+            && let [Err(error), _] | [_, Err(error)] = &notes
+            && !(upheld.is_empty() && is_as_long_as_the_notes(folder, &in_force))
+        {
+            // The defaults would delete what it said to keep.
+            bail!(
+                "{error:#}. Check the retention in {}, and remove data/retention.*",
+                folder::CONFIG
+            );
+        }
         let is_noted =
             notes.into_iter().all(|note| note.is_ok_and(|it| it.unwrap_or_default() == in_force));
         Ok(Self { is_noted, in_force, upheld })
@@ -134,6 +135,15 @@ impl Retention {
             }
         }
     }
+}
+
+/// Flipped bits and bad sectors leave a note its length. A `node.toml` that has lost a line or a digit
+/// since gives a shorter one.
+fn is_as_long_as_the_notes(folder: &Folder, in_force: &Table) -> bool {
+    let length = in_force.to_string().len() as u64;
+    NOTES.into_iter().all(|name| {
+        fs::metadata(folder.data().join(name)).is_ok_and(|it| it.is_file() && it.len() == length)
+    })
 }
 
 /// The notes that cannot be read or parsed.

@@ -248,6 +248,33 @@ fn an_auditor_keeps_its_history_days_through_a_lost_line_and_an_unreadable_note(
 }
 
 #[test]
+fn flipped_bits_in_both_notes_stop_a_node_only_if_its_node_toml_says_less_than_they_did() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 1 --auditors 0");
+    let (file, settings) = ("c/relay-1/node.toml", "node c/relay-1 --settings");
+    let notes = ["toml", "copy"].map(|end| format!("c/relay-1/data/retention.{end}"));
+    let plain = shell.read(file);
+    let whole = format!("{plain}[settings.archive]\nkeep_ms = 900000000\n");
+    shell.write(file, &whole);
+    let running = shell.start("node c/relay-1");
+    eventually("it has noted the setting", || shell.path(&notes[0]).exists());
+    drop(running);
+    let sound = shell.read(&notes[0]).into_bytes();
+    let flipped = [&[sound[0] ^ 0x80], &sound[1..]].concat();
+    notes.iter().for_each(|note| shell.write(note, &flipped));
+
+    // With digits lost it would run on the default, which has as many.
+    for length in [plain.len(), whole.len() - 2, whole.len() - 5] {
+        shell.write(file, &whole[..length]);
+        shell.run(settings).fails_with("retention.toml");
+    }
+    shell.write(file, &whole);
+    assert!(shell.run(settings).succeeds().contains("keep_ms = 900000000\n"));
+    let _running = shell.start("node c/relay-1");
+    let is_sound = |note: &String| std::fs::read(shell.path(note)).unwrap() == sound;
+    eventually("it has mended both", || notes.iter().all(is_sound));
+}
+
+#[test]
 fn moving_a_node_does_not_make_a_cut_retention_look_whole() {
     let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 1 --auditors 0");
     let (file, settings) = ("c/relay-1/node.toml", "node c/relay-1 --settings");

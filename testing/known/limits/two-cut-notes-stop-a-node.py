@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A bit flips in each of a relay's two notes of its retention, and all nodes restart. In the control, it flips in one.
+"""Each of a relay's two notes of its retention is cut in mid-line, and all nodes restart. In the control, one is.
 
 The relay cannot tell whether its `node.toml` has lost a line, so it does not start, and the ledger waits for it."""
 from lib import *
@@ -14,8 +14,7 @@ def trial():
         s.kill(*s.nodes)
         for name in ["retention.toml"] if CONTROL else ["retention.toml", "retention.copy"]:
             note = s.m / "relay-1/data" / name
-            whole = note.read_bytes()
-            note.write_bytes(bytes([whole[0] ^ 0x80]) + whole[1:])
+            note.write_bytes(note.read_bytes()[:10])
         s.start(*s.names)
         if not wait(lambda: s.status().get("relay-1", {}).get("state") == "ready", 30):
             need("data/retention.*" in s.log("relay-1"), "the relay is slow for another reason")
