@@ -58,6 +58,21 @@ Two changes remain no stricter:
 - The operator begins no second removal while one is pending, which cuts the workload.
 - The test `a_relay_that_has_not_finished_copying…` demands a refusal at all times, but the right reason only in the end. It does not say which other reasons are allowed.
 
+## Changed checks, judged by a reviewer, a model
+
+| Change | Verdict |
+|---|---|
+| `e4b7fa4b`: no full recovery with a halted node | The old rule was wrong, since a contradiction halts a node for good. The waiver is wider than needed: any halt excuses every node. It was not narrowed, and applied in none of 233 disaster seeds. |
+| `4e7ec045`: `AnswerBeforeCatchingUp` | The old rule was wrong by promise 5. The new one is wider than needed: a feed server that is down counts as a source. |
+| `059b74e9`: fences and dismissals | Each rule is stricter than before. |
+| `15ea5a96`: a `PUT` after a restore | The old test was right for `dcf91ee`, whose behaviour was given up for safety. The rejected id is held as strictly. |
+| `0fe294a4`: a long post in TypeScript | The old test raced a timeout, after which the spec asks only for the last 100. The new one fails if only 100 are kept. |
+| `a_relay_that_has_not_finished_copying…` | It hides no wrong agreement, since each call must refuse. |
+
+Of those seeds, `--members` 380 fails at `faa4ae0a`. After every ledger disk was rolled back, one node halted at batch 0 on header 3, and four went on. Whether that halt is right is not known.
+
+The tests of `8d074883`, `75a96bea` and `e4f2ee72` fail without their fixes. The last one's TypeScript test missed the check while joining, and has gained a case that fails without it.
+
 ## Rules that were tried, and are wrong
 
 | Rule | Failed in | Because |

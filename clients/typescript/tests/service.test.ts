@@ -457,18 +457,21 @@ for (const isStolen of [true, false]) {
   });
 }
 
-test("takes no batch from a relay whose newest is under a stolen key", async (t) => {
-  const { ledger, first, second, start } = await setUp(t);
-  const successor = Identity.fromSeed(new Uint8Array(32).fill(0x44));
-  ledger.publish([[1, 2]], successor);
-  ledger.publish([[1, 3]]);
-  first.ledger = new ModelLedger(2, 60);
-  first.ledger.publish([[1, 77]]);
-  const stolen = trustUpTo(1).ledgerKeys.map((key) => ({ ...key, certifies: false }));
-  start({ ...TRUST, ledgerKeys: [...stolen, { key: successor.publicKey, lastBatch: null, certifies: true }] });
-  await until(() => second.evidence ?? cosigned(second, 2n));
-  assert.equal(second.evidence, null);
-});
+for (const what of ["batch", "piece"]) {
+  test(`takes no ${what} from a relay whose newest is under a stolen key`, async (t) => {
+    const { ledger, first, second, start } = await setUp(t);
+    const successor = Identity.fromSeed(new Uint8Array(32).fill(0x44));
+    ledger.publish([[1, 2]], successor);
+    ledger.publish([[1, 3]]);
+    first.ledger = new ModelLedger(2, 60);
+    first.ledger.publish([[1, 77]]);
+    if (what === "piece") first.pieces = first.ledger.pieces();
+    const stolen = trustUpTo(1).ledgerKeys.map((key) => ({ ...key, certifies: false }));
+    start({ ...TRUST, ledgerKeys: [...stolen, { key: successor.publicKey, lastBatch: null, certifies: true }] });
+    await until(() => second.evidence ?? cosigned(second, 2n));
+    assert.equal(second.evidence, null);
+  });
+}
 
 test("refuses a folder that another key has audited in", async (t) => {
   const { ledger, first, dataFolder, start, stop } = await setUp(t);
