@@ -3,6 +3,7 @@
 //! Syncing the whole file system would wait for other programs' writes too, and an archive has too
 //! many files to sync them all.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
@@ -19,9 +20,10 @@ const THREADS: usize = 16;
 
 /// Syncs the files and folders that changed last. A copy keeps their `mtime`, but not their `ctime`.
 pub fn sync(folder: &Folder) -> Result<()> {
-    let mut found = Vec::new();
-    list(&folder.path, &folder.data(), &mut found);
-    list(&folder.data(), &folder.data(), &mut found);
+    let (mut seen, mut found) = (HashSet::new(), Vec::new());
+    list(&folder.data(), usize::MAX, &mut seen, &mut found);
+    // Any other folder beside its keys is not the node's.
+    list(&folder.path, 1, &mut seen, &mut found);
     let newest_s = found.iter().map(|(changed_s, _)| *changed_s).max().unwrap_or(0);
     found.retain(|(changed_s, _)| newest_s - changed_s <= RECENT_S);
     std::thread::scope(|scope| {
@@ -33,16 +35,21 @@ pub fn sync(folder: &Folder) -> Result<()> {
 }
 
 /// What cannot be read is damage, which the node finds and repairs by itself.
-fn list(path: &Path, skipped: &Path, found: &mut Vec<(i64, PathBuf)>) {
+fn list(
+    path: &Path,
+    depth: usize,
+    seen: &mut HashSet<(u64, u64)>,
+    found: &mut Vec<(i64, PathBuf)>,
+) {
     let Ok(about) = fs::metadata(path) else { return };
-    if about.is_file() || about.is_dir() {
-        found.push((about.ctime(), path.to_owned()));
+    // Links may lead in a circle.
+    if !(about.is_file() || about.is_dir()) || !seen.insert((about.dev(), about.ino())) {
+        return;
     }
-    if about.is_dir() {
+    found.push((about.ctime(), path.to_owned()));
+    if about.is_dir() && depth > 0 {
         for entry in fs::read_dir(path).into_iter().flatten().map_while(Result::ok) {
-            if entry.path() != skipped {
-                list(&entry.path(), skipped, found);
-            }
+            list(&entry.path(), depth - 1, seen, found);
         }
     }
 }

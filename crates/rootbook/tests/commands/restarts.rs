@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use rootbook_protocol::BatchId;
+use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
 
 use crate::shell::{Shell, eventually};
@@ -52,4 +52,14 @@ fn a_ledger_node_syncs_the_files_that_it_was_given_before_it_listens() {
         assert!(before.contains(&format!("/{path}>")), "{path} was not synced: {calls}");
     }
     assert!(!calls.contains("syncfs"), "it waits for other programs' writes");
+}
+
+#[test]
+fn links_that_lead_in_circles_do_not_hold_up_a_ledger_node() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
+    for link in ["cluster", "again", "data/node", "data/again"] {
+        std::os::unix::fs::symlink("..", shell.path(&format!("c/ledger-1/{link}"))).unwrap();
+    }
+    let _node = shell.start("node c/ledger-1");
+    shell.wait_for_node("ledger-1", "ready", Some(BatchNumber(0)));
 }
