@@ -106,8 +106,7 @@ fn damaged_totals(disk: &dyn Disk) -> Option<rootbook_io::Damage> {
         let opening: Opening = serde_json::from_slice(&bytes)?;
         let signed = opening.published.signed;
         opening.sums(&signed.header)?;
-        let accepted =
-            AcceptedHeaders::read(&disk.read(ACCEPTED_FILE).ok().flatten().unwrap_or_default());
+        let accepted = AcceptedHeaders::read(disk).unwrap_or_default();
         let own = accepted.recent().iter().find(|it| it.header.batch == signed.header.batch);
         ensure!(own.is_none_or(|own| *own == signed), "its header is not the accepted one");
         Ok(())
@@ -132,10 +131,10 @@ fn holder(folder: &Folder, name: &str, role: Role) -> Result<Option<Holder>> {
 fn foreign_parts(disk: &dyn Disk, ledger: LedgerId) -> Result<Vec<rootbook_io::Damage>> {
     let is_foreign = |headers: &[SignedHeader]| headers.iter().any(|it| it.header.ledger != ledger);
     // A file that cannot be read is reported by its own check.
-    let accepted = disk.read(ACCEPTED_FILE).ok().flatten().unwrap_or_default();
+    let accepted = AcceptedHeaders::read(disk).unwrap_or_default();
     let parts = [
         is_foreign(&rootbook_feed::newest_headers(disk)?).then(|| "archive".into()),
-        is_foreign(AcceptedHeaders::read(&accepted).recent()).then(|| ACCEPTED_FILE.into()),
+        is_foreign(accepted.recent()).then(|| ACCEPTED_FILE.into()),
         rootbook_history::foreign_pin(disk, ledger)?,
     ];
     let problem = "it belongs to another ledger";

@@ -2,7 +2,6 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use rootbook_feed::{ClientSettings, FeedClient, FeedError, Sources};
@@ -47,13 +46,10 @@ impl Heads {
     pub(crate) fn read(folder: Folder) -> Result<Self> {
         let Config { name, role, .. } = Config::read(&folder)?;
         ensure!(role.is_auditor(), "{name} is not an auditor");
-        let file = folder.data().join(ACCEPTED_FILE);
-        let held = match fs::read(&file) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => AcceptedHeaders::read(&[]),
-            read => AcceptedHeaders::read(
-                &read.with_context(|| format!("cannot read {}", file.display()))?,
-            ),
-        };
+        let held =
+            AcceptedHeaders::read(&ReadOnlyDisk::unlocked(&folder.data())).with_context(|| {
+                format!("cannot read {}", folder.data().join(ACCEPTED_FILE).display())
+            })?;
         Ok(Self { folder, name, held })
     }
 

@@ -1,16 +1,19 @@
 //! Comparing a header from elsewhere with those that a follower has accepted.
 
 use std::collections::BTreeMap;
+use std::io;
 
 use rootbook_feed::{FeedClient, FeedError, MAX_HEADERS};
+use rootbook_io::Disk;
 use rootbook_protocol::{BatchNumber, Evidence, Form, Keyring, SignedHeader, TrustError};
 
 use crate::batch_info::require_same;
-use crate::follower::read_accepted_log;
+use crate::follower::read_with_spare;
 use crate::restore::Sources;
 
 /// The headers in a follower's [`ACCEPTED_FILE`](crate::ACCEPTED_FILE), which may be read while
 /// it runs.
+#[derive(Default)]
 pub struct AcceptedHeaders {
     recent: Vec<SignedHeader>,
     by_batch: BTreeMap<BatchNumber, SignedHeader>,
@@ -28,11 +31,11 @@ pub enum Comparison {
 }
 
 impl AcceptedHeaders {
-    pub fn read(file: &[u8]) -> Self {
-        let [recent, milestones] = read_accepted_log(file)
+    pub fn read(data: &dyn Disk) -> io::Result<Self> {
+        let [recent, milestones] = read_with_spare(data)?
             .map(|ring| Vec::from_iter(ring.iter().map(|entry| entry.signed)));
         let all = milestones.iter().chain(&recent);
-        Self { by_batch: all.map(|signed| (signed.header.batch, *signed)).collect(), recent }
+        Ok(Self { by_batch: all.map(|signed| (signed.header.batch, *signed)).collect(), recent })
     }
 
     /// The last hundred or so, oldest first.

@@ -2,13 +2,13 @@
 
 use rootbook_io::{Aftermath, Disk, DiskFault};
 use rootbook_protocol::{BatchNumber, Encoded, Fault, Form, Header, SignedHeader};
-use rootbook_replica::{ACCEPTED_FILE, AcceptedHeaders, Comparison, EVIDENCE_FILE};
+use rootbook_replica::{AcceptedHeaders, Comparison, EVIDENCE_FILE};
 
 use crate::Rig;
 use crate::support::{host, keyring, ledger_key, settle};
 
 fn held(rig: &Rig) -> AcceptedHeaders {
-    AcceptedHeaders::read(&rig.disk.read(ACCEPTED_FILE).unwrap().unwrap())
+    AcceptedHeaders::read(&rig.disk).unwrap()
 }
 
 fn twin(signed: SignedHeader) -> SignedHeader {

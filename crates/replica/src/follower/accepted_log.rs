@@ -180,6 +180,11 @@ fn mend_from_spare(disk: &dyn Disk, mut file: Salvaged) -> io::Result<Vec<u8>> {
     Ok(require_one_copy_of_each(file)?.bytes)
 }
 
+/// As [`read`], with the spare's entries for those that the file lacks.
+pub fn read_with_spare(data: &dyn Disk) -> io::Result<[Vec<Accepted>; 2]> {
+    Ok(read(&mend_from_spare(data, salvage(data, ACCEPTED_FILE, SLOT_BYTES)?)?))
+}
+
 /// The last batch of each earlier stretch of unbroken replay that can be read now, oldest first.
 /// One that is left out is only not cosigned again, until a later call finds it.
 pub fn ended_stretches(data: &dyn Disk) -> Vec<Accepted> {

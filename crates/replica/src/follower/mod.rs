@@ -25,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use accepted_log::{
     ACCEPTED_FILE, Accepted, check as check_accepted_log, read as read_accepted_log,
+    read_with_spare,
 };
 pub use files::{EVIDENCE_FILE, OWNER_FILE};
 use files::{Files, RetryingDisk};

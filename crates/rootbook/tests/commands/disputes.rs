@@ -5,6 +5,7 @@ use rootbook_protocol::{
     Amount, BatchId, BatchNumber, Encoded, Form, Header, Path, SignedHeader, SigningKey,
 };
 use rootbook_rpc::NodeKey;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::forgery::{commit_hiding, evidence};
@@ -165,6 +166,22 @@ fn auditors_compare_heads_and_a_fork_in_a_receipt_halts_one() {
         shell.run("explain c/auditor-2/data/evidence --trust c/trust.json --json").json(0)["batch"],
         1
     );
+}
+
+#[test]
+fn commands_read_the_spare_of_accepted_headers_that_were_emptied_or_lost() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 1");
+    let [_ledger, auditor] =
+        ["ledger-1", "auditor-1"].map(|it| shell.start(&format!("node c/{it}")));
+    shell.submit(BatchId(1), "1001,BTC,1").json(0);
+    shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(1)));
+    auditor.stop(Signal::TERM);
+    let heads = || shell.run("auditor heads c/auditor-1").succeeds();
+    let whole = heads();
+    shell.write("c/auditor-1/data/accepted", "");
+    assert_eq!(heads(), whole);
+    std::fs::remove_file(shell.path("c/auditor-1/data/accepted")).unwrap();
+    assert_eq!(heads(), whole);
 }
 
 /// A receipt also carries later handovers. One that agreed was once taken to vouch for every header

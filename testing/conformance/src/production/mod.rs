@@ -13,7 +13,7 @@ use anyhow::Result;
 use rootbook_follower::auditor::{Identity, Settings};
 use rootbook_io::{Host, MemoryDisk, Network, Pipes, Threads, Workers};
 use rootbook_protocol::{Encoded, Form, PublicKey, SignedHeader, SigningKey, Trust};
-use rootbook_replica::{ACCEPTED_FILE, AcceptedHeaders, Comparison, EVIDENCE_FILE, Hashing};
+use rootbook_replica::{AcceptedHeaders, Comparison, EVIDENCE_FILE, Hashing};
 use rootbook_rpc::Transport;
 use serde_json::json;
 use tokio::runtime::Builder;
@@ -136,8 +136,7 @@ impl Running {
     /// As `rootbook auditor compare` does beside a running node.
     async fn compare(&mut self, header: &[u8]) -> Result<Answer> {
         if !self.relay.has_halted() {
-            let held =
-                AcceptedHeaders::read(&self.host.disk.read(ACCEPTED_FILE)?.unwrap_or_default());
+            let held = AcceptedHeaders::read(&*self.host.disk)?;
             let mut keyring = self.trust.keyring();
             held.add_keys_to(&mut keyring);
             let comparison = held.compare(&SignedHeader::decode(header)?, &keyring)?;
