@@ -10,4 +10,4 @@
 
 **Test** `crates/rootbook/tests/commands/past/own_history.rs`, `it_cannot_be_stopped_while_it_alone_can_rebuild_some_batches`.
 
-**Cost** It always refuses for the only auditor that keeps more days than the exchange. Relays of earlier releases drop the new field, and it then agrees as before. Gaps in another auditor's history are not reported.
+**Cost** It always refuses for the only auditor that keeps more days than the exchange. Relays of earlier releases drop the new field, and it then agrees as before.

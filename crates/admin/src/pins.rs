@@ -243,6 +243,7 @@ mod tests {
             until_ms: 0,
             promised_ms: 0,
             slices: vec![Slicing::DEFAULT.all()],
+            unread: Vec::new(),
             bytes: 0,
             trouble: None,
         };

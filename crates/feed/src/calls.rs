@@ -38,6 +38,9 @@ pub struct Report {
     /// none. Other auditors than this release's may not say, and older relays drop it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history_from: Option<BatchNumber>,
+    /// The batch from which that history has no gap.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unbroken_from: Option<BatchNumber>,
 }
 
 /// A row of `GET /v1/reports`.

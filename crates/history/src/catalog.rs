@@ -78,6 +78,9 @@ pub struct Listed {
     pub promised_ms: u64,
     /// Those that are on this server's disk, with no damage found.
     pub slices: Vec<SliceRange>,
+    /// Others that are on its disk, and only failed to be read. They may be sound.
+    #[serde(default)]
+    pub unread: Vec<usize>,
     pub bytes: u64,
     /// Why some slices of the server's key range are still missing.
     pub trouble: Option<String>,
@@ -86,6 +89,11 @@ pub struct Listed {
 impl Listed {
     pub fn holds(&self, slice: usize) -> bool {
         self.slices.iter().any(|range| range.contains(slice))
+    }
+
+    /// What would be lost with this server's disk.
+    pub(crate) fn may_hold(&self) -> impl Iterator<Item = usize> {
+        self.slices.iter().flat_map(|range| range.slices()).chain(self.unread.iter().copied())
     }
 }
 
@@ -117,8 +125,7 @@ impl Catalog {
         }
         let is_only_here = |pin: &&Listed| {
             let copies = || others.iter().filter_map(|catalog| catalog.pin(pin.batch));
-            let mut slices = pin.slices.iter().flat_map(|range| range.slices());
-            slices.any(|slice| !copies().any(|copy| copy.holds(slice)))
+            pin.may_hold().any(|slice| !copies().any(|copy| copy.holds(slice)))
                 || (pin.is_cosigned && !copies().any(|copy| copy.is_cosigned))
         };
         self.pins.iter().find(is_only_here).map(|pin| pin.batch)
@@ -135,9 +142,8 @@ impl Catalog {
             };
             copies < SAFE_COPIES && ledgers.iter().any(awaits)
         };
-        let pinned = self.pins.iter().flat_map(|pin| {
-            pin.slices.iter().flat_map(|range| range.slices()).map(|slice| (pin.batch, slice))
-        });
+        let pinned =
+            self.pins.iter().flat_map(|pin| pin.may_hold().map(|slice| (pin.batch, slice)));
         let mut held = self.genesis.iter().map(|&it| (BatchNumber::GENESIS, it)).chain(pinned);
         held.find(|&(batch, slice)| is_awaited(batch, slice)).map(|(batch, _)| batch)
     }

@@ -7,6 +7,7 @@
 //! An open auditor's [`Recorder`] keeps its own pins and archive, which [`Past::offline`] reads.
 
 mod archived;
+mod beginning;
 mod catalog;
 mod error;
 mod holding;
@@ -19,6 +20,7 @@ mod recorder;
 mod vouching;
 
 pub use archived::Archived;
+pub use beginning::Beginning;
 pub use catalog::{Catalog, Front, Listed, ScheduleTime};
 pub use error::PastError;
 pub use holding::hold_deltas;
@@ -28,4 +30,4 @@ pub use pins::{
     Duty, Keeper, Pin, PinSettings, PinStatus, Pins, answer_for_workers, check, foreign_pin,
 };
 pub use rebuild::{Entry, Rebuild, Sink};
-pub use recorder::{Beginning, Recorder};
+pub use recorder::Recorder;

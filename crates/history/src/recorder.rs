@@ -23,7 +23,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use crate::catalog::{Catalog, Listed, Order};
+use crate::Beginning;
+use crate::catalog::{Catalog, Order};
 use crate::pins::{Duty, Keeper, PinSettings, Pins};
 
 const DAY_MS: u64 = 24 * 3_600_000;
@@ -34,16 +35,6 @@ const LEAST_SWEEP_PAUSE: Duration = Duration::from_secs(2);
 const SWEEP_PAUSE_FACTOR: u32 = 100;
 
 type Failure = Box<dyn Error + Send + Sync>;
-
-/// Where an auditor's own history begins.
-#[derive(Clone, Copy)]
-pub enum Beginning {
-    /// Its files are not open yet.
-    Unknown,
-    Nowhere,
-    /// The oldest batch that is pinned whole.
-    At(BatchNumber),
-}
 
 /// Records every batch that an open auditor accepts. It reads the feed on a stream of its own, so
 /// that a slow or full disk here never delays a cosignature.
@@ -183,14 +174,20 @@ impl Recorder {
 
     async fn show_beginning(&self, archive: &Archive, pins: &Pins) -> Infallible {
         loop {
-            let slices = archive.head().map(|head| head.header().slicing.all());
-            let is_whole =
-                |pin: &Listed| slices.is_some_and(|all| all.slices().all(|it| pin.holds(it)));
-            let oldest = pins.catalog().pins.into_iter().find(is_whole);
-            self.history_from
-                .send_replace(oldest.map_or(Beginning::Nowhere, |pin| Beginning::At(pin.batch)));
-            sleep(FIRST_PAUSE).await;
+            let began = Instant::now();
+            self.history_from.send_replace(self.beginning(archive, pins).await);
+            sleep(FIRST_PAUSE.max(began.elapsed() * SWEEP_PAUSE_FACTOR)).await;
         }
+    }
+
+    async fn beginning(&self, archive: &Archive, pins: &Pins) -> Beginning {
+        let Some(head) = archive.head() else { return Beginning::Nowhere };
+        // A recorder that is far behind may find that the feed no longer has what it lacks.
+        let keeps_up = *self.reader.subscribe().borrow() <= Some(head.batch() + PROVABLE_ROOTS);
+        let newest_gap = archive.gaps_from(BatchNumber::GENESIS).await.into_iter().next();
+        let deltas_from = newest_gap.map_or(BatchNumber::GENESIS, |gap| gap.end);
+        let all = head.header().slicing.all();
+        Beginning::of(&pins.catalog().pins, all, keeps_up.then_some(deltas_from))
     }
 
     /// Fetches missing deltas again. If the feed has lost them too, or their base cannot be written,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use rootbook_feed::calls::Reported;
+use rootbook_feed::calls::{Report, Reported};
 use rootbook_history::Past;
 use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{Member, Role, Route, Transport};
@@ -23,15 +23,19 @@ enum OwnHistory {
 }
 
 impl OwnHistory {
-    /// By the auditor's newest report that says.
     fn of(name: &str, reports: &[Reported]) -> Self {
-        let own = reports.iter().filter(|it| it.name == name && it.report.history_from.is_some());
-        match own.min_by_key(|it| it.age_ms).map(|it| (it.report.history_from, it.report.batch)) {
+        match newest_on_history(name, reports).map(|it| (it.history_from, it.batch)) {
             Some((Some(first), Some(newest))) if newest < first => Self::None,
             Some((Some(first), _)) => Self::From(first),
             _ => Self::Unknown,
         }
     }
+}
+
+/// The auditor's newest report that says where its history begins.
+fn newest_on_history<'a>(name: &str, reports: &'a [Reported]) -> Option<&'a Report> {
+    let own = reports.iter().filter(|it| it.name == name && it.report.history_from.is_some());
+    own.min_by_key(|it| it.age_ms).map(|it| &it.report)
 }
 
 impl Cluster {
@@ -57,8 +61,8 @@ impl Cluster {
             OwnHistory::Unknown if is_open => BatchNumber::GENESIS,
             OwnHistory::Unknown | OwnHistory::None => return Ok(()),
         };
-        let mut others = ready.iter().map(|other| OwnHistory::of(&other.name, &reports));
-        if others.any(|it| matches!(it, OwnHistory::From(theirs) if theirs <= first)) {
+        let others = ready.iter().filter_map(|other| newest_on_history(&other.name, &reports));
+        if others.filter_map(|it| it.unbroken_from).any(|theirs| theirs <= first) {
             return Ok(());
         }
 

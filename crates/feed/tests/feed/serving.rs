@@ -134,6 +134,7 @@ async fn reports_and_evidence_reach_the_operator() {
         header,
         detail,
         history_from: None,
+        unbroken_from: None,
     };
     post_report(&auditor, &report).await.unwrap();
     pass_seconds(2).await;

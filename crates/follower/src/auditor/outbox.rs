@@ -83,17 +83,11 @@ impl Outbox {
             Phase::Halted => (State::Halted, detail),
         };
         let root = accepted.map(|signed| signed.header.post_root);
-        Report {
-            state,
-            batch,
-            root,
-            header: accepted,
-            detail,
-            history_from: match *self.history_from.borrow() {
-                Beginning::Unknown => None,
-                Beginning::Nowhere => batch.map(|newest| newest + 1),
-                Beginning::At(first) => Some(first),
-            },
-        }
+        let (history_from, unbroken_from) = match *self.history_from.borrow() {
+            Beginning::Unknown => (None, None),
+            Beginning::Nowhere => (batch.map(|newest| newest + 1), None),
+            Beginning::At { oldest, unbroken } => (Some(oldest), unbroken),
+        };
+        Report { state, batch, root, header: accepted, detail, history_from, unbroken_from }
     }
 }

@@ -202,6 +202,7 @@ impl Pin {
             until_ms: state.promised_ms.max(ordered_ms),
             promised_ms: state.promised_ms,
             slices: sound.chunk_by(|a, b| *a == b - 1).map(run).collect(),
+            unread: state.unread.iter().copied().collect(),
             bytes,
             trouble: state.trouble.clone(),
         }

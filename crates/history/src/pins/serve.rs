@@ -53,8 +53,13 @@ impl Pins {
         let (batch, count) = (pin.batch(), file.count());
         let head = SliceHead { batch, slice, count, blinder: Some(Blinder::ZERO) };
         let chunks = stream::iter((0..count).step_by(STRETCH_RECORDS)).map(move |first| {
-            let file = file.clone();
-            pins.in_background(move |_| file.encoded(first, STRETCH_RECORDS)).map_ok(Bytes::from)
+            let (file, pin, still_pinned) = (file.clone(), pin.clone(), pins.clone());
+            let read = pins.in_background(move |_| file.encoded(first, STRETCH_RECORDS));
+            read.map_ok(Bytes::from).inspect_err(move |error| {
+                if still_pinned.get(batch).is_some() {
+                    pin.failed_to_read(slice, error);
+                }
+            })
         });
         Ok(reply::stream(stream::once(ready(Ok(head.encode().into()))).chain(chunks.buffered(2))))
     }

@@ -280,6 +280,7 @@ fn report_of(header: Option<SignedHeader>, batch: BatchNumber) -> Report {
         header,
         detail: None,
         history_from: None,
+        unbroken_from: None,
     }
 }
 

@@ -217,6 +217,29 @@ fn what_is_left_of_a_pin_is_copied_though_its_first_slice_is_lost() {
     eventually("it is not needed", || shell.run("prover remove -c c prover-1").code == Some(0));
 }
 
+#[test]
+fn a_slice_that_cannot_be_read_holds_up_no_other_and_keeps_its_server_needed() {
+    let shell = cluster(2, "--auditors 0");
+    configure(&shell, "ledger-1", FOLDS_AT_ONCE);
+    configure(&shell, "ledger-1", "settings.pins = { every_ms = 0, sync_ms = 200 }");
+    let holders = ["ledger-1", "prover-1"];
+    let [ledger, _first] = holders.map(|node| start(&shell, node));
+    wait_for_pin(&shell, BatchNumber(0), 1);
+    fold_past(&shell, &holders, BatchNumber(2), BatchId(0));
+    eventually("it has pinned genesis", || !bases(&shell).1);
+    ledger.stop(Signal::TERM);
+    let _it_may_have_no_pin = fs::remove_dir_all(shell.path("c/ledger-1/data/pins"));
+    let [file, away] = ["c/prover-1/data/pins/0.001.slice", "away"].map(|name| shell.path(name));
+    fs::rename(&file, &away).unwrap();
+
+    let _others = ["ledger-1", "prover-2"].map(|node| start(&shell, node));
+    eventually("the rest is copied", || shell.path("c/prover-2/data/pins/0.003.slice").exists());
+    let remove = || shell.run("prover remove -c c prover-1");
+    remove().fails_with("only prover-1 has all of pinned batch 0");
+    fs::rename(&away, &file).unwrap();
+    eventually("it is not needed", || remove().code == Some(0));
+}
+
 /// Only a base's next delta was once looked for. So no later base was kept, and `pins` said that
 /// every batch could be rebuilt.
 #[test]

@@ -345,14 +345,10 @@ fn its_first_day_outlasts_a_leap_follows_the_setting_and_expires_in_time() {
     shell.run(&format!("totals {OFFLINE} --batch 2")).fails_with("no longer reaches");
 }
 
-#[test]
-fn it_cannot_be_stopped_while_it_alone_can_rebuild_some_batches() {
-    let shell = cluster(1, "--auditors 2");
-    configure(&shell, "ledger-1", FOLDS_AT_ONCE);
+/// Enrols an open auditor with a history of its own, in the folder `own`.
+fn start_regulator(shell: &Shell) -> Running {
     let made = shell.run("auditor keygen own --name regulator --open --json").json(0);
     let key = made["key"].as_str().unwrap();
-    let [ledger, _others @ ..] =
-        ["ledger-1", "prover-1", "auditor-1", "auditor-2"].map(|node| start(&shell, node));
     shell
         .run(&format!("auditor enrol -c c --name regulator --open --key {key} --require 2"))
         .succeeds();
@@ -360,15 +356,26 @@ fn it_cannot_be_stopped_while_it_alone_can_rebuild_some_batches() {
         shell.write(&format!("own/{file}"), shell.read(&format!("c/regulator/{file}")));
     }
     shell.write("own/node.toml", shell.read("own/node.toml") + "\n[settings]\nhistory_days = 30\n");
-    let _regulator = shell.start("node own");
-    let wait_until_it_has = |batch: u64| {
-        eventually("the regulator has that batch", || {
-            shell.run(&format!("totals --auditor own --offline --batch {batch}")).code == Some(0)
-        })
-    };
-    wait_until_it_has(0);
+    let regulator = shell.start("node own");
+    wait_until_the_regulator_has(shell, 0);
+    regulator
+}
+
+fn wait_until_the_regulator_has(shell: &Shell, batch: u64) {
+    eventually("the regulator has that batch", || {
+        shell.run(&format!("totals --auditor own --offline --batch {batch}")).code == Some(0)
+    })
+}
+
+#[test]
+fn it_cannot_be_stopped_while_it_alone_can_rebuild_some_batches() {
+    let shell = cluster(1, "--auditors 2");
+    configure(&shell, "ledger-1", FOLDS_AT_ONCE);
+    let [ledger, _others @ ..] =
+        ["ledger-1", "prover-1", "auditor-1", "auditor-2"].map(|node| start(&shell, node));
+    let _regulator = start_regulator(&shell);
     let last = fold_past(&shell, &["ledger-1"], BatchNumber(4), BatchId(0));
-    wait_until_it_has(last.0);
+    wait_until_the_regulator_has(&shell, last.0);
     shell.wait_for_node("prover-1", "ready", Some(BatchNumber(last.0)));
     let can_stop = || shell.run("can-stop -c c regulator --json");
     eventually("the exchange has the same history", || can_stop().code == Some(0));
@@ -376,5 +383,35 @@ fn it_cannot_be_stopped_while_it_alone_can_rebuild_some_batches() {
     ledger.stop(Signal::TERM);
     lose_deltas(&shell, "ledger-1", 2..=2);
     let _ledger = start(&shell, "ledger-1");
+    eventually("it is refused", || can_stop().stdout.contains("only regulator can rebuild"));
+}
+
+#[test]
+fn another_auditor_stands_in_for_it_only_with_a_history_that_has_no_gap() {
+    let shell = cluster(1, "--auditors 2");
+    configure(&shell, "ledger-1", FOLDS_AT_ONCE);
+    configure(&shell, "auditor-1", "settings.history_days = 30");
+    let [ledger, other, _rest @ ..] =
+        ["ledger-1", "auditor-1", "auditor-2", "prover-1"].map(|node| start(&shell, node));
+    wait_until_kept(&shell, json!([[0, 0]]));
+    let _regulator = start_regulator(&shell);
+    let last = fold_past(&shell, &["ledger-1"], BatchNumber(4), BatchId(0));
+    wait_until_the_regulator_has(&shell, last.0);
+    wait_until_kept(&shell, json!([[0, last.0]]));
+    ledger.stop(Signal::TERM);
+    lose_deltas(&shell, "ledger-1", 2..=2);
+    let _ledger = start(&shell, "ledger-1");
+    let can_stop = || shell.run("can-stop -c c regulator --json");
+    eventually("the other has the same history", || can_stop().code == Some(0));
+
+    other.stop(Signal::TERM);
+    lose_deltas(&shell, "auditor-1", 2..=2);
+    let _other = start(&shell, "auditor-1");
+    wait_until_kept(&shell, json!([[0, 1], [last.0, last.0]]));
+    // Its report of this batch is from after its history was opened.
+    submit(&shell, last.0 + 1..=last.0 + 1);
+    for auditor in ["auditor-1", "auditor-2", "regulator"] {
+        shell.wait_for_node(auditor, "ready", Some(BatchNumber(last.0 + 1)));
+    }
     eventually("it is refused", || can_stop().stdout.contains("only regulator can rebuild"));
 }
