@@ -56,7 +56,7 @@ The first still allows the simulator two causes that it once did not: an unanswe
 Two changes remain no stricter:
 
 - The operator begins no second removal while one is pending, which cuts the workload.
-- The test `a_relay_that_has_not_finished_copying…` demands a refusal at all times, but the right reason only in the end. It does not say which other reasons are allowed.
+- The test `a_relay_that_has_not_finished_copying…` demands a refusal at all times, but the right reason only in the end. An earlier reason must blame the other relay.
 
 ## Changed checks, judged by a reviewer, a model
 

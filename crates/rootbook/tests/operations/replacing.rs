@@ -68,9 +68,12 @@ fn a_relay_that_has_not_finished_copying_or_cannot_tell_is_no_spare() {
     site.wait_until_level();
     let refusal = || {
         let answer = site.shell.run("can-stop -c c relay-1 --json").json(1);
-        answer["reason"].as_str().unwrap().to_owned()
+        let reason = answer["reason"].as_str().unwrap().to_owned();
+        let blames_the_spare = ["history could be lost: relay-2 ", "auditors need another relay"];
+        assert!(blames_the_spare.iter().any(|it| reason.starts_with(it)), "{reason}");
+        reason
     };
-    // It must refuse every time, but may first name a cause that passes.
+    // It must refuse every time, but a slow relay-2 may first show another lack, or miss a status.
     let refuses_since = |cause| eventually(cause, || refusal().contains(cause));
     refuses_since("relay-2 is still copying older batches");
 

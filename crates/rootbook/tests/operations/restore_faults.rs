@@ -286,8 +286,8 @@ fn a_put_needs_a_ticket_after_a_restore_though_every_log_survives() {
     let site = with_stale_backup();
     assert_eq!(site.shell.run("outcome -c c --id 4 --json").json(1)["outcome"], "rejected");
     stop(&site, &LEDGERS);
-    let restored = site.shell.run("restore -c c b");
-    assert!(restored.stdout.contains("needs a new ticket"), "{}", restored.stderr);
+    let printed = site.shell.run("restore -c c b").succeeds();
+    assert!(printed.contains("needs a new ticket"), "{printed}");
     LEDGERS.iter().for_each(|name| site.start(name));
     site.wait_until_level();
     assert_eq!(put_without_ticket(&site, 4)["reason"]["code"], "fenced");
