@@ -684,7 +684,7 @@ components:
         awaited:
           type: object
           description: Until then, the members that it waits for, and why.
-          additionalProperties: {type: string, enum: [silent, empty, uncheckable, refuses_our_key]}
+          additionalProperties: {type: string, enum: [silent, empty, uncheckable, refuses_our_key, lost_rejection]}
         relayed: {type: boolean, description: Whether it knows that this ledger has had a follower.}
         sent_bytes: {$ref: "#/components/schemas/Count", description: "To other members, since it started."}
         timings:

@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 pub use crate::Settings;
-use crate::seen::answer_rollback_check;
+use crate::seen::{NewestFence, answer_rollback_check};
 use crate::{
     Archive, Chunks, CosignatureStore, FeedClient, FeedError, FeedServer, LiveTrust, Pieces,
 };
@@ -98,6 +98,7 @@ pub async fn run(
         settings,
         upstream,
         stale_source,
+        newest_fence: NewestFence::default(),
     });
     let port = transport.listen().await?;
     reached!("start: the relay listens");
@@ -131,6 +132,7 @@ struct Relay {
     upstream: Mutex<Upstream>,
     /// The relay that feeds this one, if it calls itself stale.
     stale_source: Mutex<Option<String>>,
+    newest_fence: NewestFence,
 }
 
 /// How the relay stands with the node that feeds it.
@@ -312,7 +314,7 @@ impl Relay {
         };
         let has_stored = || self.archive.durable().borrow().is_some();
         if let Some(answer) = answer_rollback_check(&request, has_stored, newest) {
-            return Ok(answer);
+            return Ok(self.newest_fence.swap(caller.role, &request, answer));
         }
         let route = Route::find(request.method(), request.uri().path());
         if route.is_ok_and(|(route, _)| WITH_HEADERS.contains(&route)) && self.may_be_misled() {

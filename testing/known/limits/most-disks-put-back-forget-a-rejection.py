@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""Most ledger disks go back to between the last batch and a rejection, so no header shows it. In the control, only one does."""
+"""Most ledger disks go back to between the last batch and a rejection, so no header shows it, and the relay that was told
+of it restarts too. In the control, only one disk goes back."""
 from lib import *
 
 
@@ -13,6 +14,7 @@ def trial():
         need(run("outcome", "-c", s.x, "--id", 2).returncode == 1, "id 2 is not rejected")
         need(s.put(2, "alice,BTC,-900\n", 1)["outcome"] == "rejected", "the PUT was not fenced at first")
         s.put_back(*back)
+        s.kill("relay-1")
         s.up()
         again = s.put(2, "alice,BTC,-900\n", 1)
         need(again["outcome"] != "unknown", "no answer")

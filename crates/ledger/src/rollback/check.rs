@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use super::contradiction::{Finding, Signature, examine, signature};
 use super::marks::mark;
+use super::rejections::{self, tell_relays};
 use super::routes::RollbackAnswer;
 use super::rule::{Answers, Awaited, CosignerQuorum, Reach, Rule, Why};
 use super::shown::{examine_shown, remember};
@@ -34,6 +35,7 @@ pub async fn rollback_check(node: &Node) -> Infallible {
         never = examine_shown(node) => never,
         never = inherit_marks(node) => never,
         never = check_the_start(node) => never,
+        never = tell_relays(node) => never,
     }
 }
 
@@ -199,7 +201,10 @@ impl StartCheck<'_> {
     async fn round(&mut self) -> Result<(Awaited, Boots), Refusal> {
         let node = self.node;
         let (survey, peers) = self.ask_everybody().await;
-        let answers = examine_answers(node, survey, &peers).await?;
+        let mut answers = examine_answers(node, survey, &peers).await?;
+        for (relay, why) in rejections::objections(node, &answers).await? {
+            answers.objections.entry(relay).or_insert(why);
+        }
         let newest = node.newest_seal().ok_or_else(|| Refusal::unavailable("not voting"))?;
         let reach = node.witnesses.reach().max(peers.heeded_reach(Some(newest)));
         // Batches that were still on their way to this node's own archive at the stop may not have

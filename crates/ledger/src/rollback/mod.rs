@@ -9,6 +9,7 @@
 mod check;
 mod contradiction;
 mod marks;
+mod rejections;
 mod routes;
 mod rule;
 mod shown;

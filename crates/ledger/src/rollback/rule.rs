@@ -56,6 +56,8 @@ pub enum Why {
     Empty,
     Uncheckable,
     RefusesOurKey,
+    /// It was told of a rejection that the log lacks.
+    LostRejection,
 }
 
 /// Who must answer, or be dismissed. With nobody, the ledger may go on.
@@ -194,6 +196,9 @@ impl fmt::Display for Awaited {
                 Why::Empty => "an empty disk on",
                 Why::Uncheckable => "a later header that cannot be checked from",
                 Why::RefusesOurKey => "a roster without our key, as after a restore elsewhere, on",
+                Why::LostRejection => {
+                    "these old disks need `restore`, as they lack a rejection known to"
+                }
             };
             format!("{what} {}", names.join(","))
         });

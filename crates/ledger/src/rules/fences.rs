@@ -131,6 +131,11 @@ impl Fences {
         self.stops(id, ticket) && !self.may_cover(id) && ticket.0 >= self.restored_at
     }
 
+    /// The index of the newest fence, or 0.
+    pub fn newest(&self) -> u64 {
+        self.by_id.values().map(|fence| fence.index).fold(self.floor, u64::max)
+    }
+
     pub fn are_some_lost(&self) -> bool {
         self.restored_at > 0
     }

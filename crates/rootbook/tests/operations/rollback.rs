@@ -6,6 +6,7 @@ use std::process::Command;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use crate::backup::{back_up, restore};
 use crate::shell::{Shell, eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
 
@@ -230,4 +231,39 @@ fn folders_from_before_the_first_start_listen_for_a_server_that_was_added_since(
     refusal(&site);
     site.start("relay-2");
     until_every_ledger_node(&site, "halts", |node| node["state"] == "halted" && node["batch"] == 0);
+}
+
+/// No header shows that these disks are old. They once went on, and saved the call that was rejected.
+#[test]
+fn disks_that_lack_only_a_rejection_wait_for_a_restore() {
+    let site = Site::running(SMALL);
+    site.pay(1);
+    site.wait_until_audited();
+    back_up(&site);
+    let stop = || LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::KILL));
+    stop();
+    LEDGERS.iter().for_each(|name| site.copy(&format!("c/{name}"), &format!("old-{name}")));
+    start(&site, &LEDGERS);
+    assert_eq!(site.shell.run("outcome -c c --id 2 --json").json(1)["outcome"], "rejected");
+
+    // The disks that have it go on by themselves.
+    stop();
+    start(&site, &LEDGERS);
+    site.wait_until_level();
+
+    stop();
+    for name in LEDGERS {
+        fs::remove_dir_all(site.shell.path(&format!("c/{name}"))).unwrap();
+        site.rename(&format!("old-{name}"), &format!("c/{name}"));
+    }
+    start(&site, &LEDGERS);
+    until_they_await(&site, "they lack a rejection known to relay-1");
+    assert!(refusal(&site).contains("need `restore`"));
+
+    // The relay still knows of that rejection, which must not hold up the restored ledger.
+    stop();
+    restore(&site, "").succeeds();
+    start(&site, &LEDGERS);
+    site.wait_until_level();
+    site.assert_sound();
 }
