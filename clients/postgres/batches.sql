@@ -91,8 +91,13 @@ create unique index if not exists batches_id_idx on rootbook.batches (id);
 alter table rootbook.changes replica identity full;
 alter table rootbook.batches replica identity full;
 alter table rootbook.batches add column if not exists lacks_changes boolean not null default false;
+-- Whether it was made in a table that `watch` did not know. A partition can come and go between two closes, and leave no other trace.
+alter table rootbook.changes add column if not exists is_stray boolean;
 -- `rootbook.catalog()` and `rootbook.versions()`, as of the last close or `watch`.
 alter table rootbook.settings add column if not exists watched_catalog xid, add column if not exists watched_versions text[];
+-- The transaction of the last `watch`, and that of the last one after which a close failed. Only a sequence outlives the failure.
+alter table rootbook.settings add column if not exists watched_by bigint;
+create sequence if not exists rootbook.failed_watch;
 -- By name, the settings under which `entries` runs.
 alter table rootbook.settings add column if not exists formats jsonb;
 
@@ -172,8 +177,8 @@ begin
     if current_setting('rootbook.recount', true) = 'done' then
         perform set_config('rootbook.recount', 'due', true);
     end if;
-    insert into rootbook.changes (account, asset, change)
-    select account, asset, sum(balance)
+    insert into rootbook.changes (account, asset, change, is_stray)
+    select account, asset, sum(balance), (select tg_relid <> all (watched::oid[]) from rootbook.settings)
     from (
         select account, asset, rootbook.require_fit(account, asset, balance) as balance
         from rootbook.entries(new) where tg_op <> 'DELETE' and balance is not null
@@ -289,22 +294,74 @@ begin
     end if;
 end $$;
 
--- Each of these gives way to another at a change that fires no trigger, even one that is undone before the next close.
-create or replace function rootbook.versions() returns text[] stable language sql
+-- `entries`, and all that it or a column in use is made of, of whatever kind: functions, types, collations and so on.
+create or replace function rootbook.parts(columns text[]) returns table (class oid, id oid) stable language sql
 begin atomic
+    with recursive parts (class, id) as (
+        select 'pg_proc'::regclass::oid, 'rootbook.entries(balances)'::regprocedure::oid
+        union select refclassid, refobjid from pg_depend join pg_attribute on (attrelid, attnum) = (objid, objsubid)
+        where classid = 'pg_class'::regclass and objid = 'balances'::regclass and attname = any (columns)
+            -- A partition key depends on its table, of which only the columns in use count.
+            and refclassid <> 'pg_class'::regclass
+        union select part.* from parts, lateral (
+            select refclassid, refobjid from pg_depend where (classid, objid) = (parts.class, parts.id)
+            union all select 'pg_class'::regclass::oid, typrelid from pg_type
+            where parts.class = 'pg_type'::regclass and oid = parts.id and typrelid <> 0
+            -- `to_jsonb` looks for it as it runs.
+            union all select 'pg_cast'::regclass::oid, oid from pg_cast
+            where parts.class = 'pg_type'::regclass and castsource = parts.id and casttarget = 'json'::regtype
+        ) as part (class, id)
+        where (part.class, part.id) <> ('pg_class'::regclass, 'balances'::regclass)
+    )
+    select * from parts;
+end;
+
+-- Each of these gives way to another at a change that fires no trigger. An `xmin` does so even if the change is undone
+-- before the next close. So it does when a definition is only given again, which looks just the same.
+-- The planner takes the catalog's few rows for very many, and would compile this at every close.
+create or replace function rootbook.versions() returns text[] stable language sql set jit = off
+begin atomic
+    with parts as (select * from rootbook.parts(rootbook.columns())), used as (
+        select attnum, attname, atttypid, attcollation, attgenerated, xmin from pg_attribute
+        where attrelid = 'balances'::regclass and attname in (select unnest(rootbook.columns()))
+    )
     select array(
         select format('trigger %s %s', oid, xmin) from pg_trigger
         where tgrelid = any (tables::oid[]) and tgname in ('rootbook', 'rootbook_truncate')
         union select format('partition %s %s', inhrelid, xmin) from pg_inherits
         where inhparent = any (tables::oid[]) and not inhdetachpending
-        -- Less the places of its words, which differ when a migration gives the same definition again.
-        union select format('function %s %s', oid, md5(regexp_replace(prosqlbody::text, ':(\w*location|stmt_len) -?\d+', '', 'g')))
-        from pg_proc where oid = any (functions)
-        union select format('label %s %s', pg_enum.oid, enumlabel) from pg_enum join pg_attribute on atttypid = enumtypid
-        where attrelid = 'balances'::regclass and attname = any (columns)
+        -- A definition writes the part's rows in `pg_depend` anew. A grant does not, though it writes the part's own row.
+        union select format('part %s %s %s %s', class, id,
+            array(select distinct xmin::text from pg_depend where (classid, objid) = (class, id) order by 1),
+            case class
+                when 'pg_proc'::regclass then (
+                    select md5(row(prosqlbody, proargdefaults, proisstrict, prosecdef, proconfig)::text) from pg_proc where oid = id
+                )
+                when 'pg_class'::regclass then array(select xmin from pg_attribute where attrelid = id and attnum > 0 order by attnum)::text
+                when 'pg_type'::regclass then (select oid::text from pg_cast where castsource = id and casttarget = 'json'::regtype)
+                when 'pg_ts_dict'::regclass then (select xmin::text from pg_ts_dict where oid = id)
+            end
+        ) from parts
+        union select format('label %s %s %s', oid, xmin, enumlabel) from pg_enum
+        where enumtypid = any (array(select id from parts where class = 'pg_type'::regclass))
+        union select format('column %s %s %s %s', attnum, attname, atttypid, attcollation) from used
+        -- PostgreSQL itself refuses to rewrite a plain column that a function names.
+        union select format('altered %s %s', attnum, xmin) from used
+        where attgenerated <> '' or not exists (
+            select from pg_depend join parts on (classid, objid) = (class, id)
+            where (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, 'balances'::regclass, attnum)
+        )
+        union select format('file %s %s', oid, relfilenode) from pg_class where oid = any (tables::oid[])
         order by 1
     )
-    from rootbook.tables() as tables, rootbook.columns() as columns, (select array(select rootbook.functions())) as used (functions);
+    from rootbook.tables() as tables;
+end;
+
+-- A grant alters a column, and `vacuum full` makes new files. It takes both to give a column other values.
+create or replace function rootbook.still_has(versions text[]) returns boolean stable language sql
+begin atomic
+    select count(*) = 0 or bool_and(version like 'altered %') or bool_and(version like 'file %')
+    from (select unnest(versions) except select unnest(rootbook.versions())) as gone (version);
 end;
 
 -- `pg_upgrade` and a dump write the whole catalog anew, with this row, so earlier versions say nothing about it.
@@ -317,7 +374,8 @@ end;
 create or replace function rootbook.is_watched() returns boolean stable language sql
 begin atomic
     select watched_name = rootbook.table_name() and watched_columns = rootbook.columns()
-        and (watched_catalog <> rootbook.catalog() or watched_versions <@ rootbook.versions())
+        and watched_by is distinct from (select last_value from rootbook.failed_watch)
+        and (watched_catalog <> rootbook.catalog() or rootbook.still_has(watched_versions))
         and watched @> tables and watched <@ tables and 2 * cardinality(tables) = (
         select count(*) from pg_trigger
         where tgrelid = any (tables::oid[]) and tgname in ('rootbook', 'rootbook_truncate') and tgenabled in ('O', 'A')
@@ -328,6 +386,8 @@ end;
 create or replace function rootbook.next_id() returns bigint stable language plpgsql as $$
 begin
     if rootbook.is_watched() is not true then
+        -- Trades go on, so undoing the change must not let closes go on.
+        perform setval('rootbook.failed_watch', watched_by) from rootbook.settings;
         raise 'the name, columns, partitions or triggers of balances have changed: see "When follow stops" in clients/postgres/README.md';
     end if;
     return (select coalesce(max(id) + 1, 0) from rootbook.batches);
@@ -389,7 +449,7 @@ begin
         execute format('alter table %s disable trigger rootbook', one);
     end loop;
     update rootbook.settings set watched = rootbook.tables(), watched_name = rootbook.table_name(), watched_columns = rootbook.columns(),
-        watched_catalog = rootbook.catalog(), watched_versions = rootbook.versions();
+        watched_catalog = rootbook.catalog(), watched_versions = rootbook.versions(), watched_by = pg_current_xact_id()::text::bigint;
     if has_missed then
         closed := rootbook.close();
         update rootbook.batches set lacks_changes = true where id = closed;
@@ -472,6 +532,7 @@ declare
     previous pg_snapshot := rootbook.snapshot(sent);
     batch record;
     batch_lines text;
+    has_strays boolean;
 begin
     if rootbook.closed_ms(sent) <> sent_ms then
         raise 'this database has another batch % than the one that was sent', sent;
@@ -480,19 +541,20 @@ begin
     for batch in
         select id, snapshot::pg_snapshot, closed_at, lacks_changes from rootbook.batches where id > sent order by id limit 20
     loop
-        if batch.lacks_changes then
+        select concat_ws(E'\n', json_build_object('open', batch.id), string_agg(line::text, E'\n'),
+            json_build_object('close', batch.id, 'rows', count(*), 'closed_at', batch.closed_at), ''), bool_or(is_stray)
+        into batch_lines, has_strays
+        from (
+            select json_build_object('account', account, 'asset', asset, 'change', trim_scale(sum(change))::text) as line,
+                bool_or(is_stray) as is_stray
+            from rootbook.changes_after(previous)
+            where not batch.lacks_changes and xact < pg_snapshot_xmax(batch.snapshot) and pg_visible_in_snapshot(xact, batch.snapshot)
+            group by account, asset having sum(change) <> 0 or bool_or(is_stray)
+        ) as entries;
+        if batch.lacks_changes or has_strays then
             exit when lines <> '';
             raise 'batch % may lack changes: see "When follow stops" in clients/postgres/README.md', batch.id;
         end if;
-        select concat_ws(E'\n', json_build_object('open', batch.id), string_agg(line::text, E'\n'),
-            json_build_object('close', batch.id, 'rows', count(*), 'closed_at', batch.closed_at), '')
-        into batch_lines
-        from (
-            select json_build_object('account', account, 'asset', asset, 'change', trim_scale(sum(change))::text) as line
-            from rootbook.changes_after(previous)
-            where xact < pg_snapshot_xmax(batch.snapshot) and pg_visible_in_snapshot(xact, batch.snapshot)
-            group by account, asset having sum(change) <> 0
-        ) as entries;
         lines := lines || batch_lines;
         previous := batch.snapshot;
         sent := batch.id;

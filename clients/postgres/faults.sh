@@ -10,6 +10,12 @@ faults=(
   a_change_that_is_undone_between_closes
   an_interrupted_detach
   a_new_meaning_for_the_same_rows
+  a_new_meaning_that_is_undone
+  a_change_that_is_undone_after_a_failed_close
+  a_partition_that_came_and_went
+  a_new_meaning_deep_in_a_type
+  a_new_meaning_around_a_body
+  a_rewritten_column_of_the_whole_row
   an_upgraded_server
   entries_with_a_lookup
   entries_with_a_changing_value
@@ -195,10 +201,88 @@ a_new_meaning_for_the_same_rows() {
   step 1 >/dev/null 2>&1
   close
   sql "alter type coin add value 'ust'"
-  sql 'create or replace function code(currency coin) returns text return upper(currency::text)'
   close
   is_noticed "alter type coin rename value 'ust' to 'ustc'"
   is_noticed "create or replace function code(currency coin) returns text return 'X' || upper(currency::text)"
+}
+
+# Gives the table the type of its currency, and `entries` the expression for its asset.
+install_with() {
+  sql "create table balances (user_id text, currency $1, amount numeric not null)"
+  sed -i "s/upper([^)]*)/$2/" entries.sql
+  step 1 >/dev/null 2>&1
+  close
+}
+
+upkeep_is_not_noticed() {
+  local job
+  for job in 'vacuum (full, freeze, analyze)' 'create index concurrently on balances (user_id)' 'reindex table concurrently balances' \
+    'grant all on balances to public; grant select (amount, currency) on balances to public' \
+    'grant execute on all functions in schema public, rootbook to public; grant usage on type coin to public' \
+    'alter table balances alter amount set statistics 500' 'cluster balances using balances_user_id_idx'; do
+    sql "$job"
+    close
+  done
+  step 8 >/dev/null 2>&1
+  close
+  [[ -z $(sql 'select 1 from rootbook.batches where lacks_changes') ]]
+}
+
+a_new_meaning_that_is_undone() {
+  local code='create or replace function code(currency coin) returns text return' trade="insert into balances values ('1', enum_first(null::coin), 5)"
+  sql "create type coin as enum ('luna'); $code currency::text"
+  install_with coin 'code(held.currency)'
+  upkeep_is_not_noticed
+  is_noticed "$code 'X' || currency::text; $trade; $code currency::text"
+  is_noticed "alter type coin rename value 'luna' to 'lunc'; $trade; alter type coin rename value 'lunc' to 'luna'"
+}
+
+a_change_that_is_undone_after_a_failed_close() {
+  sed -i "s/held.amount/(to_jsonb(held) ->> 'amount')::numeric/" entries.sql
+  install_with text held.currency
+  sql "alter table balances rename amount to units; insert into balances values ('1', 'luna', 5)"
+  fails_with 'have changed' close
+  is_noticed 'alter table balances rename units to amount'
+}
+
+a_partition_that_came_and_went() {
+  go_live 'partition by list (currency)'
+  sql "create table doge partition of balances for values in ('doge'); insert into balances values ('1', 'doge', 5)"
+  sql 'alter table balances detach partition doge'
+  close
+  fails_with 'may lack changes' sql 'select rootbook.next_lines(0, rootbook.closed_ms(0))'
+  follow_stops 'may lack changes'
+  ./mend c >/dev/null
+  sql "update balances set amount = 8 where currency = 'luna'"
+  catch_up
+}
+
+a_new_meaning_deep_in_a_type() {
+  sql "create type coin as enum ('luna'); create domain listed as coin; create type pair as (coins listed[]); create domain market as pair"
+  install_with market "md5(to_jsonb(held.currency)::text)::varchar(8)"
+  upkeep_is_not_noticed
+  is_noticed "alter type coin rename value 'luna' to 'lunc'"
+  is_noticed 'alter type pair rename attribute coins to legs'
+  is_noticed 'alter type pair add attribute venue text'
+  is_noticed "create function shown(coin) returns json return '1'::json; create cast (coin as json) with function shown"
+  is_noticed "create or replace function shown(coin) returns json return '2'::json"
+}
+
+a_new_meaning_around_a_body() {
+  sql "create function code(currency text, prefix text default '') returns text return concat(prefix, currency)"
+  install_with text 'code(held.currency)'
+  is_noticed "create or replace function code(currency text, prefix text default 'X') returns text return concat(prefix, currency)"
+  is_noticed 'alter function code strict'
+  is_noticed "alter function code set timezone = 'Asia/Tokyo'"
+}
+
+a_rewritten_column_of_the_whole_row() {
+  sql "create type coin as enum ('luna')"
+  sed -i "s/held.amount/(to_jsonb(held) ->> 'amount')::numeric/" entries.sql
+  install_with coin held.currency::text
+  upkeep_is_not_noticed
+  is_noticed 'alter table balances alter amount type numeric using amount * 10'
+  is_noticed 'alter table balances drop amount, add amount numeric default 1'
 }
 
 # A dump stands in for `pg_upgrade`, which makes its catalog from one.

@@ -9,3 +9,5 @@
 **Fix** The places are left out.
 
 **Test** `clients/postgres/faults.sh`, `a_new_meaning_for_the_same_rows`.
+
+**Undone** by the fix of [a worse bug](rolled-back-migration-passes-the-pg-guard.md), with that part of the test.
