@@ -28,6 +28,7 @@ pub use orders::{Order, Orders};
 pub use past::Past;
 pub use pins::{
     Duty, Keeper, Pin, PinSettings, PinStatus, Pins, answer_for_workers, check, foreign_pin,
+    merge_orders, pinned_headers,
 };
 pub use rebuild::{Entry, Rebuild, Sink};
 pub use recorder::Recorder;

@@ -5,15 +5,16 @@ use std::ffi::OsStr;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
-use rootbook_io::reached;
+use rootbook_io::{Disk, reached};
 use rootbook_protocol::Header;
 use rootbook_replica::{SEGMENTS_FOLDER, segment_name};
 use rootbook_rpc::{Member, NodeKey, Role};
 
-use super::old_history::{ARCHIVE, carry_over};
+use super::old_history::{ARCHIVE, PINS, keep_deltas, keep_pins};
 use super::work::{WorkFolder, discard};
 use crate::Cluster;
 use crate::addresses::{listen_address, parse_address};
@@ -115,8 +116,9 @@ impl NewLedger<'_> {
         let drafts = places.par_iter().zip(self.members).map(|(data, member)| {
             let draft = DraftFolder::joining(data)?;
             self.copy_share(member, draft.path())?;
-            self.keep_history(member, data, draft.path())
-                .with_context(|| format!("cannot keep the older deltas for {}", member.name))?;
+            self.keep_history(member, data, draft.path()).with_context(|| {
+                format!("cannot keep the older deltas and the pins for {}", member.name)
+            })?;
             Ok(draft)
         });
         let drafts = drafts.collect::<Result<Vec<_>>>()?;
@@ -125,9 +127,7 @@ impl NewLedger<'_> {
         let voters = Vec::from_iter(voters.map(|member| member.name.clone()));
         let edition = cluster.folder(EXCHANGE).signed_roster()?.number;
         let start_log = |data: &Path| {
-            let place = Folder::at(data.to_owned()).with_data(Some(data));
-            let disk = place.claim_data(|data| cluster.platform().lock(data))?;
-            let max_rows = cluster.max_rows()?;
+            let (disk, max_rows) = (self.lock(data)?, cluster.max_rows()?);
             anyhow::Ok(rootbook_ledger::start_log(&disk, newest, max_rows, &voters, edition)?)
         };
         // From here on it is the only source of what the old disks held.
@@ -156,29 +156,49 @@ impl NewLedger<'_> {
             let names = Vec::from_iter(range.slices().map(segment_name));
             let is_own = |name: &OsStr| names.iter().any(|own| name == &**own);
             files::copy_some(&from.join(SEGMENTS_FOLDER), &to.join(SEGMENTS_FOLDER), is_own)
-        } else if self.members.iter().any(|other| other.head() == Some(&member.name)) {
+        } else if self.is_head(member) {
             files::copy_folder(&from.join(ARCHIVE), &to.join(ARCHIVE))
         } else {
             copy_batches(&from, to)
         }
     }
 
-    /// A ledger node keeps what its own old disk had. The first also gets what the backup has, which
-    /// may be a node's folder from elsewhere.
+    /// A node keeps what its own old disk had. The first ledger node also gets what the backup has,
+    /// which may be a node's folder from elsewhere. Its pins go to the first that has no workers.
     fn keep_history(&self, member: &Member, old: &Path, new: &Path) -> Result<()> {
+        keep_pins(old, new, true)?;
         if member.role != Role::Ledger {
             return Ok(());
         }
-        carry_over(old, new, true)?;
-        let backup = self.backup.canonicalize()?;
+        keep_deltas(old, new, true)?;
+        let backup = Folder::at(self.backup.canonicalize()?);
         let is_backup = |one: &Member| {
-            self.cluster.folder(&one.name).path.canonicalize().is_ok_and(|it| it == backup)
+            self.cluster.folder(&one.name).path.canonicalize().is_ok_and(|it| it == backup.path)
         };
-        let first = self.members.iter().find(|one| one.role == Role::Ledger);
-        if first == Some(member) && !self.members.iter().any(is_backup) {
-            carry_over(&backup.join(folder::DATA), new, false)?;
+        if self.members.iter().any(is_backup) {
+            return Ok(());
+        }
+        let ledgers = || self.members.iter().filter(|one| one.role == Role::Ledger);
+        if ledgers().next() == Some(member) {
+            keep_deltas(&backup.data(), new, false)?;
+        }
+        if ledgers().find(|one| !self.is_head(one)) == Some(member)
+            && files::is_there(&backup.data().join(PINS))?
+        {
+            let from = backup.claim_data(|data| self.cluster.platform().lock_to_read(data))?;
+            rootbook_history::merge_orders(&*from, &*self.lock(new)?)?;
+            keep_pins(&backup.data(), new, false)?;
         }
         Ok(())
+    }
+
+    fn is_head(&self, member: &Member) -> bool {
+        self.members.iter().any(|other| other.head() == Some(&member.name))
+    }
+
+    fn lock(&self, data: &Path) -> Result<Arc<dyn Disk>> {
+        let place = Folder::at(data.to_owned()).with_data(Some(data));
+        place.claim_data(|data| self.cluster.platform().lock(data))
     }
 
     /// The node's folder, which is made afresh if that was lost too.

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 
 use anyhow::{Context, Result, bail, ensure};
+use rootbook_history::pinned_headers;
 use rootbook_io::Knowledge::{Has, HasNone, Unknown};
 use rootbook_ledger::{Memory, OldLog, Sealed};
 use rootbook_protocol::{BatchId, BatchNumber, Form, Header, SignedHeader};
@@ -29,6 +30,7 @@ impl OldLogs {
         let read = async {
             let mut headers = salvage_archive(folder, cluster, mirror).await?;
             let data = folder.claim_data(|data| cluster.platform().lock_to_read(data))?;
+            headers.extend(pinned_headers(&*data)?);
             match Memory::read(&*data)?.contradiction {
                 Has(shown) => headers.push(shown),
                 HasNone => {}

@@ -1,7 +1,8 @@
-//! The older deltas and the cosignatures on a surviving disk, which no backup has.
+//! The older deltas, the cosignatures and the pins on a surviving disk, which no backup has.
 //!
 //! One new node gets them, and the others copy them from it as from any feed server. The disk's
 //! newest header must have been held against the restored history, which vouches for all before it.
+//! So must the header of each pin.
 
 use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
@@ -14,10 +15,10 @@ use crate::files;
 
 pub const ARCHIVE: &str = "archive";
 const COSIGNATURES: &str = "board";
+pub const PINS: &str = "pins";
 
-/// Adds to the data folder `to` what `from` has of earlier batches. A node's own old deltas are
-/// linked, since its volume may have no room for them twice.
-pub fn carry_over(from: &Path, to: &Path, is_own: bool) -> Result<()> {
+/// Adds to the data folder `to` the older deltas and the cosignatures in `from`.
+pub fn keep_deltas(from: &Path, to: &Path, is_own: bool) -> Result<()> {
     let (old, new) = (from.join(ARCHIVE), to.join(ARCHIVE));
     if !files::is_there(&old)? {
         return Ok(());
@@ -28,18 +29,38 @@ pub fn carry_over(from: &Path, to: &Path, is_own: bool) -> Result<()> {
         files::copy_folder(&from.join(COSIGNATURES), &to.join(COSIGNATURES))?;
     }
     older.retain(|name| Some(name) < oldest_kept.as_ref());
-    older.retain(|name| !is_own || fs::hard_link(old.join(name), new.join(name)).is_err());
-    let copies = to.join("older");
-    files::copy_some(&old, &copies, |name| older.contains(name))?;
-    older.iter().try_for_each(|name| fs::rename(copies.join(name), new.join(name)))?;
+    add_files(older, &old, &new, is_own)
+}
+
+/// Adds to the data folder `to` each file of the pins in `from` that it lacks.
+pub fn keep_pins(from: &Path, to: &Path, is_own: bool) -> Result<()> {
+    let (old, new) = (from.join(PINS), to.join(PINS));
+    if !files::is_there(&old)? {
+        return Ok(());
+    }
+    if !files::is_there(&new)? {
+        files::make_private_folder(&new)?;
+    }
+    add_files(&names_in(&old)? - &names_in(&new)?, &old, &new, is_own)
+}
+
+/// A node's own old files are linked, since its volume may have no room for them twice.
+fn add_files(mut names: BTreeSet<OsString>, old: &Path, new: &Path, is_own: bool) -> Result<()> {
+    names.retain(|name| !is_own || fs::hard_link(old.join(name), new.join(name)).is_err());
+    let copies = new.with_file_name("older");
+    files::copy_some(old, &copies, |name| names.contains(name))?;
+    names.iter().try_for_each(|name| fs::rename(copies.join(name), new.join(name)))?;
     fs::remove_dir(copies)?;
     Ok(File::open(new)?.sync_all()?)
 }
 
+fn names_in(folder: &Path) -> Result<BTreeSet<OsString>> {
+    fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect()
+}
+
 /// Their names sort by batch.
 fn batch_files(archive: &Path) -> Result<BTreeSet<OsString>> {
-    let names = fs::read_dir(archive)?.map(|entry| Ok(entry?.file_name()));
-    let mut names = names.collect::<Result<BTreeSet<_>>>()?;
+    let mut names = names_in(archive)?;
     names.retain(|name| Path::new(name).extension() == Some(OsStr::new("batch")));
     Ok(names)
 }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use rootbook_feed::Damage;
 use rootbook_io::Disk;
-use rootbook_protocol::{BatchNumber, LedgerId, SliceRange};
+use rootbook_protocol::{BatchNumber, LedgerId, SignedHeader, SliceRange};
 
 use super::pin::{Alarms, Pin};
 use super::slice_file::{Check, SliceFile, SliceWriter};
@@ -68,9 +68,8 @@ pub fn recover(
         Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {}
         removed => removed?,
     }
-    let batches: BTreeSet<_> = disk.list()?.iter().filter_map(|name| batch_of(name)).collect();
     let mut pins = BTreeMap::new();
-    for &batch in &batches {
+    for batch in batches(&**disk)? {
         // Without its front, a pin's slices wait to be found again when the front is fetched.
         if let Found::Sound { contents, is_twice } = small_file::read(&**disk, &front_name(batch))?
             && let Ok((promised_ms, front)) = Pin::decode_front_file(&contents)
@@ -82,24 +81,46 @@ pub fn recover(
             pins.insert(batch, Arc::new(pin));
         }
     }
-    Ok((pins, recover_orders(&**disk, batches)?))
+    let (orders, is_twice) = read_orders(&**disk)?;
+    if !is_twice && let Err(error) = save_orders(&**disk, &orders) {
+        tracing::warn!(%error, "cannot mend the orders to pin");
+    }
+    Ok((pins, orders))
+}
+
+fn batches(disk: &dyn Disk) -> io::Result<BTreeSet<BatchNumber>> {
+    Ok(disk.list()?.iter().filter_map(|name| batch_of(name)).collect())
+}
+
+/// The header of each of a data folder's pins that has its front. Blocks.
+pub fn pinned_headers(data: &dyn Disk) -> io::Result<Vec<SignedHeader>> {
+    let (disk, mut headers) = (data.folder(FOLDER)?, Vec::new());
+    for batch in batches(&*disk)? {
+        if let Found::Sound { contents, .. } = small_file::read(&*disk, &front_name(batch))?
+            && let Ok((_, front)) = Pin::decode_front_file(&contents)
+        {
+            headers.push(front.published.signed);
+        }
+    }
+    Ok(headers)
 }
 
 /// A front in a data folder's pins that is another ledger's. Blocks.
 pub fn foreign_pin(data: &dyn Disk, ledger: LedgerId) -> io::Result<Option<String>> {
-    let disk = data.folder(FOLDER)?;
-    for batch in BTreeSet::from_iter(disk.list()?.iter().filter_map(|name| batch_of(name))) {
-        if let Found::Sound { contents, .. } = small_file::read(&*disk, &front_name(batch))?
-            && let Ok((_, front)) = Pin::decode_front_file(&contents)
-            && front.published.header().ledger != ledger
-        {
-            return Ok(Some(format!("{FOLDER}/{}", front_name(batch))));
-        }
-    }
-    Ok(None)
+    let foreign = pinned_headers(data)?.into_iter().find(|it| it.header.ledger != ledger);
+    Ok(foreign.map(|it| format!("{FOLDER}/{}", front_name(it.header.batch))))
 }
 
-fn recover_orders(disk: &dyn Disk, on_disk: BTreeSet<BatchNumber>) -> io::Result<Orders> {
+/// Adds the orders of one stopped node's data folder to those of another. Blocks.
+pub fn merge_orders(from: &dyn Disk, to: &dyn Disk) -> io::Result<()> {
+    let (from, to) = (from.folder(FOLDER)?, to.folder(FOLDER)?);
+    let ((theirs, _), (own, _)) = (read_orders(&*from)?, read_orders(&*to)?);
+    save_orders(&*to, &theirs.all().iter().chain(own.all()).copied().collect())
+}
+
+/// With whether both copies are sound.
+fn read_orders(disk: &dyn Disk) -> io::Result<(Orders, bool)> {
+    let on_disk = batches(disk)?;
     let (read, is_twice) = match small_file::read(disk, ORDERS)? {
         // The first start saves an empty list, so that later a missing one is known to be lost.
         Found::Missing if on_disk.is_empty() => (Some(Vec::new()), false),
@@ -114,11 +135,7 @@ fn recover_orders(disk: &dyn Disk, on_disk: BTreeSet<BatchNumber>) -> io::Result
             .map(|batch| Order { batch, revision: 0, until_ms: Order::FOR_EVER })
             .collect()
     });
-    let orders = Orders::from_iter(orders);
-    if !is_twice && let Err(error) = save_orders(disk, &orders) {
-        tracing::warn!(%error, "cannot mend the orders to pin");
-    }
-    Ok(orders)
+    Ok((Orders::from_iter(orders), is_twice))
 }
 
 pub fn find_slices(disk: &dyn Disk, pin: &Pin) {

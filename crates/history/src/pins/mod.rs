@@ -41,7 +41,7 @@ use rootbook_replica::Reader;
 use serde_json::json;
 use tokio::sync::{Notify, watch};
 
-pub use self::folder::{check, foreign_pin};
+pub use self::folder::{check, foreign_pin, merge_orders, pinned_headers};
 pub use self::keeper::{Duty, Keeper};
 pub use self::of_workers::answer_for_workers;
 use self::pin::Alarms;

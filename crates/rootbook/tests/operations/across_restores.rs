@@ -272,3 +272,38 @@ fn a_spool_that_waits_for_a_lost_ledger_goes_on_after_the_restore() {
     LEDGERS.iter().for_each(|name| site.start(name));
     assert!(submitter.next_line().starts_with("saved: id 2"));
 }
+
+/// Pins batch 1, and then loses the ledger to `old/`, with the proof server's pins.
+fn with_pins_only_on_lost_disks() -> Site {
+    let site = Site::running(SMALL);
+    site.pay(1);
+    site.shell.run("pin -c c --batch 1").succeeds();
+    let has = |name| site.shell.list("c/ledger-2/data/pins").iter().any(|it| it.starts_with(name));
+    eventually("ledger-2 has the pin", || has("1.whole") && has("1.front"));
+    site.pay(1);
+    site.shell.run("backup -c c b").succeeds();
+    site.lose_ledger("old");
+    site.stop("prover-1", Signal::KILL);
+    fs::remove_dir_all(site.shell.path("c/prover-1/data/pins")).unwrap();
+    site.start("prover-1");
+    site
+}
+
+#[test]
+fn a_surviving_disks_pins_and_their_orders_outlast_a_restore() {
+    for (backup, heir) in [("b", "ledger-2"), ("old/ledger-2", "ledger-1")] {
+        let site = with_pins_only_on_lost_disks();
+        let mut pinned = site.shell.list("old/ledger-2/data/pins");
+        pinned.retain(|name| name.starts_with("1."));
+        if backup == "b" {
+            site.rename("old/ledger-2", "c/ledger-2");
+        }
+        site.shell.run(&format!("restore -c c {backup}")).succeeds();
+        let kept = |node, name| site.shell.path(&format!("c/{node}/data/pins/{name}")).exists();
+        assert!(pinned.iter().all(|name| kept(heir, name.as_str())), "from {backup}");
+        site.shell.run(&format!("check c/{heir}")).succeeds();
+        LEDGERS.iter().for_each(|name| site.start(name));
+        site.assert_sound();
+        eventually("the order reaches the proof server", || kept("prover-1", "1.front"));
+    }
+}
