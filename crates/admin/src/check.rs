@@ -68,7 +68,12 @@ fn damaged_spots(folder: &Folder, name: &str, role: Role) -> Result<Vec<rootbook
     let disk: Arc<dyn Disk> = Arc::new(ReadOnlyDisk::lock(&folder.data())?);
     let mut spots = foreign_parts(&*disk, folder.trust()?.ledger)?;
     if role == Role::Ledger {
-        spots.extend(rootbook_raft::check(&disk)?);
+        let is_unstarted = rootbook_ledger::is_unstarted(&*disk)?;
+        spots.extend(if is_unstarted {
+            rootbook_raft::check_files(&disk)?
+        } else {
+            rootbook_raft::check(&disk)?
+        });
     }
     if !matches!(role, Role::BlindAuditor | Role::Worker) {
         spots.extend(rootbook_feed::check(&*disk)?);

@@ -33,7 +33,7 @@ pub use node::Keys;
 pub use node::timings::{BatchTimings, Stage};
 pub use offline::genesis::{Genesis, found};
 pub use offline::old_log::{OldLog, Sealed};
-pub use offline::restore::{DeltaRebuilder, start_log};
+pub use offline::restore::{DeltaRebuilder, is_unstarted, start_log};
 pub use rollback::{Answers, Awaited, Memory, Reach, Rule, Survey, Why};
 pub use rules::command::highest_id_after;
 pub use run::{Error, run, run_on};

@@ -46,12 +46,12 @@ impl OldLogs {
         witnesses.headers.extend(headers.into_iter().map(|signed| (who.clone(), signed)));
         witnesses.numbers.push((who, log.checkpoint_batch));
         self.0.push((name.to_owned(), log));
-        self.0.sort_by_key(|(_, log)| Reverse(log.last));
+        self.0.sort_by_key(|(_, log)| Reverse((log.has_run, log.last)));
         Ok(())
     }
 
     /// Fails if damage has cut a log short. Another that seems to go as far is no excuse, since it
-    /// may be from before an earlier restore, after which terms start again.
+    /// may be from before an earlier restore.
     pub fn require_whole(&self) -> Result<()> {
         if let Some((name, _)) = self.0.iter().find(|(_, log)| log.lost_up_to > log.last) {
             bail!(
@@ -74,7 +74,7 @@ impl OldLogs {
     }
 
     /// Fails if any log has seals after the last known header. A later log that lacks them is no
-    /// proof that they were voided: each restore begins a new log, whose terms start again.
+    /// proof that they were voided: each restore begins a new log.
     pub fn require_none_unproven(&self, newest: &Header, witnesses: &Witnesses) -> Result<()> {
         let shown = witnesses.furthest_header().unwrap_or(BatchNumber::GENESIS).max(newest.batch);
         for (name, log) in self.not_overruled(newest, witnesses) {

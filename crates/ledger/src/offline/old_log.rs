@@ -21,6 +21,8 @@ pub struct OldLog {
     /// Each batch since. A later leader may have voided a seal that was never committed.
     pub sealed: Vec<Sealed>,
     pub last: Option<LogId>,
+    /// False for what a restore has just written, which knows nothing of any seal.
+    pub has_run: bool,
     /// Where it ended before it was damaged.
     pub lost_up_to: Option<LogId>,
 }
@@ -38,8 +40,9 @@ impl OldLog {
     /// Reads a node's `data/` folder, and changes no file. Blocks.
     pub fn read(data: &dyn Disk) -> io::Result<Self> {
         let StoredLog { checkpoint, entries, last, lost_up_to } = StoredLog::read(data)?;
-        let mut log =
-            Self { checkpoint_batch: BatchNumber::GENESIS, sealed: Vec::new(), last, lost_up_to };
+        let (checkpoint_batch, has_run) =
+            (BatchNumber::GENESIS, rootbook_raft::has_log_files(data)?);
+        let mut log = Self { checkpoint_batch, sealed: Vec::new(), last, has_run, lost_up_to };
         let Some(checkpoint) = checkpoint else { return Ok(log) };
         let too_new = || io::Error::other("its log is from a later version");
         let mut state = Arc::new(State::decode(&checkpoint).ok_or_else(too_new)?);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rootbook_feed::Batch;
 use rootbook_io::{Disk, Knowledge, Workers};
 use rootbook_protocol::{BatchId, Header, PublicKey, Published, Secret, SignedHeader, SigningKey};
-use rootbook_raft::{Checkpoint, LogId};
+use rootbook_raft::{Checkpoint, LogId, Term};
 use rootbook_replica::Replica;
 use rootbook_submit::request::{Attempt, Request};
 use rootbook_submit::{MAX_ROWS, Rows, RowsChunk};
@@ -45,17 +45,23 @@ pub fn start_log(
     let mut state = State::at(newest, max_rows);
     let index = edition.checked_mul(ENTRIES_A_MILLISECOND);
     let index = index.ok_or_else(|| io::Error::other("the roster's edition is too high"))?;
-    let applied = LogId { index, ..LogId::GENESIS };
+    // No log has an election a millisecond, so a disk from before the restore ranks below this one.
+    let applied = LogId { term: Term(edition), index };
     state.ticket = Ticket(applied.index);
     // Any old log may have been put back to before a rejection, so none can vouch for an id.
     state.fences = Fences::restored(index);
     rootbook_raft::bootstrap_at(data, voters, Checkpoint { applied, state: state.encode() })
 }
 
+/// Whether a restore has written this data folder, and no node has run on it since. Blocks.
+pub fn is_unstarted(data: &dyn Disk) -> io::Result<bool> {
+    Ok(data.folder(ARCHIVE)?.read(UNSTARTED)?.is_some())
+}
+
 /// Fails if a restored folder was copied over an old one. The old log's files would pass for the new
 /// log's, and spread to the other nodes. Blocks.
 pub(crate) fn require_unmixed(data: &dyn Disk) -> io::Result<()> {
-    if data.folder(ARCHIVE)?.read(UNSTARTED)?.is_none() {
+    if !is_unstarted(data)? {
         return Ok(());
     }
     let has_contradiction = !matches!(Memory::read(data)?.contradiction, Knowledge::HasNone);

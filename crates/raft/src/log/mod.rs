@@ -28,7 +28,7 @@ use tokio::sync::{oneshot, watch};
 pub use self::chain::Slot;
 use self::file::{FOLDER, LogFile};
 pub use self::manifest::Manifest;
-pub use self::offline::{StoredLog, bootstrap, bootstrap_at, check, has_log_files};
+pub use self::offline::{StoredLog, bootstrap, bootstrap_at, check, check_files, has_log_files};
 use self::pool::{Chore, Closed, FilePool};
 pub use self::record::{Kind, Logged};
 use self::record::{Meaning, Stamp};

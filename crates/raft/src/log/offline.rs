@@ -55,6 +55,11 @@ pub fn check(data: &Arc<dyn Disk>) -> io::Result<Vec<Damage>> {
     Ok(damage)
 }
 
+/// [`check`], for a log that is known to need no files yet, since no node has run on it.
+pub fn check_files(data: &Arc<dyn Disk>) -> io::Result<Vec<Damage>> {
+    Ok(Recovered::read(&*data.folder(FOLDER)?)?.damage)
+}
+
 /// What a stopped node's log holds, for starting again once the cluster is lost.
 pub struct StoredLog {
     /// `None` if the disk has no log, or its checkpoint is damaged.

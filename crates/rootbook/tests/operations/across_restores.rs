@@ -55,7 +55,7 @@ fn restore_line(backup: &str, told: &Value) -> String {
     format!("restore -c c {backup} --last-saved-id 1 --last-saved-root {root}")
 }
 
-/// `c/ledger-1/data` is from before a restore that dropped its batch 1, and has the higher term.
+/// `c/ledger-1/data` is from before a restore that dropped its batch 1, and saw more elections.
 /// Only `c/ledger-2/data` has the batch 1 that was saved since.
 fn with_logs_from_before_and_after_a_restore() -> (Site, Value) {
     let site = Site::running(SMALL);
@@ -209,6 +209,27 @@ fn a_stream_ends_as_unknown_rather_than_carry_a_rejected_batch_across_a_restore(
 fn a_restore_names_the_log_that_stands_in_the_way_of_the_last_saved_id() {
     let site = Site::running(SMALL);
     site.copy("c/ledger-2/node.toml", "node.toml");
+    site.shell.run("backup -c c b").succeeds();
+    let told = save_in_one_log(&site, 1, "kim,BTC,1");
+    site.rename("c/ledger-2", "holder");
+    site.shell.run("restore -c c b").succeeds();
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.wait_until_level();
+    site.lose_ledger("first");
+    site.rename("holder", "c/ledger-2");
+
+    let line = &restore_line("first/ledger-1", &told);
+    site.shell.run(line).fails_with("ledger-2's log holds id 1, but that of first/ledger-1");
+    site.rename("first/ledger-1/data/raft", "raft");
+    site.shell.run(line).succeeds();
+    LEDGERS.iter().for_each(|name| site.start(name));
+    assert_eq!(site.shell.submit(BatchId(1), "kim,BTC,1").json(0)["batch"], 1);
+}
+
+#[test]
+fn a_log_from_before_an_earlier_restore_does_not_stand_in_the_way_of_the_last_saved_id() {
+    let site = Site::running(SMALL);
+    site.copy("c/ledger-2/node.toml", "node.toml");
     (0..5).for_each(|_| restart_ledger(&site));
     site.lose_ledger("first");
     site.shell.run("restore -c c first/ledger-1").succeeds();
@@ -216,10 +237,7 @@ fn a_restore_names_the_log_that_stands_in_the_way_of_the_last_saved_id() {
     site.wait_until_level();
     let told = save_in_one_log(&site, 1, "kim,BTC,1");
 
-    let line = &restore_line("first/ledger-1", &told);
-    site.shell.run(line).fails_with("ledger-2's log holds id 1, but that of first/ledger-1");
-    site.rename("first/ledger-1/data/raft", "raft");
-    site.shell.run(line).succeeds();
+    site.shell.run(&restore_line("first/ledger-1", &told)).succeeds();
     LEDGERS.iter().for_each(|name| site.start(name));
     assert_eq!(site.shell.submit(BatchId(1), "kim,BTC,1").json(0)["batch"], 1);
 }
@@ -305,5 +323,33 @@ fn a_surviving_disks_pins_and_their_orders_outlast_a_restore() {
         LEDGERS.iter().for_each(|name| site.start(name));
         site.assert_sound();
         eventually("the order reaches the proof server", || kept("prover-1", "1.front"));
+    }
+}
+
+/// Its log had seen more elections, so it was elected, and the sound nodes stopped.
+#[test]
+fn one_disk_from_before_a_restore_catches_up_with_the_others() {
+    for batches_since in [0, 2] {
+        let site = Site::running(SMALL);
+        site.copy("c/ledger-2/node.toml", "node.toml");
+        site.pay(1);
+        site.shell.run("backup -c c b").succeeds();
+        (0..5).for_each(|_| restart_ledger(&site));
+        site.lose_ledger("old");
+        site.shell.run("restore -c c b").succeeds();
+        LEDGERS.iter().for_each(|name| site.start(name));
+        site.pay(batches_since);
+        site.wait_until_level();
+
+        site.stop("ledger-3", Signal::KILL);
+        site.rename("c/ledger-3/data", "new");
+        site.rename("old/ledger-3/data", "c/ledger-3/data");
+        site.start("ledger-3");
+        site.wait_until_level();
+        site.assert_sound();
+        site.stop("ledger-3", Signal::TERM);
+        site.shell.run("check c/ledger-3").succeeds();
+        site.start("ledger-3");
+        site.assert_sound();
     }
 }
