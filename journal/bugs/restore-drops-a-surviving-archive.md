@@ -10,4 +10,4 @@
 
 **Test.** `crates/rootbook/tests/operations/restore_faults.rs`: `a_surviving_disks_older_deltas_and_cosignatures_outlast_a_restore`.
 
-**Cost.** A ledger disk's pins are still set aside, in `data.old-N/pins`.
+**Cost.** A ledger disk's pins were still set aside, until [a later fix](restore-drops-a-surviving-disks-pins.md).
