@@ -30,6 +30,10 @@ impl<K: Ord> Failures<K> {
         self.0.get(key).is_some_and(|(first, _)| first.elapsed() < PATIENCE)
     }
 
+    pub fn contains(&self, key: &K) -> bool {
+        self.0.contains_key(key)
+    }
+
     pub fn retain(&mut self, still_fails: impl Fn(&K) -> bool) {
         self.0.retain(|key, _| still_fails(key));
     }

@@ -39,6 +39,17 @@ impl Archive {
         self.delta_ranges_in(Lane::Background).await
     }
 
+    /// Batches that are not among those, since their files failed to be read, and may yet be.
+    pub(crate) fn unread_deltas(&self) -> Vec<BatchNumber> {
+        let state = self.0.state.lock();
+        let is_awaited = |batch: &BatchNumber| {
+            state.unread.is_awaited(batch)
+                && state.stored.contains_key(batch)
+                && state.is_damaged(*batch)
+        };
+        state.unread.keys().copied().filter(is_awaited).collect()
+    }
+
     pub(super) async fn delta_ranges_in(&self, lane: Lane) -> Vec<Range<BatchNumber>> {
         let shared = self.0.clone();
         let list = move || {

@@ -213,12 +213,23 @@ impl Archive {
             self.0.state.lock().suspects.remove(&batch);
             Ok(())
         };
-        match self.read_file(Lane::Background, batch, Wanted::Whole).await {
-            Ok(_) => return leave_it(),
+        let read = self.read_file(Lane::Background, batch, Wanted::Whole).await;
+        // A file that the disk would not give may be sound, so it is read again until it does.
+        let is_unread = self.0.state.lock().unread.contains(&batch);
+        let unread = match read {
+            Ok(_) => {
+                self.0.state.lock().unrepaired.remove(&batch);
+                return leave_it();
+            }
             Err(ReadError::Gone(_)) if Some(batch) < self.0.state.lock().floor => {
                 return leave_it();
             }
-            Err(_) => {}
+            Err(ReadError::Gone(_)) => None,
+            Err(error) => is_unread.then_some(error),
+        };
+        let give_up = || unread.map_or_else(leave_it, |error| Err(error.into()));
+        if is_unread && self.0.state.lock().unrepaired.contains(&batch) {
+            return give_up();
         }
         let whole = match peers.batch(batch, Form::Open, None).await {
             Err(FeedError::Gone) => {
@@ -229,7 +240,7 @@ impl Archive {
                 if self.0.state.lock().unrepaired.insert(batch) {
                     self.0.to_backfill.notify_one();
                 }
-                return leave_it();
+                return give_up();
             }
             fetched => fetched?,
         };

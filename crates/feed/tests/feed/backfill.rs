@@ -389,3 +389,30 @@ async fn a_header_that_all_have_lost_is_no_lack_unless_a_peer_is_silent() {
     assert_eq!(outcome(&cluster, "relay-1").await.lack, None);
     assert_eq!(deltas(&disk), [0, 1, 2, 3, 4, 6, 7, 8, 9].map(BatchNumber));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_last_copy_that_fails_to_be_read_is_missed_meanwhile_and_copied_afterwards() {
+    const FILE: &str = "archive/000000000002.batch";
+    for fault_seconds in [5, 700] {
+        let (mut cluster, chain) = (Cluster::new(1, 2), Chain::new(BatchNumber(9)));
+        let (full, empty) = (MemoryDisk::new(), MemoryDisk::new());
+        cluster.settings.archive.cache_bytes = 0;
+        Kept::uncached(&full).await.add(&chain, BatchNumber(0)..=BatchNumber(9)).await;
+        let _ledger =
+            cluster.feed_server("ledger-1", &chain, BatchNumber(7)..=BatchNumber(9)).await;
+        let _first = cluster.relay("relay-1", &full);
+        pass_seconds(5).await;
+        full.set_unreadable(FILE, Some(0));
+        let _second = cluster.relay("relay-2", &empty);
+        pass_seconds(20).await;
+        assert!(deltas(&empty).contains(&BatchNumber(1)));
+        let lack = outcome(&cluster, "relay-2").await.lack;
+        assert_eq!(lack.as_deref(), Some("lacks batch 2, which relay-1 cannot read just now"));
+
+        pass_seconds(fault_seconds).await;
+        full.set_unreadable(FILE, None);
+        pass_seconds(60).await;
+        assert!(deltas(&empty).contains(&BatchNumber(2)), "after {fault_seconds} s");
+        assert_eq!(outcome(&cluster, "relay-2").await.lack, None);
+    }
+}

@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 #[derive(Default, Serialize, Deserialize)]
 pub(in crate::server) struct Inventory {
     pub(super) deltas: Vec<Range<BatchNumber>>,
+    /// Others that it may give once its disk does.
+    #[serde(default)]
+    pub(super) unread: Vec<BatchNumber>,
     /// By the first batch of each group, a number that changes with the group's cosignatures.
     pub(super) cosignatures: BTreeMap<BatchNumber, u64>,
     pub(super) evidence: Vec<String>,

@@ -99,6 +99,7 @@ impl FeedServer {
     pub(super) async fn inventory(&self) -> Result<Inventory, Refusal> {
         Ok(Inventory {
             deltas: self.0.source.archive.delta_ranges().await,
+            unread: self.0.source.archive.unread_deltas(),
             cosignatures: self.0.cosignatures.group_sums().await.map_err(unreadable)?,
             evidence: self.0.inbox.evidence_names().await?,
             retention_ms: self.0.source.archive.known_time_ms().await,

@@ -191,7 +191,24 @@ impl<'a> Copier<'a> {
                 Err(lack) => outcome = outcome.and(Err(lack)),
             }
         }
-        outcome
+        outcome.and(self.require_none_unread(others).await)
+    }
+
+    /// A peer's disk may yet give a delta that is wanted here.
+    async fn require_none_unread(&self, others: &[Answer]) -> Result<(), Lack> {
+        for (peer, inventory) in listing(others).into_iter().filter(|(_, it)| !it.unread.is_empty())
+        {
+            let held = self.archive.delta_ranges().await;
+            for &batch in &inventory.unread {
+                if !held.iter().any(|run| run.contains(&batch))
+                    && self.wanted(batch).await?.is_some()
+                {
+                    let name = peer.name();
+                    return Err(format!("lacks batch {batch}, which {name} cannot read just now"));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The batch's header, if the archive would keep its delta.
