@@ -20,7 +20,7 @@ def running(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 @pytest.fixture
 def books(running: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Books]:
     # The go-between holds requests that the leader has yet to see, which are not meant as lost.
-    monkeypatch.setattr("rootbook.exchange.attempts._ARRIVAL_SECONDS", 20)
+    monkeypatch.setattr("rootbook.exchange.attempts._FIRST_CHECK_SECONDS", 20)
     running.revive()
     with closing(GoBetween(running.folder, tmp_path)) as between, Exchange(tmp_path) as exchange:
         yield Books(running, between, exchange)

@@ -8,6 +8,8 @@
 //! ```
 
 use std::ops::RangeInclusive;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -17,7 +19,6 @@ use futures::future::pending;
 use rootbook_protocol::BatchId;
 use rootbook_rpc::{Body, CallError, Route, StatusCode};
 use tokio::time::{Instant, sleep, timeout};
-use tokio_util::sync::CancellationToken;
 
 use super::api::{Answer, NEXT_TICKET_HEADER, Ticket};
 use super::frames::{Close, Frame, Open, SubmitName};
@@ -125,9 +126,9 @@ impl Submit {
             _ticket = self.place.ticket() => shared.finder.find(NO_ID).await,
             never = self.chunks.pack_ahead() => match never {},
         };
-        let mut time_to_arrive = shared.settings.ticket_timeout;
+        let mut check_every = shared.settings.ticket_timeout;
         loop {
-            match self.try_with(&leader, &mut time_to_arrive).await {
+            match self.try_with(&leader, &mut check_every).await {
                 Step::Done(outcome) => return outcome,
                 Step::Again => leader = self.next_leader(&leader).await,
                 Step::FromFirstRow if leader.ticket.held.take().is_some() => {}
@@ -150,7 +151,7 @@ impl Submit {
         }
     }
 
-    async fn try_with(&mut self, leader: &Leader, time_to_arrive: &mut Duration) -> Step {
+    async fn try_with(&mut self, leader: &Leader, check_every: &mut Duration) -> Step {
         let (shared, outbox, limit) =
             (self.shared.clone(), self.outbox.clone(), leader.ticket.max_rows);
         if outbox.count() > limit {
@@ -178,17 +179,12 @@ impl Submit {
                 return Step::Done(Outcome::Unknown { cause });
             }
         };
-        let (name, has_status) = (self.name, CancellationToken::new());
+        let (submit, has_status) = ((self.id, self.name), AtomicBool::new(false));
         let overdue = async {
             outbox.closed.cancelled().await;
-            // A leader reads a request until it gives the status line, so one with neither is lost.
-            let lost = shared.finder.until_overdue(leader, name, *time_to_arrive);
-            if has_status.run_until_cancelled(lost).await.is_some() {
-                // It may only have been slow, so the next one gets longer.
-                *time_to_arrive = (2 * *time_to_arrive).min(shared.settings.attempt_timeout);
-            } else {
-                shared.finder.until_overdue(leader, name, shared.settings.attempt_timeout).await;
-            }
+            until_overdue(&shared, leader, submit, *check_every, &has_status).await;
+            // It may only have been slow, so the next one gets longer.
+            *check_every = (2 * *check_every).min(shared.settings.attempt_timeout);
         };
         let answer = tokio::select! {
             biased;
@@ -232,7 +228,7 @@ impl Submit {
         &mut self,
         leader: &Leader,
         releases_next: bool,
-        has_status: &CancellationToken,
+        has_status: &AtomicBool,
     ) -> Result<Answer, CallError> {
         let (frames, queued) = unbounded();
         let call =
@@ -245,7 +241,7 @@ impl Submit {
             _too_many_rows = self.write(leader, Writer(frames)) => return Ok(Answer::Retry),
             reply = call.send() => reply?,
         };
-        has_status.cancel();
+        has_status.store(true, Relaxed);
         // Without this header the close is in no log, as when a full leader answers a repeat.
         if releases_next && reply.headers().contains_key(NEXT_TICKET_HEADER) {
             self.place.progress.send_modify(|progress| progress.logged_in = Some(leader.term()));
@@ -296,6 +292,30 @@ impl Submit {
             // the one pipelined behind ours, so send the close alone.
             Some(_) if self.place.progress.borrow().logged_in.is_some() => u32::MAX,
             _ => 0,
+        }
+    }
+}
+
+/// Ends once a closed batch's request or answer seems lost, but not while `leader` is reading it.
+async fn until_overdue(
+    shared: &Shared,
+    leader: &Leader,
+    (id, name): (BatchId, SubmitName),
+    check_every: Duration,
+    has_status: &AtomicBool,
+) {
+    let mut read_at = Instant::now();
+    loop {
+        sleep(check_every).await;
+        let Ticket { term, reading, last_id, .. } = shared.finder.find(NO_ID).await.ticket;
+        // A leader reads a request until it gives the status line, and answers once the id is saved.
+        let is_lost = !has_status.load(Relaxed) || last_id >= Some(id);
+        if term != leader.term() {
+            return;
+        } else if reading.contains(&name) {
+            read_at = Instant::now();
+        } else if is_lost || read_at.elapsed() >= shared.settings.attempt_timeout {
+            return;
         }
     }
 }

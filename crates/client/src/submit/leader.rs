@@ -13,7 +13,6 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::api::{LONGEST_WAIT, MIN_TERM_HEADER, SEEN_HEADER, Ticket, TicketQuery};
-use super::frames::SubmitName;
 use super::{HeaderKeeper, SubmitterSettings};
 
 /// Each round of asking waits this share of the outage so far, so a long one draws few calls.
@@ -118,17 +117,6 @@ impl LeaderFinder {
             biased;
             successor = self.known_after(Some(leader.term())) => successor,
             successor = asking => successor,
-        }
-    }
-
-    /// Ends after `wait`, or after a multiple of it if `leader` is still reading `submit`.
-    pub async fn until_overdue(&self, leader: &Leader, submit: SubmitName, wait: Duration) {
-        loop {
-            sleep(wait).await;
-            let Ticket { term, reading, .. } = self.find(NO_ID).await.ticket;
-            if term != leader.term() || !reading.contains(&submit) {
-                return;
-            }
         }
     }
 

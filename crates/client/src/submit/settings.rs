@@ -15,8 +15,8 @@ pub struct SubmitterSettings {
     /// whether it still leads.
     pub suspicion: Duration,
     pub retry_pause: Duration,
-    /// How long a call for a ticket may go unanswered before another is made. A closed batch's first
-    /// request has as long to reach the leader.
+    /// How long a call for a ticket may go unanswered before another is made. As often, the leader
+    /// is asked what has become of a closed batch's first request.
     pub ticket_timeout: Duration,
     /// How long a leader that has read a whole request may take to answer it.
     pub attempt_timeout: Duration,

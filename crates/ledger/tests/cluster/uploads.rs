@@ -243,3 +243,24 @@ async fn a_request_that_never_reaches_the_leader_is_soon_sent_again() {
     assert_eq!(submit(4).await, cluster.book(BatchId(4), &[]));
     assert!(began.elapsed() < Duration::from_secs(10), "{:?}", began.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_that_is_lost_after_its_status_line_is_soon_asked_for_again() {
+    // Some of these cuts fall between the status line and the answer.
+    for delays in 1..=12 {
+        let mut cluster = Cluster::start(3).await;
+        cluster.expect_all_level().await;
+        let submitter = cluster.other_submitter();
+        let submit = |id| submitter.submit(Batch { id, after: None, rows: changes(&[]) });
+        assert_eq!(submit(1).await, cluster.book(BatchId(1), &[]));
+        cluster.wires.delay_all(PAUSE / 5);
+        let began = Instant::now();
+        let cut = async {
+            sleep(delays * PAUSE / 5 + Duration::from_millis(5)).await;
+            cluster.wires.forget_connections("second");
+        };
+        let (outcome, ()) = tokio::join!(submit(2), cut);
+        assert_eq!(outcome, cluster.book(BatchId(2), &[]));
+        assert!(began.elapsed() < Duration::from_secs(15), "{delays}: {:?}", began.elapsed());
+    }
+}

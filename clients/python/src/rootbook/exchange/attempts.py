@@ -11,7 +11,7 @@ from ..errors import Refused
 from ..headers import SignedHeader
 from ..strict_json import hex_bytes
 from ..wire import decode
-from .nodes import FRAMES, JSON, Nodes, Ticket, Undecided, pauses
+from .nodes import FRAMES, JSON, Nodes, Sent, Ticket, Undecided, pauses
 from .outcomes import Rejected, Unknown
 from .upload import Upload
 
@@ -19,7 +19,7 @@ _OK, _ROWS_MISSING, _TOO_LARGE, _DISK_FULL = 200, 409, 413, 507
 _STOPPED_BY_ANY_FENCE = 0
 _TRIES_TO_DATE_A_FENCE = 8
 _LEAST_OUTCOME_WAIT_MS = 5
-_ARRIVAL_SECONDS = 2.0
+_FIRST_CHECK_SECONDS = 2.0
 
 Answer = SignedHeader | Rejected
 
@@ -44,12 +44,12 @@ async def submit(nodes: Nodes, upload: Upload, began: Start) -> Answer | Unknown
     # Every attempt carries this one number, so that a fence on one stops them all.
     number, ticket = taken
     upload.follows_saved |= ticket.last_id is not None and ticket.last_id == upload.after
-    waits, to_arrive = pauses(), _ARRIVAL_SECONDS
+    waits, check_seconds = pauses(), _FIRST_CHECK_SECONDS
     while not began.was_restored():
         try:
-            return await _attempt(nodes, upload, number, ticket, to_arrive)
+            return await _attempt(nodes, upload, number, ticket, check_seconds)
         except Undecided as undecided:
-            to_arrive *= 2  # A request that seemed lost may only have been slow.
+            check_seconds *= 2  # A request that seemed lost may only have been slow.
             ticket = await nodes.find_leader_again(upload.id, ticket, next(waits))
             if undecided.status in (_OK, _ROWS_MISSING):
                 ticket = replace(ticket, held=None)
@@ -70,14 +70,14 @@ async def _take_ticket(nodes: Nodes, id: int, began: Start) -> tuple[int, Ticket
 
 
 async def _attempt(
-    nodes: Nodes, upload: Upload, number: int, ticket: Ticket, to_arrive: float
+    nodes: Nodes, upload: Upload, number: int, ticket: Ticket, check_seconds: float
 ) -> Answer:
     # A refusal speaks only of this attempt: an earlier one may have saved the id, or may yet.
     try:
         if upload.row_count() > ticket.max_rows:
             raise Undecided("too many rows", _TOO_LARGE)
         body = upload.body(ticket.term, number, ticket.held)
-        batch = upload.name, upload.closed, to_arrive
+        batch = Sent(upload.id, upload.name, upload.closed, check_seconds)
         return _read(await nodes.call_leader(ticket, "/v1/batches", body, FRAMES, batch))
     except Undecided as undecided:
         # `outcome` ends everybody's submits of the id, so a batch that may yet be aborted waits.

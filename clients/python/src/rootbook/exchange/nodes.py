@@ -66,6 +66,16 @@ class Ticket:
     answered: float
 
 
+@dataclass(frozen=True, slots=True)
+class Sent:
+    """A batch's request. Once it is closed, the leader is asked about it every so often."""
+
+    id: int
+    name: bytes
+    closed: asyncio.Event
+    check_seconds: float
+
+
 class Nodes:
     def __init__(self, folder: Folder) -> None:
         self._folder = folder
@@ -149,38 +159,35 @@ class Nodes:
         path: str,
         body: Body,
         headers: Mapping[str, str],
-        batch: tuple[bytes, asyncio.Event, float] | None = None,
+        batch: Sent | None = None,
     ) -> dict[str, Any]:
-        """One attempt. A paused leader closes no connection, so a successor ends it too.
-
-        `batch` is a submit's name, what is set when it closes, and its seconds to arrive from then.
-        """
+        """One attempt. A paused leader closes no connection, so a successor ends it too."""
         has_status = asyncio.Event()
 
         async def give_way() -> dict[str, Any]:
             await self._successor(ticket.term)
             raise Undecided("another node leads now")
 
-        async def until_unread(name: bytes, seconds: float) -> None:
+        async def time_out(sent: Sent) -> dict[str, Any]:
             """Socket buffers hide whether the rows still move, so only the leader can say."""
-            await asyncio.sleep(seconds)
-            while name in (await self.find_leader(0)).reading:
-                await asyncio.sleep(seconds)
-
-        async def time_out(name: bytes, closed: asyncio.Event, to_arrive: float) -> dict[str, Any]:
-            await closed.wait()
-            # A leader reads a request until it gives the status line, so one with neither is lost.
-            await _first(until_unread(name, min(to_arrive, _ANSWER_SECONDS)), has_status.wait())
-            if has_status.is_set():
-                await until_unread(name, _ANSWER_SECONDS)
-            self._troubles[ticket.leader.name] = why = "no answer in time"
-            raise Undecided(why)
+            await sent.closed.wait()
+            read_at = time.monotonic()
+            while True:
+                await asyncio.sleep(min(sent.check_seconds, _ANSWER_SECONDS))
+                now = await self.find_leader(0)
+                # A leader reads a request until its status line, and answers once the id is saved.
+                is_lost = not has_status.is_set() or (now.last_id or 0) >= sent.id
+                if sent.name in now.reading:
+                    read_at = time.monotonic()
+                elif is_lost or time.monotonic() - read_at >= _ANSWER_SECONDS:
+                    self._troubles[ticket.leader.name] = why = "no answer in time"
+                    raise Undecided(why)
 
         call = self._post(
             ticket.leader, path, body, headers, is_timed=batch is None, on_status=has_status.set
         )
         try:
-            return await _first(call, give_way(), *([time_out(*batch)] if batch else []))
+            return await _first(call, give_way(), *([time_out(batch)] if batch else []))
         except Undecided:
             if self._leader == ticket.leader:
                 self._leader = None
