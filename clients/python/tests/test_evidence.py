@@ -9,6 +9,7 @@ from rootbook.auditor import Auditor
 from rootbook.chain import Chain
 from rootbook.errors import Halted, StateDamaged
 from rootbook.evidence import Fault, bad_slice_evidence, encode_evidence
+from rootbook.keyring import LedgerKey
 from rootbook.published import PublishedBatch
 from rootbook.replay import SliceState, load_piece
 from rootbook.slices import Slice
@@ -61,6 +62,26 @@ def test_an_honest_slice_cannot_be_accused(form: str, seed: int) -> None:
         evidence = bad_slice_evidence(a, b, number, slices[number], state, assets_for(form))
         with pytest.raises(Refused, match="breaks no rule"):
             verify_evidence(KEYRING, evidence)
+
+
+@pytest.mark.parametrize("case", ["a slice under the stolen key", "a link under the next key"])
+def test_a_stolen_key_hides_no_evidence_that_may_be_the_ledgers(case: str) -> None:
+    ledger = ModelLedger()
+    ledger.publish({1: 5}, unlisted={39: 1}, hand_over=True)
+    if "link" in case:
+        ledger.batches[1] = replace(ledger.batches[1], root=h(b"another root"))
+    ledger.publish({1: 6})
+    a, b, c = (published(ledger, batch) for batch in range(3))
+    stolen = replace(KEYRING.keys[0], last_batch=1, certifies=False)
+    chain = Chain(replace(KEYRING, keys=(stolen, LedgerKey(b.header.next_key))), [c.header])
+    if "link" in case:
+        last, evidence = b, encode_evidence(Fault.BROKEN_LINK, b.header.encoded, c.header.encoded)
+    else:
+        with pytest.raises(Halted) as caught:
+            audit_first_batch(ledger, "blind", genesis_states(ledger, "blind"))
+        last, evidence = a, caught.value.evidence
+    with pytest.raises(Halted):
+        Auditor(chain, False, last, genesis_states(ledger, "blind")).heed(evidence)
 
 
 def test_honest_headers_cannot_be_accused() -> None:

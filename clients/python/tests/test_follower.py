@@ -448,6 +448,43 @@ def test_it_takes_no_batch_from_a_relay_whose_newest_is_under_a_stolen_key(
         assert store.evidence() is None
 
 
+def steal_the_key(cluster: Cluster, batches: int) -> None:
+    """The first key signs so many more batches, the last a handover, and the next key one."""
+    cluster.grow(batches - 1)
+    cluster.ledger.publish({39: 5}, hand_over=True)
+    handover = decode(SignedHeader.read, cluster.ledger.handovers)
+    cluster.grow(1)
+    stolen = replace(KEYRING.keys[0], last_batch=handover.batch, certifies=False)
+    cluster.keyring = replace(KEYRING, keys=(stolen, LedgerKey(handover.next_key)))
+
+
+def test_after_a_restart_it_takes_no_piece_from_a_misled_relay(cluster: Cluster) -> None:
+    steal_the_key(cluster, 3)
+    misled, sound = cluster.relays
+    misled.piece_batches = sound.piece_batches = [4 for _ in SLICES]
+    with cluster.auditing():
+        cluster.await_cosignature(4)
+    misled.ledger = ModelLedger()
+    misled.ledger.publish({39: 77})
+    misled.piece_batches = [1 for _ in SLICES]
+    cluster.grow(1)
+    with cluster.auditing() as store:
+        eventually(lambda: store.evidence() or 5 in sound.cosignatures)
+        assert store.evidence() is None
+
+
+def test_a_thiefs_evidence_does_not_halt_a_replay_under_the_stolen_key(cluster: Cluster) -> None:
+    steal_the_key(cluster, 1)
+    first, second = cluster.relays
+    first.contradiction, first.oldest_delta = a_fork_at(1), 2
+    second.down.set()
+    with cluster.auditing() as store:
+        eventually(lambda: store.evidence() or first.contradictions_asked >= 2)
+        first.oldest_delta = 1
+        eventually(lambda: store.evidence() or 2 in first.cosignatures)
+        assert store.evidence() is None
+
+
 def test_a_folder_that_another_key_has_audited_in_is_refused(cluster: Cluster) -> None:
     with cluster.auditing():
         cluster.await_cosignature(0)

@@ -473,6 +473,75 @@ for (const what of ["batch", "piece"]) {
   });
 }
 
+/** The first key signs a handover and is stolen, and the next key signs a batch. Gives the trust file. */
+function stealTheKey(ledger: ModelLedger, lastAmount = 3) {
+  const successor = Identity.fromSeed(new Uint8Array(32).fill(0x44));
+  const stolen = trustUpTo(ledger.batches.length).ledgerKeys.map((key) => ({ ...key, certifies: false }));
+  ledger.publish([[1, 2]], successor);
+  ledger.publish([[1, lastAmount]]);
+  return { ...TRUST, ledgerKeys: [...stolen, { key: successor.publicKey, lastBatch: null, certifies: true }] };
+}
+
+test("after a restart, takes no piece from a misled relay", async (t) => {
+  const { ledger, first, second, start, stop } = await setUp(t);
+  for (const amount of [8, 9]) ledger.publish([[1, amount]]);
+  const trust = stealTheKey(ledger);
+  for (const relay of [first, second]) relay.pieces = ledger.pieces();
+  start(trust);
+  await until(() => cosigned(second, 4n));
+  await stop();
+  first.ledger = new ModelLedger(2, 60);
+  first.ledger.publish([[1, 77]]);
+  first.pieces = first.ledger.pieces();
+  ledger.publish([[1, 4]]);
+  start(trust);
+  await until(() => second.evidence ?? cosigned(second, 5n));
+  assert.equal(second.evidence, null);
+});
+
+test("a thief's evidence does not halt a replay under the stolen key", async (t) => {
+  const { ledger, first, second, start } = await setUp(t);
+  Object.assign(first, { contradiction: forkAt(1), oldestDelta: 2 });
+  second.isDown = true;
+  start(stealTheKey(ledger));
+  await until(() => first.evidence ?? first.contradictionsAsked >= 2);
+  first.oldestDelta = 1;
+  await until(() => first.evidence ?? cosigned(first, 2n));
+  assert.equal(first.evidence, null);
+});
+
+for (const signer of ["stolen", "next"]) {
+  test(`a relay's evidence of a bad slice under the ${signer} key halts a replay under the stolen key`, async (t) => {
+    const { ledger, first, second, dataFolder, start, stop } = await setUp(t);
+    if (signer === "stolen") ledger.publish([[1, 1]]);
+    const trust = stealTheKey(ledger, signer === "next" ? 2 : 3);
+    start(trust);
+    await until(() => first.evidence);
+    await stop();
+    rmSync(join(dataFolder, "evidence.bin"));
+    if (signer === "next") {
+      const atHandover = new ModelLedger(2, 60);
+      atHandover.publish([[1, 2]]);
+      first.pieces = atHandover.pieces();
+    }
+    Object.assign(first, { contradiction: first.evidence, evidence: null, oldestDelta: 9, contradictionsAsked: 0 });
+    second.isDown = true;
+    start(trust);
+    await until(() => first.contradictionsAsked > 0 && first.evidence);
+  });
+}
+
+test("joins from its second relay while the first is cut off from before a change of key", async (t) => {
+  const { ledger, first, second, start } = await setUp(t);
+  ledger.publish([[1, 2]], Identity.fromSeed(new Uint8Array(32).fill(0x44)));
+  ledger.publish([[1, 3]]);
+  first.ledger = new ModelLedger(2, 60);
+  first.pieces.blind.fill(Uint8Array.of());
+  second.pieces = ledger.pieces();
+  start();
+  await until(() => cosigned(second, 2n));
+});
+
 test("refuses a folder that another key has audited in", async (t) => {
   const { ledger, first, dataFolder, start, stop } = await setUp(t);
   start();

@@ -44,14 +44,23 @@ class Auditor:
 
     def heed(self, evidence: bytes) -> None:
         """Halts on another's evidence if it holds, and leaves no sound batch to be cosigned."""
-        keyring, last = self._chain.keyring, self.last.header
         with self._latching_halts(), suppress(Refused):
             if place := place_of(evidence):
-                signer, batch = place
-                is_a_thiefs = signer != last.key_id and keyring.is_stolen(signer)
-                if is_a_thiefs or batch > last.batch + 1:
+                kind, headers = place
+                if (
+                    self._is_a_thiefs(kind, headers)
+                    or headers[-1].batch > self.last.header.batch + 1
+                ):
                     return
-            raise Halted(verify_evidence(keyring, evidence), evidence)
+            raise Halted(verify_evidence(self._chain.keyring, evidence), evidence)
+
+    def _is_a_thiefs(self, kind: int, headers: Sequence[SignedHeader]) -> bool:
+        if not all(self._chain.keyring.is_stolen(header.key_id) for header in headers):
+            return False
+        # Replay shows a fault in its own headers, but not one in another form or key range.
+        is_in_headers = kind not in (Fault.BAD_ASSETS, Fault.BAD_SLICE)
+        has_left_the_key = headers[0].key_id != self.last.header.key_id
+        return has_left_the_key or (is_in_headers and self._chain.has_gone_on())
 
     def learn(self, handovers: Sequence[SignedHeader]) -> None:
         """Takes up the keys that they lead to, or none if the list is not trusted."""

@@ -32,8 +32,11 @@ class Chain:
 
     def _is_a_thiefs(self, *fork: SignedHeader) -> bool:
         """Whether stolen keys alone signed it, and the ledger has gone on under another."""
-        has_gone_on = self._newest is not None and self.keyring.is_in_use(self._newest.key_id)
-        return has_gone_on and all(self.keyring.is_stolen(header.key_id) for header in fork)
+        return self.has_gone_on() and all(self.keyring.is_stolen(header.key_id) for header in fork)
+
+    def has_gone_on(self) -> bool:
+        """Whether the newest header seen, which replay may be far from, is under a key in use."""
+        return self._newest is not None and self.keyring.is_in_use(self._newest.key_id)
 
     def hold(self, header: SignedHeader) -> None:
         self._held[header.batch] = header

@@ -104,15 +104,17 @@ def verify_evidence(keyring: Keyring, evidence: bytes) -> str:
     return Fault(kind).label
 
 
-def place_of(evidence: bytes) -> tuple[bytes, int] | None:
-    """The key id of its first header and the batch at fault, unless it is about certificates."""
+def place_of(evidence: bytes) -> tuple[int, list[SignedHeader]] | None:
+    """Its kind and its headers, the last at fault, unless it is about certificates."""
     reader = Reader(evidence)
     reader.preamble("E")
     kind = reader.uint(1)
     if kind == Fault.TWO_KEYS:
         return None
-    first = SignedHeader.read(reader)
-    return first.key_id, first.batch + (0 if kind in (Fault.FORK, Fault.INCOHERENT) else 1)
+    count = 1 if kind == Fault.INCOHERENT else 2
+    if kind == Fault.BAD_SLICE:
+        return kind, [PublishedBatch.read(reader).header for _ in range(count)]
+    return kind, [SignedHeader.read(reader) for _ in range(count)]
 
 
 def _check_neighbours(keyring: Keyring, a: SignedHeader, b: SignedHeader) -> None:

@@ -35,8 +35,9 @@ def join(
 ) -> Auditor:
     """Builds an auditor that halts unless the relay's history passes through the stored headers."""
     chain = Chain(keyring.after_handovers(relay.handovers()), store.headers)
+    # Pieces may be of any batch, however far the stored headers reach.
+    require_not_misled(relay, keyring, None)
     remembered = store.last_header()
-    require_not_misled(relay, keyring, remembered)
     if remembered is not None:
         chain.observe(remembered)
         chain.hold(remembered)

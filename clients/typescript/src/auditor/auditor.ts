@@ -4,10 +4,10 @@ import { demand, unlessRefused } from "../verifier/refusal.js";
 import type { Form } from "../verifier/trust.js";
 import { assetsAfter, type Assets } from "./assets.js";
 import { digest, fromBinary, toBinary, type Binary } from "./digest.js";
-import { badSliceEvidence, Halt, haltFor } from "./evidence.js";
+import { badSliceEvidence, EVIDENCE, Halt, haltFor } from "./evidence.js";
 import { follows, readSignedHeader, type SignedHeader } from "./header.js";
 import type { Identity } from "./identity.js";
-import { judgeEvidence, placeOf } from "./judge.js";
+import { judgeEvidence, placeOf, type Place } from "./judge.js";
 import type { Keyring } from "./keyring.js";
 import type { Piece } from "./piece.js";
 import { isCoherent, rowOf, type Published } from "./published.js";
@@ -78,11 +78,16 @@ export class Auditor {
   /** Halts on another's evidence if it holds, and leaves no sound batch to be cosigned. Refuses it if it is unfounded. */
   heed(evidence: Uint8Array): void {
     const place = placeOf(evidence);
-    if (place) {
-      const isAThiefs = this.keyring.isStolen(place.signer) && !equal(place.signer, this.header.keyId);
-      if (isAThiefs || place.batch > this.header.batch + 1n) return;
-    }
+    if (place && (this.isAThiefs(place) || place.faulty.batch > this.header.batch + 1n)) return;
     throw this.stop(new Halt(`${judgeEvidence(this.keyring, evidence).fault}, by a relay's evidence`, evidence));
+  }
+
+  private isAThiefs({ kind, first, faulty }: Place): boolean {
+    if (![first, faulty].every(({ keyId }) => this.keyring.isStolen(keyId))) return false;
+    // Replay shows a fault in its own headers, but not one in another form.
+    const isInHeaders = kind !== EVIDENCE["bad assets"] && kind !== EVIDENCE["bad slice"];
+    const hasLeftTheKey = !equal(first.keyId, this.header.keyId);
+    return hasLeftTheKey || (isInHeaders && this.keyring.isUnderAKeyInUse(this.newestSeen ?? this.header));
   }
 
   private compare(header: SignedHeader): void {

@@ -20,7 +20,7 @@ const HEADERS_A_CALL = 4_096n;
 export async function demandNotMisled(
   relay: Relay,
   trust: Trust,
-  last: SignedHeader | null | undefined,
+  last: SignedHeader | null,
   signal: AbortSignal,
 ): Promise<void> {
   const batch = last?.batch ?? 0n;
@@ -87,6 +87,8 @@ export class Join {
       const published = decode(await relay.get(`/v1/batches/${batch}`, this.signal), readPublished);
       const { header } = published;
       demand(header.batch === batch, "the relay sent another batch");
+      // The relay that gave the head may be cut off since before a change of key.
+      this.keyring = this.keyring.withHandovers(await relay.handovers(this.signal));
       this.keyring.checkHeader(header);
       const list = this.form === "open" ? await relay.get(`/v1/assets/${header.assetCount}`, this.signal) : null;
       known = { published, assets: list && assetsOf(list, header) };
@@ -127,7 +129,8 @@ export class Join {
     while (errors.length < this.relays.length) {
       try {
         const relay = this.relays[this.preferred] as Relay;
-        await demandNotMisled(relay, this.trust, this.store.header, this.signal);
+        // Pieces may be of any batch, however far the stored headers reach.
+        await demandNotMisled(relay, this.trust, null, this.signal);
         return await fetch(relay);
       } catch (error) {
         if (!(error instanceof FeedError || error instanceof Refusal)) throw error;

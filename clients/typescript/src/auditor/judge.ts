@@ -20,6 +20,13 @@ export interface Verdict {
   rule?: Rule;
 }
 
+/** The headers of a piece of evidence, which are one for an incoherent table. */
+export interface Place {
+  kind: number;
+  first: SignedHeader;
+  faulty: SignedHeader;
+}
+
 function checkPair(keyring: Keyring, a: SignedHeader, b: SignedHeader): void {
   keyring.checkHeader(a);
   keyring.introducedBy(a).checkHeader(b);
@@ -110,14 +117,15 @@ function judge(keyring: Keyring, reader: Reader): Verdict {
   }
 }
 
-/** The key id of its first header and the batch at fault, unless it is about certificates. */
-export function placeOf(evidence: Uint8Array): { signer: Uint8Array; batch: bigint } | null {
+/** Its kind and its headers, unless it is about certificates. */
+export function placeOf(evidence: Uint8Array): Place | null {
   const reader = new Reader(evidence);
   reader.preamble("E");
   const kind = reader.number(1);
   if (kind === EVIDENCE["two keys"]) return null;
-  const { keyId, batch } = readSignedHeader(reader);
-  return { signer: keyId, batch: kind === EVIDENCE.fork || kind === EVIDENCE.incoherent ? batch : batch + 1n };
+  const read = () => (kind === EVIDENCE["bad slice"] ? readPublished(reader).header : readSignedHeader(reader));
+  const first = read();
+  return { kind, first, faulty: kind === EVIDENCE.incoherent ? first : read() };
 }
 
 /** Runs evidence as a third party would. Throws a `Refusal` if it is unfounded. */

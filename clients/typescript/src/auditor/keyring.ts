@@ -38,11 +38,14 @@ export class Keyring {
     return this.listedAs(signer).some(({ certifies }) => !certifies);
   }
 
+  isUnderAKeyInUse(header: Header): boolean {
+    const isRetired = this.listedAs(header.keyId).some(({ lastBatch }) => lastBatch !== null);
+    return !isRetired && run(this.keys.trustsHeader(header));
+  }
+
   /** Refuses a fork that stolen keys alone signed, if `newest` shows that the ledger has gone on under another. */
   refuseAThiefs(held: Header, second: Header, newest: Header): void {
-    const isRetired = this.listedAs(newest.keyId).some(({ lastBatch }) => lastBatch !== null);
-    const isAThiefs =
-      this.isStolen(held.keyId) && this.isStolen(second.keyId) && !isRetired && run(this.keys.trustsHeader(newest));
+    const isAThiefs = this.isStolen(held.keyId) && this.isStolen(second.keyId) && this.isUnderAKeyInUse(newest);
     demand(!isAThiefs, `a stolen key has signed a second header ${second.batch}`);
   }
 
