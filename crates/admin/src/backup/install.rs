@@ -82,7 +82,7 @@ impl NewLedger<'_> {
                 }
             }
         }
-        cluster.publish(&old.with_members(members)?, &cluster.trust()?)
+        cluster.publish_for_new_log(&old.with_members(members)?, &cluster.trust()?)
     }
 
     /// Pushes the new roster with the exchange's old key, the only one that a follower knows.

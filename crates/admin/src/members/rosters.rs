@@ -46,14 +46,26 @@ impl Cluster {
         require: Option<usize>,
     ) -> Result<()> {
         self.require_up_to_date_but_for(roster, trust, require)?;
-        let edition = self.signed(roster, Some(trust))?;
+        self.write_out(&self.signed(roster, Some(trust))?, trust)
+    }
+
+    /// [`Self::publish`], for a restore, whose log begins at the edition. That is a new one even if
+    /// the roster is the same, since a log may have begun at the newest.
+    pub(crate) fn publish_for_new_log(&self, roster: &Roster, trust: &Trust) -> Result<()> {
+        self.require_up_to_date(roster, trust)?;
+        let newest = self.newest_edition(roster)?;
+        let number = edition_for_new_log(newest.number, self.platform().clock().unix_ms());
+        self.write_out(&self.sign_after(&newest, number, roster, Some(trust))?, trust)
+    }
+
+    fn write_out(&self, edition: &SignedRoster, trust: &Trust) -> Result<()> {
         let authorities = self.folder(EXCHANGE).authorities()?;
         // It is about to replace everybody's.
         ensure!(
             edition.is_signed_by(&authorities),
             "{EXCHANGE}/ca.pem lacks the authority of ca-key.pem: copy it from a node's folder"
         );
-        for folder in self.other_folders(roster)? {
+        for folder in self.other_folders(&edition.roster)? {
             folder.write(folder::AUTHORITY, &authorities, Readers::Anyone)?;
             folder.write_trust(trust)?;
         }
@@ -61,7 +73,7 @@ impl Cluster {
             self.folder(ISSUER).write_trust(trust)?;
         }
         self.top().write_trust(trust)?;
-        self.hand_out(&edition)
+        self.hand_out(edition)
     }
 
     /// The exchange's copy goes first. Any other may spread at once, and cannot be taken back.
@@ -74,18 +86,32 @@ impl Cluster {
 
     /// The newest edition if that says the same, or else the next. With no `trust`, that stays.
     pub(crate) fn signed(&self, roster: &Roster, trust: Option<&Trust>) -> Result<SignedRoster> {
-        let exchange = self.folder(EXCHANGE);
-        let (own, authorities) = (exchange.signed_roster()?, exchange.authorities()?);
-        let newest = self.later_copy(roster, &own).map_or(own, |(_, copy)| copy);
+        let (newest, authorities) =
+            (self.newest_edition(roster)?, self.folder(EXCHANGE).authorities()?);
         let trust = trust.cloned().or_else(|| newest.trust());
         if newest.roster == *roster && newest.trust() == trust && newest.is_signed_by(&authorities)
         {
             return Ok(newest);
         }
         let number = next_edition(newest.number, self.platform().clock().unix_ms());
+        self.sign_after(&newest, number, roster, trust.as_ref())
+    }
+
+    fn newest_edition(&self, roster: &Roster) -> Result<SignedRoster> {
+        let own = self.folder(EXCHANGE).signed_roster()?;
+        Ok(self.later_copy(roster, &own).map_or(own, |(_, copy)| copy))
+    }
+
+    fn sign_after(
+        &self,
+        newest: &SignedRoster,
+        number: u64,
+        roster: &Roster,
+        trust: Option<&Trust>,
+    ) -> Result<SignedRoster> {
         // The newest, so that whoever takes a roster with its certificates' keys has it in `ca.pem`.
         let authority = self.authority().context("only the authority can sign a roster")?;
-        SignedRoster::sign_with(roster, trust.as_ref(), number, Some(&newest), authority.key())
+        SignedRoster::sign_with(roster, trust, number, Some(newest), authority.key())
     }
 
     /// The newest copy in a member's folder, with that member, of those that `own` does not follow.
@@ -136,6 +162,11 @@ fn next_edition(newest: u64, now_ms: u64) -> u64 {
     newest.saturating_add(if is_clock_behind { LEAP_MS } else { 1 }).max(now_ms)
 }
 
+/// A clock that is not past the newest edition, by however little, cannot say how old that is.
+fn edition_for_new_log(newest: u64, now_ms: u64) -> u64 {
+    if now_ms > newest { now_ms } else { newest.saturating_add(LEAP_MS) }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -145,5 +176,14 @@ mod tests {
         let now = 1_800_000_000_000;
         assert_eq!((next_edition(1, now), next_edition(now, now)), (now, now + 1));
         assert_eq!(next_edition(now, now - 2 * MINUTE_MS), now + LEAP_MS);
+    }
+
+    #[test]
+    fn a_restores_edition_leaps_on_a_clock_that_is_only_just_behind() {
+        let now = 1_800_000_000_000;
+        assert_eq!(edition_for_new_log(now - MINUTE_MS, now), now);
+        for behind in [0, 1, MINUTE_MS / 2, 2 * MINUTE_MS] {
+            assert_eq!(edition_for_new_log(now, now - behind), now + LEAP_MS);
+        }
     }
 }

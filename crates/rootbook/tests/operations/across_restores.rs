@@ -353,3 +353,25 @@ fn one_disk_from_before_a_restore_catches_up_with_the_others() {
         site.assert_sound();
     }
 }
+
+/// A log's tickets and terms begin at the roster's edition.
+#[test]
+fn a_cluster_folder_that_was_copied_during_a_restore_does_not_begin_the_same_log_again() {
+    let site = Site::running(SMALL);
+    site.shell.run("backup -c c b").succeeds();
+    let restore = |old| {
+        site.lose_ledger(old);
+        site.shell.run("restore -c c b").succeeds();
+        LEDGERS.iter().for_each(|name| site.start(name));
+        site.assert_sound();
+        let cluster = Cluster::open(&site.shell.path("c")).unwrap();
+        cluster.folder("exchange").signed_roster().unwrap().number
+    };
+    let first = restore("old");
+    // As the folder was in that restore's last round.
+    fs::create_dir_all(site.shell.path("c/.restoring/keys")).unwrap();
+    for name in LEDGERS.into_iter().chain(["exchange"]) {
+        site.copy(&format!("c/{name}/key.pem"), &format!("c/.restoring/keys/{name}"));
+    }
+    assert!(restore("older") > first);
+}

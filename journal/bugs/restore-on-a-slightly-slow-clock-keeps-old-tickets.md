@@ -1,0 +1,13 @@
+# A second restore on a clock under a minute behind the first kept its tickets
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed** A `PUT` that was `fenced` between two restores got 400 after the second, and was saved once the log had grown.
+
+**Cause** Within a minute of the last edition, the next was only one higher, so the new log began 1,024 entries above the old one's start.
+
+**Fix** A restore's edition leaps a day whenever the clock is not past the last one. Other changes of the roster are as before.
+
+**Test** `crates/admin/src/members/rosters.rs`: `a_restores_edition_leaps_on_a_clock_that_is_only_just_behind`.
+
+**Limits** A wrong clock that shows just after the last edition leaves 1,024 entries for each millisecond, so a log of a million entries is overlapped if it falls within that one second. To leap at every restore would put editions ahead of the clock as a rule, where two copies of a folder give two editions one number.
