@@ -200,7 +200,7 @@ impl Restore<'_> {
         let disks = self.old_disks().await?;
         let logs = self.salvage(&disks, mirror, &mut witnesses).await?;
         let (batch, who) = witnesses.furthest().unwrap_or_default();
-        let feed = mirror.feed(self.cluster.transport()?, Sources::RelaysThenLedgers);
+        let feed = self.feed(mirror)?;
         let Restoring { lost_batches, patience, .. } = &self.restoring;
 
         let fetched_up_to = batch.saturating_sub(lost_batches.len() as u64);
@@ -238,7 +238,7 @@ impl Restore<'_> {
         }
         let own = newest(mirror)?.batch();
         // A new client, since `feed` refuses what contradicts the copy.
-        let relays = mirror.feed(self.cluster.transport()?, Sources::RelaysThenLedgers);
+        let relays = self.feed(mirror)?;
         if own < fetched_up_to
             && let Ok(relayed) = relays.headers(own, 1).await
         {
@@ -286,6 +286,13 @@ impl Restore<'_> {
         let only_in_log = replayed.iter().filter(|one| one.batch > shown);
         let ids_only_in_log = only_in_log.map(|one| one.id).collect();
         Ok(CaughtUp { newest, ids_only_in_log })
+    }
+
+    /// The newest batch may be under a stolen key. The exchange was told its header by the ledger.
+    fn feed(&self, mirror: &Mirror) -> Result<FeedClient> {
+        let feed = mirror.feed(self.cluster.transport()?, Sources::RelaysThenLedgers);
+        self.cluster.seen()?.into_iter().for_each(|seen| feed.vouch_for(seen));
+        Ok(feed)
     }
 
     /// Adds the batches from `first` on, from the rows that were submitted.

@@ -41,6 +41,8 @@ pub(super) struct Seen {
     pub(super) keys: BTreeSet<(KeyId, PublicKey)>,
     /// Each relay that is known to have gone on from a stolen key, and that key.
     pub(super) left_behind: BTreeSet<(String, KeyId)>,
+    /// A header that is known to be the ledger's, whoever else has its key.
+    pub(super) vouched: Option<SignedHeader>,
 }
 
 /// A source that failed or lagged, and is tried after the others for a while.

@@ -29,6 +29,12 @@ impl FeedClient {
         self.0.seen.lock().headers.last_key_value().map(|(_, signed)| *signed)
     }
 
+    /// For a header that the caller had from the ledger itself. A relay whose chain ends there has
+    /// followed no thief.
+    pub fn vouch_for(&self, signed: SignedHeader) {
+        self.0.seen.lock().vouched = Some(signed);
+    }
+
     /// Adds a header that the caller has accepted, such as one from its own disk.
     pub fn remember(&self, signed: &SignedHeader) -> Result<(), Evidence> {
         let mut seen = self.0.seen.lock();
@@ -166,7 +172,11 @@ impl FeedClient {
         let head = Published::decode(&bytes).map_err(malformed)?.signed;
         self.check_signature(source, &head).await?;
         let is_past = !self.keyring().is_stolen(head.header.key_id);
-        expect(is_past, "its newest batch is under a stolen key, so its chain may be a thief's")?;
+        let is_vouched = self.0.seen.lock().vouched.is_some_and(|it| it.header == head.header);
+        expect(
+            is_past || is_vouched,
+            "its newest batch is under a stolen key, so its chain may be a thief's",
+        )?;
         self.0.seen.lock().left_behind.insert(asked());
         Ok(())
     }

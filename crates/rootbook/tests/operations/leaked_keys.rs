@@ -6,7 +6,7 @@ use std::net::TcpListener;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::backup::{back_up, restore};
+use crate::backup::{back_up, restore, resume};
 use crate::rosters::copy_without_nodes;
 use crate::shell::{Shell, eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site};
@@ -62,6 +62,17 @@ fn a_ledger_that_ends_at_a_stolen_keys_handover_restarts_with_an_emptied_auditor
     site.rename("c/auditor-1/data", "forgotten");
     site.nodes().iter().for_each(|name| site.start(name));
     site.assert_sound();
+}
+
+#[test]
+fn a_ledger_that_ends_at_a_stolen_keys_handover_is_restored_from_the_relays() {
+    let site = Site::running(SMALL);
+    back_up(&site);
+    site.pay(2);
+    hand_over(&site);
+    site.shell.run("signing-key retire -c c --stolen").succeeds();
+    site.lose_ledger("old");
+    resume(&site, "");
 }
 
 #[test]
