@@ -4,6 +4,17 @@
 -- A batch is a snapshot of the database, and holds the transactions that it sees and the one before did
 -- not. A time or a sequence number would not do: transactions do not commit in their order.
 
+-- The trigger keeps its owner, who could not use what another role makes here, so every trade would fail.
+do $$
+declare
+    installer name := (select pg_get_userbyid(proowner) from pg_proc where oid = to_regproc('rootbook.record'));
+begin
+    if installer <> current_user then
+        raise 'run this as the role %, which installed the recipe', installer
+            using hint = format('A superuser can give psql this before the files: -c %L', format('set role %I', installer));
+    end if;
+end $$;
+
 create table if not exists rootbook.batches (
     id bigint,
     -- A `pg_snapshot`. A logical replica finds rows with no key by comparing them, which that type does not allow.
@@ -322,8 +333,11 @@ end;
 create or replace function rootbook.versions() returns text[] stable language sql set jit = off
 begin atomic
     with parts as (select * from rootbook.parts(rootbook.columns())), used as (
-        select attnum, attname, atttypid, attcollation, attgenerated, xmin from pg_attribute
-        where attrelid = 'balances'::regclass and attname in (select unnest(rootbook.columns()))
+        select attrelid, attnum, attname, atttypid, attcollation, attgenerated, xmin from pg_attribute
+        -- The subqueries have each function run once, and not for every partition.
+        where attrelid = any ((select rootbook.tables())::oid[]) and attname::text = any ((select rootbook.columns())::text[])
+            -- A partition can have its own expression for a generated column.
+            and (attrelid = 'balances'::regclass or attgenerated <> '')
     )
     select array(
         select format('trigger %s %s', oid, xmin) from pg_trigger
@@ -344,9 +358,11 @@ begin atomic
         ) from parts
         union select format('label %s %s %s', oid, xmin, enumlabel) from pg_enum
         where enumtypid = any (array(select id from parts where class = 'pg_type'::regclass))
-        union select format('column %s %s %s %s', attnum, attname, atttypid, attcollation) from used
+        union select format('column %s %s %s %s', attnum, attname, atttypid, attcollation) from used where attrelid = 'balances'::regclass
         -- PostgreSQL itself refuses to rewrite a plain column that a function names.
-        union select format('altered %s %s', attnum, xmin) from used
+        -- A new type or expression stores the column's default anew. `vacuum full` does not, though it can change `xmin`.
+        union select format('altered %s %s %s', attrelid, attnum, coalesce('default ' || pg_attrdef.oid, used.xmin::text))
+        from used left join pg_attrdef on (adrelid, adnum) = (attrelid, attnum)
         where attgenerated <> '' or not exists (
             select from pg_depend join parts on (classid, objid) = (class, id)
             where (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, 'balances'::regclass, attnum)

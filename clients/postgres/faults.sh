@@ -16,6 +16,8 @@ faults=(
   a_new_meaning_deep_in_a_type
   a_new_meaning_around_a_body
   a_rewritten_column_of_the_whole_row
+  a_new_expression_in_one_partition
+  a_column_that_was_added_with_a_default
   an_upgraded_server
   entries_with_a_lookup
   entries_with_a_changing_value
@@ -38,6 +40,7 @@ faults=(
   watching_during_an_index_build
   a_logical_replica
   upgrading_the_batches
+  upgrading_as_another_role
   hidden_rows
   a_server_that_falls_silent
   a_failed_dump
@@ -283,6 +286,38 @@ a_rewritten_column_of_the_whole_row() {
   upkeep_is_not_noticed
   is_noticed 'alter table balances alter amount type numeric using amount * 10'
   is_noticed 'alter table balances drop amount, add amount numeric default 1'
+}
+
+a_new_expression_in_one_partition() {
+  if (($(sql 'show server_version_num') < 170000)); then
+    echo '  SKIPPED: only PostgreSQL 17 and later have "set expression"'
+    return
+  fi
+  sql "create table balances (user_id text, currency text, units numeric, amount numeric generated always as (units / 100) stored)
+         partition by list (currency);
+       create table luna partition of balances for values in ('luna'); insert into balances values ('1', 'luna', 700)"
+  step 1 >/dev/null 2>&1
+  close
+  sql 'vacuum full balances'
+  close
+  is_noticed 'alter table luna alter amount set expression as (units / 10)'
+  is_noticed 'alter table balances alter amount set expression as (units / 1000)'
+}
+
+# The first rewrite of the table, of whatever kind, writes such a column's row in the catalog.
+a_column_that_was_added_with_a_default() {
+  create_table
+  sql 'alter table balances add bonus numeric default 1'
+  sed -i "s/held.amount/(to_jsonb(held) ->> 'bonus')::numeric/" entries.sql
+  step 1 >/dev/null 2>&1
+  close
+  sql 'vacuum full balances'
+  close
+  is_noticed 'alter table balances alter bonus type numeric using bonus * 10'
+  is_noticed 'alter table balances alter bonus drop default, alter bonus type numeric using bonus * 10'
+  sql 'alter table balances add rebate numeric default 1'
+  step 1 >/dev/null 2>&1
+  is_noticed 'alter table balances alter rebate type numeric using rebate * 10'
 }
 
 # A dump stands in for `pg_upgrade`, which makes its catalog from one.
@@ -597,6 +632,19 @@ upgrading_the_batches() {
   step 8 >/dev/null 2>&1
   [[ $(sql 'select count(*) from rootbook.books(0)') == 16 ]]
   fails_with 'closed in another database' sql 'select rootbook.snapshot(1)'
+}
+
+# The last release had no `rootbook.settings`, so the upgrade makes it.
+upgrading_as_another_role() {
+  sql "create role installer; alter database $PGDATABASE owner to installer; grant create on schema public to installer"
+  local -x PGOPTIONS='-c role=installer'
+  create_table
+  step 1 >/dev/null 2>&1
+  sql 'drop table rootbook.settings cascade' 2>/dev/null
+  PGOPTIONS='' fails_with 'run this as the role installer' step 8
+  step 8 >/dev/null 2>&1
+  sql 'update balances set amount = 1'
+  close
 }
 
 hidden_rows() {

@@ -12,6 +12,9 @@ The trigger marks a change in a table that `watch` did not know, and `follow` st
 
 **Cost.** Giving a function the same definition again calls for `watch` and `mend`, which undoes the fix of [that bug](same-function-again-stops-closes.md): the catalog looks the same as after a change that was undone.
 The trigger reads `rootbook.settings` once more for each row.
+A model that reviewed the change measured, on a shared machine, about 55 ms for a close against 13 ms before, and 140 ms against 55 ms with 500 partitions.
+`watch` racing step 2 at repeatable read failed with a serialization error in 2 of 30 tries, and a retry worked.
+It also found three needless stops: [a vacuum](vacuum-full-alone-stops-closes.md), [a new label](new-enum-label-stops-closes.md) and [an old snapshot](old-snapshot-stops-follow-after-mend.md).
 
 **Rejected.** Stamping each change with the versions in force: the trigger would read the catalog by the trade's snapshot, while `entries` runs by the session's cache, and the two can differ.
 Looking for marked changes in `close`: at `serializable` it would conflict with trades.
@@ -20,4 +23,4 @@ Looking for marked changes in `close`: at `serializable` it would conflict with 
 Only stopping at every grant and every new label would catch them. See `testing/known/limits/postgres-migration-between-closes-is-missed.py`.
 
 **Test.** `clients/postgres/faults.sh`: `a_new_meaning_that_is_undone`, `a_change_that_is_undone_after_a_failed_close` and `a_partition_that_came_and_went`.
-`a_new_meaning_for_the_same_rows` no longer asks that the same definition passes.
+`a_new_meaning_for_the_same_rows` no longer asks that the same definition passes. That model judged it as strict about wrong results as before.
