@@ -8,7 +8,7 @@
 
 **Fix** It prunes by the most room that others have left it in the last ten minutes (`RecentRoom` in `crates/feed/src/archive/space.rs`). Its own writes still count at once, so a disk that history fills keeps going. After a start, it takes it that the deltas which it finds had fitted. Erasing a delta before its time for want of room is logged, at most once a minute.
 
-**Failed attempts** At first the archive's own headers counted as others' files, and it passed half of a tiny disk. It also took the log's last inodes, so while those are short it now erases one delta for each that it writes.
+**Failed attempts** At first the archive's own headers counted as others' files, and it passed half of a tiny disk. It also took the log's last inodes, so while those are short it now erases one delta for each that it writes. [Two archives on one disk](archives-on-one-disk-stop-the-ledger.md) filled it, so the same now holds for bytes.
 
 **Designs that were dropped** Never making way for others would stop a node for good as its tree, pins and log grow.
 

@@ -268,9 +268,8 @@ async fn prunable(chain: &Chain, disk: &MemoryDisk) -> Kept {
 
 #[tokio::test(start_paused = true)]
 async fn a_disk_that_others_fill_for_minutes_costs_no_delta() {
-    let fillings: [fn(&MemoryDisk); 3] = [
+    let fillings: [fn(&MemoryDisk); 2] = [
         |disk| disk.set_capacity(Some(disk.used_bytes())),
-        |disk| disk.set_capacity(Some(disk.used_bytes() + (1 << 20))),
         |disk| disk.set_file_capacity(Some(disk.files().len())),
     ];
     for fill in fillings {
@@ -285,6 +284,47 @@ async fn a_disk_that_others_fill_for_minutes_costs_no_delta() {
         pass_seconds(3600).await;
         assert_eq!(kept.archive.oldest(), Some(BatchNumber(0)));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_others_nearly_fill_for_minutes_costs_only_as_much_as_is_written() {
+    let (chain, disk) = (Chain::new(BatchNumber(8)), MemoryDisk::new());
+    let kept = prunable(&chain, &disk).await;
+    disk.set_capacity(Some(disk.used_bytes() + (1 << 20)));
+    pass_seconds(4 * 60).await;
+    assert_eq!(kept.archive.oldest(), Some(BatchNumber(0)));
+    kept.add(&chain, BatchNumber(6)..=BatchNumber(7)).await;
+    pass_seconds(5 * 60).await;
+    disk.set_capacity(None);
+    kept.add(&chain, BatchNumber(8)..=BatchNumber(8)).await;
+    pass_seconds(3600).await;
+    // Batch 0 has no delta, so it makes up for none.
+    assert_eq!(kept.archive.oldest(), Some(BatchNumber(3)));
+}
+
+/// Each once took the other's deltas for files that would soon go, and together they filled it.
+#[tokio::test(start_paused = true)]
+async fn two_archives_on_one_disk_leave_it_room() {
+    let (chain, disk) = (Chain::sized(BatchNumber(60), 2, 100), MemoryDisk::new());
+    disk.set_capacity(Some(600_000));
+    let settings = ArchiveSettings { leave_free_bytes: 250_000, ..Default::default() };
+    let mut archives = Vec::new();
+    for name in ["one", "two"] {
+        let host = Host { disk: disk.folder(name).unwrap(), ..Host::inline(disk.clone()) };
+        let archive = Archive::open(&host, settings).await.unwrap();
+        archive.set_floor(BatchNumber::MAX);
+        archives.push(archive.clone());
+        tokio::spawn(async move { archive.run(Default::default()).await });
+    }
+    for batch in (0..=60).map(BatchNumber) {
+        for archive in &archives {
+            archive.append(chain.batch(batch)).await.unwrap();
+            pass_seconds(1).await;
+        }
+        let free = disk.free_bytes().unwrap();
+        assert!(free > 200_000, "{free} bytes are free after batch {batch}");
+    }
+    assert!(archives.iter().all(|archive| archive.oldest() > Some(BatchNumber(0))));
 }
 
 #[tokio::test(start_paused = true)]
