@@ -8,4 +8,4 @@
 
 **Fix** The same as [for pins](spare-deltas-take-the-room-of-pins.md): the room that the copies leave includes four slices, and compaction needs two.
 
-**Test** `crates/rootbook/tests/commands/past/outages.rs`, `a_servers_own_deltas_make_way_when_a_pin_would_not_fit`.
+**Test** `crates/rootbook/tests/commands/past/outages.rs`, `a_servers_own_deltas_make_way_only_when_a_pin_then_fits`.

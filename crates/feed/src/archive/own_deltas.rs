@@ -15,6 +15,8 @@ use crate::Batch;
 const FOLDER: &str = "deltas";
 /// A file takes whole blocks, and one that only just fits would have to make way again.
 const SLACK_BYTES: u64 = 64 << 10;
+/// Of the usual file systems.
+const BLOCK_BYTES: u64 = 4096;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -91,14 +93,22 @@ impl OwnDeltas {
         self.workers.run(Lane::Background, prune).await
     }
 
-    /// Removes them until the disk has `leave_free_bytes`, and says how many. The newest go first,
-    /// since relays are likeliest to have those.
-    pub async fn make_way(&self, leave_free_bytes: u64) -> io::Result<usize> {
+    /// Removes them until the disk has `ample_bytes` free, and says how many. None goes unless all
+    /// together would bring it to `needed_bytes`. The newest go first, since relays are likeliest to
+    /// have those.
+    pub async fn make_way(&self, needed_bytes: u64, ample_bytes: u64) -> io::Result<usize> {
         let folder = self.folder.clone();
         let remove = move || {
             let (disk, mut removed) = (folder.open()?, 0);
-            for name in disk.list()?.iter().rev().filter(|it| batch_file::number(it).is_some()) {
-                if disk.free_bytes()? >= leave_free_bytes {
+            let mut names = disk.list()?;
+            names.retain(|name| batch_file::number(name).is_some());
+            let sizes = names.iter().filter_map(|name| disk.open(name).ok()?.size().ok());
+            let own_bytes: u64 = sizes.map(|size| size.next_multiple_of(BLOCK_BYTES)).sum();
+            if disk.free_bytes()?.saturating_add(own_bytes) < needed_bytes {
+                return Ok(0);
+            }
+            for name in names.iter().rev() {
+                if disk.free_bytes()? >= ample_bytes {
                     break;
                 }
                 disk.remove(name)?;

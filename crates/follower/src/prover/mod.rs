@@ -84,6 +84,7 @@ pub async fn run(
         cosignature_store.clone(),
         pinning,
     );
+    let room_for_a_pin = keeper.wanted_room();
     let _keeping = AbortOnDropHandle::new(tokio::spawn(keeper.run()));
     let prover = Arc::new(Prover::new(
         &host,
@@ -139,6 +140,7 @@ pub async fn run(
             transport: &transport,
             pins: settings.pins,
             range: settings.replica.slices,
+            room_for_a_pin: &room_for_a_pin,
         };
         let handovers = prover.handovers.keep_current(&prover.reader, &feed);
         tokio::join!(catching_up, handovers, keeper.run())

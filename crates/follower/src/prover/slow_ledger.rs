@@ -2,7 +2,7 @@
 //!
 //! Segments trail the newest batch by hundreds of batches, and relays drop deltas by age. On a slow
 //! ledger only ledger nodes would have those between, and a proof server must start without them.
-//! The copies are spares, and give way to pins and compaction.
+//! The copies are spares, and give way to a pin or a compaction that waits for their room.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -14,7 +14,7 @@ use futures::future::join_all;
 use rootbook_feed::calls::deltas_of;
 use rootbook_feed::{FeedClient, FeedError, Follower, OwnDeltas};
 use rootbook_history::PinSettings;
-use rootbook_protocol::{BatchNumber, Form, SliceRange};
+use rootbook_protocol::{BatchNumber, Form, OpenRecord, Record, SliceRange};
 use rootbook_replica::Reader;
 use rootbook_rpc::{Role, Transport};
 use tokio::time::{Instant, sleep, timeout};
@@ -34,6 +34,8 @@ pub struct DeltaKeeper<'a> {
     pub transport: &'a Transport,
     pub pins: PinSettings,
     pub range: Option<SliceRange>,
+    /// See [`rootbook_history::Keeper::wanted_room`].
+    pub room_for_a_pin: &'a (dyn Fn() -> Option<u64> + Sync),
 }
 
 /// What one round leaves for the next.
@@ -56,21 +58,45 @@ impl DeltaKeeper<'_> {
 
     /// `None` until there is a tree.
     fn room_to_leave(&self) -> Option<u64> {
-        // Changes that spill from memory can need any amount.
-        if self.reader.out_of_room().now_or_never().is_some() {
+        if self.is_out_of_room() {
             return Some(u64::MAX);
         }
         Some(self.pins.room_to_leave(self.reader.newest()?.published(), self.range))
     }
 
+    fn is_out_of_room(&self) -> bool {
+        self.reader.out_of_room().now_or_never().is_some()
+    }
+
+    /// For each that now waits for room: the free bytes that it needs, and those that leave it a margin.
+    /// A shortage alone is no reason, since it may pass, and the ledger may be down by then.
+    fn wanted_room(&self) -> Option<Vec<(u64, u64)>> {
+        let (for_a_pin, room_to_leave) = ((self.room_for_a_pin)(), self.room_to_leave()?);
+        // Changes that spill from memory can need any amount.
+        if self.is_out_of_room() {
+            return Some(vec![(0, u64::MAX)]);
+        }
+        let newest = self.reader.newest()?;
+        let published = newest.published();
+        let slices = self.range.unwrap_or(published.header().slicing.all()).slices();
+        let largest = slices.map(|slice| published.table[slice].subtree.count + 1).max()?;
+        let two_slices = 2 * largest * OpenRecord::BYTES as u64;
+        let for_compaction = self.reader.cannot_compact().then_some((two_slices, 2 * two_slices));
+        let for_a_pin = for_a_pin.map(|needed| (needed, needed.max(room_to_leave)));
+        Some(for_compaction.into_iter().chain(for_a_pin).collect())
+    }
+
     async fn make_way(&self) -> Infallible {
         loop {
             sleep(LEAST_PAUSE).await;
-            let Some(room) = self.room_to_leave() else { continue };
-            match self.deltas.make_way(room).await {
-                Ok(0) => {}
-                Ok(count) => tracing::warn!(count, "short of disk: dropped deltas for a restart"),
-                Err(error) => tracing::debug!(%error, "cannot drop the deltas for a restart"),
+            for (needed, ample) in self.wanted_room().unwrap_or_default() {
+                match self.deltas.make_way(needed, ample).await {
+                    Ok(0) => {}
+                    Ok(count) => {
+                        tracing::warn!(count, "short of disk: dropped deltas for a restart")
+                    }
+                    Err(error) => tracing::debug!(%error, "cannot drop the deltas for a restart"),
+                }
             }
         }
     }

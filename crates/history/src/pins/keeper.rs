@@ -64,6 +64,7 @@ pub struct Keeper {
     pub(super) given_up: Mutex<BTreeSet<BatchNumber>>,
     pub(super) genesis: Genesis,
     pub(super) reserved_bytes: u64,
+    pub(super) wanted_room: Arc<Mutex<Option<u64>>>,
 }
 
 impl Keeper {
@@ -110,6 +111,7 @@ impl Keeper {
             given_up: Mutex::default(),
             genesis,
             reserved_bytes: 0,
+            wanted_room: Arc::default(),
         }
     }
 

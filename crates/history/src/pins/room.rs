@@ -30,6 +30,13 @@ impl Pins {
 }
 
 impl Keeper {
+    /// Of the pins that found no room since its last call, it gives the free bytes that the smallest
+    /// needs.
+    pub fn wanted_room(&self) -> impl Fn() -> Option<u64> + Send + Sync + use<> {
+        let wanted = self.wanted_room.clone();
+        move || wanted.lock().take()
+    }
+
     /// An older pin never makes way: it was promised, and the new one can be written later. One
     /// that nobody ordered leaves as much free as it takes, or daily pins would use up the room that
     /// the live tree needs to grow, and that an ordered pin needs. On a ledger node an ordered pin
@@ -46,10 +53,14 @@ impl Keeper {
         let spare = self.settings.leave_free_bytes.saturating_add(reserve);
         let needed = copies * sizes().sum::<u64>() + SLICES_LEFT_FREE * sizes().max().unwrap_or(0);
         let free = self.pins.in_background(|disk| disk.free_bytes()).await?;
-        match needed.saturating_add(spare).saturating_sub(free).div_ceil(1 << 20) {
-            0 => Ok(()),
-            short => Err(io::Error::other(format!("the disk needs {short} MiB more free"))),
+        let needed = needed.saturating_add(spare);
+        if free >= needed {
+            return Ok(());
         }
+        let mut wanted = self.wanted_room.lock();
+        *wanted = Some(wanted.unwrap_or(u64::MAX).min(needed));
+        let short = (needed - free).div_ceil(1 << 20);
+        Err(io::Error::other(format!("the disk needs {short} MiB more free")))
     }
 
     /// A ledger node's copies make way for two bases if enough proof servers have theirs. For the

@@ -156,6 +156,14 @@ impl Shell {
         self.start_script(&format!("exec unshare --map-root-user --mount \"$0\" {line}"))
     }
 
+    /// With a copy of the folder `data` on a disk of its own, which only `/proc/ID/root` leads to.
+    pub fn start_on_small_disk(&self, line: &str, data: &str, bytes: u64) -> Running {
+        let mount = format!("mount -t tmpfs -o size={bytes} tmpfs {data}");
+        let copy = format!("cp -r {data} copied && {mount} && cp -r copied/. {data}");
+        let script = format!("{copy} && exec \"$0\" {line}");
+        self.start_script(&format!("exec unshare --map-root-user --mount sh -c '{script}' \"$0\""))
+    }
+
     fn start_script(&self, script: &str) -> Running {
         let mut command = Command::new("sh");
         command.args(["-c", script]);

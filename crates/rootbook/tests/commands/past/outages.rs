@@ -466,14 +466,47 @@ fn own_delta(batch: u64) -> String {
     format!("c/prover-1/data/deltas/{batch:012}.batch")
 }
 
-/// They once stayed however short the disk was, and pins and compaction stopped.
+/// They once stayed however short the disk was, and pins and compaction stopped. Later they went
+/// whenever it was short, though nothing waited for the room, or they could not make it.
 #[test]
-fn a_servers_own_deltas_make_way_when_a_pin_would_not_fit() {
+fn a_servers_own_deltas_make_way_only_when_a_pin_then_fits() {
+    const MIB: u64 = 1 << 20;
     let (shell, _others) = stopped_with_own_deltas();
-    configure(&shell, "prover-1", "settings.pins.leave_free_bytes = 1_000_000_000_000_000_000");
-    let _server = start(&shell, "prover-1");
-    let folder = shell.path("c/prover-1/data/deltas");
-    eventually("they have gone", || fs::read_dir(&folder).unwrap().next().is_none());
+    configure(
+        &shell,
+        "prover-1",
+        "settings.pins = { leave_free_bytes = 16_777_216, sync_ms = 200 }",
+    );
+    let server = shell.start_on_small_disk("node c/prover-1", "c/prover-1/data", 64 * MIB);
+    shell.wait_for_node("prover-1", "ready", None);
+    let data = format!("/proc/{}/root{}", server.id(), shell.path("c/prover-1/data").display());
+    let count = || fs::read_dir(format!("{data}/deltas")).unwrap().count() as u64;
+    let last = count() + 39;
+    submit(&shell, count()..=last);
+    eventually("it has them all", || count() > last);
+    let other = fs::File::create(format!("{data}/other")).unwrap();
+    let leave_free = |bytes: u64| {
+        let disk = rustix::fs::fstatvfs(&other).unwrap();
+        let size = other.metadata().unwrap().len() + disk.f_bavail * disk.f_frsize - bytes;
+        other.set_len(size).unwrap();
+        rustix::fs::fallocate(&other, rustix::fs::FallocateFlags::empty(), 0, size).unwrap();
+    };
+    let assert_all_stay = || {
+        std::thread::sleep(Duration::from_secs(5));
+        assert_eq!(count(), last + 1);
+    };
+
+    leave_free(16 * MIB - 16_384);
+    assert_all_stay();
+
+    leave_free(MIB);
+    let _ordering = shell.start(&format!("pin -c c --batch {last}"));
+    eventually("the pin waits", || shell.run("pins -c c").stdout.contains("more free"));
+    assert_all_stay();
+
+    leave_free(16 * MIB - 16_384);
+    shell.run(&format!("pin -c c --batch {last}")).succeeds();
+    assert!(count() <= last);
 }
 
 /// Only those that a restart read were once checked.
