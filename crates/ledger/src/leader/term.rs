@@ -159,10 +159,18 @@ impl Leader {
             self.result(last).await;
         }
         let view = self.views.current().ok_or_else(deposed)?;
+        let remembers_rejections = close.after.is_some_and(|after| {
+            view.state.fences.has_every_link_since(Ticket(after.ticket), view.state.ticket)
+        });
         let is_its_save = |Applied { position, command, result }: Applied| {
             position <= view.applied
                 && matches!(command, Command::Submit(earlier) if close.is_behind(&earlier))
-                && matches!(result, Publish { .. } | AlreadySaved { .. })
+                && match result {
+                    Publish { .. } => true,
+                    // A repeat may be a late copy of an attempt that was rejected.
+                    AlreadySaved { .. } => remembers_rejections,
+                    _ => false,
+                }
         };
         let was_saved = self.views.newest_applied().into_iter().any(is_its_save);
         if !was_saved || view.state.fences.follows_broken_link(&close) {

@@ -229,6 +229,13 @@ impl Fences {
         self.broken.truncate(MAX_BROKEN_LINKS);
     }
 
+    /// Whether no link that was broken after `then` can have been forgotten by `now`. Each takes an
+    /// entry of the log.
+    pub fn has_every_link_since(&self, then: Ticket, now: Ticket) -> bool {
+        self.broken.len() < MAX_BROKEN_LINKS
+            || now.0.saturating_sub(then.0) <= MAX_BROKEN_LINKS as u64
+    }
+
     pub fn follows_broken_link(&self, close: &Close) -> bool {
         close.after.zip(close.after_rows).is_some_and(|(after, rows)| {
             self.broken.contains(&Link { id: after.id, ticket: Ticket(after.ticket), rows })

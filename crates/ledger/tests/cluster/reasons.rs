@@ -297,12 +297,23 @@ async fn another_writers_rejection_passes_down_its_own_pipeline_alone() {
 /// The client may have either answer, and must be able to rely on the rejection.
 #[tokio::test(start_paused = true)]
 async fn a_late_copy_that_is_saved_as_a_repeat_does_not_hide_its_submits_rejection() {
+    // The ledger remembers only 64 rejections.
+    for later_rejections in [0, 70] {
+        send_a_late_copy(later_rejections).await;
+    }
+}
+
+async fn send_a_late_copy(later_rejections: u64) {
     let mut cluster = Cluster::start(3).await;
     let first = cluster.request(BatchId(1), changes(DEPOSIT)).await;
     let second = cluster.request(BatchId(2), changes(DEPOSIT)).await;
     assert_eq!(cluster.submitter.outcome(BatchId(1)).await, FENCED);
     assert_eq!(cluster.deliver(&first).await.unwrap(), Answer::Rejected { reason: Reason::Fenced });
     let _ = cluster.save(BatchId(1), DEPOSIT).await;
+    for id in (100..100 + later_rejections).map(BatchId) {
+        let overdraft = cluster.submit(id, changes(&[(999_999, "BTC", -1)])).await;
+        assert!(matches!(overdraft, Outcome::Rejected(_)));
+    }
     assert!(matches!(cluster.deliver(&first).await.unwrap(), Answer::Saved { .. }));
     let two = send(&cluster, cluster.leader().await, second, Some(&first)).await;
     assert_eq!(two.await, Answer::Rejected { reason: Reason::AfterRejected { after: 1 } });
