@@ -11,3 +11,8 @@
 **Test.** `crates/rootbook/tests/commands/past/own_history.rs`, `another_auditor_stands_in_for_it_only_with_a_history_that_has_no_gap`.
 
 **Cost.** An optional field in reports, and one more listing of the deltas, which takes at most 1% of a core.
+
+A model that reviewed the fix made two finds:
+
+- `stand-in-counts-unwritten-deltas`: an auditor that could not write its archive still stood in. Now its durable deltas must be within 100 batches of its newest. The test is `an_auditor_that_cannot_write_its_history_stands_in_for_no_other`.
+- `same-gap-blocks-can-stop`, which is **open**: two auditors with the same gap are both refused, since reports do not list each run. The reason that was given was untrue, and is mended. The script is `testing/known/known-followers/same-gap-blocks-can-stop.py`.

@@ -8,6 +8,10 @@
 | `unread-base-makes-an-auditor-deny-its-history` | After a passing read error, an auditor reported no history, and `can-stop` agreed. | The same. |
 | `unreadable-slice-keeps-a-pins-others-uncopied` | A new proof server never got the slices after one with a bad sector. | The holder did not note a failure to serve a slice, so it went on offering it. |
 
+A model that reviewed the fix found two holes in it. A head dropped the unread slices of all but its last worker (`split-ledger-hides-an-unread-slice`).
+A slice that failed to open at a start was taken for no file (`slice-unopened-at-start-lets-a-pin-go`). Both are mended, and have the tests
+`a_head_lists_the_unread_slices_of_all_its_workers` and `a_slice_that_cannot_be_opened_at_a_start_is_not_forgotten`.
+
 **Fix.** A catalog lists unread slices apart. They count as something to lose, and never as a copy. A failure to serve a slice marks it as any other failed read does.
 
 **Tests.** `crates/rootbook/tests/commands/past/bases.rs`, `a_slice_that_cannot_be_read_holds_up_no_other_and_keeps_its_server_needed`.

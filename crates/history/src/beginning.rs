@@ -34,27 +34,12 @@ impl Beginning {
 
 #[cfg(test)]
 mod tests {
-    use rootbook_protocol::BatchId;
-
     use super::*;
 
     #[test]
     fn a_pin_with_an_unread_slice_is_claimed_but_not_relied_on() {
         let [all, first] = [1, 0].map(|last| SliceRange::new(0, last).unwrap());
-        let pin = |batch, slices, unread| Listed {
-            batch: BatchNumber(batch),
-            id: BatchId(batch),
-            time_ms: 0,
-            root: "00".repeat(32).parse().unwrap(),
-            cosigners: 0,
-            is_cosigned: false,
-            until_ms: 0,
-            promised_ms: 0,
-            slices: vec![slices],
-            unread,
-            bytes: 0,
-            trouble: None,
-        };
+        let pin = |batch, slices, unread| Listed::example(BatchNumber(batch), vec![slices], unread);
         let pins = [pin(1, first, vec![]), pin(3, first, vec![1]), pin(5, all, vec![])];
         assert_eq!(
             Beginning::of(&pins, all, Some(BatchNumber::GENESIS)),

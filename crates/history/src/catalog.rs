@@ -91,6 +91,24 @@ impl Listed {
         self.slices.iter().any(|range| range.contains(slice))
     }
 
+    #[cfg(test)]
+    pub(crate) fn example(batch: BatchNumber, slices: Vec<SliceRange>, unread: Vec<usize>) -> Self {
+        Self {
+            batch,
+            id: BatchId(batch.0),
+            time_ms: 0,
+            root: Root::ZERO,
+            cosigners: 0,
+            is_cosigned: false,
+            until_ms: 0,
+            promised_ms: 0,
+            slices,
+            unread,
+            bytes: 0,
+            trouble: None,
+        }
+    }
+
     /// What would be lost with this server's disk.
     pub(crate) fn may_hold(&self) -> impl Iterator<Item = usize> {
         self.slices.iter().flat_map(|range| range.slices()).chain(self.unread.iter().copied())

@@ -183,7 +183,8 @@ impl Recorder {
     async fn beginning(&self, archive: &Archive, pins: &Pins) -> Beginning {
         let Some(head) = archive.head() else { return Beginning::Nowhere };
         // A recorder that is far behind may find that the feed no longer has what it lacks.
-        let keeps_up = *self.reader.subscribe().borrow() <= Some(head.batch() + PROVABLE_ROOTS);
+        let durable = *archive.durable().borrow();
+        let keeps_up = *self.reader.subscribe().borrow() <= durable.map(|it| it + PROVABLE_ROOTS);
         let newest_gap = archive.gaps_from(BatchNumber::GENESIS).await.into_iter().next();
         let deltas_from = newest_gap.map_or(BatchNumber::GENESIS, |gap| gap.end);
         let all = head.header().slicing.all();

@@ -80,6 +80,11 @@ impl Cluster {
             "history could be lost: {name} does not say whether it keeps its own, so it is down or \
              starting, or it or its relay is of an earlier release. Keep its data/ if it has `history_days`"
         );
+        ensure!(
+            newest_on_history(name, &reports).is_some_and(|it| it.unbroken_from == Some(first)),
+            "history could be lost: that of {name} begins at batch {first} and may have gaps, and no \
+             other is unbroken from there. Compare them with `pins --offline`"
+        );
         bail!("history could be lost: only {name} can rebuild every batch from {first} on")
     }
 }

@@ -141,12 +141,13 @@ fn read_orders(disk: &dyn Disk) -> io::Result<(Orders, bool)> {
 pub fn find_slices(disk: &dyn Disk, pin: &Pin) {
     for slice in 0..pin.published().table.len() {
         let file = pin.file(slice);
-        if let Ok(size) = disk.open(&file.name()).and_then(|found| found.size()) {
-            pin.state().written.insert(slice);
-            if size != file.bytes() {
-                pin.found_damage(slice, &"it has the wrong length");
-            }
+        match disk.open(&file.name()).and_then(|found| found.size()) {
+            Ok(size) if size == file.bytes() => {}
+            Ok(_) => pin.found_damage(slice, &"it has the wrong length"),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            Err(error) => pin.failed_to_read(slice, &error),
         }
+        pin.state().written.insert(slice);
     }
 }
 

@@ -88,6 +88,8 @@ fn join(catalogs: Vec<Catalog>) -> Catalog {
                 pin.promised_ms = pin.promised_ms.min(other.promised_ms);
                 pin.slices.extend(other.slices);
                 pin.slices.sort();
+                pin.unread.extend(other.unread);
+                pin.unread.sort();
                 pin.bytes += other.bytes;
                 pin.trouble = pin.trouble.or(other.trouble);
             }
@@ -100,5 +102,20 @@ fn join(catalogs: Vec<Catalog>) -> Catalog {
         genesis,
         awaited,
         schedule,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_head_lists_the_unread_slices_of_all_its_workers() {
+        let of_worker = |slice| Catalog {
+            pins: vec![Listed::example(BatchNumber(1), Vec::new(), vec![slice])],
+            ..Catalog::default()
+        };
+        let joined = join(vec![of_worker(0), of_worker(1)]);
+        assert_eq!(joined.pins[0].unread, [0, 1]);
     }
 }

@@ -219,11 +219,20 @@ fn what_is_left_of_a_pin_is_copied_though_its_first_slice_is_lost() {
 
 #[test]
 fn a_slice_that_cannot_be_read_holds_up_no_other_and_keeps_its_server_needed() {
+    hide_a_slice(false);
+}
+
+#[test]
+fn a_slice_that_cannot_be_opened_at_a_start_is_not_forgotten() {
+    hide_a_slice(true);
+}
+
+fn hide_a_slice(at_a_start: bool) {
     let shell = cluster(2, "--auditors 0");
     configure(&shell, "ledger-1", FOLDS_AT_ONCE);
     configure(&shell, "ledger-1", "settings.pins = { every_ms = 0, sync_ms = 200 }");
     let holders = ["ledger-1", "prover-1"];
-    let [ledger, _first] = holders.map(|node| start(&shell, node));
+    let [ledger, mut _first] = holders.map(|node| start(&shell, node));
     wait_for_pin(&shell, BatchNumber(0), 1);
     fold_past(&shell, &holders, BatchNumber(2), BatchId(0));
     eventually("it has pinned genesis", || !bases(&shell).1);
@@ -231,6 +240,11 @@ fn a_slice_that_cannot_be_read_holds_up_no_other_and_keeps_its_server_needed() {
     let _it_may_have_no_pin = fs::remove_dir_all(shell.path("c/ledger-1/data/pins"));
     let [file, away] = ["c/prover-1/data/pins/0.001.slice", "away"].map(|name| shell.path(name));
     fs::rename(&file, &away).unwrap();
+    if at_a_start {
+        _first.stop(Signal::TERM);
+        std::os::unix::fs::symlink(&file, &file).unwrap();
+        _first = shell.start("node c/prover-1");
+    }
 
     let _others = ["ledger-1", "prover-2"].map(|node| start(&shell, node));
     eventually("the rest is copied", || shell.path("c/prover-2/data/pins/0.003.slice").exists());

@@ -386,24 +386,49 @@ fn it_cannot_be_stopped_while_it_alone_can_rebuild_some_batches() {
     eventually("it is refused", || can_stop().stdout.contains("only regulator can rebuild"));
 }
 
-#[test]
-fn another_auditor_stands_in_for_it_only_with_a_history_that_has_no_gap() {
+/// Until the exchange has lost batch 2, which the regulator and `auditor-1` both keep. That auditor
+/// is the first of the nodes.
+fn two_own_histories() -> (Shell, [Running; 5], BatchId) {
     let shell = cluster(1, "--auditors 2");
     configure(&shell, "ledger-1", FOLDS_AT_ONCE);
     configure(&shell, "auditor-1", "settings.history_days = 30");
-    let [ledger, other, _rest @ ..] =
+    let [ledger, other, blind, prover] =
         ["ledger-1", "auditor-1", "auditor-2", "prover-1"].map(|node| start(&shell, node));
     wait_until_kept(&shell, json!([[0, 0]]));
-    let _regulator = start_regulator(&shell);
+    let regulator = start_regulator(&shell);
     let last = fold_past(&shell, &["ledger-1"], BatchNumber(4), BatchId(0));
     wait_until_the_regulator_has(&shell, last.0);
     wait_until_kept(&shell, json!([[0, last.0]]));
     ledger.stop(Signal::TERM);
     lose_deltas(&shell, "ledger-1", 2..=2);
-    let _ledger = start(&shell, "ledger-1");
-    let can_stop = || shell.run("can-stop -c c regulator --json");
-    eventually("the other has the same history", || can_stop().code == Some(0));
+    let ledger = start(&shell, "ledger-1");
+    eventually("the other has the same history", || {
+        shell.run("can-stop -c c regulator").code == Some(0)
+    });
+    (shell, [other, blind, prover, regulator, ledger], last)
+}
 
+fn wait_until_it_is_needed(shell: &Shell) {
+    eventually("it is refused", || {
+        shell.run("can-stop -c c regulator --json").stdout.contains("only regulator can rebuild")
+    });
+}
+
+#[test]
+fn an_auditor_that_cannot_write_its_history_stands_in_for_no_other() {
+    let (shell, _nodes, last) = two_own_histories();
+    let draft = format!("c/auditor-1/data/archive/{:012}.draft", last.0 + 1);
+    fs::create_dir(shell.path(&draft)).unwrap();
+    stream(&shell, last.0 + 1..=last.0 + 110);
+    for auditor in ["auditor-1", "auditor-2", "regulator"] {
+        shell.wait_for_node(auditor, "ready", Some(BatchNumber(last.0 + 110)));
+    }
+    wait_until_it_is_needed(&shell);
+}
+
+#[test]
+fn another_auditor_stands_in_for_it_only_with_a_history_that_has_no_gap() {
+    let (shell, [other, _rest @ ..], last) = two_own_histories();
     other.stop(Signal::TERM);
     lose_deltas(&shell, "auditor-1", 2..=2);
     let _other = start(&shell, "auditor-1");
@@ -413,5 +438,5 @@ fn another_auditor_stands_in_for_it_only_with_a_history_that_has_no_gap() {
     for auditor in ["auditor-1", "auditor-2", "regulator"] {
         shell.wait_for_node(auditor, "ready", Some(BatchNumber(last.0 + 1)));
     }
-    eventually("it is refused", || can_stop().stdout.contains("only regulator can rebuild"));
+    wait_until_it_is_needed(&shell);
 }
