@@ -10,4 +10,4 @@
 
 **Test.** `test_it_takes_no_batch_from_a_relay_whose_newest_is_under_a_stolen_key` in `clients/python/tests/test_follower.py`, and its twin in `clients/typescript/tests/service.test.ts`.
 
-**Cost.** Two more calls each time, until the auditor is past that key, and [at every join](restarted-outside-auditors-join-a-thiefs-pieces.md). Like the Rust auditor, they wait for a batch under the new key, and [a restarted ledger does not wait for them](stolen-key-on-an-idle-ledger-deadlocks.md) meanwhile.
+**Cost.** Two more calls each time, until the auditor is past that key, and [at every join](restarted-outside-auditors-join-a-thiefs-pieces.md). They now share [the wait on an idle ledger](stolen-key-on-an-idle-ledger-deadlocks.md).

@@ -103,11 +103,10 @@ impl Rule<'_> {
 
     /// The unheard auditors, if they are enough to have cosigned a later batch for a user.
     fn possible_cosigners(&self, answers: &Answers) -> Vec<(String, Why)> {
-        let awaits_refill = self.reach == Reach::Audited && !self.refill_needs_a_batch(answers);
         let unheard = |name: &str| match answers.of(name) {
             _ if self.dismissed.contains(name) => None,
             Unknown => Some((name.to_owned(), Why::Silent)),
-            HasNone if awaits_refill => Some((name.to_owned(), Why::Empty)),
+            HasNone if self.reach == Reach::Audited => Some((name.to_owned(), Why::Empty)),
             HasNone | Has(_) => None,
         };
         let Some(quorum) = CosignerQuorum::after(self.newest, self.trust, self.roster) else {
@@ -119,19 +118,6 @@ impl Rule<'_> {
             auditors.map(|parts| Vec::from_iter(parts.iter().copied().filter_map(unheard)));
         let unheard: Vec<_> = unheard.filter(|parts| !parts.is_empty()).collect();
         if unheard.len() >= quorum.at_least { unheard.concat() } else { Vec::new() }
-    }
-
-    /// An empty auditor answers by refilling from a relay, and showing that relay's header. It
-    /// takes none from relays that end under a stolen key, and only we can give them a later batch.
-    /// So then they speak for it, unless the trust file shows that we have lost the handover.
-    fn refill_needs_a_batch(&self, answers: &Answers) -> bool {
-        let stolen = self.trust.ledger_keys.iter().filter(|key| !key.certifies);
-        let handover = stolen.filter(|key| !key.only_certifies()).filter_map(|key| key.last_batch);
-        let relayed = self.roster.with_role(Role::Relay).filter_map(|relay| {
-            if let Has(batch) = answers.of(&relay.name) { Some(batch) } else { None }
-        });
-        let is_stuck = |(relayed, handover)| relayed <= handover && handover <= self.newest;
-        self.level.is_some() && relayed.max().zip(handover.max()).is_some_and(is_stuck)
     }
 }
 

@@ -51,19 +51,6 @@ fn each_retirement_of_stolen_keys_withdraws_the_issuers() {
     site.shell.run("key -c c kim").succeeds();
 }
 
-/// The ledger once waited for the empty auditor, which waited for a batch under the new key.
-#[test]
-fn a_ledger_that_ends_at_a_stolen_keys_handover_restarts_with_an_emptied_auditor() {
-    let site = Site::running(SMALL);
-    hand_over(&site);
-    site.wait_until_audited();
-    site.shell.run("signing-key retire -c c --stolen").succeeds();
-    site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
-    site.rename("c/auditor-1/data", "forgotten");
-    site.nodes().iter().for_each(|name| site.start(name));
-    site.assert_sound();
-}
-
 #[test]
 fn a_ledger_that_ends_at_a_stolen_keys_handover_is_restored_from_the_relays() {
     let site = Site::running(SMALL);

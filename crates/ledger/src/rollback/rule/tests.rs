@@ -191,27 +191,6 @@ fn empty_auditors_are_awaited_only_once_enough_have_cosigned() {
 }
 
 #[test]
-fn a_relay_speaks_for_empty_auditors_only_if_a_stolen_key_keeps_them_from_joining_it() {
-    let with = |last_batch, certifies, relay, auditors| {
-        let mut answers = everybody(auditors);
-        answers.followers.extend([("relay".into(), relay), ("prover".into(), Has(NEWEST))]);
-        let retire = |trust: &mut Trust| {
-            let key = &mut trust.ledger_keys[0];
-            (key.last_batch, key.certifies) = (Some(last_batch), certifies);
-        };
-        awaited(retire, &answers, Reach::Audited)
-    };
-    let (before, empty) = (BatchNumber(NEWEST.0 - 1), "an empty disk on a,b,c-0,c-1");
-    assert_eq!(with(NEWEST, false, Has(NEWEST), HasNone), "");
-    assert_eq!(with(before, false, Has(before), HasNone), "");
-    assert_eq!(with(NEWEST, true, Has(NEWEST), HasNone), empty);
-    assert_eq!(with(before, false, Has(NEWEST), HasNone), empty);
-    assert_eq!(with(NEWEST + 1, false, Has(NEWEST), HasNone), empty);
-    assert_eq!(with(NEWEST, false, HasNone, HasNone), empty);
-    assert_eq!(with(NEWEST, false, Has(NEWEST), Unknown), "no answer from a,b,c-0,c-1");
-}
-
-#[test]
 fn the_auditors_that_count_are_those_of_the_trust_file() {
     let mut answers = everybody(Has(NEWEST));
     answers.followers.extend(["b", "c-1"].map(|name| (name.to_owned(), Unknown)));
