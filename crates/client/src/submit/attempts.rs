@@ -179,10 +179,16 @@ impl Submit {
                 return Step::Done(Outcome::Unknown { cause });
             }
         };
-        let (submit, has_status) = ((self.id, self.name), AtomicBool::new(false));
+        let (id, name, progress) = (self.id, self.name, self.place.progress.clone());
+        let has_status = AtomicBool::new(false);
+        // A leader reads a request until it gives the status line, and answers as it saves the id.
+        let is_lost = |last_id: Option<BatchId>| {
+            let is_repeat = leader.ticket.last_id.max(progress.borrow().last_id) >= Some(id);
+            !has_status.load(Relaxed) || (!is_repeat && last_id >= Some(id))
+        };
         let overdue = async {
             outbox.closed.cancelled().await;
-            until_overdue(&shared, leader, submit, *check_every, &has_status).await;
+            until_overdue(&shared, leader, name, *check_every, is_lost).await;
             // It may only have been slow, so the next one gets longer.
             *check_every = (2 * *check_every).min(shared.settings.attempt_timeout);
         };
@@ -300,21 +306,19 @@ impl Submit {
 async fn until_overdue(
     shared: &Shared,
     leader: &Leader,
-    (id, name): (BatchId, SubmitName),
+    name: SubmitName,
     check_every: Duration,
-    has_status: &AtomicBool,
+    is_lost: impl Fn(Option<BatchId>) -> bool,
 ) {
     let mut read_at = Instant::now();
     loop {
         sleep(check_every).await;
         let Ticket { term, reading, last_id, .. } = shared.finder.find(NO_ID).await.ticket;
-        // A leader reads a request until it gives the status line, and answers once the id is saved.
-        let is_lost = !has_status.load(Relaxed) || last_id >= Some(id);
         if term != leader.term() {
             return;
         } else if reading.contains(&name) {
             read_at = Instant::now();
-        } else if is_lost || read_at.elapsed() >= shared.settings.attempt_timeout {
+        } else if is_lost(last_id) || read_at.elapsed() >= shared.settings.attempt_timeout {
             return;
         }
     }

@@ -264,3 +264,27 @@ async fn an_answer_that_is_lost_after_its_status_line_is_soon_asked_for_again() 
         assert!(began.elapsed() < Duration::from_secs(15), "{delays}: {:?}", began.elapsed());
     }
 }
+
+/// That its id is saved does not mean that its answer is due.
+#[tokio::test(start_paused = true)]
+async fn a_repeat_whose_answer_is_slow_is_sent_once() {
+    let mut cluster = Cluster::start(1).await;
+    let lines = [(1, "BTC", 1)];
+    let (saved, submitter) = (cluster.save(BatchId(1), &lines).await, cluster.other_submitter());
+    let entries_for_a_repeat = async |disk_time| {
+        let ticket = async || cluster.request(BatchId(2), changes(&[])).await.attempt.ticket;
+        let before = ticket().await;
+        *cluster.machines[0].disk_time.lock() = disk_time;
+        assert_eq!(
+            submitter.submit(Batch { id: 1, after: None, rows: changes(&lines) }).await,
+            saved
+        );
+        *cluster.machines[0].disk_time.lock() = Duration::ZERO;
+        sleep(Duration::from_secs(10)).await;
+        ticket().await - before
+    };
+    let quick = entries_for_a_repeat(Duration::ZERO).await;
+    for disk_ms in [300, 500, 700, 1500] {
+        assert_eq!(entries_for_a_repeat(Duration::from_millis(disk_ms)).await, quick, "{disk_ms}");
+    }
+}

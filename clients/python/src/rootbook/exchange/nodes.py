@@ -175,8 +175,9 @@ class Nodes:
             while True:
                 await asyncio.sleep(min(sent.check_seconds, _ANSWER_SECONDS))
                 now = await self.find_leader(0)
-                # A leader reads a request until its status line, and answers once the id is saved.
-                is_lost = not has_status.is_set() or (now.last_id or 0) >= sent.id
+                # A leader reads a request until its status line, and answers as it saves the id.
+                is_newly_saved = (ticket.last_id or 0) < sent.id <= (now.last_id or 0)
+                is_lost = not has_status.is_set() or is_newly_saved
                 if sent.name in now.reading:
                     read_at = time.monotonic()
                 elif is_lost or time.monotonic() - read_at >= _ANSWER_SECONDS:
