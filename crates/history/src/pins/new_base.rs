@@ -3,6 +3,7 @@
 //! rebuilt until the next scheduled pin.
 //!
 //! A ledger node [orders](Order::for_base) a recent batch pinned, and so every node comes to keep it.
+//! It does the same for the exchange's pins that lead there, which serve the batches before that one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use rootbook_protocol::{BatchNumber, Header, PROVABLE_ROOTS};
 use tokio::time::Instant;
 
 use super::settings::pause;
-use super::{Keeper, Pin};
+use super::{Keeper, Pin, PinSettings};
 use crate::catalog::Catalogs;
 use crate::{Archived, Front, Listed, Order};
 
@@ -64,7 +65,8 @@ impl Keeper {
             None => self.choose_base().await,
             Some(candidate) if candidate.since.elapsed() < patience => Some(candidate),
             Some(Candidate { front, .. }) => {
-                self.order_base(front, &newest).await;
+                let earlier = self.exchange_pins_of_use(catalogs, &newest, now_ms).await;
+                self.order_base(front, earlier, &newest).await;
                 None
             }
         }
@@ -137,13 +139,35 @@ impl Keeper {
         Some(Candidate { front, since: Instant::now() })
     }
 
-    /// It lasts as long as the pin that this period should have begun with.
-    async fn order_base(&self, front: Front, newest: &Header) {
-        let until_ms = self.settings.end_of_period(newest.time_ms);
-        let order = Order::for_base(
-            front.published.batch(),
-            until_ms.saturating_add(self.settings.keep_ms),
-        );
+    /// The ordered pins that are whole and lead to the newest batch, with their headers' times.
+    async fn exchange_pins_of_use(
+        &self,
+        catalogs: &Catalogs,
+        newest: &Header,
+        now_ms: u64,
+    ) -> Vec<(BatchNumber, u64)> {
+        let (own, archived) = (self.pins.catalog(), self.past.archived_anywhere().await);
+        let all = || catalogs.iter().map(|(_, catalog)| catalog).chain([&own]);
+        let if_of_use = |batch| {
+            let time_ms = all().find_map(|it| it.pin(batch))?.time_ms;
+            let mut slices = self.range.unwrap_or(newest.slicing.all()).slices();
+            let is_whole = slices.all(|slice| all().any(|it| it.holds(batch, slice)));
+            (is_whole && archived.leads_to(batch, newest.batch)).then_some((batch, time_ms))
+        };
+        self.pins.known_orders().kept_past(now_ms).into_iter().filter_map(if_of_use).collect()
+    }
+
+    /// It lasts as long as the pin that this period should have begun with. The `earlier` ones end
+    /// with their deltas, or `outlook` would take them for the sign of an archive that is too small.
+    async fn order_base(&self, front: Front, earlier: Vec<(BatchNumber, u64)>, newest: &Header) {
+        let PinSettings { every_ms, keep_ms, .. } = self.settings;
+        let end_ms = self.settings.end_of_period(newest.time_ms);
+        let order = Order::for_base(front.published.batch(), end_ms.saturating_add(keep_ms));
+        let keep = |(batch, time_ms): (BatchNumber, u64)| {
+            let end_ms = end_ms.min(time_ms.saturating_add(every_ms));
+            Order::for_base(batch, end_ms.saturating_add(keep_ms))
+        };
+        let orders = earlier.into_iter().map(keep).chain([order]).collect();
         // Or the pin could be ended for want of its order.
         let _no_pin_ends = self.schedule.lock().await;
         self.save(&self.adopt(front).await).await;
@@ -152,7 +176,7 @@ impl Keeper {
             batch = order.batch.0,
             "no pin leads to the newest batch, so this is pinned"
         );
-        if let Err(error) = self.pins.take_orders(vec![order]).await {
+        if let Err(error) = self.pins.take_orders(orders).await {
             tracing::warn!(%error, "cannot save the order for a new base");
         }
     }

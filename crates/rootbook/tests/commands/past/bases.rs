@@ -368,6 +368,13 @@ fn cluster_past_genesis() -> (Shell, [Running; 2]) {
 
 const KEEPERS: [&str; 2] = ["ledger-1", "prover-1"];
 
+/// `pins` does not show the order for a base whose batch the exchange has pinned for longer.
+fn newest_ordered_base(shell: &Shell) -> Option<u64> {
+    let file = fs::read(shell.path("c/prover-1/data/pins/orders")).ok()?;
+    let orders: Vec<Order> = serde_json::from_slice(&file[4..file.len() - 4]).unwrap();
+    orders.iter().rfind(|order| order.revision == 0).map(|order| order.batch.0)
+}
+
 /// Starts both again without the files of the pin of genesis, and waits for the base that replaces it.
 fn lose_genesis(shell: &Shell, running: [Running; 2]) -> ([Running; 2], u64) {
     for (node, running) in KEEPERS.into_iter().zip(running) {
@@ -380,9 +387,8 @@ fn lose_genesis(shell: &Shell, running: [Running; 2]) -> ([Running; 2], u64) {
     let running = KEEPERS.map(|node| start(shell, node));
     let mut base = None;
     eventually("a base is pinned", || {
-        let is_base = |pin: &&Value| pin["copies"] == 1 && pin["until_ms"] != Order::FOR_EVER;
-        base = pins(shell).iter().find(is_base).and_then(|pin| pin["batch"].as_u64());
-        base.is_some()
+        base = newest_ordered_base(shell);
+        pins(shell).iter().any(|pin| pin["batch"].as_u64() == base && pin["copies"] == 1)
     });
     (running, base.unwrap())
 }
@@ -420,4 +426,17 @@ fn a_pin_that_the_exchange_can_end_stands_in_for_no_base() {
     shell.run("pin -c c --batch 1").succeeds();
     let (_running, _) = lose_genesis(&shell, running);
     assert_rebuilds_after_unpin(&shell, 1);
+}
+
+/// Only a recent batch was once made a base, so `unpin` lost the batches before that one.
+#[test]
+fn the_batches_between_the_exchanges_pin_and_a_new_base_outlast_unpin() {
+    let (shell, running) = cluster_past_genesis();
+    shell.run("pin -c c --batch 1").succeeds();
+    (1..=3).for_each(|id| close_on(&shell, BatchId(id), "03-01"));
+    fold_up_to(&shell, &KEEPERS, BatchId(3), "03-01");
+    let (_running, base) = lose_genesis(&shell, running);
+    assert!(base > 2);
+    assert_rebuilds_after_unpin(&shell, 1);
+    shell.run("rebuild -c c --batch 2").succeeds();
 }
