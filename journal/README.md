@@ -22,6 +22,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Failover, and the log under open batches](failover.md)
 - [Old and empty disks](old-disks.md)
 - [Suspected losses that have no fix](suspected-losses.md)
+- [Leads that were not followed up](open-leads.md)
 - [One rule for a cold start](cold-start.md)
 - [Changing the members](members.md)
 - [Splitting a ledger node](split-ledger.md)

@@ -194,17 +194,21 @@ not those from `init` that had yet to join. It now dismisses any that has never 
 | `e4b7fa4b` | The 600 of `scripts/test` | None |
 | `e4b7fa4b` | 7100200 to 7100399 in the other three modes, 7100400 to 7100799 in all four, and 7100800 to 7100999 plain and with `--members` | 7100323 and 7100929, both plain |
 | `15ea5a96` | The 600 of `scripts/test` | None |
+| `faa4ae0a` | 7101000 to 7101799 in all four, and 7101800 to 7101999 plain and with `--ranges` | 7101253 with `--ranges`, 7101355 and 7101739 with `--members`, 7101838 plain |
+| `9b7051b7` | 7102000 to 7102999 in all four, but for the last 200 with `--members` | 7102252 plain |
+| `cf40806d` | 7103000 to 7103799 in all four, but for the last 200 with `--members` | None |
 
-That is 3,600 new seeds. None showed a loss or a wrong answer.
+That is 14,000 runs of new seeds. None showed a loss or a wrong answer.
 
 | Seed | Failure | Cause |
 |---|---|---|
 | 23 | No recovery after a loss of most disks | [The rule was wrong](strict-checks.md#rules-that-were-tried-and-are-wrong): a rolled-back node had rightly halted. The seed took another course before the rule was changed, so it does not show the change. |
-| 7100155 | A ledger node stayed down, and no backup could be taken | [Both notes of its retention were damaged](bugs/two-damaged-notes-stop-a-node.md). That is open. |
+| 7100155, 7101253, 7101838 | A node stayed down, and the ledger did not recover | [Both notes of its retention were damaged](bugs/two-damaged-notes-stop-a-node.md). That is fixed for flipped bits. |
 | 7100323 | The last batch was saved 7.6 s late | The spool stood still for 20 s after a change of leader, which is its `attempt_timeout`. All ledger nodes were `ready`, and none logged its close until the next attempt. |
 | 7100929 | The last batch was saved 9.4 s late | The same 20 s, under one leader. |
+| 7101355, 7101739, 7102252 | The last batch was saved 3.9 to 5.7 s late | The same 20 s. |
 
-In both, a partition was in force as the stall began, and most likely [swallowed the request](bugs/dead-connection-stalls-a-submit.md). Seeds 7100068 and 7100371 with `--members` once showed the spool late too, and passed here.
+In those whose logs were read for it, a partition was in force as the stall began, and most likely [swallowed the request or its answer](bugs/dead-connection-stalls-a-submit.md). Seeds 7100068 and 7100371 with `--members` once showed the spool late too, and passed here.
 
 ## What it cannot see
 

@@ -71,7 +71,7 @@ Two changes remain no stricter:
 
 Of those seeds, `--members` 380 fails at `faa4ae0a`. After every ledger disk was rolled back, one node halted at batch 0 on header 3, and four went on. Whether that halt is right is not known.
 
-`torture` missed the planted bug `5-answer-at-once` in seeds 1 to 5, on a loaded machine. With the records of seeds 2 to 5 edited so that no source was behind, it still found nothing, so the eased rule is not the cause.
+`torture` missed the planted bug `5-answer-at-once` in seeds 1 to 5, on a loaded machine. With the records of seeds 2 to 5 edited so that no source was behind, it still found nothing, so the eased rule is not the cause. At `cf40806d`, seed 1 caught it.
 
 The tests of `8d074883`, `75a96bea` and `e4f2ee72` fail without their fixes. The last one's TypeScript test missed the check while joining, and has gained a case that fails without it.
 
