@@ -10,4 +10,4 @@
 
 **Test** `crates/rootbook/tests/operations/leaked_keys.rs`: `a_ledger_that_ends_at_a_stolen_keys_handover_is_restored_from_the_relays`.
 
-**Limits** Without that `seen`, it refuses as before.
+**Limits** Without that `seen`, it still refuses, [and asks for it](restore-at-a-handover-does-not-ask-for-seen.md).

@@ -14,7 +14,7 @@ use rootbook_protocol::Header;
 use rootbook_replica::{SEGMENTS_FOLDER, segment_name};
 use rootbook_rpc::{Member, NodeKey, Role};
 
-use super::old_history::{ARCHIVE, PINS, keep_deltas, keep_pins};
+use super::old_history::{ARCHIVE, PINS, join_pins, keep_deltas, keep_pins, with_pin_advice};
 use super::work::{WorkFolder, discard};
 use crate::Cluster;
 use crate::addresses::{listen_address, parse_address};
@@ -139,6 +139,8 @@ impl NewLedger<'_> {
             if member.role == Role::Ledger {
                 start_log(draft.path())?;
             }
+            join_pins(draft.path(), &folder.file(folder::DATA))
+                .with_context(|| format!("cannot add to {}'s pins", member.name))?;
             set_aside(folder, draft.path())
                 .with_context(|| format!("cannot set {}'s old data aside", member.name))?;
             draft.finish()?;
@@ -166,7 +168,6 @@ impl NewLedger<'_> {
     /// A node keeps what its own old disk had. The first ledger node also gets what the backup has,
     /// which may be a node's folder from elsewhere. Its pins go to the first that has no workers.
     fn keep_history(&self, member: &Member, old: &Path, new: &Path) -> Result<()> {
-        keep_pins(old, new, true)?;
         if member.role != Role::Ledger {
             return Ok(());
         }
@@ -186,7 +187,9 @@ impl NewLedger<'_> {
             && files::is_there(&backup.data().join(PINS))?
         {
             let from = backup.claim_data(|data| self.cluster.platform().lock_to_read(data))?;
-            rootbook_history::merge_orders(&*from, &*self.lock(new)?)?;
+            // So that its own files and orders are not replaced by the backup's.
+            keep_pins(old, new, true)?;
+            rootbook_history::merge_orders(&*from, &*self.lock(new)?).map_err(with_pin_advice)?;
             keep_pins(&backup.data(), new, false)?;
         }
         Ok(())
@@ -229,8 +232,8 @@ impl NewLedger<'_> {
     }
 }
 
-/// Moves out all that `data/` holds but `draft`. The folder itself stays, since it may be a volume or
-/// a link to one.
+/// Moves out all that `data/` holds but `draft` and the pins, which a run after a kill must still
+/// find. The folder itself stays, since it may be a volume or a link to one.
 fn set_aside(folder: &Folder, draft: &Path) -> Result<()> {
     let data = folder.file(folder::DATA);
     if !files::is_there(&data)? {
@@ -240,6 +243,7 @@ fn set_aside(folder: &Folder, draft: &Path) -> Result<()> {
     for entry in fs::read_dir(&data)? {
         let name = entry?.file_name();
         let stays = Some(&*name) == draft.file_name()
+            || name == PINS
             || name == files::LOST_AND_FOUND
             || name.as_encoded_bytes().starts_with(OLD_DATA.as_bytes());
         names.extend((!stays).then_some(name));

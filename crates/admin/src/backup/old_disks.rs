@@ -9,6 +9,7 @@ use rootbook_ledger::{Memory, OldLog, Sealed};
 use rootbook_protocol::{BatchId, BatchNumber, Form, Header, SignedHeader};
 
 use super::mirror::Mirror;
+use super::old_history::with_pin_advice;
 use super::witnesses::Witnesses;
 use crate::Cluster;
 use crate::folder::Folder;
@@ -30,7 +31,7 @@ impl OldLogs {
         let read = async {
             let mut headers = salvage_archive(folder, cluster, mirror).await?;
             let data = folder.claim_data(|data| cluster.platform().lock_to_read(data))?;
-            headers.extend(pinned_headers(&*data)?);
+            headers.extend(pinned_headers(&*data).map_err(with_pin_advice)?);
             match Memory::read(&*data)?.contradiction {
                 Has(shown) => headers.push(shown),
                 HasNone => {}
@@ -111,8 +112,8 @@ impl OldLogs {
     }
 
     /// Fails if a log holds the saved `id`, which `name`'s lacks though it passes for the latest.
-    /// That seal was voided and the id sent again, unless `name`'s is from before an earlier
-    /// restore.
+    /// That seal was voided and the id sent again, unless a restore lies between the two
+    /// logs.
     pub fn require_none_hidden(
         &self,
         (name, id): (&str, BatchId),
@@ -123,7 +124,7 @@ impl OldLogs {
         let holder = self.not_overruled(newest, witnesses).into_iter().find(holds_it);
         if let Some((other, _)) = holder.filter(|(_, log)| log.checkpoint_batch <= newest.batch) {
             bail!(
-                "{other}'s log holds id {id}, but that of {name} passes for later and lacks it. If {name} is from before an earlier restore, move its data/raft away. If not, bring the exchange's `seen`, or a newer disk"
+                "{other}'s log holds id {id}, but that of {name} passes for later and lacks it. Move {name}'s data/raft away if it is from before an earlier restore, or from after one that lacked {other}'s log and no batch was saved since. If neither, bring the exchange's `seen`, or a newer disk"
             );
         }
         Ok(())

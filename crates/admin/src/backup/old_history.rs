@@ -9,7 +9,7 @@ use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Error, Result, anyhow};
 
 use crate::files;
 
@@ -41,7 +41,27 @@ pub fn keep_pins(from: &Path, to: &Path, is_own: bool) -> Result<()> {
     if !files::is_there(&new)? {
         files::make_private_folder(&new)?;
     }
-    add_files(&names_in(&old)? - &names_in(&new)?, &old, &new, is_own)
+    add_files(&names_in(&old)? - &names_in(&new)?, &old, &new, is_own).map_err(with_pin_advice)
+}
+
+/// If both have pins, moves those of `draft` in among those of `data`, whose folder stays in place.
+pub fn join_pins(draft: &Path, data: &Path) -> Result<()> {
+    let (new, own) = (draft.join(PINS), data.join(PINS));
+    if !files::is_there(&new)? || !files::is_there(&own)? {
+        return Ok(());
+    }
+    names_in(&new)?.iter().try_for_each(|name| fs::rename(new.join(name), own.join(name)))?;
+    File::open(own)?.sync_all()?;
+    // A rename onto a link to the same file leaves both names.
+    Ok(fs::remove_dir_all(new)?)
+}
+
+/// Without it, the evident step is to leave out the whole disk, with its log.
+pub fn with_pin_advice(error: impl Into<Error>) -> Error {
+    anyhow!(
+        "{:#}. If a file in pins/ cannot be read, remove it, and the restore goes on without that part of the pin",
+        error.into()
+    )
 }
 
 /// A node's own old files are linked, since its volume may have no room for them twice.

@@ -24,7 +24,7 @@ use tokio::time::timeout;
 use super::install::{NewLedger, copy_batches};
 use super::mirror::Mirror;
 use super::old_disks::{OldLogs, salvage_archive};
-use super::old_history::PINS;
+use super::old_history::{PINS, with_pin_advice};
 use super::witnesses::Witnesses;
 use super::work::{WorkFolder, discard};
 use super::{Backup, verify_backup};
@@ -251,7 +251,7 @@ impl Restore<'_> {
         }
         ensure!(
             own >= fetched_up_to,
-            "{who} knows of batch {batch}, but no relay gives the delta of batch {}, and signing that again would fork the history. Bring back a relay or a backup that has it, or give the rows of the last {} with --batch",
+            "{who} knows of batch {batch}, but no relay gives the delta of batch {}, and signing that again would fork the history. Bring back a relay or a backup that has it, or give the rows of the last {} with --batch. If batch {batch} is a stolen key's handover, relays count only with the exchange's `seen`",
             own + 1,
             if batch - own == 1 { "batch".to_owned() } else { format!("{} batches", batch - own) }
         );
@@ -470,6 +470,7 @@ impl Restore<'_> {
                 let _perhaps_cut_off = self.require_stopped(worker).await?;
                 let data = folder.claim_data(|data| self.platform().lock_to_read(data))?;
                 let headers = rootbook_history::pinned_headers(&*data)
+                    .map_err(with_pin_advice)
                     .with_context(|| format!("cannot read {name}'s data/pins/"))?;
                 witnesses.headers.extend(headers.iter().map(|it| (format!("{name}'s disk"), *it)));
             }

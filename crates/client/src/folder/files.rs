@@ -110,7 +110,9 @@ pub fn copy_some(from: &Path, to: &Path, is_wanted: impl Fn(&OsStr) -> bool) -> 
                 let copy = File::open(&target)?;
                 inherit_owner(&copy, &target).and_then(|()| copy.sync_all())
             });
-            copied.with_context(|| format!("cannot write {}", target.display()))?;
+            copied.with_context(|| {
+                format!("cannot copy {} to {}", entry.path().display(), target.display())
+            })?;
         }
     }
     Ok(File::open(to)?.sync_all()?)

@@ -29,7 +29,11 @@ pub fn write(disk: &dyn Disk, name: &str, contents: &[u8]) -> io::Result<()> {
 
 /// A copy that cannot be read may be sound, so that is an error unless the other one is.
 pub fn read(disk: &dyn Disk, name: &str) -> io::Result<Found> {
-    let copies = [disk.read(name), disk.read(&format!("{name}{COPY}"))];
+    let copies = [name, &format!("{name}{COPY}")].map(|name| {
+        disk.read(name).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot read pins/{name}: {error}"))
+        })
+    });
     let [first, second] = copies.each_ref().map(|copy| contents(copy.as_ref().ok()?.as_ref()?));
     if let Some(contents) = first.or(second) {
         return Ok(Found::Sound { contents: contents.to_vec(), is_twice: first == second });

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Write;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::process::{Command, Stdio};
 use std::sync::Barrier;
 
@@ -220,6 +221,7 @@ fn a_restore_names_the_log_that_stands_in_the_way_of_the_last_saved_id() {
 
     let line = &restore_line("first/ledger-1", &told);
     site.shell.run(line).fails_with("ledger-2's log holds id 1, but that of first/ledger-1");
+    site.shell.run(line).fails_with("or from after one that lacked ledger-2's log");
     site.rename("first/ledger-1/data/raft", "raft");
     site.shell.run(line).succeeds();
     LEDGERS.iter().for_each(|name| site.start(name));
@@ -324,6 +326,60 @@ fn a_surviving_disks_pins_and_their_orders_outlast_a_restore() {
         site.assert_sound();
         eventually("the order reaches the proof server", || kept("prover-1", "1.front"));
     }
+}
+
+#[test]
+fn a_surviving_disks_pins_outlast_a_restore_that_is_killed_once_it_has_set_the_disk_aside() {
+    // With the second, ledger-1 also gets the backup's pins.
+    for backup in ["b", "old/ledger-2"] {
+        let site = with_pins_only_on_lost_disks();
+        site.copy("old/ledger-2/data/pins", "pins");
+        fs::remove_dir_all(site.shell.path("old/ledger-1/data/pins")).unwrap();
+        site.rename("pins", "old/ledger-1/data/pins");
+        site.rename("old/ledger-1", "c/ledger-1");
+        let path = |name: &str| site.shell.path(&format!("c/ledger-1/{name}"));
+        let inode = |name: &str| fs::metadata(path(&format!("data/{name}"))).unwrap().ino();
+        let old = Vec::from_iter(site.shell.list("c/ledger-1/data").iter().map(|it| inode(it)));
+        let pinned = site.shell.list("c/ledger-1/data/pins");
+
+        fs::remove_file(path("cert.pem")).unwrap();
+        fs::create_dir(path("cert.pem")).unwrap();
+        let line = &format!("restore -c c {backup}");
+        site.shell.run(line).fails_with("cert.pem");
+        fs::remove_dir(path("cert.pem")).unwrap();
+        // As if it had been killed before it moved anything in.
+        for name in site.shell.list("c/ledger-1/data") {
+            if !old.contains(&inode(&name)) {
+                site.rename(&format!("c/ledger-1/data/{name}"), &format!("unmoved-{name}"));
+            }
+        }
+        site.shell.run(line).succeeds();
+        let kept = |name: &String| path(&format!("data/pins/{name}")).exists();
+        assert!(pinned.iter().filter(|it| it.starts_with("1.")).all(kept), "from {backup}");
+        site.shell.run("check c/ledger-1").succeeds();
+        LEDGERS.iter().for_each(|name| site.start(name));
+        site.assert_sound();
+    }
+}
+
+#[test]
+fn a_restore_names_each_file_of_a_pin_that_it_cannot_read_and_goes_on_without_it() {
+    let site = with_pins_only_on_lost_disks();
+    let path = |name| site.shell.path(&format!("old/ledger-2/data/pins/{name}"));
+    let unreadable = ["1.front", "1.front.copy", "1.001.slice"];
+    for name in unreadable {
+        let _perhaps_not_yet_written = fs::remove_file(path(name));
+        symlink(".", path(name)).unwrap();
+    }
+    for name in unreadable {
+        let ran = site.shell.run("restore -c c old/ledger-2");
+        assert!(ran.stderr.contains(&format!("pins/{name}")), "{}", ran.stderr);
+        ran.fails_with("remove it, and the restore goes on without that part of the pin");
+        fs::remove_file(path(name)).unwrap();
+    }
+    site.shell.run("restore -c c old/ledger-2").succeeds();
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.assert_sound();
 }
 
 /// Its log had seen more elections, so it was elected, and the sound nodes stopped.

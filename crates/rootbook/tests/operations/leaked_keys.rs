@@ -63,6 +63,20 @@ fn a_ledger_that_ends_at_a_stolen_keys_handover_is_restored_from_the_relays() {
 }
 
 #[test]
+fn a_restore_at_a_stolen_keys_handover_asks_for_seen() {
+    let site = Site::running(SMALL);
+    back_up(&site);
+    site.pay(2);
+    hand_over(&site);
+    site.shell.run("signing-key retire -c c --stolen").succeeds();
+    site.lose_ledger("old");
+    site.rename("c/exchange/seen", "seen");
+    site.shell.run("restore -c c b --timeout 10").fails_with("only with the exchange's `seen`");
+    site.rename("seen", "c/exchange/seen");
+    resume(&site, "");
+}
+
+#[test]
 fn an_old_copy_of_the_folder_does_not_trust_a_stolen_key_again() {
     let site = Site::running(SMALL);
     copy_without_nodes(&site);
