@@ -148,7 +148,7 @@ pub const REQUESTS: Target = Target {
             header,
             detail,
             history_from: None,
-unbroken_from: None,
+            unbroken_from: None,
         };
         let posts = [
             post("reports", &serde_json::to_vec(&report).unwrap()),
