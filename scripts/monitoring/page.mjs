@@ -6,7 +6,7 @@ import { readFileSync } from "node:fs";
 import { request } from "node:https";
 import { createRequire } from "node:module";
 
-import { BASE_PORT, MONITOR, ROOTBOOK, exchange, halt, init, kill, run, start, survey, until } from "./cluster.mjs";
+import { BASE_PORT, MONITOR, ROOTBOOK, exchange, halt, init, kill, rootbook, run, start, survey, until } from "./cluster.mjs";
 
 const { chromium } = createRequire(new URL("../../clients/typescript/", import.meta.url))("playwright-core");
 const MARKUP = `<img src=x onerror="document.title='run'"><b>${"unbroken".repeat(12)}</b>`;
@@ -79,6 +79,13 @@ await shows("#troubles", "prover-2 is down");
 assert.equal(await page.locator("img, b").count(), 0);
 await look("faults");
 
+// A server of the first slices does not make up for a whole one.
+rootbook(`prover add -c c --at 127.0.0.1:${BASE_PORT + 35} --slices 0-31`);
+start("prover-3", ROOTBOOK, "node", "c/prover-3");
+await until("prover-3 is ready", async () =>
+  (await survey()).nodes.some(({ name, state }) => name === "prover-3" && state === "ready"),
+);
+assert.notEqual((await survey()).can_prove, false);
 kill("prover-1");
 await shows("#troubles", "Users cannot get proofs");
 kill("relay-1");

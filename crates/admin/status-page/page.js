@@ -89,16 +89,6 @@ function auditorItem(node, survey) {
 
 const isServing = (node) => node.state === "ready" || node.state === "stale";
 
-/** Whether the proof servers that answer hold every slice between them. */
-function canProve(provers) {
-  const range = (node) => node.part?.slices.split("-").map(Number) ?? [0, Infinity];
-  const ranges = provers.map(range);
-  const served = provers.filter(isServing).map(range);
-  const starts = [0, ...ranges.map(([, last]) => last + 1)];
-  const end = Math.max(...ranges.map(([, last]) => last).filter(Number.isFinite), 0);
-  return starts.every((slice) => slice > end || served.some(([first, last]) => first <= slice && slice <= last));
-}
-
 /** What is wrong, worst first, each with its tone. */
 function troubles(survey) {
   const [provers, relays] = ["prover", "relay"].map((role) => survey.nodes.filter((node) => node.role === role));
@@ -115,7 +105,7 @@ function troubles(survey) {
     !leader && ["bad", "No ledger node leads"],
     leader && leader.state !== "ready" && ["bad", "The leader takes no batch yet"],
     leader?.rejected && ["bad", `Nothing is saved since ${leader.rejected}`],
-    provers.length > 0 && !canProve(provers) && ["bad", "Users cannot get proofs"],
+    provers.length > 0 && !(survey.can_prove ?? provers.some(isServing)) && ["bad", "Users cannot get proofs"],
     relays.length > 0 && !relays.some(isServing) && ["bad", "No relay answers"],
     isOverdue && ["bad", "The newest roots lack cosignatures"],
     survey.can_cosign === false && ["bad", "Too few auditors are at work, so no new batch can have receipts"],

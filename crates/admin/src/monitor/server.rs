@@ -7,7 +7,7 @@ use crate::{Cluster, plain_port};
 use anyhow::{Context, Result};
 use rootbook_io::Metrics;
 use rootbook_rpc::{CallError, Member, Method, Probe, PublicServer, Refusal, Request, Response};
-use rootbook_rpc::{MONITOR, State, Transport, header, reply, segments};
+use rootbook_rpc::{MONITOR, Role, State, Transport, header, reply, segments};
 use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::sync::watch;
@@ -41,6 +41,8 @@ struct Shown<'a> {
     survey: &'a Survey,
     /// Whether the auditors that run meet the trust file. An idle ledger has no root to show that.
     can_cosign: Option<bool>,
+    /// Whether the proof servers that answer hold every slice between them.
+    can_prove: Option<bool>,
 }
 
 impl Monitor {
@@ -91,9 +93,11 @@ impl Routes {
             ["page.js"] => {
                 reply::typed("text/javascript", include_str!("../../status-page/page.js"))
             }
-            ["status.json"] => {
-                reply::json(&Shown { can_cosign: self.can_cosign(&survey).ok(), survey: &survey })
-            }
+            ["status.json"] => reply::json(&Shown {
+                can_cosign: self.can_cosign(&survey).ok(),
+                can_prove: self.can_prove(&survey),
+                survey: &survey,
+            }),
             ["metrics"] => reply::typed(Metrics::CONTENT_TYPE, metrics::encode(&survey)),
             ["healthz"] => reply::typed("text/plain", "alive\n"),
             ["targets"] => reply::json(&self.targets(&request)?),
@@ -120,6 +124,16 @@ impl Routes {
         let slicing = survey.slicing.context("no feed server says how many slices there are")?;
         let running: Vec<_> = auditors.filter(runs).collect();
         can_cosign(self.cluster.trust_of(MONITOR)?, &running, slicing)
+    }
+
+    fn can_prove(&self, survey: &Survey) -> Option<bool> {
+        let roster = self.transport.roster();
+        let answers = |member: &&Member| {
+            let own = survey.status.nodes.iter().find(|node| node.name == member.name);
+            own.is_some_and(|node| matches!(node.state, State::Ready | State::Stale))
+        };
+        let held = roster.with_role(Role::Prover).filter(answers).map(Member::slices);
+        Some(survey.slicing?.gap(held).is_none())
     }
 
     /// For Prometheus's HTTP service discovery. It reaches nodes the way that it reached this list.
