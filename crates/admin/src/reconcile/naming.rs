@@ -21,7 +21,7 @@ use super::{Difference, DumpFile};
 /// Accounts are sought for this many entries, which bounds the memory.
 const MOST_SOUGHT: usize = 1_000_000;
 /// And in this many assets. Every account is tried with each, so this bounds the time.
-const MOST_SOUGHT_ASSETS: usize = 256;
+const MOST_SOUGHT_ASSETS: usize = 1024;
 const TAGS_AT_ONCE: usize = 1024;
 
 type Take<'a> = &'a mut dyn FnMut(Difference) -> Result<()>;
@@ -134,7 +134,7 @@ impl Findings {
                 hits.map(|(pair, (_, path))| (holders[pair / assets.len()].account.clone(), path))
                     .collect::<Vec<_>>()
             };
-            let tasks = holders.par_chunks(TAGS_AT_ONCE / assets.len());
+            let tasks = holders.par_chunks(TAGS_AT_ONCE.div_ceil(assets.len()));
             for (account, path) in tasks.flat_map_iter(try_each).collect::<Vec<_>>() {
                 if let Some(record) = self.sought.remove(&path) {
                     take(missing_from_dump(Some(account), &record, &self.assets))?;

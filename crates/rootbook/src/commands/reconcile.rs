@@ -162,7 +162,8 @@ impl Report {
             let nameless = counted(self.nameless, "entry", "entries");
             text += &format!(
                 "\nNo account was found for {nameless}. The ledger keeps no names, so list the \
-                 accounts that the dump may have left out with --accounts FILE."
+                 accounts that the dump may have left out with --accounts FILE. The search \
+                 covers only the first million missing entries, in 1,024 assets."
             );
         }
         text

@@ -100,6 +100,18 @@ fn many_differences_are_those_that_two_plain_maps_have() {
 }
 
 #[test]
+fn missing_entries_are_named_in_as_many_assets_as_an_exchange_has_with_its_debts() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 1 --relays 1 --auditors 0");
+    let _up = shell.up();
+    let rows: String = (0..200).map(|n| format!("1001,A{n},1\n1002,A{n}.DEBT,1\n")).collect();
+    shell.submit(BatchId(1), &rows).json(0);
+
+    let summary = shell.run("reconcile -c c books.csv --id 1 --json").json(1);
+    let differences = summary["differences"].as_array().unwrap();
+    assert_eq!(differences.iter().filter(|it| it["account"].is_string()).count(), 400);
+}
+
+#[test]
 fn out_replaces_neither_standard_input_nor_what_standard_output_adds_to() {
     let shell = Shell::with_cluster("--provers 1 --relays 1 --auditors 0");
     let books = shell.read("books.csv");
