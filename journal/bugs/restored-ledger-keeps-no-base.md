@@ -14,4 +14,4 @@
 
 **Cost** One more pin on every ledger node and proof server for up to eight days, also after all the proof servers have been away for five minutes. Nodes that choose in the same moment may order more than one. Each ledger node lists its own deltas every five seconds.
 
-**Limits** If the archive has already dropped the deltas after such a pin, no other is ordered until that one ends, or a small archive would fill the disks with them. The base needs room, and `PinsFailing` says so.
+**Limits** If the archive has already dropped the deltas after such a pin, no other was ordered until that one ended, or a small archive would fill the disks with them. That [lost batches after a later restore](an-old-base-stops-a-new-one.md). The base needs room, and `PinsFailing` says so.

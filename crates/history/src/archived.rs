@@ -76,6 +76,10 @@ impl Archived<'_> {
         leads_on(&self.runs, base, last)
     }
 
+    pub(crate) fn last_run_start(&self) -> Option<BatchNumber> {
+        self.runs.last().map(|run| run.start)
+    }
+
     pub(crate) fn begins_after(&self, batch: BatchNumber) -> bool {
         self.runs.first().is_some_and(|run| run.start > batch)
     }

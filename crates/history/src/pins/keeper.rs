@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rootbook_feed::{ClientSettings, CosignatureStore, RetentionClock, Sources};
@@ -62,6 +62,9 @@ pub struct Keeper {
     pub(super) needs: Mutex<BTreeMap<BatchNumber, Need>>,
     /// On a ledger node that is short of room, the pins of which proof servers have enough copies.
     pub(super) given_up: Mutex<BTreeSet<BatchNumber>>,
+    /// On a ledger node, the batch from which its archive had every delta when this process first
+    /// looked.
+    pub(super) had_deltas_from: OnceLock<BatchNumber>,
     pub(super) genesis: Genesis,
     pub(super) reserved_bytes: u64,
     pub(super) wanted_room: Arc<Mutex<Option<u64>>>,
@@ -109,6 +112,7 @@ impl Keeper {
             wanted,
             needs,
             given_up: Mutex::default(),
+            had_deltas_from: OnceLock::new(),
             genesis,
             reserved_bytes: 0,
             wanted_room: Arc::default(),

@@ -90,7 +90,10 @@ impl Keeper {
         let is_served = |archived: &Archived| {
             base.flatten().is_some_and(|base| archived.leads_to(base, newest.batch))
         };
-        if is_served(&self.past.archived_here().await) {
+        let here = self.past.archived_here().await;
+        let had_from =
+            *self.had_deltas_from.get_or_init(|| here.last_run_start().unwrap_or(newest.batch));
+        if is_served(&here) {
             return Outlook::Settled;
         }
         let archived = self.past.archived_anywhere().await;
@@ -105,11 +108,15 @@ impl Keeper {
                 && is_of_use(pin.batch)
                 && self.pins.get(pin.batch).is_some_and(is_unwritten)
         });
-        for &Order { batch, .. } in
+        let new_until_ms = self.new_base_order(newest.batch, newest).until_ms;
+        for &Order { batch, until_ms, .. } in
             orders.all().iter().filter(|it| it.is_for_base() && it.until_ms > now_ms)
         {
-            // An archive that is too small for a period would soon leave the next base behind too.
-            if archived.begins_after(batch + 1) {
+            // An archive that drops a base's deltas within its period would drop the next one's too,
+            // and the pins would pile up. Deltas that it lacked from the start, as after a restore,
+            // say nothing of its size.
+            let is_dropped = had_from <= batch + 1 && archived.begins_after(batch + 1);
+            if is_dropped && until_ms >= new_until_ms {
                 return Outlook::Settled;
             } else if is_of_use(batch) && !self.pins.is_lost(batch) {
                 match self.pins.troubles().contains_key(&batch) {
@@ -157,12 +164,17 @@ impl Keeper {
         self.pins.known_orders().kept_past(now_ms).into_iter().filter_map(if_of_use).collect()
     }
 
-    /// It lasts as long as the pin that this period should have begun with. The `earlier` ones end
-    /// with their deltas, or `outlook` would take them for the sign of an archive that is too small.
+    /// It lasts as long as the pin that the period of `newest` should have begun with.
+    fn new_base_order(&self, batch: BatchNumber, newest: &Header) -> Order {
+        let end_ms = self.settings.end_of_period(newest.time_ms);
+        Order::for_base(batch, end_ms.saturating_add(self.settings.keep_ms))
+    }
+
+    /// The `earlier` ones end with their deltas.
     async fn order_base(&self, front: Front, earlier: Vec<(BatchNumber, u64)>, newest: &Header) {
         let PinSettings { every_ms, keep_ms, .. } = self.settings;
         let end_ms = self.settings.end_of_period(newest.time_ms);
-        let order = Order::for_base(front.published.batch(), end_ms.saturating_add(keep_ms));
+        let order = self.new_base_order(front.published.batch(), newest);
         let keep = |(batch, time_ms): (BatchNumber, u64)| {
             let end_ms = end_ms.min(time_ms.saturating_add(every_ms));
             Order::for_base(batch, end_ms.saturating_add(keep_ms))

@@ -2,6 +2,7 @@
 
 mod asking;
 mod bases;
+mod new_bases;
 mod newcomers;
 mod outages;
 mod own_history;
