@@ -1,15 +1,15 @@
-# Two archives on one disk stopped the ledger
+# Two archives on one disk stop the ledger
+
+**Status:** open
 
 **Found by** a model that reviewed the fix for [a briefly full disk](briefly-full-disk-erases-the-archive.md), which brought it.
 
-**How it showed** A ledger node and a relay shared 1,300 MiB. After 99 s of plain use, batches were rejected because the disk was full.
+**How it showed** A ledger node and a relay shared 1,300 MiB. After 99 s of plain use, batches were rejected because the disk was full, in one run for 555 s.
 
-**Cause** Each archive took the other's deltas for files that might soon go, and grew toward half of the room of ten minutes before.
+**Cause** Each archive takes the other's deltas for files that may soon go, and grows toward half of the room of ten minutes before. It takes a disk that holds little more than ten minutes of deltas for each, which is 3 GB at full load.
 
-**Fix** While the room that is really there is short, the deltas take no more than when they last fitted (`State::overgrown_bytes`). So an archive never makes a shortage worse.
+**Failed attempt** While the disk was short, each archive erased as much as it wrote (d7245a50). The script passed, but [six seconds of another file then lost history](brief-shortage-with-one-batch-loses-history.md). It was taken out again.
 
-**Test** `crates/feed/tests/feed/disks.rs`: `two_archives_on_one_disk_leave_it_room` and `a_disk_that_others_nearly_fill_for_minutes_costs_only_as_much_as_is_written`. The second replaces a case which asked that an archive grow on a disk with 1 MiB free.
+**Why it stays** An archive sees only the free space. There another archive looks just like a file that grows as fast and is then removed, so any rule that erases in time for the one erases for the other. A stop that ends by itself is the lesser harm. A sound fix needs the archives of one disk to tell each other what they hold.
 
-**Cost** A brief shortage costs as many bytes of the oldest deltas as are written during it.
-
-**Limits** The node's own log, tree and pins still count as others' files. If they grow by more than the archive leaves free within ten minutes, the node waits out the rest of that time.
+**Test** `testing/known/review-replica/archives-on-one-disk-stop-the-ledger.py`, expected to fail. `two_archives_that_fill_one_disk_slowly_leave_it_room`, in `crates/feed/tests/feed/disks.rs`, shows what does hold. It is the attempt's test, with a batch every five minutes in place of every two seconds.

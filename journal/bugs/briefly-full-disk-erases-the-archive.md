@@ -6,9 +6,9 @@
 
 **Cause** The archive pruned by what was free at that moment, whoever had taken the rest.
 
-**Fix** It prunes by the most room that others have left it in the last ten minutes (`RecentRoom` in `crates/feed/src/archive/space.rs`). Its own writes still count at once, so a disk that history fills keeps going. After a start, it takes it that the deltas which it finds had fitted. Erasing a delta before its time for want of room is logged, at most once a minute.
+**Fix** It prunes by the most room that others have left it in the last ten minutes (`RecentRoom` in `crates/feed/src/archive/space.rs`). Its own writes still count at once, so a disk that history fills keeps going. An archive that finds deltas at its start erases none for want of bytes in its first ten minutes. Erasing a delta before its time for want of room is logged, at most once a minute.
 
-**Failed attempts** At first the archive's own headers counted as others' files, and it passed half of a tiny disk. It also took the log's last inodes, so while those are short it now erases one delta for each that it writes. [Two archives on one disk](archives-on-one-disk-stop-the-ledger.md) filled it, so the same now holds for bytes.
+**Failed attempts** At first the archive's own headers counted as others' files, and it passed half of a tiny disk. It also took the log's last inodes, so while those are short it now erases one delta for each that it writes. The same rule for bytes [lost history](brief-shortage-with-one-batch-loses-history.md), and was taken out.
 
 **Designs that were dropped** Never making way for others would stop a node for good as its tree, pins and log grow.
 
@@ -16,4 +16,4 @@
 
 **Cost** A disk that others fill now stays full for ten minutes. So long, a relay may stall and a ledger node may refuse batches, where each would have erased history and gone on.
 
-**Limits** After ten minutes the deltas go as before. A node that starts on a disk which is short already erases as much as it writes, and makes way at once if inodes are short, since it needs some to start.
+**Limits** After ten minutes the deltas go as before. A new archive on a disk which is short already erases at once. [A want of inodes](brief-want-of-inodes-loses-history.md) is not waited out, and [two archives can fill one disk](archives-on-one-disk-stop-the-ledger.md).

@@ -6,7 +6,7 @@
 
 **How it showed** With 400 MiB disks on the ledger node and the relay, a batch of a minute ago could not be rebuilt.
 
-**Cause** An archive takes at most half of the free disk, and leaves 512 MiB. Past that, its oldest deltas go whatever their age, with a warning in the log. A disk that is [full only briefly](briefly-full-disk-erases-the-archive.md) costs only as much as is written meanwhile.
+**Cause** An archive takes at most half of the free disk, and leaves 512 MiB. Past that, its oldest deltas go whatever their age, with a warning in the log. A disk that is [full only briefly](briefly-full-disk-erases-the-archive.md) costs none, unless it [lacks inodes](brief-want-of-inodes-loses-history.md).
 
 **Why it stays** Deltas that do not fit can be kept only by stopping batches until the oldest expire, which takes days. Letting an archive pass half of the disk would put the loss off, but the log, compaction, pins and other archives share that room.
 

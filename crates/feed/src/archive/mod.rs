@@ -8,8 +8,7 @@
 //! - A failed write is tried again from the start. A failed sync stops the archive for good.
 //! - Every read from disk is checked. Damage is fetched again from a peer.
 //! - Only the open form is stored. The blind and short forms are derived when they are asked for.
-//! - Deltas make way for other files only once those have held the room for ten minutes. Until
-//!   then they do not grow: as much is erased as is written.
+//! - Deltas make way for other files only once those have held the room for ten minutes.
 //! - No delta at or above the owner's *floor* is pruned, whatever the settings say.
 
 mod asset_file;

@@ -57,19 +57,20 @@ impl Space {
 pub(super) struct RecentRoom(VecDeque<(Instant, Space)>);
 
 impl RecentRoom {
+    /// For an archive that finds deltas, and cannot know since when its disk has been short. It
+    /// counts no inodes, since a node needs some to start.
+    pub(super) fn after_a_restart() -> Self {
+        Self([(Instant::now(), Space { bytes: u64::MAX, files: 0 })].into())
+    }
+
     /// For what the archive has written besides deltas, and never erases.
     pub(super) fn spend(&mut self, bytes: u64) {
         self.0.iter_mut().for_each(|(_, room)| *room = room.less(Space { bytes, files: 0 }));
     }
 
     /// Notes a measurement, and gives what would be free if others took their least of late.
-    pub(super) fn free(&mut self, stored: Space, free: Space, settings: &ArchiveSettings) -> Space {
+    pub(super) fn free(&mut self, stored: Space, free: Space) -> Space {
         let now = Instant::now();
-        if self.0.is_empty() {
-            // What an earlier run kept had fitted. Not so for inodes: a node needs some to start.
-            let bytes = stored.bytes.max(settings.leave_free_bytes);
-            self.0.push_back((now, stored.plus(Space { bytes, files: 0 })));
-        }
         self.0.retain(|(since, _)| now - *since < PATIENCE);
         // The log has no reserve of inodes, so while they are short the deltas must not multiply.
         let room = stored.plus(Space { files: free.files.min(stored.files), ..free });

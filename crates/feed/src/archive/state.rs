@@ -40,8 +40,6 @@ pub(super) struct State {
     pub(super) stored: BTreeMap<BatchNumber, u64>,
     stored_bytes: u64,
     pub(super) recent_room: RecentRoom,
-    /// What the deltas took when they last fitted in the room that was really there.
-    pub(super) fitted_bytes: Option<u64>,
     /// When the log last said that deltas went for want of room.
     pub(super) warned_of_room: Option<Instant>,
     /// The list that the asset files hold. Empty for as long as batches hold their own.
@@ -75,16 +73,6 @@ pub(super) struct State {
 }
 
 impl State {
-    /// Of `short_bytes` that are really lacking now, those that the deltas have taken since they
-    /// last fitted. They go at once: other archives on the disk are as patient as this one.
-    pub(super) fn overgrown_bytes(&mut self, short_bytes: u64) -> u64 {
-        if short_bytes == 0 {
-            self.fitted_bytes = None;
-        }
-        let fitted_bytes = *self.fitted_bytes.get_or_insert(self.stored_bytes);
-        short_bytes.min(self.stored_bytes.saturating_sub(fitted_bytes))
-    }
-
     pub(super) fn recover(disk: &dyn Disk) -> io::Result<Self> {
         let mut state = Self::default();
         for name in disk.list()? {
@@ -103,6 +91,9 @@ impl State {
         }
         // A process that died may have renamed a file and not synced the folder.
         disk.sync()?;
+        if state.stored.keys().any(|&batch| batch > BatchNumber::GENESIS) {
+            state.recent_room = RecentRoom::after_a_restart();
+        }
         state.filed_assets = asset_file::read(disk).list;
         for &batch in state.stored.keys().rev() {
             match batch_file::read(disk, batch, Wanted::Front, &state.filed_assets) {

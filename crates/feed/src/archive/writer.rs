@@ -250,28 +250,22 @@ impl Archive {
         let oldest_ms = self.oldest_kept_ms().await;
         // Also while nothing may go, so that the room is known from before the disk fills.
         let measured = self.on_disk(Lane::Disk, Space::free_on).await;
-        let (measured, lent) = (measured.ok(), self.lent_bytes());
-        let (candidates, stored, free, overgrown_bytes) = {
+        let (candidates, stored, free) = {
             let mut state = self.0.state.lock();
             let stored = state.space();
-            let free =
-                measured.map_or(Space::ENDLESS, |it| state.recent_room.free(stored, it, &settings));
-            let overgrown_bytes = measured
-                .map_or(0, |it| state.overgrown_bytes(excess(stored, it, lent, &settings).bytes));
+            let free = measured.map_or(Space::ENDLESS, |it| state.recent_room.free(stored, it));
             let (Some(floor), Some(durable)) = (state.floor, *self.0.durable.borrow()) else {
                 return false;
             };
             let below = state.stored.range(..floor.min(durable)).take(PRUNE_BATCHES);
-            let candidates = Vec::from_iter(below.map(|(&batch, &size)| (batch, size)));
-            (candidates, stored, free, overgrown_bytes)
+            (below.map(|(&batch, &size)| (batch, size)).collect::<Vec<_>>(), stored, free)
         };
         if candidates.is_empty() {
             return false;
         }
         let held_from = self.hold().map_or(BatchNumber::MAX, |hold| hold.start);
         let by_settings = excess(stored, Space::ENDLESS, 0, &settings);
-        let mut excess = excess(stored, free, lent, &settings);
-        excess.bytes = excess.bytes.max(overgrown_bytes);
+        let mut excess = excess(stored, free, self.lent_bytes(), &settings);
         // A write can find no space on a disk that has room, as when a thin pool runs out.
         // Deleting would not help then.
         excess.bytes = excess.bytes.max(wanted_bytes.saturating_sub(free.bytes));

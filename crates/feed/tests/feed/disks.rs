@@ -268,8 +268,9 @@ async fn prunable(chain: &Chain, disk: &MemoryDisk) -> Kept {
 
 #[tokio::test(start_paused = true)]
 async fn a_disk_that_others_fill_for_minutes_costs_no_delta() {
-    let fillings: [fn(&MemoryDisk); 2] = [
+    let fillings: [fn(&MemoryDisk); 3] = [
         |disk| disk.set_capacity(Some(disk.used_bytes())),
+        |disk| disk.set_capacity(Some(disk.used_bytes() + (1 << 20))),
         |disk| disk.set_file_capacity(Some(disk.files().len())),
     ];
     for fill in fillings {
@@ -286,25 +287,27 @@ async fn a_disk_that_others_fill_for_minutes_costs_no_delta() {
     }
 }
 
+/// After a start it once erased as much as it wrote, and one delta that goes cuts a pin's chain.
 #[tokio::test(start_paused = true)]
-async fn a_disk_that_others_nearly_fill_for_minutes_costs_only_as_much_as_is_written() {
+async fn a_restart_on_a_disk_that_others_nearly_fill_costs_no_delta() {
     let (chain, disk) = (Chain::new(BatchNumber(8)), MemoryDisk::new());
-    let kept = prunable(&chain, &disk).await;
+    drop(prunable(&chain, &disk).await);
+    let disk = disk.kill();
     disk.set_capacity(Some(disk.used_bytes() + (1 << 20)));
-    pass_seconds(4 * 60).await;
-    assert_eq!(kept.archive.oldest(), Some(BatchNumber(0)));
-    kept.add(&chain, BatchNumber(6)..=BatchNumber(7)).await;
-    pass_seconds(5 * 60).await;
+    let kept = Kept::open(&disk, Default::default()).await.unwrap();
+    kept.archive.set_floor(BatchNumber::MAX);
+    for batch in (6..=8).map(BatchNumber) {
+        pass_seconds(3 * 60).await;
+        kept.add(&chain, batch..=batch).await;
+    }
     disk.set_capacity(None);
-    kept.add(&chain, BatchNumber(8)..=BatchNumber(8)).await;
     pass_seconds(3600).await;
-    // Batch 0 has no delta, so it makes up for none.
-    assert_eq!(kept.archive.oldest(), Some(BatchNumber(3)));
+    assert_eq!(kept.archive.oldest(), Some(BatchNumber(0)));
 }
 
-/// Each once took the other's deltas for files that would soon go, and together they filled it.
+/// Each sees the other's deltas ten minutes late, so the disk must take what they write in that time.
 #[tokio::test(start_paused = true)]
-async fn two_archives_on_one_disk_leave_it_room() {
+async fn two_archives_that_fill_one_disk_slowly_leave_it_room() {
     let (chain, disk) = (Chain::sized(BatchNumber(60), 2, 100), MemoryDisk::new());
     disk.set_capacity(Some(600_000));
     let settings = ArchiveSettings { leave_free_bytes: 250_000, ..Default::default() };
@@ -319,7 +322,7 @@ async fn two_archives_on_one_disk_leave_it_room() {
     for batch in (0..=60).map(BatchNumber) {
         for archive in &archives {
             archive.append(chain.batch(batch)).await.unwrap();
-            pass_seconds(1).await;
+            pass_seconds(150).await;
         }
         let free = disk.free_bytes().unwrap();
         assert!(free > 200_000, "{free} bytes are free after batch {batch}");

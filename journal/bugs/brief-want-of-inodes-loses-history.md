@@ -1,0 +1,13 @@
+# A brief want of inodes loses history
+
+**Status:** open
+
+**Found by** a model that fixed [the same loss for bytes](brief-shortage-with-one-batch-loses-history.md).
+
+**How it showed** Other files left a ledger node and a relay 100 inodes for 6 s, and four batches were saved. The oldest deltas went, and with them every batch up to the next pin.
+
+**Cause** While fewer inodes are free than there are deltas, the archive erases one delta for each that it writes (`RecentRoom::free`). At a start it makes way at once.
+
+**Why it stays** The log has a reserve of bytes, and none of inodes. A ledger node that runs out cannot write its log, and needs inodes to start again. A sound fix gives the log and the start such a reserve first.
+
+**Test** `testing/known/review-replica/brief-want-of-inodes-loses-history.py`, expected to fail.
