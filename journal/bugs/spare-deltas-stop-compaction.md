@@ -6,6 +6,6 @@
 
 **Cause** `OwnDeltas::keep` leaves no room for slices, and its deltas go only once compaction has moved on.
 
-**Fix** The same as [for pins](spare-deltas-take-the-room-of-pins.md): the room that the copies leave includes four slices, and compaction needs two.
+**Fix** The same as [for pins](spare-deltas-take-the-room-of-pins.md): the room that the copies leave includes four slices, and compaction needs two. If others take that room, the newest copies go while compaction fails (`Reader::cannot_compact`).
 
-**Test** `crates/rootbook/tests/commands/past/outages.rs`, `a_servers_own_deltas_make_way_only_when_a_pin_then_fits`.
+**Test** `crates/rootbook/tests/commands/past/outages.rs`, `a_servers_own_deltas_make_way_for_a_compaction`.

@@ -11,6 +11,7 @@ mod short;
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::OptionFuture;
@@ -56,6 +57,7 @@ pub struct Follower<R = OpenRecord> {
     /// Only an auditor has one.
     kept_header: Option<KeptHeader>,
     short_slices: ShortSlices,
+    found_no_room: Arc<AtomicBool>,
 }
 
 /// Why the loop stopped taking batches.
@@ -85,8 +87,18 @@ impl<R: StoredRecord> Follower<R> {
         };
         let ages = Ages::new(&host);
         let (replica, progress) = (Replica::new(host, settings), watch::Sender::new(start));
-        let (totals, is_outdated, kept_header, short_slices) = Default::default();
-        Self { replica, feed, progress, totals, ages, is_outdated, kept_header, short_slices }
+        let (totals, is_outdated, kept_header, short_slices, found_no_room) = Default::default();
+        Self {
+            replica,
+            feed,
+            progress,
+            totals,
+            ages,
+            is_outdated,
+            kept_header,
+            short_slices,
+            found_no_room,
+        }
     }
 
     /// For one that vouches for what it accepts. It refuses another member's folder, and halts on a
@@ -109,6 +121,12 @@ impl<R: StoredRecord> Follower<R> {
         self.progress.subscribe()
     }
 
+    /// It says whether a write that the follower waits for has found the disk full since its last call.
+    pub fn wanted_room(&self) -> impl Fn() -> bool + Send + Sync + use<R> {
+        let found_no_room = self.found_no_room.clone();
+        move || found_no_room.swap(false, Relaxed)
+    }
+
     /// Stays `None` unless this follower holds every slice in the open form.
     pub fn totals(&self) -> watch::Receiver<Option<NewestTotals>> {
         self.totals.subscribe()
@@ -129,7 +147,8 @@ impl<R: StoredRecord> Follower<R> {
 
     async fn follow_until_halted(&mut self, mut on_accepted: impl FnMut(Accepted) + Send) {
         let (host, pause) = (self.replica.host.clone(), self.replica.settings.retry());
-        let disk = RetryingDisk { host, pause, progress: self.progress.clone() };
+        let (progress, found_no_room) = (self.progress.clone(), self.found_no_room.clone());
+        let disk = RetryingDisk { host, pause, progress, found_no_room };
         let old_evidence = disk.evidence().await;
         let mut files = Files::open(disk.clone()).await;
         reached!("start: the follower's accepted log is read");

@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::path::PathBuf;
 use std::time::Instant;
 
 use rootbook_protocol::{BatchId, BatchNumber};
@@ -479,12 +480,12 @@ fn a_servers_own_deltas_make_way_only_when_a_pin_then_fits() {
     );
     let server = shell.start_on_small_disk("node c/prover-1", "c/prover-1/data", 64 * MIB);
     shell.wait_for_node("prover-1", "ready", None);
-    let data = format!("/proc/{}/root{}", server.id(), shell.path("c/prover-1/data").display());
-    let count = || fs::read_dir(format!("{data}/deltas")).unwrap().count() as u64;
+    let data = seen_by(&server, &shell, "c/prover-1/data");
+    let count = || fs::read_dir(data.join("deltas")).unwrap().count() as u64;
     let last = count() + 39;
     submit(&shell, count()..=last);
     eventually("it has them all", || count() > last);
-    let other = fs::File::create(format!("{data}/other")).unwrap();
+    let other = fs::File::create(data.join("other")).unwrap();
     let leave_free = |bytes: u64| {
         let disk = rustix::fs::fstatvfs(&other).unwrap();
         let size = other.metadata().unwrap().len() + disk.f_bavail * disk.f_frsize - bytes;
@@ -507,6 +508,63 @@ fn a_servers_own_deltas_make_way_only_when_a_pin_then_fits() {
     leave_free(16 * MIB - 16_384);
     shell.run(&format!("pin -c c --batch {last}")).succeeds();
     assert!(count() <= last);
+}
+
+/// Runs the stopped server until it has its own copies of `more` new batches, and gives the last.
+fn add_own_deltas(shell: &Shell, more: u64) -> u64 {
+    let first = fs::read_dir(shell.path("c/prover-1/data/deltas")).unwrap().count() as u64;
+    let (server, last) = (start(shell, "prover-1"), first + more - 1);
+    submit(shell, first..=last);
+    eventually("it has them all", || (0..=last).all(|it| shell.path(&own_delta(it)).exists()));
+    server.stop(Signal::TERM);
+    last
+}
+
+/// A path as the process sees it, among its own mounts.
+fn seen_by(process: &Running, shell: &Shell, path: &str) -> PathBuf {
+    format!("/proc/{}/root{}", process.id(), shell.path(path).display()).into()
+}
+
+/// A write at its start once waited for ever beside them. While the ledger is down, that start
+/// needs them.
+#[test]
+fn a_servers_own_deltas_make_way_for_its_start_once_the_ledger_has_them() {
+    let (shell, [ledger, _relay]) = stopped_with_own_deltas();
+    let last = add_own_deltas(&shell, 70);
+    ledger.stop(Signal::TERM);
+    let server = shell.start_on_full_disk("node c/prover-1", "c/prover-1/data", 64 << 20);
+    eventually("it waits", || shell.run("status -c c").stdout.contains("waiting for its disk"));
+    std::thread::sleep(Duration::from_secs(5));
+    assert!((0..=last).all(|it| seen_by(&server, &shell, &own_delta(it)).exists()));
+
+    let _ledger = start(&shell, "ledger-1");
+    wait_for_proof(&shell, BatchNumber(last), "prover-1");
+}
+
+#[test]
+fn a_servers_own_deltas_make_way_for_a_compaction() {
+    let (shell, _others) = stopped_with_own_deltas();
+    let last = add_own_deltas(&shell, 10);
+    // No version leaves the window, and so none is compacted, until the disk is full.
+    let window = last + 5;
+    let store = format!("{{ retained_versions = {window}, fold_cycle_batches = 2 }}");
+    configure(&shell, "prover-1", &format!("settings.replica.store = {store}"));
+    let server = shell.start_on_small_disk("node c/prover-1", "c/prover-1/data", 64 << 20);
+    shell.wait_for_node("prover-1", "ready", Some(BatchNumber(last)));
+    let other = seen_by(&server, &shell, "c/prover-1/data/other");
+    let filled = fs::write(other, vec![0; 64 << 20]);
+    assert_eq!(filled.unwrap_err().kind(), std::io::ErrorKind::StorageFull);
+
+    submit(&shell, last + 1..=window + 5);
+    let has = |batch| seen_by(&server, &shell, &own_delta(batch)).exists();
+    eventually("the newest has made way", || !has(last));
+    // Batches bring compaction due, and the oldest goes once every segment is past it.
+    let mut newest = window + 5;
+    eventually("every slice is compacted", || {
+        newest += 1;
+        submit(&shell, newest..=newest);
+        !has(0)
+    });
 }
 
 /// Only those that a restart read were once checked.
