@@ -8,6 +8,8 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 
@@ -24,14 +26,34 @@ pub fn sync(folder: &Folder) -> Result<()> {
     list(&folder.data(), usize::MAX, &mut seen, &mut found);
     // Any other folder beside its keys is not the node's.
     list(&folder.path, 1, &mut seen, &mut found);
-    let newest_s = found.iter().map(|(changed_s, _)| *changed_s).max().unwrap_or(0);
-    found.retain(|(changed_s, _)| newest_s - changed_s <= RECENT_S);
+    let now_s = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs().cast_signed());
+    let (recent, is_any_missed) = (recent(found, now_s), AtomicBool::new(false));
+    let sync_path = |path: &PathBuf| {
+        match File::open(path) {
+            Ok(file) => return sync_one(&file, path),
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            Err(_may_pass) => is_any_missed.store(true, Ordering::Relaxed),
+        }
+        Ok(())
+    };
     std::thread::scope(|scope| {
-        let shares = found.chunks(found.len().div_ceil(THREADS).max(1));
-        let start = |share: &[(i64, PathBuf)]| share.iter().try_for_each(|(_, it)| sync_one(it));
+        let shares = recent.chunks(recent.len().div_ceil(THREADS).max(1));
+        let start = |share: &[PathBuf]| share.iter().try_for_each(sync_path);
         let threads = Vec::from_iter(shares.map(|share| scope.spawn(move || start(share))));
         threads.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
-    })
+    })?;
+    // The node may be able to open it a moment later, and nothing else reaches it now.
+    if is_any_missed.into_inner() {
+        rustix::fs::sync();
+    }
+    Ok(())
+}
+
+/// A time in the future is from before the clock was set back, and must not hide what came since.
+fn recent(found: Vec<(i64, PathBuf)>, now_s: i64) -> Vec<PathBuf> {
+    let newest_s = found.iter().map(|(changed_s, _)| *changed_s).max().unwrap_or(0).min(now_s);
+    let recent = found.into_iter().filter(|(changed_s, _)| *changed_s >= newest_s - RECENT_S);
+    recent.map(|(_, path)| path).collect()
 }
 
 /// What cannot be read is damage, which the node finds and repairs by itself.
@@ -54,8 +76,7 @@ fn list(
     }
 }
 
-fn sync_one(path: &Path) -> Result<()> {
-    let Ok(file) = File::open(path) else { return Ok(()) };
+fn sync_one(file: &File, path: &Path) -> Result<()> {
     match file.sync_all() {
         // A file system that takes no writes may take no syncs either.
         Err(error)
@@ -64,5 +85,18 @@ fn sync_one(path: &Path) -> Result<()> {
             Ok(())
         }
         synced => synced.with_context(|| format!("cannot sync {}", path.display())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_in_the_future_hides_no_file_that_was_just_copied() {
+        let now_s = 1_800_000_000;
+        let found = [(-86_400, "old"), (-5, "copied"), (86_400, "future")];
+        let found = found.map(|(ahead_s, name)| (now_s + ahead_s, name.into()));
+        assert_eq!(recent(found.into(), now_s), ["copied", "future"].map(PathBuf::from));
     }
 }

@@ -1,6 +1,7 @@
 //! A ledger node is restarted again and again, with few batches in between.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 
 use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
@@ -52,6 +53,27 @@ fn a_ledger_node_syncs_the_files_that_it_was_given_before_it_listens() {
         assert!(before.contains(&format!("/{path}>")), "{path} was not synced: {calls}");
     }
     assert!(!calls.contains("syncfs"), "it waits for other programs' writes");
+}
+
+/// The fault may pass, and the node would then use a file that nobody has synced.
+#[test]
+fn a_ledger_node_syncs_everything_if_it_cannot_open_a_file_that_it_was_given() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
+    let syncs_everything = || {
+        let trace = "-f -o calls -e trace=sync,listen -e inject=listen,sync:error=EIO:signal=KILL";
+        let mut strace = std::process::Command::new("strace");
+        // In a user namespace of its own, even root cannot open the file.
+        strace.args(trace.split(' ')).args(["unshare", "--user"]);
+        strace.args([env!("CARGO_BIN_EXE_rootbook"), "node", "c/ledger-1"]);
+        let ran = strace.current_dir(shell.path("")).output().expect("this test needs strace");
+        let calls = shell.read("calls");
+        assert!(calls.contains("SIGKILL"), "{ran:?}");
+        calls.contains("sync(")
+    };
+    assert!(!syncs_everything());
+    let segment = format!("c/ledger-1/data/segments/{}", shell.list("c/ledger-1/data/segments")[0]);
+    fs::set_permissions(shell.path(&segment), fs::Permissions::from_mode(0o000)).unwrap();
+    assert!(syncs_everything());
 }
 
 #[test]
