@@ -4,11 +4,9 @@ None of these has a script on real processes, so none is among [the known issues
 
 | Lead | Ground |
 |---|---|
-| A second `restore` on a wrong clock that lands just after the last edition may overlap the old log, so that a fenced `PUT` is saved. | Read in the code. The window is about a second for each million entries. |
 | If every node loses its orders and keeps its pins, `unpin` can end a base. | Read in the code. |
 | `can-stop` takes a delta for lost after ten minutes of failed reads, and may take a header in a bad sector for lost at once. | The first is by design. For the second, one 410 was seen before a repair. |
 | An auditor whose history cannot be reopened may go on reporting the last `unbroken_from`. | Read in the code. |
-| The sync of copied files skips those that it cannot open, and nearly all if one has a `ctime` in the future. | Read in the code. |
 
 | Lead on availability | Ground |
 |---|---|

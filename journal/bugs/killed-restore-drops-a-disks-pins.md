@@ -12,4 +12,4 @@
 
 **Cost** `data.old-N` has no `pins/`.
 
-**Still open** The same kill leaves the disk's older deltas and cosignatures in `data.old-N`: `testing/known/known-core/killed-restore-drops-older-deltas.py`. No fix was built. The archive cannot stay in place, since its headers are replaced, and half of each is no archive. Nor can a run read any `data.old-N`, which may be of another history. It needs a record of which folder an unfinished run has made.
+**Left open** The same kill left the disk's older deltas and cosignatures behind, until [a later fix](killed-restore-drops-older-deltas.md).

@@ -10,4 +10,4 @@
 
 **Test** `crates/admin/src/members/rosters.rs`: `a_restores_edition_leaps_on_a_clock_that_is_only_just_behind`.
 
-**Limits** A wrong clock that shows just after the last edition leaves 1,024 entries for each millisecond, so a log of a million entries is overlapped if it falls within that one second. To leap at every restore would put editions ahead of the clock as a rule, where two copies of a folder give two editions one number.
+**Limits** A wrong clock that showed just after the last edition still overlapped the old log, until [a later fix](restore-on-a-clock-just-past-the-last-edition.md).

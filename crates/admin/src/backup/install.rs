@@ -2,9 +2,7 @@
 //! workers.
 
 use std::ffi::OsStr;
-use std::fs;
-use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -15,6 +13,7 @@ use rootbook_replica::{SEGMENTS_FOLDER, segment_name};
 use rootbook_rpc::{Member, NodeKey, Role};
 
 use super::old_history::{ARCHIVE, PINS, join_pins, keep_deltas, keep_pins, with_pin_advice};
+use super::swap::{mend_killed_swap, swap_in};
 use super::work::{WorkFolder, discard};
 use crate::Cluster;
 use crate::addresses::{listen_address, parse_address};
@@ -26,8 +25,6 @@ use crate::members::rosters::push;
 
 /// Beside the new keys, the exchange's old key. No member has this name.
 const FORMER_EXCHANGE: &str = "exchange.old";
-/// With a number, names a folder that holds what a restore replaced.
-const OLD_DATA: &str = "data.old-";
 
 pub struct NewLedger<'a> {
     pub cluster: &'a Cluster,
@@ -39,6 +36,14 @@ pub struct NewLedger<'a> {
 }
 
 impl NewLedger<'_> {
+    /// Comes before any disk is read, the backup too, which may be one of them.
+    pub fn mend_disks(&self) -> Result<()> {
+        self.members.iter().try_for_each(|Member { name, .. }| {
+            mend_killed_swap(&self.cluster.folder(name))
+                .with_context(|| format!("cannot read what is left of {name}'s data/"))
+        })
+    }
+
     /// Whether an earlier run has begun to shut out the old ledger, which its change of the
     /// exchange's key shows, in that folder or in the roster. Any other keys that a run has left are
     /// dropped, since the old ledger may have gone on.
@@ -58,7 +63,7 @@ impl NewLedger<'_> {
 
     /// Replaces the keys of the ledger nodes, their workers and the exchange, with no overlap. An old node can then
     /// reach no follower, and this exchange can ask it to sign nothing.
-    pub fn shut_out_old_ledger(&self) -> Result<()> {
+    pub fn shut_out_old_ledger(&self, newest: &Header) -> Result<()> {
         let (cluster, keys) = (self.cluster, self.work.keys());
         let old = cluster.roster()?;
         cluster.require_up_to_date(&old, &cluster.trust()?)?;
@@ -82,7 +87,7 @@ impl NewLedger<'_> {
                 }
             }
         }
-        cluster.publish_for_new_log(&old.with_members(members)?, &cluster.trust()?)
+        cluster.publish_for_new_log(&old.with_members(members)?, &cluster.trust()?, newest.time_ms)
     }
 
     /// Pushes the new roster with the exchange's old key, the only one that a follower knows.
@@ -141,9 +146,8 @@ impl NewLedger<'_> {
             }
             join_pins(draft.path(), &folder.file(folder::DATA))
                 .with_context(|| format!("cannot add to {}'s pins", member.name))?;
-            set_aside(folder, draft.path())
-                .with_context(|| format!("cannot set {}'s old data aside", member.name))?;
-            draft.finish()?;
+            swap_in(folder, draft)
+                .with_context(|| format!("cannot replace {}'s data", member.name))?;
             reached!("restore: a node has its data, and not yet its key");
             // Last, so that a node never joins with the new key and the old disk.
             self.admit(member, key, folder)?;
@@ -230,51 +234,6 @@ impl NewLedger<'_> {
         folder.write_roster(&self.cluster.folder(EXCHANGE).signed_roster()?)?;
         folder.write_credentials(&self.cluster.credentials_for(member, key)?)
     }
-}
-
-/// Moves out all that `data/` holds but `draft` and the pins, which a run after a kill must still
-/// find. The folder itself stays, since it may be a volume or a link to one.
-fn set_aside(folder: &Folder, draft: &Path) -> Result<()> {
-    let data = folder.file(folder::DATA);
-    if !files::is_there(&data)? {
-        return Ok(());
-    }
-    let mut names = Vec::new();
-    for entry in fs::read_dir(&data)? {
-        let name = entry?.file_name();
-        let stays = Some(&*name) == draft.file_name()
-            || name == PINS
-            || name == files::LOST_AND_FOUND
-            || name.as_encoded_bytes().starts_with(OLD_DATA.as_bytes());
-        names.extend((!stays).then_some(name));
-    }
-    let move_to = |old: &Path| {
-        names.iter().try_for_each(|name| fs::rename(data.join(name), old.join(name)))?;
-        fs::File::open(old)?.sync_all()
-    };
-    if names.is_empty() {
-        return Ok(());
-    }
-    let beside = make_old_folder(&folder.path)?;
-    match move_to(&beside) {
-        // The old data may not fit anywhere but on its own volume.
-        Err(error) if error.kind() == ErrorKind::CrossesDevices => {
-            fs::remove_dir(beside)?;
-            Ok(move_to(&make_old_folder(&data)?)?)
-        }
-        moved => {
-            moved.and_then(|()| fs::File::open(&folder.path)?.sync_all()).map_err(io::Error::into)
-        }
-    }
-}
-
-fn make_old_folder(place: &Path) -> Result<PathBuf> {
-    let mut number = 1;
-    while files::is_there(&place.join(format!("{OLD_DATA}{number}")))? {
-        number += 1;
-    }
-    let old = place.join(format!("{OLD_DATA}{number}"));
-    files::make_private_folder(&old).map(|()| old)
 }
 
 /// Copies the segments and the archive of one data folder into another.

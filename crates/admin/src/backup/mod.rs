@@ -9,6 +9,7 @@ mod mirror;
 mod old_disks;
 mod old_history;
 mod restore;
+mod swap;
 mod witnesses;
 mod work;
 

@@ -74,7 +74,7 @@ fn add_files(mut names: BTreeSet<OsString>, old: &Path, new: &Path, is_own: bool
     Ok(File::open(new)?.sync_all()?)
 }
 
-fn names_in(folder: &Path) -> Result<BTreeSet<OsString>> {
+pub fn names_in(folder: &Path) -> Result<BTreeSet<OsString>> {
     fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect()
 }
 

@@ -124,6 +124,7 @@ impl Restore<'_> {
         let Self { cluster, work, ledgers: members, restoring: Restoring { backup, .. }, .. } =
             self;
         let new = NewLedger { cluster, work, backup, members };
+        new.mend_disks()?;
         let is_resumed = new.resume()?;
         if !is_resumed {
             self.refuse_if_needless().await?;
@@ -139,7 +140,7 @@ impl Restore<'_> {
             self.cluster.catch_up().await?;
         }
         reached!("restore: about to change the keys");
-        new.shut_out_old_ledger()?;
+        new.shut_out_old_ledger(mirror.newest().context("the backup holds no batch")?.header())?;
         new.tell_followers().await?;
         // Whoever answers the new exchange key has the new roster, so has heard the last of the old
         // ledger. Only now is what they say final.

@@ -25,6 +25,8 @@ const MINUTE_MS: u64 = 60_000;
 /// A restored log's tickets begin at its edition. If the clock cannot say how long the log before
 /// has had to grow, this leaves it room for 88 billion entries.
 const LEAP_MS: u64 = 24 * 60 * MINUTE_MS;
+/// Room for a million entries, in a log that has no batch to show that the clock is wrong.
+const LEAST_STEP_MS: u64 = 1000;
 
 impl Cluster {
     /// Pushes the exchange's roster to every server, and gives those that have not taken it.
@@ -51,10 +53,16 @@ impl Cluster {
 
     /// [`Self::publish`], for a restore, whose log begins at the edition. That is a new one even if
     /// the roster is the same, since a log may have begun at the newest.
-    pub(crate) fn publish_for_new_log(&self, roster: &Roster, trust: &Trust) -> Result<()> {
+    pub(crate) fn publish_for_new_log(
+        &self,
+        roster: &Roster,
+        trust: &Trust,
+        last_batch_ms: u64,
+    ) -> Result<()> {
         self.require_up_to_date(roster, trust)?;
         let newest = self.newest_edition(roster)?;
-        let number = edition_for_new_log(newest.number, self.platform().clock().unix_ms());
+        let now_ms = self.platform().clock().unix_ms();
+        let number = edition_for_new_log(newest.number, last_batch_ms, now_ms);
         self.write_out(&self.sign_after(&newest, number, roster, Some(trust))?, trust)
     }
 
@@ -162,9 +170,12 @@ fn next_edition(newest: u64, now_ms: u64) -> u64 {
     newest.saturating_add(if is_clock_behind { LEAP_MS } else { 1 }).max(now_ms)
 }
 
-/// A clock that is not past the newest edition, by however little, cannot say how old that is.
-fn edition_for_new_log(newest: u64, now_ms: u64) -> u64 {
-    if now_ms > newest { now_ms } else { newest.saturating_add(LEAP_MS) }
+/// A clock that is not past the newest edition and the last batch cannot say how old the log is.
+fn edition_for_new_log(newest: u64, last_batch_ms: u64, now_ms: u64) -> u64 {
+    if now_ms <= newest || now_ms < last_batch_ms {
+        return newest.max(now_ms).saturating_add(LEAP_MS);
+    }
+    now_ms.max(newest.saturating_add(LEAST_STEP_MS))
 }
 
 #[cfg(test)]
@@ -181,9 +192,18 @@ mod tests {
     #[test]
     fn a_restores_edition_leaps_on_a_clock_that_is_only_just_behind() {
         let now = 1_800_000_000_000;
-        assert_eq!(edition_for_new_log(now - MINUTE_MS, now), now);
+        assert_eq!(edition_for_new_log(now - MINUTE_MS, 0, now), now);
         for behind in [0, 1, MINUTE_MS / 2, 2 * MINUTE_MS] {
-            assert_eq!(edition_for_new_log(now, now - behind), now + LEAP_MS);
+            assert_eq!(edition_for_new_log(now, 0, now - behind), now + LEAP_MS);
         }
+    }
+
+    #[test]
+    fn a_restores_edition_leaves_room_on_a_wrong_clock_that_is_just_past_the_last() {
+        let last = 1_800_000_000_000;
+        let (batch, wrong) = (last + 10 * MINUTE_MS, last + 2000);
+        assert_eq!(edition_for_new_log(last, batch, wrong), wrong + LEAP_MS);
+        assert_eq!(edition_for_new_log(last, batch, batch + 1), batch + 1);
+        assert_eq!(edition_for_new_log(last, 0, last + 1), last + LEAST_STEP_MS);
     }
 }

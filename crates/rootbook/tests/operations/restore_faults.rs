@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::{TcpListener, TcpStream};
+use std::process::Command;
 use std::time::Duration;
 
 use rootbook_admin::Cluster;
@@ -396,24 +397,31 @@ fn a_first_backup_that_was_killed_as_it_began_can_be_repeated() {
     site.shell.run("backup -c c c").fails_with("already exists");
 }
 
-#[test]
-fn a_surviving_disks_older_deltas_and_cosignatures_outlast_a_restore() {
+const FIRST_DELTA: &str = "data/archive/000000000001.batch";
+
+/// The ledger is lost to `old/`, whose disks have a delta that the backup lacks.
+fn with_older_deltas_on_lost_disks() -> Site {
     let shell = Shell::with_cluster(&SMALL.replace("--relays 1", "--relays 0"));
     LEDGERS
         .iter()
         .for_each(|it| shell.configure(it, "settings.replica.store.fold_cycle_batches = 4"));
     let site = Site::run_by(THIS_BUILD, shell);
-    let old = "data/archive/000000000001.batch";
     // No segment is folded past the oldest provable root.
     site.pay(PROVABLE_ROOTS);
     eventually("a backup no longer needs the first delta", || {
         site.pay(10);
         back_up(&site);
-        let is_needed = site.shell.path(&format!("b/{old}")).exists();
+        let is_needed = site.shell.path(&format!("b/{FIRST_DELTA}")).exists();
         is_needed.then(|| remove(&site, "b")).is_none()
     });
     site.wait_until_level();
     site.lose_ledger("old");
+    site
+}
+
+#[test]
+fn a_surviving_disks_older_deltas_and_cosignatures_outlast_a_restore() {
+    let site = with_older_deltas_on_lost_disks();
     let cosignatures = site.shell.list("old/ledger-2/data/board");
     site.rename("old/ledger-2", "c/ledger-2");
     restore(&site, "--absent auditor-1").json(0);
@@ -422,7 +430,56 @@ fn a_surviving_disks_older_deltas_and_cosignatures_outlast_a_restore() {
     site.shell.run("check c/ledger-2").succeeds();
     LEDGERS.iter().for_each(|name| site.start(name));
     site.assert_sound();
-    eventually("the others copy it", || site.shell.path(&format!("c/ledger-3/{old}")).exists());
+    let copy = site.shell.path(&format!("c/ledger-3/{FIRST_DELTA}"));
+    eventually("the others copy it", || copy.exists());
+}
+
+/// Gives the renames of the main thread, which is the one that installs. It dies at the last
+/// of `until`, which are those of an earlier run.
+fn renames_of(site: &Site, line: &str, until: &[String]) -> Vec<String> {
+    let mut trace = "-o calls -e trace=/^rename".to_owned();
+    if let Some((name, _)) = until.last().and_then(|call| call.split_once('(')) {
+        let nth = until.iter().filter(|call| call.starts_with(&format!("{name}("))).count();
+        trace += &format!(" -e inject={name}:signal=KILL:when={nth}");
+    }
+    let mut strace = Command::new("strace");
+    strace.args(trace.split(' ')).arg(THIS_BUILD).args(line.split(' '));
+    strace.current_dir(site.shell.path("")).output().expect("this test needs strace");
+    site.shell.read("calls").lines().map(String::from).collect()
+}
+
+#[test]
+fn a_restore_that_is_killed_at_any_rename_on_a_surviving_disk_keeps_as_much_when_run_again() {
+    let site = with_older_deltas_on_lost_disks();
+    // So that each try can begin from one copy of the cluster folder.
+    stop(&site, &["prover-1", "auditor-1"]);
+    site.rename("old/ledger-2", "c/ledger-2");
+    site.copy("c", "before");
+    let cosignatures = site.shell.list("c/ledger-2/data/board");
+    let begin_again = || {
+        remove(&site, "c");
+        site.copy("before", "c");
+    };
+    let delta = |batch| site.shell.path(&format!("c/ledger-2/data/archive/{batch:012}.batch"));
+    for backup in ["b", "c/ledger-2"] {
+        let line = &format!("restore -c c {backup} --absent prover-1,auditor-1");
+        begin_again();
+        let renames = renames_of(&site, line, &[]);
+        let names = site.shell.list("c/ledger-2/data");
+        let on_disk = |call: &str| call.contains("ledger-2/data/") && !call.contains(".draft\"");
+        let points = Vec::from_iter((1..).zip(&renames).filter(|(_, call)| on_disk(call)));
+        assert!(points.len() > names.len(), "{renames:?}");
+        for (nth, call) in points {
+            begin_again();
+            let calls = renames_of(&site, line, &renames[..nth]);
+            assert!(calls.last().unwrap().contains("SIGKILL"), "{calls:?}");
+            site.shell.run(line).succeeds();
+            assert!((1..=site.saved()).all(|batch| delta(batch).exists()), "{call}");
+            assert_eq!(site.shell.list("c/ledger-2/data/board"), cosignatures, "{call}");
+            assert_eq!(site.shell.list("c/ledger-2/data"), names, "{call}");
+            site.shell.run("check c/ledger-2").succeeds();
+        }
+    }
 }
 
 /// The followers have batch 3. Only ledger-1's disk, which is in place, has batches 4 and 5.
