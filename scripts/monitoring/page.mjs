@@ -68,6 +68,17 @@ await shows("#verdict", "was rejected: ");
 exchange.file = "batch.csv";
 await shows("#verdict", "All is well");
 
+// As when each split node that does not lead has lost a worker.
+await page.route("**/status.json", async (route) => {
+  const json = await survey();
+  for (const node of json.nodes) if (node.role === "ledger" && !node.leader) node.state = "joining";
+  await route.fulfill({ json });
+});
+await shows("#verdict", "Most ledger nodes are not ready");
+assert.equal(await page.getAttribute("#verdict", "class"), "bad");
+await page.unrouteAll({ behavior: "wait" });
+await shows("#verdict", "All is well");
+
 halt("auditor-2");
 kill("auditor-3");
 kill("prover-2");

@@ -91,7 +91,9 @@ const isServing = (node) => node.state === "ready" || node.state === "stale";
 
 /** What is wrong, worst first, each with its tone. */
 function troubles(survey) {
-  const [provers, relays] = ["prover", "relay"].map((role) => survey.nodes.filter((node) => node.role === role));
+  const withRole = (role) => survey.nodes.filter((node) => node.role === role);
+  const [ledgers, provers, relays] = ["ledger", "prover", "relay"].map(withRole);
+  const unready = ledgers.filter((node) => node.state !== "ready");
   const among = (tone, ...states) =>
     survey.nodes
       .filter((node) => states.includes(node.state))
@@ -104,6 +106,8 @@ function troubles(survey) {
     ...among("bad", "halted"),
     !leader && ["bad", "No ledger node leads"],
     leader && leader.state !== "ready" && ["bad", "The leader takes no batch yet"],
+    // A split node that lacks a worker still votes for a leader, but computes no batch.
+    2 * unready.length > ledgers.length && ["bad", "Most ledger nodes are not ready"],
     leader?.rejected && ["bad", `Nothing is saved since ${leader.rejected}`],
     provers.length > 0 && !(survey.can_prove ?? provers.some(isServing)) && ["bad", "Users cannot get proofs"],
     relays.length > 0 && !relays.some(isServing) && ["bad", "No relay answers"],
