@@ -9,6 +9,7 @@
 //!
 //! A name that ends in `.writing` or `.draft` is unfinished, and nothing reads it.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
@@ -139,12 +140,20 @@ fn read_orders(disk: &dyn Disk) -> io::Result<(Orders, bool)> {
 }
 
 pub fn find_slices(disk: &dyn Disk, pin: &Pin) {
+    // An open can fail before it finds that there is no such file.
+    let ever_written = LazyCell::new(|| {
+        let names = disk.list().ok()?;
+        Some(BTreeSet::from_iter(lost_slices(&names).into_iter().chain(names)))
+    });
     for slice in 0..pin.published().table.len() {
         let file = pin.file(slice);
         match disk.open(&file.name()).and_then(|found| found.size()) {
             Ok(size) if size == file.bytes() => {}
             Ok(_) => pin.found_damage(slice, &"it has the wrong length"),
             Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            Err(_) if ever_written.as_ref().is_some_and(|it| !it.contains(&file.name())) => {
+                continue;
+            }
             Err(error) => pin.failed_to_read(slice, &error),
         }
         pin.state().written.insert(slice);

@@ -1,10 +1,11 @@
 //! A pin's files against the definition of the tree, through damage and power cuts.
 
+use std::io;
 use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use rootbook_io::{Aftermath, Disk, DiskFault, MemoryDisk};
+use rootbook_io::{Aftermath, Disk, DiskFault, File, MemoryDisk};
 use rootbook_protocol::*;
 use rootbook_protocol::{BatchId, BatchNumber};
 
@@ -60,7 +61,7 @@ impl Books {
         }
     }
 
-    fn write(&self, data: &dyn Disk) -> std::io::Result<()> {
+    fn write(&self, data: &dyn Disk) -> io::Result<()> {
         let disk = data.folder(folder::FOLDER)?;
         let pin = Pin::new(disk.clone(), Arc::default(), self.front.clone());
         folder::save_front(&*disk, BatchNumber(7), &pin.encode_front_file())?;
@@ -137,7 +138,7 @@ fn a_power_cut_or_failed_call_at_any_step_leaves_whole_slices_or_none() {
     let (books, unharmed) = (Books::random(300, 1), MemoryDisk::default());
     books.write(&unharmed).unwrap();
     let aftermaths = [Aftermath::Lost, Aftermath::Landed, Aftermath::Short];
-    let errors = aftermaths.map(|it| DiskFault::Error(std::io::ErrorKind::StorageFull, it));
+    let errors = aftermaths.map(|it| DiskFault::Error(io::ErrorKind::StorageFull, it));
     for fault in errors.into_iter().chain([DiskFault::PowerOff]) {
         for (calls, seed) in
             (0..unharmed.calls()).flat_map(|calls| (0..3).map(move |seed| (calls, seed)))
@@ -192,4 +193,54 @@ fn a_front_that_cannot_be_read_is_not_taken_for_none() {
     assert!(reopen(&data).is_some());
     data.set_unreadable("pins/7.front.copy", Some(0));
     assert!(folder::recover(&disk, &Arc::default()).is_err());
+}
+
+/// Every open fails, whether or not there is such a file.
+struct Unopenable(Arc<dyn Disk>);
+
+impl Disk for Unopenable {
+    fn open(&self, _: &str) -> io::Result<Arc<dyn File>> {
+        Err(io::Error::other("the disk fails"))
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.0.create(name)
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+
+    fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
+        self.0.folder(name)
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.0.free_bytes()
+    }
+}
+
+/// A server once went on claiming the slices of other ranges, which no writer looks at.
+#[test]
+fn a_failed_open_claims_only_a_slice_that_was_written() {
+    let (books, data) = (Books::random(30, 1), MemoryDisk::default());
+    books.write(&data).unwrap();
+    let disk = data.folder(folder::FOLDER).unwrap();
+    disk.remove("7.001.slice").unwrap();
+    let pin = Pin::new(disk.clone(), Arc::default(), books.front);
+    folder::find_slices(&Unopenable(disk), &pin);
+    let state = pin.state();
+    assert_eq!([&state.written, &state.unread], [&[0].into(); 2]);
 }
