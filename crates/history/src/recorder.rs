@@ -56,6 +56,12 @@ impl Recorder {
     pub async fn run(self, shutdown: CancellationToken) {
         while let Err(error) = self.open_and_record(shutdown.child_token()).await {
             tracing::error!(%error, "cannot keep this auditor's own history; will try again");
+            // New batches go unrecorded, so it stands in for no other. What it has may still be needed.
+            self.history_from.send_modify(|beginning| {
+                if let Beginning::At { unbroken, .. } = beginning {
+                    *unbroken = None;
+                }
+            });
             if shutdown.run_until_cancelled(sleep(LONGEST_PAUSE)).await.is_none() {
                 return;
             }

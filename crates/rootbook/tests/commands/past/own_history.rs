@@ -427,6 +427,23 @@ fn an_auditor_that_cannot_write_its_history_stands_in_for_no_other() {
 }
 
 #[test]
+fn an_auditor_that_cannot_open_its_history_again_stands_in_for_no_other() {
+    let (shell, _nodes, last) = two_own_histories();
+    let replace = |name: &str, target: &str| {
+        let link = shell.path("link");
+        symlink(target, &link).unwrap();
+        fs::rename(link, shell.path(&format!("c/auditor-1/data/{name}"))).unwrap();
+    };
+    // A link to itself cannot be opened, and a device cannot be synced.
+    ["orders", "orders.copy"].iter().for_each(|name| replace(&format!("pins/{name}"), name));
+    let files = shell.list("c/auditor-1/data/archive");
+    let headers = files.iter().find(|name| name.ends_with(".headers")).unwrap();
+    replace(&format!("archive/{headers}"), "/dev/null");
+    submit(&shell, last.0 + 1..=last.0 + 1);
+    wait_until_it_is_needed(&shell);
+}
+
+#[test]
 fn another_auditor_stands_in_for_it_only_with_a_history_that_has_no_gap() {
     let (shell, [other, _rest @ ..], last) = two_own_histories();
     other.stop(Signal::TERM);
