@@ -4,9 +4,7 @@ None of these has a script on real processes, so none is among [the known issues
 
 | Lead | Ground |
 |---|---|
-| If every node loses its orders and keeps its pins, `unpin` can end a base. | Read in the code. |
 | `can-stop` takes a delta for lost after ten minutes of failed reads, and may take a header in a bad sector for lost at once. | The first is by design. For the second, one 410 was seen before a repair. |
-| An auditor whose history cannot be reopened may go on reporting the last `unbroken_from`. | Read in the code. |
 
 | Lead on availability | Ground |
 |---|---|

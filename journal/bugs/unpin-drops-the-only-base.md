@@ -12,4 +12,4 @@
 
 **Cost** `unpin` cannot free a base's room, and one more base may be ordered beside a pin that would have served.
 
-**Limits** If every node loses its orders but not its pins, nothing says which pin was the base, and `unpin` ends it. A new base is then ordered at once, but from about 50 batches back.
+**Limits** If every node loses its orders but not its pins, nothing says which pin was the base, and `unpin` ended it. That is [mended too](unpin-ends-a-pin-that-no-base-replaces.md).

@@ -12,6 +12,6 @@
 
 **Cost** After such a loss, `unpin` frees no room for those pins for up to eight days.
 
-**Limits** The orders are given only with a new base. So `unpin` still ends a pin in the seconds before that (five minutes if a node is silent), or when only an earlier day's scheduled pin was lost and today's is sound. That is **open**, and `testing/known/known-followers/unpin-before-a-new-base-loses-batches.py` shows the first case.
+**Limits** The orders are given only with a new base. So `unpin` still ends a pin in the seconds before that (five minutes if a node is silent), or when only an earlier day's scheduled pin was lost and today's is sound. [A check in `unpin` itself](unpin-ends-a-pin-that-no-base-replaces.md) mends both.
 
 **A test that failed now and then** `a_pin_that_the_exchange_can_end_stands_in_for_no_base` once gave up waiting for a base. Its files showed that the ledger had rightly ordered one at batch 1, the oldest in its window. The exchange had pinned that batch for ever, and the test knew a base only by an earlier end. It now reads the proof server's orders. Another model read that change, and found it as strict.

@@ -52,7 +52,7 @@ pub use node::process::{raise_file_limit, stop_signal};
 pub use node::run::Node;
 pub use node::vitals::plain_port;
 pub use open_auditor::{OpenAuditor, SavedTotals};
-pub use pins::{Pinned, Survey};
+pub use pins::{Pinned, Survey, Unpinned};
 pub use rootbook_client::folder::{Platform, RealPlatform, SeenKeeper};
 pub use summary::{Commitment, Summary, SummedSlice, root, summarize};
 pub use supervisor::processes::Supervisor;

@@ -130,15 +130,22 @@ impl Survey {
     }
 
     /// One server is enough, since the others copy it. The ledger nodes keep it in case that one is lost.
-    async fn order(&self, batch: BatchNumber, until_ms: u64, now_ms: u64) -> Result<()> {
+    /// Each has the order for a `base` first.
+    async fn order(
+        &self,
+        batch: BatchNumber,
+        until_ms: u64,
+        now_ms: u64,
+        base: Option<Order>,
+    ) -> Result<()> {
         // The clock outranks an earlier order that only a silent server knows.
         let next = self.order_for(batch).map_or(0, |order| order.revision.saturating_add(1));
         let order = Order { batch, revision: next.max(now_ms), until_ms };
         // A server that missed a withdrawal would add what it ended to this order.
         let withdrawal = self.orders().of(batch).iter().copied().find(Order::is_withdrawal);
         let give = async |(server, _): &(Peer, Catalog)| {
-            if let Some(withdrawal) = withdrawal {
-                withdrawal.give(server).await?;
+            for earlier in [base, withdrawal].into_iter().flatten() {
+                earlier.give(server).await?;
             }
             order.give(server).await
         };
@@ -154,17 +161,32 @@ impl Survey {
     }
 }
 
+/// What came of a withdrawal.
+pub struct Unpinned {
+    /// Until when the pin stays, if later batches may have no other base.
+    pub base_until_ms: Option<u64>,
+    /// The proof servers that will hear of it from the others.
+    pub silent: Vec<String>,
+}
+
 impl Cluster {
+    pub(crate) fn past(&self, transport: &Transport) -> Result<Past> {
+        let trust = watch::channel(Arc::new(self.trust()?)).1;
+        Ok(Past::new(self.platform().workers(1)?, transport.clone(), trust))
+    }
+
     /// Keeps `batch` provable until `until_ms`, or for as long as it was promised already. Returns
     /// once it is on some proof server's disk with its cosignatures.
     pub async fn pin(&self, batch: BatchNumber, until_ms: u64) -> Result<Pinned> {
-        let (transport, trust) = (self.transport()?, watch::channel(Arc::new(self.trust()?)).1);
-        let past = Past::new(self.platform().workers(1)?, transport.clone(), trust);
+        let transport = self.transport()?;
+        let past = self.past(&transport)?;
         // So that no order stands for a batch that is gone.
         let slicing = past.rebuild(batch).await?.published().header().slicing;
         let survey = Survey::take(&transport).await?;
         let standing_ms = survey.order_for(batch).map_or(0, |order| order.until_ms);
-        survey.order(batch, until_ms.max(standing_ms), self.platform().clock().unix_ms()).await?;
+        survey
+            .order(batch, until_ms.max(standing_ms), self.platform().clock().unix_ms(), None)
+            .await?;
         reached!("pin: the order is given");
 
         let mut retry = Retry::every(POLL).within(PATIENCE);
@@ -192,15 +214,22 @@ impl Cluster {
         }
     }
 
-    /// Withdraws the order for `batch`. Gives the proof servers that will hear of it from the others.
-    pub async fn unpin(&self, batch: BatchNumber) -> Result<Vec<String>> {
-        let survey = Survey::take(&self.transport()?).await?;
+    /// Withdraws the order for `batch`.
+    pub async fn unpin(&self, batch: BatchNumber) -> Result<Unpinned> {
+        let transport = self.transport()?;
+        let survey = Survey::take(&transport).await?;
         ensure!(
             survey.order_for(batch).is_some() || !survey.silent.is_empty(),
             "nobody ordered batch {batch} pinned. A scheduled pin or a base goes when its time is up"
         );
-        survey.order(batch, 0, self.platform().clock().unix_ms()).await?;
-        Ok(survey.silent)
+        let base = if survey.order_for(batch).is_some_and(|order| !order.is_withdrawal()) {
+            let base = self.past(&transport)?.base_before_unpin(batch).await;
+            base.context("cannot tell whether later batches need this pin")?
+        } else {
+            None
+        };
+        survey.order(batch, 0, self.platform().clock().unix_ms(), base).await?;
+        Ok(Unpinned { base_until_ms: base.map(|order| order.until_ms), silent: survey.silent })
     }
 }
 

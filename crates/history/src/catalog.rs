@@ -48,6 +48,9 @@ pub struct Catalog {
 pub struct ScheduleTime {
     pub now_ms: u64,
     pub keep_ms: u64,
+    /// The schedule's period. 0 if it has none, or does not say.
+    #[serde(default)]
+    pub every_ms: u64,
     /// The time by which it ends ordered pins, if it knows.
     pub orders_ms: Option<u64>,
 }
@@ -227,6 +230,10 @@ impl Catalogs {
         self.heard[..self.provers].iter().map(|(_, catalog)| catalog)
     }
 
+    pub fn of_ledgers(&self) -> impl Iterator<Item = &Catalog> {
+        self.heard[self.provers..].iter().map(|(_, catalog)| catalog)
+    }
+
     pub fn has_heard_a_ledger_node(&self) -> bool {
         self.heard.len() > self.provers
     }
@@ -299,7 +306,7 @@ mod tests {
 
     #[test]
     fn a_ledger_node_is_needed_until_a_second_copy_that_is_on_its_way_has_come() {
-        let schedule = Some(ScheduleTime { now_ms: 0, keep_ms: 0, orders_ms: None });
+        let schedule = Some(ScheduleTime { now_ms: 0, keep_ms: 0, every_ms: 0, orders_ms: None });
         let content = Catalog { schedule, ..Catalog::default() };
         let holder = Catalog { genesis: vec![0], ..content.clone() };
         let waiting = Catalog { awaited: vec![BatchNumber::GENESIS], ..content.clone() };

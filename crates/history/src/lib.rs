@@ -12,6 +12,7 @@ mod catalog;
 mod error;
 mod holding;
 mod offline;
+mod only_base;
 mod orders;
 mod past;
 mod pins;

@@ -25,8 +25,8 @@ impl Order {
     /// The end of the year 9999, which every JSON reader holds exactly.
     pub const FOR_EVER: u64 = 253_402_300_800_000;
 
-    /// A ledger node's own, for a batch to replay from. It runs beside the exchange's orders, and
-    /// none of those ends it.
+    /// For a batch to replay from, given by a ledger node or by `unpin`. It runs beside the
+    /// exchange's orders, and none of those ends it.
     pub(crate) fn for_base(batch: BatchNumber, until_ms: u64) -> Self {
         Self { batch, revision: 0, until_ms: until_ms.min(Self::FOR_EVER - 1) }
     }

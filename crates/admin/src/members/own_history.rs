@@ -1,15 +1,12 @@
 //! Whether an auditor's own history reaches further back than anybody else's.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use rootbook_feed::calls::{Report, Reported};
-use rootbook_history::Past;
 use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{Member, Role, Route, Transport};
-use tokio::sync::watch;
 
 use crate::{Cluster, Survey};
 
@@ -66,8 +63,7 @@ impl Cluster {
             return Ok(());
         }
 
-        let trust = watch::channel(Arc::new(self.trust()?)).1;
-        let past = Past::new(self.platform().workers(1)?, transport.clone(), trust);
+        let past = self.past(transport)?;
         let unknown = || format!("cannot tell whether the exchange has the history of {name}");
         let survey = Survey::take(transport).await.with_context(unknown)?;
         let newest = past.furthest_held().await.with_context(unknown)?;

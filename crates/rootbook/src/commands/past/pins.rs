@@ -6,7 +6,7 @@ use anyhow::{Result, anyhow};
 use clap::Args;
 use indicatif::DecimalBytes;
 use jiff::{Span, Timestamp};
-use rootbook_admin::{Pinned, Survey};
+use rootbook_admin::{Pinned, Survey, Unpinned};
 use rootbook_history::{Listed, Order};
 use rootbook_io::Knowledge;
 use rootbook_protocol::BatchNumber;
@@ -146,13 +146,16 @@ pub struct Unpin {
 impl Unpin {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let batch = self.batch;
-        let silent = self.cluster.open()?.unpin(batch).await.map_err(made_harmless)?;
+        let Unpinned { base_until_ms, silent } =
+            self.cluster.open()?.unpin(batch).await.map_err(made_harmless)?;
         if !silent.is_empty() {
             note(format_args!("{} will hear of it from the others", silent.join(", ")));
         }
-        let text = format!(
-            "Batch {batch} is unpinned. Its files go, unless the schedule keeps it or it is a base."
-        );
-        output.print(json!({ "batch": batch }), text)
+        let files = match base_until_ms.map(time) {
+            Some(end) => format!("stay until {end}, since later batches may have no other base"),
+            None => "go, unless the schedule keeps it or it is a base".into(),
+        };
+        let text = format!("Batch {batch} is unpinned. Its files {files}.");
+        output.print(json!({ "batch": batch, "base_until_ms": base_until_ms }), text)
     }
 }

@@ -375,16 +375,21 @@ fn newest_ordered_base(shell: &Shell) -> Option<u64> {
     orders.iter().rfind(|order| order.revision == 0).map(|order| order.batch.0)
 }
 
-/// Starts both again without the files of the pin of genesis, and waits for the base that replaces it.
-fn lose_genesis(shell: &Shell, running: [Running; 2]) -> ([Running; 2], u64) {
+/// Starts both again without those files of their pins whose names begin with `prefix`.
+fn lose_files(shell: &Shell, running: [Running; 2], prefix: &str) -> [Running; 2] {
     for (node, running) in KEEPERS.into_iter().zip(running) {
         running.stop(Signal::TERM);
         let folder = format!("c/{node}/data/pins");
-        for name in shell.list(&folder).iter().filter(|name| name.starts_with("0.")) {
+        for name in shell.list(&folder).iter().filter(|name| name.starts_with(prefix)) {
             fs::remove_file(shell.path(&format!("{folder}/{name}"))).unwrap();
         }
     }
-    let running = KEEPERS.map(|node| start(shell, node));
+    KEEPERS.map(|node| start(shell, node))
+}
+
+/// Loses the pin of genesis, and waits for the base that replaces it.
+fn lose_genesis(shell: &Shell, running: [Running; 2]) -> ([Running; 2], u64) {
+    let running = lose_files(shell, running, "0.");
     let mut base = None;
     eventually("a base is pinned", || {
         base = newest_ordered_base(shell);
@@ -439,4 +444,48 @@ fn the_batches_between_the_exchanges_pin_and_a_new_base_outlast_unpin() {
     assert!(base > 2);
     assert_rebuilds_after_unpin(&shell, 1);
     shell.run("rebuild -c c --batch 2").succeeds();
+}
+
+/// Then both nodes have acted on every earlier withdrawal.
+fn see_a_pin_come_and_go(shell: &Shell) {
+    let last = shell.run("pins -c c --json").json(0)["newest"].as_u64().unwrap();
+    let has_last = |node| shell.path(&format!("c/{node}/data/pins/{last}.000.slice")).exists();
+    shell.run(&format!("pin -c c --batch {last}")).succeeds();
+    eventually("both have the last pin", || KEEPERS.into_iter().all(has_last));
+    shell.run(&format!("unpin -c c --batch {last}")).succeeds();
+    eventually("the last pin has gone", || !KEEPERS.into_iter().any(has_last));
+}
+
+/// The next day's pin leads to the newest batch, so no ledger node orders a base.
+#[test]
+fn unpin_keeps_the_only_base_of_an_earlier_day() {
+    let (shell, running) = cluster_past_genesis();
+    let pinned = shell.run("pins -c c --json").json(0)["newest"].as_u64().unwrap();
+    shell.run(&format!("pin -c c --batch {pinned}")).succeeds();
+    (1..=3).for_each(|later| close_on(&shell, BatchId(pinned + later), "03-01"));
+    fold_up_to(&shell, &KEEPERS, BatchId(pinned + 3), "03-02");
+    wait_for_pin(&shell, BatchNumber(pinned + 3), 1);
+    let _running = lose_files(&shell, running, "0.");
+
+    let unpinned = shell.run(&format!("unpin -c c --batch {pinned} --json")).json(0);
+    see_a_pin_come_and_go(&shell);
+    shell.run(&format!("rebuild -c c --batch {}", pinned + 1)).succeeds();
+    // Noon on 9 March, when its deltas go.
+    assert_eq!(unpinned["base_until_ms"], 1_583_755_200_000_u64);
+}
+
+/// With the orders lost, a base looks like a pin of the exchange's.
+#[test]
+fn a_base_outlasts_the_loss_of_all_orders_and_unpin() {
+    let (shell, running) = cluster_past_genesis();
+    let (running, base) = lose_genesis(&shell, running);
+    let asked = shell.run("pins -c c --json").json(0)["newest"].as_u64().unwrap() + 1;
+    close_on(&shell, BatchId(asked), "03-01");
+    fold_up_to(&shell, &KEEPERS, BatchId(asked), "03-01");
+    // Or a new base, which also keeps this one, could be ordered before the withdrawal.
+    configure(&shell, "ledger-1", "settings.pins.sync_ms = 3_600_000");
+    let _running = lose_files(&shell, running, "orders");
+    shell.run(&format!("unpin -c c --batch {base}")).succeeds();
+    see_a_pin_come_and_go(&shell);
+    shell.run(&format!("rebuild -c c --batch {asked}")).succeeds();
 }

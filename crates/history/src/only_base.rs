@@ -1,0 +1,65 @@
+//! Once a scheduled pin is lost, one of the exchange's may be all that later batches can be rebuilt
+//! from. `unpin` makes such a pin a [base](Order::for_base) before it withdraws the order.
+
+use rootbook_feed::ArchiveSettings;
+use rootbook_io::Knowledge;
+use rootbook_protocol::BatchNumber;
+
+use crate::catalog::Catalogs;
+use crate::{Order, Orders, Past, PastError, PinSettings};
+
+impl Past {
+    /// The order that must come before a withdrawal for `batch`, unless a pin that stays is seen to
+    /// serve the batches after it. What a silent node may have is never counted on.
+    pub async fn base_before_unpin(&self, batch: BatchNumber) -> Result<Option<Order>, PastError> {
+        let catalogs = self.catalogs().await;
+        let all = || catalogs.iter().map(|(_, catalog)| catalog);
+        let orders = Orders::from_iter(all().flat_map(|it| it.orders.iter().copied()));
+        let Some((every_ms, keep_ms)) = retention(&catalogs) else {
+            return Ok(None);
+        };
+        let newest = self.furthest_held().await?;
+        let slices = || newest.slicing.all().slices();
+        let may_be_whole = !catalogs.silent.is_empty()
+            || slices().all(|slice| {
+                all().filter_map(|it| it.pin(batch)).any(|pin| pin.may_hold().any(|it| it == slice))
+            });
+        if !may_be_whole || !self.replays_from(batch).await? {
+            return Ok(None);
+        }
+
+        let next_ms = self.header(newest.batch.min(batch + 1)).await?.header.time_ms;
+        let needed_ms = next_ms.saturating_add(keep_ms);
+        let ordered_ms = |base| {
+            let stays = |order: &&Order| base != batch || order.is_for_base();
+            orders.of(base).iter().filter(stays).map(|order| order.until_ms).max().unwrap_or(0)
+        };
+        let mut lasting = Vec::from_iter(
+            all()
+                .flat_map(|it| &it.pins)
+                .filter(|pin| pin.promised_ms.max(ordered_ms(pin.batch)) >= needed_ms)
+                .map(|pin| pin.batch),
+        );
+        lasting.retain(|&base| base <= batch);
+        lasting.retain(|&base| slices().all(|slice| all().any(|it| it.holds(base, slice))));
+        if let Some(&base) = lasting.iter().max()
+            && self.archived_anywhere().await.replays(base, batch + 1).await == Knowledge::Has(())
+        {
+            return Ok(None);
+        }
+        // It ends with its deltas, as the other bases do.
+        Ok(Some(Order::for_base(batch, needed_ms.saturating_add(every_ms))))
+    }
+}
+
+/// The ledger nodes' period, and for how long after it a batch can be rebuilt. `None` if their
+/// settings do not ask for that, and the defaults if none of them says.
+fn retention(catalogs: &Catalogs) -> Option<(u64, u64)> {
+    let stated = catalogs.of_ledgers().filter_map(|catalog| catalog.schedule);
+    let mut stated = Vec::from_iter(stated.map(|it| (it.every_ms, it.keep_ms)));
+    if stated.is_empty() {
+        let every_ms = PinSettings::default().every_ms;
+        stated.push((every_ms, ArchiveSettings::default().keep_ms - every_ms));
+    }
+    stated.into_iter().filter(|&(every_ms, keep_ms)| every_ms > 0 && keep_ms > 0).max()
+}
