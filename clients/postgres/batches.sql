@@ -469,6 +469,10 @@ begin
     if has_missed then
         closed := rootbook.close();
         update rootbook.batches set lacks_changes = true where id = closed;
+        -- At these levels its snapshot is from before the lock, so trades were missed after it too. An empty stray says so.
+        if current_setting('transaction_isolation') in ('repeatable read', 'serializable') then
+            insert into rootbook.changes (account, asset, change, is_stray) values ('', '', 0, true);
+        end if;
     end if;
 end $$;
 call rootbook.watch();
@@ -494,15 +498,64 @@ begin
     return true;
 end $$;
 
+-- A query reads rows as of its snapshot, but finds partitions, functions and names as they are now.
+create or replace function rootbook.require_no_newer_catalog() returns boolean stable language plpgsql set jit = off as $$
+declare
+    near bigint := pg_snapshot_xmax(pg_current_snapshot())::text::bigint;
+    columns text[] := rootbook.columns();
+begin
+    if exists (
+        with parts as (select * from rootbook.parts(columns)), tables (id) as (select unnest(rootbook.tables())::oid)
+        select from (
+            select xmax from pg_inherits where inhparent in (select id from tables)
+            union all select xmax from pg_attribute where attrelid in (select id from tables) and attname::text = any (columns)
+            union all select pg_attribute.xmax from pg_attribute join parts on (class, id) = ('pg_class'::regclass, attrelid)
+            union all select pg_proc.xmax from pg_proc join parts on (class, id) = ('pg_proc'::regclass, oid)
+            union all select pg_enum.xmax from pg_enum join parts on (class, id) = ('pg_type'::regclass, enumtypid)
+        ) as seen (replaced_by)
+        -- A change that was rolled back leaves an `xmax` too. It has only the low 32 bits of the transaction's number.
+        where case when replaced_by <> '0' then
+            pg_xact_status((near + (replaced_by::text::bigint - near)::bit(32)::integer)::text::xid8) = 'committed' end
+    ) then
+        raise 'a partition, or something that rootbook.entries uses, was changed after this began: run it again'
+            using errcode = 'serialization_failure';
+    end if;
+    return true;
+end $$;
+
+-- Fails unless the trigger has recorded all that happened to the books since a batch. It is volatile so that, at
+-- `read committed`, it also sees what happened while its caller ran. With its owner's rights, a dump needs no more grants.
+create or replace function rootbook.require_all_changes(batch bigint) returns boolean volatile language plpgsql
+security definer set search_path = pg_catalog, pg_temp as $$
+declare
+    cause text := case
+        when rootbook.is_watched() is not true then 'the name, columns, partitions or triggers of balances have changed'
+        when exists (select from rootbook.batches where id > batch and lacks_changes)
+            or exists (select from rootbook.changes_after(rootbook.snapshot(batch)) where is_stray)
+            then 'a later batch may lack changes'
+    end;
+begin
+    if cause is not null then
+        raise 'the books as of batch % are not known, since %', batch, cause using hint =
+            'Once step 2 closes batches, take a newer one, as mend does. See "When a dump is refused" in clients/postgres/README.md.';
+    end if;
+    return true;
+end $$;
+
 -- The books as of a batch: today's, less all that came after it. It fails if a policy could hide a row.
 create or replace function rootbook.books(batch bigint)
 returns table (account text, asset text, balance numeric) stable language sql set row_security = off
 begin atomic
     select account, asset, trim_scale(sum(balance))
     from (
-        select entry.* from balances, rootbook.entries(balances) as entry where entry.balance <> 0
+        select entry.* from balances, rootbook.entries(balances) as entry
+        -- The scan also finds a partition that was attached after the snapshot.
+        where entry.balance <> 0 and balances.tableoid in (select unnest(rootbook.tables())::oid)
         union all
         select account, asset, -change from rootbook.changes_after(rootbook.snapshot(batch))
+        union all
+        -- This gives no row. It comes last, since a migration can commit during the scan.
+        select null, null, null where not (rootbook.require_no_newer_catalog() and rootbook.require_all_changes(batch))
     ) as parts
     where rootbook.require_no_rewrite()
     group by account, asset having sum(balance) <> 0;

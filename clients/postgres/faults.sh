@@ -32,6 +32,13 @@ faults=(
   a_job_on_a_detached_partition
   a_job_on_a_former_child
   mending_during_a_migration
+  mending_while_a_partition_is_detached
+  founding_after_a_migration
+  a_dump_from_before_a_stray_trade
+  a_dump_that_waits_for_a_migration
+  a_dump_with_an_older_snapshot
+  a_dump_by_a_reader
+  a_watch_with_an_older_snapshot
   a_close_that_waits_for_a_lock
   a_repacked_database
   a_turkish_locale
@@ -525,6 +532,103 @@ mending_during_a_migration() {
     behind_the_job '' fails_with 'was rewritten after this began' ./mend c
   done
   (($(saved) == 0))
+  ./mend c >/dev/null
+  catch_up
+}
+
+mending_while_a_partition_is_detached() {
+  go_live 'partition by list (currency)'
+  close
+  sql 'alter table balances detach partition luna'
+  fails_with 'have changed' ./mend c
+  sql "alter table balances attach partition luna for values in ('luna')"
+  fails_with 'have changed' ./mend c
+  (($(saved) == 0))
+  sql 'call rootbook.watch()'
+  ./mend c >/dev/null
+  catch_up
+}
+
+founding_after_a_migration() {
+  create_table
+  step 1 >/dev/null 2>&1
+  close
+  is_noticed 'alter table balances disable trigger user; update balances set amount = 9'
+  init_flags=(--ledgers 1 --provers 1 --auditors 0)
+  step 3 >dump.log 2>&1 || true
+  [[ ! -e c/trust.json ]]
+  grep -q 'a later batch may lack changes' dump.log
+  sql "update balances set amount = 10 where user_id = '2'"
+  sql 'copy (select * from rootbook.books(2)) to stdout (format csv, header)' >books.csv
+  rootbook init c --genesis books.csv --genesis-id 2 >/dev/null
+  rootbook up c >up.log 2>&1 &
+  await 'grep -qs ^ready up.log'
+  catch_up
+}
+
+a_dump_from_before_a_stray_trade() {
+  create_table 'partition by list (currency)'
+  step 1 >/dev/null 2>&1
+  close
+  sql "create table doge partition of balances for values in ('doge'); insert into balances values ('1', 'doge', 5); drop table doge"
+  fails_with 'may lack changes' sql 'select * from rootbook.books(0)'
+  close
+  fails_with 'may lack changes' sql 'select * from rootbook.books(0)'
+  [[ $(sql 'select sum(balance) from rootbook.books(1)') == 1507 ]]
+}
+
+# Its snapshot is from before the migration, and its scan from after it.
+a_dump_that_waits_for_a_migration() {
+  create_table 'partition by list (currency)'
+  step 1 >/dev/null 2>&1
+  close
+  start_job_on balances 'alter table balances detach partition luna'
+  behind_the_job '' fails_with 'was changed after this began' sql 'select * from rootbook.books(0)'
+}
+
+# The total of the newest batch, in a transaction whose snapshot is from before a migration.
+total_across() {
+  MIGRATION=$1 psql -XAtq --set ON_ERROR_STOP=1 <<'SQL'
+begin isolation level repeatable read;
+select max(id) as newest from rootbook.batches \gset
+\! psql -Xqc "$MIGRATION"
+select sum(balance) from rootbook.books(:newest);
+SQL
+}
+
+a_dump_with_an_older_snapshot() {
+  sql "create type coin as enum ('luna', 'usdt'); create function code(currency coin) returns text return currency::text;
+       create table balances (user_id text, currency coin, amount numeric not null);
+       create table archive () inherits (balances); create table spare (like balances);
+       insert into balances values ('1', 'usdt', 1); insert into archive values ('1', 'luna', 2); insert into spare values ('2', 'luna', 4)"
+  sed -i "s/upper([^)]*)/code(held.currency)/; s/held.amount/(to_jsonb(held) ->> 'amount')::numeric/" entries.sql
+  step 1 >/dev/null 2>&1
+  close
+  [[ $(total_across 'begin; drop table archive; rollback') == 3 ]]
+  [[ $(total_across 'alter table spare inherit balances') == 3 ]]
+  for migration in 'alter table archive no inherit balances' 'drop table spare' "alter type coin rename value 'usdt' to 'usd'" \
+    "create or replace function code(currency coin) returns text return 'X'" 'alter table balances rename amount to units'; do
+    sql 'call rootbook.watch()'
+    fails_with 'was changed after this began' total_across "$migration"
+  done
+}
+
+a_dump_by_a_reader() {
+  create_table
+  step 1 >/dev/null 2>&1
+  close
+  sql 'create role reader; grant usage on schema rootbook to reader; grant select on balances, rootbook.batches, rootbook.changes to reader'
+  [[ $(PGOPTIONS='-c role=reader -c default_transaction_read_only=on -c search_path=' sql 'select sum(balance) from rootbook.books(0)') == 1507 ]]
+}
+
+# The trade is not recorded, and commits after the snapshot of the batch that `watch` closes.
+a_watch_with_an_older_snapshot() {
+  go_live
+  sql 'alter table balances disable trigger user'
+  start_job_on balances "update balances set amount = 9 where user_id = '2'"
+  PGOPTIONS='-c default_transaction_isolation=repeatable\ read' behind_the_job '' sql 'call rootbook.watch()' 2>/dev/null
+  fails_with 'may lack changes' ./mend c
+  close
   ./mend c >/dev/null
   catch_up
 }
