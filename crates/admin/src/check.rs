@@ -78,6 +78,9 @@ fn damaged_spots(folder: &Folder, name: &str, role: Role) -> Result<Vec<rootbook
     if !matches!(role, Role::BlindAuditor | Role::Worker) {
         spots.extend(rootbook_feed::check(&*disk)?);
     }
+    if matches!(role, Role::Ledger | Role::Relay) {
+        spots.extend(rootbook_feed::check_evidence(&*disk)?);
+    }
     if role != Role::Relay {
         spots.extend(rootbook_replica::check(&*disk)?);
     }

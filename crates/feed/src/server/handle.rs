@@ -16,6 +16,7 @@ use super::batches::BatchSource;
 use super::inbox::Inbox;
 use super::latencies::Latencies;
 use crate::calls::Backfilled;
+use crate::evidence_files::member_of;
 use crate::{Archive, CosignatureStore, FeedClient, ServerSettings};
 
 /// Cheap to clone.
@@ -109,6 +110,6 @@ impl FeedServer {
     /// Whether the member `name` has left any evidence here.
     pub(crate) async fn has_evidence_from(&self, name: &str) -> Result<bool, Refusal> {
         let names = self.0.inbox.evidence_names().await?;
-        Ok(names.iter().any(|kept| kept.split('.').next() == Some(name)))
+        Ok(names.iter().any(|kept| member_of(kept) == name))
     }
 }

@@ -1,21 +1,21 @@
 //! What auditors leave for the operator: their latest reports, and evidence.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rootbook_io::{Disk, Host, Lane, Workers};
-use rootbook_protocol::{Digest, Encoded, Evidence};
+use rootbook_protocol::{Encoded, Evidence};
 use rootbook_rpc::{Refusal, Request, StatusCode, declared_bytes, read_body};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::calls::{Report, Reported};
+use crate::evidence_files::{self, FOLDER, SUFFIX, is_damaged, list, member_of};
 
-const FOLDER: &str = "evidence";
-const SUFFIX: &str = ".evidence";
 /// An auditor halts at its first finding, so it has no honest use for many.
 const EVIDENCE_PER_MEMBER: usize = 4;
 /// For all of one member's together.
@@ -34,6 +34,8 @@ pub(super) struct Inbox {
     /// Held while evidence is written, so that the limit on it holds.
     writing: Arc<tokio::sync::Mutex<()>>,
     large_evidence: Semaphore,
+    /// When a scrub last began, unless damage has shown since.
+    scrubbed: Mutex<Option<Instant>>,
     /// What new batches need, and evidence may not take.
     leave_free_bytes: u64,
 }
@@ -48,6 +50,7 @@ impl Inbox {
             reports: Mutex::default(),
             writing: Arc::default(),
             large_evidence,
+            scrubbed: Mutex::default(),
             leave_free_bytes,
         }
     }
@@ -93,12 +96,12 @@ impl Inbox {
                 return Ok(Err(Refusal::bad_request(format!("it is not evidence: {error}"))));
             }
             let prefix = format!("{member}.");
-            let name = format!("{prefix}{:.16}{SUFFIX}", Digest::of(&encoded));
+            let name = evidence_files::name(&member, &encoded);
             let kept = list(folder)?;
-            if kept.contains(&name) {
+            if folder.read(&name).ok().flatten().is_some_and(|copy| copy == encoded) {
                 return folder.sync().map(Ok);
             }
-            let own = kept.iter().filter(|kept| kept.starts_with(&prefix));
+            let own = kept.iter().filter(|kept| kept.starts_with(&prefix) && **kept != name);
             let sizes =
                 own.map(|name| folder.open(name)?.size()).collect::<io::Result<Vec<_>>>()?;
             let bytes = sizes.iter().sum::<u64>() + encoded.len() as u64;
@@ -137,22 +140,67 @@ impl Inbox {
         .await
     }
 
+    /// Removes damaged evidence, once in each `pause` or when a read has met some. It leaves what
+    /// `own_name` found itself, since a relay stays halted only while that file is there.
+    ///
+    /// Gives the names of the files that are left damaged or unreadable.
+    pub(super) async fn scrub_evidence(
+        &self,
+        own_name: &str,
+        pause: Duration,
+    ) -> Result<BTreeSet<String>, Refusal> {
+        if self.scrubbed.lock().is_some_and(|at| at.elapsed() < pause) {
+            return Ok(BTreeSet::new());
+        }
+        *self.scrubbed.lock() = Some(Instant::now());
+        let (own_name, writing) = (own_name.to_owned(), self.writing.clone().lock_owned().await);
+        let scrub = move |folder: &dyn Disk| {
+            let _writing = writing;
+            let is_left_unsound = |name: &String| match folder.read(name) {
+                Ok(Some(encoded)) if is_damaged(name, &encoded) => {
+                    tracing::warn!(file = format!("{FOLDER}/{name}"), "damaged evidence");
+                    member_of(name) == own_name || folder.remove(name).is_err()
+                }
+                read => read.is_err(),
+            };
+            Ok(BTreeSet::from_iter(list(folder)?.into_iter().filter(is_left_unsound)))
+        };
+        let left = self.in_folder(scrub).await;
+        if !left.as_ref().is_ok_and(BTreeSet::is_empty) {
+            *self.scrubbed.lock() = None;
+        }
+        left
+    }
+
     /// The first that `member` has left.
     pub(super) async fn evidence_from(&self, member: &str) -> Result<Option<Vec<u8>>, Refusal> {
-        let prefix = format!("{member}.");
-        self.in_folder(move |folder| {
-            let own = list(folder)?.into_iter().find(|name| name.starts_with(&prefix));
-            own.map_or(Ok(None), |name| folder.read(&name))
-        })
-        .await
+        let member = member.to_owned();
+        self.read_first(move |name| member_of(name) == member).await
     }
 
     pub(super) async fn evidence(&self, name: &str) -> Result<Vec<u8>, Refusal> {
         let name = name.to_owned();
+        let read = self.read_first(move |kept| kept == name).await?;
+        read.ok_or_else(|| Refusal::not_found("no such evidence"))
+    }
+
+    /// A damaged file counts as none.
+    async fn read_first(
+        &self,
+        is_wanted: impl Fn(&str) -> bool + Send + 'static,
+    ) -> Result<Option<Vec<u8>>, Refusal> {
         let read = move |folder: &dyn Disk| {
-            if list(folder)?.contains(&name) { folder.read(&name) } else { Ok(None) }
+            let Some(name) = list(folder)?.into_iter().find(|name| is_wanted(name)) else {
+                return Ok(None);
+            };
+            Ok(folder.read(&name)?.map(|encoded| (is_damaged(&name, &encoded), encoded)))
         };
-        self.in_folder(read).await?.ok_or_else(|| Refusal::not_found("no such evidence"))
+        let Some((is_damaged, encoded)) = self.in_folder(read).await? else { return Ok(None) };
+        if is_damaged {
+            *self.scrubbed.lock() = None;
+            return Ok(None);
+        }
+        Ok(Some(encoded))
     }
 
     async fn in_folder<T: Send + 'static>(
@@ -163,8 +211,4 @@ impl Inbox {
         let done = self.workers.run(Lane::Disk, move || job(&*data.folder(FOLDER)?)).await;
         done.map_err(|error| Refusal::unavailable(format!("cannot use the disk: {error}")))
     }
-}
-
-fn list(folder: &dyn Disk) -> io::Result<Vec<String>> {
-    Ok(folder.list()?.into_iter().filter(|name| name.ends_with(SUFFIX)).collect())
 }

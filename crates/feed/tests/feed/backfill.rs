@@ -10,6 +10,7 @@ use rootbook_feed::calls::{post_cosignatures, post_evidence};
 use rootbook_feed::*;
 use rootbook_io::{Disk, Host, Job, Lane, MemoryDisk, Workers};
 use rootbook_protocol::{BatchNumber, Cosignature, Digest, Encoded, Evidence, Form};
+use rootbook_rpc::{NodeStatus, State};
 use tokio::time::sleep;
 
 use crate::support::*;
@@ -370,6 +371,93 @@ async fn a_peer_that_falls_silent_in_a_transfer_holds_up_the_backfill_only_brief
         pass_seconds(5).await;
         assert_eq!(outcome(&cluster, "relay-1").await, Backfilled::default());
     }
+}
+
+/// A ledger node, a disk whose copy of some evidence has a bad bit, the evidence, and its name.
+async fn with_damaged_evidence(cluster: &Cluster) -> (TestServer, MemoryDisk, Evidence, String) {
+    let (chain, disk) = (Chain::new(BatchNumber(3)), MemoryDisk::new());
+    let ledger = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(3)).await;
+    let other = chain.branch(BatchNumber(0), |header| header.id.0 += 1);
+    let evidence =
+        Evidence::Fork(Box::new([chain.signed(BatchNumber(1)), other.signed(BatchNumber(1))]));
+    let name = format!("auditor-2.{:.16}.evidence", Digest::of(&evidence.encode()));
+    let mut damaged = evidence.encode();
+    *damaged.last_mut().unwrap() ^= 1;
+    disk.folder("evidence").unwrap().replace(&name, &damaged).unwrap();
+    (ledger, disk, evidence, name)
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_evidence_is_dropped_and_copied_again() {
+    let cluster = Cluster::new(1, 1);
+    let (_ledger, disk, evidence, name) = with_damaged_evidence(&cluster).await;
+    let kept = || disk.folder("evidence").unwrap().read(&name).unwrap();
+    let _relay = cluster.relay("relay-1", &disk);
+    pass_seconds(3).await;
+    assert_eq!(kept(), None);
+
+    post_evidence(&cluster.peer("auditor-2", "ledger-1"), &evidence).await.unwrap();
+    assert_eq!(outcome(&cluster, "relay-1").await, Backfilled::default());
+    assert_eq!(kept(), Some(evidence.encode()));
+
+    // Nobody reads it, so it falls to the scrub.
+    disk.flip_bit(&format!("evidence/{name}"), 8 * 200);
+    pass_seconds(cluster.settings.archive.scrub_pause_ms / 1000 + 60).await;
+    assert_eq!(kept(), Some(evidence.encode()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_evidence_is_not_served_and_a_repost_mends_it() {
+    let cluster = Cluster::new(1, 2);
+    let (_ledger, disk, evidence, name) = with_damaged_evidence(&cluster).await;
+    let _relay = cluster.relay("relay-1", &disk);
+    pass_seconds(3).await;
+    let (auditor, operator) =
+        (cluster.peer("auditor-2", "relay-1"), cluster.peer("exchange-1", "relay-1"));
+    let path = format!("/v1/evidence/{name}");
+    post_evidence(&auditor, &evidence).await.unwrap();
+    disk.flip_bit(&format!("evidence/{name}"), 8 * 200);
+    post_evidence(&auditor, &evidence).await.unwrap();
+    assert_eq!(operator.get(&path).bytes(4096).await.unwrap(), evidence.encode());
+
+    disk.flip_bit(&format!("evidence/{name}"), 8 * 200);
+    let empty = MemoryDisk::new();
+    let _second = cluster.relay("relay-2", &empty);
+    pass_seconds(1).await;
+    assert_eq!(outcome(&cluster, "relay-2").await, Backfilled::default());
+    assert!(empty.folder("evidence").unwrap().list().unwrap().is_empty());
+    assert!(operator.get(&path).bytes(4096).await.is_err());
+    assert_eq!(outcome(&cluster, "relay-1").await, Backfilled::default());
+    assert!(disk.folder("evidence").unwrap().list().unwrap().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relays_own_damaged_evidence_still_halts_it_and_is_mended_from_a_peer() {
+    let cluster = Cluster::new(1, 2);
+    let (_ledger, disk, evidence, name) = with_damaged_evidence(&cluster).await;
+    let (folder, own) = (disk.folder("evidence").unwrap(), name.replace("auditor-2", "relay-1"));
+    let damaged = folder.read(&name).unwrap().unwrap();
+    let relay = cluster.relay("relay-1", &disk);
+    pass_seconds(3).await;
+    folder.replace(&own, &damaged).unwrap();
+    stop(relay).await;
+    // This start scrubs, and the next shows whether the file has outlasted that.
+    let relay = cluster.relay("relay-1", &disk);
+    pass_seconds(3).await;
+    stop(relay).await;
+    let _relay = cluster.relay("relay-1", &disk);
+    pass_seconds(3).await;
+    let auditor = cluster.peer("auditor-1", "relay-1");
+    let status: NodeStatus =
+        cluster.peer("exchange-1", "relay-1").get("/v1/status").json().await.unwrap();
+    assert_eq!(status.state, State::Halted);
+    assert!(auditor.get("/v1/contradiction").bytes(4096).await.is_err());
+
+    let other = MemoryDisk::new();
+    other.folder("evidence").unwrap().replace(&own, &evidence.encode()).unwrap();
+    let _second = cluster.relay("relay-2", &other);
+    pass_seconds(60).await;
+    assert_eq!(auditor.get("/v1/contradiction").bytes(4096).await.unwrap(), evidence.encode());
 }
 
 #[tokio::test(start_paused = true)]

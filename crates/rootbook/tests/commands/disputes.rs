@@ -82,6 +82,25 @@ fn evidence_after_a_change_of_key_needs_the_handovers() {
     }
 }
 
+/// A bad bit in true evidence once had the operator told that the accuser was wrong, and to resume.
+#[test]
+fn damaged_evidence_is_not_held_against_the_accuser() {
+    for form in [Form::Blind, Form::Open] {
+        let shell = lie(form, row(7, 8));
+        let sound = std::fs::read(shell.path("evidence")).unwrap();
+        let mut doubted = 0;
+        for at in (0..sound.len()).step_by(sound.len() / 30) {
+            let mut damaged = sound.clone();
+            damaged[at] ^= 1;
+            shell.write("damaged", damaged);
+            let said = shell.run("explain damaged --trust trust.json --handovers handovers");
+            assert!(!said.stdout.contains("The accuser is wrong"), "byte {at}: {}", said.stdout);
+            doubted += usize::from(said.stderr.contains("try another copy"));
+        }
+        assert!(doubted > 0);
+    }
+}
+
 #[test]
 fn a_changed_entry_is_named_from_the_evidence_and_one_tree() {
     let open = lie(Form::Open, row(7, 8));

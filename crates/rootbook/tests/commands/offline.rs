@@ -3,7 +3,7 @@
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use rootbook_protocol::{Credential, Encoded, Evidence, Secret, SigningKey, Trust};
+use rootbook_protocol::{Credential, Digest, Encoded, Evidence, Secret, SigningKey, Trust};
 use rootbook_rpc::NodeKey;
 use rustix::process::Signal;
 use serde_json::json;
@@ -223,6 +223,21 @@ fn check_names_an_auditors_damaged_totals() {
         shell.write(file, damaged);
         let found = shell.run("check c/auditor-1 --json").json(1);
         assert!(found["damage"][0]["file"].as_str().unwrap().ends_with(file), "{found}");
+    }
+}
+
+#[test]
+fn check_names_a_feed_servers_damaged_evidence() {
+    let shell = Shell::with_cluster(SMALL);
+    let file = format!("evidence/auditor-1.{:.16}.evidence", Digest::of(b"as posted"));
+    for node in ["relay-1", "ledger-1"] {
+        std::fs::create_dir_all(shell.path(&format!("c/{node}/data/evidence"))).unwrap();
+        let is_named = |contents: &str| {
+            shell.write(&format!("c/{node}/data/{file}"), contents);
+            shell.run(&format!("check c/{node}")).stdout.contains(&file)
+        };
+        assert!(!is_named("as posted"));
+        assert!(is_named("as pasted"));
     }
 }
 

@@ -19,6 +19,7 @@ use super::inventory::{Gap, Inventory, gaps};
 use crate::archive::RepairError;
 use crate::calls::Backfilled;
 use crate::cosignature_store::GROUP_BATCHES;
+use crate::evidence_files::{is_damaged, member_of};
 use crate::frames::malformed;
 use crate::server::FeedServer;
 use crate::server::handle::Shared;
@@ -328,18 +329,27 @@ impl<'a> Copier<'a> {
     async fn copy_evidence(&self, others: &[Answer]) -> Result<(), Lack> {
         let (inbox, roster) = (&self.server.inbox, self.transport.roster());
         let is_relay = roster.named(self.transport.name()).is_some_and(|it| it.role == Role::Relay);
+        let pause = Duration::from_millis(self.archive.settings().scrub_pause_ms);
+        let unsound = inbox.scrub_evidence(self.transport.name(), pause).await.map_err(unusable)?;
         let mut own = BTreeSet::from_iter(inbox.evidence_names().await.map_err(unusable)?);
+        own.retain(|name| !unsound.contains(name));
         let sources = others.iter().filter(|other| is_relay || other.role == Role::Ledger);
         for (peer, inventory) in listing(sources) {
             for name in &inventory.evidence {
+                let member = member_of(name);
                 // A relay halts on its own evidence, and an operator ends that by removing it.
-                let member = name.split('.').next().filter(|&it| it != self.transport.name());
-                let Some(member) = member.filter(|_| is_plain(name) && !own.contains(name)) else {
+                let would_halt = member == self.transport.name() && !unsound.contains(name);
+                if would_halt || !is_plain(name) || own.contains(name) {
                     continue;
-                };
+                }
                 let path = Route::Evidence.with(&[name]);
-                let encoded = self.download(peer, &path, EVIDENCE_BYTES).await;
-                let encoded = encoded.map_err(|error| uncopied("evidence", peer, error))?;
+                let encoded = match self.download(peer, &path, EVIDENCE_BYTES).await {
+                    // Its copy is damaged, and another peer's may not be.
+                    Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => continue,
+                    // Kept, it would get a new name, and pass for sound.
+                    Ok(encoded) if is_damaged(name, &encoded) => continue,
+                    other => other.map_err(|error| uncopied("evidence", peer, error))?,
+                };
                 match inbox.keep_evidence(member, encoded.into()).await {
                     Err(refusal) if refusal.status.is_server_error() => {
                         return Err(unusable(refusal));

@@ -46,7 +46,13 @@ impl Explain {
                     format!("cannot judge by {trust} (after a change of key, give --handovers)");
                 return Err(error).context(hint);
             }
-            Err(unfounded) => {
+            // Nobody signs evidence, so one bad bit in a true file looks just like this.
+            Err(error @ (Unfounded::Unrelated | Unfounded::Witness)) => {
+                let file = name_of(&self.evidence);
+                let hint = format!("cannot judge: {file} is damaged or false, so try another copy");
+                return Err(error).context(hint);
+            }
+            Err(unfounded @ Unfounded::NoFault) => {
                 let reason = unfounded.to_string();
                 let text = format!("The accuser is wrong: {reason}.\n{judged_by}");
                 let fields =
