@@ -426,8 +426,9 @@ impl Restore<'_> {
             reached!("restore: waits for witnesses");
             ensure!(
                 retry.again().await,
-                "{}. Any of them may have held a later header. {advice}, and run this again. Name those that are gone for good with --absent. A revoked auditor is one, since it cannot answer",
-                witnesses.awaited
+                "{}. Any of them may have held a later header. {advice}, and run this again. Name those that are gone for good with --absent. A revoked auditor is one, since it cannot answer{}",
+                witnesses.awaited,
+                self.cluster.authority_advice()?
             );
         }
     }

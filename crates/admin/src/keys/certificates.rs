@@ -47,6 +47,13 @@ impl Cluster {
         self.folder(EXCHANGE).has(NEXT_AUTHORITY_KEY)
     }
 
+    /// To follow a sentence that says that a roster has not arrived. Empty at most times.
+    pub(crate) fn authority_advice(&self) -> Result<&'static str> {
+        let advice = ". A new authority is being added, so first copy ca.pem to every node that \
+                      runs elsewhere: none takes a roster without it";
+        Ok(if self.has_next_authority()? { advice } else { "" })
+    }
+
     /// Gives each of `names` a next key, which the roster lists beside its own. With no names, that
     /// is every member but the auditors, whose keys also cosign.
     pub fn add_certificates(&self, names: &[String], with_authority: bool) -> Result<Rotated> {

@@ -77,9 +77,11 @@ impl Cluster {
             let has_it = |name: &str| {
                 !unreached.iter().any(|it| it == name) || matches!(answers.get(name), Some(None))
             };
-            self.require(needs, before.members().iter().filter(stays), has_it).await.context(
-                "the change is made in this folder, but may not be in force: run this again",
-            )?;
+            let advice = self.authority_advice()?;
+            let is_taken = self.require(needs, before.members().iter().filter(stays), has_it).await;
+            is_taken.context(format!(
+                "the change is made in this folder, but may not be in force: run this again{advice}"
+            ))?;
         }
         Ok((changed, unreached))
     }

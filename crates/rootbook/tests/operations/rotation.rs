@@ -124,6 +124,21 @@ fn no_step_is_taken_before_a_distant_node_has_the_files_of_the_last() {
 }
 
 #[test]
+fn a_restore_says_that_a_distant_node_lacks_the_new_authority() {
+    let site = Site::running(SMALL);
+    site.stop("relay-1", Signal::TERM);
+    site.copy("c/relay-1", "far");
+    site.start("../far");
+    site.shell.wait_for_node("relay-1", "ready", Some(BatchNumber(0)));
+    site.shell.run("backup -c c b").succeeds();
+    step(&site, "certificates add --authority");
+    site.lose_ledger("lost");
+    site.shell.run("restore -c c b --timeout 5").fails_with("first copy ca.pem");
+    site.copy("c/relay-1/ca.pem", "far/ca.pem");
+    site.shell.run("restore -c c b").succeeds();
+}
+
+#[test]
 fn a_member_whose_certificate_has_changed_and_whose_key_file_has_not_yet_still_works() {
     let site = Site::running(SMALL);
     step(&site, "certificates add exchange");
