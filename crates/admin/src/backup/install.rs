@@ -12,7 +12,9 @@ use rootbook_protocol::Header;
 use rootbook_replica::{SEGMENTS_FOLDER, segment_name};
 use rootbook_rpc::{Member, NodeKey, Role};
 
-use super::old_history::{ARCHIVE, PINS, join_pins, keep_deltas, keep_pins, with_pin_advice};
+use super::old_history::{
+    ARCHIVE, Data, PINS, add_deltas, add_pins, join_pins, keep_own_deltas, with_pin_advice,
+};
 use super::swap::{mend_killed_swap, swap_in};
 use super::work::{WorkFolder, discard};
 use crate::Cluster;
@@ -175,7 +177,7 @@ impl NewLedger<'_> {
         if member.role != Role::Ledger {
             return Ok(());
         }
-        keep_deltas(old, new, true)?;
+        keep_own_deltas(old, new)?;
         let backup = Folder::at(self.backup.canonicalize()?);
         let is_backup = |one: &Member| {
             self.cluster.folder(&one.name).path.canonicalize().is_ok_and(|it| it == backup.path)
@@ -184,17 +186,22 @@ impl NewLedger<'_> {
             return Ok(());
         }
         let ledgers = || self.members.iter().filter(|one| one.role == Role::Ledger);
+        let read = |data: &Path| {
+            let place = Folder::at(data.to_owned()).with_data(Some(data));
+            place.claim_data(|data| self.cluster.platform().lock_to_read(data))
+        };
+        let (from, to) = (read(&backup.data())?, self.lock(new)?);
+        let (backup, draft) =
+            (Data { path: &backup.data(), disk: &*from }, Data { path: new, disk: &*to });
         if ledgers().next() == Some(member) {
-            keep_deltas(&backup.data(), new, false)?;
+            add_deltas(&backup, &draft)?;
         }
         if ledgers().find(|one| !self.is_head(one)) == Some(member)
-            && files::is_there(&backup.data().join(PINS))?
+            && files::is_there(&backup.path.join(PINS))?
         {
-            let from = backup.claim_data(|data| self.cluster.platform().lock_to_read(data))?;
-            // So that its own files and orders are not replaced by the backup's.
-            keep_pins(old, new, true)?;
-            rootbook_history::merge_orders(&*from, &*self.lock(new)?).map_err(with_pin_advice)?;
-            keep_pins(&backup.data(), new, false)?;
+            let own = files::is_there(&old.join(PINS))?.then(|| read(old)).transpose()?;
+            let own = own.as_deref().map(|disk| Data { path: old, disk });
+            add_pins(&backup, own.as_ref(), &draft).map_err(with_pin_advice)?;
         }
         Ok(())
     }

@@ -7,41 +7,77 @@
 use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Error, Result, anyhow};
+use rootbook_feed::{Archive, CosignatureStore};
+use rootbook_history::merge_orders;
+use rootbook_io::Disk;
 
 use crate::files;
 
 pub const ARCHIVE: &str = "archive";
 const COSIGNATURES: &str = "board";
 pub const PINS: &str = "pins";
+/// A node removes any such file from its pins when it starts.
+const UNFINISHED: &str = "restore.writing";
 
-/// Adds to the data folder `to` the older deltas and the cosignatures in `from`.
-pub fn keep_deltas(from: &Path, to: &Path, is_own: bool) -> Result<()> {
+/// Adds to the data folder `to` the deltas that it lacks and the cosignatures, from the same node's
+/// old one.
+pub fn keep_own_deltas(from: &Path, to: &Path) -> Result<()> {
     let (old, new) = (from.join(ARCHIVE), to.join(ARCHIVE));
-    if !files::is_there(&old)? {
+    let mut deltas = batch_files(&old)?;
+    if deltas.is_empty() {
         return Ok(());
     }
-    let (mut older, oldest_kept) = (batch_files(&old)?, batch_files(&new)?.pop_first());
-    let has_cosignatures = !older.is_empty() && files::is_there(&from.join(COSIGNATURES))?;
-    if has_cosignatures && !files::is_there(&to.join(COSIGNATURES))? {
+    if files::is_there(&from.join(COSIGNATURES))? {
         files::copy_folder(&from.join(COSIGNATURES), &to.join(COSIGNATURES))?;
     }
-    older.retain(|name| Some(name) < oldest_kept.as_ref());
-    add_files(older, &old, &new, is_own)
+    let kept = batch_files(&new)?;
+    deltas.retain(|name| Some(name) < kept.last() && !kept.contains(name));
+    // They are linked, since the volume may have no room for them twice.
+    deltas.retain(|name| fs::hard_link(old.join(name), new.join(name)).is_err());
+    copy_over(&deltas, &old, &new)
 }
 
-/// Adds to the data folder `to` each file of the pins in `from` that it lacks.
-pub fn keep_pins(from: &Path, to: &Path, is_own: bool) -> Result<()> {
-    let (old, new) = (from.join(PINS), to.join(PINS));
-    if !files::is_there(&old)? {
-        return Ok(());
+/// A data folder, which is locked.
+pub struct Data<'a> {
+    pub path: &'a Path,
+    pub disk: &'a dyn Disk,
+}
+
+/// Adds to `draft` the cosignatures in `backup`, and each delta that it lacks or has damaged.
+pub fn add_deltas(backup: &Data, draft: &Data) -> Result<()> {
+    let (old, new) = (backup.path.join(ARCHIVE), draft.path.join(ARCHIVE));
+    if files::is_there(&backup.path.join(COSIGNATURES))? {
+        CosignatureStore::merge_stopped(backup.disk, draft.disk)?;
     }
-    if !files::is_there(&new)? {
-        files::make_private_folder(&new)?;
+    let (mut deltas, kept) = (batch_files(&old)?, batch_files(&new)?);
+    // Those of the backup have been verified.
+    let is_sound = Archive::delta_checker(draft.disk)?;
+    deltas.retain(|name| Some(name) < kept.last() && !is_sound(&name.to_string_lossy()));
+    copy_over(&deltas, &old, &new)
+}
+
+/// Gives `draft` what `backup` adds to the node's `own` pins: the orders of both, and each file that
+/// those lack or have damaged.
+pub fn add_pins(backup: &Data, own: Option<&Data>, draft: &Data) -> Result<()> {
+    let (old, new) = (backup.path.join(PINS), draft.path.join(PINS));
+    let mut names = names_in(&old)?;
+    if let Some(own) = own {
+        let damaged = damaged_pins(own)?;
+        let mended = if damaged.is_empty() { damaged } else { &damaged - &damaged_pins(backup)? };
+        names = &names - &(&names_in(&own.path.join(PINS))? - &mended);
+        merge_orders(own.disk, draft.disk)?;
     }
-    add_files(&names_in(&old)? - &names_in(&new)?, &old, &new, is_own).map_err(with_pin_advice)
+    merge_orders(backup.disk, draft.disk)?;
+    copy_over(&(&names - &names_in(&new)?), &old, &new)
+}
+
+fn damaged_pins(data: &Data) -> Result<BTreeSet<OsString>> {
+    let found = rootbook_history::check(data.disk)?;
+    Ok(found.iter().filter_map(|it| Path::new(&it.file).file_name()).map(OsString::from).collect())
 }
 
 /// If both have pins, moves those of `draft` in among those of `data`, whose folder stays in place.
@@ -50,9 +86,17 @@ pub fn join_pins(draft: &Path, data: &Path) -> Result<()> {
     if !files::is_there(&new)? || !files::is_there(&own)? {
         return Ok(());
     }
-    names_in(&new)?.iter().try_for_each(|name| fs::rename(new.join(name), own.join(name)))?;
+    for name in names_in(&new)? {
+        let (from, to) = (new.join(&name), own.join(&name));
+        match fs::rename(&from, &to) {
+            Err(error) if error.kind() == ErrorKind::CrossesDevices => {
+                files::copy_file(&from, &own.join(UNFINISHED))?;
+                fs::rename(own.join(UNFINISHED), to)?;
+            }
+            moved => moved?,
+        }
+    }
     File::open(own)?.sync_all()?;
-    // A rename onto a link to the same file leaves both names.
     Ok(fs::remove_dir_all(new)?)
 }
 
@@ -64,9 +108,8 @@ pub fn with_pin_advice(error: impl Into<Error>) -> Error {
     )
 }
 
-/// A node's own old files are linked, since its volume may have no room for them twice.
-fn add_files(mut names: BTreeSet<OsString>, old: &Path, new: &Path, is_own: bool) -> Result<()> {
-    names.retain(|name| !is_own || fs::hard_link(old.join(name), new.join(name)).is_err());
+/// What it replaces may be a link to an old disk's file, so nothing is written in place.
+fn copy_over(names: &BTreeSet<OsString>, old: &Path, new: &Path) -> Result<()> {
     let copies = new.with_file_name("older");
     files::copy_some(old, &copies, |name| names.contains(name))?;
     names.iter().try_for_each(|name| fs::rename(copies.join(name), new.join(name)))?;
@@ -80,7 +123,7 @@ pub fn names_in(folder: &Path) -> Result<BTreeSet<OsString>> {
 
 /// Their names sort by batch.
 fn batch_files(archive: &Path) -> Result<BTreeSet<OsString>> {
-    let mut names = names_in(archive)?;
+    let mut names = if files::is_there(archive)? { names_in(archive)? } else { BTreeSet::new() };
     names.retain(|name| Path::new(name).extension() == Some(OsStr::new("batch")));
     Ok(names)
 }

@@ -104,18 +104,21 @@ pub fn copy_some(from: &Path, to: &Path, is_wanted: impl Fn(&OsStr) -> bool) -> 
         } else if entry.file_type()?.is_dir() {
             copy_folder(&entry.path(), &target)?;
         } else {
-            let copied = fs::copy(entry.path(), &target).and_then(|_| {
-                // The original may be read-only, or readable by anyone.
-                fs::set_permissions(&target, Permissions::from_mode(0o600))?;
-                let copy = File::open(&target)?;
-                inherit_owner(&copy, &target).and_then(|()| copy.sync_all())
-            });
-            copied.with_context(|| {
-                format!("cannot copy {} to {}", entry.path().display(), target.display())
-            })?;
+            copy_file(&entry.path(), &target)?;
         }
     }
     Ok(File::open(to)?.sync_all()?)
+}
+
+/// The copy is synced, but not its folder.
+pub fn copy_file(from: &Path, to: &Path) -> Result<()> {
+    let copied = fs::copy(from, to).and_then(|_| {
+        // The original may be read-only, or readable by anyone.
+        fs::set_permissions(to, Permissions::from_mode(0o600))?;
+        let copy = File::open(to)?;
+        inherit_owner(&copy, to).and_then(|()| copy.sync_all())
+    });
+    copied.with_context(|| format!("cannot copy {} to {}", from.display(), to.display()))
 }
 
 fn parent(path: &Path) -> &Path {

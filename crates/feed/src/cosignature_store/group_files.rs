@@ -53,7 +53,9 @@ pub(super) fn add(
 }
 
 /// Each once, and no more of an auditor's for a batch than the window takes.
-fn distinct<'a>(cosignatures: impl Iterator<Item = &'a Cosignature>) -> Vec<Cosignature> {
+pub(super) fn distinct<'a>(
+    cosignatures: impl Iterator<Item = &'a Cosignature>,
+) -> Vec<Cosignature> {
     let mut kept = BTreeMap::<_, Vec<_>>::new();
     let is_new = |one: &&Cosignature| {
         let claims = kept.entry((one.batch, one.auditor)).or_default();

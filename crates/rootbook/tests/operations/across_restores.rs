@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::Write;
 use std::os::unix::fs::{MetadataExt, symlink};
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::Barrier;
 
@@ -360,6 +361,52 @@ fn a_surviving_disks_pins_outlast_a_restore_that_is_killed_once_it_has_set_the_d
         LEDGERS.iter().for_each(|name| site.start(name));
         site.assert_sound();
     }
+}
+
+/// Gives ledger-1 a surviving disk with the pins of `old/ledger-2`.
+fn with_the_same_pins_on_a_disk_and_in_the_backup() -> Site {
+    let site = with_pins_only_on_lost_disks();
+    fs::remove_dir_all(site.shell.path("old/ledger-1/data/pins")).unwrap();
+    site.copy("old/ledger-2/data/pins", "old/ledger-1/data/pins");
+    site.rename("old/ledger-1", "c/ledger-1");
+    site
+}
+
+#[test]
+fn a_restore_keeps_whichever_copy_of_a_pins_file_is_sound() {
+    let site = with_the_same_pins_on_a_disk_and_in_the_backup();
+    for (node, name) in
+        [("c/ledger-1", "1.000.slice"), ("c/ledger-1", "1.front"), ("old/ledger-2", "1.001.slice")]
+    {
+        let path = site.shell.path(&format!("{node}/data/pins/{name}"));
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[5] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+    site.shell.run("restore -c c old/ledger-2").succeeds();
+    site.shell.run("check c/ledger-1").succeeds();
+}
+
+#[test]
+fn a_restore_adds_to_pins_that_are_on_another_volume() {
+    let site = with_the_same_pins_on_a_disk_and_in_the_backup();
+    let pins = site.shell.path("c/ledger-1/data/pins");
+    let device = |path: &Path| fs::metadata(path).unwrap().dev();
+    let places = ["/dev/shm", env!("CARGO_TARGET_TMPDIR")].map(Path::new);
+    let far = places.into_iter().find(|it| device(it) != device(&pins));
+    let far = tempfile::tempdir_in(far.expect("this test needs a second file system")).unwrap();
+    for name in site.shell.list("c/ledger-1/data/pins") {
+        fs::copy(pins.join(&name), far.path().join(name)).unwrap();
+    }
+    fs::remove_dir_all(&pins).unwrap();
+    symlink(far.path(), &pins).unwrap();
+    fs::remove_file(pins.join("1.000.slice")).unwrap();
+
+    site.shell.run("restore -c c old/ledger-2").succeeds();
+    assert!(far.path().join("1.000.slice").exists());
+    site.shell.run("check c/ledger-1").succeeds();
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.assert_sound();
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Backups and restores that meet a fault, or what an earlier run or ledger has left.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::{TcpListener, TcpStream};
 use std::process::Command;
@@ -7,7 +8,7 @@ use std::time::Duration;
 
 use rootbook_admin::Cluster;
 use rootbook_exchange::{Batch, Changes, Exchange, Outcome};
-use rootbook_protocol::{BatchId, BatchNumber, PROVABLE_ROOTS};
+use rootbook_protocol::{BatchId, BatchNumber, Cosignature, PROVABLE_ROOTS};
 use rootbook_rpc::Method;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -432,6 +433,46 @@ fn a_surviving_disks_older_deltas_and_cosignatures_outlast_a_restore() {
     site.assert_sound();
     let copy = site.shell.path(&format!("c/ledger-3/{FIRST_DELTA}"));
     eventually("the others copy it", || copy.exists());
+}
+
+#[test]
+fn a_node_folder_as_the_backup_supplies_what_a_surviving_disk_lacks_or_has_damaged() {
+    const COSIGNATURE_BYTES: usize = Cosignature::BYTES + 4;
+    let site = with_older_deltas_on_lost_disks();
+    // So that each try can begin from one copy of the cluster folder.
+    stop(&site, &["prover-1", "auditor-1"]);
+    site.rename("old/ledger-1", "c/ledger-1");
+    let read = |name: &str| fs::read(site.shell.path(name)).unwrap();
+    let cosignatures = |node: &str| {
+        let board = format!("{node}/data/board");
+        let files = site.shell.list(&board).into_iter().map(|it| read(&format!("{board}/{it}")));
+        let records =
+            |file: Vec<u8>| Vec::from_iter(file.as_chunks::<COSIGNATURE_BYTES>().0.iter().copied());
+        BTreeSet::from_iter(files.flat_map(records))
+    };
+    // Each keeps a cosignature that the other lacks.
+    let both = Vec::from_iter(&cosignatures("c/ledger-1") | &cosignatures("old/ledger-2"));
+    assert!(both.len() > 1);
+    for (node, kept) in [("c/ledger-1", &both[..1]), ("old/ledger-2", &both[1..])] {
+        let board = format!("{node}/data/board");
+        site.shell.list(&board).iter().for_each(|it| remove(&site, &format!("{board}/{it}")));
+        site.shell.write(&format!("{board}/cosignatures"), kept.concat());
+    }
+    let delta = |node: &str, batch: u64| format!("{node}/data/archive/{batch:012}.batch");
+    remove(&site, &delta("c/ledger-1", 1));
+    let sound = read(&delta("old/ledger-2", 1));
+    site.copy("c", "before");
+    for damaged in [None, Some(&sound[..sound.len() - 1])] {
+        if let Some(bytes) = damaged {
+            remove(&site, "c");
+            site.copy("before", "c");
+            site.shell.write(&delta("c/ledger-1", 1), bytes);
+        }
+        site.shell.run("restore -c c old/ledger-2 --absent prover-1,auditor-1").succeeds();
+        assert!(site.shell.path(&delta("c/ledger-1", 1)).exists());
+        assert_eq!(Vec::from_iter(cosignatures("c/ledger-1")), both);
+        site.shell.run("check c/ledger-1").succeeds();
+    }
 }
 
 /// Gives the renames of the main thread, which is the one that installs. It dies at the last
