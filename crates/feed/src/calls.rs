@@ -16,6 +16,9 @@ pub const MAX_COSIGNATURES: usize = 1024;
 /// The most runs of batches in one answer to [`uncosigned`].
 pub(crate) const MAX_GAPS: usize = 1024;
 
+/// In the answer to [`Route::Deltas`]: the feed server's `archive.keep_ms`.
+pub(crate) const KEEP_MS: &str = "rootbook-keep-ms";
+
 /// Above a cosignature for every part of 500 auditors.
 const MAX_BATCH_COSIGNATURES_BYTES: usize = 8 << 20;
 
@@ -65,6 +68,14 @@ pub struct Backfilled {
     pub outlasted_by: Vec<String>,
 }
 
+/// The answer to `GET /v1/deltas`.
+pub struct Deltas {
+    /// The runs of batches whose deltas the feed server has, oldest first.
+    pub runs: Vec<Range<BatchNumber>>,
+    /// How long it is set to keep each, if it says.
+    pub keep_ms: Option<u64>,
+}
+
 /// Has a feed server copy what it lacks now. `None` from a feed server of release 0.3.0, which
 /// copies nothing.
 pub async fn backfilled(server: &Peer) -> Result<Option<Backfilled>, CallError> {
@@ -74,13 +85,19 @@ pub async fn backfilled(server: &Peer) -> Result<Option<Backfilled>, CallError> 
     }
 }
 
-/// The runs of batches whose deltas a feed server has, oldest first. `None` from a feed server of
-/// release 0.3.0.
+/// `None` from a feed server of release 0.3.0.
+pub async fn deltas_kept_by(server: &Peer) -> Result<Option<Deltas>, CallError> {
+    let answer = match server.get(Route::Deltas.path()).timeout(TIMEOUT).send().await {
+        Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => return Ok(None),
+        answer => answer?,
+    };
+    let keep_ms = answer.headers().get(KEEP_MS).and_then(|it| it.to_str().ok()?.parse().ok());
+    Ok(Some(Deltas { runs: answer.json().await?, keep_ms }))
+}
+
+/// The runs of [`deltas_kept_by`].
 pub async fn deltas_of(server: &Peer) -> Result<Option<Vec<Range<BatchNumber>>>, CallError> {
-    match server.get(Route::Deltas.path()).timeout(TIMEOUT).json().await {
-        Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => Ok(None),
-        answer => answer.map(Some),
-    }
+    Ok(deltas_kept_by(server).await?.map(|deltas| deltas.runs))
 }
 
 /// Once this returns, they are on the feed server's disk.

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use futures::future::join_all;
-use rootbook_feed::calls::deltas_of;
+use rootbook_feed::ArchiveSettings;
+use rootbook_feed::calls::deltas_kept_by;
 use rootbook_io::Knowledge;
 use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{Member, Peer, Role};
@@ -15,6 +16,9 @@ pub struct Archived<'a> {
     past: &'a Past,
     /// Every feed server's runs of batches, by their starts.
     runs: Vec<Range<BatchNumber>>,
+    /// The longest that any is set to keep a delta. One that does not say is taken to keep the
+    /// default.
+    keep_ms: u64,
     pub(crate) is_anyone_silent: bool,
 }
 
@@ -43,9 +47,12 @@ impl Past {
 
     async fn archived_by(&self, feed_servers: &[Peer]) -> Archived<'_> {
         let (mut runs, mut is_anyone_silent) = (Vec::new(), false);
-        for answer in join_all(feed_servers.iter().map(deltas_of)).await {
+        let mut keep_ms = 0;
+        for answer in join_all(feed_servers.iter().map(deltas_kept_by)).await {
+            let said_ms = answer.as_ref().ok().and_then(|theirs| theirs.as_ref()?.keep_ms);
+            keep_ms = keep_ms.max(said_ms.unwrap_or(ArchiveSettings::default().keep_ms));
             match answer {
-                Ok(Some(theirs)) => runs.extend(theirs),
+                Ok(Some(theirs)) => runs.extend(theirs.runs),
                 // A feed server of release 0.3.0 cannot list them, so the first delta has to speak
                 // for all.
                 Ok(None) => runs.push(BatchNumber::GENESIS..BatchNumber::MAX),
@@ -53,7 +60,7 @@ impl Past {
             }
         }
         runs.sort_by_key(|run| run.start);
-        Archived { past: self, runs, is_anyone_silent }
+        Archived { past: self, runs, keep_ms, is_anyone_silent }
     }
 }
 
@@ -74,6 +81,12 @@ impl Archived<'_> {
     /// Whether the lists show no gap between `base` and `last`.
     pub(crate) fn leads_to(&self, base: BatchNumber, last: BatchNumber) -> bool {
         leads_on(&self.runs, base, last)
+    }
+
+    /// How long a base should outlive its period: until the longest archive drops its deltas, within
+    /// `most_ms`. `None` if none keeps a period, so that its batches need not be rebuilt.
+    pub(crate) fn base_keep_ms(&self, every_ms: u64, most_ms: u64) -> Option<u64> {
+        Some(self.keep_ms.checked_sub(every_ms)?.min(most_ms))
     }
 
     pub(crate) fn last_run_start(&self) -> Option<BatchNumber> {

@@ -51,6 +51,9 @@ pub struct ScheduleTime {
     /// The schedule's period. 0 if it has none, or does not say.
     #[serde(default)]
     pub every_ms: u64,
+    /// The most by which a base that it orders outlives its period. 0 if it does not say.
+    #[serde(default)]
+    pub base_keep_ms: u64,
     /// The time by which it ends ordered pins, if it knows.
     pub orders_ms: Option<u64>,
 }
@@ -306,7 +309,13 @@ mod tests {
 
     #[test]
     fn a_ledger_node_is_needed_until_a_second_copy_that_is_on_its_way_has_come() {
-        let schedule = Some(ScheduleTime { now_ms: 0, keep_ms: 0, every_ms: 0, orders_ms: None });
+        let schedule = Some(ScheduleTime {
+            now_ms: 0,
+            keep_ms: 0,
+            every_ms: 0,
+            base_keep_ms: 0,
+            orders_ms: None,
+        });
         let content = Catalog { schedule, ..Catalog::default() };
         let holder = Catalog { genesis: vec![0], ..content.clone() };
         let waiting = Catalog { awaited: vec![BatchNumber::GENESIS], ..content.clone() };

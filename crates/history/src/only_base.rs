@@ -1,7 +1,6 @@
 //! Once a scheduled pin is lost, one of the exchange's may be all that later batches can be rebuilt
 //! from. `unpin` makes such a pin a [base](Order::for_base) before it withdraws the order.
 
-use rootbook_feed::ArchiveSettings;
 use rootbook_io::Knowledge;
 use rootbook_protocol::BatchNumber;
 
@@ -15,7 +14,11 @@ impl Past {
         let catalogs = self.catalogs().await;
         let all = || catalogs.iter().map(|(_, catalog)| catalog);
         let orders = Orders::from_iter(all().flat_map(|it| it.orders.iter().copied()));
-        let Some((every_ms, keep_ms)) = retention(&catalogs) else {
+        let Some((every_ms, most_ms)) = retention(&catalogs) else {
+            return Ok(None);
+        };
+        let archived = self.archived_anywhere().await;
+        let Some(keep_ms) = archived.base_keep_ms(every_ms, most_ms) else {
             return Ok(None);
         };
         let newest = self.furthest_held().await?;
@@ -43,7 +46,7 @@ impl Past {
         lasting.retain(|&base| base <= batch);
         lasting.retain(|&base| slices().all(|slice| all().any(|it| it.holds(base, slice))));
         if let Some(&base) = lasting.iter().max()
-            && self.archived_anywhere().await.replays(base, batch + 1).await == Knowledge::Has(())
+            && archived.replays(base, batch + 1).await == Knowledge::Has(())
         {
             return Ok(None);
         }
@@ -52,14 +55,14 @@ impl Past {
     }
 }
 
-/// The ledger nodes' period, and for how long after it a batch can be rebuilt. `None` if their
-/// settings do not ask for that, and the defaults if none of them says.
+/// The ledger nodes' period, and the most by which a base outlives it. `None` if their settings ask
+/// for no bases, and the defaults if none of them says.
 fn retention(catalogs: &Catalogs) -> Option<(u64, u64)> {
     let stated = catalogs.of_ledgers().filter_map(|catalog| catalog.schedule);
-    let mut stated = Vec::from_iter(stated.map(|it| (it.every_ms, it.keep_ms)));
+    let mut stated = Vec::from_iter(stated.map(|it| (it.every_ms, it.base_keep_ms)));
     if stated.is_empty() {
-        let every_ms = PinSettings::default().every_ms;
-        stated.push((every_ms, ArchiveSettings::default().keep_ms - every_ms));
+        let PinSettings { every_ms, keep_ms, .. } = PinSettings::default();
+        stated.push((every_ms, keep_ms));
     }
     stated.into_iter().filter(|&(every_ms, keep_ms)| every_ms > 0 && keep_ms > 0).max()
 }

@@ -35,6 +35,7 @@ pub struct Settings {
     /// peer, and gives no results until they are level.
     pub worker_patience_ms: u64,
     /// The daily pins. They go with the deltas that follow them, if that is before their `keep_ms`.
+    /// A base that this node orders goes by the longest archive, and not by its own.
     pub pins: rootbook_history::PinSettings,
     pub consensus: rootbook_raft::Settings,
     pub replica: rootbook_replica::Settings,

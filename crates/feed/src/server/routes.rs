@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use super::handle::Shared;
 use super::{FeedServer, backfill, streams, unreadable};
 use crate::archive::Wanted;
-use crate::calls::{Cosigner, MAX_COSIGNATURES, MAX_GAPS, Report, joined};
+use crate::calls::{Cosigner, KEEP_MS, MAX_COSIGNATURES, MAX_GAPS, Report, joined};
 use crate::frames::Extra;
 use crate::{Chunks, MAX_HEADERS};
 
@@ -137,7 +137,11 @@ impl FeedServer {
                 own.filter(may_read).map(reply::bytes).ok_or_else(|| Refusal::not_found("none"))
             }
             (Route::Inventory, _) => Ok(reply::json(&self.inventory().await?)),
-            (Route::Deltas, _) => Ok(reply::json(&source.archive.delta_ranges().await)),
+            (Route::Deltas, _) => {
+                let mut answer = reply::json(&source.archive.delta_ranges().await);
+                answer.headers_mut().insert(KEEP_MS, source.archive.settings().keep_ms.into());
+                Ok(answer)
+            }
             (Route::Delta, [batch, ..]) => {
                 backfill::serve_delta(&source.archive, parse(batch, "the batch")?).await
             }

@@ -65,6 +65,8 @@ pub struct Keeper {
     /// On a ledger node, the batch from which its archive had every delta when this process first
     /// looked.
     pub(super) had_deltas_from: OnceLock<BatchNumber>,
+    /// The most by which a [new base](super::new_base) outlives its period.
+    pub(super) base_keep_ms: u64,
     pub(super) genesis: Genesis,
     pub(super) reserved_bytes: u64,
     pub(super) wanted_room: Arc<Mutex<Option<u64>>>,
@@ -113,6 +115,7 @@ impl Keeper {
             needs,
             given_up: Mutex::default(),
             had_deltas_from: OnceLock::new(),
+            base_keep_ms: settings.keep_ms,
             genesis,
             reserved_bytes: 0,
             wanted_room: Arc::default(),
@@ -122,6 +125,11 @@ impl Keeper {
     /// For a node that takes no batch with less than this free.
     pub fn with_reserve(self, reserved_bytes: u64) -> Self {
         Self { reserved_bytes, ..self }
+    }
+
+    /// For a ledger node whose own pins end sooner than a base for every archive may.
+    pub fn with_bases_kept_for(self, base_keep_ms: u64) -> Self {
+        Self { base_keep_ms, ..self }
     }
 
     pub(super) fn keeps_bases(&self) -> bool {

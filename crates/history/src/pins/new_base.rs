@@ -13,7 +13,7 @@ use rootbook_protocol::{BatchNumber, Header, PROVABLE_ROOTS};
 use tokio::time::Instant;
 
 use super::settings::pause;
-use super::{Keeper, Pin, PinSettings};
+use super::{Keeper, Pin};
 use crate::catalog::Catalogs;
 use crate::{Archived, Front, Listed, Order};
 
@@ -35,7 +35,10 @@ enum Outlook {
     /// One is about to be tried.
     Pending,
     Lacking {
-        is_anyone_silent: bool,
+        /// How long a candidate waits for a base to turn up.
+        patience: Duration,
+        /// How long a new one should outlive its period.
+        keep_ms: u64,
     },
 }
 
@@ -47,28 +50,24 @@ impl Keeper {
         candidate: Option<Candidate>,
     ) -> Option<Candidate> {
         // With either, the settings do not ask that a period's batches can be rebuilt.
-        if self.settings.every_ms == 0 || self.settings.keep_ms == 0 {
+        if self.settings.every_ms == 0 || self.base_keep_ms == 0 {
             return None;
         }
         let Some((newest, now_ms)) = self.now().await else { return candidate };
-        let patience = match self.outlook(catalogs, &newest, now_ms).await {
-            Outlook::Settled => {
+        match (self.outlook(catalogs, &newest, now_ms).await, candidate) {
+            (Outlook::Settled, _) => {
                 self.pins.0.held.lock().take();
-                return None;
-            }
-            Outlook::Pending => Duration::MAX,
-            Outlook::Lacking { is_anyone_silent: true } => SILENCE,
-            // Catalogs are read one by one, so one round may miss a pin that is changing hands.
-            Outlook::Lacking { is_anyone_silent: false } => pause(self.settings.sync_ms),
-        };
-        match candidate {
-            None => self.choose_base().await,
-            Some(candidate) if candidate.since.elapsed() < patience => Some(candidate),
-            Some(Candidate { front, .. }) => {
-                let earlier = self.exchange_pins_of_use(catalogs, &newest, now_ms).await;
-                self.order_base(front, earlier, &newest).await;
                 None
             }
+            (_, None) => self.choose_base().await,
+            (Outlook::Lacking { patience, keep_ms }, Some(Candidate { front, since }))
+                if since.elapsed() >= patience =>
+            {
+                let earlier = self.exchange_pins_of_use(catalogs, &newest, now_ms).await;
+                self.order_base(front, earlier, &newest, keep_ms).await;
+                None
+            }
+            (_, candidate) => candidate,
         }
     }
 
@@ -100,6 +99,9 @@ impl Keeper {
         if is_served(&archived) {
             return Outlook::Settled;
         }
+        let Some(keep_ms) = archived.base_keep_ms(self.settings.every_ms, self.base_keep_ms) else {
+            return Outlook::Settled;
+        };
 
         let is_of_use = |batch| archived.leads_to(batch, newest.batch);
         let mut is_pending = own.pins.iter().filter(lasts).any(|pin| {
@@ -108,7 +110,7 @@ impl Keeper {
                 && is_of_use(pin.batch)
                 && self.pins.get(pin.batch).is_some_and(is_unwritten)
         });
-        let new_until_ms = self.new_base_order(newest.batch, newest).until_ms;
+        let new_until_ms = self.new_base_order(newest.batch, newest, keep_ms).until_ms;
         for &Order { batch, until_ms, .. } in
             orders.all().iter().filter(|it| it.is_for_base() && it.until_ms > now_ms)
         {
@@ -116,7 +118,8 @@ impl Keeper {
             // and the pins would pile up. Deltas that it lacked from the start, as after a restore,
             // say nothing of its size.
             let is_dropped = had_from <= batch + 1 && archived.begins_after(batch + 1);
-            if is_dropped && until_ms >= new_until_ms {
+            // One that ends later is of an earlier period, when the archives were longer.
+            if is_dropped && until_ms == new_until_ms {
                 return Outlook::Settled;
             } else if is_of_use(batch) && !self.pins.is_lost(batch) {
                 match self.pins.troubles().contains_key(&batch) {
@@ -127,7 +130,9 @@ impl Keeper {
             }
         }
         let is_anyone_silent = archived.is_anyone_silent || !catalogs.silent.is_empty();
-        if is_pending { Outlook::Pending } else { Outlook::Lacking { is_anyone_silent } }
+        // Catalogs are read one by one, so one round may miss a pin that is changing hands.
+        let patience = if is_anyone_silent { SILENCE } else { pause(self.settings.sync_ms) };
+        if is_pending { Outlook::Pending } else { Outlook::Lacking { patience, keep_ms } }
     }
 
     /// Early enough to serve the batches since the loss, and late enough that the other nodes'
@@ -165,16 +170,22 @@ impl Keeper {
     }
 
     /// It lasts as long as the pin that the period of `newest` should have begun with.
-    fn new_base_order(&self, batch: BatchNumber, newest: &Header) -> Order {
+    fn new_base_order(&self, batch: BatchNumber, newest: &Header, keep_ms: u64) -> Order {
         let end_ms = self.settings.end_of_period(newest.time_ms);
-        Order::for_base(batch, end_ms.saturating_add(self.settings.keep_ms))
+        Order::for_base(batch, end_ms.saturating_add(keep_ms))
     }
 
     /// The `earlier` ones end with their deltas.
-    async fn order_base(&self, front: Front, earlier: Vec<(BatchNumber, u64)>, newest: &Header) {
-        let PinSettings { every_ms, keep_ms, .. } = self.settings;
+    async fn order_base(
+        &self,
+        front: Front,
+        earlier: Vec<(BatchNumber, u64)>,
+        newest: &Header,
+        keep_ms: u64,
+    ) {
+        let every_ms = self.settings.every_ms;
         let end_ms = self.settings.end_of_period(newest.time_ms);
-        let order = self.new_base_order(front.published.batch(), newest);
+        let order = self.new_base_order(front.published.batch(), newest, keep_ms);
         let keep = |(batch, time_ms): (BatchNumber, u64)| {
             let end_ms = end_ms.min(time_ms.saturating_add(every_ms));
             Order::for_base(batch, end_ms.saturating_add(keep_ms))

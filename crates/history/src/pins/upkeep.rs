@@ -113,7 +113,9 @@ impl Keeper {
         self.pins.0.findings.send_modify(|findings| {
             findings.awaited = schedule.marks.keys().copied().filter(is_awaited).collect();
             let (keep_ms, every_ms) = (self.settings.keep_ms, self.settings.every_ms);
-            findings.schedule = Some(ScheduleTime { now_ms, keep_ms, every_ms, orders_ms });
+            let base_keep_ms = self.base_keep_ms;
+            findings.schedule =
+                Some(ScheduleTime { now_ms, keep_ms, every_ms, base_keep_ms, orders_ms });
             let before = findings.marks.replace(schedule.marks.clone());
             let is_new = before.is_none_or(|before| !before.keys().eq(schedule.marks.keys()));
             if is_new && self.keeps_bases() {

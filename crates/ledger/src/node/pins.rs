@@ -44,7 +44,7 @@ pub async fn open(
     let reserve = settings.feed.archive.leave_free_bytes.max(settings.consensus.reserve_bytes);
     let keeper =
         Keeper::new(host, transport.clone(), pins.clone(), live, cosignature_store, pinning);
-    Ok((pins, keeper.with_reserve(reserve)))
+    Ok((pins, keeper.with_reserve(reserve).with_bases_kept_for(settings.pins.keep_ms)))
 }
 
 /// Adds the routes of `pins`, or on a head those of its workers' pins. A node that has halted
