@@ -467,6 +467,9 @@ begin
     update rootbook.settings set watched = rootbook.tables(), watched_name = rootbook.table_name(), watched_columns = rootbook.columns(),
         watched_catalog = rootbook.catalog(), watched_versions = rootbook.versions(), watched_by = pg_current_xact_id()::text::bigint;
     if has_missed then
+        -- The batch takes in all that this transaction has done so far, of which the trigger may have seen only a part.
+        -- Its snapshot may leave this transaction out, and `books` would then undo that part. `accounts` needs the rows.
+        update rootbook.changes set change = 0 where xact = pg_current_xact_id();
         closed := rootbook.close();
         update rootbook.batches set lacks_changes = true where id = closed;
         -- At these levels its snapshot is from before the lock, so trades were missed after it too. An empty stray says so.

@@ -39,6 +39,7 @@ faults=(
   a_dump_with_an_older_snapshot
   a_dump_by_a_reader
   a_watch_with_an_older_snapshot
+  a_watch_in_the_migration
   a_close_that_waits_for_a_lock
   a_repacked_database
   a_turkish_locale
@@ -629,6 +630,17 @@ a_watch_with_an_older_snapshot() {
   PGOPTIONS='-c default_transaction_isolation=repeatable\ read' behind_the_job '' sql 'call rootbook.watch()' 2>/dev/null
   fails_with 'may lack changes' ./mend c
   close
+  ./mend c >/dev/null
+  catch_up
+}
+
+# The trigger sees the rows leave, and not come back. The same transaction goes on to trade.
+a_watch_in_the_migration() {
+  go_live 'partition by list (currency)'
+  sql "create table moved (like balances); insert into moved select * from luna; delete from luna; drop table luna;
+       alter table balances attach partition moved for values in ('luna'); delete from balances where user_id = '3';
+       call rootbook.watch(); update balances set amount = 9 where user_id = '2'"
+  [[ $(sql "select balance from rootbook.books(1) where asset = 'LUNA'") == 7 ]]
   ./mend c >/dev/null
   catch_up
 }
