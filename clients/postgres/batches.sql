@@ -88,10 +88,10 @@ create index if not exists changes_xact_idx on rootbook.changes (xact);
 do $$
 begin
     if (select atttypid = 'pg_snapshot'::regtype from pg_attribute where (attrelid, attname) = ('rootbook.batches'::regclass, 'snapshot')) then
-        -- The new type gives every row this transaction's `xmin`.
-        update rootbook.batches set closed_by = pg_current_xact_id() where xmin = closed_by::xid;
         drop function if exists rootbook.close();
-        alter table rootbook.batches alter snapshot type text;
+        -- The new type gives every row this transaction's `xmin`. At `repeatable read`, an `update` would miss the newest rows.
+        alter table rootbook.batches alter snapshot type text,
+            alter closed_by type xid8 using case when xmin = closed_by::xid then pg_current_xact_id() else closed_by end;
     end if;
 end $$;
 -- `pg_repack` copies the rows of every table with a key, and batches would then pass for another database's.

@@ -48,6 +48,7 @@ faults=(
   watching_during_an_index_build
   a_logical_replica
   upgrading_the_batches
+  upgrading_with_an_older_snapshot
   upgrading_as_another_role
   hidden_rows
   a_server_that_falls_silent
@@ -748,6 +749,16 @@ upgrading_the_batches() {
   step 8 >/dev/null 2>&1
   [[ $(sql 'select count(*) from rootbook.books(0)') == 16 ]]
   fails_with 'closed in another database' sql 'select rootbook.snapshot(1)'
+}
+
+# A batch closes while the upgrade waits for its locks.
+upgrading_with_an_older_snapshot() {
+  create_table
+  step 1 >/dev/null 2>&1
+  sql 'drop function rootbook.close; alter table rootbook.batches alter snapshot type pg_snapshot using snapshot::pg_snapshot'
+  start_job_on rootbook.batches 'insert into rootbook.batches values (0, pg_current_snapshot(), now())'
+  PGOPTIONS='-c default_transaction_isolation=repeatable\ read' behind_the_job '' step 8 >/dev/null 2>&1
+  [[ $(sql 'select count(*) from rootbook.books(0)') == 16 ]]
 }
 
 # The last release had no `rootbook.settings`, so the upgrade makes it.
