@@ -5,10 +5,9 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
@@ -27,26 +26,22 @@ pub fn sync(folder: &Folder) -> Result<()> {
     // Any other folder beside its keys is not the node's.
     list(&folder.path, 1, &mut seen, &mut found);
     let now_s = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs().cast_signed());
-    let (recent, is_any_missed) = (recent(found, now_s), AtomicBool::new(false));
-    let sync_path = |path: &PathBuf| {
-        match File::open(path) {
-            Ok(file) => return sync_one(&file, path),
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            Err(_may_pass) => is_any_missed.store(true, Ordering::Relaxed),
-        }
-        Ok(())
+    let recent = recent(found, now_s);
+    let sync_path = |path: &PathBuf| match File::open(path) {
+        Ok(file) => judge(file.sync_all(), path),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        // The node may be able to open it a moment later, and only its file system reaches it now.
+        Err(_may_pass) => match path.ancestors().find_map(|above| File::open(above).ok()) {
+            Some(above) => judge(rustix::fs::syncfs(above).map_err(Into::into), path),
+            None => Ok(()),
+        },
     };
     std::thread::scope(|scope| {
         let shares = recent.chunks(recent.len().div_ceil(THREADS).max(1));
         let start = |share: &[PathBuf]| share.iter().try_for_each(sync_path);
         let threads = Vec::from_iter(shares.map(|share| scope.spawn(move || start(share))));
         threads.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
-    })?;
-    // The node may be able to open it a moment later, and nothing else reaches it now.
-    if is_any_missed.into_inner() {
-        rustix::fs::sync();
-    }
-    Ok(())
+    })
 }
 
 /// A time in the future is from before the clock was set back, and must not hide what came since.
@@ -76,8 +71,8 @@ fn list(
     }
 }
 
-fn sync_one(file: &File, path: &Path) -> Result<()> {
-    match file.sync_all() {
+fn judge(synced: io::Result<()>, path: &Path) -> Result<()> {
+    match synced {
         // A file system that takes no writes may take no syncs either.
         Err(error)
             if matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem) =>

@@ -57,10 +57,11 @@ fn a_ledger_node_syncs_the_files_that_it_was_given_before_it_listens() {
 
 /// The fault may pass, and the node would then use a file that nobody has synced.
 #[test]
-fn a_ledger_node_syncs_everything_if_it_cannot_open_a_file_that_it_was_given() {
+fn a_ledger_node_syncs_its_file_system_if_it_cannot_open_a_file_that_it_was_given() {
     let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
     let syncs_everything = || {
-        let trace = "-f -o calls -e trace=sync,listen -e inject=listen,sync:error=EIO:signal=KILL";
+        let trace =
+            "-f -o calls -e trace=syncfs,listen -e inject=listen,syncfs:error=EIO:signal=KILL";
         let mut strace = std::process::Command::new("strace");
         // In a user namespace of its own, even root cannot open the file.
         strace.args(trace.split(' ')).args(["unshare", "--user"]);
@@ -68,7 +69,7 @@ fn a_ledger_node_syncs_everything_if_it_cannot_open_a_file_that_it_was_given() {
         let ran = strace.current_dir(shell.path("")).output().expect("this test needs strace");
         let calls = shell.read("calls");
         assert!(calls.contains("SIGKILL"), "{ran:?}");
-        calls.contains("sync(")
+        calls.contains("syncfs(")
     };
     assert!(!syncs_everything());
     let segment = format!("c/ledger-1/data/segments/{}", shell.list("c/ledger-1/data/segments")[0]);
