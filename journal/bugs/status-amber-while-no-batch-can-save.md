@@ -6,8 +6,10 @@
 
 **Cause** The page and the guide asked only whether the leader was `ready`.
 
-**Fix** Both also ask whether most ledger nodes are. `cluster_leaders` still counts that leader, so the alert that fires is `NoNewRoot`, and `submit` still gives the last node's answer as its cause.
+**Fix** The guide also asks whether most ledger nodes are. The page is red if no majority is, and a node that runs lacks a worker. `cluster_leaders` still counts that leader, so the alert that fires is `NoNewRoot`, and `submit` still gives the last node's answer as its cause.
+
+**Failed attempt** The page was red whenever most were not ready. A model that reviewed that showed a false alarm while a ledger of one grew to three, and none for a ledger of two.
 
 **Test** `scripts/monitoring/page.mjs`, which changes those nodes' states in a real survey.
 
-**Cost** The page is red while most ledger nodes lack the signing key, though the one that has it can go on.
+**Cost** While a split ledger of one grows, the page is red from the start of a new head until that of its workers.

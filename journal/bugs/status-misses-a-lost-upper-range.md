@@ -10,4 +10,4 @@
 
 **Test** `scripts/monitoring/page.mjs`, where `prover-1` is killed.
 
-**Cost** While no relay or ledger node of this release answers, the page can tell only whether any proof server does.
+**Cost** While no relay or ledger node of this release answers, the page can tell only whether any proof server does. A model that reviewed the fix showed that with a monitor that was upgraded before the nodes. The changelog has it restart after them.

@@ -68,13 +68,20 @@ await shows("#verdict", "was rejected: ");
 exchange.file = "batch.csv";
 await shows("#verdict", "All is well");
 
-// As when each split node that does not lead has lost a worker.
+// As if only the leader and one more ledger node were left, and that one were new, or split with a dead worker.
+let hasDeadWorker = false;
 await page.route("**/status.json", async (route) => {
   const json = await survey();
-  for (const node of json.nodes) if (node.role === "ledger" && !node.leader) node.state = "joining";
+  const [other, removed] = json.nodes.filter((node) => node.role === "ledger" && !node.leader);
+  const worker = { name: "worker", role: "worker", state: "down", part: { slices: "0-31", of: other.name } };
+  other.state = "joining";
+  json.nodes = json.nodes.filter((node) => node !== removed).concat(hasDeadWorker ? [worker] : []);
   await route.fulfill({ json });
 });
-await shows("#verdict", "Most ledger nodes are not ready");
+await shows("#verdict", "is joining");
+assert.equal(await page.getAttribute("#verdict", "class"), "slow");
+hasDeadWorker = true;
+await shows("#verdict", "Too few ledger nodes have all their workers");
 assert.equal(await page.getAttribute("#verdict", "class"), "bad");
 await page.unrouteAll({ behavior: "wait" });
 await shows("#verdict", "All is well");

@@ -89,11 +89,18 @@ function auditorItem(node, survey) {
 
 const isServing = (node) => node.state === "ready" || node.state === "stale";
 
+const isOut = (node) => node.state === "down" || node.state === "halted";
+
+/** A split node that lacks a worker still votes for a leader, but computes no batch. */
+function lackWorkers(ledgers, workers) {
+  const lacksOne = (node) => !isOut(node) && workers.some((worker) => worker.part.of === node.name && isOut(worker));
+  return ledgers.some(lacksOne) && 2 * ledgers.filter((node) => node.state === "ready").length <= ledgers.length;
+}
+
 /** What is wrong, worst first, each with its tone. */
 function troubles(survey) {
   const withRole = (role) => survey.nodes.filter((node) => node.role === role);
-  const [ledgers, provers, relays] = ["ledger", "prover", "relay"].map(withRole);
-  const unready = ledgers.filter((node) => node.state !== "ready");
+  const [ledgers, workers, provers, relays] = ["ledger", "worker", "prover", "relay"].map(withRole);
   const among = (tone, ...states) =>
     survey.nodes
       .filter((node) => states.includes(node.state))
@@ -106,8 +113,7 @@ function troubles(survey) {
     ...among("bad", "halted"),
     !leader && ["bad", "No ledger node leads"],
     leader && leader.state !== "ready" && ["bad", "The leader takes no batch yet"],
-    // A split node that lacks a worker still votes for a leader, but computes no batch.
-    2 * unready.length > ledgers.length && ["bad", "Most ledger nodes are not ready"],
+    lackWorkers(ledgers, workers) && ["bad", "Too few ledger nodes have all their workers"],
     leader?.rejected && ["bad", `Nothing is saved since ${leader.rejected}`],
     provers.length > 0 && !(survey.can_prove ?? provers.some(isServing)) && ["bad", "Users cannot get proofs"],
     relays.length > 0 && !relays.some(isServing) && ["bad", "No relay answers"],
