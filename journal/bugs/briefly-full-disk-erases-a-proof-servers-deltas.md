@@ -6,7 +6,7 @@
 
 **Cause** They made way by the free space of the moment, though nothing waited for room, and they were too small to make it.
 
-**Fix** They go only for a pin that has just found no room, or while compaction fails, and only if together they would make that room (`DeltaKeeper::wanted_room`). All still go if changes can neither stay in memory nor spill. Later [the follower's own writes](full-disk-stops-a-server-with-spare-deltas.md) were added.
+**Fix** They go only for a pin that has just found no room, or while compaction fails, and only if together they would make that room (`DeltaKeeper::wanted_room`). All still go if changes can neither stay in memory nor spill.
 
 **Test** `crates/rootbook/tests/commands/past/outages.rs`, `a_servers_own_deltas_make_way_only_when_a_pin_then_fits`. It replaces a test which asked that they go for a reserve that no disk could give.
 

@@ -1,13 +1,13 @@
-# A full disk stopped a proof server that had spare deltas
+# A full disk stops a proof server that has spare deltas
+
+**Status:** open
 
 **Found by** a model that reviewed the fix for [a brief shortage](briefly-full-disk-erases-a-proof-servers-deltas.md), which brought it.
 
-**How it showed** Other files took the rest of the disk. After a restart the server stayed `joining`, beside 5 MB of spare deltas.
+**How it showed** Other files took the rest of the disk, and stayed. After a restart the server stayed `joining`, beside 5 MB of spare deltas.
 
-**Cause** They made way only for a pin, a compaction or a spill. The follower's own writes, such as the accepted log at each start, did not count as waiting.
+**Cause** They make way only for a pin, a compaction or a spill. The follower's own writes, such as the accepted log at each start, do not count as waiting.
 
-**Fix** When such a write finds the disk full, spares go until 32 MiB are free, but only those that a ledger node lists then. Without that condition, a start on a briefly full disk with the ledger down would erase what it starts from.
+**Failed attempt** Spares that a ledger node listed went for such a write (071541a8), and the script passed. A model that reviewed it restarted a server during six seconds of a full disk. It erased 60 of 61 spares, and with room back it could not start while the ledger was down. That outlasts its fault and this bug does not, so the change was undone.
 
-**Test** `crates/rootbook/tests/commands/past/outages.rs`, `a_servers_own_deltas_make_way_for_its_start_once_the_ledger_has_them`.
-
-**Cost** While the disk is full and the ledger is down, the server waits for either. Once spares have gone, it needs the ledger to restart until it has had room to copy them again.
+**Test** `testing/known/review-replica/full-disk-stops-a-server-with-spare-deltas.py`, expected to fail.

@@ -93,20 +93,15 @@ impl OwnDeltas {
         self.workers.run(Lane::Background, prune).await
     }
 
-    /// Removes those from `first` on until the disk has `ample_bytes` free, and says how many. None
-    /// goes unless all together would bring it to `needed_bytes`. The newest go first, since relays
-    /// are likeliest to have those.
-    pub async fn make_way(
-        &self,
-        first: BatchNumber,
-        needed_bytes: u64,
-        ample_bytes: u64,
-    ) -> io::Result<usize> {
+    /// Removes them until the disk has `ample_bytes` free, and says how many. None goes unless all
+    /// together would bring it to `needed_bytes`. The newest go first, since relays are likeliest to
+    /// have those.
+    pub async fn make_way(&self, needed_bytes: u64, ample_bytes: u64) -> io::Result<usize> {
         let folder = self.folder.clone();
         let remove = move || {
             let (disk, mut removed) = (folder.open()?, 0);
             let mut names = disk.list()?;
-            names.retain(|name| batch_file::number(name) >= Some(first));
+            names.retain(|name| batch_file::number(name).is_some());
             let sizes = names.iter().filter_map(|name| disk.open(name).ok()?.size().ok());
             let own_bytes: u64 = sizes.map(|size| size.next_multiple_of(BLOCK_BYTES)).sum();
             if disk.free_bytes()?.saturating_add(own_bytes) < needed_bytes {

@@ -84,7 +84,7 @@ pub async fn run(
         cosignature_store.clone(),
         pinning,
     );
-    let (room_for_a_pin, write_waits) = (keeper.wanted_room(), follower.wanted_room());
+    let room_for_a_pin = keeper.wanted_room();
     let _keeping = AbortOnDropHandle::new(tokio::spawn(keeper.run()));
     let prover = Arc::new(Prover::new(
         &host,
@@ -141,7 +141,6 @@ pub async fn run(
             pins: settings.pins,
             range: settings.replica.slices,
             room_for_a_pin: &room_for_a_pin,
-            write_waits: &write_waits,
         };
         let handovers = prover.handovers.keep_current(&prover.reader, &feed);
         tokio::join!(catching_up, handovers, keeper.run())

@@ -2,9 +2,8 @@
 //!
 //! Segments trail the newest batch by hundreds of batches, and relays drop deltas by age. On a slow
 //! ledger only ledger nodes would have those between, and a proof server must start without them.
-//! The copies are spares, and give way to a pin, a compaction or a write that waits for their room.
+//! The copies are spares, and give way to a pin or a compaction that waits for their room.
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::error::Error;
@@ -27,8 +26,6 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 /// Listing their deltas costs relays more as those grow, so each pause is also this many times that.
 const PAUSE_FACTOR: u32 = 100;
 const SILENCE: Duration = Duration::from_secs(30);
-/// Twice the accepted log, which a start writes anew.
-const ROOM_FOR_A_WRITE: u64 = 32 << 20;
 
 pub struct DeltaKeeper<'a> {
     pub deltas: &'a OwnDeltas,
@@ -39,8 +36,6 @@ pub struct DeltaKeeper<'a> {
     pub range: Option<SliceRange>,
     /// See [`rootbook_history::Keeper::wanted_room`].
     pub room_for_a_pin: &'a (dyn Fn() -> Option<u64> + Sync),
-    /// See [`rootbook_replica::Follower::wanted_room`].
-    pub write_waits: &'a (dyn Fn() -> bool + Sync),
 }
 
 /// What one round leaves for the next.
@@ -95,30 +90,15 @@ impl DeltaKeeper<'_> {
         loop {
             sleep(LEAST_PAUSE).await;
             for (needed, ample) in self.wanted_room().unwrap_or_default() {
-                self.drop_deltas(BatchNumber::GENESIS, needed, ample).await;
-            }
-            // The write may be that of a start, which needs these very deltas unless it can fetch them.
-            if (self.write_waits)()
-                && let Some(first) = self.ledger_has_all_from().await
-            {
-                self.drop_deltas(first, 0, ROOM_FOR_A_WRITE).await;
+                match self.deltas.make_way(needed, ample).await {
+                    Ok(0) => {}
+                    Ok(count) => {
+                        tracing::warn!(count, "short of disk: dropped deltas for a restart")
+                    }
+                    Err(error) => tracing::debug!(%error, "cannot drop the deltas for a restart"),
+                }
             }
         }
-    }
-
-    async fn drop_deltas(&self, first: BatchNumber, needed: u64, ample: u64) {
-        match self.deltas.make_way(first, needed, ample).await {
-            Ok(0) => {}
-            Ok(count) => tracing::warn!(count, "short of disk: dropped deltas for a restart"),
-            Err(error) => tracing::debug!(%error, "cannot drop the deltas for a restart"),
-        }
-    }
-
-    /// Where the newest run of deltas begins, among the ledger nodes that answer.
-    async fn ledger_has_all_from(&self) -> Option<BatchNumber> {
-        let answers = join_all(self.transport.peers(Role::Ledger).iter().map(deltas_of)).await;
-        let runs = answers.into_iter().flatten().flatten().flatten();
-        runs.max_by_key(|run| (run.end, Reverse(run.start))).map(|run| run.start)
     }
 
     async fn copy(&self) -> Infallible {

@@ -3,7 +3,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -46,8 +45,6 @@ pub struct RetryingDisk {
     pub host: Host,
     pub pause: Duration,
     pub progress: watch::Sender<Progress>,
-    /// Set by each try that finds the disk full.
-    pub found_no_room: Arc<AtomicBool>,
 }
 
 impl RetryingDisk {
@@ -67,11 +64,7 @@ impl RetryingDisk {
         loop {
             let (call, disk) = (call.clone(), self.host.disk.clone());
             let is_overdue = detail_before.is_some() && began.elapsed() > READ_PATIENCE;
-            let tried = self.host.workers.run(Lane::Disk, move || call(&disk, is_overdue)).await;
-            if tried.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::StorageFull) {
-                self.found_no_room.store(true, Relaxed);
-            }
-            match tried {
+            match self.host.workers.run(Lane::Disk, move || call(&disk, is_overdue)).await {
                 Ok(done) => {
                     if let Some(detail) = detail_before {
                         self.progress.send_modify(|progress| progress.detail = detail);

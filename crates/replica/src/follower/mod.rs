@@ -11,7 +11,6 @@ mod short;
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::OptionFuture;
@@ -57,7 +56,6 @@ pub struct Follower<R = OpenRecord> {
     /// Only an auditor has one.
     kept_header: Option<KeptHeader>,
     short_slices: ShortSlices,
-    found_no_room: Arc<AtomicBool>,
 }
 
 /// Why the loop stopped taking batches.
@@ -87,18 +85,8 @@ impl<R: StoredRecord> Follower<R> {
         };
         let ages = Ages::new(&host);
         let (replica, progress) = (Replica::new(host, settings), watch::Sender::new(start));
-        let (totals, is_outdated, kept_header, short_slices, found_no_room) = Default::default();
-        Self {
-            replica,
-            feed,
-            progress,
-            totals,
-            ages,
-            is_outdated,
-            kept_header,
-            short_slices,
-            found_no_room,
-        }
+        let (totals, is_outdated, kept_header, short_slices) = Default::default();
+        Self { replica, feed, progress, totals, ages, is_outdated, kept_header, short_slices }
     }
 
     /// For one that vouches for what it accepts. It refuses another member's folder, and halts on a
@@ -121,12 +109,6 @@ impl<R: StoredRecord> Follower<R> {
         self.progress.subscribe()
     }
 
-    /// It says whether a write that the follower waits for has found the disk full since its last call.
-    pub fn wanted_room(&self) -> impl Fn() -> bool + Send + Sync + use<R> {
-        let found_no_room = self.found_no_room.clone();
-        move || found_no_room.swap(false, Relaxed)
-    }
-
     /// Stays `None` unless this follower holds every slice in the open form.
     pub fn totals(&self) -> watch::Receiver<Option<NewestTotals>> {
         self.totals.subscribe()
@@ -147,8 +129,7 @@ impl<R: StoredRecord> Follower<R> {
 
     async fn follow_until_halted(&mut self, mut on_accepted: impl FnMut(Accepted) + Send) {
         let (host, pause) = (self.replica.host.clone(), self.replica.settings.retry());
-        let (progress, found_no_room) = (self.progress.clone(), self.found_no_room.clone());
-        let disk = RetryingDisk { host, pause, progress, found_no_room };
+        let disk = RetryingDisk { host, pause, progress: self.progress.clone() };
         let old_evidence = disk.evidence().await;
         let mut files = Files::open(disk.clone()).await;
         reached!("start: the follower's accepted log is read");

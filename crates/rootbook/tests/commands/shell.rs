@@ -158,18 +158,9 @@ impl Shell {
 
     /// With a copy of the folder `data` on a disk of its own, which only `/proc/ID/root` leads to.
     pub fn start_on_small_disk(&self, line: &str, data: &str, bytes: u64) -> Running {
-        self.start_on_own_disk(line, data, bytes, "true")
-    }
-
-    /// The same, but the file `other` there takes all the room that is left.
-    pub fn start_on_full_disk(&self, line: &str, data: &str, bytes: u64) -> Running {
-        self.start_on_own_disk(line, data, bytes, &format!("! cat /dev/zero > {data}/other"))
-    }
-
-    fn start_on_own_disk(&self, line: &str, data: &str, bytes: u64, first: &str) -> Running {
         let mount = format!("mount -t tmpfs -o size={bytes} tmpfs {data}");
         let copy = format!("cp -r {data} copied && {mount} && cp -r copied/. {data}");
-        let script = format!("{copy} && {first} && exec \"$0\" {line}");
+        let script = format!("{copy} && exec \"$0\" {line}");
         self.start_script(&format!("exec unshare --map-root-user --mount sh -c '{script}' \"$0\""))
     }
 

@@ -525,22 +525,6 @@ fn seen_by(process: &Running, shell: &Shell, path: &str) -> PathBuf {
     format!("/proc/{}/root{}", process.id(), shell.path(path).display()).into()
 }
 
-/// A write at its start once waited for ever beside them. While the ledger is down, that start
-/// needs them.
-#[test]
-fn a_servers_own_deltas_make_way_for_its_start_once_the_ledger_has_them() {
-    let (shell, [ledger, _relay]) = stopped_with_own_deltas();
-    let last = add_own_deltas(&shell, 70);
-    ledger.stop(Signal::TERM);
-    let server = shell.start_on_full_disk("node c/prover-1", "c/prover-1/data", 64 << 20);
-    eventually("it waits", || shell.run("status -c c").stdout.contains("waiting for its disk"));
-    std::thread::sleep(Duration::from_secs(5));
-    assert!((0..=last).all(|it| seen_by(&server, &shell, &own_delta(it)).exists()));
-
-    let _ledger = start(&shell, "ledger-1");
-    wait_for_proof(&shell, BatchNumber(last), "prover-1");
-}
-
 #[test]
 fn a_servers_own_deltas_make_way_for_a_compaction() {
     let (shell, _others) = stopped_with_own_deltas();
