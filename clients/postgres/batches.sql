@@ -65,6 +65,17 @@ begin
         ) then
             raise 'an index is being built concurrently: run this again when it is done' using errcode = 'object_in_use';
         end if;
+        -- A migration keeps its own locks between tries, and no try is long enough to find a deadlock.
+        if exists (
+            select from pg_locks where not granted and locktype <> 'virtualxid' and pg_backend_pid() = any (pg_blocking_pids(pid))
+                -- A trade that is in the way could be ended as the victim during the first try.
+                and (patience_ms > 100 or pid in (
+                    select pid from pg_locks where granted and relation = 'balances'::regclass and pg_locks.mode = 'RowExclusiveLock'
+                ))
+        ) then
+            raise 'others wait for what this transaction has done: run this in a transaction of its own'
+                using errcode = 'lock_not_available', hint = 'Or begin the transaction with "lock table balances".';
+        end if;
         begin
             -- No trade waits for this one. Autovacuum gives way only to a request that outlasts `deadlock_timeout`.
             execute format('lock table %s, rootbook.batches, rootbook.changes, rootbook.settings in share update exclusive mode', traded);

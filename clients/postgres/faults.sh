@@ -46,6 +46,7 @@ faults=(
   watching_during_a_dump
   installing_during_autovacuum
   watching_during_an_index_build
+  watching_while_a_trade_waits_for_the_migration
   a_logical_replica
   upgrading_the_batches
   upgrading_with_an_older_snapshot
@@ -719,6 +720,23 @@ watching_during_an_index_build() {
   exec 3>&-
   wait "$building"
   sql 'call rootbook.watch()'
+}
+
+# The trade holds `balances`, and waits for the default partition. It never looks for a deadlock.
+watching_while_a_trade_waits_for_the_migration() {
+  create_table 'partition by list (currency)'
+  sql 'create table rest partition of balances default; create table btc (like balances)'
+  step 1 >/dev/null 2>&1
+  start_job_on rest "alter table balances attach partition btc for values in ('btc')" 2>job.log
+  behind_the_job 'call rootbook.watch()' sql "set deadlock_timeout = '1h'; set lock_timeout = '30s'; update balances set amount = 2"
+  await "grep -q 'in a transaction of its own' job.log"
+  [[ $(<job.log) != *'waiting for the'* ]]
+  # This one holds only a partition.
+  start_job_on usdt 'update usdt set amount = 3' 2>second.log
+  behind_the_job 'call rootbook.watch()' sql "set deadlock_timeout = '1h'; set lock_timeout = '30s'; update usdt set amount = 4"
+  await "grep -q 'in a transaction of its own' second.log"
+  sql "lock table balances; alter table balances attach partition btc for values in ('btc'); call rootbook.watch()"
+  close
 }
 
 a_logical_replica() {
