@@ -8,6 +8,8 @@
 
 **Fix** A clock that is behind the last batch's time is not believed either, and the edition is a day above it. Otherwise the edition is at least a second above the last, which is room for a million entries.
 
+A model that reviewed this killed a restore between the exchange's new key and the new roster. The next run held its clock against the backup's last batch, and a fenced `PUT` was saved. Such a run now always leaps (`a_restore_that_is_resumed_before_its_roster_does_not_believe_its_clock`, in `crates/rootbook/tests/operations/across_restores.rs`).
+
 **Not chosen** To leap at every restore would put editions ahead of the clock as a rule, where two copies of a folder give two editions one number.
 
 **Test** `crates/admin/src/members/rosters.rs`: `a_restores_edition_leaves_room_on_a_wrong_clock_that_is_just_past_the_last`.

@@ -65,7 +65,7 @@ impl NewLedger<'_> {
 
     /// Replaces the keys of the ledger nodes, their workers and the exchange, with no overlap. An old node can then
     /// reach no follower, and this exchange can ask it to sign nothing.
-    pub fn shut_out_old_ledger(&self, newest: &Header) -> Result<()> {
+    pub fn shut_out_old_ledger(&self, newest: &Header, is_resumed: bool) -> Result<()> {
         let (cluster, keys) = (self.cluster, self.work.keys());
         let old = cluster.roster()?;
         cluster.require_up_to_date(&old, &cluster.trust()?)?;
@@ -89,7 +89,11 @@ impl NewLedger<'_> {
                 }
             }
         }
-        cluster.publish_for_new_log(&old.with_members(members)?, &cluster.trust()?, newest.time_ms)
+        // A resumed run has asked nobody yet, so its newest batch may be far from the last. That
+        // matters unless the run before it has published these keys, and so judged the clock.
+        let is_unjudged = is_resumed && members != old.members();
+        let last_batch_ms = if is_unjudged { u64::MAX } else { newest.time_ms };
+        cluster.publish_for_new_log(&old.with_members(members)?, &cluster.trust()?, last_batch_ms)
     }
 
     /// Pushes the new roster with the exchange's old key, the only one that a follower knows.

@@ -140,7 +140,8 @@ impl Restore<'_> {
             self.cluster.catch_up().await?;
         }
         reached!("restore: about to change the keys");
-        new.shut_out_old_ledger(mirror.newest().context("the backup holds no batch")?.header())?;
+        let known = mirror.newest().context("the backup holds no batch")?;
+        new.shut_out_old_ledger(known.header(), is_resumed)?;
         new.tell_followers().await?;
         // Whoever answers the new exchange key has the new roster, so has heard the last of the old
         // ledger. Only now is what they say final.

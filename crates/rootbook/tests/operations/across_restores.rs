@@ -457,6 +457,30 @@ fn one_disk_from_before_a_restore_catches_up_with_the_others() {
     }
 }
 
+#[test]
+fn a_restore_that_is_resumed_before_its_roster_does_not_believe_its_clock() {
+    let site = Site::running(SMALL);
+    site.shell.run("backup -c c b").succeeds();
+    site.lose_ledger("old");
+    let edition = || {
+        let cluster = Cluster::open(&site.shell.path("c")).unwrap();
+        cluster.folder("exchange").signed_roster().unwrap().number
+    };
+    let before = edition();
+    let mut strace = Command::new("strace");
+    strace.args(["-f", "-o", "calls", "-e", "inject=/^unlink:signal=KILL", "-P"]);
+    strace.arg(site.shell.path("c/exchange/next-key.pem")).args([THIS_BUILD, "restore", "-c"]);
+    strace.args(["c", "b"].map(|name| site.shell.path(name))).current_dir(site.shell.path(""));
+    assert!(!strace.output().expect("this test needs strace").status.success());
+    assert!(site.shell.path("c/exchange/next-key.pem").exists());
+    assert_eq!(edition(), before);
+
+    site.shell.run("restore -c c b").succeeds();
+    assert!(edition() >= before + 86_400_000);
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.assert_sound();
+}
+
 /// A log's tickets and terms begin at the roster's edition.
 #[test]
 fn a_cluster_folder_that_was_copied_during_a_restore_does_not_begin_the_same_log_again() {
