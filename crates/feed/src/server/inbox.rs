@@ -140,8 +140,9 @@ impl Inbox {
         .await
     }
 
-    /// Removes damaged evidence, once in each `pause` or when a read has met some. It leaves what
-    /// `own_name` found itself, since a relay stays halted only while that file is there.
+    /// Sets damaged evidence aside, once in each `pause` or when a read has met some: it may be the
+    /// last copy, and still prove its point. It leaves what `own_name` found itself, since a relay
+    /// stays halted only while that file is there.
     ///
     /// Gives the names of the files that are left damaged or unreadable.
     pub(super) async fn scrub_evidence(
@@ -159,7 +160,8 @@ impl Inbox {
             let is_left_unsound = |name: &String| match folder.read(name) {
                 Ok(Some(encoded)) if is_damaged(name, &encoded) => {
                     tracing::warn!(file = format!("{FOLDER}/{name}"), "damaged evidence");
-                    member_of(name) == own_name || folder.remove(name).is_err()
+                    let aside = format!("{name}.damaged");
+                    member_of(name) == own_name || folder.rename(name, &aside).is_err()
                 }
                 read => read.is_err(),
             };

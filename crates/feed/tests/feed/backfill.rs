@@ -388,13 +388,14 @@ async fn with_damaged_evidence(cluster: &Cluster) -> (TestServer, MemoryDisk, Ev
 }
 
 #[tokio::test(start_paused = true)]
-async fn damaged_evidence_is_dropped_and_copied_again() {
+async fn damaged_evidence_is_set_aside_and_copied_again() {
     let cluster = Cluster::new(1, 1);
     let (_ledger, disk, evidence, name) = with_damaged_evidence(&cluster).await;
     let kept = || disk.folder("evidence").unwrap().read(&name).unwrap();
     let _relay = cluster.relay("relay-1", &disk);
     pass_seconds(3).await;
     assert_eq!(kept(), None);
+    assert_eq!(disk.folder("evidence").unwrap().list().unwrap(), [format!("{name}.damaged")]);
 
     post_evidence(&cluster.peer("auditor-2", "ledger-1"), &evidence).await.unwrap();
     assert_eq!(outcome(&cluster, "relay-1").await, Backfilled::default());
@@ -428,7 +429,7 @@ async fn damaged_evidence_is_not_served_and_a_repost_mends_it() {
     assert!(empty.folder("evidence").unwrap().list().unwrap().is_empty());
     assert!(operator.get(&path).bytes(4096).await.is_err());
     assert_eq!(outcome(&cluster, "relay-1").await, Backfilled::default());
-    assert!(disk.folder("evidence").unwrap().list().unwrap().is_empty());
+    assert_eq!(disk.folder("evidence").unwrap().list().unwrap(), [format!("{name}.damaged")]);
 }
 
 #[tokio::test(start_paused = true)]
