@@ -48,7 +48,8 @@ impl Past {
     async fn archived_by(&self, feed_servers: &[Peer]) -> Archived<'_> {
         let (mut runs, mut is_anyone_silent) = (Vec::new(), false);
         let mut keep_ms = 0;
-        for answer in join_all(feed_servers.iter().map(deltas_kept_by)).await {
+        let answers = join_all(feed_servers.iter().map(deltas_kept_by)).await;
+        for (feed_server, answer) in feed_servers.iter().zip(answers) {
             let said_ms = answer.as_ref().ok().and_then(|theirs| theirs.as_ref()?.keep_ms);
             keep_ms = keep_ms.max(said_ms.unwrap_or(ArchiveSettings::default().keep_ms));
             match answer {
@@ -56,7 +57,11 @@ impl Past {
                 // A feed server of release 0.3.0 cannot list them, so the first delta has to speak
                 // for all.
                 Ok(None) => runs.push(BatchNumber::GENESIS..BatchNumber::MAX),
-                Err(_) => is_anyone_silent = true,
+                Err(_) => {
+                    // Or the calls that follow would each wait for it first.
+                    self.feed.shun(feed_server);
+                    is_anyone_silent = true;
+                }
             }
         }
         runs.sort_by_key(|run| run.start);

@@ -48,12 +48,10 @@ pub struct Catalog {
 pub struct ScheduleTime {
     pub now_ms: u64,
     pub keep_ms: u64,
-    /// The schedule's period. 0 if it has none, or does not say.
-    #[serde(default)]
-    pub every_ms: u64,
-    /// The most by which a base that it orders outlives its period. 0 if it does not say.
-    #[serde(default)]
-    pub base_keep_ms: u64,
+    /// The schedule's period. 0 if it has none, and `None` if it does not say.
+    pub every_ms: Option<u64>,
+    /// The most by which a base that it orders outlives its period, if it says.
+    pub base_keep_ms: Option<u64>,
     /// The time by which it ends ordered pins, if it knows.
     pub orders_ms: Option<u64>,
 }
@@ -312,8 +310,8 @@ mod tests {
         let schedule = Some(ScheduleTime {
             now_ms: 0,
             keep_ms: 0,
-            every_ms: 0,
-            base_keep_ms: 0,
+            every_ms: None,
+            base_keep_ms: None,
             orders_ms: None,
         });
         let content = Catalog { schedule, ..Catalog::default() };

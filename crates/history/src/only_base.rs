@@ -4,8 +4,7 @@
 use rootbook_io::Knowledge;
 use rootbook_protocol::BatchNumber;
 
-use crate::catalog::Catalogs;
-use crate::{Order, Orders, Past, PastError, PinSettings};
+use crate::{Order, Orders, Past, PastError, PinSettings, ScheduleTime};
 
 impl Past {
     /// The order that must come before a withdrawal for `batch`, unless a pin that stays is seen to
@@ -14,7 +13,8 @@ impl Past {
         let catalogs = self.catalogs().await;
         let all = || catalogs.iter().map(|(_, catalog)| catalog);
         let orders = Orders::from_iter(all().flat_map(|it| it.orders.iter().copied()));
-        let Some((every_ms, most_ms)) = retention(&catalogs) else {
+        let schedules = catalogs.of_ledgers().filter_map(|catalog| catalog.schedule);
+        let Some((every_ms, most_ms)) = retention(schedules) else {
             return Ok(None);
         };
         let archived = self.archived_anywhere().await;
@@ -27,7 +27,14 @@ impl Past {
             || slices().all(|slice| {
                 all().filter_map(|it| it.pin(batch)).any(|pin| pin.may_hold().any(|it| it == slice))
             });
-        if !may_be_whole || !self.replays_from(batch).await? {
+        if !may_be_whole {
+            return Ok(None);
+        }
+        // The feed calls a delta gone on the word of some servers, but a silent one may have it.
+        if !archived.is_anyone_silent
+            && !self.replays_from(batch).await?
+            && self.feed.unheard().is_empty()
+        {
             return Ok(None);
         }
 
@@ -57,12 +64,28 @@ impl Past {
 
 /// The ledger nodes' period, and the most by which a base outlives it. `None` if their settings ask
 /// for no bases, and the defaults if none of them says.
-fn retention(catalogs: &Catalogs) -> Option<(u64, u64)> {
-    let stated = catalogs.of_ledgers().filter_map(|catalog| catalog.schedule);
-    let mut stated = Vec::from_iter(stated.map(|it| (it.every_ms, it.base_keep_ms)));
+fn retention(schedules: impl Iterator<Item = ScheduleTime>) -> Option<(u64, u64)> {
+    let mut stated = Vec::from_iter(schedules.filter_map(|it| it.every_ms.zip(it.base_keep_ms)));
     if stated.is_empty() {
         let PinSettings { every_ms, keep_ms, .. } = PinSettings::default();
         stated.push((every_ms, keep_ms));
     }
     stated.into_iter().filter(|&(every_ms, keep_ms)| every_ms > 0 && keep_ms > 0).max()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ledger_node_that_states_no_period_is_not_one_that_has_none() {
+        let of = |more: &str| {
+            let json = format!(r#"{{"now_ms": 1, "keep_ms": 2, "orders_ms": 1{more}}}"#);
+            retention([serde_json::from_str(&json).unwrap()].into_iter())
+        };
+        let PinSettings { every_ms, keep_ms, .. } = PinSettings::default();
+        assert_eq!(of(""), Some((every_ms, keep_ms)));
+        assert_eq!(of(r#", "every_ms": 0, "base_keep_ms": 7"#), None);
+        assert_eq!(of(r#", "every_ms": 5, "base_keep_ms": 7"#), Some((5, 7)));
+    }
 }

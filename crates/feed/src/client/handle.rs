@@ -162,7 +162,7 @@ impl FeedClient {
     }
 
     /// Has the source tried last for a while, and says whether that is new.
-    pub(super) fn shun(&self, source: &Peer) -> bool {
+    pub fn shun(&self, source: &Peer) -> bool {
         self.shun_for(source, 1)
     }
 

@@ -112,8 +112,8 @@ impl Keeper {
             |it: &BatchNumber| self.keeps_bases() && needs.get(it) != Some(&Need::Spare);
         self.pins.0.findings.send_modify(|findings| {
             findings.awaited = schedule.marks.keys().copied().filter(is_awaited).collect();
-            let (keep_ms, every_ms) = (self.settings.keep_ms, self.settings.every_ms);
-            let base_keep_ms = self.base_keep_ms;
+            let (keep_ms, every_ms) = (self.settings.keep_ms, Some(self.settings.every_ms));
+            let base_keep_ms = Some(self.base_keep_ms);
             findings.schedule =
                 Some(ScheduleTime { now_ms, keep_ms, every_ms, base_keep_ms, orders_ms });
             let before = findings.marks.replace(schedule.marks.clone());

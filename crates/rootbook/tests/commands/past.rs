@@ -6,6 +6,7 @@ mod new_bases;
 mod newcomers;
 mod outages;
 mod own_history;
+mod unpin;
 
 use std::fs;
 use std::os::unix::fs::{FileTypeExt, MetadataExt, symlink};
