@@ -10,7 +10,7 @@
 
 A relay's own evidence is also what keeps it halted. So a damaged one stays in place: it is not served, and is replaced once a peer has a sound copy.
 
-**Failed attempt** Damaged copies were first deleted. A model that reviewed that showed a relay deleting the only copy, though the bad bit lay where the verdict did not need it.
+**Failed attempt** Damaged copies were first deleted. A model that reviewed that showed a relay deleting the only copy, though the bad bit lay where the verdict did not need it. Its script looks for the old name, and so still exits 1. `explain` convicts the ledger by the file that is set aside.
 
 **Not chosen** Having `explain` compare the file with its name. That misses the auditor's own `data/evidence`, standard input, a renamed copy, and a bad file that a restarted auditor posts under a new name.
 
