@@ -5,6 +5,11 @@ None of these has a script on real processes, so none is among [the known issues
 | Lead | Ground |
 |---|---|
 | `can-stop` takes a delta for lost after ten minutes of failed reads, and may take a header in a bad sector for lost at once. | The first is by design. For the second, one 410 was seen before a repair. |
+| A node that was paused for over ten minutes forgets how much room it had, so a brief shortage as it resumes may erase deltas. | Read in the code. |
+| A halted proof server may pin and serve the wrong batch. | Read in the code. |
+| `can-stop` agrees for a relay of an idle ledger while the only other relay's disk is full. | Seen once. What it costs was not tried. |
+| A pin whose `--keep` runs out ends though it may be a day's only base. `unpin` may end one too, if only nodes of earlier releases hold it. | Read in the code. |
+| `spool add --replace` without `--after` drops a file's `after-N` name. | Read in the code. |
 
 | Lead on availability | Ground |
 |---|---|
@@ -15,4 +20,9 @@ None of these has a script on real processes, so none is among [the known issues
 | Two writers that race with the same ticket and rows can get `after_rejected` behind a saved batch. The batch is truly not saved. | Seen about 35 times in a run with 25 failovers, of which four were read. |
 | With a full worker, the first refusal still says "there is no leader yet". | Seen once. |
 | A base that is lost cannot be withdrawn, so `PinsFailing` may stay until its time is up. | Read in the code. |
+| `another_auditor_stands_in_for_it_only_with_a_history_that_has_no_gap` once waited in vain for an auditor's report. The pause between its looks at its history had no limit, and now has one of 30 s. | Seen in 1 of 42 runs, at a load average of 98. The cause is not confirmed, and the limit has no test. |
+| `a_restore_that_is_killed_at_any_rename_on_a_surviving_disk_keeps_as_much_when_run_again` once had `restore` exit 1 before it changed anything. | Seen once, while other clusters used the same ports. |
+| A ledger node that restarts again and again on a small archive gets one base for each start. | Read in the code. |
+| A relay's own damaged evidence is not mended from the same bytes under another member's name. | Seen once. |
+| `pin` can take over 20 s at round trips of 370 ms. | Seen in 18 of 19 tries under faults. |
 | One bad sector makes a node repair the readable headers after it again and again. | Seen in logs. |

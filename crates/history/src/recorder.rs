@@ -182,7 +182,8 @@ impl Recorder {
         loop {
             let began = Instant::now();
             self.history_from.send_replace(self.beginning(archive, pins).await);
-            sleep(FIRST_PAUSE.max(began.elapsed() * SWEEP_PAUSE_FACTOR)).await;
+            // One stall of the disk must not leave `can-stop` with an old report for minutes.
+            sleep((began.elapsed() * SWEEP_PAUSE_FACTOR).clamp(FIRST_PAUSE, LONGEST_PAUSE)).await;
         }
     }
 
