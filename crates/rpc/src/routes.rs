@@ -149,7 +149,7 @@ routes! {
         OnWorker => FEED_SERVERS | WORKER | EXCHANGE | BACKUP_KEY;
     /// The asset list
     Assets: GET "/v1/assets/{count}" => OPEN_READERS;
-    /// Which batches' deltas are kept
+    /// Which batches' deltas are kept, and in `rootbook-keep-ms` for how long
     Deltas: GET "/v1/deltas" => ROLES;
 
     /// A stream of cosignatures
