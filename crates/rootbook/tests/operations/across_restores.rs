@@ -401,6 +401,7 @@ fn a_restore_adds_to_pins_that_are_on_another_volume() {
     fs::remove_dir_all(&pins).unwrap();
     symlink(far.path(), &pins).unwrap();
     fs::remove_file(pins.join("1.000.slice")).unwrap();
+    fs::create_dir(site.shell.path("old/ledger-2/data/pins/lost+found")).unwrap();
 
     site.shell.run("restore -c c old/ledger-2").succeeds();
     assert!(far.path().join("1.000.slice").exists());
