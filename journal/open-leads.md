@@ -25,4 +25,5 @@ None of these has a script on real processes, so none is among [the known issues
 | A ledger node that restarts again and again on a small archive gets one base for each start. | Read in the code. |
 | A relay's own damaged evidence is not mended from the same bytes under another member's name. | Seen once. |
 | `pin` can take over 20 s at round trips of 370 ms. | Seen in 18 of 19 tries under faults. |
+| Batches stalled for 3.5 s with no fault. | Seen in [one timed run](cost-of-the-fixes.md). |
 | One bad sector makes a node repair the readable headers after it again and again. | Seen in logs. |

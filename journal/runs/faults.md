@@ -101,20 +101,24 @@ Not reached in these runs: followers' key ranges, changes of certificates or pro
 
 [The journal](../outside-check.md) has the earlier runs, and what they found.
 
-## The run of 8c68ba16
+## The run of 3254f68d
 
-A model that wrote none of the product recorded it, with a checker of its own, for 24 minutes on one 32-core machine whose load average was 86 to 383.
+A model that wrote none of the product recorded it once, for 28 minutes on one 32-core machine, with its limits fixed beforehand. Its checker shares no code with the product.
 
 | | |
 |---|---|
-| Size | 10 million entries, 5 ledger nodes, 30 auditors, 2 relays, 2 proof servers |
-| Checked | 1,622 batches with 61 million rows, whose roots it recomputed; 323 `outcome` calls; 8.7 million proofs; 1,000 receipts |
-| Load reached | Half of the full load's changes, and 30% of its proofs |
-| 249 faults | 36 kills, stops and power cuts with simulated syncs; 20 pauses; 53 cuts; 10 throttles; 37 of loss; 27 of delay; 18 damaged or wiped disks; 14 steps of putting back a disk; 18 full, slow or failing disks; 10 clock jumps; 6 file limits |
-| Also | 64 kills of writers, new signing key and authority, a replaced ledger node and relay, and a `move` |
+| Size | 10 million entries in 200 assets, 5 ledger nodes, 30 auditors, 2 relays, 2 proof servers |
+| Checked | 2,279 batches with 112.5 million rows, whose roots it recomputed; 605 `outcome` calls; 15.4 million proofs; 945 receipts |
+| Load reached | All of it for the 40 s before the first fault. Over the 1,473 s that followed, 76% of the changes and 51% of the proofs |
+| 760 faults, up to five at once | 165 kills, stops, pauses and simulated power cuts; 287 of the network; 127 damaged, wiped or old disks; 181 of clocks, file limits, and full, slow or failing disks |
+| Also | 78 kills of writers; 7 changes of keys and certificates; 5 replaced ledger nodes and relays; 2 moves |
+| Recoveries | 15 to 135 s after each of eight storms, against a limit of 210, and 2 s at the end |
+| Longest waits, in storms that often left no majority | 67 s for a batch, and 96 s for a proof |
 
-No answer was wrong, and nothing was lost. Five of six recoveries missed their limits of 150 to 180 s, with nodes still catching up, and one auditor was 67 batches behind at the end.
-So it does not show that every auditor cosigns again. It left out time targets, halts, the libraries, split ranges, stolen keys and questions about the past.
+**It had one violation:** [`stream` gave up in an outage](../bugs/stream-gives-up-after-outcome-and-a-restart.md). No answer was wrong, and nothing was lost.
+Its disks were in memory, and its archives and memory settings were small. It left out time targets, halts, most disks going back, `restore`, split ranges, stolen keys, and the Python and TypeScript clients.
+
+An earlier run of that size, of `8c68ba16`, had no wrong answer or loss in 249 faults. But five of its six recoveries missed their limits of 150 to 180 s, at a load average of 86 to 383.
 
 ## Changing the members
 
