@@ -66,7 +66,7 @@ pub fn add_pins(backup: &Data, own: Option<&Data>, draft: &Data) -> Result<()> {
     let (old, new) = (backup.path.join(PINS), draft.path.join(PINS));
     let mut names = names_in(&old)?;
     // Such as a volume's `lost+found`.
-    names.retain(|name| !fs::metadata(old.join(name)).is_ok_and(|it| it.is_dir()));
+    names.retain(|name| !fs::symlink_metadata(old.join(name)).is_ok_and(|it| it.is_dir()));
     if let Some(own) = own {
         let damaged = damaged_pins(own)?;
         let mended = if damaged.is_empty() { damaged } else { &damaged - &damaged_pins(backup)? };
