@@ -13,7 +13,7 @@ use crate::fields;
 use crate::files::{self, Readers};
 use crate::folder::{self, Folder};
 use crate::node::retention::Retention;
-use crate::store::StoreSection;
+use crate::store::{StoreSection, uses_store};
 
 /// Where a proof server's HTTPS certificate from the cluster's own authority goes.
 pub(crate) const ISSUED_PUBLIC_CERTIFICATE: &str = "public-cert.pem";
@@ -92,8 +92,8 @@ impl Config {
             "`public`: proof servers, and only they, have this section"
         );
         ensure!(
-            self.store.is_none() || *role == Role::Ledger,
-            "`store`: only ledger nodes have this section"
+            self.store.is_none() || uses_store(*role),
+            "`store`: only ledger nodes, relays and proof servers have this section"
         );
         let network_threads = machine.network_threads.map(NonZero::get);
         for (kind, threads) in [("compute", machine.compute_threads), ("network", network_threads)]

@@ -12,6 +12,12 @@ pub enum HistoryError {
     /// Try again.
     #[error(transparent)]
     Unknown(#[from] StoreError),
+    #[error(
+        "the store has no history. It is the wrong one, was emptied, or awaits `rootbook upgrade`"
+    )]
+    Unfounded,
+    #[error("the store has another ledger's history")]
+    OtherLedger,
     /// It is not written yet, or was merged or lost since.
     #[error("the store lacks {0}")]
     Missing(Name),
@@ -43,6 +49,13 @@ impl HistoryError {
         } else {
             second
         }
+    }
+}
+
+pub(crate) fn unless_missing<T>(found: Result<T, HistoryError>) -> Result<Option<T>, HistoryError> {
+    match found {
+        Err(HistoryError::Missing(_)) => Ok(None),
+        found => found.map(Some),
     }
 }
 

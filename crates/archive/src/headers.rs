@@ -1,22 +1,33 @@
-//! Signed headers, which are kept for ever.
+//! Signed headers, which are kept for ever, in groups of 2,048 from a multiple of that.
 //!
 //! ```text
-//! 2,048 signed headers ‖ CRC-32 of them
+//! a whole group = its signed headers ‖ CRC-32 of them
 //! ```
+//!
+//! Until a group is whole its headers are in fronts. Those that have none, or are about to lose it,
+//! are joined in a [document](Document::Headers).
 
+use std::collections::BTreeMap;
+
+use futures::future::{join_all, try_join_all};
 use rootbook_protocol::{BatchNumber, DecodeError, Encoded, Reader, SignedHeader};
 
 use crate::checksum::{self, ensure};
-use crate::error::{HistoryError, require};
-use crate::names::Name;
+use crate::error::{HistoryError, require, unless_missing};
+use crate::history::Kept;
+use crate::names::{Document, Layer, Life, Name};
+use crate::spans::{Level, Span};
 use crate::store::HistoryStore;
 
-fn is_one_object(headers: &[SignedHeader], first: BatchNumber) -> bool {
-    headers
-        .iter()
-        .map(|signed| signed.header.batch)
-        .eq(first.through(first + (Name::HEADER_BATCHES - 1)))
-        && headers.is_sorted_by(|one, next| next.header.check_follows(&one.header).is_ok())
+fn group_of(signed: &SignedHeader) -> BatchNumber {
+    signed.header.batch.round_down(Name::HEADER_BATCHES)
+}
+
+/// They may leave gaps.
+fn are_in_order(headers: &[SignedHeader]) -> bool {
+    headers.is_sorted_by(|one, next| {
+        next.header.batch > one.header.batch + 1 || next.header.check_follows(&one.header).is_ok()
+    })
 }
 
 fn decode(bytes: &[u8], first: BatchNumber) -> Result<Vec<SignedHeader>, DecodeError> {
@@ -24,16 +35,27 @@ fn decode(bytes: &[u8], first: BatchNumber) -> Result<Vec<SignedHeader>, DecodeE
     let joined = reader.take(Name::HEADER_BATCHES as usize * SignedHeader::BYTES)?;
     checksum::check(bytes, &mut reader)?;
     let headers = SignedHeader::decode_joined(joined)?;
-    ensure(is_one_object(&headers, first), "it holds other batches").map(|()| headers)
+    let is_group = headers.iter().all(|it| group_of(it) == first) && are_in_order(&headers);
+    ensure(is_group, "it holds other batches").map(|()| headers)
 }
 
 impl HistoryStore {
-    /// Takes [`Name::HEADER_BATCHES`] in a row, from a multiple of that.
+    /// Keeps any headers for ever. They must be in order, and may leave gaps.
     pub async fn put_headers(&self, headers: &[SignedHeader]) -> Result<(), HistoryError> {
-        let first = headers[0].header.batch.round_down(Name::HEADER_BATCHES);
-        let is_ours = headers[0].header.ledger == self.ledger && is_one_object(headers, first);
-        require(is_ours, || format!("the chain from batch {first}"))?;
-        let mut bytes = headers.iter().flat_map(SignedHeader::encode).collect();
+        let are_ours = headers.iter().all(|signed| signed.header.ledger == self.ledger);
+        require(are_ours && are_in_order(headers), || "a chain of headers".into())?;
+        for group in headers.chunk_by(|one, next| group_of(one) == group_of(next)) {
+            self.put_group(group).await?;
+        }
+        Ok(())
+    }
+
+    async fn put_group(&self, headers: &[SignedHeader]) -> Result<(), HistoryError> {
+        let first = group_of(&headers[0]);
+        let mut bytes: Vec<_> = headers.iter().flat_map(SignedHeader::encode).collect();
+        if headers.len() < Name::HEADER_BATCHES as usize {
+            return self.put_document(Document::Headers, first, bytes.into()).await;
+        }
         checksum::close(&mut bytes, 0);
         let object = |found: &[u8]| {
             let Ok(found) = decode(found, first) else { return Ok(()) };
@@ -44,16 +66,74 @@ impl HistoryStore {
         self.put_unless(Name::Headers(first), bytes.into(), object).await.map(drop)
     }
 
-    /// All that share an object with `batch`'s. Each follows the one before, but the caller must
-    /// decide whether to trust them.
+    /// Those of a small span that have been written.
+    async fn headers_in_fronts(&self, span: Span) -> Result<Vec<SignedHeader>, HistoryError> {
+        let failure = match self.packed_fronts(span, span.first, span.last).await {
+            Err(failure) if failure.is_of_one_object() => failure,
+            fronts => return Ok(fronts?.iter().map(|front| front.published.signed).collect()),
+        };
+        let mut headers = Vec::new();
+        if self.has(Name::Batch(span.first)).await? {
+            let batches = span.first.through(span.last);
+            for found in join_all(batches.map(|batch| self.claimed_batch(batch, 0..0))).await {
+                headers.extend(unless_missing(found)?.map(|(front, _)| front.published.signed));
+            }
+        }
+        if (headers.len() as u64) < span.count() {
+            unless_missing::<()>(Err(failure))?;
+        }
+        Ok(headers)
+    }
+}
+
+impl Kept {
+    /// All that the store has of the group of `batch`, in order. The caller must decide whether to
+    /// trust them.
     pub async fn claimed_headers(
         &self,
         batch: BatchNumber,
     ) -> Result<Vec<SignedHeader>, HistoryError> {
         let first = batch.round_down(Name::HEADER_BATCHES);
-        self.get(Name::Headers(first), 0, |stored| async move {
+        let whole = self.store.get(Name::Headers(first), 0, |stored| async move {
             decode(&stored.whole().await?, first).map_err(|error| stored.damaged(error))
-        })
-        .await
+        });
+        let failure = match whole.await {
+            Err(failure) if failure.is_of_one_object() => failure,
+            answer => return answer,
+        };
+        let mut headers = BTreeMap::new();
+        for signed in self.scattered_headers(first).await? {
+            if headers.entry(signed.header.batch).or_insert(signed).header != signed.header {
+                return Err(HistoryError::OtherHeader(Box::new(signed)));
+            }
+        }
+        if headers.len() < Name::HEADER_BATCHES as usize {
+            unless_missing::<()>(Err(failure))?;
+        }
+        Ok(headers.into_values().collect())
+    }
+
+    async fn scattered_headers(
+        &self,
+        first: BatchNumber,
+    ) -> Result<Vec<SignedHeader>, HistoryError> {
+        let last = first + (Name::HEADER_BATCHES - 1);
+        let mut headers = Vec::new();
+        for bytes in self.store.documents(Document::Headers, Some(first)).await? {
+            let decoded = SignedHeader::decode_joined(&bytes);
+            headers.extend(decoded.map_err(|it| HistoryError::damaged(Name::Headers(first), it))?);
+        }
+        for run in self.policy.runs() {
+            if (first..=last).contains(&run.base) {
+                let manifest = self.store.manifest(Layer::Snapshot(Life::Lasting, run.base));
+                headers.extend(manifest.await?.top.map(|top| top.front.published.signed));
+            }
+            let deltas = first.max(run.base + 1)..=last.min(run.last.unwrap_or(last));
+            let spans = run.spans(Level::Small, deltas).into_iter();
+            let found = try_join_all(spans.map(|span| self.store.headers_in_fronts(span))).await?;
+            headers.extend(found.into_iter().flatten());
+        }
+        headers.retain(|signed| group_of(signed) == first);
+        Ok(headers)
     }
 }

@@ -1,4 +1,4 @@
-//! A ledger's history as objects in a store. No node uses it yet. `journal/store-layout.md` has the
+//! A ledger's history as objects in a store. `journal/store-layout.md` has the
 //! layout's reasons and arithmetic.
 //!
 //! Each batch is written as it is published. *Blocks* then hold the changes of fixed spans of
@@ -10,6 +10,7 @@
 //!
 //! | Subject | Modules |
 //! |---|---|
+//! | The way in | `history`, `reach` |
 //! | Where things are | `spans`, `prefix`, `names` |
 //! | Their bytes | `checksum`, `front`, `versions`, `part` |
 //! | Writing and reading each kind | `store`, `batches`, `layers`, `cells`, `headers`, `documents` |
@@ -24,12 +25,14 @@ mod documents;
 mod error;
 mod front;
 mod headers;
+mod history;
 mod layers;
 mod names;
 mod packing;
 mod part;
 mod prefix;
 mod proving;
+mod reach;
 mod retention;
 mod snapshots;
 mod spans;
@@ -40,6 +43,7 @@ mod versions;
 pub use cells::cell_depth;
 pub use error::HistoryError;
 pub use front::{Front, SliceNote};
+pub use history::{History, Kept};
 pub use names::{Document, Layer, Life, Name};
 pub use prefix::Prefix;
 pub use proving::Proven;

@@ -27,6 +27,8 @@ pub enum Name {
     Headers(BatchNumber),
     /// The list of this length.
     Assets(u32),
+    /// The policy's edition of this number.
+    Policy(u64),
     /// Named by the digest of its bytes, since writers may differ. Readers take the union.
     Document(Document, BatchNumber, Digest),
 }
@@ -51,6 +53,8 @@ pub enum Life {
 pub enum Document {
     /// Of [`Name::COSIGNED_BATCHES`] batches, from a multiple of that.
     Cosignatures,
+    /// Some of a group of [`Name::HEADER_BATCHES`], by its first batch.
+    Headers,
     /// By the batch that it accuses.
     Evidence,
     /// By the newest batch when its writer first had it.
@@ -89,6 +93,8 @@ impl Name {
             Self::Cells(_) => "kept/cells/",
             Self::Headers(_) => "forever/headers/",
             Self::Assets(_) => "forever/assets/",
+            Self::Policy(_) => "forever/policy/",
+            Self::Document(Document::Headers, ..) => "forever/loose-headers/",
             Self::Document(Document::Cosignatures, ..) => "kept/cosignatures/",
             Self::Document(Document::Evidence, ..) => "forever/evidence/",
             Self::Document(Document::Roster, ..) => "forever/rosters/",
@@ -98,7 +104,7 @@ impl Name {
 
     pub fn batch(self) -> Option<BatchNumber> {
         match self {
-            Self::Assets(_) => None,
+            Self::Assets(_) | Self::Policy(_) => None,
             Self::Manifest(layer) | Self::Part(layer, _) => Some(layer.batch()),
             Self::Batch(batch)
             | Self::Fronts(batch)
@@ -110,11 +116,11 @@ impl Name {
 
     /// One name in each folder that goes by batches.
     pub(crate) fn in_each_folder(batch: BatchNumber) -> impl Iterator<Item = Self> {
-        use Document::{Cosignatures, Evidence, Roster, Trust};
+        use Document::{Cosignatures, Evidence, Headers, Roster, Trust};
         let blocks =
             [Level::Small, Level::Medium, Level::Large].map(|level| Layer::Block(level, batch));
         let snapshots = [Life::Interim, Life::Lasting].map(|life| Layer::Snapshot(life, batch));
-        let documents = [Cosignatures, Evidence, Roster, Trust];
+        let documents = [Cosignatures, Evidence, Headers, Roster, Trust];
         [Self::Batch(batch), Self::Fronts(batch), Self::Cells(batch), Self::Headers(batch)]
             .into_iter()
             .chain(blocks.into_iter().chain(snapshots).map(Self::Manifest))
@@ -136,7 +142,10 @@ impl Name {
             return count.parse().ok().map(Self::Assets);
         }
         let parts: Vec<_> = text.split('/').collect();
-        let batch = parts.get(2..5)?.concat().parse().ok()?;
+        let batch: BatchNumber = parts.get(2..5)?.concat().parse().ok()?;
+        if text.starts_with(Self::Policy(0).folder()) {
+            return Some(Self::Policy(batch.0));
+        }
         let like = Self::in_each_folder(batch).find(|name| text.starts_with(name.folder()))?;
         Some(match (like, parts.get(5).copied()) {
             (_, None | Some("manifest")) => like,
@@ -154,13 +163,17 @@ impl Name {
 impl fmt::Display for Name {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(self.folder())?;
-        if let Some(BatchNumber(batch)) = self.batch() {
+        let number = match *self {
+            Self::Policy(number) => Some(number),
+            _ => self.batch().map(|batch| batch.0),
+        };
+        if let Some(number) = number {
             write!(
                 formatter,
                 "{:06}/{:03}/{:03}",
-                batch / 1_000_000,
-                batch / 1000 % 1000,
-                batch % 1000
+                number / 1_000_000,
+                number / 1000 % 1000,
+                number % 1000
             )?;
         }
         match self {
@@ -168,7 +181,11 @@ impl fmt::Display for Name {
             Self::Part(_, part) => write!(formatter, "/part-{part:06}"),
             Self::Assets(count) => write!(formatter, "{count:05}"),
             Self::Document(_, _, digest) => write!(formatter, "/{digest}"),
-            Self::Batch(_) | Self::Fronts(_) | Self::Cells(_) | Self::Headers(_) => Ok(()),
+            Self::Batch(_)
+            | Self::Fronts(_)
+            | Self::Cells(_)
+            | Self::Headers(_)
+            | Self::Policy(_) => Ok(()),
         }
     }
 }
@@ -181,7 +198,9 @@ mod tests {
     fn names_are_fixed_and_every_copy_parses_back() {
         let batch = BatchNumber(441_004_005);
         let part = Name::Part(Layer::Block(Level::Large, batch), 8191);
-        let names: Vec<_> = Name::in_each_folder(batch).chain([part, Name::Assets(200)]).collect();
+        let names: Vec<_> = Name::in_each_folder(batch)
+            .chain([part, Name::Assets(200), Name::Policy(61_320)])
+            .collect();
         let written = names.iter().map(|name| name.to_string().replace(&"0".repeat(64), "DIGEST"));
         let expected = [
             "recent/batches/000441/004/005",
@@ -195,10 +214,12 @@ mod tests {
             "kept/snapshots/000441/004/005/manifest",
             "kept/cosignatures/000441/004/005/DIGEST",
             "forever/evidence/000441/004/005/DIGEST",
+            "forever/loose-headers/000441/004/005/DIGEST",
             "forever/rosters/000441/004/005/DIGEST",
             "forever/trust/000441/004/005/DIGEST",
             "kept/blocks/000441/004/005/part-008191",
             "forever/assets/00200",
+            "forever/policy/000000/061/320",
         ];
         assert_eq!(written.collect::<Vec<_>>(), expected);
         for name in names {

@@ -31,10 +31,12 @@ pub struct Policy {
     own_objects_floor: BatchNumber,
     /// When `merged` reached each place above the floor. Every batch before it is older than that.
     milestones: BTreeMap<BatchNumber, u64>,
-    holds: BTreeSet<BatchNumber>,
+    /// Each with the running time at which it ends, if it does.
+    holds: BTreeMap<BatchNumber, Option<u64>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Command {
     Keep {
         ms: u64,
@@ -48,7 +50,11 @@ pub enum Command {
     Merged {
         to: BatchNumber,
     },
-    Hold(BatchNumber),
+    /// With no time, it lasts until it is released.
+    Hold {
+        batch: BatchNumber,
+        for_ms: Option<u64>,
+    },
     Release(BatchNumber),
     /// `snapshots` are the lasting ones that the proposer has just read and found sound.
     RaiseFloor {
@@ -90,7 +96,7 @@ impl Policy {
             merged: first,
             own_objects_floor: first,
             milestones: BTreeMap::new(),
-            holds: BTreeSet::new(),
+            holds: BTreeMap::new(),
         }
     }
 
@@ -103,6 +109,7 @@ impl Policy {
                     return Err(Refusal::Leap);
                 }
                 self.running_ms = self.running_ms.max(running_ms);
+                self.holds.retain(|_, end_ms| end_ms.is_none_or(|ms| ms > self.running_ms));
                 let due = self.newest_milestone_aged(OWN_OBJECTS_MS);
                 self.own_objects_floor = due.unwrap_or(self.own_objects_floor);
             }
@@ -111,11 +118,13 @@ impl Policy {
                 self.milestones.insert(to, self.running_ms);
             }
             Command::Merged { to } => return Err(Refusal::NotNext(to)),
-            Command::Hold(batch) => {
+            Command::Hold { batch, for_ms } => {
                 self.run_of(batch).ok_or(Refusal::Gone(batch))?;
-                self.holds.insert(batch);
+                // The last tick may have been up to an hour ago.
+                let start_ms = self.running_ms + HOUR_MS;
+                self.holds.insert(batch, for_ms.map(|ms| start_ms.saturating_add(ms)));
             }
-            Command::Release(batch) => drop(self.holds.remove(&batch)),
+            Command::Release(batch) => _ = self.holds.remove(&batch),
             Command::RaiseFloor { to, ref snapshots } => self.raise_floor(to, snapshots)?,
         }
         assert!(self.floor <= self.own_objects_floor && self.own_objects_floor <= self.merged);
@@ -159,7 +168,32 @@ impl Policy {
 
     /// The floor's own, and one for each hold that it would pass.
     pub fn snapshots_for_floor(&self, to: BatchNumber) -> BTreeSet<BatchNumber> {
-        self.holds.range(self.floor..to.max(self.floor)).copied().chain([to]).collect()
+        self.holds
+            .range(self.floor..to.max(self.floor))
+            .map(|(&batch, _)| batch)
+            .chain([to])
+            .collect()
+    }
+
+    pub fn keep_ms(&self) -> u64 {
+        self.keep_ms
+    }
+
+    /// Each held batch, with the running time that its hold has left, if it ends.
+    pub fn holds(&self) -> impl Iterator<Item = (BatchNumber, Option<u64>)> {
+        let left = |end_ms: u64| end_ms.saturating_sub(self.running_ms);
+        self.holds.iter().map(move |(&batch, end_ms)| (batch, end_ms.map(left)))
+    }
+
+    /// Those from the floor on, in order.
+    pub fn runs(&self) -> Vec<Run> {
+        let kept = self.runs.iter().filter(|run| run.last.is_none_or(|last| last >= self.floor));
+        kept.map(|run| Run { base: run.base.max(self.floor), last: run.last }).collect()
+    }
+
+    /// The one that is still growing.
+    pub fn newest_run(&self) -> Run {
+        self.runs().pop().expect("the floor never passes the last run")
     }
 
     pub fn running_ms(&self) -> u64 {
@@ -177,7 +211,10 @@ impl Policy {
     /// What to read `batch` from. `None` is the only certain sign that it is gone for good.
     pub fn run_of(&self, batch: BatchNumber) -> Option<Run> {
         if batch < self.floor {
-            return self.holds.contains(&batch).then_some(Run { base: batch, last: Some(batch) });
+            return self
+                .holds
+                .contains_key(&batch)
+                .then_some(Run { base: batch, last: Some(batch) });
         }
         let run = self.runs.iter().find(|run| run.contains(batch))?;
         Some(Run { base: run.base.max(self.floor), last: run.last })
@@ -197,8 +234,12 @@ impl Policy {
             Name::Document(Document::Cosignatures, ..) => {
                 self.floor.round_down(Name::COSIGNED_BATCHES)
             }
-            Name::Document(Document::Evidence | Document::Roster | Document::Trust, ..)
+            Name::Document(
+                Document::Evidence | Document::Headers | Document::Roster | Document::Trust,
+                ..,
+            )
             | Name::Headers(_)
+            | Name::Policy(_)
             | Name::Assets(_) => BatchNumber::GENESIS,
         }
     }
@@ -206,7 +247,9 @@ impl Policy {
     pub fn keeps(&self, name: Name) -> bool {
         let is_held = match name {
             Name::Manifest(Layer::Snapshot(Life::Lasting, batch))
-            | Name::Part(Layer::Snapshot(Life::Lasting, batch), _) => self.holds.contains(&batch),
+            | Name::Part(Layer::Snapshot(Life::Lasting, batch), _) => {
+                self.holds.contains_key(&batch)
+            }
             Name::Document(Document::Cosignatures, first, _) => self
                 .holds
                 .range(first..first.saturating_add(Name::COSIGNED_BATCHES))

@@ -9,7 +9,7 @@ use rootbook_objects::{Creation, Objects};
 use rootbook_protocol::{AssetList, Encoded, Header, LedgerId, Slicing};
 use tokio::sync::Semaphore;
 
-use crate::error::{HistoryError, require};
+use crate::error::{HistoryError, require, unless_missing};
 use crate::names::{COPIES, Name};
 use crate::part::PART_VERSIONS;
 
@@ -55,6 +55,25 @@ impl Stored<'_> {
     }
 }
 
+/// What `read` makes of the copy `first`, or failing that of another.
+pub(crate) async fn any_copy<T, F>(first: u8, read: impl Fn(u8) -> F) -> Result<T, HistoryError>
+where
+    F: Future<Output = Result<T, HistoryError>>,
+{
+    let mut failure = match read(first).await {
+        Err(failure) if failure.is_of_one_object() => failure,
+        answer => return answer,
+    };
+    for answer in join_all((1..COPIES).map(|step| read((first + step) % COPIES))).await {
+        match answer {
+            Ok(found) => return Ok(found),
+            Err(next) if failure.is_of_one_object() => failure = failure.then(next),
+            Err(_) => {}
+        }
+    }
+    Err(failure)
+}
+
 impl HistoryStore {
     pub fn new(objects: Arc<dyn Objects>, ledger: LedgerId, slicing: Slicing) -> Self {
         let turns = Semaphore::new(TURNS as usize);
@@ -94,7 +113,6 @@ impl HistoryStore {
         self.put_unless(name, bytes, |_| Ok(())).await
     }
 
-    /// What `read` makes of the copy `first`, or failing that of another.
     pub(crate) async fn get<'a, T, F>(
         &'a self,
         name: Name,
@@ -104,20 +122,16 @@ impl HistoryStore {
     where
         F: Future<Output = Result<T, HistoryError>>,
     {
-        let mut failure = match read(Stored { store: self, name, copy: first }).await {
-            Err(failure) if failure.is_of_one_object() => failure,
-            answer => return answer,
-        };
-        let spares = (1..COPIES)
-            .map(|step| read(Stored { store: self, name, copy: (first + step) % COPIES }));
-        for answer in join_all(spares).await {
-            match answer {
-                Ok(found) => return Ok(found),
-                Err(next) if failure.is_of_one_object() => failure = failure.then(next),
-                Err(_) => {}
-            }
-        }
-        Err(failure)
+        any_copy(first, |copy| read(Stored { store: self, name, copy })).await
+    }
+
+    /// Whether any copy is there, sound or not.
+    pub async fn has(&self, name: Name) -> Result<bool, HistoryError> {
+        Ok(unless_missing(self.get(name, 0, |stored| stored.range(0..1)).await)?.is_some())
+    }
+
+    pub fn slicing(&self) -> Slicing {
+        self.slicing
     }
 
     /// Must be done before the first batch or snapshot that has this list counts as stored.

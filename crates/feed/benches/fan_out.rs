@@ -18,8 +18,10 @@ use chain::{Chain, LEDGER, key};
 use futures::future::{BoxFuture, try_join_all};
 use futures::{FutureExt, TryStreamExt};
 use http_body_util::BodyExt;
+use rootbook_archive::History;
 use rootbook_feed::*;
 use rootbook_io::{Host, Tcp};
+use rootbook_objects::MemoryStore;
 use rootbook_protocol::{BatchNumber, Form, Trust};
 use rootbook_rpc::{Authority, Body, Member, NodeKey, Refusal, Role, Roster, Transport};
 use tokio::runtime::{Builder, Runtime};
@@ -56,7 +58,15 @@ fn main() -> Result<()> {
     for Node { role, host, transport, runtime } in &nodes[1..] {
         let (host, transport, trust) = (host.clone(), transport.clone(), trust.clone());
         if *role == Role::Relay {
-            runtime.spawn(relay::run(host, transport, trust, Settings::default(), never()));
+            let history = History::new(MemoryStore::new(0).objects(), trust.borrow().ledger);
+            runtime.spawn(relay::run(
+                host,
+                transport,
+                history,
+                trust,
+                Settings::default(),
+                never(),
+            ));
             continue;
         }
         let form = if *role == Role::OpenAuditor { Form::Open } else { Form::Blind };

@@ -14,6 +14,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, pending, ready};
 use parking_lot::Mutex;
+use rootbook_archive::History;
 use rootbook_io::{Host, Lane, Retry, reached};
 use rootbook_protocol::{BatchNumber, Evidence, Form, Header, SignedHeader};
 use rootbook_rpc::{Caller, Method, NodeStatus, Refusal, Request, Response, Role, Route, State};
@@ -56,6 +57,7 @@ pub enum RelayError {
 pub async fn run(
     host: Host,
     transport: Transport,
+    _history: History,
     trust: LiveTrust,
     settings: Settings,
     shutdown: CancellationToken,

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use futures::FutureExt;
+use rootbook_archive::History;
 use rootbook_feed::{CosignatureStore, FeedServer, LiveTrust, WriteError};
 use rootbook_history::hold_deltas;
 use rootbook_io::{Host, Lane, reached};
@@ -47,13 +48,13 @@ pub async fn run(
     host: Host,
     transport: Transport,
     keys: Keys,
-    anchor: Anchor,
+    store: (Anchor, History),
     trust: LiveTrust,
     settings: Settings,
     shutdown: CancellationToken,
 ) -> Result<(), Error> {
     let replica = Replica::new(host.clone(), settings.replica.clone());
-    run_on(replica, host, transport, keys, anchor, trust, settings, shutdown).await
+    run_on(replica, host, transport, keys, store, trust, settings, shutdown).await
 }
 
 /// [`run`], on a new replica that the caller has kept a reader of, to inspect it or damage it.
@@ -64,7 +65,7 @@ pub async fn run_on(
     host: Host,
     transport: Transport,
     keys: Keys,
-    anchor: Anchor,
+    (anchor, _store): (Anchor, History),
     trust: LiveTrust,
     settings: Settings,
     shutdown: CancellationToken,

@@ -32,6 +32,7 @@ pub use location::{BucketUrl, Location, LocationError, Provider};
 #[cfg(feature = "in-memory")]
 pub use memory::{Faults, MemoryStore, Reach};
 pub use objects::{Creation, Objects, check_name};
+pub use search::Search;
 pub use slots::{Claim, MAX_SLOT_BYTES, Place, Slots};
 #[cfg(feature = "test-server")]
 pub use test_server::S3Server;

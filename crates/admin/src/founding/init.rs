@@ -19,7 +19,7 @@ use crate::founding::placement::Placement;
 use crate::founding::plan::Plan;
 use crate::identity::{dialling_member, trusted_auditor};
 use crate::node::vitals;
-use crate::store::{BUCKET_ADVICE, Store, StoreSection, ledger_hosts, require_reach};
+use crate::store::{BUCKET_ADVICE, Store, StoreSection, require_reach, store_hosts, store_users};
 use crate::summary::{Commitment, summarize};
 use crate::{Cluster, Platform, RealPlatform};
 use rootbook_client::folder::SignedRoster;
@@ -57,7 +57,7 @@ pub fn init_on(
     let draft = DraftFolder::of(path)?;
     let mut founding = Founding::new(platform, plan, &placements, draft.path())?;
     let places = plan.places.places(path, None)?;
-    require_reach(&places, &ledger_hosts(&founding.edition.roster)?, BUCKET_ADVICE)?;
+    require_reach(&places, &store_hosts(&founding.edition.roster)?, BUCKET_ADVICE)?;
     let ledger = founding.trust.ledger;
     let store = Store::new(&founding.platform, Arc::new(Inline), draft.path(), ledger, places);
     wait_for(store.check())?;
@@ -185,7 +185,7 @@ impl<'a> Founding<'a> {
     }
 
     fn name_anchor(&self, section: &StoreSection) -> Result<()> {
-        for node in self.edition.roster.with_role(Role::Ledger) {
+        for node in store_users(&self.edition.roster) {
             section.write_to(&self.path.join(&node.name).join(folder::CONFIG))?;
         }
         section.write_for_exchange(&Folder::at(self.path.join(EXCHANGE)))

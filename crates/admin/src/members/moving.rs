@@ -6,6 +6,7 @@ use rootbook_rpc::Role;
 use crate::Cluster;
 use crate::addresses::{address, listen_address, parse_address};
 use crate::config::Config;
+use crate::store::uses_store;
 
 impl Cluster {
     /// Gives a ledger node, worker or relay a new address and a new key. The old machine is then
@@ -27,14 +28,16 @@ impl Cluster {
         (member.key, member.address) = (key.public(), address);
 
         let folder = self.folder(name);
-        let is_ledger = member.role == Role::Ledger;
-        if is_ledger {
+        let has_store = uses_store(member.role);
+        if has_store {
             self.require_store_in_reach_of(host)?;
+        }
+        if member.role == Role::Ledger {
             self.hand_signing_keys_to(&folder)?;
         }
         // Writing it again would make a whole line of one that was cut short.
         let (mut config, _) = Config::read_to_run(&folder)?;
-        config.store = is_ledger.then(|| self.store_section()).transpose()?;
+        config.store = has_store.then(|| self.store_section()).transpose()?;
         (config.host, config.listen) = (host.to_owned(), Some(listen_address(host, port)));
         folder.write_credentials(&self.authority()?.issue(name, &[host.to_owned()], &key)?)?;
         config.write(&folder)?;

@@ -37,9 +37,7 @@ impl Cluster {
             _ => None,
         };
         self.check_range(slices)?;
-        if role == Role::Ledger {
-            self.require_store_in_reach_of(host)?;
-        }
+        self.require_store_in_reach_of(host)?;
         let (old, trust, share) = (self.roster()?, self.trust()?, self.share_of_new_node(host)?);
         let placement = Placement {
             name: self.free_name(role, &old)?,
@@ -79,8 +77,8 @@ impl Cluster {
         if role == Role::Ledger {
             folder.write_secret(&self.secret()?, trust.ledger)?;
             self.hand_signing_keys_to(&folder)?;
-            self.store_section()?.write_to(&folder.file(folder::CONFIG))?;
         }
+        self.store_section()?.write_to(&folder.file(folder::CONFIG))?;
         draft.finish()?;
         self.write_workers(workers, &mut members)?;
         let roster = old.with_members(members)?;

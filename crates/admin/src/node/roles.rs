@@ -28,7 +28,7 @@ use crate::store::{Store, StoreSection};
 /// `.cargo/config.toml` does. See `journal/bugs/short-window-setting-calls-recent-roots-too-old.md`.
 const SHORT_WINDOWS: &str = "ROOTBOOK_SHORT_WINDOWS";
 
-const NO_STORE: &str = "a ledger node needs a [store] section. `rootbook upgrade -c DIR` writes it, \
+const NO_STORE: &str = "this node needs a [store] section. `rootbook upgrade -c DIR` writes it, \
     where the cluster folder is";
 
 /// A role with all that it takes from its folder, checked before anything starts.
@@ -36,8 +36,8 @@ const NO_STORE: &str = "a ledger node needs a [store] section. `rootbook upgrade
 pub enum Prepared {
     Ledger(rootbook_ledger::Keys, StoreSection, rootbook_ledger::Settings),
     Worker(rootbook_ledger::Settings),
-    Prover(Exposure, rootbook_follower::prover::Settings),
-    Relay(relay::Settings),
+    Prover(Exposure, StoreSection, rootbook_follower::prover::Settings),
+    Relay(StoreSection, relay::Settings),
     Auditor(Identity, rootbook_follower::auditor::Settings),
 }
 
@@ -57,8 +57,8 @@ impl Prepared {
                 (Some(&it.replica), Some(("feed.board", it.feed.cosignature_store)))
             }
             Self::Worker(it) => (Some(&it.replica), None),
-            Self::Prover(_, it) => (Some(&it.replica), Some(("board", it.cosignature_store))),
-            Self::Relay(it) => (None, Some(("board", it.cosignature_store))),
+            Self::Prover(.., it) => (Some(&it.replica), Some(("board", it.cosignature_store))),
+            Self::Relay(_, it) => (None, Some(("board", it.cosignature_store))),
             Self::Auditor(..) => (None, None),
         };
         let least = rootbook_replica::Settings::default().retained_versions();
@@ -82,6 +82,7 @@ impl Prepared {
                 replica.store.memory_mib = config.machine.memory_mib();
             }
         };
+        let store = || config.store.clone().context(NO_STORE).with_context(|| in_config(folder));
         Ok(match (config.role, &config.public, form_of(config.role)) {
             (Role::Ledger | Role::Worker, ..) => {
                 ensure!(
@@ -101,9 +102,7 @@ impl Prepared {
                 settings.workers = newest.iter().map(|worker| worker.name.clone()).collect();
                 let (secret, signing) =
                     (folder.secret_of(folder.trust()?.ledger)?, folder.signing_keys()?);
-                let store =
-                    config.store.clone().context(NO_STORE).with_context(|| in_config(folder))?;
-                Self::Ledger(rootbook_ledger::Keys { secret, signing }, store, settings)
+                Self::Ledger(rootbook_ledger::Keys { secret, signing }, store()?, settings)
             }
             (Role::Prover, Some(public), _) => {
                 let mut settings: rootbook_follower::prover::Settings = settings(folder, config)?;
@@ -113,9 +112,10 @@ impl Prepared {
                     settings.replica.slices == slices,
                     "`settings.replica.slices`: a proof server's range goes in the roster, which others route by"
                 );
-                Self::Prover(public.exposure(folder).with_context(|| in_config(folder))?, settings)
+                let exposure = public.exposure(folder).with_context(|| in_config(folder))?;
+                Self::Prover(exposure, store()?, settings)
             }
-            (Role::Relay, ..) => Self::Relay(settings(folder, config)?),
+            (Role::Relay, ..) => Self::Relay(store()?, settings(folder, config)?),
             (_, _, Some(form)) => {
                 let mut settings: rootbook_follower::auditor::Settings = settings(folder, config)?;
                 size(&mut settings.replica);
@@ -135,9 +135,9 @@ impl Prepared {
     pub fn replica(&mut self) -> Option<&mut rootbook_replica::Settings> {
         match self {
             Self::Ledger(.., settings) | Self::Worker(settings) => Some(&mut settings.replica),
-            Self::Prover(_, settings) => Some(&mut settings.replica),
+            Self::Prover(.., settings) => Some(&mut settings.replica),
             Self::Auditor(_, settings) => Some(&mut settings.replica),
-            Self::Relay(_) => None,
+            Self::Relay(..) => None,
         }
     }
 
@@ -145,8 +145,8 @@ impl Prepared {
     pub fn settings(&self) -> Result<Table> {
         let settings = match self {
             Self::Ledger(.., settings) | Self::Worker(settings) => Value::try_from(settings),
-            Self::Prover(_, settings) => Value::try_from(settings),
-            Self::Relay(settings) => Value::try_from(settings),
+            Self::Prover(.., settings) => Value::try_from(settings),
+            Self::Relay(_, settings) => Value::try_from(settings),
             Self::Auditor(_, settings) => Value::try_from(settings),
         };
         Ok(Table::from_iter([("settings".to_owned(), settings?)]))
@@ -161,24 +161,32 @@ impl Prepared {
         trust: LiveTrust,
         shutdown: CancellationToken,
     ) -> Result<()> {
+        let ledger = trust.borrow().ledger;
+        let open = |section: &StoreSection| {
+            let base = section.base(&holder_of(&folder.path)?);
+            anyhow::Ok(Store::new(platform, host.workers.clone(), &base, ledger, section.places()))
+        };
         match self {
             Self::Ledger(keys, section, settings) => {
-                let base = section.base(&holder_of(&folder.path)?);
-                let ledger = trust.borrow().ledger;
-                let store =
-                    Store::new(platform, host.workers.clone(), &base, ledger, section.places());
-                let anchor = store.anchor(section.anchor_id())?;
-                rootbook_ledger::run(host, transport, keys, anchor, trust, settings, shutdown)
+                let store = open(&section)?;
+                let store = (store.anchor(section.anchor_id())?, store.history()?);
+                rootbook_ledger::run(host, transport, keys, store, trust, settings, shutdown)
                     .await?
             }
             Self::Worker(settings) => {
                 rootbook_ledger::run_worker(host, transport, trust, settings, shutdown).await?
             }
-            Self::Prover(exposure, settings) => {
-                rootbook_follower::prover::run(host, transport, trust, exposure, settings, shutdown)
-                    .await?
+            Self::Prover(exposure, section, settings) => {
+                let history = open(&section)?.history()?;
+                rootbook_follower::prover::run(
+                    host, transport, history, trust, exposure, settings, shutdown,
+                )
+                .await?
             }
-            Self::Relay(settings) => relay::run(host, transport, trust, settings, shutdown).await?,
+            Self::Relay(section, settings) => {
+                let history = open(&section)?.history()?;
+                relay::run(host, transport, history, trust, settings, shutdown).await?
+            }
             Self::Auditor(identity, settings) => {
                 rootbook_follower::auditor::run(
                     host, transport, trust, identity, settings, shutdown,

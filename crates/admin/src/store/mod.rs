@@ -9,7 +9,7 @@ mod section;
 mod upgrade;
 
 pub use flags::StoreFlags;
-pub(crate) use machines::{BUCKET_ADVICE, ledger_hosts, require_reach};
+pub(crate) use machines::{BUCKET_ADVICE, require_reach, store_hosts, store_users, uses_store};
 pub use named::Anchoring;
 pub use next_anchor::OldAnchor;
 pub(crate) use opened::Store;

@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use futures::executor::block_on;
+use rootbook_archive::History;
 use rootbook_io::{Inline, ReadOnlyDisk};
 use rootbook_ledger::{Anchor, AnchorError, Tip};
 use rootbook_objects::Location;
 use rootbook_rpc::Role;
 use serde::Deserialize;
 
-use super::{BUCKET_ADVICE, Places, Store, StoreSection, ledger_hosts, require_reach};
+use super::{BUCKET_ADVICE, Places, Store, StoreSection, require_reach, store_hosts, store_users};
 use crate::cluster::EXCHANGE;
 use crate::files::{self, Readers};
 use crate::folder::{self, Folder};
@@ -28,7 +29,7 @@ pub struct Anchoring {
     pub section: StoreSection,
     /// The files that named no anchor, or another.
     pub written: Vec<PathBuf>,
-    /// The host of each ledger node that runs from another folder than the one here.
+    /// The host of each server that runs from another folder than the one here.
     pub elsewhere: BTreeMap<String, String>,
 }
 
@@ -82,6 +83,12 @@ impl Cluster {
         self.anchor_of(&self.store_section()?)
     }
 
+    /// Straight from the store, which it asks nothing yet. A bucket needs its keys here.
+    pub fn history(&self) -> Result<History> {
+        let section = self.store_section()?;
+        self.store_at(&section.base(self.path()), section.places())?.history()
+    }
+
     /// The anchor's folder and why it is of no use, if ledger nodes run from here. No bucket is asked.
     pub(crate) fn harm_to_own_anchor(&self) -> Result<Option<(PathBuf, AnchorError)>> {
         let Some(section) = self.newest_section()? else { return Ok(None) };
@@ -106,7 +113,7 @@ impl Cluster {
 
     /// A store in which an anchor can be founded for these ledger nodes.
     pub(super) async fn checked_store(&self, base: &Path, places: Places) -> Result<Store> {
-        require_reach(&places, &ledger_hosts(&self.roster()?)?, BUCKET_ADVICE)?;
+        require_reach(&places, &store_hosts(&self.roster()?)?, BUCKET_ADVICE)?;
         for place in places.all() {
             let Location::Folder(path) = place else { continue };
             let is_a_members = Folder::at(base.join(path)).has(folder::ROSTER)?;
@@ -116,10 +123,10 @@ impl Cluster {
         store.check().await.map(|()| store)
     }
 
-    /// The exchange's, and each ledger node's that is here.
+    /// The exchange's, and each server's that is here.
     fn naming_files(&self) -> Result<Vec<PathBuf>> {
         let mut paths = vec![self.folder(EXCHANGE).file(FILE)];
-        for node in self.roster()?.with_role(Role::Ledger) {
+        for node in store_users(&self.roster()?) {
             let path = self.folder(&node.name).file(folder::CONFIG);
             paths.extend(files::is_there(&path)?.then_some(path));
         }
@@ -148,8 +155,8 @@ impl Cluster {
             written.extend(section.write_to(&path)?.then_some(path));
         }
         let roster = self.roster()?;
-        let names = roster.with_role(Role::Ledger).map(|node| node.name.clone());
-        let hosts = ledger_hosts(&roster)?.into_iter().map(str::to_owned);
+        let names = store_users(&roster).map(|node| node.name.clone());
+        let hosts = store_hosts(&roster)?.into_iter().map(str::to_owned);
         let elsewhere = names.zip(hosts).filter(|(name, _)| !self.runs_from_here(name)).collect();
         Ok(Anchoring { section, written, elsewhere })
     }

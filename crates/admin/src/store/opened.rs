@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use rootbook_archive::History;
 use rootbook_io::{Workers, reached};
 use rootbook_ledger::{Anchor, AnchorId, Generation, Past};
 use rootbook_objects::{Access, Location, Objects, Purpose};
@@ -42,6 +43,11 @@ impl Store {
     pub fn anchor(&self, id: AnchorId) -> Result<Anchor> {
         let slots = self.platform.slots(&self.places.of_anchor(id.generation)?, &self.access)?;
         Ok(Anchor::open(slots, self.ledger, id))
+    }
+
+    /// Asks the store nothing.
+    pub fn history(&self) -> Result<History> {
+        Ok(History::new(self.platform.objects(&self.places.store, &self.access)?, self.ledger))
     }
 
     /// Fails unless this ledger can be founded there. It makes a folder, but claims nothing.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use rootbook_archive::Document::{Cosignatures, Roster};
 use rootbook_archive::HistoryError::{Damaged, Mismatch, OtherHeader};
-use rootbook_archive::HistoryStore;
+use rootbook_archive::{History, HistoryStore, Policy, Run};
 use rootbook_model::{LEDGER, Model, Write};
 use rootbook_objects::MemoryStore;
 use rootbook_protocol::{BatchNumber, Slicing};
@@ -45,13 +45,18 @@ async fn headers_come_back_as_a_chain_and_a_second_chain_is_refused() {
     let mut forked = headers.clone();
     forked.push(model.clone().commit(&[Write::row(1, "BTC", 1)]).sign().signed);
     let (memory, store) = open();
-    assert!(matches!(store.put_headers(&headers).await, Err(Mismatch(_))));
+    let later = Policy::new(vec![Run { base: BatchNumber(5000), last: None }], 0);
+    let kept = History::new(memory.objects(), LEDGER).found(store.slicing(), later).await.unwrap();
+    assert!(matches!(store.put_headers(&[headers[1], headers[0]]).await, Err(Mismatch(_))));
+    store.put_headers(&[headers[7], headers[9]]).await.unwrap();
+    store.put_headers(&headers[8..10]).await.unwrap();
+    assert_eq!(kept.claimed_headers(BatchNumber(5)).await.unwrap(), headers[7..10]);
     headers.push(model.commit(&[]).sign().signed);
 
     store.put_headers(&headers).await.unwrap();
     memory.contents().keys().for_each(|name| memory.damage(name));
-    assert!(matches!(store.claimed_headers(BatchNumber(5)).await, Err(Damaged { .. })));
+    assert!(matches!(kept.claimed_headers(BatchNumber(5)).await, Err(Damaged { .. })));
     store.put_headers(&headers).await.unwrap();
     assert_eq!(store.put_headers(&forked).await, Err(OtherHeader(Box::new(headers[2047]))));
-    assert!(store.claimed_headers(BatchNumber(5)).await == Ok(headers));
+    assert!(kept.claimed_headers(BatchNumber(5)).await == Ok(headers));
 }

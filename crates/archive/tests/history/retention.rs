@@ -51,11 +51,14 @@ fn the_floor_waits_for_seven_years_of_running_and_for_every_snapshot() {
     let held = BatchNumber(5);
     assert_eq!(policy.apply(&raise(held, &[held])), Err(Refusal::NotDue(held)));
     assert_eq!(policy.apply(&raise(BOUND, &[])), Err(Refusal::NeedsSnapshot(BOUND)));
-    policy.apply(&Command::Hold(held)).unwrap();
+    policy.apply(&Command::Hold { batch: held, for_ms: None }).unwrap();
     assert_eq!(policy.apply(&raise(BOUND, &[BOUND])), Err(Refusal::NeedsSnapshot(held)));
     policy.apply(&raise(BOUND, &[held, BOUND])).unwrap();
     policy.apply(&Command::Release(held)).unwrap();
-    assert_eq!(policy.apply(&Command::Hold(held)), Err(Refusal::Gone(held)));
+    assert_eq!(
+        policy.apply(&Command::Hold { batch: held, for_ms: None }),
+        Err(Refusal::Gone(held))
+    );
     assert!(!policy.keeps(Name::Manifest(Layer::Snapshot(Life::Lasting, held))));
 }
 
@@ -108,7 +111,7 @@ fn no_earlier_policy_would_remove_what_a_later_one_needs() {
             let command = match random.random_range(0..8) {
                 0 => Command::Keep { ms: random.random_range(0..20) * DAY_MS },
                 1 => Command::Merged { to: policy.next_milestone() },
-                2 | 3 => Command::Hold(batch),
+                2 | 3 => Command::Hold { batch, for_ms: None },
                 4 => Command::Release(batch),
                 5 => raise(batch, &[batch]),
                 _ => Command::RaiseFloor { to, snapshots: policy.snapshots_for_floor(to) },

@@ -37,6 +37,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use futures::future::{Either, ready};
+use rootbook_archive::History;
 use rootbook_feed::seen::answer_rollback_check;
 use rootbook_feed::{CosignatureStore, FeedClient, LiveTrust, OwnDeltas, Sources};
 use rootbook_history::{Duty, Keeper, Pins};
@@ -56,6 +57,7 @@ use slow_ledger::DeltaKeeper;
 pub async fn run(
     host: Host,
     transport: Transport,
+    _history: History,
     trust: LiveTrust,
     exposure: Exposure,
     settings: Settings,

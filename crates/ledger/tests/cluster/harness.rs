@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use rootbook_archive::History;
 use rootbook_client::submit::api::{Answer, Ticket, TicketQuery};
 use rootbook_client::submit::request::{Attempt, Request};
 use rootbook_client::submit::{Batch, Outcome, Rows, Submitter, SubmitterSettings};
@@ -338,7 +339,7 @@ impl Cluster {
             host,
             transport.clone(),
             keys,
-            anchor,
+            (anchor, History::new(machine.store.objects(), LEDGER)),
             trust,
             settings,
             killed.clone(),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rootbook_archive::History;
 use rootbook_client::submit::api::TicketQuery;
 use rootbook_client::submit::{Batch, Outcome};
 use rootbook_feed::calls::{Report, post_report};
@@ -487,5 +488,13 @@ fn start_relay_on(cluster: &Cluster, disk: MemoryDisk) {
     let trust = tokio::sync::watch::channel(cluster.trust.clone().into()).1;
     let (host, transport) = (Host::inline(disk), cluster.transport("relay"));
     let shutdown = CancellationToken::new();
-    tokio::spawn(rootbook_feed::relay::run(host, transport, trust, Default::default(), shutdown));
+    let history = History::new(cluster.store.objects(), cluster.trust.ledger);
+    tokio::spawn(rootbook_feed::relay::run(
+        host,
+        transport,
+        history,
+        trust,
+        Default::default(),
+        shutdown,
+    ));
 }

@@ -11,8 +11,10 @@ use futures::future::{BoxFuture, pending};
 use futures::{FutureExt, StreamExt, stream};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
+use rootbook_archive::History;
 use rootbook_feed::*;
 use rootbook_io::{Host, MemoryDisk, Pipes};
+use rootbook_objects::MemoryStore;
 use rootbook_protocol::{Auditor, BatchNumber, Form, SignedHeader, SigningKey, Trust};
 use rootbook_rpc::{Body, Caller, Member, Peer, Refusal, Request, Role, Roster, Transport};
 use tokio::sync::watch;
@@ -184,7 +186,9 @@ impl Cluster {
     pub fn relay_on(&self, name: &str, host: Host) -> Relay {
         let stop = CancellationToken::new();
         let (transport, trust) = (self.transport(name), self.trust.subscribe());
-        let task = tokio::spawn(relay::run(host, transport, trust, self.settings, stop.clone()));
+        let history = History::new(MemoryStore::new(0).objects(), trust.borrow().ledger);
+        let task =
+            tokio::spawn(relay::run(host, transport, history, trust, self.settings, stop.clone()));
         Relay { task, stop }
     }
 }

@@ -12,8 +12,10 @@ mod rollback_answer;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use rootbook_archive::History;
 use rootbook_client::prove::{FetchError, ProofClient, ProofServer};
 use rootbook_io::MemoryDisk;
+use rootbook_objects::MemoryStore;
 use rootbook_protocol::BatchNumber;
 use rootbook_protocol::*;
 use rootbook_rpc::{Method, NodeStatus, Peer, State, header};
@@ -68,9 +70,11 @@ impl Running {
         let host = Host { network: ledger.network.clone(), ..host };
         let (url, trust) = (format!("http://{}", settings.public_address), ledger.trust.clone());
         let shutdown = CancellationToken::new();
+        let history = History::new(MemoryStore::new(0).objects(), trust.borrow().ledger);
         let task = tokio::spawn(run(
             host,
             transport.clone(),
+            history,
             trust,
             Exposure::Loopback,
             settings,

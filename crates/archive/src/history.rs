@@ -1,0 +1,203 @@
+//! The way in to a ledger's history, and the chain of its policy's editions.
+//!
+//! A command takes effect when the next edition is created, which only one writer can do. So the
+//! policy needs no log, and it is copied, restored or put back only together with what it governs.
+//!
+//! An edition is a line of JSON and a line with its SHA-256. Nothing else could make it again, so it
+//! is written twice.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rootbook_objects::{Creation, Objects, Search};
+use rootbook_protocol::{Digest, LedgerId, Slicing};
+use serde::{Deserialize, Serialize};
+
+use crate::error::HistoryError;
+use crate::names::Name;
+use crate::retention::{Command, Policy, Refusal};
+use crate::store::{HistoryStore, any_copy};
+
+const VERSION: u32 = 1;
+const LISTED_AT_ONCE: usize = 1000;
+
+/// Cheap to clone. Making one asks the store nothing.
+#[derive(Clone)]
+pub struct History {
+    objects: Arc<dyn Objects>,
+    ledger: LedgerId,
+    known: Arc<Mutex<Option<Kept>>>,
+}
+
+/// A store that is known to be this ledger's, and what it keeps.
+#[derive(Clone)]
+pub struct Kept {
+    pub store: Arc<HistoryStore>,
+    pub policy: Arc<Policy>,
+    pub edition: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Edition {
+    version: u32,
+    ledger: LedgerId,
+    slicing: Slicing,
+    number: u64,
+    /// What led here from the edition before.
+    command: Option<Command>,
+    policy: Policy,
+}
+
+impl Edition {
+    fn encode(&self) -> Bytes {
+        let line = serde_json::to_string(self).expect("its keys are numbers and names");
+        format!("{line}\n{}\n", Digest::of(line.as_bytes())).into()
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, &'static str> {
+        let lines = str::from_utf8(bytes).ok().and_then(|text| text.trim_end().split_once('\n'));
+        let (line, _) = lines
+            .filter(|(line, digest)| digest.parse().ok() == Some(Digest::of(line.as_bytes())))
+            .ok_or("it fails its digest")?;
+        let edition = serde_json::from_str::<Self>(line).ok();
+        edition.filter(|it| it.version == VERSION).ok_or("a later release wrote it")
+    }
+}
+
+impl History {
+    pub fn new(objects: Arc<dyn Objects>, ledger: LedgerId) -> Self {
+        Self { objects, ledger, known: Arc::default() }
+    }
+
+    pub fn objects(&self) -> &Arc<dyn Objects> {
+        &self.objects
+    }
+
+    /// For writing what must be there before the history is [founded](Self::found).
+    pub fn unfounded(&self, slicing: Slicing) -> HistoryStore {
+        HistoryStore::new(self.objects.clone(), self.ledger, slicing)
+    }
+
+    /// The last step in filling a store. If it has a policy already, that one stands.
+    pub async fn found(&self, slicing: Slicing, policy: Policy) -> Result<Kept, HistoryError> {
+        let ledger = self.ledger;
+        let first = Edition { version: VERSION, ledger, slicing, number: 0, command: None, policy };
+        self.offer(&first).await?;
+        self.current().await
+    }
+
+    /// What the last call found. A batch that it does not keep is gone for good.
+    pub fn last_known(&self) -> Option<Kept> {
+        self.known.lock().clone()
+    }
+
+    /// Asks the store. The answer has every command that took effect before the call.
+    pub async fn current(&self) -> Result<Kept, HistoryError> {
+        let known = self.last_known();
+        let mut newest = self.newest_from(known.as_ref().map_or(0, |it| it.edition)).await?;
+        if let Some(known) = known {
+            let is_same = newest.number == known.edition && newest.policy == *known.policy;
+            if !is_same && newest.number <= known.edition {
+                return Err(HistoryError::Missing(Name::Policy(known.edition)));
+            }
+        } else {
+            // A search takes a lost edition for the end of the chain.
+            while let Some(later) = self.listed_after(newest.number).await? {
+                newest = self.newest_from(later).await?;
+                if newest.number < later {
+                    return Err(HistoryError::Missing(Name::Policy(later)));
+                }
+            }
+        }
+        Ok(self.learn(newest))
+    }
+
+    /// After an error the command may still take effect. Repeating one does no harm.
+    pub async fn change(&self, command: &Command) -> Result<Result<Kept, Refusal>, HistoryError> {
+        loop {
+            let kept = self.current().await?;
+            let mut policy = Policy::clone(&kept.policy);
+            if let Err(refusal) = policy.apply(command) {
+                return Ok(Err(refusal));
+            } else if policy == *kept.policy {
+                return Ok(Ok(kept));
+            }
+            let next = Edition {
+                version: VERSION,
+                ledger: self.ledger,
+                slicing: kept.store.slicing,
+                number: kept.edition + 1,
+                command: Some(command.clone()),
+                policy,
+            };
+            if self.offer(&next).await? {
+                return Ok(Ok(self.learn(next)));
+            }
+        }
+    }
+
+    /// False if the number is taken.
+    async fn offer(&self, edition: &Edition) -> Result<bool, HistoryError> {
+        let name = Name::Policy(edition.number);
+        let bytes = edition.encode();
+        if self.objects.create(&name.of_copy(0), bytes.clone()).await? == Creation::Taken {
+            return Ok(false);
+        }
+        let _taken_by_a_scrub = self.objects.create(&name.of_copy(1), bytes).await?;
+        Ok(true)
+    }
+
+    async fn newest_from(&self, hint: u64) -> Result<Edition, HistoryError> {
+        let mut search = Search::near(hint);
+        let mut newest = Err(HistoryError::Unfounded);
+        while let Some(number) = search.question() {
+            match self.edition(number).await {
+                Err(HistoryError::Missing(_)) => search.learn(number, false),
+                // Only the newest need be sound.
+                found @ (Ok(_) | Err(HistoryError::Damaged { .. })) => {
+                    search.learn(number, true);
+                    newest = found;
+                }
+                Err(failure) => return Err(failure),
+            }
+        }
+        newest
+    }
+
+    async fn edition(&self, number: u64) -> Result<Edition, HistoryError> {
+        let name = Name::Policy(number);
+        let edition = any_copy(0, |copy| async move {
+            let found = self.objects.read(&name.of_copy(copy)).await?;
+            let edition = Edition::decode(&found.ok_or(HistoryError::Missing(name))?);
+            match edition.map_err(|problem| HistoryError::damaged(name, problem))? {
+                edition if edition.number == number => Ok(edition),
+                _ => Err(HistoryError::damaged(name, "it is another edition")),
+            }
+        });
+        let edition = edition.await?;
+        if edition.ledger == self.ledger { Ok(edition) } else { Err(HistoryError::OtherLedger) }
+    }
+
+    async fn listed_after(&self, number: u64) -> Result<Option<u64>, HistoryError> {
+        let name = Name::Policy(number);
+        let after = name.to_string();
+        let listed = self.objects.list(name.folder(), Some(&after), LISTED_AT_ONCE).await?;
+        let later = listed.iter().filter_map(|text| match Name::parse(text)? {
+            Name::Policy(listed) if listed > number => Some(listed),
+            _ => None,
+        });
+        Ok(later.max())
+    }
+
+    fn learn(&self, edition: Edition) -> Kept {
+        let mut known = self.known.lock();
+        let store = match &*known {
+            Some(kept) if kept.edition >= edition.number => return kept.clone(),
+            Some(kept) => kept.store.clone(),
+            None => Arc::new(self.unfounded(edition.slicing)),
+        };
+        let policy = Arc::new(edition.policy);
+        known.insert(Kept { store, policy, edition: edition.number }).clone()
+    }
+}

@@ -1,0 +1,35 @@
+//! How far a store's newest run reaches, found in a few requests at any age.
+
+use rootbook_objects::Search;
+use rootbook_protocol::BatchNumber;
+
+use crate::error::HistoryError;
+use crate::history::Kept;
+use crate::names::{Layer, Name};
+use crate::spans::Level;
+
+impl Kept {
+    /// Blocks have every delta of the newest run up to this batch. They are made in order.
+    pub async fn last_packed(&self) -> Result<BatchNumber, HistoryError> {
+        let start = self.policy.newest_run().base.max(self.policy.merged());
+        let small = Level::Small.batches();
+        let after = |spans| (start.round_down(small) + spans * small).max(start);
+        let name = |span| Name::Manifest(Layer::Block(Level::Small, after(span) + 1));
+        self.count_in_a_row(name).await.map(after)
+    }
+
+    /// A batch that has an object, while the next has none. Uploads overlap and objects may be
+    /// damaged, so only reading them shows that all before it are there, or that none follows.
+    pub async fn last_batch(&self) -> Result<BatchNumber, HistoryError> {
+        let packed = self.last_packed().await?;
+        Ok(packed + self.count_in_a_row(|place| Name::Batch(packed + (place + 1))).await?)
+    }
+
+    async fn count_in_a_row(&self, name: impl Fn(u64) -> Name) -> Result<u64, HistoryError> {
+        let mut search = Search::near(0);
+        while let Some(place) = search.question() {
+            search.learn(place, self.store.has(name(place)).await?);
+        }
+        Ok(search.last().map_or(0, |place| place + 1))
+    }
+}
