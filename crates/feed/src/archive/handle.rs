@@ -1,6 +1,7 @@
 //! The archive's shared state, how it is opened, and what can be asked of it without the disk.
 
 use std::io;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
@@ -11,7 +12,7 @@ use tokio::sync::{Notify, watch};
 
 use super::state::State;
 use super::{FOLDER, WriteError};
-use crate::{ArchiveSettings, RetentionClock};
+use crate::{ArchiveSettings, Batch, RetentionClock};
 
 /// Old batches share the disk's threads with the ledger's log, so only a few are read at once.
 const COLD_READS: usize = 3;
@@ -114,6 +115,14 @@ impl Archive {
     /// The oldest batch that is kept. There may be gaps after it.
     pub fn oldest(&self) -> Option<BatchNumber> {
         self.0.state.lock().oldest()
+    }
+
+    /// What the deltas after `batch` take, written or not. The cost grows with their number.
+    pub fn bytes_after(&self, batch: BatchNumber) -> u64 {
+        let state = self.0.state.lock();
+        let written = state.stored.range((Excluded(batch), Unbounded)).map(|(_, &bytes)| bytes);
+        let unwritten = state.unwritten.iter().filter(|it| it.number() > batch);
+        written.chain(unwritten.map(Batch::bytes)).sum()
     }
 
     /// Keeps this batch and all later ones whatever the settings say, and has [`Self::mend`] fetch
