@@ -4,10 +4,8 @@
 //! [`Rebuild`] does that merge without a tree, and checks the result against the batch's header.
 //! [`Pins`] are such rebuilds kept on disk, and are the bases for later ones. Proof servers prove from
 //! theirs. Ledger nodes keep those that the archive needs as bases, if proof servers do not.
-//! An open auditor's [`Recorder`] keeps its own pins and archive, which [`Past::offline`] reads.
 
 mod archived;
-mod beginning;
 mod catalog;
 mod error;
 mod holding;
@@ -17,11 +15,9 @@ mod orders;
 mod past;
 mod pins;
 mod rebuild;
-mod recorder;
 mod vouching;
 
 pub use archived::Archived;
-pub use beginning::Beginning;
 pub use catalog::{Catalog, Front, Listed, ScheduleTime};
 pub use error::PastError;
 pub use holding::hold_deltas;
@@ -32,4 +28,3 @@ pub use pins::{
     merge_orders, pinned_headers,
 };
 pub use rebuild::{Entry, Rebuild, Sink};
-pub use recorder::Recorder;

@@ -14,9 +14,7 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::future::ready;
 
-use futures::future::OptionFuture;
 use rootbook_feed::{FeedClient, LiveTrust, Sources};
-use rootbook_history::{Beginning, Recorder};
 use rootbook_io::Host;
 use rootbook_protocol::SigningKey;
 use rootbook_protocol::{BlindRecord, Cosignature, Form, OpenRecord};
@@ -50,31 +48,10 @@ pub async fn run(
     let Identity { key, form } = identity;
     match form {
         Form::Open => {
-            let (keep_days, feed_settings) = (settings.history_days, settings.feed);
-            let auditor = Auditor::<OpenRecord>::new(
-                host.clone(),
-                transport.clone(),
-                trust.clone(),
-                key,
-                settings,
-            );
-            let (feed, reader) = (auditor.outbox.feed.clone(), auditor.reader());
+            let auditor = Auditor::<OpenRecord>::new(host.clone(), transport, trust, key, settings);
             let totals = totals_file::keep(&host, auditor.follower.totals());
-            let recorder = Recorder {
-                host: host.clone(),
-                transport,
-                trust,
-                feed,
-                feed_settings,
-                reader,
-                keep_days,
-                history_from: auditor.outbox.history_from.clone(),
-            };
-            let history = OptionFuture::from(
-                (keep_days > 0).then(|| Box::pin(recorder.run(shutdown.clone()))),
-            );
             let headers = auditor.keep_headers();
-            tokio::join!(auditor.run(shutdown), headers, totals, history);
+            tokio::join!(auditor.run(shutdown), headers, totals);
         }
         Form::Blind => {
             let auditor = Auditor::<BlindRecord>::new(host, transport, trust, key, settings);
@@ -115,11 +92,8 @@ impl<R: StoredRecord> Auditor<R> {
             .auditing(kept_header)
             .with_short_slices(settings.short_slices);
         let (sender, recent) = watch::channel(VecDeque::new());
-        let beginning =
-            if settings.history_days > 0 { Beginning::Unknown } else { Beginning::Nowhere };
-        let (progress, history_from) = (follower.progress(), watch::Sender::new(beginning));
-        let outbox =
-            Outbox { host, transport, feed, key, trust, progress, recent, history_from, settings };
+        let progress = follower.progress();
+        let outbox = Outbox { host, transport, feed, key, trust, progress, recent, settings };
         Self { follower, recent: sender, outbox }
     }
 

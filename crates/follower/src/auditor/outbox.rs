@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use rootbook_feed::calls::Report;
 use rootbook_feed::{FeedClient, LiveTrust};
-use rootbook_history::Beginning;
 use rootbook_io::Host;
 use rootbook_protocol::{BatchNumber, Cosignature, SigningKey};
 use rootbook_replica::{Accepted, Phase, Progress};
@@ -33,7 +32,6 @@ pub struct Outbox {
     /// The last [`MOST_UNSENT`], oldest first. Older ones are made again when a feed server lacks
     /// them.
     pub recent: watch::Receiver<VecDeque<(Accepted, Cosignature)>>,
-    pub history_from: watch::Sender<Beginning>,
     pub settings: Settings,
 }
 
@@ -90,11 +88,7 @@ impl Outbox {
             Phase::Halted => (State::Halted, detail),
         };
         let root = accepted.map(|signed| signed.header.post_root);
-        let (history_from, unbroken_from, earlier_runs) = match self.history_from.borrow().clone() {
-            Beginning::Unknown => (None, None, None),
-            Beginning::Nowhere => (batch.map(|newest| newest + 1), None, None),
-            Beginning::At { oldest, unbroken, earlier } => (Some(oldest), unbroken, earlier),
-        };
+        let history_from = batch.filter(|_| self.settings.history_days == 0).map(|it| it + 1);
         Report {
             state,
             batch,
@@ -102,8 +96,8 @@ impl Outbox {
             header: accepted,
             detail,
             history_from,
-            unbroken_from,
-            earlier_runs,
+            unbroken_from: None,
+            earlier_runs: None,
         }
     }
 }

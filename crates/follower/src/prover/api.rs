@@ -33,7 +33,6 @@ pub async fn handle(prover: &Prover, request: Request) -> Result<Response, Refus
         (&Method::POST, "/v1/proofs") => proofs(prover, request).await,
         (&Method::GET, "/") => Ok(page::response()),
         (&Method::GET, path) if path.starts_with("/%23") => Ok(page::for_escaped_link(path)),
-        (&Method::GET, "/v1/pins") => Ok(reply::json(&prover.pins.shown(&prover.reader))),
         (&Method::GET, "/v1/trust") => trust(prover, &request),
         (&Method::GET, "/healthz") => Ok(reply::typed("text/plain", "alive\n")),
         (&Method::GET, "/readyz") => {
@@ -151,12 +150,6 @@ async fn prove_at(
     batch: BatchNumber,
     tags: Vec<Tag>,
 ) -> Result<Answered, Refusal> {
-    if let Some(pin) = prover.pins.accepted(batch, &prover.reader) {
-        let signed = pin.published().signed;
-        let answer = Box::pin(routing::prove_pinned(prover, pin, tags)).await?;
-        return Ok(Answered { answer, signed });
-    }
-    // Unlike a pin, this only takes a handle on one of the latest roots.
     let recent = match prover.reader.pin(batch) {
         Ok(recent) => recent,
         // Boxed, like every rare wait here, so that the usual request does not carry its state.
@@ -201,9 +194,6 @@ async fn root(prover: &Prover, batch: &str, request: &Request) -> Result<Respons
     let wait = Wait::of(request, Wanted::Cosigners(0), 0)?;
     let signed = match (batch != "latest").then(|| parse(batch, "the batch")).transpose()? {
         None => prover.newest()?.published().signed,
-        Some(batch) if let Some(pin) = prover.pins.accepted(batch, &prover.reader) => {
-            pin.published().signed
-        }
         Some(batch) if let Ok(recent) = prover.reader.pin(batch) => recent.published().signed,
         Some(batch) => {
             let may_wait = Instant::now() < wait.deadline;

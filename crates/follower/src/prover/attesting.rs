@@ -56,16 +56,8 @@ pub async fn attest(
     let handovers = timeout(prover.batch_wait, prover.handovers.leading_to(header)).await;
     let handovers = handovers.map_err(|_| catching_up())?;
     let is_enough = |held: &[Cosignature]| wait.wanted.is_met(&prover.trust.borrow(), header, held);
-    // A pin keeps the cosignatures that the cosignature store has let go.
-    let pin = prover.pins.accepted(header.batch, &prover.reader);
-    let with_pinned = |held: Vec<_>| match &pin {
-        Some(pin) => pin.cosignatures_with(held),
-        None => held,
-    };
     let store = &prover.cosignature_store;
-    let mut enough = std::pin::pin!(store.wait_for(header, |held| {
-        is_enough(held) || (pin.is_some() && is_enough(&with_pinned(held.to_vec())))
-    }));
+    let mut enough = std::pin::pin!(store.wait_for(header, is_enough));
     let held = match enough.as_mut().now_or_never() {
         Some(held) => held,
         None if Instant::now() >= wait.deadline => store.cosignatures(header),
@@ -78,5 +70,5 @@ pub async fn attest(
             timeout_at(wait.deadline, enough).await.unwrap_or_else(|_| store.cosignatures(header))
         }
     };
-    Ok(Attested { header: signed, handovers, cosignatures: with_pinned(held) })
+    Ok(Attested { header: signed, handovers, cosignatures: held })
 }

@@ -1,4 +1,4 @@
-//! The members' port: status, other servers' shares of a proof, their pieces, and pins.
+//! The members' port: status, other servers' shares of a proof, and their pieces.
 
 use std::sync::Arc;
 
@@ -23,6 +23,6 @@ pub async fn handle(
         (Route::Piece, ["open", slice, ..]) if caller.role == Role::Prover => {
             prover.pieces.piece(Form::Open, parse(slice, "the slice")?).await.map(reply::stream)
         }
-        _ => prover.pins.handle(caller, request).await,
+        _ => Err(Refusal::no_route()),
     }
 }

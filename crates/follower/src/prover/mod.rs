@@ -17,7 +17,6 @@
 
 mod api;
 mod attesting;
-mod disk_proofs;
 mod freshness;
 mod gate;
 mod handovers;
@@ -28,7 +27,6 @@ mod proving;
 mod routing;
 mod server;
 mod settings;
-mod slow_ledger;
 #[cfg(test)]
 mod tests;
 
@@ -39,9 +37,8 @@ use std::sync::atomic::Ordering;
 use futures::future::{Either, ready};
 use rootbook_archive::History;
 use rootbook_feed::seen::answer_rollback_check;
-use rootbook_feed::{CosignatureStore, FeedClient, LiveTrust, OwnDeltas, Sources};
-use rootbook_history::{Duty, Keeper, Pins};
-use rootbook_io::{Host, reached};
+use rootbook_feed::{CosignatureStore, FeedClient, LiveTrust, Sources};
+use rootbook_io::Host;
 use rootbook_protocol::{BatchNumber, PROVABLE_ROOTS};
 use rootbook_replica::Follower;
 use rootbook_rpc::{Exposure, PublicServer, Transport};
@@ -51,7 +48,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 use server::{Prover, catching_up};
 pub use settings::{RoundSettings, RoutingSettings, Settings};
-use slow_ledger::DeltaKeeper;
 
 /// Runs a proof server until `shutdown`. It fails only if it cannot start.
 pub async fn run(
@@ -72,31 +68,14 @@ pub async fn run(
         CosignatureStore::open(&host, trust.clone(), settings.cosignature_store).await?;
     let sources = Sources::RelaysThenLedgers;
     let feed = FeedClient::new(&host, transport.clone(), trust.clone(), sources, settings.feed);
-    let deltas = OwnDeltas::new(&host);
-    feed.read_from(deltas.clone());
     let follower =
         Follower::new(host.clone(), feed.clone(), settings.replica.clone()).with_short_slices(true);
-    let pins = Pins::open(&host, trust.clone()).await?;
-    reached!("start: the proof server's pins are open");
-    let live = (follower.reader(), Duty::Proofs(settings.replica.slices));
-    let pinning = (settings.pins, settings.feed);
-    let keeper = Keeper::new(
-        &host,
-        transport.clone(),
-        pins.clone(),
-        live,
-        cosignature_store.clone(),
-        pinning,
-    );
-    let room_for_a_pin = keeper.wanted_room();
-    let _keeping = AbortOnDropHandle::new(tokio::spawn(keeper.run()));
     let prover = Arc::new(Prover::new(
         &host,
         &transport,
         trust,
         &follower,
         cosignature_store.clone(),
-        pins,
         &settings,
     ));
     let (watched, name) = (prover.clone(), transport.name().to_owned());
@@ -137,17 +116,8 @@ pub async fn run(
             // Copy again from the start: only now is the oldest provable batch known.
             copying().await
         };
-        let keeper = DeltaKeeper {
-            deltas: &deltas,
-            reader: &prover.reader,
-            feed: &feed,
-            transport: &transport,
-            pins: settings.pins,
-            range: settings.replica.slices,
-            room_for_a_pin: &room_for_a_pin,
-        };
         let handovers = prover.handovers.keep_current(&prover.reader, &feed);
-        tokio::join!(catching_up, handovers, keeper.run())
+        tokio::join!(catching_up, handovers)
     };
     let answer_user = {
         // Each thread counts its own references, or every request would write to one cache line.

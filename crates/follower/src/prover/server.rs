@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use rootbook_feed::{CosignatureStore, FeedClient, LiveTrust};
-use rootbook_history::{PinStatus, Pins};
 use rootbook_io::{Host, Lane, Turns, reached};
 use rootbook_protocol::{BatchNumber, SliceRange, Tag};
 use rootbook_replica::{Follower, Phase, Pieces, PinError, Pinned, Progress, ProveError, Reader};
@@ -14,7 +13,6 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::prover::Settings;
-use crate::prover::disk_proofs::DiskProofs;
 use crate::prover::freshness::{ALLOWED_LAG, Freshness, FreshnessChecker};
 use crate::prover::gate::Gate;
 use crate::prover::handovers::Handovers;
@@ -28,6 +26,8 @@ const JUST_AHEAD: u64 = 10;
 const INLINE_TAGS: usize = 16;
 /// Fewer than the lane has threads, so that the sync of the next batch always finds one free.
 const LONG_PROOFS_AT_ONCE: usize = 6;
+/// With the long proofs, this still leaves that thread free.
+const DISK_PROOFS_AT_ONCE: usize = 1;
 const CATCH_UP_PAUSE: Duration = Duration::from_millis(50);
 const DAMAGED: &str = "the proof server is repairing damaged slices";
 
@@ -37,9 +37,7 @@ pub struct Prover {
     pub handovers: Handovers,
     pub freshness_checker: FreshnessChecker,
     pub holders: Holders,
-    pub pins: Pins,
     pub pieces: Pieces,
-    pub disk_proofs: DiskProofs,
     pub trust: LiveTrust,
     pub requests: Gate,
     pub large_requests: Arc<Gate>,
@@ -51,6 +49,9 @@ pub struct Prover {
     pub is_stopping: AtomicBool,
     slices: Option<SliceRange>,
     long_proofs: Turns,
+    /// Proofs that wait for the disk have limits of their own, and so crowd out no others.
+    disk_requests: Gate,
+    disk_proofs: Turns,
     progress: watch::Receiver<Progress>,
     has_caught_up: AtomicBool,
     /// The latest batch that it has given as the newest.
@@ -64,7 +65,6 @@ impl Prover {
         trust: LiveTrust,
         follower: &Follower,
         cosignature_store: CosignatureStore,
-        pins: Pins,
         settings: &Settings,
     ) -> Self {
         Self {
@@ -73,9 +73,12 @@ impl Prover {
             handovers: Handovers::default(),
             freshness_checker: FreshnessChecker::default(),
             holders: Holders::new(transport.clone(), settings.routing),
-            pins,
             pieces: Pieces::without_blinders(host, follower.reader()),
-            disk_proofs: DiskProofs::new(host, settings.pinned_requests_at_once),
+            disk_requests: Gate::new(
+                settings.pinned_requests_at_once,
+                "requests that read the disk",
+            ),
+            disk_proofs: Turns::new(host.workers.clone(), Lane::Disk, DISK_PROOFS_AT_ONCE),
             trust,
             slices: settings.replica.slices,
             long_proofs: Turns::new(host.workers.clone(), Lane::Disk, LONG_PROOFS_AT_ONCE),
@@ -180,17 +183,13 @@ impl Prover {
         self.reader.newest().ok_or_else(catching_up)
     }
 
-    /// [`Self::recent`], but it waits until `deadline` for a batch that is just ahead, or to learn
-    /// whether an old one is pinned.
+    /// [`Self::recent`], but it waits until `deadline` for a batch that is just ahead.
     pub async fn recent_by(
         &self,
         batch: BatchNumber,
         deadline: Instant,
     ) -> Result<Pinned, Refusal> {
         self.wait_if_just_ahead(batch, deadline).await;
-        if let Err(PinError::TooOld { .. }) = self.reader.pin(batch) {
-            let _ = timeout_at(deadline, self.pins.until_asked()).await;
-        }
         self.recent(batch)
     }
 
@@ -217,17 +216,7 @@ impl Prover {
                 Refusal::not_found(format!("batch {batch} is not here yet: {error}"))
             }
             PinError::TooOld { .. } if self.reader.holds_full_window() => {
-                match self.pins.status(batch) {
-                    PinStatus::Unpinned => Refusal::gone(format!(
-                        "batch {batch} is too old to prove, and not pinned: {error}"
-                    )),
-                    PinStatus::Pinned => Refusal::unavailable(format!(
-                        "this server has no copy of pinned batch {batch} yet"
-                    )),
-                    PinStatus::Unknown => Refusal::unavailable(format!(
-                        "batch {batch} is too old for the latest roots, and until every proof server answers, this one cannot tell whether it is pinned"
-                    )),
-                }
+                Refusal::unavailable(format!("batch {batch} has left the latest roots: {error}"))
             }
             // It may well be among the latest roots, and another server will have it.
             PinError::TooOld { .. } | PinError::Empty => catching_up(),
@@ -251,8 +240,8 @@ impl Prover {
         let (mut proved, pinned, tags) = self.work(count, from_memory).await;
         if let Err(ProveError::Slow) = proved {
             reached!("prover: a recent root is proved from its records");
-            proved =
-                Box::pin(self.disk_proofs.in_turn(move || prove_slowly(&pinned, &tags))).await?;
+            let _under_way = self.disk_requests.enter()?;
+            proved = Box::pin(self.disk_proofs.run(move || prove_slowly(&pinned, &tags))).await;
         }
         proved.map_err(|error| match (error, self.reader.pin(batch)) {
             (ProveError::Pruned, Err(unheld)) => self.refuse(batch, unheld),
@@ -283,8 +272,7 @@ impl Prover {
                 .detail
                 .clone()
                 .or_else(|| self.reader.is_damaged().then(|| DAMAGED.into()))
-                .or_else(|| self.shortage())
-                .or_else(|| self.pins.trouble()),
+                .or_else(|| self.shortage()),
             ..NodeStatus::new(name, Role::Prover, state)
         }
     }

@@ -4,7 +4,6 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use rootbook_feed::{ClientSettings, CosignatureStoreSettings};
-use rootbook_history::PinSettings;
 use rootbook_rpc::Limits;
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +25,6 @@ pub struct Settings {
     /// Requests for proofs that read the disk: of a pinned batch, or of a root that memory has no
     /// room for. More get 503.
     pub pinned_requests_at_once: usize,
-    pub pins: PinSettings,
     pub rounds: RoundSettings,
     pub routing: RoutingSettings,
     pub limits: Limits,
@@ -45,7 +43,6 @@ impl Default for Settings {
             large_requests_at_once: 128,
             root_waits_at_once: 4_096,
             pinned_requests_at_once: 256,
-            pins: PinSettings::default(),
             rounds: RoundSettings::default(),
             routing: RoutingSettings::default(),
             limits: Limits::default(),

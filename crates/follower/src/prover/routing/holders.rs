@@ -78,7 +78,7 @@ struct Health {
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum PinStatus {
+enum Standing {
     /// One request in each period of shunning finds out whether it is back.
     OnTrial,
     Sound,
@@ -129,13 +129,13 @@ impl Holder {
         }
     }
 
-    fn standing(&self, now: Instant) -> PinStatus {
+    fn standing(&self, now: Instant) -> Standing {
         match &mut self.health.lock().shunned_until {
-            None => PinStatus::Sound,
-            Some(until) if now < *until => PinStatus::Shunned,
+            None => Standing::Sound,
+            Some(until) if now < *until => Standing::Shunned,
             Some(until) => {
                 *until = now + self.shun;
-                PinStatus::OnTrial
+                Standing::OnTrial
             }
         }
     }

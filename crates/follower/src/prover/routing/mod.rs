@@ -7,12 +7,10 @@
 
 mod holders;
 mod link;
-mod pinned;
 mod recent;
 mod serving;
 pub mod share;
 
 pub use self::holders::Holders;
-pub use self::pinned::prove as prove_pinned;
 pub use self::recent::{Leeway, prove};
 pub use self::serving::serve as serve_shares;

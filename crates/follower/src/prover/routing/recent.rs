@@ -118,7 +118,7 @@ async fn gather(prover: &Prover, pinned: &Pinned, whole: Question) -> Result<Sha
 
 /// Asks one holder, and the next as soon as that one has failed or is slow. One that lags is believed
 /// only when all the others have answered or fallen silent.
-pub async fn ask_any(
+async fn ask_any(
     prover: &Prover,
     holders: &[&Holder],
     question: &Question,
@@ -182,7 +182,7 @@ async fn checked(
 
 /// `places` has the place in the user's request of each of the shares' entries in turn. The result
 /// is checked as the user will check it.
-pub fn join(shares: &[Proved], places: &[usize]) -> Option<Proved> {
+fn join(shares: &[Proved], places: &[usize]) -> Option<Proved> {
     let ProofAnswer { batch, root, .. } = shares[0].answer;
     let (mut walks, mut rows) = (Vec::new(), Vec::new());
     for Proved { answer, entries } in shares {

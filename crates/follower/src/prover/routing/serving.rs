@@ -89,11 +89,10 @@ async fn own_share(prover: &Prover, question: Bytes) -> Result<Share, Refusal> {
     Box::pin(async {
         prover.wait_if_just_ahead(at_least, Instant::now() + prover.batch_wait).await;
         let newest = prover.newest()?.published().batch();
-        match (prover.recent(batch), prover.pins.accepted(batch, &prover.reader)) {
-            _ if newest < batch => Ok(Share::Behind { newest }),
-            (Err(_), Some(pin)) => prover.disk_proofs.share(pin, tags).await.map(Share::Proved),
-            (pinned, _) => prover.prove(pinned?, tags).await.map(Share::Proved),
+        if newest < batch {
+            return Ok(Share::Behind { newest });
         }
+        prover.prove(prover.recent(batch)?, tags).await.map(Share::Proved)
     })
     .await
 }

@@ -32,20 +32,13 @@ impl Workers for Catcher {
 async fn bare_server(ledger: &Ledger, workers: Arc<dyn Workers>) -> Arc<Prover> {
     let host = Host::inline(MemoryDisk::new());
     let (transport, trust) = (transport(&ledger.network, "prover-1"), ledger.trust.clone());
-    let mut members = transport.roster().members().to_vec();
-    members.retain(|member| !["prover-2", "prover-3"].contains(&&*member.name));
-    transport.set_roster(rootbook_rpc::Roster::new(members).unwrap());
     let settings = patient();
     let feed =
         FeedClient::new(&host, transport.clone(), trust.clone(), Sources::Ledgers, settings.feed);
     let follower = Follower::new(host.clone(), feed.clone(), settings.replica.clone());
     let store = CosignatureStore::open(&host, trust.clone(), Default::default()).await.unwrap();
-    let pins = Pins::open(&host, trust.clone()).await.unwrap();
-    let (live, pinning) = ((follower.reader(), Duty::Proofs(None)), (settings.pins, settings.feed));
-    let keeper = Keeper::new(&host, transport.clone(), pins.clone(), live, store.clone(), pinning);
     let proving = Host { workers, ..host };
-    let prover = Prover::new(&proving, &transport, trust, &follower, store, pins, &settings);
-    tokio::spawn(keeper.run());
+    let prover = Prover::new(&proving, &transport, trust, &follower, store, &settings);
     tokio::spawn(follower.run(|_| {}, CancellationToken::new()));
     tokio::select! {
         () = prover.catch_up(&feed) => {}
