@@ -1,4 +1,4 @@
-//! Objects that are named by their bytes: cosignatures, evidence, rosters and trust files.
+//! Objects that are named by their bytes. Rosters and trust files are kept just as they were read.
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -23,13 +23,31 @@ impl HistoryStore {
         self.put(name(kind, batch, Digest::of(&bytes)), bytes).await.map(drop)
     }
 
+    /// Keeps a roster or trust file that was in force at `batch`. It adds nothing if the store
+    /// already shows that file in force then or later, so every node may call it at every start.
+    pub async fn put_edition(
+        &self,
+        kind: Document,
+        batch: BatchNumber,
+        bytes: Bytes,
+    ) -> Result<(), HistoryError> {
+        let names = self.document_names(kind, None).await?;
+        let filed = || names.iter().filter_map(|name| name.batch());
+        let in_force = filed().rfind(|&at| at <= batch);
+        let digest = Digest::of(&bytes);
+        let same =
+            filed().find(|&at| Some(at) >= in_force && names.contains(&name(kind, at, digest)));
+        // Under its old name, this only mends damage.
+        self.put_document(kind, same.unwrap_or(batch), bytes).await
+    }
+
     /// Those filed with `batch`, or with `None` all of the kind, oldest first. A listing may lag, so
-    /// a new one may be left out. The caller checks their signatures.
-    pub async fn documents(
+    /// a new one may be left out.
+    pub async fn document_names(
         &self,
         kind: Document,
         batch: Option<BatchNumber>,
-    ) -> Result<Vec<Bytes>, HistoryError> {
+    ) -> Result<Vec<Name>, HistoryError> {
         let sample = name(kind, batch.unwrap_or_default(), Digest::ZERO);
         let whole = sample.to_string();
         let folder = match batch {
@@ -39,10 +57,20 @@ impl HistoryStore {
         let listed = self.objects.list(folder, None, usize::MAX).await?;
         let mut names: Vec<_> = listed.iter().filter_map(|text| Name::parse(text)).collect();
         names.dedup();
+        Ok(names)
+    }
+
+    /// All of [`Self::document_names`]. The caller checks their signatures.
+    pub async fn documents(
+        &self,
+        kind: Document,
+        batch: Option<BatchNumber>,
+    ) -> Result<Vec<Bytes>, HistoryError> {
+        let names = self.document_names(kind, batch).await?;
         try_join_all(names.into_iter().map(|name| self.document(name))).await
     }
 
-    async fn document(&self, name: Name) -> Result<Bytes, HistoryError> {
+    pub async fn document(&self, name: Name) -> Result<Bytes, HistoryError> {
         self.get(name, 0, |stored| async move {
             let bytes = stored.whole().await?;
             let is_named =

@@ -13,7 +13,7 @@
 //! | The way in | `history`, `reach` |
 //! | Where things are | `spans`, `prefix`, `names` |
 //! | Their bytes | `checksum`, `front`, `versions`, `part` |
-//! | Writing and reading each kind | `store`, `batches`, `layers`, `cells`, `headers`, `documents` |
+//! | Writing and reading each kind | `store`, `batches`, `layers`, `cells`, `headers`, `documents`, `cosignatures`, `evidence` |
 //! | The past | `changes`, `snapshots`, `packing`, `proving` |
 //! | What may go | `retention`, `sweep` |
 
@@ -21,8 +21,10 @@ mod batches;
 mod cells;
 mod changes;
 mod checksum;
+mod cosignatures;
 mod documents;
 mod error;
+mod evidence;
 mod front;
 mod headers;
 mod history;
@@ -41,7 +43,9 @@ mod sweep;
 mod versions;
 
 pub use cells::cell_depth;
+pub use cosignatures::Cosigned;
 pub use error::HistoryError;
+pub use evidence::EvidenceFile;
 pub use front::{Front, SliceNote};
 pub use history::{History, Kept};
 pub use names::{Document, Layer, Life, Name};

@@ -1,41 +1,65 @@
 //! Headers and cosignatures, which a receipt needs beside its proof.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use rootbook_archive::Document::{Cosignatures, Roster};
-use rootbook_archive::HistoryError::{Damaged, Mismatch, OtherHeader};
-use rootbook_archive::{History, HistoryStore, Policy, Run};
+use rootbook_archive::Document::Roster;
+use rootbook_archive::HistoryError::{Damaged, Mismatch, OtherHeader, Unknown};
+use rootbook_archive::{Cosigned, History, HistoryStore, Policy, Run};
 use rootbook_model::{LEDGER, Model, Write};
-use rootbook_objects::MemoryStore;
-use rootbook_protocol::{BatchNumber, Slicing};
+use rootbook_objects::{Faults, MemoryStore, Reach};
+use rootbook_protocol::{BatchNumber, Cosignature, Form, SigningKey, SliceRange, Slicing};
 
 fn open() -> (MemoryStore, HistoryStore) {
     let memory = MemoryStore::new(0);
     (memory.clone(), HistoryStore::new(memory.objects(), LEDGER, Slicing::new(0).unwrap()))
 }
 
-#[tokio::test]
-async fn a_reader_gets_each_writers_pack_once_and_is_told_of_damage() {
-    let (memory, store) = open();
-    let write = async || {
-        for (batch, text) in
-            [(63, "before"), (64, "early"), (127, "late"), (70, "early"), (128, "after")]
-        {
-            store.put_document(Cosignatures, BatchNumber(batch), text.into()).await.unwrap();
-        }
-    };
-    let read = async || store.documents(Cosignatures, Some(BatchNumber(100))).await;
-    write().await;
-    memory.contents().keys().for_each(|name| memory.damage(name));
-    assert!(matches!(read().await, Err(Damaged { .. })));
-    write().await;
-    let mut packs = read().await.unwrap();
-    packs.sort();
-    assert_eq!(packs, ["early", "late"]);
+fn cosignatures(batches: usize, auditor: u8) -> Vec<Cosignature> {
+    let mut model = Model::new(0);
+    let key = SigningKey::from_seed([auditor; 32]);
+    let slices = SliceRange::new(0, 0).unwrap();
+    let headers = (0..batches).map(|_| model.commit(&[]).sign().signed.header);
+    headers.map(|it| Cosignature::new(&it, Form::Blind, slices, BatchNumber(0), &key)).collect()
+}
 
-    for (batch, text) in [(1000, "second"), (9, "first")] {
-        store.put_document(Roster, BatchNumber(batch), text.into()).await.unwrap();
+#[tokio::test]
+async fn a_reader_gets_the_union_of_packs_and_damage_costs_only_what_it_touches() {
+    let (memory, store) = open();
+    let early = cosignatures(130, 1);
+    let late = cosignatures(130, 2);
+    store.put_cosignatures(&early).await.unwrap();
+    let first_packs = memory.contents();
+    store.put_cosignatures(&Vec::from_iter(early.iter().rev().copied())).await.unwrap();
+    assert_eq!((first_packs.len(), memory.contents().len()), (3, 3));
+    store.put_cosignatures(&[late[64], late[100], early[100]]).await.unwrap();
+    let read = async |batch| store.cosignatures(BatchNumber(batch)).await;
+    let both = read(100).await;
+    assert!(both.found.len() == 2 && both.found.contains(&late[100]) && both.doubt.is_none());
+
+    for (name, bytes) in first_packs {
+        let mut bytes = bytes.to_vec();
+        bytes[40] ^= 1;
+        memory.overwrite(&name, bytes.into());
     }
-    assert_eq!(store.documents(Roster, None).await.unwrap(), ["first", "second"].map(Bytes::from));
+    for (batch, left) in [(64, late[64]), (65, early[65])] {
+        let Cosigned { found, doubt } = read(batch).await;
+        assert!(found == [left] && matches!(doubt, Some(Damaged { .. })));
+    }
+    store.put_cosignatures(&early).await.unwrap();
+    assert_eq!(read(100).await, both);
+
+    memory.set_store_faults(Faults { reach: Reach::Away(Duration::ZERO), ..Faults::default() });
+    assert!(matches!(read(100).await.doubt, Some(Unknown(_))));
+}
+
+#[tokio::test]
+async fn an_edition_is_kept_once_for_each_time_that_it_came_into_force() {
+    let (_, store) = open();
+    for (batch, text) in [(9, "a"), (20, "a"), (1000, "b"), (999, "b"), (1001, "b"), (2000, "a")] {
+        store.put_edition(Roster, BatchNumber(batch), text.into()).await.unwrap();
+    }
+    assert_eq!(store.documents(Roster, None).await.unwrap(), ["a", "b", "a"].map(Bytes::from));
 }
 
 #[tokio::test]

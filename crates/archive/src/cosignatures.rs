@@ -1,0 +1,103 @@
+//! Cosignatures, in packs that each hold some of those of one group of 64 batches.
+//!
+//! ```text
+//! a pack = "RBCP" ‖ version (1 byte) ‖ cosignatures, by batch, auditor and signature
+//! ```
+//!
+//! They come late, so a group may have several packs, and readers take the union.
+
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use rootbook_protocol::{BatchNumber, Cosignature, Encoded};
+
+use crate::error::HistoryError;
+use crate::names::{Document, Name};
+use crate::store::HistoryStore;
+
+const PREAMBLE: &[u8] = b"RBCP\x01";
+const WRITES_AT_ONCE: usize = 16;
+
+/// What could be read. They may be under any header and key, and their signatures are not checked.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Cosigned {
+    pub found: Vec<Cosignature>,
+    /// Why the store may have more. While there is one, too few is no verdict.
+    pub doubt: Option<HistoryError>,
+}
+
+/// The same cosignatures so make the same pack, whoever writes it.
+fn put_in_order(cosignatures: &mut Vec<Cosignature>) {
+    cosignatures.sort_unstable_by_key(|one| (one.batch, one.auditor, one.signature.0));
+    cosignatures.dedup();
+}
+
+fn group_of(one: &Cosignature) -> BatchNumber {
+    one.batch.round_down(Name::COSIGNED_BATCHES)
+}
+
+impl HistoryStore {
+    /// Writes one pack for each group that they touch. They may be in any order.
+    pub async fn put_cosignatures(&self, cosignatures: &[Cosignature]) -> Result<(), HistoryError> {
+        let mut all = cosignatures.to_vec();
+        put_in_order(&mut all);
+        let write = |group: &[Cosignature]| {
+            let mut pack = PREAMBLE.to_vec();
+            group.iter().for_each(|one| one.write(&mut pack));
+            self.put_document(Document::Cosignatures, group[0].batch, pack.into())
+        };
+        let groups = all.chunk_by(|one, next| group_of(one) == group_of(next));
+        let writes = Vec::from_iter(groups.map(write));
+        stream::iter(writes).buffer_unordered(WRITES_AT_ONCE).try_collect().await
+    }
+
+    /// Only the policy says whether `batch` is kept at all.
+    pub async fn cosignatures(&self, batch: BatchNumber) -> Cosigned {
+        self.cosignatures_where(batch, |one| one.batch == batch).await
+    }
+
+    /// Those of all 64 batches in the group of `batch`, in order.
+    pub async fn cosignatures_of_group(&self, batch: BatchNumber) -> Cosigned {
+        self.cosignatures_where(batch, |_| true).await
+    }
+
+    async fn cosignatures_where(
+        &self,
+        batch: BatchNumber,
+        is_wanted: impl Fn(&Cosignature) -> bool,
+    ) -> Cosigned {
+        let names = match self.document_names(Document::Cosignatures, Some(batch)).await {
+            Ok(names) => names,
+            Err(failure) => return Cosigned { found: Vec::new(), doubt: Some(failure) },
+        };
+        let packs = join_all(names.iter().map(|&name| self.cosignature_pack(name))).await;
+        let mut all = Cosigned::default();
+        for (name, pack) in names.into_iter().zip(packs) {
+            match pack {
+                Ok(sound) => all.found.extend(sound.into_iter().filter(&is_wanted)),
+                Err(failure) => {
+                    if matches!(failure, HistoryError::Damaged { .. }) {
+                        let remains = self.remains_of_pack(name).await.into_iter();
+                        all.found.extend(remains.filter(|one| is_wanted(one) && one.is_signed()));
+                    }
+                    all.doubt.get_or_insert(failure);
+                }
+            }
+        }
+        put_in_order(&mut all.found);
+        all
+    }
+
+    async fn cosignature_pack(&self, name: Name) -> Result<Vec<Cosignature>, HistoryError> {
+        let bytes = self.document(name).await?;
+        let decoded = bytes.strip_prefix(PREAMBLE).map(Cosignature::decode_joined);
+        let sound = decoded.and_then(Result::ok);
+        sound.ok_or_else(|| HistoryError::damaged(name, "a later release wrote it"))
+    }
+
+    /// Nothing can make a pack again once its auditors are gone, and each record proves itself.
+    async fn remains_of_pack(&self, name: Name) -> Vec<Cosignature> {
+        let bytes = self.get(name, 0, |stored| stored.whole()).await.unwrap_or_default();
+        let records = bytes.get(PREAMBLE.len()..).unwrap_or_default().chunks(Cosignature::BYTES);
+        records.filter_map(|record| Cosignature::decode(record).ok()).collect()
+    }
+}
