@@ -78,6 +78,8 @@ impl Layer {
 impl Name {
     pub const HEADER_BATCHES: u64 = 2048;
     pub const COSIGNED_BATCHES: u64 = 64;
+    /// Every name is under one of these, which are in byte order.
+    pub const TOP_FOLDERS: [&str; 3] = ["forever/", "kept/", "recent/"];
 
     pub fn folder(self) -> &'static str {
         match self {

@@ -19,6 +19,7 @@ pub mod recent;
 pub mod relay;
 mod retention_clock;
 pub mod seen;
+mod served_store;
 mod server;
 mod settings;
 mod short;
@@ -41,6 +42,7 @@ pub use patience::Failures;
 pub use retention_clock::RetentionClock;
 pub use rootbook_io::Damage;
 pub use seen::{SEEN, seen_header};
+pub use served_store::{ServedStore, StoreRoutes};
 pub use server::{FeedServer, Pieces};
 pub use settings::{
     ArchiveSettings, ClientSettings, CosignatureStoreSettings, ServerSettings, Settings,

@@ -57,7 +57,7 @@ pub enum RelayError {
 pub async fn run(
     host: Host,
     transport: Transport,
-    _history: History,
+    history: History,
     trust: LiveTrust,
     settings: Settings,
     shutdown: CancellationToken,
@@ -110,13 +110,14 @@ pub async fn run(
 
     let stop = shutdown.child_token();
     let answering = relay.clone();
+    let answer = move |caller, request| answering.clone().answer(caller, request);
     let (written, ..) = tokio::join!(
         biased;
         relay.archive.run(stop.clone()).inspect(|_| stop.cancel()),
         stop.run_until_cancelled(relay.follow()),
         stop.run_until_cancelled(relay.spare_the_leader(&transport)),
         stop.run_until_cancelled(relay.watch_source(&transport)),
-        port.serve(move |caller, request| answering.clone().answer(caller, request), stop.clone()),
+        port.serve(crate::StoreRoutes::before(history.clone(), Role::Relay, answer), stop.clone()),
         cosignature_store.run(stop.clone()),
         stop.run_until_cancelled(relay.archive.mend(&relay.ledgers)),
         stop.run_until_cancelled(relay.server.backfill(&host, &transport, trust, settings.client)),

@@ -12,7 +12,7 @@ use rootbook_io::{Host, Lane, reached};
 use rootbook_protocol::BatchNumber;
 use rootbook_raft::Consensus;
 use rootbook_replica::{Pieces, Replica};
-use rootbook_rpc::{PortKind, Roster, Transport};
+use rootbook_rpc::{PortKind, Role, Roster, Transport};
 use rootbook_submit::api::SEEN_HEADER;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
@@ -65,7 +65,7 @@ pub async fn run_on(
     host: Host,
     transport: Transport,
     keys: Keys,
-    (anchor, _store): (Anchor, History),
+    (anchor, store): (Anchor, History),
     trust: LiveTrust,
     settings: Settings,
     shutdown: CancellationToken,
@@ -147,6 +147,7 @@ pub async fn run_on(
         node.settings.workers.clone(),
         routes::handler(node.clone(), feed.clone()),
     );
+    let handler = rootbook_feed::StoreRoutes::before(store.clone(), Role::Ledger, handler);
     tasks.spawn(port.serve(handler, stop.clone()));
     let backfill = backfill_until_halted(node.clone(), feed, trust);
     tasks.spawn(stop.clone().run_until_cancelled_owned(backfill).map(drop));

@@ -154,6 +154,13 @@ routes! {
     /// Which batches' deltas are kept, and in `rootbook-keep-ms` for how long
     Deltas: GET "/v1/deltas" => ROLES;
 
+    /// A range of one of the history's objects
+    StoredObject: GET "/v1/store/object" => OPEN_READERS;
+    /// A page of the names of the history's objects
+    StoredNames: GET "/v1/store/names" => OPEN_READERS;
+    /// The number of a recent edition of the history's policy
+    StoredEdition: GET "/v1/store/edition" => OPEN_READERS;
+
     /// A stream of cosignatures
     Cosignatures: GET "/v1/cosignatures" => ROLES;
     /// A batch's cosignatures

@@ -162,14 +162,16 @@ impl Prepared {
         shutdown: CancellationToken,
     ) -> Result<()> {
         let ledger = trust.borrow().ledger;
-        let open = |section: &StoreSection| {
+        let open = |section: &StoreSection, workers| {
             let base = section.base(&holder_of(&folder.path)?);
-            anyhow::Ok(Store::new(platform, host.workers.clone(), &base, ledger, section.places()))
+            anyhow::Ok(Store::new(platform, workers, &base, ledger, section.places()))
         };
+        // A folder's reads get threads of their own, so that no sync of the node's queues behind them.
+        let history = |section: &StoreSection| open(section, platform.workers(1)?)?.history();
         match self {
             Self::Ledger(keys, section, settings) => {
-                let store = open(&section)?;
-                let store = (store.anchor(section.anchor_id())?, store.history()?);
+                let anchor = open(&section, host.workers.clone())?.anchor(section.anchor_id())?;
+                let store = (anchor, history(&section)?);
                 rootbook_ledger::run(host, transport, keys, store, trust, settings, shutdown)
                     .await?
             }
@@ -177,14 +179,14 @@ impl Prepared {
                 rootbook_ledger::run_worker(host, transport, trust, settings, shutdown).await?
             }
             Self::Prover(exposure, section, settings) => {
-                let history = open(&section)?.history()?;
+                let history = history(&section)?;
                 rootbook_follower::prover::run(
                     host, transport, history, trust, exposure, settings, shutdown,
                 )
                 .await?
             }
             Self::Relay(section, settings) => {
-                let history = open(&section)?.history()?;
+                let history = history(&section)?;
                 relay::run(host, transport, history, trust, settings, shutdown).await?
             }
             Self::Auditor(identity, settings) => {

@@ -41,7 +41,7 @@ use rootbook_feed::{CosignatureStore, FeedClient, LiveTrust, Sources};
 use rootbook_io::Host;
 use rootbook_protocol::{BatchNumber, PROVABLE_ROOTS};
 use rootbook_replica::Follower;
-use rootbook_rpc::{Exposure, PublicServer, Transport};
+use rootbook_rpc::{Exposure, PublicServer, Role, Transport};
 use thread_local::ThreadLocal;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -53,7 +53,7 @@ pub use settings::{RoundSettings, RoutingSettings, Settings};
 pub async fn run(
     host: Host,
     transport: Transport,
-    _history: History,
+    history: History,
     trust: LiveTrust,
     exposure: Exposure,
     settings: Settings,
@@ -147,6 +147,8 @@ pub async fn run(
             }
         }
     };
+    let answer_member =
+        rootbook_feed::StoreRoutes::before(history.clone(), Role::Prover, answer_member);
     // On a task of its own, so that a storm of new connections cannot hold up the follower.
     let users = AbortOnDropHandle::new(tokio::spawn(users.serve(answer_user, shutdown.clone())));
     // The last answers may need a batch, cosignatures or another range's holder, so all else goes on.

@@ -51,6 +51,9 @@ const USUAL: &str = "
     LWRPO-E-K GET /v1/pieces/open/0
     LWRPO-E-K GET /v1/assets/3
     LWRPOBE-- GET /v1/deltas
+    LWRPO-E-K GET /v1/store/object
+    LWRPO-E-K GET /v1/store/names
+    LWRPO-E-K GET /v1/store/edition
     LWRPOBE-- GET /v1/cosignatures
     LWRPOBE-- GET /v1/cosignatures/7
     ----OB--- POST /v1/cosignatures

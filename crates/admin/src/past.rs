@@ -1,0 +1,30 @@
+//! How a command reaches the history.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use rootbook_archive::History;
+use rootbook_feed::ServedStore;
+
+use crate::Cluster;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    /// Read-only, and with no keys to the store.
+    ThroughNodes,
+    /// The exchange opens its store, and an auditor its own folder.
+    Offline,
+}
+
+impl Cluster {
+    /// Asks nobody anything.
+    pub fn history_by(&self, way: Way) -> Result<History> {
+        match way {
+            Way::ThroughNodes => Ok(History::new(
+                Arc::new(ServedStore::new(self.transport()?)),
+                self.trust()?.ledger,
+            )),
+            Way::Offline => self.history(),
+        }
+    }
+}

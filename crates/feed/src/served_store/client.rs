@@ -1,0 +1,188 @@
+//! The store, read through whichever node answers.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::{self, FuturesUnordered};
+use parking_lot::Mutex;
+use rootbook_archive::Name;
+use rootbook_objects::{Creation, Objects, StoreError, StoreErrorKind, async_trait, check_name};
+use rootbook_rpc::{CallError, Peer, Reply, Role, Route, StatusCode, Transport};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout};
+
+use super::{MOST_BYTES, MOST_NAMES, Page};
+
+/// In order of preference. Roots wait for ledger nodes.
+const SERVING_ROLES: [Role; 3] = [Role::Relay, Role::Prover, Role::Ledger];
+/// Each takes a connection, of the 256 that all of a member's processes share at a node.
+const CALLS_AT_ONCE: usize = 64;
+const PIECES_AT_ONCE: usize = 4;
+/// Most objects that are read whole are smaller, and a node sets room aside for all that is asked.
+const FIRST_PIECE_BYTES: u64 = (1 << 20) - 1;
+/// With no start of an answer for this long, the next node is asked too.
+const HEDGE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(20);
+/// For this long, a node that failed or was outrun is asked last.
+const DISFAVOUR: Duration = Duration::from_secs(10);
+
+/// It has only the history's objects, and cannot be written.
+pub struct ServedStore {
+    transport: Transport,
+    calls: Semaphore,
+    last_failures: Mutex<HashMap<String, Instant>>,
+}
+
+impl ServedStore {
+    pub fn new(transport: Transport) -> Self {
+        Self { transport, calls: Semaphore::new(CALLS_AT_ONCE), last_failures: Mutex::default() }
+    }
+
+    /// An edition of the policy that exists, and is seldom far from the newest.
+    pub async fn recent_edition(&self) -> Result<u64, StoreError> {
+        self.ask(Route::StoredEdition.path(), Reply::json).await
+    }
+
+    fn servers(&self) -> Vec<Peer> {
+        let mut servers = SERVING_ROLES.map(|role| self.transport.peers(role)).concat();
+        let mut last_failures = self.last_failures.lock();
+        last_failures.retain(|_, failed| failed.elapsed() < DISFAVOUR);
+        servers.sort_by_key(|server| last_failures.contains_key(server.name()));
+        servers
+    }
+
+    async fn ask<T, F>(&self, path: &str, read: impl Fn(Reply) -> F) -> Result<T, StoreError>
+    where
+        F: Future<Output = Result<T, CallError>>,
+    {
+        let _turn = self.calls.acquire().await;
+        let servers = self.servers();
+        let mut unasked = servers.iter().enumerate();
+        let mut asked = FuturesUnordered::new();
+        let mut causes = Vec::new();
+        loop {
+            if let Some((place, server)) = unasked.next() {
+                asked.push(async move { (place, server.get(path).timeout(TIMEOUT).send().await) });
+            }
+            let (place, answer) = match timeout(HEDGE, asked.next()).await {
+                Ok(Some((place, Ok(reply)))) => (place, read(reply).await),
+                Ok(Some((place, Err(error)))) => (place, Err(error)),
+                Ok(None) => break,
+                Err(_silence) => continue,
+            };
+            match answer {
+                Ok(answer) => {
+                    let passed = servers[..place].iter().map(|server| server.name().to_owned());
+                    self.last_failures.lock().extend(passed.map(|name| (name, Instant::now())));
+                    return Ok(answer);
+                }
+                Err(error) => causes.push((servers[place].name(), error)),
+            }
+        }
+        // One that tried its store knows most.
+        causes.sort_by_key(|(_, error)| error.status() != Some(StatusCode::SERVICE_UNAVAILABLE));
+        Err(StoreError::unreachable(match causes.first() {
+            Some((name, error)) => format!("no node could read it: {name}: {error}"),
+            None => "the roster has no node that offers it".to_owned(),
+        }))
+    }
+
+    async fn piece(&self, name: &str, from: u64, count: u64) -> Result<Option<Bytes>, StoreError> {
+        let path = format!("{}?name={name}&from={from}&count={count}", Route::StoredObject.path());
+        self.ask(&path, |reply| read_piece(reply, count as usize)).await
+    }
+
+    async fn pieces(
+        &self,
+        name: &str,
+        range: Range<u64>,
+        at_once: usize,
+    ) -> Result<Option<Bytes>, StoreError> {
+        let end = range.end;
+        let mut pieces = stream::iter(range.step_by(MOST_BYTES as usize))
+            .map(|from| self.piece(name, from, MOST_BYTES.min(end - from)))
+            .buffered(at_once);
+        let mut joined = Vec::new();
+        while let Some(piece) = pieces.next().await {
+            let Some(piece) = piece? else { return Ok(None) };
+            joined.extend_from_slice(&piece);
+            if (piece.len() as u64) < MOST_BYTES {
+                break;
+            }
+        }
+        Ok(Some(joined.into()))
+    }
+}
+
+/// A far link may take long over a piece, so only silence ends it.
+async fn read_piece(mut reply: Reply, count: usize) -> Result<Option<Bytes>, CallError> {
+    if reply.status() == StatusCode::NO_CONTENT {
+        return Ok(None);
+    }
+    let mut piece = Vec::new();
+    while let Some(chunk) = reply.chunk(TIMEOUT).await? {
+        piece.extend_from_slice(&chunk);
+        if piece.len() > count {
+            return Err(CallError::Malformed(format!("over {count} bytes")));
+        }
+    }
+    Ok(Some(piece.into()))
+}
+
+fn read_only() -> StoreError {
+    StoreError::new(StoreErrorKind::Denied, "nodes offer it only for reading")
+}
+
+#[async_trait]
+impl Objects for ServedStore {
+    async fn create(&self, _: &str, _: Bytes) -> Result<Creation, StoreError> {
+        Err(read_only())
+    }
+
+    async fn read(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
+        match self.read_range(name, 0..FIRST_PIECE_BYTES).await? {
+            Some(first) if first.len() as u64 == FIRST_PIECE_BYTES => {
+                let rest = self.pieces(name, FIRST_PIECE_BYTES..u64::MAX, 1).await?;
+                Ok(rest.map(|rest| [first, rest].concat().into()))
+            }
+            whole => Ok(whole),
+        }
+    }
+
+    async fn read_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, StoreError> {
+        check_name(name)?;
+        match range.end.saturating_sub(range.start) {
+            count @ ..=MOST_BYTES => self.piece(name, range.start, count).await,
+            _ => self.pieces(name, range, PIECES_AT_ONCE).await,
+        }
+    }
+
+    async fn list(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<String>, StoreError> {
+        let folders = if prefix.is_empty() { &Name::TOP_FOLDERS[..] } else { &[prefix] };
+        let route = Route::StoredNames.path();
+        let mut names = Vec::new();
+        for folder in folders {
+            let mut more_after = Some(after.unwrap_or(folder).to_owned());
+            while let Some(after) = more_after.filter(|_| names.len() < limit) {
+                let count = MOST_NAMES.min(limit - names.len());
+                let path = format!("{route}?prefix={folder}&after={after}&count={count}");
+                let page: Page = self.ask(&path, Reply::json).await?;
+                names.extend(page.names);
+                more_after = page.more_after;
+            }
+        }
+        Ok(names)
+    }
+
+    async fn remove(&self, _: &str) -> Result<(), StoreError> {
+        Err(read_only())
+    }
+}

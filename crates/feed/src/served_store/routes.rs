@@ -1,0 +1,151 @@
+//! What a node answers about its store, and how much of the node that may take.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, Either};
+use futures::{FutureExt, stream};
+use parking_lot::Mutex;
+use rootbook_archive::{History, Name};
+use rootbook_objects::check_name;
+use rootbook_rpc::{Caller, Refusal, Request, Response, Role, Route, query, reply};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::yield_now;
+use tokio::time::{Instant, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{MOST_BYTES, MOST_NAMES, Page};
+
+/// A request takes one turn, and one more for each [`BYTES_PER_TURN`], until its answer is sent.
+const TURNS: usize = 256;
+/// Roots wait for a ledger node's threads and link.
+const TURNS_ON_A_LEDGER_NODE: usize = 32;
+const BYTES_PER_TURN: u64 = 1 << 20;
+const TURN_PATIENCE: Duration = Duration::from_secs(10);
+/// Other tasks run between stretches, each of which takes some tens of microseconds to encrypt.
+const STRETCH_BYTES: usize = 64 << 10;
+const EDITION_LIFETIME: Duration = Duration::from_secs(60);
+
+pub struct StoreRoutes {
+    history: History,
+    turns: Arc<Semaphore>,
+    /// No member gets more than half, so one that reads slowly does not keep the others out.
+    turns_per_member: usize,
+    members_turns: Mutex<HashMap<String, Arc<Semaphore>>>,
+    last_refresh: Mutex<Option<(Instant, AbortOnDropHandle<()>)>>,
+}
+
+impl StoreRoutes {
+    /// A handler that answers these routes for a node with `role`, and passes others to `rest`.
+    pub fn before<H, F>(
+        history: History,
+        role: Role,
+        rest: H,
+    ) -> impl Fn(Caller, Request) -> Either<BoxFuture<'static, F::Output>, F>
+    where
+        H: Fn(Caller, Request) -> F,
+        F: Future<Output = Result<Response, Refusal>>,
+    {
+        let turns = if role == Role::Ledger { TURNS_ON_A_LEDGER_NODE } else { TURNS };
+        let routes = Arc::new(Self {
+            history,
+            turns: Arc::new(Semaphore::new(turns)),
+            turns_per_member: turns / 2,
+            members_turns: Mutex::default(),
+            last_refresh: Mutex::default(),
+        });
+        move |caller, request| {
+            Either::Left(match Route::find(request.method(), request.uri().path()) {
+                Ok((Route::StoredObject, _)) => routes.clone().object(caller, request).boxed(),
+                Ok((Route::StoredNames, _)) => routes.clone().names(caller, request).boxed(),
+                Ok((Route::StoredEdition, _)) => routes.clone().edition().boxed(),
+                _ => return Either::Right(rest(caller, request)),
+            })
+        }
+    }
+
+    async fn object(
+        self: Arc<Self>,
+        caller: Caller,
+        request: Request,
+    ) -> Result<Response, Refusal> {
+        let name = query::<String>(request.uri(), "name")?.filter(|it| Name::parse(it).is_some());
+        let name = name.ok_or_else(|| Refusal::bad_request("name is not one of the history's"))?;
+        let from = query::<u64>(request.uri(), "from")?.unwrap_or(0);
+        let count = query(request.uri(), "count")?.unwrap_or(MOST_BYTES);
+        if count > MOST_BYTES {
+            return Err(Refusal::bad_request(format!("count must be at most {MOST_BYTES}")));
+        }
+        let turns = self.take_turns(&caller, count).await?;
+        let found = self.history.objects().read_range(&name, from..from.saturating_add(count));
+        let Some(bytes) = found.await.map_err(Refusal::unavailable)? else {
+            return Ok(reply::empty());
+        };
+        if bytes.len() <= STRETCH_BYTES {
+            return Ok(reply::bytes(bytes));
+        }
+        Ok(reply::stream(stream::unfold((bytes, turns), |(mut rest, turns)| async move {
+            yield_now().await;
+            let stretch = rest.split_to(STRETCH_BYTES.min(rest.len()));
+            (!stretch.is_empty()).then_some((Ok(stretch), (rest, turns)))
+        })))
+    }
+
+    async fn names(self: Arc<Self>, caller: Caller, request: Request) -> Result<Response, Refusal> {
+        let prefix = query::<String>(request.uri(), "prefix")?.filter(|prefix| {
+            Name::TOP_FOLDERS.iter().any(|top| prefix.starts_with(top))
+                && prefix.strip_suffix('/').is_some_and(|folder| check_name(folder).is_ok())
+        });
+        let prefix =
+            prefix.ok_or_else(|| Refusal::bad_request("prefix is not a folder of the history"))?;
+        let after = query::<String>(request.uri(), "after")?;
+        let count = query(request.uri(), "count")?.unwrap_or(MOST_NAMES);
+        if !(1..=MOST_NAMES).contains(&count) {
+            return Err(Refusal::bad_request(format!("count must be from 1 to {MOST_NAMES}")));
+        }
+        let _turns = self.take_turns(&caller, 0).await?;
+        let listed = self.history.objects().list(&prefix, after.as_deref(), count).await;
+        let mut names = listed.map_err(Refusal::unavailable)?;
+        let more_after = names.get(count - 1).cloned();
+        names.retain(|name| Name::parse(name).is_some());
+        Ok(reply::json(&Page { names, more_after }))
+    }
+
+    /// It only shortens the caller's search, so the caller does not wait for a newer one.
+    async fn edition(self: Arc<Self>) -> Result<Response, Refusal> {
+        let edition = self.known_edition().await?;
+        let mut last_refresh = self.last_refresh.lock();
+        if last_refresh.as_ref().is_none_or(|(began, _)| began.elapsed() > EDITION_LIFETIME) {
+            let history = self.history.clone();
+            let refresh = tokio::spawn(async move { drop(history.current().await) });
+            *last_refresh = Some((Instant::now(), AbortOnDropHandle::new(refresh)));
+        }
+        Ok(reply::json(&edition))
+    }
+
+    async fn known_edition(&self) -> Result<u64, Refusal> {
+        match self.history.last_known() {
+            Some(kept) => Ok(kept.edition),
+            None => Ok(self.history.current().await.map_err(Refusal::unavailable)?.edition),
+        }
+    }
+
+    async fn take_turns(
+        &self,
+        caller: &Caller,
+        bytes: u64,
+    ) -> Result<[OwnedSemaphorePermit; 2], Refusal> {
+        let share = || Arc::new(Semaphore::new(self.turns_per_member));
+        let own =
+            self.members_turns.lock().entry(caller.name.clone()).or_insert_with(share).clone();
+        let take = async |turns: Arc<Semaphore>| {
+            let taken = turns.acquire_many_owned((1 + bytes / BYTES_PER_TURN) as u32);
+            let taken = timeout(TURN_PATIENCE, taken).await.ok().and_then(Result::ok);
+            taken.ok_or_else(|| Refusal::unavailable("too many reads of the store are under way"))
+        };
+        let turns = [take(own).await?, take(self.turns.clone()).await?];
+        // A node that was given the wrong store must not say that this ledger's lacks something.
+        self.known_edition().await.map(|_| turns)
+    }
+}
