@@ -11,6 +11,7 @@ use rootbook_protocol::{DecodeError, Hash, Header, Reader, Subtree};
 
 use crate::checksum::ensure;
 use crate::error::{HistoryError, require};
+use crate::front::Front;
 use crate::names::Name;
 use crate::spans::{Level, Span};
 use crate::store::HistoryStore;
@@ -51,6 +52,17 @@ pub fn read(depth: u8, reader: &mut Reader<'_>) -> Result<Vec<Subtree>, DecodeEr
     ensure(usize::from(depth) <= MAX_DEPTH, "its cells are too deep")?;
     let cell = |_| Ok(Subtree { hash: Hash(reader.array()?), count: reader.u32()?.into() });
     (0..1 << depth).map(cell).collect()
+}
+
+/// Checks a whole object against its span's fronts.
+pub fn check(bytes: &[u8], fronts: &[Front]) -> Result<(), DecodeError> {
+    let mut reader = Reader::new(bytes);
+    ensure(reader.array()? == PREAMBLE, "it is not of a form that this release reads")?;
+    let depth = reader.u8()?;
+    fronts.iter().try_for_each(|front| {
+        let root = join(&read(depth, &mut reader)?).root();
+        ensure(root == front.header().post_root, "it lacks a batch's root")
+    })
 }
 
 impl HistoryStore {

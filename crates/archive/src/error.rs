@@ -27,6 +27,9 @@ pub enum HistoryError {
     /// Another ledger shares the store, or this one has forked. The signature is not checked.
     #[error("the store has another header for batch {}", .0.header.batch)]
     OtherHeader(Box<SignedHeader>),
+    /// Nothing was copied.
+    #[error("the source lacks the copy's {0}, so it was put back, or restored to an earlier state")]
+    Behind(String),
     /// What was passed in, or put together from sound objects, is not what the header binds.
     #[error("{0} does not match the signed header")]
     Mismatch(String),

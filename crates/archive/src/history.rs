@@ -179,6 +179,22 @@ impl History {
         if edition.ledger == self.ledger { Ok(edition) } else { Err(HistoryError::OtherLedger) }
     }
 
+    pub(crate) async fn policy_of(&self, edition: u64) -> Result<Policy, HistoryError> {
+        Ok(self.edition(edition).await?.policy)
+    }
+
+    pub(crate) async fn copy_edition(
+        &self,
+        number: u64,
+        to: &HistoryStore,
+    ) -> Result<(), HistoryError> {
+        let name = Name::Policy(number);
+        let bytes = self.edition(number).await?.encode();
+        to.put(name, bytes.clone()).await?;
+        let _there_already = to.objects.create(&name.of_copy(1), bytes).await?;
+        Ok(())
+    }
+
     async fn listed_after(&self, number: u64) -> Result<Option<u64>, HistoryError> {
         let name = Name::Policy(number);
         let after = name.to_string();

@@ -11,6 +11,7 @@
 //! | Subject | Modules |
 //! |---|---|
 //! | The way in | `history`, `reach` |
+//! | A second store | `copying` |
 //! | Where things are | `spans`, `prefix`, `names` |
 //! | Their bytes | `checksum`, `front`, `versions`, `part` |
 //! | Writing and reading each kind | `store`, `batches`, `layers`, `cells`, `headers`, `documents`, `cosignatures`, `evidence` |
@@ -21,6 +22,7 @@ mod batches;
 mod cells;
 mod changes;
 mod checksum;
+mod copying;
 mod cosignatures;
 mod documents;
 mod error;
@@ -43,6 +45,7 @@ mod sweep;
 mod versions;
 
 pub use cells::cell_depth;
+pub use copying::{Copied, Copier};
 pub use cosignatures::Cosigned;
 pub use error::HistoryError;
 pub use evidence::EvidenceFile;

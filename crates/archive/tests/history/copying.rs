@@ -1,0 +1,171 @@
+//! A second store that follows the first.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use rootbook_archive::{
+    Command, Copier, Document, History, HistoryError, Layer, Life, Name, Policy,
+};
+use rootbook_model::LEDGER;
+use rootbook_objects::{Faults, MemoryStore};
+use rootbook_protocol::BatchNumber;
+
+use crate::ledger::{BOUND, Ledger};
+
+const HOUR_MS: u64 = 3_600_000;
+const HELD: BatchNumber = BatchNumber(BOUND.0 - 30);
+
+fn history(store: &MemoryStore) -> History {
+    History::new(store.objects(), LEDGER)
+}
+
+fn copier(from: &MemoryStore, to: &MemoryStore) -> Copier {
+    Copier::new(history(from), history(to))
+}
+
+/// A store with the ledger's first ten batches.
+async fn young(ledger: &Ledger) -> MemoryStore {
+    let source = MemoryStore::new(1);
+    let store = ledger.open(source.objects());
+    ledger.put_base(&store).await.unwrap();
+    for batch in (ledger.run.base + 1).through(ledger.run.base + 10) {
+        ledger.put_batch(&store, batch).await.unwrap();
+    }
+    history(&source).found(store.slicing(), Policy::new(vec![ledger.run], 0)).await.unwrap();
+    source
+}
+
+/// Adds the rest, and lets all before the bound go but for one hold.
+async fn age(ledger: &Ledger, source: &MemoryStore) {
+    let store = ledger.open(source.objects());
+    ledger.write_everything(&store).await;
+    let headers: Vec<_> = ledger.batches.values().map(|(draft, _)| draft.sign().signed).collect();
+    store.put_headers(&headers).await.unwrap();
+    store.put_document(Document::Cosignatures, HELD, Bytes::from("signed")).await.unwrap();
+    store.derive_snapshot(ledger.run, Life::Lasting, ledger.header(HELD)).await.unwrap();
+    for command in [
+        Command::Hold { batch: HELD, for_ms: None },
+        Command::Merged { to: BOUND },
+        Command::Tick { running_ms: HOUR_MS },
+        Command::RaiseFloor { to: BOUND, snapshots: BTreeSet::from([HELD, BOUND]) },
+    ] {
+        history(source).change(&command).await.unwrap().unwrap();
+    }
+    store.sweep(&history(source).current().await.unwrap().policy).await.unwrap();
+}
+
+/// Checks the newest batch that the store seems to have, and gives it.
+async fn newest(ledger: &Ledger, store: &MemoryStore) -> BatchNumber {
+    let kept = history(store).current().await.unwrap();
+    let last = kept.last_batch().await.unwrap();
+    ledger.check_batch(&kept.store, kept.policy.newest_run(), last).await.unwrap();
+    last
+}
+
+#[tokio::test]
+async fn a_copy_follows_its_source_through_packing_and_sweeping_and_takes_only_what_is_new() {
+    let ledger = Ledger::around_the_bound(1, 2, 60);
+    let source = young(&ledger).await;
+    let copy = MemoryStore::new(2);
+    let mut following = copier(&source, &copy);
+    assert_eq!(following.pass().await.unwrap().newest.batch(), ledger.run.base + 10);
+    assert_eq!(copy.contents(), source.contents());
+
+    ledger.write_everything(&ledger.open(source.objects())).await;
+    assert_eq!(following.pass().await.unwrap().newest.batch(), ledger.last());
+    assert_eq!(copy.contents(), source.contents());
+
+    age(&ledger, &source).await;
+    assert_eq!(following.pass().await.unwrap().passed_over, []);
+    assert_eq!(copy.contents(), source.contents());
+    assert_eq!(copier(&source, &copy).pass().await.unwrap().objects, 0);
+
+    let late = MemoryStore::new(3);
+    copier(&source, &late).pass().await.unwrap();
+    assert_eq!(late.contents(), source.contents());
+}
+
+#[tokio::test]
+async fn a_pass_that_is_cut_short_anywhere_leaves_a_whole_copy() {
+    let ledger = Ledger::around_the_bound(2, 1, 30);
+    let source = young(&ledger).await;
+    let first = MemoryStore::new(2);
+    copier(&source, &first).pass().await.unwrap();
+    age(&ledger, &source).await;
+    let mut cuts = 0;
+    for seed in 0..8 {
+        let copy = MemoryStore::new(seed);
+        copier(&first, &copy).pass().await.unwrap();
+        let failing = copy.handle();
+        failing.set_faults(Faults { fails: 0.02, fails_but_lands: 0.02, ..Faults::default() });
+        while copier(&source, &failing).pass().await.is_err() {
+            assert!(newest(&ledger, &copy).await >= ledger.run.base + 10);
+            cuts += 1;
+        }
+        let names = |store: &MemoryStore| -> BTreeSet<_> {
+            store.contents().keys().map(|text| Name::parse(text).unwrap().to_string()).collect()
+        };
+        assert_eq!(names(&copy), names(&source));
+    }
+    assert!(cuts > 20);
+}
+
+#[tokio::test]
+async fn a_source_that_is_emptied_put_back_or_forked_changes_nothing() {
+    let ledger = Ledger::around_the_bound(3, 1, 30);
+    let source = young(&ledger).await;
+    let earlier = source.copy();
+    ledger.upload(&ledger.open(source.objects())).await;
+    let copy = MemoryStore::new(2);
+    copier(&source, &copy).pass().await.unwrap();
+    let before = copy.contents();
+
+    let other = Ledger::around_the_bound(4, 1, 30);
+    let forked = young(&other).await;
+    age(&other, &forked).await;
+    let refusal = async |source| copier(source, &copy).pass().await.err().unwrap();
+    let emptied = MemoryStore::new(3);
+    assert_eq!(refusal(&emptied).await, HistoryError::Unfounded);
+    assert!(matches!(refusal(&earlier).await, HistoryError::Behind(_)));
+    assert!(matches!(refusal(&forked).await, HistoryError::OtherHeader(_)));
+    assert_eq!(copy.contents(), before);
+
+    // Put back to before a hold, it goes on to a policy that would sweep the held batch.
+    let without_hold = source.copy();
+    let hold = Command::Hold { batch: HELD + 1, for_ms: None };
+    history(&source).change(&hold).await.unwrap().unwrap();
+    copier(&source, &copy).pass().await.unwrap();
+    age(&ledger, &without_hold).await;
+    assert!(matches!(refusal(&without_hold).await, HistoryError::Behind(_)));
+    assert_eq!(copy.contents(), source.contents());
+}
+
+#[tokio::test]
+async fn damage_is_not_copied_and_a_policy_that_relies_on_it_sweeps_nothing() {
+    let ledger = Ledger::around_the_bound(5, 1, 30);
+    let source = young(&ledger).await;
+    let copy = MemoryStore::new(2);
+    copier(&source, &copy).pass().await.unwrap();
+    let before = copy.contents();
+    age(&ledger, &source).await;
+    let sound = source.contents();
+    let part = Name::Part(Layer::Snapshot(Life::Lasting, HELD), 0);
+
+    source.damage(&part.to_string());
+    let failure = copier(&source, &copy).pass().await.err().unwrap();
+    assert!(matches!(failure, HistoryError::Damaged { name, .. } if name == part));
+    let after = copy.contents();
+    assert!(before.iter().all(|(name, bytes)| after[name] == bytes));
+    assert_eq!(newest(&ledger, &copy).await, ledger.run.base + 10);
+
+    source.overwrite(&part.to_string(), sound[&part.to_string()].clone());
+    source.damage(&Name::Batch(BOUND + 3).to_string());
+    assert_eq!(copier(&source, &copy).pass().await.unwrap().passed_over.len(), 1);
+    assert_eq!(newest(&ledger, &copy).await, ledger.last());
+
+    let part = Name::Part(Layer::Snapshot(Life::Lasting, BOUND), 0);
+    copy.damage(&part.to_string());
+    copier(&source, &copy).mend(part).await.unwrap();
+    let kept = history(&copy).current().await.unwrap();
+    ledger.check(&kept.store, kept.policy.newest_run(), 9).await.unwrap();
+}
