@@ -6,6 +6,7 @@
 mod damage;
 mod descriptors;
 mod disk;
+mod driving;
 mod knowledge;
 #[allow(unsafe_code)]
 mod linux;
@@ -43,6 +44,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 pub use damage::Damage;
 pub use disk::{Disk, File};
+pub use driving::drive;
 pub use knowledge::{Knowledge, is_there};
 pub use linux::{close_sockets_first_at_death, writer_of};
 #[cfg(feature = "in-memory")]

@@ -20,6 +20,8 @@ pub enum Lane {
     Disk,
     /// Compaction, scrubbing and snapshots, at low priority.
     Background,
+    /// Work on the history in the store, at low priority. No flood of it holds up a compaction.
+    History,
 }
 
 pub trait Workers: Send + Sync {
@@ -74,6 +76,7 @@ pub struct Threads {
     compute: Pool,
     disk: Pool,
     background: Pool,
+    history: Pool,
 }
 
 const DISK_THREADS: usize = 8;
@@ -89,6 +92,7 @@ impl Threads {
             compute: Pool::new("compute", count, move |n| scheduling::settle_to_compute(n, count))?,
             disk: Pool::new("disk", DISK_THREADS, |_| scheduling::take_short_turns())?,
             background: Pool::new("background", (count / 2).max(2), |_| scheduling::give_way())?,
+            history: Pool::new("history", (count / 4).max(2), |_| scheduling::give_way())?,
         })
     }
 }
@@ -100,6 +104,7 @@ impl Workers for Threads {
             Lane::Compute => self.compute.spawn(job, 2),
             Lane::Disk => self.disk.spawn(job, 1),
             Lane::Background => self.background.spawn(job, 1),
+            Lane::History => self.history.spawn(job, 1),
         }
     }
 
