@@ -1,6 +1,6 @@
 //! What the first header says of a dump, worked out with no store and no tree.
 
-use rootbook_books::{Dump, Error, Loading, Sorted, finest_slicing};
+use rootbook_books::{Dump, Error, Loading, Passes, finest_slicing};
 use rootbook_protocol::{Asset, Digest, Hash, Root, Secret, Slicing, Subtree, TopTree, Totals};
 use rootbook_store::SubtreeHasher;
 use serde::{Deserialize, Serialize};
@@ -48,27 +48,19 @@ pub fn root(dump: Dump, secret: &Secret, loading: &Loading) -> Result<Commitment
     Ok(Commitment::of(Slicing::DEFAULT, summary.slices.iter().map(SummedSlice::subtree)))
 }
 
-/// A file is read once, and all of it spills. Made-up rows are made again for each range of paths,
-/// so that books of any size fit on a small disk.
 pub fn summarize(
     dump: Dump,
     secret: &Secret,
     slicing: Slicing,
     loading: &Loading,
 ) -> Result<Summary, Error> {
+    summary_of(&Passes::new(dump, secret, loading)?, slicing)
+}
+
+pub(crate) fn summary_of(passes: &Passes, slicing: Slicing) -> Result<Summary, Error> {
     let finest = finest_slicing();
-    let passes = match dump {
-        Dump::File(input) => vec![Dump::File(input)],
-        Dump::Generated(generator) => {
-            let passes = generator.rows_hint().div_ceil(loading.pass_rows.max(1));
-            let passes = passes.clamp(1, finest.count() as u64);
-            (0..passes).map(|_| Dump::Generated(generator)).collect()
-        }
-    };
-    let ranges = finest.ranges(passes.len()).expect("there are no more passes than piles");
     let (mut assets, mut piles) = (Vec::new(), Vec::new());
-    for (dump, range) in passes.into_iter().zip(ranges) {
-        let sorted = Sorted::of_slices(dump, secret, loading, (finest, range))?;
+    passes.each(finest, |range, sorted| {
         let list = sorted.assets().clone();
         let summed = sorted.slices(finest, |pile, runs| {
             let (mut hasher, mut totals) = (SubtreeHasher::new(finest, pile), Totals::default());
@@ -81,7 +73,8 @@ pub fn summarize(
         })?;
         piles.extend_from_slice(&summed[range.slices()]);
         assets = list.names();
-    }
+        Ok::<_, Error>(())
+    })?;
     while piles.len() > slicing.count() {
         let join = |[(left, totals), (right, more)]: &[(Subtree, Totals); 2]| {
             let mut totals = totals.clone();

@@ -16,7 +16,7 @@ mod sort;
 pub use accounts::{Accounts, Holder};
 pub use arriving::ArrivingFile;
 pub use batch::{BatchFile, BatchReader, RowLines, read_batch};
-pub use bulk::{Dump, Generator, Loading, Run, Runs, Sorted, finest_slicing};
+pub use bulk::{Dump, Generator, Loading, Passes, Run, Runs, Sorted, finest_slicing};
 pub use error::{Cause, Error, without_amounts};
 pub use find::{account_on_line, scan};
 pub use gather::Gathered;

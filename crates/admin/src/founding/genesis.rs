@@ -162,7 +162,8 @@ pub fn make_genesis(
     let draft = if is_made { DraftFolder::joining(&data)? } else { DraftFolder::of(&data)? };
     let homes = [(range.unwrap_or(charter.slicing.all()), draft.path().to_owned())];
     let loading = Loading { scratch: draft.path().to_owned(), ..loading };
-    let books = Books::write(&homes, folder.trust()?.ledger, &charter, &secret, dump, &loading)?;
+    let sorted = Sorted::of_slices(dump, &secret, &loading, (charter.slicing, homes[0].0))?;
+    let books = Books::write(&homes, folder.trust()?.ledger, &charter, &secret, sorted)?;
     let made = books.commitment(homes[0].0);
     ensure!(
         made.root == root,
@@ -194,12 +195,8 @@ impl Books {
         ledger: LedgerId,
         &GenesisParameters { slicing, .. }: &GenesisParameters,
         secret: &Secret,
-        dump: Dump,
-        loading: &Loading,
+        sorted: Sorted,
     ) -> Result<Self> {
-        let (first, last) = (homes[0].0.first(), homes[homes.len() - 1].0.last());
-        let held = SliceRange::new(first as u8, last as u8)?;
-        let sorted = Sorted::of_slices(dump, secret, loading, (slicing, held))?;
         let assets = Arc::new(sorted.assets().clone());
         let disks = homes.iter().map(|(_, data)| OsDisk::lock(data));
         let disks = disks.collect::<Result<Vec<_>, _>>()?;
@@ -249,13 +246,17 @@ impl Books {
         Commitment::of(self.slicing, self.table.iter().enumerate().map(subtree))
     }
 
+    pub fn genesis(&self, ledger: LedgerId, charter: &GenesisParameters) -> Genesis {
+        let GenesisParameters { id, time_ms, slicing, max_rows, voters } = charter.clone();
+        let (assets, table) = (self.assets.clone(), self.table.clone());
+        Genesis { ledger, id, time_ms, slicing, assets, table, max_rows, voters }
+    }
+
     /// Adds the first header and the log to a ledger node's `data`. The same inputs give the same
     /// header on any machine.
     pub fn found(&self, node: &Folder, data: &Path, charter: &GenesisParameters) -> Result<()> {
-        let (ledger, key) = (node.trust()?.ledger, node.signing_keys()?.swap_remove(0));
-        let GenesisParameters { id, time_ms, slicing, max_rows, voters } = charter.clone();
-        let (assets, table) = (self.assets.clone(), self.table.clone());
-        let genesis = Genesis { ledger, id, time_ms, slicing, assets, table, max_rows, voters };
+        let genesis = self.genesis(node.trust()?.ledger, charter);
+        let key = node.signing_keys()?.swap_remove(0);
         let disk: Arc<dyn Disk> = Arc::new(OsDisk::lock(data)?);
         rootbook_ledger::found(&disk, genesis, &key).map_err(Error::Write)?;
         Ok(())

@@ -3,9 +3,9 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rayon::prelude::*;
-use rootbook_books::{Dump, Loading};
+use rootbook_books::{Dump, Loading, Passes, Sorted};
 use rootbook_io::Inline;
 use rootbook_ledger::Past;
 use rootbook_protocol::{BatchNumber, LedgerId, Root, Secret, SigningKey, Slicing, Trust};
@@ -14,13 +14,14 @@ use rootbook_rpc::{Authority, NodeKey, Role, Roster};
 use crate::cluster::{AUTHORITY_KEY, EXCHANGE, TERMS, Terms};
 use crate::files::{self, DraftFolder, Readers};
 use crate::folder::{self, Folder};
+use crate::founding::first_snapshot::FirstSnapshot;
 use crate::founding::genesis::{self, Books, GenesisParameters};
 use crate::founding::placement::Placement;
 use crate::founding::plan::Plan;
 use crate::identity::{dialling_member, trusted_auditor};
 use crate::node::vitals;
 use crate::store::{BUCKET_ADVICE, Store, StoreSection, require_reach, store_hosts, store_users};
-use crate::summary::{Commitment, summarize};
+use crate::summary::{Commitment, summary_of};
 use crate::{Cluster, Platform, RealPlatform};
 use rootbook_client::folder::SignedRoster;
 
@@ -75,17 +76,25 @@ pub fn init_on(
         vitals::assign_port(&Folder::at(draft.path().join(&placement.name)), port)?;
     }
     let loading = Loading { scratch: draft.path().to_owned(), ..loading };
-    let Commitment { root, entries } = founding.write_genesis(dump, &loading)?;
+    let (Commitment { root, entries }, snapshot) = founding.write_genesis(dump, &loading)?;
     // Only now, so that a fault in the dump leaves the store free for the next try.
     let section = wait_for(store.found_first_anchor(Past::Nothing))?;
+    let history = store.history()?;
+    on_own_thread(|| snapshot.write(&history, &founding.secret))
+        .context("cannot write the books to the store")?;
     founding.name_anchor(&section.based_at(path)?)?;
     draft.finish()?;
     Ok(Founded { batch: BatchNumber::GENESIS, root, entries })
 }
 
-/// On a thread of its own, since the caller's may be a runtime's.
 fn wait_for<T: Send>(work: impl Future<Output = Result<T>> + Send) -> Result<T> {
-    let run = || tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work);
+    on_own_thread(|| {
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
+    })
+}
+
+/// The caller's may be a runtime's.
+fn on_own_thread<T: Send>(run: impl FnOnce() -> T + Send) -> T {
     let ended = std::thread::scope(|scope| scope.spawn(run).join());
     ended.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
@@ -191,7 +200,11 @@ impl<'a> Founding<'a> {
         section.write_for_exchange(&Folder::at(self.path.join(EXCHANGE)))
     }
 
-    fn write_genesis(&self, dump: Dump, loading: &Loading) -> Result<Commitment> {
+    fn write_genesis<'d>(
+        &self,
+        dump: Dump<'d>,
+        loading: &Loading,
+    ) -> Result<(Commitment, FirstSnapshot<'d>)> {
         let voters = self.edition.roster.with_role(Role::Ledger).map(|member| member.name.clone());
         let charter = GenesisParameters {
             id: self.plan.genesis_id,
@@ -211,15 +224,24 @@ impl<'a> Founding<'a> {
             if held.is_empty() { vec![(all, node.to_owned())] } else { held }
         };
         let (first, others) = charter.voters.split_first().expect("a plan has a ledger node");
-        let books = if plan.no_data {
+        let (books, passes) = if plan.no_data {
+            let passes = Passes::new(dump, secret, loading)?;
             let summary = match &plan.summary {
                 Some(known) => known,
-                None => &summarize(dump, secret, charter.slicing, loading)?,
+                None => &summary_of(&passes, charter.slicing)?,
             };
-            Books::of_summary(summary, trust.ledger, &charter, secret)?
+            (Books::of_summary(summary, trust.ledger, &charter, secret)?, passes)
         } else {
             let homes = holders(first).into_iter().map(|(range, name)| (range, data(&name)));
-            Books::write(&Vec::from_iter(homes), trust.ledger, &charter, secret, dump, loading)?
+            let sorted = Sorted::new(dump, secret, loading)?;
+            let books = Books::write(
+                &Vec::from_iter(homes),
+                trust.ledger,
+                &charter,
+                secret,
+                sorted.clone(),
+            )?;
+            (books, Passes::One(sorted))
         };
 
         // A head holds no slices, so its data is never put off.
@@ -239,6 +261,8 @@ impl<'a> Founding<'a> {
             copies.extend(alike.map(|((_, original), (_, copy))| (data(&original), data(&copy))));
         }
         copies.par_iter().try_for_each(|(from, to)| files::copy_folder(from, to))?;
-        Ok(books.commitment(all))
+        let genesis = books.genesis(trust.ledger, &charter);
+        let published = genesis.sign(&self.signing_key);
+        Ok((books.commitment(all), FirstSnapshot { published, assets: genesis.assets, passes }))
     }
 }

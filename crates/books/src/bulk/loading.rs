@@ -31,7 +31,7 @@ pub struct Loading {
     pub scratch: PathBuf,
     /// The most rows that one thread sorts at once, at about 150 bytes each.
     pub run_rows: usize,
-    /// About the most made-up rows that `summarize` spills at once.
+    /// About the most rows that [`Passes`](super::Passes) spill at once.
     pub pass_rows: u64,
     /// Draws a bar on standard error, if that is a terminal.
     pub show_progress: bool,

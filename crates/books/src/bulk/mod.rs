@@ -7,6 +7,7 @@
 
 mod deal;
 mod loading;
+mod passes;
 mod progress;
 mod runs;
 mod spill;
@@ -17,10 +18,12 @@ use rootbook_protocol::{AssetIndex, AssetList, OpenRecord, Secret, SliceRange, S
 use crate::Error;
 use loading::earliest_fault;
 pub use loading::{Dump, Generator, Loading};
+pub use passes::Passes;
 pub use runs::{Run, Runs};
 use spill::Pile;
 
-/// A dump after the first pass.
+/// A dump after the first pass. Its clones share their files.
+#[derive(Clone)]
 pub struct Sorted {
     piles: Vec<Pile>,
     assets: AssetList,

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 
 /// A tagged row. Its path is not kept: hashing the tag again is cheaper than 32 bytes of I/O.
 #[derive(Clone, Copy)]
@@ -43,10 +44,11 @@ impl Spilled {
 
 const BUFFER_BYTES: usize = 256 << 10;
 
-#[derive(Default)]
+/// Clones share their file, so none of them may be extended.
+#[derive(Clone, Default)]
 pub struct Pile {
     /// Has no name, so its space comes back however the process ends.
-    file: Option<File>,
+    file: Option<Arc<File>>,
     file_bytes: u64,
     buffer: Vec<u8>,
 }
@@ -73,7 +75,7 @@ impl Pile {
     fn flush(&mut self, scratch: &Path) -> io::Result<()> {
         let file = match &mut self.file {
             Some(file) => file,
-            none => none.insert(tempfile::tempfile_in(scratch)?),
+            none => none.insert(tempfile::tempfile_in(scratch)?.into()),
         };
         file.write_all(&self.buffer)?;
         self.file_bytes += self.buffer.len() as u64;

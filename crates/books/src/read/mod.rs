@@ -17,6 +17,7 @@ mod table;
 
 use std::io::Read;
 use std::path::Path;
+use std::sync::Arc;
 
 use rootbook_protocol::Asset;
 use rootbook_submit::{Kind, Row};
@@ -36,6 +37,7 @@ use table::Table;
 pub struct Input {
     stream: Box<dyn Read + Send>,
     pub(crate) size: Option<u64>,
+    file: Option<Arc<Source>>,
     decimal_mark: Option<DecimalMark>,
     ending: Ending,
 }
@@ -48,7 +50,13 @@ impl Input {
 
     /// For bytes that are known to be whole.
     pub fn from_stream(stream: impl Read + Send + 'static) -> Self {
-        Self { stream: Box::new(stream), size: None, decimal_mark: None, ending: Ending::Closed }
+        Self {
+            stream: Box::new(stream),
+            size: None,
+            file: None,
+            decimal_mark: None,
+            ending: Ending::Closed,
+        }
     }
 
     pub fn ending(&self) -> Ending {
@@ -65,6 +73,15 @@ impl Input {
         Self { decimal_mark, ..self }
     }
 
+    /// A way to read it again and again. `None` for a pipe.
+    pub(crate) fn rereader(&self) -> Option<Rereader> {
+        let (source, decimal_mark, ending) = (self.file.clone()?, self.decimal_mark, self.ending);
+        Some(Box::new(move || {
+            let input = Self::from(source.reread().map_err(Error::Read)?);
+            Ok(Self { decimal_mark, ending, ..input })
+        }))
+    }
+
     /// Reads up to the first row.
     pub(crate) fn start(self) -> Result<(Layout, Blocks), Error> {
         self.start_for(Wanted::Amounts)
@@ -79,7 +96,24 @@ impl Input {
 
 impl From<Source> for Input {
     fn from(source: Source) -> Self {
-        Self { size: source.size(), ending: source.ending(), ..Self::from_stream(source) }
+        let source = Arc::new(source);
+        let file = source.size().map(|_| source.clone());
+        Self {
+            size: source.size(),
+            file,
+            ending: source.ending(),
+            ..Self::from_stream(Shared(source))
+        }
+    }
+}
+
+pub(crate) type Rereader = Box<dyn Fn() -> Result<Input, Error> + Send + Sync>;
+
+struct Shared(Arc<Source>);
+
+impl Read for Shared {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        (&*self.0).read(buffer)
     }
 }
 

@@ -144,7 +144,13 @@ impl Source {
 
 impl Read for Source {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let length = self.file.read(buffer)?;
+        (&*self).read(buffer)
+    }
+}
+
+impl Read for &Source {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = (&self.file).read(buffer)?;
         if length == 0 && !buffer.is_empty() {
             self.check_unchanged()?;
         }

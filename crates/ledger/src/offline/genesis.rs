@@ -29,11 +29,36 @@ pub struct Genesis {
     pub voters: Vec<String>,
 }
 
+impl Genesis {
+    /// The same for the same key, on any machine.
+    pub fn sign(&self, key: &SigningKey) -> Published {
+        let Self { ledger, id, time_ms, slicing, ref assets, ref table, .. } = *self;
+        let header = Header {
+            ledger,
+            batch: BatchNumber::GENESIS,
+            id,
+            time_ms,
+            previous: HeaderHash::ZERO,
+            pre_root: Root::ZERO,
+            post_root: TopTree::new(slicing, table.iter().map(|summary| summary.subtree)).root(),
+            slicing,
+            table: SliceSummary::table_digest(&table),
+            asset_count: assets.count(),
+            assets: assets.digest(),
+            rows_mark: Digest::ZERO,
+            key_id: key.public().id(),
+            next_key: key.public(),
+        };
+        Published { signed: header.sign(key), table: table.clone() }
+    }
+}
+
 /// Signs header 0 and completes a data folder whose slices are written. Blocks.
 ///
 /// The folder depends on the arguments alone, and serves for any of the voters.
 pub fn found(data: &Arc<dyn Disk>, genesis: Genesis, key: &SigningKey) -> io::Result<Published> {
-    let Genesis { ledger, id, time_ms, slicing, assets, table, max_rows, voters } = genesis;
+    let published = genesis.sign(key);
+    let Genesis { id, assets, max_rows, voters, .. } = genesis;
     if !(1..=MAX_ROWS).contains(&max_rows) {
         let message = format!("the most rows in a batch must be from 1 to {MAX_ROWS}");
         return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
@@ -44,25 +69,8 @@ pub fn found(data: &Arc<dyn Disk>, genesis: Genesis, key: &SigningKey) -> io::Re
             format!("the genesis id must leave room for later ids: use at most {highest_id}");
         return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
     }
-    let header = Header {
-        ledger,
-        batch: BatchNumber::GENESIS,
-        id,
-        time_ms,
-        previous: HeaderHash::ZERO,
-        pre_root: Root::ZERO,
-        post_root: TopTree::new(slicing, table.iter().map(|summary| summary.subtree)).root(),
-        slicing,
-        table: SliceSummary::table_digest(&table),
-        asset_count: assets.count(),
-        assets: assets.digest(),
-        rows_mark: Digest::ZERO,
-        key_id: key.public().id(),
-        next_key: key.public(),
-    };
-    let published = Published { signed: header.sign(key), table };
     Archive::found(&**data, published.clone(), assets)?;
-    let state = State::at(&header, max_rows);
+    let state = State::at(published.header(), max_rows);
     // Last, since a folder with no log never starts a cluster.
     rootbook_raft::bootstrap(data, &voters, &state.encode())?;
     Ok(published)
