@@ -74,7 +74,7 @@ So the last case has no room, and a bucket's own limit on requests may slow it f
 
 ## Age
 
-Readers work out names, and list only for documents. A sweep lists each folder from its start, and stops at the first page that reaches what is kept: nine requests with ten million batches and nothing to do.
+Readers work out names, and list only for documents. A sweep lists each folder from its start, and stops at the first page that reaches what is kept: ten requests with ten million batches and nothing to do.
 Seven years leave about 50 million objects. A folder holds at most 1,000 names, or a large block's 8,192 parts.
 
 ## Choices

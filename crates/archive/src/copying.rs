@@ -286,7 +286,9 @@ impl Pass<'_> {
         let samples = Name::in_each_folder(since.round_down(Name::HEADER_BATCHES));
         for sample in samples.chain([Name::Assets(0)]).collect::<Vec<_>>() {
             let mut after = match sample {
-                Name::Cells(_) | Name::Headers(_) | Name::Document(Document::Cosignatures, ..) => {
+                Name::Cells(_)
+                | Name::Headers(_)
+                | Name::Document(Document::Cosignatures | Document::Coverage, ..) => {
                     Some(just_before(sample))
                 }
                 Name::Document(..) | Name::Assets(_) => None,

@@ -14,7 +14,7 @@
 //! | A second store | `copying` |
 //! | Where things are | `spans`, `prefix`, `names` |
 //! | Their bytes | `checksum`, `front`, `versions`, `part` |
-//! | Writing and reading each kind | `store`, `batches`, `layers`, `cells`, `headers`, `documents`, `cosignatures`, `evidence` |
+//! | Writing and reading each kind | `store`, `batches`, `layers`, `cells`, `headers`, `documents`, `cosignatures`, `coverage`, `evidence` |
 //! | The past | `changes`, `snapshots`, `packing`, `proving` |
 //! | What may go | `retention`, `sweep` |
 
@@ -24,6 +24,7 @@ mod changes;
 mod checksum;
 mod copying;
 mod cosignatures;
+mod coverage;
 mod documents;
 mod error;
 mod evidence;
@@ -47,6 +48,7 @@ mod versions;
 pub use cells::cell_depth;
 pub use copying::{Copied, Copier};
 pub use cosignatures::Cosigned;
+pub use coverage::{Cosigner, Coverage};
 pub use error::HistoryError;
 pub use evidence::EvidenceFile;
 pub use front::{Front, SliceNote};

@@ -61,6 +61,10 @@ pub enum Document {
     Roster,
     /// Likewise.
     Trust,
+    /// A file of `earlier-trust/`, by the last batch that it is for, if it says.
+    EarlierTrust,
+    /// By the newest batch when it was made.
+    Coverage,
 }
 
 impl Layer {
@@ -101,6 +105,8 @@ impl Name {
             Self::Document(Document::Evidence, ..) => "forever/evidence/",
             Self::Document(Document::Roster, ..) => "forever/rosters/",
             Self::Document(Document::Trust, ..) => "forever/trust/",
+            Self::Document(Document::EarlierTrust, ..) => "forever/earlier-trust/",
+            Self::Document(Document::Coverage, ..) => "kept/cosigned/",
         }
     }
 
@@ -118,11 +124,11 @@ impl Name {
 
     /// One name in each folder that goes by batches.
     pub(crate) fn in_each_folder(batch: BatchNumber) -> impl Iterator<Item = Self> {
-        use Document::{Cosignatures, Evidence, Headers, Roster, Trust};
+        use Document::{Cosignatures, Coverage, EarlierTrust, Evidence, Headers, Roster, Trust};
         let blocks =
             [Level::Small, Level::Medium, Level::Large].map(|level| Layer::Block(level, batch));
         let snapshots = [Life::Interim, Life::Lasting].map(|life| Layer::Snapshot(life, batch));
-        let documents = [Cosignatures, Evidence, Headers, Roster, Trust];
+        let documents = [Cosignatures, Evidence, Headers, Roster, Trust, EarlierTrust, Coverage];
         [Self::Batch(batch), Self::Fronts(batch), Self::Cells(batch), Self::Headers(batch)]
             .into_iter()
             .chain(blocks.into_iter().chain(snapshots).map(Self::Manifest))
@@ -219,6 +225,8 @@ mod tests {
             "forever/loose-headers/000441/004/005/DIGEST",
             "forever/rosters/000441/004/005/DIGEST",
             "forever/trust/000441/004/005/DIGEST",
+            "forever/earlier-trust/000441/004/005/DIGEST",
+            "kept/cosigned/000441/004/005/DIGEST",
             "kept/blocks/000441/004/005/part-008191",
             "forever/assets/00200",
             "forever/policy/000000/061/320",

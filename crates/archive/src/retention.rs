@@ -231,13 +231,14 @@ impl Policy {
                 Layer::Snapshot(Life::Lasting, _) => self.floor,
             },
             Name::Fronts(_) | Name::Cells(_) => self.floor + 1,
-            Name::Document(Document::Cosignatures, ..) => {
+            Name::Document(Document::Cosignatures | Document::Coverage, ..) => {
                 self.floor.round_down(Name::COSIGNED_BATCHES)
             }
             Name::Document(
                 Document::Evidence | Document::Headers | Document::Roster | Document::Trust,
                 ..,
             )
+            | Name::Document(Document::EarlierTrust, ..)
             | Name::Headers(_)
             | Name::Policy(_)
             | Name::Assets(_) => BatchNumber::GENESIS,
