@@ -5,12 +5,15 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use rootbook_protocol::{BatchNumber, Digest, Encoded, Header, Published, Reader, SliceRange};
+use rootbook_protocol::{
+    BatchNumber, Digest, Encoded, Header, Published, Reader, SignedHeader, SliceRange,
+};
 
 use crate::error::{HistoryError, require};
 use crate::front::Front;
+use crate::history::Kept;
 use crate::names::Name;
-use crate::spans::Span;
+use crate::spans::{Level, Span};
 use crate::store::{HistoryStore, Stored};
 
 /// `count` fronts from that of `first` on, which start at the `place`th of the object.
@@ -29,6 +32,47 @@ async fn read_fronts(
     Ok(fronts)
 }
 
+/// A batch's own object. Making or checking one hashes the whole delta, so a caller that must not
+/// block does that apart from the store's calls.
+pub struct BatchObject {
+    header: Header,
+    bytes: Bytes,
+}
+
+impl BatchObject {
+    pub fn new(published: &Published, slices: &[Bytes]) -> Result<Self, HistoryError> {
+        let mut bytes = Front::of_delta(published, slices)?.encode();
+        bytes.reserve(slices.iter().map(Bytes::len).sum());
+        slices.iter().for_each(|slice| bytes.extend_from_slice(slice));
+        Ok(Self { header: *published.header(), bytes: bytes.into() })
+    }
+
+    /// Whether `found` is exactly the object of the batch that has this header.
+    pub fn is_sound(found: &Bytes, signed: &SignedHeader) -> bool {
+        let mut reader = Reader::new(found);
+        let Ok(front) = Front::read(&mut reader) else { return false };
+        let mut rest = found.slice_ref(reader.rest());
+        let cut = |slice| rest.split_to(front.slice_bytes(slice).min(rest.len()));
+        let slices = Vec::from_iter((0..front.slices.len()).map(cut));
+        rest.is_empty()
+            && front.published.signed == *signed
+            && Front::of_delta(&front.published, &slices).is_ok_and(|it| it == front)
+    }
+}
+
+impl Kept {
+    /// The header in a batch's front, or `None` if its delta is not kept. The caller must decide
+    /// whether to trust it.
+    pub async fn claimed_header(
+        &self,
+        batch: BatchNumber,
+    ) -> Result<Option<SignedHeader>, HistoryError> {
+        let span = self.policy.run_of(batch).and_then(|run| run.span_of(Level::Small, batch));
+        let Some(span) = span else { return Ok(None) };
+        Ok(Some(self.store.claimed_fronts(span, batch, batch).await?[0].published.signed))
+    }
+}
+
 impl HistoryStore {
     /// Returns once a sound copy is durable. Its asset list is [stored apart](Self::put_assets).
     pub async fn put_batch(
@@ -36,18 +80,30 @@ impl HistoryStore {
         published: &Published,
         slices: &[Bytes],
     ) -> Result<(), HistoryError> {
-        let header = published.header();
+        self.put_batch_object(BatchObject::new(published, slices)?, |_| true).await
+    }
+
+    /// The same. Another header under its name is mere damage unless it `is_genuine`.
+    pub async fn put_batch_object(
+        &self,
+        BatchObject { header, bytes }: BatchObject,
+        is_genuine: impl Fn(&SignedHeader) -> bool,
+    ) -> Result<(), HistoryError> {
         require(header.ledger == self.ledger && header.slicing == self.slicing, || {
             "this store's ledger".into()
         })?;
-        let mut bytes = Front::of_delta(published, slices)?.encode();
-        bytes.reserve(slices.iter().map(Bytes::len).sum());
-        slices.iter().for_each(|slice| bytes.extend_from_slice(slice));
         let object = |found: &[u8]| match Front::read(&mut Reader::new(found)) {
-            Ok(front) if front.header().batch == header.batch => front.expect(header),
+            Ok(it) if it.header().batch == header.batch && is_genuine(&it.published.signed) => {
+                it.expect(&header)
+            }
             Ok(_) | Err(_) => Ok(()),
         };
-        self.put_unless(Name::Batch(header.batch), bytes.into(), object).await.map(drop)
+        self.put_unless(Name::Batch(header.batch), bytes, object).await.map(drop)
+    }
+
+    /// What durably has the name of a batch's first copy, for [`BatchObject::is_sound`].
+    pub async fn unchecked_batch(&self, batch: BatchNumber) -> Result<Option<Bytes>, HistoryError> {
+        Ok(self.objects.read_durable(&Name::Batch(batch).of_copy(0)).await?)
     }
 
     /// Some slices of a batch that still has its own object. [`Self::deltas`] has older ones too.

@@ -45,6 +45,7 @@ mod store;
 mod sweep;
 mod versions;
 
+pub use batches::BatchObject;
 pub use cells::cell_depth;
 pub use copying::{Copied, Copier};
 pub use cosignatures::Cosigned;

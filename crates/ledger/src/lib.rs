@@ -12,6 +12,7 @@
 //! | `leader/` | Taking the exchange's requests, and logging them. |
 //! | `commit/` | Every node's loop, from the log to the signed header. |
 //! | `anchor/` | The record outside the ledger, which has each result before anybody hears of it. |
+//! | `storing/` | Putting each published batch in the store. |
 //! | `node/` | The state that those tasks share. |
 //! | `rollback/` | The check, after each start, that most disks were not put back. |
 //! | `split/` | Keeping the tree in worker processes. |
@@ -30,6 +31,7 @@ mod run;
 mod settings;
 mod split;
 mod status;
+mod storing;
 
 pub use anchor::{Anchor, AnchorError};
 pub use node::Keys;

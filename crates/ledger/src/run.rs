@@ -7,7 +7,6 @@ use std::sync::Arc;
 use futures::FutureExt;
 use rootbook_archive::History;
 use rootbook_feed::{CosignatureStore, FeedServer, LiveTrust, WriteError};
-use rootbook_history::hold_deltas;
 use rootbook_io::{Host, Lane, reached};
 use rootbook_protocol::BatchNumber;
 use rootbook_raft::Consensus;
@@ -22,10 +21,11 @@ use crate::anchor::{Anchor, KnownAnchor, keeper};
 use crate::commit::{checkpoints, driver, slow_archive};
 use crate::halt::Halt;
 use crate::leader::fence_dating;
-use crate::node::{Keys, Node, PublishedBatches, pins};
+use crate::node::{Keys, Node, PublishedBatches};
 use crate::offline::restore::require_unmixed;
 use crate::rollback::{self, Memory};
 use crate::split::WorkersPieces;
+use crate::storing::{queue, uploader};
 use crate::{Settings, routes, status};
 
 #[derive(Debug, thiserror::Error)]
@@ -84,18 +84,6 @@ pub async fn run_on(
     let disk = host.disk.clone();
     let memory = host.workers.run(Lane::Disk, move || Memory::read(&*disk)).await?;
     reached!("ledger start: opens its log");
-    let (pins, keeper) = if settings.workers.is_empty() {
-        if let Some(slicing) = history.archive.head().map(|head| head.header().slicing) {
-            pins::keep_genesis(&host, slicing, slicing.all()).await;
-        }
-        let live = (replica.reader(), Some(cosignature_store.clone()));
-        Some(pins::open(&host, &transport, &trust, live, &settings).await?).unzip()
-    } else {
-        (None, None)
-    };
-    if let Some(pins) = pins.clone() {
-        history.archive.lend_room(move || pins.ordered_bytes());
-    }
     let proof_of_commit = history.archive.head().map(|head| (SEEN_HEADER, head.signed.to_string()));
     let consensus = rootbook_raft::Settings {
         proof_of_commit,
@@ -138,19 +126,11 @@ pub async fn run_on(
     let _stop_when_dropped = stop.clone().drop_guard();
     let (fold_limit, fold_limits) = watch::channel(BatchNumber::GENESIS);
     tasks.spawn(replica.upkeep(Some(fold_limits), stop.clone()));
-    if let Some(keeper) = keeper {
-        tasks.spawn(stop.clone().run_until_cancelled_owned(keeper.run()).map(drop));
-    }
-    let handler = pins::serve(
-        pins,
-        node.transport.clone(),
-        node.settings.workers.clone(),
-        routes::handler(node.clone(), feed.clone()),
-    );
+    let handler = routes::handler(node.clone(), feed.clone());
     let handler = rootbook_feed::StoreRoutes::before(store.clone(), Role::Ledger, handler);
     tasks.spawn(port.serve(handler, stop.clone()));
-    let backfill = backfill_until_halted(node.clone(), feed, trust);
-    tasks.spawn(stop.clone().run_until_cancelled_owned(backfill).map(drop));
+    let storing = store_until_halted(node.clone(), feed, store.clone());
+    tasks.spawn(stop.clone().run_until_cancelled_owned(storing).map(drop));
     let (refuse, refused) = oneshot::channel();
     let committing = commit_until_halted(node.clone(), replica, events, fold_limit, refuse);
     tasks.spawn(stop.clone().run_until_cancelled_owned(committing).map(drop));
@@ -184,15 +164,13 @@ async fn until_a_worker_leaves(node: &Node) {
     drop(node.transport.watch_roster().wait_for(has_left).await);
 }
 
-/// Copies the history that other feed servers have, until the node halts and its feed ends. Then it
-/// tells its peers, if they must halt too.
-async fn backfill_until_halted(node: Arc<Node>, feed: FeedServer, trust: LiveTrust) {
-    let settings = node.settings.feed.client;
+/// Fills the store until the node halts and its feed ends. Then it tells its peers, if they must halt too.
+async fn store_until_halted(node: Arc<Node>, feed: FeedServer, store: History) {
     tokio::select! {
         biased;
         () = node.until_halted() => feed.end_streams(),
-        never = feed.backfill(&node.host, &node.transport, trust, settings) => match never {},
-        never = hold_deltas(&node.history.archive, &node.transport, node.settings.pins) => match never {},
+        never = uploader::run(&node, &store) => match never {},
+        never = queue::watch(&node) => match never {},
     }
     rollback::spread(&node).await;
 }

@@ -20,6 +20,9 @@ pub struct Settings {
     pub backlog_rows: u32,
     /// A leader takes no batch while its archive has more than this many still to sync.
     pub max_unarchived: u64,
+    /// Nor while deltas of more than this wait for the store. They stay on every node's disk. The
+    /// default is four hours of 100,000 changes a second.
+    pub max_unstored_bytes: u64,
     /// How long a start waits for each follower to show its newest header, and for auditors to
     /// reach a relay that has just come up.
     pub canvass_ms: u64,
@@ -34,9 +37,6 @@ pub struct Settings {
     /// How long after a command is sealed a head waits for its workers. Then it takes the batch from a
     /// peer, and gives no results until they are level.
     pub worker_patience_ms: u64,
-    /// The daily pins. They go with the deltas that follow them, if that is before their `keep_ms`.
-    /// A base that this node orders goes by the longest archive, and not by its own.
-    pub pins: rootbook_history::PinSettings,
     pub consensus: rootbook_raft::Settings,
     pub replica: rootbook_replica::Settings,
     pub feed: rootbook_feed::Settings,
@@ -51,13 +51,13 @@ impl Default for Settings {
             step_rows: 256,
             backlog_rows: 4096,
             max_unarchived: 64,
+            max_unstored_bytes: 72_000_000_000,
             canvass_ms: 1000,
             checkpoint_ms: 1000,
             log_kept_entries: 100_000,
             log_kept_bytes: 256 << 20,
             workers: Vec::new(),
             worker_patience_ms: 100,
-            pins: Default::default(),
             consensus: Default::default(),
             replica: Default::default(),
             feed: Default::default(),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rootbook_protocol::{BatchNumber, PublicKey};
+use rootbook_protocol::{BatchId, BatchNumber, PublicKey};
 use rootbook_raft::{MemberState, Phase, Term};
 use rootbook_rpc::{NodeStatus, Role, State};
 use serde::{Deserialize, Serialize};
@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::node::Node;
 use crate::node::timings::BatchTimings;
 use crate::rollback::{Reach, Why};
+use crate::storing::queue;
 
 /// The detail of a node that would otherwise be ready.
 pub const LACKS_SIGNING_KEY: &str = "it lacks the signing key in force: copy the signing keys from \
@@ -23,6 +24,15 @@ pub struct Status {
     pub term: Term,
     /// The newest batch that the archive has synced.
     pub archived: Option<BatchNumber>,
+    /// The store has every batch up to this one, as this node has seen for itself.
+    #[serde(default)]
+    pub stored: Option<BatchNumber>,
+    /// The exchange's id for that batch. A submitter keeps every later one.
+    #[serde(default)]
+    pub stored_id: Option<BatchId>,
+    /// Why it cannot store batches, if it cannot.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub store_trouble: Option<String>,
     /// The public halves of the keys that the node can sign with.
     pub signing_keys: Vec<PublicKey>,
     /// Whether somebody has vouched, since it started, that its history is not an old one.
@@ -85,7 +95,7 @@ pub fn status(node: &Node) -> Status {
         (_, Some(view)) if view.settled.term < log.term || !node.is_near_log_head(&view.state) => {
             (State::Joining, Some("replaying the log".into()))
         }
-        _ => (State::Ready, node.history.archive.trouble()),
+        _ => (State::Ready, node.history.archive.trouble().or_else(|| queue::trouble(node))),
     };
     // A leader says so while it waits for witnesses: the spool may be the only one, and makes no call
     // until it sees a leader.
@@ -129,6 +139,7 @@ pub fn status(node: &Node) -> Status {
         State::Halted => archived.into_iter().chain(applied).max_by_key(|header| header.batch),
         _ => applied.or(archived),
     };
+    let store = node.stored.standing();
     Status {
         node: NodeStatus {
             batch: newest.map(|header| header.batch),
@@ -142,6 +153,9 @@ pub fn status(node: &Node) -> Status {
         },
         term: log.term,
         archived: node.history.durable(),
+        stored: store.newest.map(|(batch, _)| batch),
+        stored_id: store.newest.map(|(_, id)| id),
+        store_trouble: store.trouble,
         signing_keys: node.keys.signing.iter().map(|key| key.public()).collect(),
         witnessed,
         doubted_term: node.witnesses.doubted_term(),

@@ -29,9 +29,14 @@ pub trait Objects: Send + Sync {
     /// the name is durable.
     async fn create(&self, name: &str, bytes: Bytes) -> Result<Creation, StoreError>;
 
-    /// `None` if there is certainly no such object. The caller checks the bytes. Only a create says
-    /// that an object is durable: a folder shows one just before it is.
+    /// `None` if there is certainly no such object. The caller checks the bytes. A folder shows
+    /// an object just before it is durable.
     async fn read(&self, name: &str) -> Result<Option<Bytes>, StoreError>;
+
+    /// The same, but a power cut cannot take what it finds.
+    async fn read_durable(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
+        self.read(name).await
+    }
 
     /// As much of `range` as the object has, which may be nothing.
     async fn read_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, StoreError>;

@@ -36,7 +36,7 @@ pub async fn run(
         if let Some(batch) =
             reader.oldest_segment().or(node.workers.oldest_segment(view.state.batch))
         {
-            node.history.archive.set_floor(batch);
+            node.history.keep_for_restart(batch);
         }
         node.log.keep_behind_checkpoint(settings.log_kept_entries, settings.log_kept_bytes);
     }

@@ -26,6 +26,7 @@ use crate::rules::command::{Close, Open, Submit, Ticket};
 use crate::rules::execute::repeat;
 use crate::rules::result::CommandResult;
 use crate::rules::sequencer::{Closing, Gap, Received};
+use crate::storing::queue;
 
 /// A request's permit to keep a batch in memory. Take it before reading any of its body.
 pub struct Admission {
@@ -294,8 +295,10 @@ pub fn check_count(rows: u32, limit: u32) -> Result<(), Refusal> {
     (rows <= limit).then_some(()).ok_or_else(too_many)
 }
 
-/// The log is trimmed only behind the archive, so a stuck archive must stop new batches.
+/// The log is trimmed only behind the archive, so a stuck archive must stop new batches. So must
+/// a store that has been stuck for long.
 fn check_archive(node: &Node) -> Result<(), Refusal> {
+    queue::require_room(node)?;
     let archive = &node.history.archive;
     let unarchived = node.history.unarchived(node.view().ok_or_else(deposed)?.state.batch);
     if unarchived <= node.settings.max_unarchived && !archive.is_full() {

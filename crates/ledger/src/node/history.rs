@@ -5,7 +5,10 @@ use std::io;
 use std::time::Duration;
 
 use futures::TryFutureExt;
-use rootbook_feed::{Archive, FeedClient, FeedError, Follower, LiveTrust, ReadError, Sources};
+use parking_lot::Mutex;
+use rootbook_feed::{
+    Archive, Batch, FeedClient, FeedError, Follower, LiveTrust, ReadError, Sources,
+};
 use rootbook_io::{Host, Lane, Retry};
 use rootbook_protocol::{
     BatchId, BatchNumber, Encoded, Form, Header, Reader, Secret, SignedHeader, SliceHead,
@@ -24,6 +27,14 @@ pub struct PublishedBatches {
     peers: FeedClient,
     has_peers: bool,
     retry: Duration,
+    floors: Mutex<Floors>,
+}
+
+/// The cache drops nothing until both are known.
+#[derive(Default)]
+struct Floors {
+    restart: Option<BatchNumber>,
+    unstored: Option<BatchNumber>,
 }
 
 impl PublishedBatches {
@@ -37,12 +48,13 @@ impl PublishedBatches {
         let archive = Archive::open(host, settings.feed.archive).await?;
         // Its log would pass for this ledger's, and could replace that of the sound nodes.
         archive.require_ledger(trust.borrow().ledger)?;
+        let mut floors = Floors::default();
         // On a full disk the log cannot start until old deltas give way, nor the tree before the log.
         if let Some(head) = archive.head().filter(|_| settings.workers.is_empty()) {
             let data = host.disk.clone();
             let find = move || oldest_segment(&*data, head.header().slicing);
             match host.workers.run(Lane::Disk, find).await {
-                Ok(batch) => archive.set_floor(batch),
+                Ok(batch) => floors.restart = Some(batch),
                 Err(error) => {
                     tracing::info!(%error, "no delta is pruned until the tree is restored")
                 }
@@ -53,7 +65,47 @@ impl PublishedBatches {
             peers: FeedClient::new(host, transport.clone(), trust, Sources::Ledgers, client),
             has_peers: !transport.peers(Role::Ledger).is_empty(),
             retry: Duration::from_millis(client.retry_ms),
+            floors: Mutex::new(floors),
         })
+    }
+
+    /// A restart would replay the deltas from `batch` on.
+    pub fn keep_for_restart(&self, batch: BatchNumber) {
+        self.move_floor(|floors| floors.restart = Some(batch));
+    }
+
+    /// If it is not known how far the store reaches, all that is here stays.
+    pub fn keep_unstored(&self, stored: Option<BatchNumber>) {
+        let first = stored.map(|batch| batch + 1).or_else(|| self.archive.oldest());
+        self.move_floor(|floors| floors.unstored = first);
+    }
+
+    fn move_floor(&self, change: impl FnOnce(&mut Floors)) {
+        let mut floors = self.floors.lock();
+        change(&mut floors);
+        if let Some(floor) = floors.restart.min(floors.unstored) {
+            self.archive.set_floor(floor);
+        }
+    }
+
+    /// The newest batch here, or genesis if there is none yet.
+    pub fn newest(&self) -> BatchNumber {
+        self.archive.head().map_or(BatchNumber::GENESIS, |head| head.batch())
+    }
+
+    pub async fn until_published(&self, batch: BatchNumber) {
+        let mut heads = self.archive.watch_head();
+        let reached = heads.wait_for(|head| head.as_ref().is_some_and(|it| it.batch() >= batch));
+        drop(reached.await.expect("the archive holds the sender"));
+    }
+
+    /// A published batch's open delta, from this node's cache or a peer's.
+    pub async fn delta(&self, batch: BatchNumber) -> Result<Batch, FeedError> {
+        match self.archive.batch(batch, Form::Open, None).await {
+            Ok(found) => Ok(found),
+            Err(_) if self.has_peers => self.peers.batch(batch, Form::Open, None).await,
+            Err(error) => Err(FeedError::Unavailable(error.to_string())),
+        }
     }
 
     /// Scrubs the archive, and fetches from peers the headers and deltas that it lacks.
@@ -70,7 +122,7 @@ impl PublishedBatches {
     ) -> Result<SignedHeader, Halt> {
         let newest =
             replica.restore(&self.peers, Some(&self.archive), at_least).await?.published().signed;
-        self.archive.set_floor(replica.reader().oldest_segment().unwrap_or(BatchNumber::GENESIS));
+        self.keep_for_restart(replica.reader().oldest_segment().unwrap_or(BatchNumber::GENESIS));
         tracing::info!(batch = newest.header.batch.0, root = %newest.header.post_root, "restored");
         Ok(newest)
     }

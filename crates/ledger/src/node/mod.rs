@@ -3,8 +3,8 @@
 pub mod clocks;
 mod fence_ages;
 mod history;
-pub mod pins;
 mod reports;
+mod stored;
 pub mod timings;
 mod views;
 
@@ -22,6 +22,7 @@ use self::clocks::Clocks;
 pub use self::fence_ages::{FenceAge, FenceAges};
 pub use self::history::PublishedBatches;
 use self::reports::Reports;
+use self::stored::Stored;
 use self::timings::{Stage, Timings};
 pub use self::views::{Applied, View, Views};
 use crate::Settings;
@@ -50,6 +51,7 @@ pub struct Node {
     pub log: Consensus,
     pub anchor: Arc<KnownAnchor>,
     pub history: PublishedBatches,
+    pub stored: Stored,
     pub reports: Reports,
     pub leadership: Leadership,
     /// One permit for each request that is arriving or waiting for room.
@@ -83,6 +85,7 @@ impl Node {
         let archived = history.archive.head().map(|head| head.batch());
         let witnesses = Witnesses::new(memory, archived, &settings);
         let workers = WorkerStates::new(&settings.workers, &host.metrics);
+        let stored = Stored::new(&host.metrics);
         Arc::new(Self {
             host,
             transport,
@@ -91,6 +94,7 @@ impl Node {
             log,
             anchor,
             history,
+            stored,
             reports,
             leadership,
             admissions,
@@ -138,6 +142,18 @@ impl Node {
                 None => why,
             })
         })
+    }
+
+    /// How many nodes come before this one in writing to the store. The first does the work, and the
+    /// others step in when it is overdue. A leader comes last, since roots wait for it most.
+    ///
+    /// It takes no account of who is alive, and two nodes may briefly have the same turn.
+    pub fn turn(&self) -> usize {
+        let leader = self.log.status().borrow().leader.clone();
+        let members = self.log.members().borrow().clone();
+        let mut voters = Vec::from_iter(members.voters());
+        voters.sort_by_key(|&name| Some(name) == leader.as_deref());
+        voters.iter().position(|&name| name == self.transport.name()).unwrap_or(voters.len())
     }
 
     /// Whether `signed` is the newest header here.

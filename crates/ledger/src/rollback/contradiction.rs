@@ -65,6 +65,15 @@ pub fn signature(node: &Node, seen: &SignedHeader) -> Signature {
     }
 }
 
+/// Whether `other` is evidence of a fork, given that the history has another header for its batch.
+pub fn contradicts(node: &Node, other: &SignedHeader) -> bool {
+    finding(differing(node, other), signature(node, other)) == Finding::Contradiction
+}
+
+fn differing(node: &Node, other: &SignedHeader) -> Position {
+    Position::Differs { is_key_retired: node.keyring().is_retired(other.header.key_id) }
+}
+
 /// Halts the node, and fails, on a contradiction. It also fails if it cannot tell yet.
 pub async fn examine(node: &Node, seen: SignedHeader) -> Result<Finding, Refusal> {
     let (batch, signature) = (seen.header.batch, signature(node, &seen));
@@ -83,7 +92,7 @@ pub async fn examine(node: &Node, seen: SignedHeader) -> Result<Finding, Refusal
     } else if archive.header(batch).await.map_err(Refusal::unavailable)?.header == seen.header {
         Position::Held
     } else {
-        Position::Differs { is_key_retired: node.keyring().is_retired(seen.header.key_id) }
+        differing(node, &seen)
     };
     match finding(position, signature) {
         Finding::Contradiction => Err(halt(node, seen).await),

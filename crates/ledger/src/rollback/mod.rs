@@ -20,7 +20,7 @@ mod survey;
 mod witnesses;
 
 pub use self::check::rollback_check;
-pub use self::contradiction::{hear_exchange, spread};
+pub use self::contradiction::{contradicts, examine, hear_exchange, spread};
 pub use self::marks::{Memory, mark};
 pub use self::routes::handle;
 pub use self::rule::{Answers, Awaited, Reach, Rule, SILENT_WITNESS_WAIT, Why};

@@ -1,6 +1,6 @@
 //! A worker's process: a replica of one key range, which does as its head says.
 //!
-//! It keeps only segments and pins, and has no key that signs. Whatever goes wrong, it ends the
+//! It keeps only segments, and has no key that signs. Whatever goes wrong, it ends the
 //! link, and the next link begins with a restore. With no link it follows its head's archive, so a
 //! node that is being split goes on computing until its new workers are level.
 
@@ -29,7 +29,6 @@ use super::link::{Link, Outbox, out_of_turn};
 use super::messages::{Order, Reply};
 use super::pieces::HeadsBlinders;
 use super::states::NO_ROOM;
-use crate::node::pins;
 use crate::rollback::is_witness;
 use crate::status::Status;
 use crate::{Error, Settings};
@@ -80,8 +79,6 @@ pub async fn run_worker_on(
     shutdown: CancellationToken,
 ) -> Result<(), Error> {
     let ((head, range), (links, new_links)) = (place(&transport)?, unbounded_channel());
-    let (pins, keeper) =
-        pins::open(&host, &transport, &trust, (replica.reader(), None), &settings).await?;
     let feed =
         FeedClient::new(&host, transport.clone(), trust, Sources::Ledgers, settings.feed.client);
     let worker = Arc::new(Worker {
@@ -100,12 +97,11 @@ pub async fn run_worker_on(
     let (watched, served) = (worker.clone(), worker.clone());
     let _answering = transport.vitals().answer_from(move || ready(watched.status()));
     let upkeep = replica.upkeep(None, shutdown.clone());
-    let others = move |caller, request| served.clone().answer(caller, request).boxed();
+    let handler = move |caller, request| served.clone().answer(caller, request).boxed();
     tokio::join!(
         biased;
         shutdown.run_until_cancelled(worker.work(Box::new(replica), new_links)),
-        port.serve(pins::serve(Some(pins), transport, Vec::new(), others), shutdown.clone()),
-        shutdown.run_until_cancelled(keeper.run()),
+        port.serve(handler, shutdown.clone()),
         upkeep,
     );
     Ok(())
@@ -232,9 +228,6 @@ impl Worker {
         goal: SignedHeader,
     ) -> Result<Pinned, RestoreError> {
         reached!("worker: it begins a restore");
-        if self.reader.newest().is_none() && self.range.fits(goal.header.slicing) {
-            pins::keep_genesis(&self.host, goal.header.slicing, self.range).await;
-        }
         let tell = |detail| *self.state.lock() = (State::Joining, Some(detail));
         // Its node is better left behind than killed for memory.
         loop {

@@ -6,14 +6,13 @@ use std::time::Duration;
 
 use rootbook_client::submit::api::Answer;
 use rootbook_client::submit::{Batch, Outcome, Reason};
-use rootbook_history::Order;
 use rootbook_io::{Aftermath, DiskFault, DiskImage, MemoryDisk};
 use rootbook_protocol::{BatchId, PROVABLE_ROOTS};
-use rootbook_rpc::{Route, State, StatusCode};
+use rootbook_rpc::{State, StatusCode};
 use tokio::time::sleep;
 
 use crate::books::{changes, traffic};
-use crate::harness::{Cluster, Machine, eventually};
+use crate::harness::{Cluster, eventually};
 
 #[tokio::test(start_paused = true)]
 async fn a_power_cut_everywhere_resumes_at_the_last_root_with_the_whole_window() {
@@ -274,66 +273,4 @@ async fn the_lead_gets_past_two_nodes_of_five_that_are_short_of_room() {
         }
     }
     panic!("the lead never reached a node with room");
-}
-
-#[tokio::test(start_paused = true)]
-async fn ordered_pins_cost_the_archive_no_delta_even_at_a_restart() {
-    let mut cluster = Cluster::found_split(&[0]);
-    cluster.machines[0].settings.feed.archive.keep_bytes = u64::MAX;
-    cluster.machines[0].settings.pins.leave_free_bytes = 0;
-    cluster.start_all().await;
-    let deposits = Vec::from_iter((1000..6000).map(|account| (account, "BTC", 1)));
-    for id in (1..=12).map(BatchId) {
-        let _saved = cluster.save(id, &[traffic(id), deposits.clone()].concat()).await;
-    }
-    cluster.trade(40).await;
-    sleep(Duration::from_secs(10)).await;
-    let bytes_of = |cluster: &Cluster, suffix: &str| {
-        let files = cluster.machines[0].disk.files().into_iter();
-        files.filter(|(name, _)| name.ends_with(suffix)).map(|(_, bytes)| bytes).sum::<u64>()
-    };
-    let (deltas, disk) = (bytes_of(&cluster, ".batch"), &cluster.machines[0].disk);
-    disk.set_capacity(Some(disk.used_bytes() + deltas + (200 << 10)));
-
-    for batch in [cluster.batch - 1, cluster.batch] {
-        let order = Order { batch, revision: 1, until_ms: 1 << 40 };
-        cluster.peer(0).post_json(Route::OrderPin.path(), &order).send().await.unwrap();
-    }
-    let are_written = async || (bytes_of(&cluster, ".slice") > 500_000).then_some(());
-    eventually(are_written).await.expect("both pins are written");
-    cluster.trade(2).await;
-    cluster.kill(0);
-    cluster.boot(0);
-    cluster.trade(2).await;
-    sleep(Duration::from_secs(10)).await;
-    assert!(bytes_of(&cluster, ".batch") > deltas);
-}
-
-/// Or daily pins would use up the room that the live tree needs to grow. This one is genesis.
-#[tokio::test(start_paused = true)]
-async fn a_pin_that_nobody_ordered_leaves_as_much_room_as_it_takes() {
-    const SPARE: u64 = 64 << 20;
-    let pinned = async |disk: &MemoryDisk| {
-        sleep(Duration::from_secs(20)).await;
-        let slices = disk.files().into_iter().filter(|(name, _)| name.ends_with(".slice"));
-        Vec::from_iter(slices.map(|(_, bytes)| bytes))
-    };
-    let start = async |capacity| {
-        let mut cluster = Cluster::found_split(&[0]);
-        let Machine { settings, disk, .. } = &mut cluster.machines[0];
-        (settings.pins.leave_free_bytes, settings.pins.sync_ms) = (SPARE, 100);
-        disk.set_capacity(capacity);
-        cluster.start_all().await;
-        cluster
-    };
-    let whole = pinned(&start(None).await.machines[0].disk).await;
-    let (bytes, largest) = (whole.iter().sum::<u64>(), whole.iter().max().unwrap());
-
-    let cluster = start(Some(SPARE)).await;
-    let disk = &cluster.machines[0].disk;
-    assert_eq!(pinned(disk).await, [0; 0]);
-    for (halves, expected) in [(3, &[][..]), (5, &whole)] {
-        disk.set_capacity(Some(disk.used_bytes() + SPARE + 4 * largest + halves * bytes / 2));
-        assert_eq!(pinned(disk).await, expected, "with room for {halves} halves");
-    }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use rootbook_archive::History;
+use rootbook_archive::{History, Policy, Run};
 use rootbook_client::submit::api::{Answer, Ticket, TicketQuery};
 use rootbook_client::submit::request::{Attempt, Request};
 use rootbook_client::submit::{Batch, Outcome, Rows, Submitter, SubmitterSettings};
@@ -249,6 +249,9 @@ impl Cluster {
         self.use_store(MemoryStore::new(1));
         let founding = Anchor::found(self.slots(&self.store), LEDGER, self.anchor_id, past);
         founding.now_or_never().expect("the store has no delay").unwrap();
+        let policy = Policy::new(vec![Run::FROM_GENESIS], Policy::DEFAULT_KEEP_MS);
+        let history = History::new(self.store.objects(), LEDGER);
+        history.found(slicing(), policy).now_or_never().expect("the store has no delay").unwrap();
     }
 
     /// A folder may go back with the disks, and then only witnesses can tell.

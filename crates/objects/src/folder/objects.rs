@@ -31,6 +31,18 @@ impl Objects for Folder {
         self.read_range(name, 0..u64::MAX).await
     }
 
+    async fn read_durable(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
+        let Some(found) = self.read(name).await? else { return Ok(None) };
+        let name = name.to_owned();
+        // Its writer may have died between the link and the sync.
+        self.run_past_removals(move |root| {
+            let (parents, _) = split(&name);
+            let Some(folders) = descend(root, &parents)? else { return Ok(None) };
+            folders[parents.len()].sync().map(|()| Some(found.clone()))
+        })
+        .await
+    }
+
     async fn read_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, StoreError> {
         check_name(name)?;
         let name = name.to_owned();

@@ -1,0 +1,69 @@
+//! How far this node knows the store to be right. The uploader writes this, and other tasks read it.
+
+use parking_lot::Mutex;
+use rootbook_io::{Gauge, Metrics};
+use rootbook_protocol::{BatchId, BatchNumber, Header};
+use tokio::sync::watch;
+
+pub struct Stored {
+    batch: watch::Sender<Option<BatchNumber>>,
+    standing: Mutex<StoreStanding>,
+    batch_gauge: Gauge,
+    is_failing: Gauge,
+}
+
+#[derive(Clone, Default)]
+pub struct StoreStanding {
+    /// The store has every batch up to this one. `None` until it has answered, and once it has
+    /// turned out to hold no history of this ledger.
+    pub newest: Option<(BatchNumber, BatchId)>,
+    /// Why the last upload or check failed, until one succeeds.
+    pub trouble: Option<String>,
+    /// Of the deltas that wait for the store.
+    pub queued_bytes: u64,
+}
+
+impl Stored {
+    pub fn new(metrics: &Metrics) -> Self {
+        Self {
+            batch: watch::Sender::default(),
+            standing: Mutex::default(),
+            batch_gauge: metrics.gauge("stored_batch", "The store has every batch up to this one"),
+            is_failing: metrics.gauge("store_failing", "1 while this node cannot store batches"),
+        }
+    }
+
+    /// It falls if the store is put back.
+    pub fn watch(&self) -> watch::Receiver<Option<BatchNumber>> {
+        self.batch.subscribe()
+    }
+
+    pub fn batch(&self) -> Option<BatchNumber> {
+        *self.batch.borrow()
+    }
+
+    pub fn standing(&self) -> StoreStanding {
+        self.standing.lock().clone()
+    }
+
+    pub fn set(&self, newest: Option<&Header>) {
+        self.standing.lock().newest = newest.map(|header| (header.batch, header.id));
+        let batch = newest.map(|header| header.batch);
+        self.batch_gauge.set(batch.map_or(0.0, |batch| batch.0 as f64));
+        self.batch.send_if_modified(|old| std::mem::replace(old, batch) != batch);
+    }
+
+    pub fn set_trouble(&self, trouble: Option<String>) {
+        self.is_failing.set(trouble.is_some().into());
+        let earlier = std::mem::replace(&mut self.standing.lock().trouble, trouble.clone());
+        match (earlier, trouble) {
+            (None, Some(trouble)) => tracing::warn!("batches wait for the store: {trouble}"),
+            (Some(_), None) => tracing::info!("the store takes batches again"),
+            _ => {}
+        }
+    }
+
+    pub fn set_queued_bytes(&self, bytes: u64) {
+        self.standing.lock().queued_bytes = bytes;
+    }
+}

@@ -1,0 +1,6 @@
+//! Putting every published batch in the store. `journal/uploading.md` has the reasons and numbers.
+//!
+//! No root waits for any of this, until the [queue](queue) is full.
+
+pub mod queue;
+pub mod uploader;

@@ -1,0 +1,70 @@
+//! The deltas that wait for the store. They are the newest in the cache, which must not drop them.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use rootbook_protocol::BatchNumber;
+use rootbook_rpc::{Refusal, StatusCode};
+use tokio::time::{Instant, timeout};
+
+use crate::node::Node;
+
+const PERIOD: Duration = Duration::from_millis(100);
+
+/// Keeps the cache's floor below the queue, and measures the queue.
+pub async fn watch(node: &Node) -> Infallible {
+    let metrics = &node.host.metrics;
+    let bytes_gauge = metrics.gauge("unstored_bytes", "Deltas that wait for the store");
+    let stall_gauge =
+        metrics.gauge("store_stalled_seconds", "How long batches have waited with none stored");
+    let limit = node.settings.max_unstored_bytes as f64;
+    metrics
+        .gauge("unstored_limit_bytes", "With this much unstored, batches are refused")
+        .set(limit);
+
+    let archive = &node.history.archive;
+    let newest = || archive.head().map(|head| head.batch());
+    let mut changes = node.stored.watch();
+    let mut queued_after = newest();
+    let mut moved_at = Instant::now();
+    loop {
+        let stored = *changes.borrow_and_update();
+        node.history.keep_unstored(stored);
+        if stored > queued_after || stored >= newest() {
+            moved_at = Instant::now();
+        }
+        queued_after = stored.or(queued_after);
+        let mut bytes = archive.bytes_after(queued_after.unwrap_or(BatchNumber::GENESIS));
+        if stored.is_none() {
+            // An earlier process may have left a queue. What it kept past the cache's size shows that.
+            let all = archive.bytes_after(BatchNumber::GENESIS);
+            bytes = bytes.max(all.saturating_sub(node.settings.feed.archive.keep_bytes));
+        }
+        node.stored.set_queued_bytes(bytes);
+        bytes_gauge.set(bytes as f64);
+        stall_gauge.set(moved_at.elapsed().as_secs_f64());
+        let _either_way = timeout(PERIOD, changes.changed()).await;
+    }
+}
+
+/// Refuses a batch while the queue is full.
+pub fn require_room(node: &Node) -> Result<(), Refusal> {
+    why_full(node).map_or(Ok(()), |why| Err(Refusal::new(StatusCode::INSUFFICIENT_STORAGE, why)))
+}
+
+/// What an operator should know of the queue, if anything.
+pub fn trouble(node: &Node) -> Option<String> {
+    let failure = || node.stored.standing().trouble;
+    why_full(node).or_else(|| failure().map(|why| format!("batches wait for the store: {why}")))
+}
+
+fn why_full(node: &Node) -> Option<String> {
+    let standing = node.stored.standing();
+    let limit = node.settings.max_unstored_bytes;
+    (standing.queued_bytes > limit).then(|| {
+        let why = standing.trouble.as_deref().unwrap_or("the store is too slow");
+        format!(
+            "over {limit} bytes wait for the store, so no batch is taken until it has them: {why}"
+        )
+    })
+}

@@ -1,0 +1,230 @@
+//! Makes sure that the store has each batch, by reading it back or by writing it.
+//!
+//! A node takes no peer's word and keeps no mark, so any one node suffices, and a restart or a
+//! failure only begins again with a survey of the store.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::FuturesOrdered;
+use rootbook_archive::{BatchObject, History, HistoryError, Kept, Name};
+use rootbook_feed::FeedError;
+use rootbook_io::{Counter, Histogram, Lane, reached};
+use rootbook_protocol::{BatchNumber, SignedHeader};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::node::Node;
+use crate::rollback::{contradicts, examine};
+
+/// A node leaves a batch for this long to each of the first two whose turn comes before its own.
+const TURN: Duration = Duration::from_millis(250);
+const BATCHES_AT_ONCE: usize = 32;
+const BYTES_AT_ONCE: usize = 128 << 20;
+const RETRY: Duration = Duration::from_millis(500);
+/// With no batch to store, it still looks this often for the newest.
+const IDLE_CHECK: Duration = Duration::from_secs(2);
+const SURVEY_PERIOD: Duration = Duration::from_secs(30);
+/// A survey looks for this many batches after the last block. No later one holds up the next block.
+const SURVEYED_BATCHES: usize = 128;
+
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error(transparent)]
+    Store(#[from] HistoryError),
+    #[error("the store has lost batches that it had, so it was emptied or put back")]
+    PutBack,
+    #[error("the store lacks batch {0}, and no ledger node can give it: {1}")]
+    NoDelta(BatchNumber, Box<FeedError>),
+}
+
+struct Uploader<'a> {
+    node: &'a Node,
+    history: History,
+    /// Each batch up to this one was sound in the store when this node looked.
+    seen: watch::Sender<BatchNumber>,
+    written: Counter,
+    write_times: Histogram,
+}
+
+pub async fn run(node: &Node, history: &History) -> Infallible {
+    let metrics = &node.host.metrics;
+    let mut uploader = Uploader {
+        node,
+        history: history.clone(),
+        seen: watch::Sender::new(BatchNumber::GENESIS),
+        written: metrics.counter("store_written_batches", "Batches that this node has uploaded"),
+        write_times: metrics.histogram("store_write_seconds", "What a batch's upload took"),
+    };
+    node.history.until_published(BatchNumber::GENESIS).await;
+    loop {
+        let Err(failure) = uploader.follow().await else { continue };
+        node.stored.set_trouble(Some(failure.to_string()));
+        match failure {
+            Failure::Store(HistoryError::OtherHeader(other)) => {
+                reached!("store: it has another header");
+                let _halts_on_a_contradiction = examine(node, *other).await;
+            }
+            // The second is an edition of the policy. Batches are still worth storing without it.
+            Failure::PutBack
+            | Failure::Store(
+                HistoryError::Missing(Name::Policy(_))
+                | HistoryError::Unfounded
+                | HistoryError::OtherLedger,
+            ) => {
+                reached!("store: it has lost what it had");
+                node.stored.set(None);
+                uploader.seen.send_replace(BatchNumber::GENESIS);
+                uploader.history = History::new(history.objects().clone(), node.trust().ledger);
+            }
+            Failure::Store(_) | Failure::NoDelta(..) => {}
+        }
+        sleep(RETRY).await;
+    }
+}
+
+impl Uploader<'_> {
+    /// Ends well if blocks have overtaken it, so that it can skip ahead.
+    async fn follow(&self) -> Result<(), Failure> {
+        let (kept, packed) = self.survey().await?;
+        self.seen.send_modify(|seen| *seen = packed.max(*seen));
+        self.raise_stored(self.seen()).await;
+        tokio::select! {
+            biased;
+            failure = self.store_each(&kept) => Err(failure),
+            ended = self.confirm(&kept, packed) => ended,
+        }
+    }
+
+    fn seen(&self) -> BatchNumber {
+        *self.seen.borrow()
+    }
+
+    /// Gives the newest of this node's batches that is in a block. Fails unless the store still has
+    /// what was seen in it.
+    async fn survey(&self) -> Result<(Kept, BatchNumber), Failure> {
+        let seen = self.seen();
+        let kept = self.history.current().await?;
+        let packed = kept.last_packed().await?.min(self.node.history.newest());
+        let unpacked = (packed + 1).through(seen).take(SURVEYED_BATCHES);
+        require_batches(&kept, unpacked.chain((seen > packed).then_some(seen))).await?;
+        if packed > seen
+            && let Some(claimed) = kept.claimed_header(packed).await?
+            && claimed.header != self.node.history.header(packed).await.header
+        {
+            return Err(HistoryError::OtherHeader(Box::new(claimed)).into());
+        }
+        Ok((kept, packed))
+    }
+
+    /// A store that was put back takes new batches as well as ever. So those count only once the
+    /// batch that was stored before them is found to be still there.
+    async fn confirm(&self, kept: &Kept, mut packed: BatchNumber) -> Result<(), Failure> {
+        let mut changes = self.seen.subscribe();
+        let mut surveyed_at = Instant::now();
+        loop {
+            let stored = self.node.stored.batch().unwrap_or(packed);
+            drop(timeout(IDLE_CHECK, changes.wait_for(|&seen| seen > stored)).await);
+            let seen = self.seen();
+            // A packed batch's own object may be swept, so its absence only calls for a survey.
+            let is_there = kept.store.has(Name::Batch(stored)).await?;
+            if !is_there && stored > packed {
+                return Err(Failure::PutBack);
+            } else if !is_there || surveyed_at.elapsed() >= SURVEY_PERIOD {
+                (_, packed) = self.survey().await?;
+                surveyed_at = Instant::now();
+                if packed > self.seen() + BATCHES_AT_ONCE as u64 {
+                    return Ok(());
+                }
+            }
+            self.raise_stored(seen).await;
+            if seen > stored || seen == self.node.history.newest() {
+                self.node.stored.set_trouble(None);
+            }
+        }
+    }
+
+    async fn raise_stored(&self, batch: BatchNumber) {
+        self.node.stored.set(Some(&self.node.history.header(batch).await.header));
+    }
+
+    /// It begins with one at a time, since on a thin line many at once might all time out.
+    async fn store_each(&self, kept: &Kept) -> Failure {
+        let history = &self.node.history;
+        let mut uploads = FuturesOrdered::new();
+        let mut at_once = 1;
+        let mut next = self.seen() + 1;
+        loop {
+            tokio::select! {
+                biased;
+                Some(ended) = uploads.next() => match ended {
+                    Ok(bytes) => {
+                        self.seen.send_modify(|seen| *seen += 1);
+                        at_once = (BYTES_AT_ONCE / usize::max(bytes, 1)).clamp(1, BATCHES_AT_ONCE.min(2 * at_once));
+                    }
+                    Err(failure) => return failure,
+                },
+                () = history.until_published(next), if uploads.len() < at_once => {
+                    uploads.push_back(self.store(kept, next));
+                    next += 1;
+                }
+            }
+        }
+    }
+
+    /// Gives the size of its object.
+    async fn store(&self, kept: &Kept, batch: BatchNumber) -> Result<usize, Failure> {
+        let history = &self.node.history;
+        if batch <= kept.policy.newest_run().base {
+            return Ok(0);
+        }
+        let turn = self.node.turn();
+        let is_first_to_try = turn == 0 && batch == history.newest();
+        sleep(TURN * turn.min(2) as u32).await;
+        let signed = history.header(batch).await;
+        // The list goes first, so whoever finds the batch in the store can count on its list.
+        if history.header(batch - 1).await.header.assets != signed.header.assets {
+            let list = history.archive.assets().and_then(|it| it.prefix(signed.header.asset_count));
+            let list = list.expect("the head's list begins with every older one");
+            kept.store.put_assets(&signed.header, &list).await?;
+        }
+        if !is_first_to_try && let Some(bytes) = self.read_back(kept, signed).await? {
+            return Ok(bytes);
+        }
+        self.write(kept, batch).await
+    }
+
+    /// `None` unless it is there and sound.
+    async fn read_back(&self, kept: &Kept, signed: SignedHeader) -> Result<Option<usize>, Failure> {
+        let Some(found) = kept.store.unchecked_batch(signed.header.batch).await? else {
+            return Ok(None);
+        };
+        let check = move || BatchObject::is_sound(&found, &signed).then_some(found.len());
+        Ok(self.node.host.workers.run(Lane::Background, check).await)
+    }
+
+    async fn write(&self, kept: &Kept, batch: BatchNumber) -> Result<usize, Failure> {
+        let node = self.node;
+        let delta = node.history.delta(batch).await;
+        let delta = delta.map_err(|error| Failure::NoDelta(batch, Box::new(error)))?;
+        let bytes = delta.bytes() as usize;
+        let began = Instant::now();
+        let encode = move || BatchObject::new(&delta.published, &delta.slices);
+        let object = node.host.workers.run(Lane::Background, encode).await?;
+        kept.store.put_batch_object(object, |other| contradicts(node, other)).await?;
+        reached!("store: a batch is written");
+        self.written.inc();
+        self.write_times.observe(began.elapsed().as_secs_f64());
+        Ok(bytes)
+    }
+}
+
+async fn require_batches(
+    kept: &Kept,
+    batches: impl Iterator<Item = BatchNumber>,
+) -> Result<(), Failure> {
+    let are_there = try_join_all(batches.map(|batch| kept.store.has(Name::Batch(batch)))).await?;
+    if are_there.contains(&false) { Err(Failure::PutBack) } else { Ok(()) }
+}
