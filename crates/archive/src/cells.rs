@@ -17,7 +17,7 @@ use crate::spans::{Level, Span};
 use crate::store::HistoryStore;
 
 const PREAMBLE: [u8; 4] = *b"RBc\x01";
-const HEAD_BYTES: u64 = 5;
+pub const HEAD_BYTES: u64 = 5;
 const CELL_BYTES: u64 = 36;
 /// A proof hashes a cell's entries, and reads its share of a large block.
 const CELL_ENTRIES: u64 = 100_000;

@@ -92,6 +92,14 @@ impl History {
         self.known.lock().clone()
     }
 
+    /// In one read or none, given an edition that is known to exist. There may be later ones.
+    pub async fn at_least(&self, edition: u64) -> Result<Kept, HistoryError> {
+        match self.last_known() {
+            Some(kept) if kept.edition >= edition => Ok(kept),
+            _ => Ok(self.learn(self.edition(edition).await?)),
+        }
+    }
+
     /// Asks the store. The answer has every command that took effect before the call.
     pub async fn current(&self) -> Result<Kept, HistoryError> {
         let known = self.last_known();

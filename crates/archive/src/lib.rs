@@ -15,7 +15,7 @@
 //! | Where things are | `spans`, `prefix`, `names` |
 //! | Their bytes | `checksum`, `front`, `versions`, `part` |
 //! | Writing and reading each kind | `store`, `batches`, `layers`, `cells`, `headers`, `documents`, `cosignatures`, `coverage`, `evidence` |
-//! | The past | `changes`, `snapshots`, `packing`, `proving` |
+//! | The past | `changes`, `snapshots`, `packing`, `entries`, `remembered`, `past_batch`, `proving` |
 //! | What may go | `retention`, `sweep` |
 
 mod batches;
@@ -26,6 +26,7 @@ mod copying;
 mod cosignatures;
 mod coverage;
 mod documents;
+mod entries;
 mod error;
 mod evidence;
 mod front;
@@ -35,9 +36,11 @@ mod layers;
 mod names;
 mod packing;
 mod part;
+mod past_batch;
 mod prefix;
 mod proving;
 mod reach;
+mod remembered;
 mod retention;
 mod snapshots;
 mod spans;
@@ -55,6 +58,7 @@ pub use evidence::EvidenceFile;
 pub use front::{Front, SliceNote};
 pub use history::{History, Kept};
 pub use names::{Document, Layer, Life, Name};
+pub use past_batch::{Cell, PastBatch};
 pub use prefix::Prefix;
 pub use proving::Proven;
 pub use retention::{Command, Policy, Refusal};

@@ -1,20 +1,54 @@
-//! Entries at a past batch, checked against its signed root.
+//! Walks down a past batch's tree.
 
-use futures::future::try_join;
-use rootbook_protocol::{AssetList, Header, Leaf, OpenRecord, Path, PathProof, Subtree};
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rootbook_protocol::{
+    Amount, Hash, Header, OpenRecord, Path, PathProof, Proof, ProofAnswer, Subtree, Tag,
+};
 
 use crate::cells::join;
-use crate::error::{HistoryError, require};
+use crate::error::HistoryError;
+use crate::past_batch::{Cell, PastBatch, places_under};
 use crate::prefix::Prefix;
-use crate::snapshots::leaves;
-use crate::spans::{Level, Run};
+use crate::spans::Run;
 use crate::store::HistoryStore;
 
+/// One takes about 30 MB at full load, and up to five times that where a batch has no cells.
+const PIECES_AT_ONCE: usize = 16;
+
+#[derive(Clone)]
 pub struct Proven {
     /// From the root.
     pub walk: PathProof,
     /// `None` if the entry was absent.
     pub record: Option<OpenRecord>,
+}
+
+/// Goes on from the node that `siblings` lead to, down to `level`, which has all the nodes of one depth
+/// under it. A lone leaf is lifted, so the walk may end above them.
+fn descend(mut level: &[Subtree], path: &Path, siblings: &mut Vec<Hash>) -> (Prefix, Subtree) {
+    while level.len() > 1 && level.iter().map(|node| node.count).sum::<u64>() > 1 {
+        let (left, right) = level.split_at(level.len() / 2);
+        let (taken, other) =
+            if path.goes_right(siblings.len()) { (right, left) } else { (left, right) };
+        siblings.push(join(other).hash);
+        level = taken;
+    }
+    (Prefix::of(path, siblings.len()), join(level))
+}
+
+impl Cell {
+    /// Its walk starts at the cell's top.
+    fn walk(&self, path: &Path) -> Proven {
+        let mut siblings = vec![Hash::EMPTY; self.prefix.depth()];
+        let (twig, _) = descend(&self.twigs, path, &mut siblings);
+        let leaves = &self.leaves[places_under(&self.leaves, twig)];
+        let mut walk = PathProof::through(leaves, path, twig.depth());
+        walk.siblings.splice(..0, siblings.split_off(self.prefix.depth()));
+        let place = self.leaves.binary_search_by_key(path, |leaf| leaf.path);
+        Proven { walk, record: place.ok().map(|place| self.records[place]) }
+    }
 }
 
 impl HistoryStore {
@@ -24,64 +58,82 @@ impl HistoryStore {
         header: &Header,
         path: &Path,
     ) -> Result<Proven, HistoryError> {
-        let (cells, assets) =
-            try_join(self.finest_hashes(run, header), self.assets(header)).await?;
+        Ok(self.past_batch(run, header).await?.prove(&[*path]).await?.remove(0))
+    }
+}
+
+impl PastBatch {
+    /// What must be read to prove `path`.
+    pub fn cell_of(&self, path: &Path) -> (Prefix, Subtree) {
+        descend(self.cells(), path, &mut Vec::new())
+    }
+
+    /// One that [`Self::cell_of`] named, checked, and all in memory.
+    pub async fn cell(&self, prefix: Prefix) -> Result<Cell, HistoryError> {
+        let places = prefix.numbers_at(self.cells().len().ilog2() as usize);
+        let signed = join(&self.cells()[places.start as usize..places.end as usize]);
+        let cell = self.clone().claimed_cell(prefix).await?;
+        self.require_signed(cell.subtree(), signed).map(|()| cell)
+    }
+
+    pub fn walk(&self, cell: &Cell, path: &Path) -> Proven {
         let mut siblings = Vec::new();
-        let mut under = &cells[..];
-        // A lone leaf is lifted, so the walk may end above the cells.
-        while under.len() > 1 && under.iter().map(|cell| cell.count).sum::<u64>() > 1 {
-            let (left, right) = under.split_at(under.len() / 2);
-            let (taken, other) =
-                if path.goes_right(siblings.len()) { (right, left) } else { (left, right) };
-            siblings.push(join(other).hash);
-            under = taken;
+        assert_eq!(descend(self.cells(), path, &mut siblings).0, cell.prefix);
+        let mut proven = cell.walk(path);
+        proven.walk.siblings.splice(..0, siblings);
+        proven
+    }
+
+    /// What a proof server would answer for `tags`, which are not empty.
+    pub async fn answer(&self, tags: &[Tag]) -> Result<ProofAnswer, HistoryError> {
+        let paths = Vec::from_iter(tags.iter().map(Tag::path));
+        let proven = self.prove(&paths).await?;
+        let balance = |one: &Proven| one.record.map_or(Amount::ZERO, |record| record.amount);
+        let balances = proven.iter().map(balance).collect();
+        let walks = Vec::from_iter(paths.into_iter().zip(proven.into_iter().map(|one| one.walk)));
+        let Header { batch, post_root: root, .. } = *self.front().header();
+        Ok(ProofAnswer { batch, root, stale: false, balances, proof: Proof::join(&walks) })
+    }
+
+    /// One for each path. Each cell is read once, and its memory does not grow with the ledger.
+    pub async fn prove(&self, paths: &[Path]) -> Result<Vec<Proven>, HistoryError> {
+        let depth = self.cells().len().ilog2() as usize;
+        let mut by_cell = BTreeMap::<u64, Vec<Path>>::new();
+        for path in paths {
+            by_cell.entry(Prefix::of(path, depth).number()).or_default().push(*path);
         }
-        let prefix = Prefix::of(path, siblings.len());
-        let (records, leaves) = self.entries(run, header, &assets, prefix, join(under)).await?;
-        let mut walk = PathProof::through(&leaves, path, prefix.depth());
-        walk.siblings.splice(..0, siblings);
-        let record = leaves.iter().position(|leaf| leaf.path == *path).map(|place| records[place]);
-        Ok(Proven { walk, record })
+        let pieces_each = (PIECES_AT_ONCE / by_cell.len().max(2)).max(1);
+        let cells = by_cell.into_values().map(|paths| self.prove_in_cell(paths, pieces_each));
+        let cells = stream::iter(Vec::from_iter(cells)).buffer_unordered(PIECES_AT_ONCE);
+        let proven = BTreeMap::from_iter(cells.try_concat().await?);
+        Ok(paths.iter().map(|path| proven[path].clone()).collect())
     }
 
-    /// All of one slice's entries, in order of path.
-    pub async fn slice(
+    async fn prove_in_cell(
         &self,
-        run: Run,
-        header: &Header,
-        slice: usize,
-    ) -> Result<Vec<OpenRecord>, HistoryError> {
-        let prefix = Prefix::new(self.slicing.bits(), slice as u64);
-        let (front, assets) = try_join(self.front(run, header), self.assets(header)).await?;
-        let signed = front.published.table[slice].subtree;
-        Ok(self.entries(run, header, &assets, prefix, signed).await?.0)
-    }
-
-    /// The batch's cells, or else its slices.
-    async fn finest_hashes(&self, run: Run, header: &Header) -> Result<Vec<Subtree>, HistoryError> {
-        let Some(span) = run.span_of(Level::Small, header.batch) else {
-            return Ok(self.top(header).await?.cells);
-        };
-        let table = self.front(run, header).await?.published.table;
-        let slices: Vec<_> = table.iter().map(|summary| summary.subtree).collect();
-        match self.cells(span, header, join(&slices)).await {
-            Err(failure) if failure.is_of_one_object() => Ok(slices),
-            answer => answer,
+        paths: Vec<Path>,
+        pieces_at_once: usize,
+    ) -> Result<Vec<(Path, Proven)>, HistoryError> {
+        let mut above = Vec::new();
+        let (prefix, signed) = descend(self.cells(), &paths[0], &mut above);
+        let mut pieces = self.pieces(prefix, signed, pieces_at_once);
+        let mut hashes = Vec::new();
+        let mut first_leaves = Vec::new();
+        let mut found = Vec::new();
+        while let Some(piece) = pieces.try_next().await? {
+            hashes.push(piece.subtree());
+            first_leaves.extend(piece.leaves.first().copied());
+            let inside = paths.iter().filter(|path| piece.prefix.contains(path));
+            found.extend(inside.map(|path| (*path, piece.walk(path))));
         }
-    }
-
-    async fn entries(
-        &self,
-        run: Run,
-        header: &Header,
-        assets: &AssetList,
-        prefix: Prefix,
-        signed: Subtree,
-    ) -> Result<(Vec<OpenRecord>, Vec<Leaf>), HistoryError> {
-        let records = self.claimed_entries(run, header.batch, prefix).await?;
-        let leaves = leaves(&records, assets, prefix)?;
-        let is_signed = Subtree::of(&leaves, prefix.depth()) == signed;
-        require(is_signed, || format!("what the store has for batch {}", header.batch))?;
-        Ok((records, leaves))
+        for (path, Proven { walk, .. }) in &mut found {
+            let mut siblings = above.clone();
+            let (reached, under) = descend(&hashes, path, &mut siblings);
+            if under.count == 1 {
+                walk.end = first_leaves.iter().find(|leaf| reached.contains(&leaf.path)).copied();
+            }
+            walk.siblings.splice(..0, siblings);
+        }
+        Ok(found)
     }
 }

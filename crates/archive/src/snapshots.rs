@@ -1,29 +1,22 @@
-//! Every entry at one batch: writing that, and working it out from an earlier one.
+//! Writing every entry of one batch, and reading what a snapshot says of its batch.
 
 use std::collections::BTreeMap;
 
-use foldhash::HashMap;
-use futures::future::join_all;
-use parking_lot::Mutex;
 use rootbook_hash::Lanes;
 use rootbook_protocol::{
-    AssetList, BatchNumber, Blinder, Header, Leaf, OpenRecord, Published, Record, SliceSummary,
-    Subtree, Tag, Totals,
+    AssetList, Blinder, Header, Leaf, OpenRecord, Published, Record, SliceSummary, Subtree, Totals,
 };
 
 use crate::cells::{MAX_DEPTH, cell_depth, join};
 use crate::error::{HistoryError, require};
 use crate::front::{Front, SliceNote};
-use crate::layers::{Manifest, Sink, Top};
+use crate::layers::{Manifest, Top};
 use crate::names::{Layer, Life, Name};
 use crate::part::Shape;
 use crate::prefix::Prefix;
-use crate::spans::{Level, Run, SNAPSHOT_BATCHES};
+use crate::spans::{Level, Run};
 use crate::store::HistoryStore;
-use crate::versions::{Version, is_one_entry};
-
-/// Enough to reach a lasting one at the first try.
-const SNAPSHOTS_AT_ONCE: usize = (Level::Large.batches() / SNAPSHOT_BATCHES) as usize;
+use crate::versions::Version;
 
 /// A snapshot that is being written. Its parts may be written in any order, or at once.
 pub struct Snapshot<'a> {
@@ -180,64 +173,4 @@ impl HistoryStore {
         })?;
         Ok(top)
     }
-
-    /// The entries under `prefix` after `batch`, in order of path. The caller must hash them.
-    pub(crate) async fn claimed_entries(
-        &self,
-        run: Run,
-        batch: BatchNumber,
-        prefix: Prefix,
-    ) -> Result<Vec<OpenRecord>, HistoryError> {
-        let newest = Mutex::new(HashMap::<Tag, Version>::default());
-        // What a damaged snapshot gave before it failed is true too, so it can stay.
-        let sink = |found: &[Version]| {
-            let mut newest = newest.lock();
-            for version in found.chunk_by(is_one_entry).filter_map(<[_]>::last) {
-                let known = newest.entry(version.record.tag).or_insert(*version);
-                if version.batch > known.batch {
-                    *known = *version;
-                }
-            }
-        };
-        let base = self.read_snapshot(run, batch, prefix, &sink).await?;
-        self.read_changes(run, base + 1..=batch, &[prefix], &sink).await?;
-        let records = newest.into_inner().into_values().map(|version| version.record);
-        let mut records: Vec<_> = records.filter(|record| !record.is_delete()).collect();
-        records.sort_by_cached_key(|record| record.tag.path());
-        Ok(records)
-    }
-
-    /// Reads the newest sound snapshot at or before `batch`, and gives its batch.
-    async fn read_snapshot(
-        &self,
-        run: Run,
-        batch: BatchNumber,
-        prefix: Prefix,
-        sink: Sink<'_>,
-    ) -> Result<BatchNumber, HistoryError> {
-        let mut failure = HistoryError::Missing(Name::Batch(batch));
-        for candidates in snapshots_before(run, batch).chunks(SNAPSHOTS_AT_ONCE) {
-            let manifests = join_all(candidates.iter().map(|&layer| self.manifest(layer))).await;
-            for (&layer, manifest) in candidates.iter().zip(manifests) {
-                match async { self.read_layer(layer, &manifest?, &[prefix], sink).await }.await {
-                    Err(next) if next.is_of_one_object() => failure = failure.then(next),
-                    answer => return answer.map(|()| layer.batch()),
-                }
-            }
-        }
-        Err(failure)
-    }
-}
-
-/// Those that the run should have at or before `batch`, the newest first.
-fn snapshots_before(run: Run, batch: BatchNumber) -> Vec<Layer> {
-    let mut snapshots = Vec::new();
-    let mut next = batch.round_down(SNAPSHOT_BATCHES);
-    while next > run.base {
-        let life = if next % Level::Large.batches() == 0 { Life::Lasting } else { Life::Interim };
-        snapshots.push(Layer::Snapshot(life, next));
-        next = next - SNAPSHOT_BATCHES;
-    }
-    snapshots.push(Layer::Snapshot(Life::Lasting, run.base));
-    if run.contains(batch) { snapshots } else { Vec::new() }
 }

@@ -84,3 +84,4 @@ pub use settings::Settings;
 pub use slice::{Slice, Usage};
 pub use step::{Applied, Change};
 pub use store::Store;
+pub use subtrees::hash_all;

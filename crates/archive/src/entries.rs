@@ -1,0 +1,146 @@
+//! The entries under a prefix at any batch: a snapshot's, with the changes since laid over them.
+
+use std::collections::BTreeMap;
+use std::iter;
+use std::ops::RangeInclusive;
+
+use foldhash::HashMap;
+use futures::future::{join, join_all};
+use parking_lot::Mutex;
+use rootbook_hash::{Hashable, Lanes};
+use rootbook_protocol::{BatchNumber, OpenRecord, Path, Record, Tag};
+
+use crate::error::HistoryError;
+use crate::layers::Manifest;
+use crate::names::{Layer, Life, Name};
+use crate::prefix::Prefix;
+use crate::spans::{Level, Run, SNAPSHOT_BATCHES};
+use crate::store::HistoryStore;
+use crate::versions::{Version, is_one_entry};
+
+/// Enough to reach a lasting one at the first try.
+const SNAPSHOTS_AT_ONCE: usize = (Level::Large.batches() / SNAPSHOT_BATCHES) as usize;
+
+impl HistoryStore {
+    /// The entries under `prefix` after `batch`, in order of path. The caller must hash them.
+    pub async fn claimed_entries(
+        &self,
+        run: Run,
+        batch: BatchNumber,
+        prefix: Prefix,
+    ) -> Result<Vec<OpenRecord>, HistoryError> {
+        self.entries_under(run, batch, Some(prefix)).await
+    }
+
+    /// Reads every manifest and front that the batch's entries rest on, but no entry.
+    pub(crate) async fn find_layers(
+        &self,
+        run: Run,
+        batch: BatchNumber,
+    ) -> Result<(), HistoryError> {
+        // A reader goes down a level only once it has missed the block above, in two round trips.
+        let levels = [Level::Large, Level::Medium, Level::Small].into_iter();
+        let spans = levels.filter_map(|level| run.span_of(level, batch));
+        let ahead = join_all(Vec::from_iter(spans.map(|span| self.manifest(Layer::of(span)))));
+        join(self.entries_under(run, batch, None), ahead).await.0.map(drop)
+    }
+
+    /// Starts from the newest sound snapshot at or before `batch`.
+    async fn entries_under(
+        &self,
+        run: Run,
+        batch: BatchNumber,
+        prefix: Option<Prefix>,
+    ) -> Result<Vec<OpenRecord>, HistoryError> {
+        let mut failure = HistoryError::Missing(Name::Batch(batch));
+        for candidates in snapshots_before(run, batch).chunks(SNAPSHOTS_AT_ONCE) {
+            let manifests = join_all(candidates.iter().map(|&layer| self.manifest(layer))).await;
+            for (&layer, manifest) in candidates.iter().zip(manifests) {
+                let read = async {
+                    let manifest = manifest?;
+                    let chunks = self.chunks(layer, &manifest, prefix.as_slice());
+                    let since = self.net_changes(run, layer.batch() + 1..=batch, prefix.as_slice());
+                    let (chunks, changes) = join(chunks, since).await;
+                    Ok::<_, HistoryError>((chunks?, changes))
+                };
+                match read.await {
+                    // An earlier snapshot would need the same changes.
+                    Ok((chunks, changes)) => return Ok(lay_over(chunks, changes?)),
+                    Err(next) if next.is_of_one_object() => failure = failure.then(next),
+                    Err(other) => return Err(other),
+                }
+            }
+        }
+        Err(failure)
+    }
+
+    /// Of a snapshot, in order of path.
+    async fn chunks(
+        &self,
+        layer: Layer,
+        manifest: &Manifest,
+        prefixes: &[Prefix],
+    ) -> Result<Vec<Vec<OpenRecord>>, HistoryError> {
+        let chunks = Mutex::new(BTreeMap::new());
+        let sink = |found: &[Version]| {
+            if let Some(first) = found.first() {
+                let records = found.iter().map(|version| version.record).collect();
+                chunks.lock().insert(first.record.tag.path(), records);
+            }
+        };
+        self.read_layer(layer, manifest, prefixes, &sink).await?;
+        Ok(chunks.into_inner().into_values().collect())
+    }
+
+    /// The last change of each entry, in order of path.
+    async fn net_changes(
+        &self,
+        run: Run,
+        batches: RangeInclusive<BatchNumber>,
+        prefixes: &[Prefix],
+    ) -> Result<Vec<(Path, OpenRecord)>, HistoryError> {
+        let newest = Mutex::new(HashMap::<Tag, Version>::default());
+        let sink = |found: &[Version]| {
+            let mut newest = newest.lock();
+            for version in found.chunk_by(is_one_entry).filter_map(<[_]>::last) {
+                let known = newest.entry(version.record.tag).or_insert(*version);
+                if version.batch > known.batch {
+                    *known = *version;
+                }
+            }
+        };
+        self.read_changes(run, batches, prefixes, &sink).await?;
+        let records = Vec::from_iter(newest.into_inner().into_values().map(|it| it.record));
+        let paths = OpenRecord::paths(Lanes::fastest(), &records);
+        let mut changes = Vec::from_iter(paths.into_iter().zip(records));
+        changes.sort_unstable_by_key(|&(path, _)| path);
+        Ok(changes)
+    }
+}
+
+fn lay_over(chunks: Vec<Vec<OpenRecord>>, changes: Vec<(Path, OpenRecord)>) -> Vec<OpenRecord> {
+    let mut merged = Vec::with_capacity(chunks.iter().map(Vec::len).sum::<usize>() + changes.len());
+    let mut changes = changes.into_iter().peekable();
+    for chunk in chunks {
+        for (path, record) in OpenRecord::paths(Lanes::fastest(), &chunk).into_iter().zip(chunk) {
+            merged.extend(iter::from_fn(|| changes.next_if(|new| new.0 < path)).map(|new| new.1));
+            merged.push(changes.next_if(|change| change.0 == path).map_or(record, |it| it.1));
+        }
+    }
+    merged.extend(changes.map(|(_, record)| record));
+    merged.retain(|record| !record.is_delete());
+    merged
+}
+
+/// Those that the run should have at or before `batch`, the newest first.
+fn snapshots_before(run: Run, batch: BatchNumber) -> Vec<Layer> {
+    let mut snapshots = Vec::new();
+    let mut next = batch.round_down(SNAPSHOT_BATCHES);
+    while next > run.base {
+        let life = if next % Level::Large.batches() == 0 { Life::Lasting } else { Life::Interim };
+        snapshots.push(Layer::Snapshot(life, next));
+        next = next - SNAPSHOT_BATCHES;
+    }
+    snapshots.push(Layer::Snapshot(Life::Lasting, run.base));
+    if run.contains(batch) { snapshots } else { Vec::new() }
+}

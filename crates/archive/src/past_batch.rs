@@ -1,0 +1,206 @@
+//! One past batch, read by key range and checked against its signed root.
+//!
+//! A *cell* is the smallest subtree whose hash the store has for the batch, which is a whole slice
+//! until the batch's small span has ended. A large one is read in *pieces*.
+
+use std::sync::Arc;
+
+use futures::future::{join3, try_join3};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use rootbook_hash::Lanes;
+use rootbook_protocol::{AssetList, Header, Leaf, OpenRecord, Subtree};
+use rootbook_store::hash_all;
+
+use crate::cells::{HEAD_BYTES, join};
+use crate::error::{HistoryError, require};
+use crate::front::Front;
+use crate::names::Name;
+use crate::prefix::Prefix;
+use crate::remembered::Remembered;
+use crate::snapshots::leaves;
+use crate::spans::{Level, Run};
+use crate::store::HistoryStore;
+
+/// A walk through a [`Cell`] hashes about this many entries again.
+const TWIG_ENTRIES: usize = 512;
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct PastBatch(Arc<Shared>);
+
+struct Shared {
+    /// It reads through `remembered`.
+    store: HistoryStore,
+    remembered: Arc<Remembered>,
+    run: Run,
+    front: Front,
+    assets: Arc<AssetList>,
+    cells: Vec<Subtree>,
+}
+
+/// All the entries under one prefix, in order of path.
+pub struct Cell {
+    pub prefix: Prefix,
+    pub records: Vec<OpenRecord>,
+    pub leaves: Vec<Leaf>,
+    /// All the nodes of one depth under `prefix`.
+    pub(crate) twigs: Vec<Subtree>,
+}
+
+impl Cell {
+    fn new(
+        prefix: Prefix,
+        records: Vec<OpenRecord>,
+        assets: &AssetList,
+    ) -> Result<Self, HistoryError> {
+        let leaves = leaves(&records, assets, prefix)?;
+        let depth = prefix.depth() + (leaves.len() / TWIG_ENTRIES).max(1).ilog2() as usize;
+        let lanes = Lanes::fastest();
+        let hash = |twig| {
+            let under = &leaves[places_under(&leaves, twig)];
+            let (paths, value_hashes): (Vec<_>, Vec<_>) =
+                under.iter().map(|leaf| (leaf.path, leaf.value_hash)).unzip();
+            hash_all(lanes, &paths, &lanes.leaves(&paths, &value_hashes), depth as u32)
+        };
+        let twigs = prefix.at(depth).map(hash).collect();
+        Ok(Self { prefix, records, leaves, twigs })
+    }
+
+    pub fn subtree(&self) -> Subtree {
+        join(&self.twigs)
+    }
+}
+
+pub(crate) fn places_under(leaves: &[Leaf], prefix: Prefix) -> std::ops::Range<usize> {
+    let start = |number| {
+        leaves.partition_point(|leaf| Prefix::of(&leaf.path, prefix.depth()).number() < number)
+    };
+    start(prefix.number())..start(prefix.number() + 1)
+}
+
+impl HistoryStore {
+    /// Fails with [`HistoryError::Missing`] until the batch and all before it are stored.
+    pub async fn past_batch(&self, run: Run, header: &Header) -> Result<PastBatch, HistoryError> {
+        let remembered = Arc::new(Remembered::new(self.objects.clone()));
+        let store = Self::new(remembered.clone(), self.ledger, self.slicing)
+            .with_parts_of(self.part_versions);
+        let found = try_join3(
+            store.front_and_cells(run, header),
+            store.assets(header).map(Ok),
+            store.find_layers(run, header.batch).map(Ok),
+        );
+        // Another header in the store says more than the absence of what this one names.
+        let ((front, cells), assets, layers) = found.await?;
+        let assets = Arc::new(layers.and(assets)?);
+        Ok(PastBatch(Arc::new(Shared { store, remembered, run, front, assets, cells })))
+    }
+
+    async fn front_and_cells(
+        &self,
+        run: Run,
+        header: &Header,
+    ) -> Result<(Front, Vec<Subtree>), HistoryError> {
+        let Some(span) = run.span_of(Level::Small, header.batch) else {
+            return self.top(header).await.map(|top| (top.front, top.cells));
+        };
+        // These two are only to be remembered.
+        let head = self.get(Name::Cells(span.first), 0, |stored| stored.range(0..HEAD_BYTES));
+        let own_front = self.claimed_batch(header.batch, 0..0);
+        let read = async {
+            let front = self.front(run, header).await?;
+            let slices = Vec::from_iter(front.published.table.iter().map(|slice| slice.subtree));
+            match self.cells(span, header, join(&slices)).await {
+                Err(failure) if failure.is_of_one_object() => Ok((front, slices)),
+                cells => Ok((front, cells?)),
+            }
+        };
+        join3(read, head, own_front).await.0
+    }
+
+    /// All of one slice's entries, in order of path.
+    pub async fn slice(
+        &self,
+        run: Run,
+        header: &Header,
+        slice: usize,
+    ) -> Result<Vec<OpenRecord>, HistoryError> {
+        let pieces = self.past_batch(run, header).await?.slice(slice, 1);
+        pieces.map_ok(|piece| piece.records).try_concat().await
+    }
+}
+
+impl PastBatch {
+    pub fn front(&self) -> &Front {
+        &self.0.front
+    }
+
+    pub fn assets(&self) -> &Arc<AssetList> {
+        &self.0.assets
+    }
+
+    pub(crate) fn cells(&self) -> &[Subtree] {
+        &self.0.cells
+    }
+
+    /// A slice's pieces in order, each made on a task of its own. They are known to be right only
+    /// once the stream has ended with no error.
+    pub fn slice(
+        &self,
+        slice: usize,
+        at_once: usize,
+    ) -> BoxStream<'static, Result<Cell, HistoryError>> {
+        let prefix = Prefix::new(self.0.store.slicing.bits(), slice as u64);
+        self.pieces(prefix, self.0.front.published.table[slice].subtree, at_once)
+    }
+
+    pub(crate) fn pieces(
+        &self,
+        prefix: Prefix,
+        signed: Subtree,
+        at_once: usize,
+    ) -> BoxStream<'static, Result<Cell, HistoryError>> {
+        let count = signed.count.div_ceil(self.0.store.part_versions.div_ceil(2));
+        let depth = prefix.depth() + count.next_power_of_two().ilog2() as usize;
+        let batch = self.clone();
+        let start = move |piece| {
+            let (task, handle) = batch.clone().claimed_cell(piece).remote_handle();
+            tokio::spawn(task);
+            handle
+        };
+        let pieces = stream::iter(prefix.at(depth.min(Prefix::MAX_DEPTH))).map(start);
+        let state = (self.clone(), pieces.buffered(at_once), Vec::new());
+        let checked =
+            stream::try_unfold(state, move |(batch, mut pieces, mut hashes)| async move {
+                let Some(piece) = pieces.try_next().await? else {
+                    return batch.require_signed(join(&hashes), signed).map(|()| None);
+                };
+                hashes.push(piece.subtree());
+                Ok(Some((piece, (batch, pieces, hashes))))
+            });
+        checked.boxed()
+    }
+
+    pub(crate) async fn claimed_cell(self, prefix: Prefix) -> Result<Cell, HistoryError> {
+        let Shared { store, remembered, run, front, assets, .. } = &*self.0;
+        let read = || store.claimed_entries(*run, front.header().batch, prefix);
+        let records = match read().await {
+            // What it remembers may have been merged into a larger block since.
+            Err(failure) if failure.is_of_one_object() => {
+                remembered.forget();
+                read().await?
+            }
+            records => records?,
+        };
+        Cell::new(prefix, records, assets)
+    }
+
+    pub(crate) fn require_signed(
+        &self,
+        found: Subtree,
+        signed: Subtree,
+    ) -> Result<(), HistoryError> {
+        let batch = self.0.front.header().batch;
+        require(found == signed, || format!("what the store has for batch {batch}"))
+    }
+}
