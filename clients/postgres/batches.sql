@@ -586,7 +586,7 @@ begin
     perform pg_sleep(0.02) where lines = '';
 end $$;
 
--- Frees what only the batches up to a saved one needed. That one can still be dumped and followed.
+-- Frees what only the batches up to a stored one needed. That one can still be dumped and followed.
 -- It commits as it goes, so call it outside a transaction. If it is cut short, the next call frees the rest.
 create or replace procedure rootbook.forget(saved bigint) language plpgsql as $$
 declare

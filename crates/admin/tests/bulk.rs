@@ -2,9 +2,9 @@
 
 use std::io::Cursor;
 
-use rootbook_admin::{Commitment, root, summarize};
+use rootbook_admin::{Cluster, Commitment, Plan, init_with, root, summarize};
 use rootbook_books::{Dump, Error, Generator, Input, Loading, Sorted};
-use rootbook_protocol::{Amount, Asset, Leaf, Secret, Slicing, Subtree, value_hash};
+use rootbook_protocol::{Amount, Asset, BatchNumber, Leaf, Secret, Slicing, Subtree, value_hash};
 
 fn secret() -> Secret {
     Secret(std::array::from_fn(|index| index as u8))
@@ -160,4 +160,27 @@ fn a_slice_comes_with_the_lines_that_lead_back_to_its_accounts() {
         assert_eq!(on_line(2 + 2 * index), Some(account(index)));
     }
     assert_eq!([1, 3, 50_002].map(on_line), [None, None, None]);
+}
+
+#[test]
+fn a_file_that_is_read_a_range_at_a_time_reaches_the_store_whole() {
+    // Enough for the snapshot to have two parts.
+    let (books, scratch) = (Counting(1_300_000), tempfile::tempdir().unwrap());
+    let (file, cluster) = (scratch.path().join("books.csv"), scratch.path().join("c"));
+    std::fs::write(&file, format!("account,asset,balance\n{}", books.csv())).unwrap();
+    let plan = Plan { no_data: true, auditors: 0, secret: Some(secret()), ..Plan::default() };
+    let loading = Loading { pass_rows: 1_000_000, ..Loading::default() };
+    init_with(&cluster, &plan, Dump::File(Input::open(&file).unwrap()), loading).unwrap();
+
+    let stored = async {
+        let kept = Cluster::open(&cluster).unwrap().history().unwrap().current().await.unwrap();
+        let header = kept.claimed_headers(BatchNumber::GENESIS).await.unwrap()[0].header;
+        let mut entries = 0;
+        for slice in 0..header.slicing.count() {
+            let records = kept.store.slice(kept.policy.newest_run(), &header, slice).await;
+            entries += records.unwrap().len() as u64;
+        }
+        Commitment { root: header.post_root, entries }
+    };
+    assert_eq!(tokio::runtime::Runtime::new().unwrap().block_on(stored), books.by_definition());
 }

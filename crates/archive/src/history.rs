@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rootbook_objects::{Creation, Objects, Search};
+use rootbook_objects::{Creation, Objects, Patient, Search};
 use rootbook_protocol::{Digest, LedgerId, Slicing};
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +68,11 @@ impl Edition {
 impl History {
     pub fn new(objects: Arc<dyn Objects>, ledger: LedgerId) -> Self {
         Self { objects, ledger, known: Arc::default() }
+    }
+
+    /// The same history, through a store that is [waited for](Patient).
+    pub fn patient(&self) -> Self {
+        Self::new(Arc::new(Patient(self.objects.clone())), self.ledger)
     }
 
     pub fn objects(&self) -> &Arc<dyn Objects> {

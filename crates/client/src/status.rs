@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use rootbook_protocol::{BatchId, BatchNumber};
-use rootbook_rpc::{Member, NodeStatus, Role, Route, State, Transport};
+use rootbook_rpc::{Member, NodeStatus, Peer, Role, Route, State, Transport};
 use serde::{Deserialize, Serialize};
 
 /// All nodes are asked at once, so this bounds the whole survey.
@@ -90,6 +90,17 @@ pub async fn status_within(transport: &Transport, age: Duration) -> ClusterStatu
         })
         .collect();
     summarize(nodes)
+}
+
+/// The last id that a ledger node knows to be stored.
+pub async fn stored_id(transport: &Transport) -> Option<BatchId> {
+    #[derive(Deserialize)]
+    struct Stored {
+        stored_id: BatchId,
+    }
+    let ask = |peer: &Peer| peer.get(Route::Status.path()).timeout(TIMEOUT).json::<Stored>();
+    let answers = join_all(transport.peers(Role::Ledger).iter().map(ask)).await;
+    answers.into_iter().flatten().map(|answer| answer.stored_id).max()
 }
 
 fn summarize(mut nodes: Vec<NodeStatus>) -> ClusterStatus {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rootbook_books::without_amounts;
 use rootbook_client::folder::{ClusterFolder, SeenKeeper};
+use rootbook_client::status::stored_id;
 use rootbook_client::submit::{Dated, Outcome, Pending, Submitter, SubmitterSettings};
 use rootbook_protocol::BatchId;
 use rootbook_rpc::Transport;
@@ -107,6 +108,12 @@ impl Exchange {
     pub async fn last_id(&self) -> Result<u64> {
         let submitter = self.submitter();
         submitter.last_id().await.map(u64::from).with_context(|| submitter.trouble())
+    }
+
+    /// The last id up to which the store has every batch. Keep later ones, though they are saved:
+    /// if every server is lost, `restore` needs them. `None` if no ledger node says within 2 s.
+    pub async fn stored_id(&self) -> Option<u64> {
+        stored_id(&self.transport).await.map(u64::from)
     }
 
     /// Has the status page say "Nothing is saved since" and then `reason`, until the next batch is

@@ -15,6 +15,7 @@ mod location;
 #[cfg(feature = "in-memory")]
 mod memory;
 mod objects;
+mod patient;
 mod search;
 mod slots;
 #[cfg(feature = "test-server")]
@@ -32,6 +33,7 @@ pub use location::{BucketUrl, Location, LocationError, Provider};
 #[cfg(feature = "in-memory")]
 pub use memory::{Faults, MemoryStore, Reach};
 pub use objects::{Creation, Objects, check_name};
+pub use patient::Patient;
 pub use search::Search;
 pub use slots::{Claim, MAX_SLOT_BYTES, Place, Slots};
 #[cfg(feature = "test-server")]

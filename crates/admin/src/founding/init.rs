@@ -79,7 +79,7 @@ pub fn init_on(
     let (Commitment { root, entries }, snapshot) = founding.write_genesis(dump, &loading)?;
     // Only now, so that a fault in the dump leaves the store free for the next try.
     let section = wait_for(store.found_first_anchor(Past::Nothing))?;
-    let history = store.history()?;
+    let history = store.history()?.patient();
     on_own_thread(|| snapshot.write(&history, &founding.secret))
         .context("cannot write the books to the store")?;
     founding.name_anchor(&section.based_at(path)?)?;

@@ -94,7 +94,16 @@ impl Drain {
     }
 
     async fn trim(&self, trimmer: Arc<Mutex<Trimmer>>) {
-        let trim = move || trimmer.lock().trim();
+        let stored_id = match self.exchange() {
+            Ok(exchange) => exchange.stored_id().await,
+            Err(_) => None,
+        };
+        let spool = self.spool.clone();
+        let trim = move || {
+            let stored = spool.set_aside()?.into_iter().filter(|(id, _)| Some(*id) <= stored_id);
+            stored.map(|(_, path)| path).try_for_each(std::fs::remove_file)?;
+            trimmer.lock().trim(stored_id)
+        };
         if let Ok(Err(error)) = self.cluster.platform().blocking(trim).await {
             tracing::warn!(%error, "cannot trim the spool's saved batches");
         }

@@ -6,6 +6,7 @@
 //! 58.comma.csv   58.comma.csv.sha256            its amounts have decimal commas
 //! saved/                                        those that the ledger has
 //! saved/1-10000/                                the older of those
+//! .unstored.41.csv                              saved, with no room in `saved/`, until it is stored
 //! STOPPED                                       there while the submitter needs help, and says why
 //! ```
 //!

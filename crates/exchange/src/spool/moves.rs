@@ -17,6 +17,8 @@ use super::name::CHECKSUM_SUFFIX;
 use super::{Name, Spool};
 
 const HALFWAY_PREFIX: &str = ".saved.";
+/// Of a saved file for which `saved/` had no room.
+const UNSTORED_PREFIX: &str = ".unstored.";
 /// A process that is paused must not hold up the others for ever.
 const LOCK_PATIENCE: Duration = Duration::from_secs(10);
 /// Ends the attempts where making `saved/` is no help, as when it is a link to nowhere.
@@ -92,6 +94,17 @@ impl Spool {
         Ok(())
     }
 
+    /// Those that `saved/` had no room for, each with its id.
+    pub(super) fn set_aside(&self) -> io::Result<Vec<(u64, PathBuf)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.0)? {
+            let hidden = entry?.file_name().to_string_lossy().into_owned();
+            let name = hidden.strip_prefix(UNSTORED_PREFIX).and_then(Name::of_either_file);
+            files.extend(name.map(|name| (name.id, self.0.join(&hidden))));
+        }
+        Ok(files)
+    }
+
     /// It is no error if `path` has gone.
     fn move_to_saved(&self, path: &Path, file: &str) -> io::Result<()> {
         let mut attempts = 1..MOST_ATTEMPTS;
@@ -108,8 +121,13 @@ impl Spool {
                         ErrorKind::StorageFull | ErrorKind::QuotaExceeded
                     ) =>
                 {
-                    tracing::warn!("{file} is deleted, since saved/ has no room for it: {error}");
-                    return if_present(fs::remove_file(path));
+                    tracing::warn!(
+                        "{file} goes once it is stored, since saved/ has no room: {error}"
+                    );
+                    return if_present(fs::rename(
+                        path,
+                        self.0.join(format!("{UNSTORED_PREFIX}{file}")),
+                    ));
                 }
                 moved => return if_present(moved),
             }

@@ -15,7 +15,7 @@ use rootbook_io::inherit_owner;
 use super::Name;
 use super::folder::{FOLDER_MODE, if_present};
 
-/// Kept however full the disk is, since a restore may need the last batches' rows.
+/// Kept however full the disk is, since a restore from a backup needs the rows of the batches since.
 const LEAST_KEPT_BYTES: u64 = 1 << 30;
 /// Many file systems have one inode for each 16 KiB, and a batch has two files.
 const LEAST_FILE_BYTES: u64 = 16 << 10;
@@ -51,25 +51,31 @@ impl Trimmer {
         Self { saved, shelf_batches: SHELF_BATCHES, shelves: BTreeMap::new() }
     }
 
-    /// Deletes the oldest batches, until the rest take no more of the disk than is left free. Blocks.
-    pub fn trim(&mut self) -> io::Result<()> {
+    /// Deletes the oldest batches, until the rest take no more of the disk than is left free. None
+    /// after `stored_id` goes. Blocks.
+    pub fn trim(&mut self, stored_id: Option<u64>) -> io::Result<()> {
         let disk = rustix::fs::statvfs(&self.saved)?;
         let free_bytes = disk.f_bavail * disk.f_frsize;
-        self.trim_to(|kept_bytes| kept_bytes.midpoint(free_bytes).max(LEAST_KEPT_BYTES))
+        self.trim_to(stored_id, |kept_bytes| kept_bytes.midpoint(free_bytes).max(LEAST_KEPT_BYTES))
     }
 
-    fn trim_to(&mut self, most_bytes: impl FnOnce(u64) -> u64) -> io::Result<()> {
+    fn trim_to(
+        &mut self,
+        stored_id: Option<u64>,
+        most_bytes: impl FnOnce(u64) -> u64,
+    ) -> io::Result<()> {
         let Contents { mut oldest, bytes, shelves } = contents(&self.saved)?;
         self.measure(shelves)?;
         let kept_bytes = bytes + self.shelves.values().map(|shelf| shelf.bytes).sum::<u64>();
         let mut spare_bytes = kept_bytes.saturating_sub(most_bytes(kept_bytes));
         while spare_bytes > 0
-            && let Some((_, Shelf { path, .. })) = self.shelves.pop_first()
+            && let Some(((first, _), Shelf { path, .. })) = self.shelves.pop_first()
+            && Some(first) <= stored_id
         {
-            delete(&path, &mut contents(&path)?.oldest, &mut spare_bytes)?;
+            delete(&path, &mut contents(&path)?.oldest, stored_id, &mut spare_bytes)?;
             let _stays_unless_empty = fs::remove_dir(path);
         }
-        delete(&self.saved, &mut oldest, &mut spare_bytes)?;
+        delete(&self.saved, &mut oldest, stored_id, &mut spare_bytes)?;
         let oldest = Vec::from_iter(oldest);
         let to_move = &oldest[..oldest.len().saturating_sub(self.shelf_batches)];
         to_move.chunks_exact(self.shelf_batches).try_for_each(|batches| self.shelve(batches))
@@ -132,8 +138,14 @@ fn ids_of_shelf(name: &str) -> Option<(u64, u64)> {
     Some((first.parse().ok()?, last.parse().ok()?)).filter(|(first, last)| first < last)
 }
 
-fn delete(folder: &Path, oldest: &mut BTreeSet<Name>, spare_bytes: &mut u64) -> io::Result<()> {
+fn delete(
+    folder: &Path,
+    oldest: &mut BTreeSet<Name>,
+    stored_id: Option<u64>,
+    spare_bytes: &mut u64,
+) -> io::Result<()> {
     while *spare_bytes > 0
+        && oldest.first().is_some_and(|name| Some(name.id) <= stored_id)
         && let Some(name) = oldest.pop_first()
     {
         for path in name.files().map(|file| folder.join(file)) {
@@ -164,14 +176,18 @@ mod tests {
         fs::create_dir(saved.join("2027-01")).unwrap();
         fs::write(saved.join("2027-01/1.csv"), "").unwrap();
         let mut trimmer = Trimmer { shelf_batches: 3, ..Trimmer::new(saved.to_owned()) };
-        let mut keep = |batches: u64| trimmer.trim_to(|_| batches * 2 * LEAST_FILE_BYTES).unwrap();
+        let mut keep = |batches: u64, stored_id| {
+            trimmer.trim_to(stored_id, |_| batches * 2 * LEAST_FILE_BYTES).unwrap()
+        };
 
-        keep(10);
+        keep(10, Some(10));
+        keep(0, None);
         assert_eq!(["1-3", "4-6", ""].map(ids_in), [&[1, 2, 3][..], &[4, 5, 6], &[7, 8, 9, 10]]);
-        keep(6);
+        keep(6, Some(10));
+        keep(0, Some(4));
         assert!(!saved.join("1-3").exists());
         assert_eq!(["4-6", ""].map(ids_in), [&[5, 6][..], &[7, 8, 9, 10]]);
-        keep(2);
+        keep(0, Some(8));
         assert!(!saved.join("4-6").exists());
         assert_eq!(["2027-01", ""].map(ids_in), [&[1][..], &[9, 10]]);
     }

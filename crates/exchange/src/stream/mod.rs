@@ -4,19 +4,21 @@
 mod backlog;
 
 use std::collections::VecDeque;
+use std::future::ready;
 use std::io::Read;
 use std::ops::RangeInclusive;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, stream};
 use rootbook_books::{Mark, RowLines, StreamReader};
 use rootbook_client::folder::ClusterFolder;
 use rootbook_client::submit::{CloseTime, Kind, Outcome, SubmitterSettings};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{Exchange, OpenBatch};
 use backlog::Backlog;
@@ -29,6 +31,7 @@ const BACKLOG_MEMORY_BYTES: usize = 32 << 20;
 const PIPE_BYTES: usize = 1 << 20;
 /// How long an outage lasts before it is reported, and between reports.
 const OUTAGE_PERIOD: Duration = Duration::from_secs(10);
+const STORED_PERIOD: Duration = Duration::from_millis(500);
 /// How long a rejection waits for those of the batches behind it.
 const SETTLING_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -43,6 +46,8 @@ pub struct Stream {
 pub enum Event<'a> {
     /// In the order of the input. `lines` explains a rejection.
     Decided { id: u64, outcome: Outcome, lines: &'a RowLines },
+    /// The store has every batch up to this id, so the writer need keep none of them.
+    Stored { id: u64 },
     /// The ledger is out of reach, has no room, or is ahead of this machine's clock. Nobody need act on the stream.
     Outage { cause: &'a str },
 }
@@ -87,6 +92,13 @@ impl Stream {
         exchange.warm_up();
         let clock = self.cluster.platform().clock();
         let backlog = Backlog::of(input, started, clock, BACKLOG_MEMORY_BYTES, self.spill_folders)?;
+        let mut stored_ids = pin!(
+            stream::unfold(exchange.clone(), async |exchange| {
+                sleep(STORED_PERIOD).await;
+                Some((exchange.stored_id().await, exchange))
+            })
+            .filter_map(ready)
+        );
         let mut pipeline = Pipeline {
             reader: StreamReader::new(self.cluster.max_rows()?),
             exchange,
@@ -112,7 +124,11 @@ impl Stream {
             let Some(oldest) = pipeline.closed.front_mut() else {
                 match end {
                     Some(end) => return Ok(end),
-                    None => pipeline.take(backlog.next().await)?,
+                    None => tokio::select! {
+                        biased;
+                        Some(id) = stored_ids.next() => tell(Event::Stored { id }),
+                        block = backlog.next() => pipeline.take(block)?,
+                    },
                 }
                 continue;
             };
@@ -148,6 +164,7 @@ impl Stream {
                     }
                     report_at = Instant::now() + OUTAGE_PERIOD;
                 }
+                Some(id) = stored_ids.next() => tell(Event::Stored { id }),
                 block = backlog.next(), if wants_input => pipeline.take(block)?,
             }
         }

@@ -24,7 +24,7 @@ use crate::output::{Output, note_at, note_exchange_warnings};
   {"account": "1002", "asset": "BTC", "change": "0.25"}
   {"close": 42, "rows": 2, "closed_at": "2027-01-05T16:00:00.5Z"}
 
-Keep each batch until its `saved` line is printed. Saved batches may be sent again."#)]
+Keep each batch until a line's `stored_id` has reached its id. Saved batches may be sent again."#)]
 pub struct Stream {
     #[command(flatten)]
     cluster: ClusterFlag,
@@ -77,13 +77,17 @@ impl Stream {
             spill_folders,
         };
         let mut ending = Ending::AllSaved;
+        let mut stored_id = None;
         let tell = |event: Event| match event {
             Event::Decided { id, outcome, lines } => {
                 match Verdict::of(outcome, |reason| lines.explain(reason)) {
-                    saved @ Verdict::Saved { .. } => drop(saved.print(BatchId(id), output)),
+                    saved @ Verdict::Saved { .. } => {
+                        drop(saved.print_with(BatchId(id), stored_id, output))
+                    }
                     verdict => ending = Ending::NotSaved(BatchId(id), verdict),
                 }
             }
+            Event::Stored { id } => stored_id = Some(id),
             Event::Outage { cause } => {
                 note_at(Level::WARN, format_args!("waiting for the ledger: {cause}"));
             }

@@ -251,6 +251,7 @@ fn the_oldest_saved_batches_go_before_they_fill_the_disk() {
     let disk = rustix::fs::statvfs(shell.path("s")).unwrap();
     let huge = fs::File::options().write(true).open(shell.path("s/saved/2.csv")).unwrap();
     huge.set_len(disk.f_blocks * disk.f_frsize).unwrap();
+    eventually("they are stored", || shell.run("status -c c --json").json(0)["stored_id"] == 3);
 
     shell.run("spool drain -c c s").succeeds();
     assert_eq!(shell.list("s/saved"), ["3.csv", "3.csv.sha256", "notes.txt"]);

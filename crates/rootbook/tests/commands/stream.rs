@@ -8,7 +8,7 @@ use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 use serde_json::{Value, json};
 
-use crate::shell::{BOOKS, Ran, Running, Shell};
+use crate::shell::{BOOKS, Ran, Running, Shell, eventually};
 
 const ALONE: &str = "--ledgers 1 --provers 0 --relays 0 --auditors 0";
 
@@ -310,4 +310,24 @@ fn the_batches_behind_a_rejected_one_are_decided_before_it_ends() {
     let last = shell.run("outcome -c c --id 8 --json").json(1);
     let reason = "it must follow id 7, and that or an earlier batch of its pipeline was rejected";
     assert_eq!(last["reason"], reason);
+}
+
+#[test]
+fn a_writer_is_told_to_keep_its_batches_for_as_long_as_the_store_lacks_them() {
+    let shell = Shell::with_cluster(ALONE);
+    let _up = shell.up();
+    // A file where the batches' folder belongs stops their upload, and leaves the anchor alone.
+    shell.write("c/store/recent", "");
+    let (stream, mut input) = shell.start_piped("stream -c c --after 0 --json");
+    let mut ids = 1..;
+    let mut next_stored_id = || {
+        input.write_all(leg(ids.next().unwrap(), 0).as_bytes()).unwrap();
+        serde_json::from_str::<Value>(&stream.next_line()).unwrap()["stored_id"].as_u64()
+    };
+    for _ in 0..8 {
+        assert!(next_stored_id() <= Some(0));
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    std::fs::remove_file(shell.path("c/store/recent")).unwrap();
+    eventually("it hears that they are stored", || next_stored_id() >= Some(8));
 }

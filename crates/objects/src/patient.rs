@@ -1,0 +1,64 @@
+//! For a command that would lose minutes of work to a moment's outage.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tokio::time::{Instant, sleep};
+
+use crate::error::{StoreError, StoreErrorKind};
+use crate::objects::{Creation, Objects};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+const PAUSE: Duration = Duration::from_millis(500);
+
+/// Repeats each call for up to two minutes while the store cannot be reached. So a create may find
+/// its name taken by its own earlier try.
+pub struct Patient(pub Arc<dyn Objects>);
+
+async fn repeat<T, F>(call: impl Fn() -> F) -> Result<T, StoreError>
+where
+    F: Future<Output = Result<T, StoreError>>,
+{
+    let start = Instant::now();
+    loop {
+        match call().await {
+            Err(error)
+                if error.kind == StoreErrorKind::Unreachable && start.elapsed() < PATIENCE =>
+            {
+                sleep(PAUSE).await;
+            }
+            answer => return answer,
+        }
+    }
+}
+
+#[async_trait]
+impl Objects for Patient {
+    async fn create(&self, name: &str, bytes: Bytes) -> Result<Creation, StoreError> {
+        repeat(|| self.0.create(name, bytes.clone())).await
+    }
+
+    async fn read(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
+        repeat(|| self.0.read(name)).await
+    }
+
+    async fn read_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, StoreError> {
+        repeat(|| self.0.read_range(name, range.clone())).await
+    }
+
+    async fn list(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<String>, StoreError> {
+        repeat(|| self.0.list(prefix, after, limit)).await
+    }
+
+    async fn remove(&self, name: &str) -> Result<(), StoreError> {
+        repeat(|| self.0.remove(name)).await
+    }
+}
