@@ -756,6 +756,9 @@ components:
         detail: {type: [string, "null"], description: "Why it is in its state, for people."}
         term: {$ref: "#/components/schemas/Count"}
         archived: {type: [integer, "null"], description: The newest batch that its archive has synced.}
+        stored: {$ref: "#/components/schemas/BatchNumber", description: "The store has every batch up to this one. It is left out while the node cannot tell, and falls if the store is put back."}
+        stored_id: {type: integer, minimum: 0, description: "The id of that batch. Keep every later batch, since a restore may need it again."}
+        store_trouble: {type: string, description: "For people: why it cannot store batches, if it cannot."}
         signing_keys: {type: array, items: {$ref: "#/components/schemas/Bytes32"}}
         rejected: {type: string, description: "For people: the first id after the last saved one that was rejected, and why, or the exchange's own reason for stopping. Auditors are not told."}
         witnessed: {type: boolean, description: Whether somebody has vouched since its start that its history is not an old one.}

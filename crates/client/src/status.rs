@@ -16,12 +16,15 @@ pub const SILENT_AFTER: Duration = Duration::from_secs(3);
 const READY_WITHIN_BATCHES: u64 = 4;
 
 /// Serializes as `rootbook status --json` prints it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct ClusterStatus {
     /// The newest batch that a ledger node holds, or that any server does if none of those says.
     pub batch: Option<BatchNumber>,
     pub root: Option<String>,
     pub id: Option<BatchId>,
+    /// The store has every batch up to this one, if any ledger node can tell.
+    pub stored: Option<BatchNumber>,
+    pub stored_id: Option<BatchId>,
     /// In the roster's order.
     #[serde(serialize_with = "serialize_nodes")]
     pub nodes: Vec<NodeStatus>,
@@ -111,8 +114,10 @@ fn summarize(mut nodes: Vec<NodeStatus>) -> ClusterStatus {
     let (batch, root, id) =
         newest.map_or((None, None, None), |node| (node.batch, node.root.clone(), node.id));
     let furthest = furthest(&nodes).and_then(|node| node.batch);
+    let (stored, stored_id) =
+        servers(&nodes).map(|node| (node.stored, node.stored_id)).max().unwrap_or_default();
     nodes.iter_mut().for_each(|node| note_lag(node, furthest));
-    ClusterStatus { batch, root, id, nodes }
+    ClusterStatus { batch, root, id, stored, stored_id, nodes }
 }
 
 /// A node knows only of the batches that have reached it, so its own word on its lag falls short.

@@ -23,6 +23,7 @@ mod served_store;
 mod server;
 mod settings;
 mod short;
+mod standby;
 
 use std::sync::Arc;
 
@@ -48,6 +49,7 @@ pub use settings::{
     ArchiveSettings, ClientSettings, CosignatureStoreSettings, ServerSettings, Settings,
 };
 pub use short::{Inserts, ShortSlice, shorten};
+pub use standby::Standby;
 
 /// The trust file as it is now. For one that never changes, `watch::channel(trust).1` will do.
 pub type LiveTrust = watch::Receiver<Arc<Trust>>;

@@ -92,6 +92,7 @@ pub async fn run(
     let name = transport.name().into();
     let stale_source = Mutex::default();
     let relay = Arc::new(Relay {
+        host: host.clone(),
         name,
         archive,
         ledgers,
@@ -126,6 +127,7 @@ pub async fn run(
 }
 
 struct Relay {
+    host: Host,
     name: String,
     archive: Archive,
     ledgers: FeedClient,
@@ -320,7 +322,11 @@ impl Relay {
             return Ok(self.newest_fence.swap(caller.role, &request, answer));
         }
         let route = Route::find(request.method(), request.uri().path());
-        if route.is_ok_and(|(route, _)| WITH_HEADERS.contains(&route)) && self.may_be_misled() {
+        if matches!(route, Ok((Route::Standby, _))) {
+            return crate::Standby::answer(&self.host, Vec::new()).await;
+        } else if route.is_ok_and(|(route, _)| WITH_HEADERS.contains(&route))
+            && self.may_be_misled()
+        {
             return Err(Refusal::unavailable("this relay's batches may be a thief's"));
         }
         self.server.handle(caller, request).await

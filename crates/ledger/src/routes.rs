@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use rootbook_feed::{FeedServer, seen_header};
+use rootbook_feed::{FeedServer, Standby, seen_header};
 use rootbook_io::reached;
 use rootbook_raft::Term;
 use rootbook_rpc::newest::{EDITION_HEADER, VOTERS_HEADER, seal_path};
@@ -116,6 +116,7 @@ impl Routes {
                 let index = read_json(request, MAX_JSON_BYTES).await?;
                 Ok(fence_dating::tell(node, index).await)
             }
+            Route::Standby => Standby::answer(&node.host, node.transport.peers(Role::Ledger)).await,
             Route::Clock => Ok(reply::json(&node.host.clock.unix_ms())),
             Route::Blinder => serve_blinder(node, first, second),
             Route::Seal => {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rootbook_protocol::{BatchId, BatchNumber, PublicKey};
+use rootbook_protocol::{BatchNumber, PublicKey};
 use rootbook_raft::{MemberState, Phase, Term};
 use rootbook_rpc::{NodeStatus, Role, State};
 use serde::{Deserialize, Serialize};
@@ -24,12 +24,6 @@ pub struct Status {
     pub term: Term,
     /// The newest batch that the archive has synced.
     pub archived: Option<BatchNumber>,
-    /// The store has every batch up to this one, as this node has seen for itself.
-    #[serde(default)]
-    pub stored: Option<BatchNumber>,
-    /// The exchange's id for that batch. A submitter keeps every later one.
-    #[serde(default)]
-    pub stored_id: Option<BatchId>,
     /// Why it cannot store batches, if it cannot.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub store_trouble: Option<String>,
@@ -146,6 +140,8 @@ pub fn status(node: &Node) -> Status {
             root: newest.map(|header| header.post_root.to_hex()),
             id: newest.map(|header| header.id),
             time_ms: newest.map(|header| header.time_ms),
+            stored: store.newest.map(|(batch, _)| batch),
+            stored_id: store.newest.map(|(_, id)| id),
             leader,
             detail,
             rejected: stop.or(rejected.map(|(id, why)| format!("id {id} was rejected: {why}"))),
@@ -153,8 +149,6 @@ pub fn status(node: &Node) -> Status {
         },
         term: log.term,
         archived: node.history.durable(),
-        stored: store.newest.map(|(batch, _)| batch),
-        stored_id: store.newest.map(|(_, id)| id),
         store_trouble: store.trouble,
         signing_keys: node.keys.signing.iter().map(|key| key.public()).collect(),
         witnessed,

@@ -206,6 +206,8 @@ routes! {
 
     /// A stream of the header hashes that a ledger node computes
     Results: GET "/v1/results" => LEDGER;
+    /// Whether a feed server has room for more batches, and whom a ledger node cannot reach
+    Standby: GET "/v1/standby" => EXCHANGE;
     /// A ledger node's wall clock
     Clock: GET "/v1/clock" => LEDGER;
     /// How long ago a ledger node applied a fence

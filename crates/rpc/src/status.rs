@@ -47,6 +47,12 @@ pub struct NodeStatus {
     /// The time in that batch's header.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub time_ms: Option<u64>,
+    /// From a ledger node: the store has every batch up to this one, as it has seen for itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stored: Option<BatchNumber>,
+    /// The exchange's id for that batch. A submitter keeps every later one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stored_id: Option<BatchId>,
     pub leader: bool,
     /// Why the node is in its state, for people.
     pub detail: Option<String>,
@@ -88,6 +94,8 @@ impl NodeStatus {
             root: None,
             id: None,
             time_ms: None,
+            stored: None,
+            stored_id: None,
             leader: false,
             detail: None,
             rejected: None,

@@ -67,7 +67,7 @@ mod tests {
         };
         let check = |relays_batch, dismissed: &str| {
             let nodes = vec![node("l", Role::Ledger, 3), node("r", Role::Relay, relays_batch)];
-            let found = ClusterStatus { batch: Some(BatchNumber(3)), root: None, id: None, nodes };
+            let found = ClusterStatus { batch: Some(BatchNumber(3)), nodes, ..Default::default() };
             require_nobody_ahead(found, &[dismissed.to_owned()].into())
         };
         assert!(check(6, "gone").unwrap_err().to_string().starts_with("r holds batch 6"));

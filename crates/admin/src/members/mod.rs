@@ -8,7 +8,6 @@ pub(crate) mod feed_servers;
 pub(crate) mod moving;
 pub(crate) mod new_server;
 pub(crate) mod old_copies;
-mod own_history;
 pub(crate) mod provers;
 pub(crate) mod rosters;
 pub(crate) mod seats;

@@ -13,9 +13,11 @@ pub fn encode(survey: &Survey) -> String {
     let set = |name, help, value: Option<f64>| value.map(|it| metrics.gauge(name, help).set(it));
     let (status, roots) = (&survey.status, &survey.roots);
     set("cluster_batch", "The newest published batch", status.batch.map(|batch| batch.0 as f64));
+    let stored = status.stored.map(|batch| batch.0 as f64);
+    set("cluster_stored_batch", "The store has every batch up to this one", stored);
     set(
         "cluster_root_age_seconds",
-        "How long ago it was published",
+        "How long ago the newest batch was published",
         survey.root_age_ms.map(seconds),
     );
     let leaders = status.nodes.iter().filter(|it| it.leader && it.state == State::Ready).count();
@@ -67,7 +69,7 @@ mod tests {
         for (state, leaders) in [(State::Ready, 1.0), (State::Joining, 0.0)] {
             let node =
                 NodeStatus { leader: true, ..NodeStatus::new("ledger-1", Role::Ledger, state) };
-            let status = ClusterStatus { batch: None, root: None, id: None, nodes: vec![node] };
+            let status = ClusterStatus { nodes: vec![node], ..Default::default() };
             let (root_age_ms, roots, latencies_ms) = Default::default();
             let text = encode(&Survey {
                 status,

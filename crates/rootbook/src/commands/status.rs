@@ -78,9 +78,10 @@ fn table(survey: &Survey, slicing: Slicing) -> String {
     let mut lines = vec![
         head,
         format!(
-            "{ready} of {} nodes ready, {leader}{}{}{}\n",
+            "{ready} of {} nodes ready, {leader}{}{}{}{}\n",
             status.nodes.len(),
             pace(survey),
+            stored(status),
             troubled(&status.nodes),
             coverage(&status.nodes, slicing)
         ),
@@ -98,6 +99,13 @@ fn pace(survey: &Survey) -> String {
     let cosigned =
         cosigned.map(|(batch, ms)| format!("; batch {batch} was cosigned after {ms} ms"));
     format!("\nthe newest root is {:.1} s old{}", age_ms as f64 / 1e3, cosigned.unwrap_or_default())
+}
+
+fn stored(status: &ClusterStatus) -> String {
+    match status.stored.zip(status.stored_id) {
+        Some((batch, id)) => format!("\nstored up to batch {batch}, id {id}"),
+        None => "\nno ledger node can tell what is stored".to_owned(),
+    }
 }
 
 /// At the top, because a terminal may have no room for their rows.

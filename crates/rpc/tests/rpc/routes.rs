@@ -75,6 +75,7 @@ const USUAL: &str = "
     LW-PO-E-- GET /v1/pins/7/0
     ---P----- GET /v1/shares
     L-------- GET /v1/results
+    ------E-- GET /v1/standby
     L-------- GET /v1/clock
     L-------- POST /v1/fence-age
     L-------- GET /v1/work

@@ -1,0 +1,43 @@
+//! What a feed server that is ready may still lack to stand in for another, as `can-stop` asks.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use rootbook_io::{Host, Lane};
+use rootbook_rpc::{CallError, Peer, Refusal, Response, Route, reply};
+use serde::{Deserialize, Serialize};
+
+const PEER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Close to two minutes of the full load.
+const LEAST_FREE_BYTES: u64 = 512 << 20;
+const LEAST_FREE_FILES: u64 = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standby {
+    /// Whether its disk can take more batches. While the ledger is idle, no write would show that.
+    pub has_room: bool,
+    /// From a ledger node: the other ledger nodes that do not answer it.
+    pub unheard: Vec<String>,
+}
+
+impl Standby {
+    pub async fn of(server: &Peer) -> Result<Self, CallError> {
+        server.get(Route::Standby.path()).timeout(2 * PEER_TIMEOUT).json().await
+    }
+
+    pub async fn answer(host: &Host, peers: Vec<Peer>) -> Result<Response, Refusal> {
+        let if_unheard = |peer: Peer| async move {
+            let answer = peer.get(Route::Status.path()).timeout(PEER_TIMEOUT).send().await;
+            answer.is_err().then(|| peer.name().to_owned())
+        };
+        let unheard = join_all(peers.into_iter().map(if_unheard)).await.into_iter().flatten();
+        let disk = host.disk.clone();
+        let measure = move || {
+            std::io::Result::Ok(
+                disk.free_bytes()? >= LEAST_FREE_BYTES && disk.free_files()? >= LEAST_FREE_FILES,
+            )
+        };
+        let has_room = host.workers.run(Lane::Disk, measure).await.map_err(Refusal::unavailable)?;
+        Ok(reply::json(&Self { has_room, unheard: unheard.collect() }))
+    }
+}
