@@ -21,6 +21,7 @@ use crate::part::Part;
 use crate::prefix::Prefix;
 use crate::spans::{Level, Run, SNAPSHOT_BATCHES, Span};
 use crate::store::HistoryStore;
+use crate::sweep::Sweeper;
 
 const OBJECTS_AT_ONCE: usize = 16;
 /// Each may be 50 MB.
@@ -114,7 +115,7 @@ impl Copier {
         let Progress { objects, passed_over, .. } = pass.progress.into_inner();
         let copy = self.to.current().await?;
         if self.packed.is_none() || copy.edition >= first_new {
-            copy.store.sweep(&copy.policy).await?;
+            Sweeper::default().sweep(&copy.store, &copy.policy).await?;
         }
         self.packed = Some(packed);
         Ok(Copied { newest: copy.claimed_published(newest).await?, objects, passed_over })
@@ -226,7 +227,7 @@ impl Pass<'_> {
         large: Span,
         batches: RangeInclusive<BatchNumber>,
     ) -> Result<(), HistoryError> {
-        let run = Run { base: large.first - 1, last: Some(large.last) };
+        let run = Run::new(large.first - 1, Some(large.last));
         let smalls = run.spans(Level::Small, batches.clone());
         let fronts = self.lacking(smalls.iter().map(|span| Name::Fronts(span.first)).collect());
         let unfronted = self.offer_all(fronts.await?, self.once_merged(large.last)).await?;
@@ -388,9 +389,7 @@ impl Pass<'_> {
             }
             Name::Manifest(layer) | Name::Part(layer, _) => self.layer(layer).await?,
             Name::Fronts(first) => {
-                let run = self.source.policy.run_of(first);
-                let span = run.and_then(|run| run.span_of(Level::Small, first));
-                let span = span.ok_or(HistoryError::Missing(name))?;
+                let span = self.small_span(first).ok_or(HistoryError::Missing(name))?;
                 let fronts = from.packed_fronts(span, span.first, span.last).await?;
                 for front in &fronts {
                     self.assets(front.header()).await?;
@@ -406,15 +405,20 @@ impl Pass<'_> {
                 _ = self.bytes(name, 0, |it| AssetList::decode(it).map(drop)).await?
             }
             Name::Cells(first) => {
-                let run = self.source.policy.run_of(first);
-                let span = run.and_then(|run| run.span_of(Level::Small, first));
-                let span = span.ok_or(HistoryError::Missing(name))?;
+                let span = self.small_span(first).ok_or(HistoryError::Missing(name))?;
                 let fronts = from.claimed_fronts(span, span.first, span.last).await?;
                 self.bytes(name, 0, |bytes| cells::check(bytes, &fronts)).await?;
             }
         }
         self.progress.lock().objects += 1;
         Ok(())
+    }
+
+    /// The floor may lie inside it.
+    fn small_span(&self, first: BatchNumber) -> Option<Span> {
+        let batch = first.max(self.source.policy.floor() + 1);
+        let span = self.source.policy.run_of(batch)?.span_of(Level::Small, batch);
+        span.filter(|span| span.first == first)
     }
 
     async fn assets(&self, header: &Header) -> Result<(), HistoryError> {

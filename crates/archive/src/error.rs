@@ -45,6 +45,18 @@ impl HistoryError {
         matches!(self, Self::Missing(_) | Self::Damaged { .. })
     }
 
+    pub(crate) fn object(&self) -> Option<Name> {
+        match *self {
+            Self::Missing(name) | Self::Damaged { name, .. } => Some(name),
+            _ => None,
+        }
+    }
+
+    /// Whether something in the store is wrong, so that trying again would not help.
+    pub(crate) fn is_fault(&self) -> bool {
+        self.is_of_one_object() || matches!(self, Self::OtherHeader(_) | Self::Mismatch(_))
+    }
+
     /// The failure to report when a second place was tried too. Damage says more than absence.
     pub(crate) fn then(self, second: Self) -> Self {
         if matches!((&self, &second), (Self::Damaged { .. }, Self::Missing(_))) {

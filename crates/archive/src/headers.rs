@@ -16,6 +16,7 @@ use crate::checksum::{self, ensure};
 use crate::error::{HistoryError, require, unless_missing};
 use crate::history::Kept;
 use crate::names::{Document, Layer, Life, Name};
+use crate::owner::Owner;
 use crate::spans::{Level, Span};
 use crate::store::HistoryStore;
 
@@ -66,6 +67,16 @@ impl HistoryStore {
         self.put_unless(Name::Headers(first), bytes.into(), object).await.map(drop)
     }
 
+    pub(crate) async fn whole_group(
+        &self,
+        first: BatchNumber,
+    ) -> Result<Vec<SignedHeader>, HistoryError> {
+        self.get(Name::Headers(first), 0, |stored| async move {
+            decode(&stored.whole().await?, first).map_err(|error| stored.damaged(error))
+        })
+        .await
+    }
+
     /// Those of a small span that have been written.
     async fn headers_in_fronts(&self, span: Span) -> Result<Vec<SignedHeader>, HistoryError> {
         let failure = match self.packed_fronts(span, span.first, span.last).await {
@@ -94,10 +105,7 @@ impl Kept {
         batch: BatchNumber,
     ) -> Result<Vec<SignedHeader>, HistoryError> {
         let first = batch.round_down(Name::HEADER_BATCHES);
-        let whole = self.store.get(Name::Headers(first), 0, |stored| async move {
-            decode(&stored.whole().await?, first).map_err(|error| stored.damaged(error))
-        });
-        let failure = match whole.await {
+        let failure = match self.store.whole_group(first).await {
             Err(failure) if failure.is_of_one_object() => failure,
             answer => return answer,
         };
@@ -111,6 +119,41 @@ impl Kept {
             unless_missing::<()>(Err(failure))?;
         }
         Ok(headers.into_values().collect())
+    }
+
+    /// Writes the group of `batch` as one object, if the store has all of it. Otherwise it gives what
+    /// the store has.
+    pub(crate) async fn join_headers(
+        &self,
+        owner: &dyn Owner,
+        batch: BatchNumber,
+    ) -> Result<Vec<SignedHeader>, HistoryError> {
+        let headers = self.claimed_headers(batch).await?;
+        if headers.len() < Name::HEADER_BATCHES as usize {
+            return Ok(headers);
+        }
+        owner.accept_all(&headers).await?;
+        self.store.put_headers(&headers).await.map(|()| Vec::new())
+    }
+
+    /// Puts the headers from the floor to `last` where they outlast their fronts.
+    pub(crate) async fn save_headers_through(
+        &self,
+        owner: &dyn Owner,
+        last: BatchNumber,
+    ) -> Result<(), HistoryError> {
+        for run in self.policy.runs() {
+            let last = run.last.unwrap_or(last).min(last);
+            let mut next = run.base;
+            while next <= last {
+                let mut loose = self.join_headers(owner, next).await?;
+                loose.retain(|signed| (next..=last).contains(&signed.header.batch));
+                owner.accept_all(&loose).await?;
+                self.store.put_headers(&loose).await?;
+                next = next.round_down(Name::HEADER_BATCHES) + Name::HEADER_BATCHES;
+            }
+        }
+        Ok(())
     }
 
     async fn scattered_headers(

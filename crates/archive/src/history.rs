@@ -15,7 +15,7 @@ use rootbook_protocol::{Digest, LedgerId, Slicing};
 use serde::{Deserialize, Serialize};
 
 use crate::error::HistoryError;
-use crate::names::Name;
+use crate::names::{COPIES, Name};
 use crate::retention::{Command, Policy, Refusal};
 use crate::store::{HistoryStore, any_copy};
 
@@ -75,6 +75,10 @@ impl History {
         Self::new(Arc::new(Patient(self.objects.clone())), self.ledger)
     }
 
+    pub fn ledger(&self) -> LedgerId {
+        self.ledger
+    }
+
     pub fn objects(&self) -> &Arc<dyn Objects> {
         &self.objects
     }
@@ -108,46 +112,86 @@ impl History {
     /// Asks the store. The answer has every command that took effect before the call.
     pub async fn current(&self) -> Result<Kept, HistoryError> {
         let known = self.last_known();
-        let mut newest = self.newest_from(known.as_ref().map_or(0, |it| it.edition)).await?;
-        if let Some(known) = known {
-            let is_same = newest.number == known.edition && newest.policy == *known.policy;
-            if !is_same && newest.number <= known.edition {
-                return Err(HistoryError::Missing(Name::Policy(known.edition)));
+        let found = self.newest_from(known.as_ref().map_or(0, |it| it.edition)).await;
+        let newest = match (found, known) {
+            (Ok(found), Some(known))
+                if found.number > known.edition
+                    || (found.number == known.edition && found.policy == *known.policy) =>
+            {
+                found
             }
-        } else {
-            // A search takes a lost edition for the end of the chain.
-            while let Some(later) = self.listed_after(newest.number).await? {
-                newest = self.newest_from(later).await?;
-                if newest.number < later {
-                    return Err(HistoryError::Missing(Name::Policy(later)));
-                }
+            (Ok(_), Some(known)) => {
+                let lost = HistoryError::Missing(Name::Policy(known.edition));
+                self.newest_listed_after(known.edition).await?.ok_or(lost)?
             }
-        }
+            (Ok(found), None) => self.newest_listed_after(found.number).await?.unwrap_or(found),
+            (Err(HistoryError::Unfounded), None) => {
+                self.newest_listed_after(0).await?.ok_or(HistoryError::Unfounded)?
+            }
+            (Err(failure), _) => return Err(failure),
+        };
         Ok(self.learn(newest))
     }
 
     /// After an error the command may still take effect. Repeating one does no harm.
     pub async fn change(&self, command: &Command) -> Result<Result<Kept, Refusal>, HistoryError> {
         loop {
-            let kept = self.current().await?;
-            let mut policy = Policy::clone(&kept.policy);
-            if let Err(refusal) = policy.apply(command) {
-                return Ok(Err(refusal));
-            } else if policy == *kept.policy {
-                return Ok(Ok(kept));
-            }
-            let next = Edition {
-                version: VERSION,
-                ledger: self.ledger,
-                slicing: kept.store.slicing,
-                number: kept.edition + 1,
-                command: Some(command.clone()),
-                policy,
-            };
-            if self.offer(&next).await? {
-                return Ok(Ok(self.learn(next)));
+            if let Some(answer) = self.change_after(&self.current().await?, command).await? {
+                return Ok(answer);
             }
         }
+    }
+
+    /// `None` if another edition follows `kept`.
+    pub(crate) async fn change_after(
+        &self,
+        kept: &Kept,
+        command: &Command,
+    ) -> Result<Option<Result<Kept, Refusal>>, HistoryError> {
+        // A new edition in the place of a lost one would undo the holds that came after that.
+        if let Some(later) = self.newest_listed_after(kept.edition).await? {
+            self.learn(later);
+            return Ok(None);
+        }
+        let mut policy = Policy::clone(&kept.policy);
+        if let Err(refusal) = policy.apply(command) {
+            return Ok(Some(Err(refusal)));
+        } else if policy == *kept.policy {
+            return Ok(Some(Ok(kept.clone())));
+        }
+        let next = Edition {
+            version: VERSION,
+            ledger: self.ledger,
+            slicing: kept.store.slicing,
+            number: kept.edition + 1,
+            command: Some(command.clone()),
+            policy,
+        };
+        Ok(self.offer(&next).await?.then(|| Ok(self.learn(next))))
+    }
+
+    /// With `mend`, an edition that has only one sound copy gets another.
+    pub(crate) async fn check_edition(&self, number: u64, mend: bool) -> Result<(), HistoryError> {
+        let bytes = self.edition(number).await?.encode();
+        if !mend {
+            return Ok(());
+        }
+        let mut sound = 0;
+        let mut free = Vec::new();
+        for copy in 0..COPIES {
+            let name = Name::Policy(number).of_copy(copy);
+            match self.objects.read(&name).await? {
+                Some(found) if Edition::decode(&found).is_ok_and(|it| it.encode() == bytes) => {
+                    sound += 1;
+                }
+                Some(_) => {}
+                None => free.push(name),
+            }
+        }
+        if let Some(name) = free.first().filter(|_| sound < 2) {
+            let _or_by_another_scrub = self.objects.create(name, bytes).await?;
+        }
+        Ok(())
     }
 
     /// False if the number is taken.
@@ -206,6 +250,18 @@ impl History {
         to.put(name, bytes.clone()).await?;
         let _there_already = to.objects.create(&name.of_copy(1), bytes).await?;
         Ok(())
+    }
+
+    /// A search takes a lost edition for the end of the chain. A listing sees past it.
+    async fn newest_listed_after(&self, mut number: u64) -> Result<Option<Edition>, HistoryError> {
+        let mut newest = None;
+        while let Some(later) = self.listed_after(number).await? {
+            number = newest.insert(self.newest_from(later).await?).number;
+            if number < later {
+                return Err(HistoryError::Missing(Name::Policy(later)));
+            }
+        }
+        Ok(newest)
     }
 
     async fn listed_after(&self, number: u64) -> Result<Option<u64>, HistoryError> {

@@ -16,7 +16,8 @@
 //! | Their bytes | `checksum`, `front`, `versions`, `part` |
 //! | Writing and reading each kind | `store`, `batches`, `layers`, `cells`, `headers`, `documents`, `cosignatures`, `coverage`, `evidence` |
 //! | The past | `changes`, `snapshots`, `packing`, `entries`, `remembered`, `past_batch`, `proving` |
-//! | What may go | `retention`, `sweep` |
+//! | What may go | `marks`, `retention`, `sweep` |
+//! | Tending a store | `owner`, `verifying`, `keeper` |
 
 mod batches;
 mod cells;
@@ -32,8 +33,11 @@ mod evidence;
 mod front;
 mod headers;
 mod history;
+mod keeper;
 mod layers;
+mod marks;
 mod names;
+mod owner;
 mod packing;
 mod part;
 mod past_batch;
@@ -46,6 +50,7 @@ mod snapshots;
 mod spans;
 mod store;
 mod sweep;
+mod verifying;
 mod versions;
 
 pub use batches::BatchObject;
@@ -57,7 +62,9 @@ pub use error::HistoryError;
 pub use evidence::EvidenceFile;
 pub use front::{Front, SliceNote};
 pub use history::{History, Kept};
+pub use keeper::{Keeper, KeeperSettings};
 pub use names::{Document, Layer, Life, Name};
+pub use owner::Owner;
 pub use past_batch::{Cell, PastBatch};
 pub use prefix::Prefix;
 pub use proving::Proven;
@@ -65,5 +72,6 @@ pub use retention::{Command, Policy, Refusal};
 pub use snapshots::{Snapshot, WrittenPart};
 pub use spans::{Level, Run, SNAPSHOT_BATCHES, Span};
 pub use store::HistoryStore;
-pub use sweep::Swept;
+pub use sweep::{Sweeper, Swept};
+pub use verifying::{Fault, Verified};
 pub use versions::Version;

@@ -34,10 +34,7 @@ impl HistoryStore {
     pub async fn pack(&self, span: Span, last: &Header) -> Result<(), HistoryError> {
         assert_eq!(span.last, last.batch);
         if span.level == Level::Small {
-            let fronts = self.claimed_fronts(span, span.first, span.last).await?;
-            check_chain(&fronts, last.hash())?;
-            let bytes = fronts.iter().flat_map(Front::encode).collect();
-            self.put(Name::Fronts(span.first), bytes).await?;
+            self.pack_fronts(span, last).await?;
         }
         let mut changes = 0;
         self.each_front(span, last, |front| changes += front.changes()).await?;
@@ -51,15 +48,32 @@ impl HistoryStore {
             let versions = in_order(versions.into_inner());
             manifest.copies.push(self.put_part(block, shape, prefix, &versions).await?);
         }
+        self.check_block(span, last, &manifest).await?;
+        // A crash before this leaves parts that no reader looks at, and that the next try finds.
+        self.put_manifest(block, &manifest).await
+    }
 
+    pub(crate) async fn pack_fronts(&self, span: Span, last: &Header) -> Result<(), HistoryError> {
+        let fronts = self.claimed_fronts(span, span.first, span.last).await?;
+        check_chain(&fronts, last.hash())?;
+        let bytes = fronts.iter().flat_map(Front::encode).collect();
+        self.put(Name::Fronts(span.first), bytes).await.map(drop)
+    }
+
+    /// Reads the whole block, which must give every signed delta.
+    pub(crate) async fn check_block(
+        &self,
+        span: Span,
+        last: &Header,
+        manifest: &Manifest,
+    ) -> Result<(), HistoryError> {
         // Each pass keeps about as many running digests as a part has versions.
         let slices_at_once = (self.part_versions / span.count()).max(1) as usize;
         for first in (0..self.slicing.count()).step_by(slices_at_once) {
             let slices = first..self.slicing.count().min(first + slices_at_once);
-            self.check_block(span, last, &manifest, slices).await?;
+            self.check_slices(span, last, manifest, slices).await?;
         }
-        // A crash before this leaves parts that no reader looks at, and that the next try finds.
-        self.put_manifest(block, &manifest).await
+        Ok(())
     }
 
     /// Shows `look` the span's fronts from the last to the first, each tied to `last` by the chain.
@@ -83,7 +97,7 @@ impl HistoryStore {
 
     /// A delta's records are in order of path, as a block's are. So one pass over the block feeds
     /// every batch's digest in the right order.
-    async fn check_block(
+    async fn check_slices(
         &self,
         span: Span,
         last: &Header,

@@ -11,11 +11,12 @@ use crate::spans::Level;
 impl Kept {
     /// Blocks have every delta of the newest run up to this batch. They are made in order.
     pub async fn last_packed(&self) -> Result<BatchNumber, HistoryError> {
-        let start = self.policy.newest_run().base.max(self.policy.merged());
+        let run = self.policy.newest_run();
+        let start = run.origin.max(self.policy.merged());
         let small = Level::Small.batches();
         let after = |spans| (start.round_down(small) + spans * small).max(start);
         let name = |span| Name::Manifest(Layer::Block(Level::Small, after(span) + 1));
-        self.count_in_a_row(name).await.map(after)
+        Ok(after(self.count_in_a_row(name).await?).max(run.base))
     }
 
     /// A batch that has an object, while the next has none. Uploads overlap and objects may be

@@ -1,20 +1,24 @@
-//! The one rule that deletes. It is a pure function of committed commands.
+//! The one rule that deletes. It is a pure function of the commands in its editions.
 //!
 //! A name that a policy does not keep is kept by no later policy. So a process with an old policy,
-//! or an old ledger, removes too little and never too much.
+//! or an old ledger, removes too little and never too much. See `journal/retention-policy.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rootbook_protocol::BatchNumber;
 use serde::{Deserialize, Serialize};
 
+use crate::marks::{GRAIN, Marks};
 use crate::names::{Document, Layer, Life, Name};
 use crate::spans::{Level, Run};
 
-const HOUR_MS: u64 = 3_600_000;
+const SECOND_MS: u64 = 1000;
+const HOUR_MS: u64 = 3600 * SECOND_MS;
 const DAY_MS: u64 = 24 * HOUR_MS;
 /// A delta comes back from a large block only slowly, and followers ask for recent ones.
 const OWN_OBJECTS_MS: u64 = 8 * DAY_MS;
+/// The deltas of this many of the newest batches stay at any age.
+const LATEST_BATCHES: u64 = 100;
 
 /// Times here are the ledger's running time. No wall clock or header's time enters it, so no jump of
 /// one moves the floor. Time that the ledger is down does not count, which keeps history longer.
@@ -22,17 +26,23 @@ const OWN_OBJECTS_MS: u64 = 8 * DAY_MS;
 pub struct Policy {
     keep_ms: u64,
     running_ms: u64,
-    /// As at the founding. The floor cuts them short.
+    /// The first one's base is the floor.
     runs: Vec<Run>,
-    floor: BatchNumber,
-    /// Before this, every delta is in a large block. It has a lasting snapshot.
+    /// Up to this, every delta that is kept is in a large block.
     merged: BatchNumber,
     /// Up to this, batches' own objects may go.
     own_objects_floor: BatchNumber,
-    /// When `merged` reached each place above the floor. Every batch before it is older than that.
-    milestones: BTreeMap<BatchNumber, u64>,
-    /// Each with the running time at which it ends, if it does.
-    holds: BTreeMap<BatchNumber, Option<u64>>,
+    holds: BTreeMap<BatchNumber, Hold>,
+    marks: Marks,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Hold {
+    /// The next tick counts time from before the command, so that one takes nothing off.
+    NewForMs(u64),
+    LeftMs(u64),
+    UntilReleased,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,22 +51,32 @@ pub enum Command {
     Keep {
         ms: u64,
     },
-    /// The last running time, plus what the leader's monotonic clock has counted since it saw that.
-    /// Whatever is over an hour is dropped, and never made up for by later ticks.
-    Tick {
-        running_ms: u64,
-    },
-    /// The proposer has made the block that leads to [`Policy::next_milestone`], and the snapshot there.
-    Merged {
-        to: BatchNumber,
-    },
-    /// With no time, it lasts until it is released.
+    /// With no time, it lasts until it is released. It never shortens a hold.
     Hold {
         batch: BatchNumber,
         for_ms: Option<u64>,
     },
     Release(BatchNumber),
-    /// `snapshots` are the lasting ones that the proposer has just read and found sound.
+    /// Records a gap: the growing run ends at `last`, and one starts at `base`, whose lasting
+    /// snapshot the proposer has written.
+    NewRun {
+        last: BatchNumber,
+        base: BatchNumber,
+    },
+    /// The last running time, plus what the proposer has counted since it saw that. It looks at its
+    /// clock after it has read both `stored` and the edition that this one follows.
+    Tick {
+        running_ms: u64,
+        stored: BatchNumber,
+    },
+    /// The proposer has made the block from [`Policy::merged`] to [`Policy::next_milestone`], and the
+    /// snapshot at its end.
+    Merged {
+        from: BatchNumber,
+        to: BatchNumber,
+    },
+    /// `snapshots` are the lasting ones that the proposer has just read and found sound. It has seen
+    /// the small block that holds `to`, and has put the headers up to there where they last.
     RaiseFloor {
         to: BatchNumber,
         snapshots: BTreeSet<BatchNumber>,
@@ -67,19 +87,43 @@ pub enum Command {
 pub enum Refusal {
     #[error("batch {0} is no longer kept")]
     Gone(BatchNumber),
-    #[error("batch {0} is not where the next block ends")]
+    #[error("{} batches are held already, which is the limit", Policy::MOST_HOLDS)]
+    TooManyHolds,
+    #[error("the block that ends at batch {0} is not the next one")]
     NotNext(BatchNumber),
+    #[error("the growing run cannot end at batch {0}")]
+    NoEnd(BatchNumber),
     #[error("the floor is not due to rise to batch {0}")]
     NotDue(BatchNumber),
     #[error("batch {0} needs a snapshot before the floor can rise")]
     NeedsSnapshot(BatchNumber),
-    #[error("the running time cannot rise by more than an hour at once")]
+    #[error("the running time cannot rise by more than two hours at once")]
     Leap,
+}
+
+impl Hold {
+    fn left_ms(self) -> Option<u64> {
+        match self {
+            Self::NewForMs(ms) | Self::LeftMs(ms) => Some(ms),
+            Self::UntilReleased => None,
+        }
+    }
+
+    fn after(self, passed_ms: u64) -> Option<Self> {
+        match self {
+            Self::NewForMs(ms) => Some(Self::LeftMs(ms)),
+            Self::LeftMs(ms) => (ms > passed_ms).then(|| Self::LeftMs(ms - passed_ms)),
+            Self::UntilReleased => Some(self),
+        }
+    }
 }
 
 impl Policy {
     /// Seven years, whichever leap days they have.
     pub const DEFAULT_KEEP_MS: u64 = (7 * 365 + 2) * DAY_MS;
+    /// Every edition lists them. This is one a day for 27 years.
+    pub const MOST_HOLDS: usize = 10_000;
+    pub(crate) const LONGEST_TICK_MS: u64 = 2 * HOUR_MS;
 
     /// `runs` are in order and apart, each has its base's snapshot, and the last is still growing.
     pub fn new(runs: Vec<Run>, keep_ms: u64) -> Self {
@@ -87,16 +131,15 @@ impl Policy {
             one.last.is_some_and(|last| one.base <= last && last < next.base)
         }));
         assert!(runs.last().is_some_and(|run| run.last.is_none()));
-        let first = runs[0].base;
+        let first = runs[0];
         Self {
             keep_ms,
             running_ms: 0,
             runs,
-            floor: first,
-            merged: first,
-            own_objects_floor: first,
-            milestones: BTreeMap::new(),
+            merged: first.origin,
+            own_objects_floor: first.base,
             holds: BTreeMap::new(),
+            marks: Marks::default(),
         }
     }
 
@@ -104,30 +147,55 @@ impl Policy {
     pub fn apply(&mut self, command: &Command) -> Result<(), Refusal> {
         match *command {
             Command::Keep { ms } => self.keep_ms = ms,
-            Command::Tick { running_ms } => {
-                if running_ms.saturating_sub(self.running_ms) > HOUR_MS {
-                    return Err(Refusal::Leap);
-                }
-                self.running_ms = self.running_ms.max(running_ms);
-                self.holds.retain(|_, end_ms| end_ms.is_none_or(|ms| ms > self.running_ms));
-                let due = self.newest_milestone_aged(OWN_OBJECTS_MS);
-                self.own_objects_floor = due.unwrap_or(self.own_objects_floor);
-            }
-            Command::Merged { to } if to == self.next_milestone() => {
-                self.merged = to;
-                self.milestones.insert(to, self.running_ms);
-            }
-            Command::Merged { to } => return Err(Refusal::NotNext(to)),
-            Command::Hold { batch, for_ms } => {
-                self.run_of(batch).ok_or(Refusal::Gone(batch))?;
-                // The last tick may have been up to an hour ago.
-                let start_ms = self.running_ms + HOUR_MS;
-                self.holds.insert(batch, for_ms.map(|ms| start_ms.saturating_add(ms)));
-            }
+            Command::Hold { batch, for_ms } => self.hold(batch, for_ms)?,
             Command::Release(batch) => _ = self.holds.remove(&batch),
+            Command::NewRun { last, base } => self.start_run(last, base)?,
+            Command::Tick { running_ms, stored } => self.tick(running_ms, stored)?,
+            Command::Merged { from, to } if (from, to) == (self.merged, self.next_milestone()) => {
+                self.merged = to;
+            }
+            Command::Merged { to, .. } => return Err(Refusal::NotNext(to)),
             Command::RaiseFloor { to, ref snapshots } => self.raise_floor(to, snapshots)?,
         }
-        assert!(self.floor <= self.own_objects_floor && self.own_objects_floor <= self.merged);
+        let replaced = self.newest_aged(OWN_OBJECTS_MS).unwrap_or_default().min(self.merged);
+        self.own_objects_floor = self.own_objects_floor.max(replaced).max(self.floor());
+        Ok(())
+    }
+
+    fn hold(&mut self, batch: BatchNumber, for_ms: Option<u64>) -> Result<(), Refusal> {
+        self.run_of(batch).ok_or(Refusal::Gone(batch))?;
+        let left_ms = match self.holds.get(&batch) {
+            Some(hold) => hold.left_ms(),
+            None if self.holds.len() >= Self::MOST_HOLDS => return Err(Refusal::TooManyHolds),
+            None => Some(0),
+        };
+        let longer_ms = left_ms.zip(for_ms).map(|(left, asked)| left.max(asked));
+        self.holds.insert(batch, longer_ms.map_or(Hold::UntilReleased, Hold::NewForMs));
+        Ok(())
+    }
+
+    fn start_run(&mut self, last: BatchNumber, base: BatchNumber) -> Result<(), Refusal> {
+        let least = self.marks.newest().unwrap_or_default().max(self.merged);
+        let growing = self.runs.last_mut().expect("the floor never passes the last run");
+        if growing.base == base {
+            return Ok(());
+        } else if last < least.max(growing.base) || base <= last {
+            return Err(Refusal::NoEnd(last));
+        }
+        growing.last = Some(last);
+        self.runs.push(Run::new(base, None));
+        Ok(())
+    }
+
+    fn tick(&mut self, running_ms: u64, stored: BatchNumber) -> Result<(), Refusal> {
+        let passed_ms = running_ms.saturating_sub(self.running_ms);
+        if passed_ms > Self::LONGEST_TICK_MS {
+            return Err(Refusal::Leap);
+        } else if passed_ms > 0 {
+            self.running_ms = running_ms;
+            self.marks.add(stored, running_ms);
+            self.holds.retain(|_, hold| hold.after(passed_ms).map(|rest| *hold = rest).is_some());
+        }
         Ok(())
     }
 
@@ -136,64 +204,80 @@ impl Policy {
         to: BatchNumber,
         snapshots: &BTreeSet<BatchNumber>,
     ) -> Result<(), Refusal> {
-        if !self.milestones.contains_key(&to) || Some(to) > self.due_floor() {
+        if to <= self.floor() || self.run_of(to).is_none() || Some(to) > self.due_floor() {
             return Err(Refusal::NotDue(to));
         }
         // A hold may have been committed since the proposer looked.
         if let Some(&batch) = self.snapshots_for_floor(to).difference(snapshots).next() {
             return Err(Refusal::NeedsSnapshot(batch));
         }
-        self.floor = to;
-        self.own_objects_floor = self.own_objects_floor.max(to);
-        self.milestones.retain(|&milestone, _| milestone > to);
+        self.runs.retain(|run| run.last.is_none_or(|last| last >= to));
+        let run = &mut self.runs[0];
+        run.base = to;
+        if to >= self.merged {
+            // What is still to be merged must start at a small block that stays.
+            run.origin = run.origin.max(to.round_down(Level::Small.batches()));
+            self.merged = run.origin;
+        }
+        self.marks.forget_through(to);
         Ok(())
     }
 
-    /// A milestone is stamped with the last tick, which may be up to an hour before it.
-    fn newest_milestone_aged(&self, age_ms: u64) -> Option<BatchNumber> {
-        let latest_ms = self.running_ms.checked_sub(age_ms.saturating_add(HOUR_MS))?;
-        self.milestones.iter().rfind(|&(_, &at_ms)| at_ms <= latest_ms).map(|(&batch, _)| batch)
+    /// The newest batch that is at least this old, and not one of the latest.
+    fn newest_aged(&self, age_ms: u64) -> Option<BatchNumber> {
+        let aged = self.marks.newest_by(self.running_ms.checked_sub(age_ms)?)?;
+        Some(aged.min(BatchNumber(self.marks.newest()?.0.checked_sub(LATEST_BATCHES)?)))
+    }
+
+    /// How long after the last tick the next is due. `None` if it could change nothing.
+    pub fn tick_every_ms(&self, stored: BatchNumber) -> Option<u64> {
+        let by_ms = self.running_ms.checked_sub(self.keep_ms);
+        let aged = by_ms.and_then(|ms| self.marks.newest_by(ms)).unwrap_or(self.floor());
+        let holds = self.holds.values().filter_map(|hold| match hold {
+            Hold::NewForMs(_) => Some(0),
+            _ => hold.left_ms(),
+        });
+        let shortest_ms = holds.chain((aged < stored).then_some(self.keep_ms)).min()?;
+        Some((shortest_ms / GRAIN).clamp(SECOND_MS, HOUR_MS))
     }
 
     /// The end of the next large block, or the next run's base if that block is its run's last.
     pub fn next_milestone(&self) -> BatchNumber {
         let bound = self.merged.round_down(Level::Large.batches()) + Level::Large.batches();
-        let next = self.runs.partition_point(|run| run.base <= self.merged);
+        let next = self.runs.partition_point(|run| run.origin <= self.merged);
         if self.runs[next - 1].contains(bound) { bound } else { self.runs[next].base }
     }
 
+    /// The highest batch that the floor may rise to, if that is above it.
     pub fn due_floor(&self) -> Option<BatchNumber> {
-        self.newest_milestone_aged(self.keep_ms)
+        let aged = self.newest_aged(self.keep_ms)?;
+        let run = self.runs.iter().rfind(|run| run.base <= aged)?;
+        Some(run.last.map_or(aged, |last| last.min(aged))).filter(|&due| due > self.floor())
     }
 
     /// The floor's own, and one for each hold that it would pass.
     pub fn snapshots_for_floor(&self, to: BatchNumber) -> BTreeSet<BatchNumber> {
-        self.holds
-            .range(self.floor..to.max(self.floor))
-            .map(|(&batch, _)| batch)
-            .chain([to])
-            .collect()
+        let passed = self.holds.range(self.floor()..to.max(self.floor()));
+        passed.map(|(&batch, _)| batch).chain([to]).collect()
     }
 
     pub fn keep_ms(&self) -> u64 {
         self.keep_ms
     }
 
-    /// Each held batch, with the running time that its hold has left, if it ends.
+    /// Each held batch, with the running time that its hold had left at the last tick, if it ends.
     pub fn holds(&self) -> impl Iterator<Item = (BatchNumber, Option<u64>)> {
-        let left = |end_ms: u64| end_ms.saturating_sub(self.running_ms);
-        self.holds.iter().map(move |(&batch, end_ms)| (batch, end_ms.map(left)))
+        self.holds.iter().map(|(&batch, hold)| (batch, hold.left_ms()))
     }
 
     /// Those from the floor on, in order.
     pub fn runs(&self) -> Vec<Run> {
-        let kept = self.runs.iter().filter(|run| run.last.is_none_or(|last| last >= self.floor));
-        kept.map(|run| Run { base: run.base.max(self.floor), last: run.last }).collect()
+        self.runs.clone()
     }
 
     /// The one that is still growing.
     pub fn newest_run(&self) -> Run {
-        self.runs().pop().expect("the floor never passes the last run")
+        *self.runs.last().expect("the floor never passes the last run")
     }
 
     pub fn running_ms(&self) -> u64 {
@@ -201,38 +285,35 @@ impl Policy {
     }
 
     pub fn floor(&self) -> BatchNumber {
-        self.floor
+        self.runs[0].base
     }
 
+    /// It may be up to a small span below the floor.
     pub fn merged(&self) -> BatchNumber {
         self.merged
     }
 
     /// What to read `batch` from. `None` is the only certain sign that it is gone for good.
     pub fn run_of(&self, batch: BatchNumber) -> Option<Run> {
-        if batch < self.floor {
-            return self
-                .holds
-                .contains_key(&batch)
-                .then_some(Run { base: batch, last: Some(batch) });
-        }
-        let run = self.runs.iter().find(|run| run.contains(batch))?;
-        Some(Run { base: run.base.max(self.floor), last: run.last })
+        let held = || self.holds.contains_key(&batch).then_some(Run::new(batch, Some(batch)));
+        self.runs.iter().copied().find(|run| run.contains(batch)).or_else(held)
     }
 
     /// Every name in the same folder as `name` is kept from this batch on.
     pub(crate) fn kept_from(&self, name: Name) -> BatchNumber {
+        let Run { base: floor, origin, .. } = self.runs[0];
+        let first_of = |level: Level| floor.round_down(level.batches()).max(origin) + 1;
         match name {
             Name::Batch(_) => self.own_objects_floor + 1,
             Name::Manifest(layer) | Name::Part(layer, _) => match layer {
-                Layer::Block(Level::Small | Level::Medium, _)
-                | Layer::Snapshot(Life::Interim, _) => self.merged + 1,
-                Layer::Block(Level::Large, _) => self.floor + 1,
-                Layer::Snapshot(Life::Lasting, _) => self.floor,
+                Layer::Block(Level::Small | Level::Medium, _) => self.merged + 1,
+                Layer::Block(Level::Large, _) => first_of(Level::Large),
+                Layer::Snapshot(Life::Interim, _) => self.merged.max(floor) + 1,
+                Layer::Snapshot(Life::Lasting, _) => floor,
             },
-            Name::Fronts(_) | Name::Cells(_) => self.floor + 1,
+            Name::Fronts(_) | Name::Cells(_) => first_of(Level::Small),
             Name::Document(Document::Cosignatures | Document::Coverage, ..) => {
-                self.floor.round_down(Name::COSIGNED_BATCHES)
+                floor.round_down(Name::COSIGNED_BATCHES)
             }
             Name::Document(
                 Document::Evidence | Document::Headers | Document::Roster | Document::Trust,

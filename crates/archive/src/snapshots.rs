@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use parking_lot::Mutex;
 use rootbook_hash::Lanes;
 use rootbook_protocol::{
     AssetList, Blinder, Header, Leaf, OpenRecord, Published, Record, SliceSummary, Subtree, Totals,
 };
 
 use crate::cells::{MAX_DEPTH, cell_depth, join};
+use crate::changes::in_order;
 use crate::error::{HistoryError, require};
 use crate::front::{Front, SliceNote};
 use crate::layers::{Manifest, Top};
@@ -148,6 +150,26 @@ impl HistoryStore {
             parts.push(snapshot.put_part(prefix, &records).await?);
         }
         snapshot.finish(parts).await
+    }
+
+    /// Reads the whole snapshot, a part at a time. It must give the signed root.
+    pub async fn check_snapshot(&self, life: Life, header: &Header) -> Result<(), HistoryError> {
+        let layer = Layer::Snapshot(life, header.batch);
+        let manifest = self.manifest(layer).await?;
+        let assets = self.assets(header).await?;
+        let mut parts = Vec::new();
+        for prefix in Prefix::ROOT.at(manifest.shape.part_depth) {
+            let versions = Mutex::new(Vec::new());
+            let sink = |found: &[Version]| versions.lock().extend(found);
+            self.read_layer(layer, &manifest, &[prefix], &sink).await?;
+            let versions = in_order(versions.into_inner()).into_iter();
+            let records: Vec<_> = versions.map(|version| version.record).collect();
+            parts.push(Subtree::of(&leaves(&records, &assets, prefix)?, prefix.depth()));
+        }
+        let has_front = manifest.top.is_some_and(|top| top.front.header() == header);
+        require(has_front && join(&parts).root() == header.post_root, || {
+            format!("the snapshot of batch {}", header.batch)
+        })
     }
 
     /// The table and blinders of any batch of the run.

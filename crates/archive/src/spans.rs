@@ -16,6 +16,9 @@ pub struct Run {
     pub base: BatchNumber,
     /// `None` for the run that is still growing.
     pub last: Option<BatchNumber>,
+    /// No span starts at or before this. It stays behind when the floor rises into a block that is
+    /// made, which so keeps its name.
+    pub(crate) origin: BatchNumber,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,7 +29,7 @@ pub enum Level {
 }
 
 /// The batches of one block. It ends at a multiple of its level's length, so that it starts just
-/// after a snapshot. The ends of its run cut it short.
+/// after a snapshot. The ends of its run cut it short, but the floor may lie inside it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Span {
@@ -55,7 +58,11 @@ impl Level {
 }
 
 impl Run {
-    pub const FROM_GENESIS: Self = Self { base: BatchNumber::GENESIS, last: None };
+    pub const FROM_GENESIS: Self = Self::new(BatchNumber::GENESIS, None);
+
+    pub const fn new(base: BatchNumber, last: Option<BatchNumber>) -> Self {
+        Self { base, last, origin: base }
+    }
 
     pub fn contains(self, batch: BatchNumber) -> bool {
         self.base <= batch && self.last.is_none_or(|last| batch <= last)
@@ -68,7 +75,7 @@ impl Run {
             let last = before.saturating_add(level.batches());
             Span {
                 level,
-                first: before.max(self.base) + 1,
+                first: before.max(self.origin) + 1,
                 last: last.min(self.last.unwrap_or(last)),
             }
         })
@@ -99,7 +106,7 @@ impl Span {
     /// The spans of this or a lower level that it is made of.
     pub fn split(self, level: Level) -> Vec<Self> {
         assert!(level.batches() <= self.level.batches());
-        Run { base: self.first - 1, last: Some(self.last) }.spans(level, self.batches())
+        Run::new(self.first - 1, Some(self.last)).spans(level, self.batches())
     }
 }
 
@@ -115,7 +122,7 @@ mod tests {
         let whole = Run::FROM_GENESIS.spans(Level::Small, BatchNumber(64)..=BatchNumber(65));
         assert_eq!(ends(whole), [(1, 64), (65, 128)]);
 
-        let run = Run { base: BatchNumber(1950), last: Some(BatchNumber(2050)) };
+        let run = Run::new(BatchNumber(1950), Some(BatchNumber(2050)));
         let large = run.span_of(Level::Large, BatchNumber(2000)).unwrap();
         assert_eq!(ends(large.split(Level::Medium)), [(1951, 2048), (2049, 2050)]);
         assert_eq!(ends(large.split(Level::Small)), [(1951, 1984), (1985, 2048), (2049, 2050)]);

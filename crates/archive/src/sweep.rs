@@ -1,7 +1,9 @@
 //! Removing what the policy does not keep.
 
+use std::collections::BTreeMap;
+
 use futures::{StreamExt, stream};
-use rootbook_objects::{StoreError, StoreErrorKind};
+use rootbook_objects::{Objects, StoreError, StoreErrorKind};
 use rootbook_protocol::BatchNumber;
 
 use crate::names::Name;
@@ -10,6 +12,8 @@ use crate::store::HistoryStore;
 
 const PAGE_NAMES: usize = 1000;
 const REMOVALS_AT_ONCE: usize = 16;
+/// A stretch ends with the page in which this many have been refused.
+const MOST_LOCKED: usize = 500;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Swept {
@@ -18,51 +22,84 @@ pub struct Swept {
     pub locked: usize,
 }
 
-impl HistoryStore {
-    /// `policy` must be anchored. What goes is at the start of each folder, so the work grows with
-    /// that and with the holds, and not with all that is kept.
-    pub async fn sweep(&self, policy: &Policy) -> Result<Swept, StoreError> {
-        let mut swept = Swept::default();
-        for sample in Name::in_each_folder(BatchNumber::GENESIS) {
-            let kept_from = policy.kept_from(sample);
-            if kept_from > BatchNumber::GENESIS {
-                self.sweep_folder(policy, sample.folder(), kept_from, &mut swept).await?;
-            }
-        }
-        Ok(swept)
-    }
+/// Remembers how far into each folder's locked objects it has tried.
+#[derive(Default)]
+pub struct Sweeper {
+    reached: BTreeMap<&'static str, String>,
+}
 
-    async fn sweep_folder(
-        &self,
+struct Sweep<'a> {
+    objects: &'a dyn Objects,
+    policy: &'a Policy,
+    swept: Swept,
+}
+
+impl Policy {
+    pub(crate) fn keeps_the_same_as(&self, other: &Self) -> bool {
+        let bounds = |policy: &Self| -> Vec<_> {
+            let folders = Name::in_each_folder(BatchNumber::GENESIS);
+            let held = policy.holds().map(|(batch, _)| batch);
+            folders.map(|name| policy.kept_from(name)).chain(held).collect()
+        };
+        bounds(self) == bounds(other)
+    }
+}
+
+impl Sweeper {
+    /// `policy` must be that of an edition in the store. What goes is at the start of each folder, so
+    /// the work grows with that and with the holds, and not with all that is kept or locked.
+    pub async fn sweep(
+        &mut self,
+        store: &HistoryStore,
         policy: &Policy,
-        folder: &str,
-        kept_from: BatchNumber,
-        swept: &mut Swept,
-    ) -> Result<(), StoreError> {
-        let mut after = None;
-        loop {
-            let page = self.objects.list(folder, after.as_deref(), PAGE_NAMES).await?;
+    ) -> Result<Swept, StoreError> {
+        let mut sweep = Sweep { objects: &*store.objects, policy, swept: Swept::default() };
+        let samples: Vec<_> = Name::in_each_folder(BatchNumber::GENESIS).collect();
+        for sample in samples {
+            if policy.kept_from(sample) == BatchNumber::GENESIS {
+                continue;
+            }
+            // Locks mostly end oldest first. The second stretch is for those that do not.
+            let Some(stop) = sweep.stretch(sample, None).await? else { continue };
+            let resumed = self.reached.remove(sample.folder()).max(Some(stop));
+            let stop = sweep.stretch(sample, resumed).await?;
+            self.reached.extend(stop.map(|name| (sample.folder(), name)));
+        }
+        Ok(sweep.swept)
+    }
+}
+
+impl Sweep<'_> {
+    /// Sweeps the folder of `sample`. Gives the last name tried, if locks stopped it short.
+    async fn stretch(
+        &mut self,
+        sample: Name,
+        mut after: Option<String>,
+    ) -> Result<Option<String>, StoreError> {
+        let Self { objects, policy, .. } = *self;
+        let most_locked = self.swept.locked + MOST_LOCKED;
+        while self.swept.locked < most_locked {
+            let page = objects.list(sample.folder(), after.as_deref(), PAGE_NAMES).await?;
             after = page.last().cloned();
-            let reached = after.as_deref().and_then(Name::parse).and_then(Name::batch);
-            let is_last_page = page.len() < PAGE_NAMES || reached >= Some(kept_from);
+            let reached = page.iter().rev().find_map(|text| Name::parse(text)?.batch());
+            let is_last_page = page.len() < PAGE_NAMES || reached >= Some(policy.kept_from(sample));
 
             let mut unkept = page;
             unkept.retain(|text| Name::parse(text).is_some_and(|name| !policy.keeps(name)));
             let mut removals = stream::iter(unkept)
-                .map(|name| async move { self.objects.remove(&name).await })
+                .map(|name| async move { objects.remove(&name).await })
                 .buffer_unordered(REMOVALS_AT_ONCE);
-            let locked_before = swept.locked;
             while let Some(answer) = removals.next().await {
                 match answer {
-                    Ok(()) => swept.removed += 1,
-                    Err(error) if error.kind == StoreErrorKind::Locked => swept.locked += 1,
+                    Ok(()) => self.swept.removed += 1,
+                    Err(error) if error.kind == StoreErrorKind::Locked => self.swept.locked += 1,
                     Err(error) => return Err(error),
                 }
             }
-            // After a whole page that is locked, the rest are younger still.
-            if is_last_page || swept.locked - locked_before == PAGE_NAMES {
-                return Ok(());
+            if is_last_page {
+                return Ok(None);
             }
         }
+        Ok(after)
     }
 }

@@ -20,6 +20,7 @@ mod names;
 mod network;
 mod no_disk;
 mod os_disk;
+mod own_thread;
 mod ownership;
 mod pipes;
 #[allow(unsafe_code)]

@@ -8,6 +8,7 @@ use std::num::NonZero;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use crate::own_thread::{Endless, on_own_thread};
 use crate::pool::{Job, Pool};
 use crate::scheduling;
 
@@ -31,6 +32,12 @@ pub trait Workers: Send + Sync {
     /// all are done. Each call beyond the first may wake a thread, so give each enough to do.
     fn for_each(&self, count: usize, task: &(dyn Fn(usize) + Sync));
     fn compute_threads(&self) -> usize;
+
+    /// For an endless task that computes for long between its waits. Where there are threads, it
+    /// gets one of its own, at low priority. Dropping the result ends it, after the step under way.
+    fn apart(&self, _name: &'static str, task: Endless) -> Endless {
+        task
+    }
 }
 
 impl dyn Workers {
@@ -114,6 +121,10 @@ impl Workers for Threads {
 
     fn compute_threads(&self) -> usize {
         self.compute.threads()
+    }
+
+    fn apart(&self, name: &'static str, task: Endless) -> Endless {
+        Box::pin(on_own_thread(name, task))
     }
 }
 

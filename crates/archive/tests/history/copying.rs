@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use rootbook_archive::{
-    Command, Copier, Document, History, HistoryError, Layer, Life, Name, Policy,
+    Command, Copier, Document, History, HistoryError, Layer, Life, Name, Policy, Sweeper,
 };
 use rootbook_model::LEDGER;
 use rootbook_objects::{Faults, MemoryStore};
@@ -45,13 +45,16 @@ async fn age(ledger: &Ledger, source: &MemoryStore) {
     store.derive_snapshot(ledger.run, Life::Lasting, ledger.header(HELD)).await.unwrap();
     for command in [
         Command::Hold { batch: HELD, for_ms: None },
-        Command::Merged { to: BOUND },
-        Command::Tick { running_ms: HOUR_MS },
+        Command::Merged { from: ledger.run.base, to: BOUND },
+        Command::Tick { running_ms: HOUR_MS, stored: BOUND + 100 },
         Command::RaiseFloor { to: BOUND, snapshots: BTreeSet::from([HELD, BOUND]) },
     ] {
         history(source).change(&command).await.unwrap().unwrap();
     }
-    store.sweep(&history(source).current().await.unwrap().policy).await.unwrap();
+    Sweeper::default()
+        .sweep(&store, &history(source).current().await.unwrap().policy)
+        .await
+        .unwrap();
 }
 
 /// Checks the newest batch that the store seems to have, and gives it.

@@ -48,7 +48,7 @@ impl Ledger {
             let draft = model.commit(&(0..rows).map(row).collect::<Vec<_>>());
             batches.insert(batch, (draft, model.clone()));
         }
-        Self { run: Run { base, last: None }, batches }
+        Self { run: Run::new(base, None), batches }
     }
 
     pub fn around_the_bound(seed: u64, slice_bits: u8, accounts: u32) -> Self {

@@ -69,7 +69,7 @@ async fn headers_come_back_as_a_chain_and_a_second_chain_is_refused() {
     let mut forked = headers.clone();
     forked.push(model.clone().commit(&[Write::row(1, "BTC", 1)]).sign().signed);
     let (memory, store) = open();
-    let later = Policy::new(vec![Run { base: BatchNumber(5000), last: None }], 0);
+    let later = Policy::new(vec![Run::new(BatchNumber(5000), None)], 0);
     let kept = History::new(memory.objects(), LEDGER).found(store.slicing(), later).await.unwrap();
     assert!(matches!(store.put_headers(&[headers[1], headers[0]]).await, Err(Mismatch(_))));
     store.put_headers(&[headers[7], headers[9]]).await.unwrap();

@@ -1,6 +1,6 @@
 //! The same answers at every stage of a batch's life.
 
-use rootbook_archive::{Command, HistoryError, Level, Life, Policy, SNAPSHOT_BATCHES};
+use rootbook_archive::{Command, HistoryError, Level, Life, Policy, SNAPSHOT_BATCHES, Sweeper};
 use rootbook_objects::{Location, MemoryStore, S3Server};
 use rootbook_protocol::BatchNumber;
 
@@ -23,9 +23,9 @@ async fn every_batch_comes_back_until_the_floor_passes_it_and_a_held_one_after_t
         ledger.put_cells(&store, 5).await;
 
         let mut policy = Policy::new(vec![ledger.run], 10 * DAY_MS);
-        policy.apply(&Command::Merged { to: BOUND }).unwrap();
-        wait(&mut policy, 9 * DAY_MS);
-        store.sweep(&policy).await.unwrap();
+        policy.apply(&Command::Merged { from: ledger.run.base, to: BOUND }).unwrap();
+        wait(&mut policy, 9 * DAY_MS, BOUND + 100);
+        Sweeper::default().sweep(&store, &policy).await.unwrap();
         let count =
             |folder| memory.contents().keys().filter(|name| name.starts_with(folder)).count();
         assert_eq!([count("recent/batches/"), count("recent/medium-blocks/")], [70, 0]);
@@ -35,9 +35,9 @@ async fn every_batch_comes_back_until_the_floor_passes_it_and_a_held_one_after_t
         let held = BOUND - 30;
         policy.apply(&Command::Hold { batch: held, for_ms: None }).unwrap();
         store.derive_snapshot(ledger.run, Life::Lasting, ledger.header(held)).await.unwrap();
-        wait(&mut policy, 2 * DAY_MS);
+        wait(&mut policy, 2 * DAY_MS, BOUND + 100);
         policy.apply(&Command::RaiseFloor { to: BOUND, snapshots: [held, BOUND].into() }).unwrap();
-        store.sweep(&policy).await.unwrap();
+        Sweeper::default().sweep(&store, &policy).await.unwrap();
         assert_eq!([count("kept/blocks/"), count("kept/fronts/"), count("kept/cells/")], [0, 1, 1]);
         ledger.check(&store, policy.run_of(BOUND).unwrap(), 5).await.unwrap();
         ledger.check_batch(&store, policy.run_of(held).unwrap(), held).await.unwrap();
@@ -76,7 +76,14 @@ async fn a_folder_and_a_bucket_hold_a_history_from_genesis() {
         // Nodes will run these calls as tasks.
         let task = tokio::spawn(async move {
             ledger.write_everything(&store).await;
-            assert_eq!(store.sweep(&Policy::new(vec![ledger.run], 0)).await.unwrap().removed, 0);
+            assert_eq!(
+                Sweeper::default()
+                    .sweep(&store, &Policy::new(vec![ledger.run], 0))
+                    .await
+                    .unwrap()
+                    .removed,
+                0
+            );
             ledger.check(&store, ledger.run, 33).await.unwrap();
             let batch = BatchNumber(7);
             let (_, slices) =

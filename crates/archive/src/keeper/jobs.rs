@@ -1,0 +1,198 @@
+//! Finding the next block, snapshot or floor that is due, and making it.
+
+use std::time::Duration;
+
+use rootbook_protocol::BatchNumber;
+
+use super::{Chore, Keeper};
+use crate::error::HistoryError;
+use crate::history::Kept;
+use crate::names::{Layer, Life, Name};
+use crate::retention::{Command, Policy};
+use crate::spans::{Level, Run, SNAPSHOT_BATCHES, Span};
+
+const LEAST_PATIENCE: Duration = Duration::from_secs(5);
+/// Twice full load. A keeper that is slower than this gets help.
+const VERSIONS_PER_S: u64 = 200_000;
+
+#[derive(Clone, Copy)]
+pub(super) struct Job {
+    /// How far its chore has come.
+    pub from: BatchNumber,
+    work: Work,
+}
+
+#[derive(Clone, Copy)]
+enum Work {
+    Pack(Run, Span),
+    Snapshot(Run, BatchNumber),
+    /// A run that is only a snapshot has no block.
+    Merge(Option<(Run, Span)>),
+    RaiseFloor(BatchNumber),
+}
+
+/// The first span that has a kept delta after `batch`.
+fn span_after(policy: &Policy, level: Level, batch: BatchNumber) -> (Run, Span) {
+    let span = |run: Run| Some((run, run.span_of(level, batch.max(run.base) + 1)?));
+    policy.runs().into_iter().find_map(span).expect("the last run has no end")
+}
+
+impl Keeper {
+    pub(super) async fn next_job(
+        &self,
+        kept: &Kept,
+        stored: BatchNumber,
+        chore: Chore,
+    ) -> Result<Option<Job>, HistoryError> {
+        let policy = &*kept.policy;
+        let packed = self.done_in(policy, Chore::SmallBlocks);
+        let joined = self.done_in(policy, Chore::MediumBlocks);
+        match chore {
+            Chore::SmallBlocks => self.next_block(kept, chore, Level::Small, stored).await,
+            Chore::MediumBlocks => self.next_block(kept, chore, Level::Medium, packed).await,
+            Chore::Snapshots => self.next_snapshot(kept, joined).await,
+            Chore::LargeBlocks => {
+                let (from, to) = (policy.merged(), policy.next_milestone());
+                let block = Some(span_after(policy, Level::Large, from));
+                let work = Work::Merge(block.filter(|(_, span)| span.last <= to));
+                Ok((to <= joined).then_some(Job { from, work }))
+            }
+            Chore::Floor => {
+                let from = policy.floor();
+                let to = policy.due_floor().map(|due| due.min(packed));
+                let to = to.filter(|&to| to > from && policy.run_of(to).is_some());
+                Ok(to.map(|to| Job { from, work: Work::RaiseFloor(to) }))
+            }
+            Chore::Ticks | Chore::Sweep => Ok(None),
+        }
+    }
+
+    fn done_in(&self, policy: &Policy, chore: Chore) -> BatchNumber {
+        self.done.lock()[chore as usize].max(policy.merged())
+    }
+
+    /// The first that is missing, if it ends by `ready`.
+    async fn next_block(
+        &self,
+        kept: &Kept,
+        chore: Chore,
+        level: Level,
+        ready: BatchNumber,
+    ) -> Result<Option<Job>, HistoryError> {
+        let mut after = self.done_in(&kept.policy, chore);
+        loop {
+            let (run, span) = span_after(&kept.policy, level, after);
+            self.done.lock()[chore as usize] = span.first - 1;
+            if span.last > ready {
+                return Ok(None);
+            } else if !kept.store.has(Name::Manifest(Layer::of(span))).await? {
+                return Ok(Some(Job { from: span.first - 1, work: Work::Pack(run, span) }));
+            }
+            after = span.last;
+        }
+    }
+
+    /// Only the newest is worth making late.
+    async fn next_snapshot(
+        &self,
+        kept: &Kept,
+        ready: BatchNumber,
+    ) -> Result<Option<Job>, HistoryError> {
+        let run = kept.policy.newest_run();
+        let from = self.done_in(&kept.policy, Chore::Snapshots);
+        let batch = ready.round_down(SNAPSHOT_BATCHES);
+        if batch <= from.max(run.base) || batch % Level::Large.batches() == 0 {
+            return Ok(None);
+        } else if kept.store.has(Name::Manifest(Layer::Snapshot(Life::Interim, batch))).await? {
+            self.done.lock()[Chore::Snapshots as usize] = batch;
+            return Ok(None);
+        }
+        Ok(Some(Job { from, work: Work::Snapshot(run, batch) }))
+    }
+
+    /// How long the keeper of the rank before is given for `job`.
+    pub(super) async fn patience(&self, kept: &Kept, job: Job) -> Result<Duration, HistoryError> {
+        let (last, deltas) = match job.work {
+            Work::Pack(_, span) | Work::Merge(Some((_, span))) => (span.last, Some(span.count())),
+            Work::Snapshot(_, batch) | Work::RaiseFloor(batch) => (batch, None),
+            Work::Merge(None) => return Ok(LEAST_PATIENCE),
+        };
+        let span = kept.policy.run_of(last).and_then(|run| run.span_of(Level::Small, last));
+        let Some(span) = span else { return Ok(LEAST_PATIENCE) };
+        let front = kept.store.claimed_fronts(span, last, last).await?.remove(0);
+        let entries = front.published.top_tree().entries();
+        let versions = deltas.map_or(entries, |deltas| deltas * front.changes());
+        // One vast batch says little of its span.
+        Ok(LEAST_PATIENCE + Duration::from_secs((versions / VERSIONS_PER_S).min(12 * 3600)))
+    }
+
+    pub(super) async fn carry_out(&self, kept: &Kept, job: Job) -> Result<(), HistoryError> {
+        match job.work {
+            Work::Pack(run, span) => {
+                if span.level == Level::Medium {
+                    // First, so that the block shows that this was done. A scrub reports a failure.
+                    match kept.join_headers(&*self.owner, span.first - 1).await {
+                        Err(failure) if !failure.is_fault() => return Err(failure),
+                        Ok(_) | Err(_) => {}
+                    }
+                }
+                kept.store.pack(span, &self.owner.header(kept, run, span.last).await?).await
+            }
+            Work::Snapshot(run, batch) => {
+                let header = self.owner.header(kept, run, batch).await?;
+                kept.store.derive_snapshot(run, Life::Interim, &header).await
+            }
+            Work::Merge(block) => self.merge(kept, block).await,
+            Work::RaiseFloor(to) => {
+                let answer = self.raise_floor(kept, to).await;
+                // This one has its snapshot, so it takes no room in a store that is full.
+                let bound = to.min(kept.policy.merged()).round_down(Level::Large.batches());
+                let is_lower = kept.policy.floor() < bound && bound < to;
+                if answer.is_err() && is_lower && kept.policy.run_of(bound).is_some() {
+                    return self.raise_floor(kept, bound).await;
+                }
+                answer
+            }
+        }
+    }
+
+    async fn merge(&self, kept: &Kept, block: Option<(Run, Span)>) -> Result<(), HistoryError> {
+        let to = kept.policy.next_milestone();
+        if let Some((run, span)) = block {
+            kept.store.pack(span, &self.owner.header(kept, run, span.last).await?).await?;
+            if span.last == to {
+                self.secure_snapshot(kept, to).await?;
+            }
+        }
+        self.propose(&Command::Merged { from: kept.policy.merged(), to }).await
+    }
+
+    async fn raise_floor(&self, kept: &Kept, to: BatchNumber) -> Result<(), HistoryError> {
+        let snapshots = kept.policy.snapshots_for_floor(to);
+        for &batch in &snapshots {
+            self.secure_snapshot(kept, batch).await?;
+        }
+        kept.save_headers_through(&*self.owner, to).await?;
+        self.propose(&Command::RaiseFloor { to, snapshots }).await
+    }
+
+    /// Returns once a lasting snapshot of `batch` has been read back.
+    async fn secure_snapshot(&self, kept: &Kept, batch: BatchNumber) -> Result<(), HistoryError> {
+        let run = kept.policy.run_of(batch).expect("only kept batches get snapshots");
+        let header = self.owner.header(kept, run, batch).await?;
+        match kept.store.check_snapshot(Life::Lasting, &header).await {
+            Err(failure) if failure.is_fault() => {}
+            answer => return answer,
+        }
+        kept.store.derive_snapshot(run, Life::Lasting, &header).await?;
+        kept.store.check_snapshot(Life::Lasting, &header).await
+    }
+
+    async fn propose(&self, command: &Command) -> Result<(), HistoryError> {
+        // A refusal means that the policy has moved on, and the next look goes by the new one.
+        if self.history.change(command).await?.is_ok() {
+            tracing::info!(?command, "the store's policy has a new edition");
+        }
+        Ok(())
+    }
+}

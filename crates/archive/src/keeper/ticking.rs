@@ -1,0 +1,98 @@
+//! Counting the ledger's running time into the policy.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::future::join;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::{Chore, Keeper, LOOK};
+use crate::error::HistoryError;
+use crate::history::Kept;
+use crate::retention::{Command, Policy};
+
+/// How often it asks for editions that others have written.
+const POLL: Duration = Duration::from_secs(2);
+const PATIENCE_MS: u64 = 5000;
+const LONGEST_LAP: Duration = Duration::from_secs(1);
+
+/// Counts only time that it saw pass. A jump of the clock looks like a pause, so neither counts.
+struct Stopwatch(Mutex<(Instant, Duration)>);
+
+impl Stopwatch {
+    fn now_ms(&self) -> u64 {
+        let (read_at, counted) = &mut *self.0.lock();
+        let now = Instant::now();
+        let lap = now - std::mem::replace(read_at, now);
+        if lap <= LONGEST_LAP {
+            *counted += lap;
+        }
+        counted.as_millis() as u64
+    }
+}
+
+struct Ticker<'a> {
+    keeper: &'a Keeper,
+    stopwatch: &'a Stopwatch,
+    next_poll: Instant,
+    /// The policy's running time, and the stopwatch's when that was first seen.
+    seen: Option<(u64, u64)>,
+}
+
+impl Ticker<'_> {
+    /// The tick that is due after `kept`, and what [`Self::seen`] becomes if it takes effect.
+    fn due(&mut self, kept: &Kept) -> Option<(Command, (u64, u64))> {
+        let stored = self.keeper.owner.stored();
+        let now_ms = self.stopwatch.now_ms();
+        let last_ms = kept.policy.running_ms();
+        self.seen.take_if(|&mut (seen_ms, _)| seen_ms != last_ms);
+        let passed_ms = now_ms - self.seen.get_or_insert((last_ms, now_ms)).1;
+        let stored = stored?;
+        let patience_ms = PATIENCE_MS * u64::from(self.keeper.owner.rank());
+        let running_ms = last_ms + passed_ms.min(Policy::LONGEST_TICK_MS);
+        (passed_ms >= kept.policy.tick_every_ms(stored)? + patience_ms)
+            .then_some((Command::Tick { running_ms, stored }, (running_ms, now_ms)))
+    }
+
+    async fn look(&mut self) -> Result<(), HistoryError> {
+        let history = &self.keeper.history;
+        let is_due = history.last_known().is_some_and(|kept| self.due(&kept).is_some());
+        if !is_due && Instant::now() < self.next_poll {
+            return Ok(());
+        }
+        let kept = history.current().await?;
+        if let Some((tick, seen)) = self.due(&kept)
+            && let Some(Ok(_)) = history.change_after(&kept, &tick).await?
+        {
+            self.seen = Some(seen);
+        }
+        self.next_poll = Instant::now() + POLL;
+        Ok(())
+    }
+}
+
+impl Keeper {
+    pub(super) async fn keep_time(&self) -> Infallible {
+        let stopwatch = &Stopwatch(Mutex::new((Instant::now(), Duration::ZERO)));
+        let counting = async {
+            loop {
+                stopwatch.now_ms();
+                self.show_delays();
+                sleep(LOOK).await;
+            }
+        };
+        let mut ticker = Ticker { keeper: self, stopwatch, next_poll: Instant::now(), seen: None };
+        let ticking = async {
+            loop {
+                match ticker.look().await {
+                    Ok(()) => self.caught_up(Chore::Ticks),
+                    Err(failure) => sleep(self.pause_after(Chore::Ticks, &failure)).await,
+                }
+                sleep(LOOK).await;
+            }
+        };
+        let (never, _): (Infallible, Infallible) = join(counting, ticking).await;
+        never
+    }
+}

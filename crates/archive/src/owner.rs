@@ -1,0 +1,77 @@
+//! What only the process that fills a store can know of it.
+
+use async_trait::async_trait;
+use rootbook_protocol::{BatchNumber, Header, SignedHeader};
+
+use crate::error::HistoryError;
+use crate::history::Kept;
+use crate::names::{Layer, Life, Name};
+use crate::spans::{Level, Run};
+
+#[async_trait]
+pub trait Owner: Send + Sync {
+    /// The store has every kept batch up to this one. `None` while that is not known.
+    fn stored(&self) -> Option<BatchNumber>;
+
+    /// Whether a header from the store is of the true chain. It may be of any age.
+    async fn trusts(&self, signed: &SignedHeader) -> bool;
+
+    /// The keeper of rank 0 works at once. Each higher rank waits longer for the others.
+    fn rank(&self) -> u32 {
+        0
+    }
+}
+
+/// For a command, which knows only whom to trust.
+#[async_trait]
+impl<F: Fn(&SignedHeader) -> bool + Send + Sync> Owner for F {
+    fn stored(&self) -> Option<BatchNumber> {
+        None
+    }
+
+    async fn trusts(&self, signed: &SignedHeader) -> bool {
+        self(signed)
+    }
+}
+
+impl dyn Owner + '_ {
+    pub(crate) async fn accept(&self, signed: &SignedHeader) -> Result<Header, HistoryError> {
+        let is_trusted = self.trusts(signed).await;
+        is_trusted.then_some(signed.header).ok_or(HistoryError::OtherHeader(Box::new(*signed)))
+    }
+
+    /// `headers` are in order, and chained wherever they leave no gap.
+    pub(crate) async fn accept_all(&self, headers: &[SignedHeader]) -> Result<(), HistoryError> {
+        let chains = headers.chunk_by(|one, next| next.header.batch == one.header.batch + 1);
+        let ends: Vec<_> = chains.filter_map(<[_]>::last).collect();
+        for end in ends {
+            self.accept(end).await?;
+        }
+        Ok(())
+    }
+
+    /// The store's header for a batch of `run`, if it is trusted.
+    pub(crate) async fn header(
+        &self,
+        kept: &Kept,
+        run: Run,
+        batch: BatchNumber,
+    ) -> Result<Header, HistoryError> {
+        let front = if let Some(span) = run.span_of(Level::Small, batch) {
+            kept.store.claimed_fronts(span, batch, batch).await?.remove(0)
+        } else {
+            let layer = Layer::Snapshot(Life::Lasting, batch);
+            let front = kept.store.manifest(layer).await?.top.map(|top| top.front);
+            let other = HistoryError::damaged(Name::Manifest(layer), "it is another layer's");
+            front.filter(|front| front.header().batch == batch).ok_or(other)?
+        };
+        self.accept(&front.published.signed).await
+    }
+
+    pub(crate) async fn stored_or_last(&self, kept: &Kept) -> Result<BatchNumber, HistoryError> {
+        match self.stored() {
+            Some(stored) => Ok(stored),
+            None => kept.last_batch().await,
+        }
+    }
+}

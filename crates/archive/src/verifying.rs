@@ -1,0 +1,362 @@
+//! Reading all that a store should have against trusted headers, and mending what can be made again.
+
+use std::ops::Range;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use rootbook_protocol::{BatchNumber, Header};
+
+use crate::cells::join;
+use crate::error::{HistoryError, unless_missing};
+use crate::front::{Front, check_chain};
+use crate::history::{History, Kept};
+use crate::names::{Layer, Life, Name};
+use crate::owner::Owner;
+use crate::spans::{Level, Run, SNAPSHOT_BATCHES, Span};
+
+const AT_ONCE: usize = 8;
+const PAGE_NAMES: usize = 1000;
+const CHAPTER_EDITIONS: u64 = 1000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Verified {
+    /// The last batch that was looked for.
+    pub through: BatchNumber,
+    /// A block or snapshot counts as one object.
+    pub checked: u64,
+    pub mended: u64,
+    pub faults: Vec<Fault>,
+}
+
+/// What should be in the store, and is lost or damaged. Other objects may have the same history.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fault {
+    /// For a block or snapshot, its manifest.
+    pub name: Name,
+    pub error: HistoryError,
+}
+
+/// Each can be checked by itself, under any later policy.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Chapter {
+    Base(BatchNumber),
+    /// Those of the large span that ends at this batch.
+    Deltas(BatchNumber),
+    /// Documents and groups of headers, which only a listing finds.
+    Papers(Range<BatchNumber>),
+    Editions {
+        first: u64,
+    },
+}
+
+#[derive(Clone, Copy)]
+enum Item<'a> {
+    Assets(&'a Header),
+    Batch(Run, &'a Front),
+    Fronts(Span),
+    Cells(Span, &'a [Front]),
+    Block(Run, Span),
+    Snapshot(Run, Life, BatchNumber),
+    Headers(BatchNumber),
+    Document(Name),
+    Edition(u64),
+}
+
+pub(crate) struct Pass<'a> {
+    pub history: &'a History,
+    pub kept: &'a Kept,
+    pub owner: &'a dyn Owner,
+    /// The way in for writing, if this pass mends.
+    pub mender: Option<&'a Kept>,
+    pub found: Mutex<Verified>,
+}
+
+impl Item<'_> {
+    fn name(self) -> Name {
+        match self {
+            Self::Assets(header) => Name::Assets(header.asset_count),
+            Self::Batch(_, front) => Name::Batch(front.header().batch),
+            Self::Fronts(span) => Name::Fronts(span.first),
+            Self::Cells(span, _) => Name::Cells(span.first),
+            Self::Block(_, span) => Name::Manifest(Layer::of(span)),
+            Self::Snapshot(_, life, batch) => Name::Manifest(Layer::Snapshot(life, batch)),
+            Self::Headers(first) => Name::Headers(first),
+            Self::Document(name) => name,
+            Self::Edition(number) => Name::Policy(number),
+        }
+    }
+}
+
+impl History {
+    /// Reads the whole store once, and writes nothing. It may be in use meanwhile.
+    pub async fn verify(&self, owner: &dyn Owner) -> Result<Verified, HistoryError> {
+        let kept = &self.current().await?;
+        let through = owner.stored_or_last(kept).await?;
+        let found = Mutex::new(Verified { through, ..Verified::default() });
+        let pass = Pass { history: self, kept, owner, mender: None, found };
+        for chapter in kept.chapters(through) {
+            pass.read(&chapter).await?;
+        }
+        Ok(pass.found.into_inner())
+    }
+}
+
+impl Kept {
+    pub(crate) fn chapters(&self, through: BatchNumber) -> Vec<Chapter> {
+        let policy = &self.policy;
+        let passed = policy.holds().take_while(|&(batch, _)| batch < policy.floor());
+        let held = passed.filter_map(|(batch, _)| policy.run_of(batch));
+        let mut chapters = Vec::new();
+        let mut papers_from = BatchNumber::GENESIS;
+        for run in held.chain(policy.runs()) {
+            chapters.push(Chapter::Base(run.base));
+            for span in run.spans(Level::Large, run.base + 1..=run.last.unwrap_or(through)) {
+                chapters.push(Chapter::Deltas(span.last));
+                chapters.push(Chapter::Papers(papers_from..span.last));
+                papers_from = span.last;
+            }
+        }
+        chapters.push(Chapter::Papers(papers_from..BatchNumber(u64::MAX)));
+        let editions = (0..=self.edition).step_by(CHAPTER_EDITIONS as usize);
+        chapters.extend(editions.map(|first| Chapter::Editions { first }));
+        chapters
+    }
+}
+
+impl Pass<'_> {
+    /// An error says only that it could not be read to its end.
+    pub async fn read(&self, chapter: &Chapter) -> Result<(), HistoryError> {
+        match *chapter {
+            Chapter::Base(batch) => {
+                let Some(run) = self.kept.policy.run_of(batch) else { return Ok(()) };
+                self.visit(Item::Snapshot(run, Life::Lasting, batch)).await
+            }
+            Chapter::Deltas(last) => {
+                let Some(run) = self.kept.policy.run_of(last) else { return Ok(()) };
+                let Some(span) = run.span_of(Level::Large, last) else { return Ok(()) };
+                self.read_deltas(run, span).await
+            }
+            Chapter::Papers(ref batches) => self.read_papers(batches).await,
+            Chapter::Editions { first } => {
+                let numbers = (first..=self.kept.edition).take(CHAPTER_EDITIONS as usize);
+                self.visit_all(numbers.map(Item::Edition).collect()).await
+            }
+        }
+    }
+
+    async fn read_deltas(&self, run: Run, large: Span) -> Result<(), HistoryError> {
+        let last = run.last.unwrap_or(self.found.lock().through).min(large.last);
+        let batches = large.first.max(run.base + 1)..=last;
+        for span in run.spans(Level::Small, batches.clone()) {
+            self.read_batches(run, span, span.last.min(last)).await?;
+        }
+        // Each is mended from those before it.
+        for level in [Level::Small, Level::Medium, Level::Large] {
+            for span in run.spans(level, batches.clone()) {
+                if span.last <= last {
+                    self.visit(Item::Block(run, span)).await?;
+                }
+            }
+        }
+        let first = batches.start().0.next_multiple_of(SNAPSHOT_BATCHES);
+        for batch in (first..=last.0).step_by(SNAPSHOT_BATCHES as usize) {
+            let is_bound = batch.is_multiple_of(Level::Large.batches());
+            let life = if is_bound { Life::Lasting } else { Life::Interim };
+            self.visit(Item::Snapshot(run, life, BatchNumber(batch))).await?;
+        }
+        Ok(())
+    }
+
+    async fn read_batches(
+        &self,
+        run: Run,
+        span: Span,
+        last: BatchNumber,
+    ) -> Result<(), HistoryError> {
+        let store = &self.kept.store;
+        if last == span.last {
+            self.visit(Item::Fronts(span)).await?;
+        }
+        let fronts = async {
+            let fronts = store.claimed_fronts(span, span.first.max(run.base + 1), last).await?;
+            self.check_fronts(&fronts).await.map(|()| fronts)
+        };
+        let fronts = match fronts.await {
+            Ok(fronts) => fronts,
+            Err(error) => {
+                let name = error.object().unwrap_or(Name::Fronts(span.first));
+                if self.matters(name, &error).await? {
+                    self.report(name, error);
+                }
+                return Ok(());
+            }
+        };
+        let lists = fronts.chunk_by(|one, next| one.header().assets == next.header().assets);
+        let assets = lists.map(|same| Item::Assets(same[0].header()));
+        let batches = fronts.iter().map(|front| Item::Batch(run, front));
+        let items = assets.chain(batches).chain([Item::Cells(span, &fronts)]).collect();
+        self.visit_all(items).await
+    }
+
+    async fn read_papers(&self, batches: &Range<BatchNumber>) -> Result<(), HistoryError> {
+        let is_paper = |name: &Name| matches!(name, Name::Headers(_) | Name::Document(..));
+        let samples: Vec<_> = Name::in_each_folder(batches.start).filter(is_paper).collect();
+        for sample in samples {
+            // Without its last letter it sorts just before the batch's names.
+            let mut after = sample.to_string();
+            after.pop();
+            loop {
+                let objects = &self.kept.store.objects;
+                let mut page = objects.list(sample.folder(), Some(&after), PAGE_NAMES).await?;
+                let mut names: Vec<_> = page.iter().filter_map(|text| Name::parse(text)).collect();
+                let reached = names.last().and_then(|name| name.batch());
+                names.dedup();
+                names.retain(|name| name.batch().is_some_and(|batch| batches.contains(&batch)));
+                let item = |name| match name {
+                    Name::Headers(first) => Item::Headers(first),
+                    _ => Item::Document(name),
+                };
+                self.visit_all(names.into_iter().map(item).collect()).await?;
+                if page.len() < PAGE_NAMES || reached >= Some(batches.end) {
+                    break;
+                }
+                after = page.pop().expect("the page is full");
+            }
+        }
+        Ok(())
+    }
+
+    async fn visit_all(&self, items: Vec<Item<'_>>) -> Result<(), HistoryError> {
+        let visits: Vec<_> = items.into_iter().map(|item| self.visit(item)).collect();
+        stream::iter(visits).buffered(AT_ONCE).try_collect().await
+    }
+
+    async fn visit(&self, item: Item<'_>) -> Result<(), HistoryError> {
+        let name = item.name();
+        if !self.kept.policy.keeps(name) || !self.is_expected(item).await? {
+            return Ok(());
+        }
+        self.found.lock().checked += 1;
+        let Err(error) = Box::pin(self.check(item)).await else { return Ok(()) };
+        if !self.matters(name, &error).await? {
+            return Ok(());
+        }
+        if let Some(mender) = self.mender {
+            // Even one that fails may have done enough, as when a manifest has no spare name left.
+            let mended = Box::pin(self.mend(mender, item)).await;
+            match (mended, Box::pin(self.check(item)).await) {
+                (_, Ok(())) => {
+                    tracing::warn!("mended in the store: {error}");
+                    self.found.lock().mended += 1;
+                    return Ok(());
+                }
+                (Err(unknown), _) | (_, Err(unknown)) if !unknown.is_fault() => {
+                    self.report(name, error);
+                    return Err(unknown);
+                }
+                _ => {}
+            }
+        }
+        self.report(name, error);
+        Ok(())
+    }
+
+    /// False if it was swept while the pass ran.
+    async fn matters(&self, name: Name, error: &HistoryError) -> Result<bool, HistoryError> {
+        if !error.is_fault() {
+            return Err(error.clone());
+        }
+        let policy = self.history.current().await?.policy;
+        let is_stale = !policy.keeps_the_same_as(&self.kept.policy);
+        let is_swept = |name| is_stale && !policy.keeps(name);
+        Ok(!is_swept(name) && !error.object().is_some_and(is_swept))
+    }
+
+    fn report(&self, name: Name, error: HistoryError) {
+        let faults = &mut self.found.lock().faults;
+        if faults.last().is_none_or(|last| last.name != name) {
+            faults.push(Fault { name, error });
+        }
+    }
+
+    /// What a keeper has yet to make is no fault.
+    async fn is_expected(&self, item: Item<'_>) -> Result<bool, HistoryError> {
+        let (last, layer) = match item {
+            Item::Fronts(span) | Item::Block(_, span) => (span.last, Layer::of(span)),
+            Item::Snapshot(run, life, batch) if batch > run.base => {
+                (batch, Layer::Snapshot(life, batch))
+            }
+            _ => return Ok(true),
+        };
+        Ok(last <= self.kept.policy.merged() || self.kept.store.has(Name::Manifest(layer)).await?)
+    }
+
+    async fn check_fronts(&self, fronts: &[Front]) -> Result<(), HistoryError> {
+        let last = fronts.last().expect("a span has a batch");
+        check_chain(fronts, self.owner.accept(&last.published.signed).await?.hash()).map(drop)
+    }
+
+    async fn check(&self, item: Item<'_>) -> Result<(), HistoryError> {
+        let Self { kept, owner, .. } = *self;
+        let store = &kept.store;
+        match item {
+            Item::Assets(header) => store.assets(header).await.map(drop),
+            Item::Batch(_, front) => {
+                store.batch(front.header(), store.slicing.all()).await.map(drop)
+            }
+            Item::Fronts(span) => {
+                self.check_fronts(&store.packed_fronts(span, span.first, span.last).await?).await
+            }
+            Item::Cells(span, fronts) => {
+                for front in fronts {
+                    let slices = Vec::from_iter(front.published.table.iter().map(|it| it.subtree));
+                    let cells = store.cells(span, front.header(), join(&slices)).await;
+                    if unless_missing(cells)?.is_none() {
+                        break;
+                    }
+                }
+                Ok(())
+            }
+            Item::Block(run, span) => {
+                let manifest = store.manifest(Layer::of(span)).await?;
+                store.check_block(span, &owner.header(kept, run, span.last).await?, &manifest).await
+            }
+            Item::Snapshot(run, life, batch) => {
+                store.check_snapshot(life, &owner.header(kept, run, batch).await?).await
+            }
+            Item::Headers(first) => owner.accept_all(&store.whole_group(first).await?).await,
+            Item::Document(name) => store.document(name).await.map(drop),
+            // One copy alone is no fault: its writer may have stopped between the two.
+            Item::Edition(number) => {
+                self.history.check_edition(number, self.mender.is_some()).await
+            }
+        }
+    }
+
+    async fn mend(&self, kept: &Kept, item: Item<'_>) -> Result<(), HistoryError> {
+        let store = &kept.store;
+        match item {
+            Item::Batch(run, front) => {
+                let header = front.header();
+                let mut slices = Vec::new();
+                for slice in 0..store.slicing.count() {
+                    slices.extend(store.deltas(run, header.batch, header, slice).await?);
+                }
+                store.put_batch(&front.published, &slices).await.map(drop)
+            }
+            Item::Fronts(span) => {
+                let last = store.claimed_batch(span.last, 0..0).await?.0.published.signed;
+                store.pack_fronts(span, &self.owner.accept(&last).await?).await
+            }
+            Item::Block(run, span) => {
+                store.pack(span, &self.owner.header(kept, run, span.last).await?).await
+            }
+            Item::Snapshot(run, life, batch) => {
+                store.derive_snapshot(run, life, &self.owner.header(kept, run, batch).await?).await
+            }
+            Item::Headers(first) => kept.join_headers(self.owner, first).await.map(drop),
+            // Nothing else in the store has what these have.
+            Item::Assets(_) | Item::Cells(..) | Item::Document(_) | Item::Edition(_) => Ok(()),
+        }
+    }
+}
