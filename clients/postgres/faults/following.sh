@@ -11,7 +11,21 @@ faults=(
   a_killed_follow
   forgetting_under_other_settings
   forgetting_in_steps
+  the_files_for_a_restore
 )
+
+# A saved id that is sent again is refused unless it has the very same rows.
+the_files_for_a_restore() {
+  go_live
+  sql "insert into balances values ('k, \"m\"', 'btc', 0.5)"
+  close && close
+  sql "update balances set amount = 0 where user_id = '2'"
+  catch_up
+  for id in 1 2 3; do
+    step 9
+    rootbook submit -c c "$id.csv" --id "$id" >/dev/null
+  done
+}
 
 # As after a failover, the two batches with the saved id are both empty, and those before them differ.
 another_batch_with_the_saved_id() {
