@@ -1,4 +1,4 @@
-//! The bytes of a segment's two files. Numbers are big-endian.
+//! The bytes of a segment's files. Numbers are big-endian.
 //!
 //! A record is `START`, a body and `END`. The body is the slot (8 bytes), the writer's random mark
 //! (8), the contents and a CRC-32 of those (4). In it, each of the three special bytes is written as

@@ -1,10 +1,13 @@
-//! A run of slots in two files.
+//! A run of slots in three files.
 //!
 //! Claims are appended to the log, where the first sound record of a slot wins. The log alone cannot
 //! tell a torn record from one that won and was damaged later. So before anybody hears of a winner,
 //! it is synced, and then its place is synced in the index. Every process finds the same winner, so
-//! any may finish that for another. Damage to the log is then an error, and damage to the index is
-//! mended from the log.
+//! any may finish that for another.
+//!
+//! Damage to the index is mended from the log. Damage to the log is mended from the spare, which has
+//! each winner at the same place and nothing else. The spare is never synced, so after a power cut it
+//! may lack the last few, and damage to those is an error.
 
 use std::io;
 use std::ops::Range;
@@ -31,6 +34,10 @@ impl Bounds {
 
     fn index_name(self) -> String {
         format!("{:012}.index", self.first)
+    }
+
+    fn spare_name(self) -> String {
+        format!("{:012}.spare", self.first)
     }
 
     fn index_bytes(self) -> u64 {
@@ -61,11 +68,13 @@ impl Segment {
         let log = if_there(folder.open(&bounds.log_name()))?;
         match (log, index) {
             (None, None) => Ok(None),
-            (None, Some(_)) => Err(damage(bounds, "is lost")),
+            (None, Some(_)) if if_there(folder.open(&bounds.spare_name()))?.is_none() => {
+                Err(damage(bounds, "is lost"))
+            }
             (Some(log), Some(index)) if index.size()? == bounds.index_bytes() => {
                 Ok(Some(Self { bounds, folder, log, index }))
             }
-            (Some(_), _) => Self::make(root, bounds).map(Some),
+            _ => Self::make(root, bounds).map(Some),
         }
     }
 
@@ -95,10 +104,27 @@ impl Segment {
         let record = match Entry::decode(slot, &entry) {
             Entry::Blank => return self.settle(slot),
             Entry::Unsound => self.settle(slot)?,
-            Entry::Sound(span) if span.end() > self.log.size()? => None,
-            Entry::Sound(span) => Record::decode(slot, &read(&*self.log, span.offset..span.end())?),
+            Entry::Sound(span) => self.read_or_mend(slot, span)?,
         };
         record.map(Some).ok_or_else(|| self.lost(slot))
+    }
+
+    fn read_or_mend(&self, slot: u64, span: Span) -> io::Result<Option<Record>> {
+        let logged = record_at(&*self.log, slot, span);
+        if let Ok(None) | Err(_) = logged
+            && let Some(spare) = if_there(self.folder.open(&self.bounds.spare_name()))?
+            && let Some(record) = record_at(&*spare, slot, span)?
+        {
+            self.log.write_at(span.offset, &record.encode())?;
+            return self.log.sync().map(|()| Some(record));
+        }
+        logged
+    }
+
+    fn keep_spare(&self, span: Span, record: &Record) -> io::Result<()> {
+        let name = self.bounds.spare_name();
+        self.folder.append(&name, &[])?;
+        self.folder.open(&name)?.write_at(span.offset, &record.encode())
     }
 
     /// Finds the winner in the log, and makes it durable.
@@ -107,6 +133,7 @@ impl Segment {
         // After its writer's sync has failed, a record still reads back, and no sync would save it.
         self.log.write_at(span.offset, &record.encode())?;
         self.log.sync()?;
+        self.keep_spare(span, &record)?;
         self.index.write_at(self.bounds.entry_offset(slot), &span.encode(slot))?;
         self.index.sync()?;
         Ok(Some(record))
@@ -146,7 +173,11 @@ impl Segment {
         for from in [slot.saturating_sub(1).max(bounds.first), bounds.first] {
             let entries = read(&*self.index, bounds.entry_offset(from)..bounds.entry_offset(slot))?;
             for (place, entry) in entries.as_chunks().0.iter().enumerate().rev() {
-                if let Entry::Sound(span) = Entry::decode(from + place as u64, entry) {
+                let earlier = from + place as u64;
+                if let Entry::Sound(span) = Entry::decode(earlier, entry) {
+                    if span.end() > self.log.size()? {
+                        self.read_or_mend(earlier, span)?;
+                    }
                     return Ok(span.end());
                 }
             }
@@ -157,6 +188,13 @@ impl Segment {
     fn lost(&self, slot: u64) -> io::Error {
         damage(self.bounds, &format!("no longer has a sound copy of slot {slot}"))
     }
+}
+
+fn record_at(file: &dyn File, slot: u64, span: Span) -> io::Result<Option<Record>> {
+    if span.end() > file.size()? {
+        return Ok(None);
+    }
+    Ok(Record::decode(slot, &read(file, span.offset..span.end())?))
 }
 
 fn read(file: &dyn File, range: Range<u64>) -> io::Result<Vec<u8>> {

@@ -160,13 +160,28 @@ async fn contested() -> MemoryDisk {
 }
 
 #[tokio::test]
-async fn damage_to_any_one_file_gives_the_winner_or_an_error() {
+async fn damage_to_any_one_file_gives_the_winner() {
+    damage_each_file(true).await;
+}
+
+#[tokio::test]
+async fn with_no_spare_a_damaged_log_gives_the_winner_or_an_error() {
+    damage_each_file(false).await;
+}
+
+async fn damage_each_file(has_spare: bool) {
+    let without_spare = |disk: &MemoryDisk| {
+        let mut image = disk.image();
+        image.0.retain(|name, _| !name.ends_with(".spare"));
+        image
+    };
     // Also after a power cut, since that takes nothing from the index.
     for seed in 0..16 {
         let disk = contested().await;
-        assert!(disk.image().0 == disk.power_cut(seed).image().0);
+        assert!(without_spare(&disk).0 == without_spare(&disk.power_cut(seed)).0);
     }
-    let sound = contested().await.image();
+    let disk = contested().await;
+    let sound = if has_spare { disk.image() } else { without_spare(&disk) };
     for (name, bytes) in sound.0.iter().filter(|(name, _)| name.starts_with("anchor/")) {
         let mut versions = vec![None];
         for place in 0..bytes.len() {
@@ -182,14 +197,15 @@ async fn damage_to_any_one_file_gives_the_winner_or_an_error() {
             image.0.remove(name);
             image.0.extend(version.map(|bytes| (name.clone(), bytes)));
             let anchor = anchor(&MemoryDisk::new().restore(image));
-            let is_log = name.ends_with(".log");
+            let may_fail = name.ends_with(".log") && !has_spare;
             let last = anchor.last(0).await.map_err(|error| error.kind);
             // A bit set in the entry of a free slot is an error too.
-            assert!(last == Ok(Some(4)) || last == Err(Damaged), "{name}: {last:?}");
+            let is_excused = (may_fail || name.ends_with(".index")) && last == Err(Damaged);
+            assert!(last == Ok(Some(4)) || is_excused, "{name}: {last:?}");
             for slot in 0..5 {
                 let claim = anchor.claim(slot, text("fork")).await.map_err(|error| error.kind);
                 let is_right = claim == Ok(Claim::Held(text(slot)));
-                assert!(is_right || (is_log && claim == Err(Damaged)), "{name}: {claim:?}");
+                assert!(is_right || (may_fail && claim == Err(Damaged)), "{name}: {claim:?}");
             }
         }
     }

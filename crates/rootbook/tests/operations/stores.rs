@@ -291,6 +291,7 @@ fn check_finds_a_store_that_was_cut_put_back_or_removed() {
     };
     shell.run("check c").succeeds();
     shell.write("c/store/anchor/000000000000.log", "");
+    shell.write("c/store/anchor/000000000000.spare", "");
     finds("the store is damaged");
     fs::remove_dir_all(shell.path("c/store")).unwrap();
     finds("no store is there");
