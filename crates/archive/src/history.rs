@@ -49,6 +49,13 @@ struct Edition {
     policy: Policy,
 }
 
+impl Kept {
+    /// False if the history was [forgotten](History::forget) between the two.
+    pub(crate) fn is_of_one_chain_with(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.store, &other.store)
+    }
+}
+
 impl Edition {
     fn encode(&self) -> Bytes {
         let line = serde_json::to_string(self).expect("its keys are numbers and names");
@@ -107,6 +114,11 @@ impl History {
             Some(kept) if kept.edition >= edition => Ok(kept),
             _ => Ok(self.learn(self.edition(edition).await?)),
         }
+    }
+
+    /// Takes a store that was put back as it now is, in every clone.
+    pub fn forget(&self) {
+        *self.known.lock() = None;
     }
 
     /// Asks the store. The answer has every command that took effect before the call.

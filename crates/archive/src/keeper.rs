@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::error::HistoryError;
-use crate::history::History;
+use crate::history::{History, Kept};
 use crate::owner::Owner;
 
 /// A look that finds nothing due asks the store nothing.
@@ -65,8 +65,8 @@ pub struct Keeper {
     history: History,
     owner: Arc<dyn Owner>,
     settings: KeeperSettings,
-    /// For small blocks, medium ones and snapshots: none up to this batch remains to be made.
-    done: Mutex<[BatchNumber; Chore::LABELS.len()]>,
+    /// For small blocks, medium ones and snapshots: in that store, none up to this batch is missing.
+    done: Mutex<[Option<(Kept, BatchNumber)>; Chore::LABELS.len()]>,
     /// Since when each chore has had work without a break.
     behind_since: Mutex<[Option<Instant>; Chore::LABELS.len()]>,
     behind_seconds: Labelled<Gauge>,

@@ -68,7 +68,7 @@ pub use owner::Owner;
 pub use past_batch::{Cell, PastBatch};
 pub use prefix::Prefix;
 pub use proving::Proven;
-pub use retention::{Command, Policy, Refusal};
+pub use retention::{Command, Policy, Refusal, Term};
 pub use snapshots::{Snapshot, WrittenPart};
 pub use spans::{Level, Run, SNAPSHOT_BATCHES, Span};
 pub use store::HistoryStore;

@@ -37,11 +37,19 @@ pub struct Policy {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Term {
+    /// Of running time. This alone ends a hold.
+    pub for_ms: u64,
+    /// The date that was asked for, only to be shown. Time that the ledger is down comes on top.
+    pub until_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Hold {
     /// The next tick counts time from before the command, so that one takes nothing off.
-    NewForMs(u64),
-    LeftMs(u64),
+    New(Term),
+    Running(Term),
     UntilReleased,
 }
 
@@ -51,10 +59,10 @@ pub enum Command {
     Keep {
         ms: u64,
     },
-    /// With no time, it lasts until it is released. It never shortens a hold.
+    /// With no term, it lasts until it is released. It never shortens a hold.
     Hold {
         batch: BatchNumber,
-        for_ms: Option<u64>,
+        term: Option<Term>,
     },
     Release(BatchNumber),
     /// Records a gap: the growing run ends at `last`, and one starts at `base`, whose lasting
@@ -101,18 +109,32 @@ pub enum Refusal {
     Leap,
 }
 
+impl Term {
+    /// The date that stands for no end: the year 10000.
+    pub const FOR_EVER_MS: u64 = 253_402_300_800_000;
+
+    pub fn between(now_ms: u64, until_ms: u64) -> Self {
+        Self { for_ms: until_ms.saturating_sub(now_ms), until_ms }
+    }
+}
+
 impl Hold {
-    fn left_ms(self) -> Option<u64> {
+    fn term(self) -> Option<Term> {
         match self {
-            Self::NewForMs(ms) | Self::LeftMs(ms) => Some(ms),
+            Self::New(term) | Self::Running(term) => Some(term),
             Self::UntilReleased => None,
         }
     }
 
+    fn left_ms(self) -> Option<u64> {
+        self.term().map(|term| term.for_ms)
+    }
+
     fn after(self, passed_ms: u64) -> Option<Self> {
         match self {
-            Self::NewForMs(ms) => Some(Self::LeftMs(ms)),
-            Self::LeftMs(ms) => (ms > passed_ms).then(|| Self::LeftMs(ms - passed_ms)),
+            Self::New(term) => Some(Self::Running(term)),
+            Self::Running(term) => (term.for_ms > passed_ms)
+                .then(|| Self::Running(Term { for_ms: term.for_ms - passed_ms, ..term })),
             Self::UntilReleased => Some(self),
         }
     }
@@ -147,7 +169,7 @@ impl Policy {
     pub fn apply(&mut self, command: &Command) -> Result<(), Refusal> {
         match *command {
             Command::Keep { ms } => self.keep_ms = ms,
-            Command::Hold { batch, for_ms } => self.hold(batch, for_ms)?,
+            Command::Hold { batch, term } => self.hold(batch, term)?,
             Command::Release(batch) => _ = self.holds.remove(&batch),
             Command::NewRun { last, base } => self.start_run(last, base)?,
             Command::Tick { running_ms, stored } => self.tick(running_ms, stored)?,
@@ -162,15 +184,18 @@ impl Policy {
         Ok(())
     }
 
-    fn hold(&mut self, batch: BatchNumber, for_ms: Option<u64>) -> Result<(), Refusal> {
+    fn hold(&mut self, batch: BatchNumber, term: Option<Term>) -> Result<(), Refusal> {
         self.run_of(batch).ok_or(Refusal::Gone(batch))?;
-        let left_ms = match self.holds.get(&batch) {
-            Some(hold) => hold.left_ms(),
+        let left = match self.holds.get(&batch) {
+            Some(hold) => hold.term(),
             None if self.holds.len() >= Self::MOST_HOLDS => return Err(Refusal::TooManyHolds),
-            None => Some(0),
+            None => term,
         };
-        let longer_ms = left_ms.zip(for_ms).map(|(left, asked)| left.max(asked));
-        self.holds.insert(batch, longer_ms.map_or(Hold::UntilReleased, Hold::NewForMs));
+        let longer = left.zip(term).map(|(left, asked)| Term {
+            for_ms: left.for_ms.max(asked.for_ms),
+            until_ms: left.until_ms.max(asked.until_ms),
+        });
+        self.holds.insert(batch, longer.map_or(Hold::UntilReleased, Hold::New));
         Ok(())
     }
 
@@ -234,7 +259,7 @@ impl Policy {
         let by_ms = self.running_ms.checked_sub(self.keep_ms);
         let aged = by_ms.and_then(|ms| self.marks.newest_by(ms)).unwrap_or(self.floor());
         let holds = self.holds.values().filter_map(|hold| match hold {
-            Hold::NewForMs(_) => Some(0),
+            Hold::New(_) => Some(0),
             _ => hold.left_ms(),
         });
         let shortest_ms = holds.chain((aged < stored).then_some(self.keep_ms)).min()?;
@@ -268,6 +293,12 @@ impl Policy {
     /// Each held batch, with the running time that its hold had left at the last tick, if it ends.
     pub fn holds(&self) -> impl Iterator<Item = (BatchNumber, Option<u64>)> {
         self.holds.iter().map(|(&batch, hold)| (batch, hold.left_ms()))
+    }
+
+    /// Each held batch, with the date that it stays until at least, or [`Term::FOR_EVER_MS`].
+    pub fn hold_dates(&self) -> impl Iterator<Item = (BatchNumber, u64)> {
+        let date = |hold: &Hold| hold.term().map_or(Term::FOR_EVER_MS, |term| term.until_ms);
+        self.holds.iter().map(move |(&batch, hold)| (batch, date(hold)))
     }
 
     /// Those from the floor on, in order.

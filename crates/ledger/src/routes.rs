@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use rootbook_archive::History;
 use rootbook_feed::{FeedServer, Standby, seen_header};
 use rootbook_io::reached;
 use rootbook_raft::Term;
@@ -18,18 +19,24 @@ use crate::node::Node;
 use crate::rollback;
 use crate::split::serve_blinder;
 use crate::status::status;
+use crate::storing::tending;
 
 const MAX_JSON_BYTES: usize = 4096;
 
 struct Routes {
     node: Arc<Node>,
     feed: FeedServer,
+    store: History,
 }
 
 type Answering = BoxFuture<'static, Result<Response, Refusal>>;
 
-pub fn handler(node: Arc<Node>, feed: FeedServer) -> impl Fn(Caller, Request) -> Answering {
-    let routes = Arc::new(Routes { node, feed });
+pub fn handler(
+    node: Arc<Node>,
+    feed: FeedServer,
+    store: History,
+) -> impl Fn(Caller, Request) -> Answering {
+    let routes = Arc::new(Routes { node, feed, store });
     move |caller, request| routes.clone().answer(caller, request).boxed()
 }
 
@@ -110,6 +117,9 @@ impl Routes {
             }
             Route::RemoveLedgerNode => {
                 remove(node, read_json(request, MAX_JSON_BYTES).await?).await
+            }
+            Route::Retention => {
+                tending::obey(node, &self.store, read_json(request, MAX_JSON_BYTES).await?).await
             }
             Route::Results => reports::serve(node).await,
             Route::FenceAge => {

@@ -25,7 +25,7 @@ use crate::node::{Keys, Node, PublishedBatches};
 use crate::offline::restore::require_unmixed;
 use crate::rollback::{self, Memory};
 use crate::split::WorkersPieces;
-use crate::storing::{queue, uploader};
+use crate::storing::{queue, tending, uploader};
 use crate::{Settings, routes, status};
 
 #[derive(Debug, thiserror::Error)]
@@ -126,7 +126,7 @@ pub async fn run_on(
     let _stop_when_dropped = stop.clone().drop_guard();
     let (fold_limit, fold_limits) = watch::channel(BatchNumber::GENESIS);
     tasks.spawn(replica.upkeep(Some(fold_limits), stop.clone()));
-    let handler = routes::handler(node.clone(), feed.clone());
+    let handler = routes::handler(node.clone(), feed.clone(), store.clone());
     let handler = rootbook_feed::StoreRoutes::before(store.clone(), Role::Ledger, handler);
     tasks.spawn(port.serve(handler, stop.clone()));
     let storing = store_until_halted(node.clone(), feed, store.clone());
@@ -170,6 +170,7 @@ async fn store_until_halted(node: Arc<Node>, feed: FeedServer, store: History) {
         biased;
         () = node.until_halted() => feed.end_streams(),
         never = uploader::run(&node, &store) => match never {},
+        never = tending::run(node.clone(), store.clone()) => match never {},
         never = queue::watch(&node) => match never {},
     }
     rollback::spread(&node).await;

@@ -37,6 +37,7 @@ pub struct Settings {
     /// How long after a command is sealed a head waits for its workers. Then it takes the batch from a
     /// peer, and gives no results until they are level.
     pub worker_patience_ms: u64,
+    pub keeper: rootbook_archive::KeeperSettings,
     pub consensus: rootbook_raft::Settings,
     pub replica: rootbook_replica::Settings,
     pub feed: rootbook_feed::Settings,
@@ -58,6 +59,7 @@ impl Default for Settings {
             log_kept_bytes: 256 << 20,
             workers: Vec::new(),
             worker_patience_ms: 100,
+            keeper: Default::default(),
             consensus: Default::default(),
             replica: Default::default(),
             feed: Default::default(),

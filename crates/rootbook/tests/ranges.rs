@@ -68,7 +68,7 @@ async fn a_range_is_added_and_a_machine_is_lost_under_load() {
         }
     };
     tokio::time::timeout(PATIENCE, spare).await.expect("the new servers copy the pins");
-    cluster.remove_prover("prover-2").await.unwrap();
+    cluster.remove_prover("prover-2").unwrap();
     for name in routers {
         std::fs::write(path.join(name).join("roster.toml"), &roster).unwrap();
     }

@@ -116,6 +116,8 @@ routes! {
     SigningKey: POST "/v1/signing-key" => EXCHANGE;
     /// Takes a ledger node out of the voters
     RemoveLedgerNode: POST "/v1/remove-ledger-node" => EXCHANGE;
+    /// Sets the retention, or pins or unpins a batch
+    Retention: POST "/v1/retention" => EXCHANGE;
 
     /// The process is alive
     Health: GET "/healthz" => ROLES | MONITOR_KEY;

@@ -7,7 +7,6 @@ use rootbook_protocol::SliceRange;
 use rootbook_rpc::Role;
 
 use crate::Cluster;
-use crate::pins::require_pins_copied;
 
 impl Cluster {
     /// Admits a proof server, and returns its name and folder. `at` is its members' port, and
@@ -21,11 +20,9 @@ impl Cluster {
         self.add_server(Role::Prover, at, slices, behind_proxy, &[])
     }
 
-    /// Shuts a proof server out, unless that would leave some slice with no other, or end a pin. Says
-    /// whether it answered, since otherwise it may have had the only copy of one.
-    pub async fn remove_prover(&self, name: &str) -> Result<bool> {
+    /// Shuts a proof server out, unless that would leave some slice with no other.
+    pub fn remove_prover(&self, name: &str) -> Result<()> {
         let _in_turn = self.lock_for_removal()?;
-        let has_answered = require_pins_copied(&self.transport()?, name).await?;
         let _alone = self.lock()?;
         let mut members = self.roster()?.members().to_vec();
         let role = members.iter().find(|one| one.name == name).map(|one| one.role);
@@ -38,7 +35,7 @@ impl Cluster {
         {
             bail!("no proof server would hold slices {gap}; add another first");
         }
-        self.publish(&roster, &self.trust()?).map(|()| has_answered)
+        self.publish(&roster, &self.trust()?)
     }
 
     pub(crate) fn check_range(&self, range: Option<SliceRange>) -> Result<()> {

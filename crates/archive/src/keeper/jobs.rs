@@ -45,8 +45,8 @@ impl Keeper {
         chore: Chore,
     ) -> Result<Option<Job>, HistoryError> {
         let policy = &*kept.policy;
-        let packed = self.done_in(policy, Chore::SmallBlocks);
-        let joined = self.done_in(policy, Chore::MediumBlocks);
+        let packed = self.done_in(kept, Chore::SmallBlocks);
+        let joined = self.done_in(kept, Chore::MediumBlocks);
         match chore {
             Chore::SmallBlocks => self.next_block(kept, chore, Level::Small, stored).await,
             Chore::MediumBlocks => self.next_block(kept, chore, Level::Medium, packed).await,
@@ -67,8 +67,13 @@ impl Keeper {
         }
     }
 
-    fn done_in(&self, policy: &Policy, chore: Chore) -> BatchNumber {
-        self.done.lock()[chore as usize].max(policy.merged())
+    fn done_in(&self, kept: &Kept, chore: Chore) -> BatchNumber {
+        match &self.done.lock()[chore as usize] {
+            Some((then, done)) if then.is_of_one_chain_with(kept) => {
+                kept.policy.merged().max(*done)
+            }
+            _ => kept.policy.merged(),
+        }
     }
 
     /// The first that is missing, if it ends by `ready`.
@@ -79,10 +84,10 @@ impl Keeper {
         level: Level,
         ready: BatchNumber,
     ) -> Result<Option<Job>, HistoryError> {
-        let mut after = self.done_in(&kept.policy, chore);
+        let mut after = self.done_in(kept, chore);
         loop {
             let (run, span) = span_after(&kept.policy, level, after);
-            self.done.lock()[chore as usize] = span.first - 1;
+            self.done.lock()[chore as usize] = Some((kept.clone(), span.first - 1));
             if span.last > ready {
                 return Ok(None);
             } else if !kept.store.has(Name::Manifest(Layer::of(span))).await? {
@@ -99,12 +104,12 @@ impl Keeper {
         ready: BatchNumber,
     ) -> Result<Option<Job>, HistoryError> {
         let run = kept.policy.newest_run();
-        let from = self.done_in(&kept.policy, Chore::Snapshots);
+        let from = self.done_in(kept, Chore::Snapshots);
         let batch = ready.round_down(SNAPSHOT_BATCHES);
         if batch <= from.max(run.base) || batch % Level::Large.batches() == 0 {
             return Ok(None);
         } else if kept.store.has(Name::Manifest(Layer::Snapshot(Life::Interim, batch))).await? {
-            self.done.lock()[Chore::Snapshots as usize] = batch;
+            self.done.lock()[Chore::Snapshots as usize] = Some((kept.clone(), batch));
             return Ok(None);
         }
         Ok(Some(Job { from, work: Work::Snapshot(run, batch) }))

@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 use super::{Chore, Keeper, LOOK};
 use crate::marks::GRAIN;
 use crate::retention::Policy;
-use crate::sweep::Sweeper;
+use crate::sweep::{Sweeper, Swept};
 
 /// For locks that have ended, and for what a late writer has left.
 const AGAIN: Duration = Duration::from_secs(3600);
@@ -41,8 +41,10 @@ impl Keeper {
             }
             let swept = loop {
                 let sweep = async {
-                    // This fails if the store was put back, and so needs what the edition lets go.
-                    self.history.current().await?;
+                    // A store that was put back needs what the edition lets go.
+                    if !self.history.current().await?.is_of_one_chain_with(&kept) {
+                        return Ok(Swept::default());
+                    }
                     Ok(sweeper.sweep(&kept.store, &kept.policy).await?)
                 };
                 match sweep.await {

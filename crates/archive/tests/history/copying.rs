@@ -44,7 +44,7 @@ async fn age(ledger: &Ledger, source: &MemoryStore) {
     store.put_document(Document::Cosignatures, HELD, Bytes::from("signed")).await.unwrap();
     store.derive_snapshot(ledger.run, Life::Lasting, ledger.header(HELD)).await.unwrap();
     for command in [
-        Command::Hold { batch: HELD, for_ms: None },
+        Command::Hold { batch: HELD, term: None },
         Command::Merged { from: ledger.run.base, to: BOUND },
         Command::Tick { running_ms: HOUR_MS, stored: BOUND + 100 },
         Command::RaiseFloor { to: BOUND, snapshots: BTreeSet::from([HELD, BOUND]) },
@@ -135,7 +135,7 @@ async fn a_source_that_is_emptied_put_back_or_forked_changes_nothing() {
 
     // Put back to before a hold, it goes on to a policy that would sweep the held batch.
     let without_hold = source.copy();
-    let hold = Command::Hold { batch: HELD + 1, for_ms: None };
+    let hold = Command::Hold { batch: HELD + 1, term: None };
     history(&source).change(&hold).await.unwrap().unwrap();
     copier(&source, &copy).pass().await.unwrap();
     age(&ledger, &without_hold).await;

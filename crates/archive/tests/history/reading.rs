@@ -33,7 +33,7 @@ async fn every_batch_comes_back_until_the_floor_passes_it_and_a_held_one_after_t
         ledger.check_changes(&store, ledger.run, BOUND - 9, BOUND + 3).await.unwrap();
 
         let held = BOUND - 30;
-        policy.apply(&Command::Hold { batch: held, for_ms: None }).unwrap();
+        policy.apply(&Command::Hold { batch: held, term: None }).unwrap();
         store.derive_snapshot(ledger.run, Life::Lasting, ledger.header(held)).await.unwrap();
         wait(&mut policy, 2 * DAY_MS, BOUND + 100);
         policy.apply(&Command::RaiseFloor { to: BOUND, snapshots: [held, BOUND].into() }).unwrap();

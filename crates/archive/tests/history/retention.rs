@@ -7,7 +7,8 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rootbook_archive::{
-    Command, Document, HistoryStore, Layer, Level, Life, Name, Policy, Refusal, Run, Sweeper, Swept,
+    Command, Document, HistoryStore, Layer, Level, Life, Name, Policy, Refusal, Run, Sweeper,
+    Swept, Term,
 };
 use rootbook_model::LEDGER;
 use rootbook_objects::{Faults, MemoryStore, StoreErrorKind};
@@ -54,14 +55,11 @@ fn the_floor_waits_for_seven_years_of_running_and_for_every_snapshot() {
     let held = BatchNumber(5);
     assert_eq!(policy.apply(&raise(BOUND + 1, &[BOUND + 1])), Err(Refusal::NotDue(BOUND + 1)));
     assert_eq!(policy.apply(&raise(BOUND, &[])), Err(Refusal::NeedsSnapshot(BOUND)));
-    policy.apply(&Command::Hold { batch: held, for_ms: None }).unwrap();
+    policy.apply(&Command::Hold { batch: held, term: None }).unwrap();
     assert_eq!(policy.apply(&raise(BOUND, &[BOUND])), Err(Refusal::NeedsSnapshot(held)));
     policy.apply(&raise(BOUND, &[held, BOUND])).unwrap();
     policy.apply(&Command::Release(held)).unwrap();
-    assert_eq!(
-        policy.apply(&Command::Hold { batch: held, for_ms: None }),
-        Err(Refusal::Gone(held))
-    );
+    assert_eq!(policy.apply(&Command::Hold { batch: held, term: None }), Err(Refusal::Gone(held)));
     assert!(!policy.keeps(Name::Manifest(Layer::Snapshot(Life::Lasting, held))));
 }
 
@@ -94,8 +92,9 @@ fn the_floor_follows_any_keep_closely_and_never_early_and_an_edition_stays_small
 fn a_hold_lasts_its_time_from_its_command_and_a_repeat_never_shortens_it() {
     let batch = BatchNumber::GENESIS;
     let mut policy = Policy::new(vec![Run::FROM_GENESIS], Policy::DEFAULT_KEEP_MS);
-    let hold =
-        |policy: &mut Policy, for_ms| policy.apply(&Command::Hold { batch, for_ms }).unwrap();
+    let hold = |policy: &mut Policy, for_ms: Option<u64>| {
+        policy.apply(&Command::Hold { batch, term: for_ms.map(|ms| Term::between(0, ms)) }).unwrap()
+    };
     assert_eq!(policy.tick_every_ms(batch), None);
     hold(&mut policy, Some(160_000));
     // All of this hour may have passed before the command.
@@ -111,7 +110,7 @@ fn a_hold_lasts_its_time_from_its_command_and_a_repeat_never_shortens_it() {
     hold(&mut policy, None);
     hold(&mut policy, Some(1));
     assert!(policy.holds().eq([(batch, None)]));
-    let mut more = (1..).map(|n| policy.apply(&Command::Hold { batch: batch + n, for_ms: None }));
+    let mut more = (1..).map(|n| policy.apply(&Command::Hold { batch: batch + n, term: None }));
     assert_eq!(more.position(|it| it == Err(Refusal::TooManyHolds)), Some(Policy::MOST_HOLDS - 1));
 }
 
@@ -167,7 +166,7 @@ fn no_earlier_policy_would_remove_what_a_later_one_needs() {
             let command = match random.random_range(0..8) {
                 0 => Command::Keep { ms: random.random_range(0..20) * DAY_MS },
                 1 => Command::Merged { from: policy.merged(), to: policy.next_milestone() },
-                2 | 3 => Command::Hold { batch, for_ms: None },
+                2 | 3 => Command::Hold { batch, term: None },
                 4 => Command::Release(batch),
                 5 => raise(batch, &[batch]),
                 _ => Command::RaiseFloor { to, snapshots: policy.snapshots_for_floor(to) },

@@ -3,4 +3,5 @@
 //! No root waits for any of this, until the [queue](queue) is full.
 
 pub mod queue;
+pub mod tending;
 pub mod uploader;

@@ -51,7 +51,7 @@ struct Uploader<'a> {
 
 pub async fn run(node: &Node, history: &History) -> Infallible {
     let metrics = &node.host.metrics;
-    let mut uploader = Uploader {
+    let uploader = Uploader {
         node,
         history: history.clone(),
         seen: watch::Sender::new(BatchNumber::GENESIS),
@@ -77,7 +77,7 @@ pub async fn run(node: &Node, history: &History) -> Infallible {
                 reached!("store: it has lost what it had");
                 node.stored.set(None);
                 uploader.seen.send_replace(BatchNumber::GENESIS);
-                uploader.history = History::new(history.objects().clone(), node.trust().ledger);
+                history.forget();
             }
             Failure::Store(_) | Failure::NoDelta(..) => {}
         }

@@ -52,12 +52,8 @@ impl Prover {
                 output.print(json!({ "name": name, "folder": folder }), text)
             }
             Self::Remove(Remove { cluster, name }) => {
-                let has_answered = cluster.change(async |it| it.remove_prover(&name).await).await?;
-                let next = match has_answered {
-                    true => "Stop it, and delete its folder.",
-                    false => "It did not answer, so keep its data/pins/: no other may have them.",
-                };
-                let text = format!("Removed {name}. {next}");
+                cluster.change(async |it| it.remove_prover(&name)).await?;
+                let text = format!("Removed {name}. Stop it, and delete its folder.");
                 output.print(json!({ "name": name }), text)
             }
         }

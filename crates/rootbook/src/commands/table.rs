@@ -104,7 +104,9 @@ pub enum Exchange {
     Root(books::Root),
     /// List where a dump differs from a published batch. Exits 0 if nowhere, 2 if it cannot tell
     Reconcile(reconcile::Reconcile),
-    /// Keep a batch provable after it leaves the latest 100
+    /// Show or set how long every batch is kept
+    Retention(past::Retention),
+    /// Keep a batch provable past the retention
     Pin(past::Pin),
     /// Withdraw a `pin`
     Unpin(past::Unpin),
@@ -121,6 +123,7 @@ impl Exchange {
             Self::Link(link) => link.run(output),
             Self::Root(root) => root.run(output),
             Self::Reconcile(reconcile) => on_every_core(reconcile.run(output)),
+            Self::Retention(retention) => on_this_thread(retention.run(output)),
             Self::Pin(pin) => on_this_thread(pin.run(output)),
             Self::Unpin(unpin) => on_this_thread(unpin.run(output)),
         }
@@ -153,7 +156,7 @@ pub enum Audit {
     Auditor(auditor::Auditor),
     /// Run an auditor's evidence again, and say who is wrong and where
     Explain(explain::Explain),
-    /// List the old batches that stay provable, or can be rebuilt
+    /// List the batches that are kept, and the pinned ones
     Pins(past::Pins),
     /// Rebuild a past batch's entries, and check them against its root
     Rebuild(past::Rebuild),

@@ -137,7 +137,7 @@ impl Operator<'_> {
 
     pub(super) async fn remove_prover(&mut self) -> Result<()> {
         let name = &self.nodes(Role::Prover)[0].name;
-        let has_answered = self.cluster.remove_prover(name).await?;
+        let has_answered = self.cluster.remove_prover(name)?;
         if !has_answered {
             self.world.observer.lock().harmed.insert(name.clone());
         }

@@ -118,7 +118,7 @@ impl Operator<'_> {
             ChangeSigningKey => self.change_signing_key().await,
             ChangeCertificates => self.change_certificates().await,
             AddProver => self.add_prover(),
-            RemoveProver => self.remove_prover().await,
+            RemoveProver => self.remove_prover(),
             EnrolAuditor => self.enrol_auditor().await,
             AddFeedServer(role) => self.add_feed_server(role).await,
             RemoveFeedServer(role) => self.choose_feed_server_to_remove(role).await,

@@ -6,7 +6,7 @@ use jiff::tz::TimeZone;
 use jiff::{Span, Timestamp};
 use rootbook_client::submit::api::is_in_future;
 
-use crate::output::note;
+use crate::output::{counted, note};
 
 #[derive(Args)]
 pub struct ClosedAtFlag {
@@ -62,6 +62,30 @@ pub fn end_of(period: Span, start: Timestamp) -> Option<Timestamp> {
     start.to_zoned_datetime(TimeZone::UTC).checked_add(period).ok().map(|end| end.timestamp())
 }
 
+/// Months and years differ in length, and a retention must cover the longest.
+pub fn longest_ms(period: Span) -> Option<u64> {
+    let length_from = |month: i64| {
+        let start = end_of(Span::new().months(month), Timestamp::UNIX_EPOCH)?;
+        Some(unix_ms(end_of(period, start)?) - unix_ms(start))
+    };
+    (0..48).filter_map(length_from).max()
+}
+
+/// In full words, so that nobody takes minutes for months.
+pub fn period(ms: u64) -> String {
+    let units = [(86_400_000, "day"), (3_600_000, "hour"), (60_000, "minute"), (1000, "second")];
+    let whole = units.into_iter().find(|&(each_ms, _)| ms.is_multiple_of(each_ms));
+    let (each_ms, unit) = whole.unwrap_or((1, "millisecond"));
+    counted(ms / each_ms, unit, &format!("{unit}s"))
+}
+
+/// `6m` is six minutes. Taken for months, it would erase the history.
+pub fn parse_retention(text: &str) -> Result<Span> {
+    let mut units = text.split(|letter: char| !letter.is_alphabetic());
+    ensure!(units.all(|unit| !unit.eq_ignore_ascii_case("m")), "write months or minutes, not m");
+    parse_period(text)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -75,6 +99,14 @@ mod tests {
         assert_eq!(end("90days").unwrap(), "2027-04-05T16:00:00Z");
         assert_eq!(end("9000years"), None);
         assert!(parse_period("7").is_err() && parse_period("7 years ago").is_err());
+    }
+
+    #[test]
+    fn a_retention_covers_its_period_from_any_day() {
+        let kept = |text| period(longest_ms(parse_retention(text).unwrap()).unwrap());
+        let expected = ["2,557 days", "31 days", "90 minutes", "5 seconds"];
+        assert_eq!(["7years", "1month", "90min", "5s"].map(kept), expected);
+        assert!(parse_retention("6m").is_err() && parse_retention("P6M").is_err());
     }
 
     #[test]

@@ -21,7 +21,7 @@ use tokio::sync::watch;
 
 pub use self::calendar::ClosedAtFlag;
 use self::calendar::{unix_ms, unix_ms_rounded_up};
-pub use self::pins::{Pin, Pins, Unpin};
+pub use self::pins::{Pin, Pins, Retention, Unpin};
 pub use self::rebuild::Rebuild;
 pub use self::totals::{Totals, verify_statement};
 use crate::not_known::NotKnown;

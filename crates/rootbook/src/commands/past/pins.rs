@@ -1,28 +1,98 @@
-//! `pins`, `pin` and `unpin`: which batches stay provable after they leave the latest roots.
+//! `retention`, `pins`, `pin` and `unpin`: which batches the store keeps.
 
 use std::process::ExitCode;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
-use indicatif::DecimalBytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use jiff::{Span, Timestamp};
-use rootbook_admin::{Pinned, Survey, Unpinned};
-use rootbook_history::{Listed, Order};
-use rootbook_io::Knowledge;
-use rootbook_protocol::BatchNumber;
+use rootbook_admin::{Cluster, Way};
+use rootbook_archive::{Command, Policy, Term};
+use rootbook_protocol::{BatchId, BatchNumber, Cosignature, Header, Root, Trust};
+use serde::Serialize;
 use serde_json::json;
 
 use super::{Asker, AskerFlags, BatchFlags, calendar, describe};
 use crate::commands::ClusterFlag;
-use crate::output::{Output, counted, harmless, note, time, with_causes};
+use crate::output::{Output, harmless, time, with_causes};
 
-/// The reasons come from other machines.
-fn made_harmless(error: anyhow::Error) -> anyhow::Error {
-    anyhow!(harmless(&with_causes(&error)))
+const ROWS_AT_ONCE: usize = 16;
+
+async fn change(cluster: &Cluster, command: Command) -> Result<Policy> {
+    // The reasons come from other machines.
+    cluster.change_policy(&command).await.map_err(|error| anyhow!(harmless(&with_causes(&error))))
 }
 
-fn until(until_ms: u64) -> String {
-    if until_ms >= Order::FOR_EVER { "unpinned".into() } else { time(until_ms) }
+async fn policy_of(cluster: &Cluster) -> Result<Policy> {
+    Ok(Policy::clone(&cluster.history_by(Way::ThroughNodes)?.current().await?.policy))
+}
+
+#[derive(Args)]
+pub struct Retention {
+    #[command(flatten)]
+    cluster: ClusterFlag,
+    /// Keep every batch this long, such as 90days or 7years. What is older and not pinned goes for good
+    #[arg(long, value_name = "PERIOD", value_parser = calendar::parse_retention)]
+    keep: Option<Span>,
+}
+
+impl Retention {
+    pub async fn run(self, output: Output) -> Result<ExitCode> {
+        let cluster = self.cluster.open()?;
+        let policy = match self.keep {
+            Some(period) => {
+                let ms = calendar::longest_ms(period).context("--keep: that is too long")?;
+                change(&cluster, Command::Keep { ms }).await?
+            }
+            None => policy_of(&cluster).await?,
+        };
+        let from = policy.floor();
+        let period = calendar::period(policy.keep_ms());
+        let text = format!("Every batch is kept for {period}. The history starts at batch {from}.");
+        output.print(json!({ "keep_ms": policy.keep_ms(), "from": from }), text)
+    }
+}
+
+#[derive(Serialize)]
+struct Pinned {
+    batch: BatchNumber,
+    id: BatchId,
+    time_ms: u64,
+    root: Root,
+    until_ms: u64,
+    cosigners: usize,
+    is_cosigned: bool,
+    trouble: Option<String>,
+}
+
+impl Pinned {
+    fn new(header: &Header, until_ms: u64, cosignatures: &[Cosignature], trust: &Trust) -> Self {
+        Self {
+            batch: header.batch,
+            id: header.id,
+            time_ms: header.time_ms,
+            root: header.post_root,
+            until_ms,
+            cosigners: trust.cosigners(header, cosignatures),
+            is_cosigned: trust.count_cosigners(header, cosignatures).is_ok(),
+            trouble: None,
+        }
+    }
+
+    fn until(&self) -> String {
+        if self.until_ms >= Term::FOR_EVER_MS { "unpinned".into() } else { time(self.until_ms) }
+    }
+
+    fn line(&self) -> String {
+        let remark = match &self.trouble {
+            Some(trouble) => format!("  {}", harmless(trouble)),
+            None if !self.is_cosigned => "  too few in the store for a receipt".into(),
+            None => String::new(),
+        };
+        let Self { batch, cosigners, .. } = self;
+        let closed = time(self.time_ms);
+        format!("{batch:>10}  {closed:20}  {:20}  {cosigners:>9}{remark}", self.until())
+    }
 }
 
 #[derive(Args)]
@@ -33,77 +103,41 @@ pub struct Pins {
 
 impl Pins {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
-        let asker = self.asker.open().await?;
-        let (survey, newest) = (
-            Survey::take(asker.past.transport()).await.map_err(made_harmless)?,
-            asker.past.furthest_held().await?,
-        );
-        let rows = survey.pins(newest.slicing);
-        // Newest first, for as long as each base leads to the batch before the next.
-        let (archived, mut archived_from) = (asker.past.archived().await, None::<BatchNumber>);
-        for base in survey.bases(newest.slicing).into_iter().rev() {
-            let last = archived_from.map_or(newest.batch, |next| next - 1);
-            if archived.replays(base, last).await != Knowledge::Has(()) {
-                break;
-            }
-            archived_from = Some(base);
-        }
+        let Asker { past, trust, .. } = &self.asker.open().await?;
+        let cluster = Cluster::open(self.asker.cluster.as_deref().context("give -c DIR")?)?;
+        let kept = &cluster.history_by(Way::ThroughNodes)?.current().await?;
+        let newest = kept.last_batch().await?;
+        let rows = stream::iter(kept.policy.hold_dates()).map(|(batch, until_ms)| async move {
+            let header = past.header(batch).await?.header;
+            let mut cosigned = kept.store.cosignatures(batch).await;
+            cosigned.found.retain(|one| one.is_about(&header) && one.is_signed());
+            let trouble = cosigned.doubt.map(|doubt| doubt.to_string());
+            anyhow::Ok(Pinned { trouble, ..Pinned::new(&header, until_ms, &cosigned.found, trust) })
+        });
+        let rows: Vec<_> = rows.buffered(ROWS_AT_ONCE).try_collect().await?;
+        let runs = kept.policy.runs().into_iter();
+        let runs = Vec::from_iter(runs.map(|run| [run.base, run.last.unwrap_or(newest)]));
 
-        let mut text = format!(
-            "{:>10}  {:20}  {:20}  copies  cosigners  {:>9}\n",
-            "batch", "closed", "kept until", "on disk"
-        );
-        for row in &rows {
-            let Pinned { batch, copies, cosigners, .. } = row;
-            let (closed, kept) = (time(row.time_ms), until(row.until_ms));
-            let remark = match &row.trouble {
-                Some(trouble) => format!("  {}", harmless(trouble)),
-                None if *copies == 0 => "  being written".into(),
-                None if !row.is_cosigned => "  too few cosignatures for a receipt".into(),
-                None => String::new(),
-            };
-            let size = DecimalBytes(row.bytes).to_string();
-            text += &format!(
-                "{batch:>10}  {closed:20}  {kept:20}  {copies:>6}  {cosigners:>9}  {size:>9}{remark}\n"
-            );
+        let mut lines = Vec::new();
+        if !rows.is_empty() {
+            lines.push(format!("{:>10}  {:20}  {:20}  cosigners", "batch", "closed", "kept until"));
         }
-        text += &match archived_from {
-            Some(first) => format!("Every batch from {first} to {} can be rebuilt.", newest.batch),
-            None => {
-                "The archive reaches no pin: only pinned and recent batches can be rebuilt.".into()
+        lines.extend(rows.iter().map(Pinned::line));
+        let mut next = kept.policy.floor();
+        for &[first, last] in &runs {
+            if next < first {
+                lines.push(format!("There is a gap from {next} to {}.", first - 1));
             }
-        };
-        let runs = archived.reach(survey.bases(newest.slicing));
-        let is_earlier = |[first, last]: &&[BatchNumber; 2]| {
-            first < last && archived_from.is_none_or(|from| *last < from)
-        };
-        for [first, last] in runs.iter().filter(is_earlier) {
-            text += &format!("\nSo can {first} to {last}. The deltas that follow are missing.");
-        }
-        for (node, catalog) in &survey.ledgers {
-            for Listed { batch, trouble, .. } in &catalog.pins {
-                if let Some(trouble) = trouble.as_deref().map(harmless) {
-                    text += &format!("\n{} cannot pin batch {batch}: {trouble}", node.name());
-                }
-            }
-        }
-        let missing = survey.missing(calendar::unix_ms(Timestamp::now()));
-        for batch in &missing {
-            text +=
-                &format!("\nBatch {batch} was ordered pinned, but no node that answers has it.");
-        }
-        if !survey.silent.is_empty() {
-            text += &format!("\nNo answer from {}.", survey.silent.join(", "));
+            lines.push(format!("Every batch from {first} to {last} can be rebuilt."));
+            next = last + 1;
         }
         let fields = json!({
             "pins": rows,
-            "archived_from": archived_from,
+            "archived_from": kept.policy.newest_run().base,
             "rebuildable": runs,
-            "missing": missing,
-            "newest": newest.batch,
-            "silent": survey.silent,
+            "newest": newest,
         });
-        output.print(fields, text)
+        output.print(fields, lines.join("\n"))
     }
 }
 
@@ -121,16 +155,24 @@ pub struct Pin {
 impl Pin {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let cluster = self.cluster.open()?;
-        let header = self.batch.find(&Asker::exchange(cluster.clone())?.past).await?;
-        let end = self.keep.and_then(|period| calendar::end_of(period, Timestamp::now()));
-        let until_ms = end.map_or(Order::FOR_EVER, |end| end.as_millisecond() as u64);
-        let row = cluster.pin(header.batch, until_ms).await.map_err(made_harmless)?;
-        let text = format!(
-            "Pinned until {}, with {} so far.\n{}",
-            until(row.until_ms),
-            counted(row.copies as u64, "whole copy", "whole copies"),
-            describe(&header)
-        );
+        let Asker { past, trust, .. } = Asker::exchange(cluster.clone())?;
+        let header = self.batch.find(&past).await?;
+        let batch = header.batch;
+        let now = Timestamp::now();
+        let end = self.keep.and_then(|period| calendar::end_of(period, now)).map(calendar::unix_ms);
+        let term = end.map(|until_ms| Term::between(calendar::unix_ms(now), until_ms));
+        let policy = change(&cluster, Command::Hold { batch, term }).await?;
+        let held = policy.hold_dates().find(|&(held, _)| held == batch);
+        let (_, until_ms) = held.context("the ledger node's answer lacks the pin")?;
+        let cosignatures = match past.attested(batch, &trust).await {
+            Ok(attested) => attested.cosignatures,
+            Err(cause) => bail!(
+                "batch {batch} is not provable yet: {}. The pin stands until `rootbook unpin`",
+                harmless(&cause.to_string())
+            ),
+        };
+        let row = Pinned::new(&header, until_ms, &cosignatures, &trust);
+        let text = format!("Pinned until {}.\n{}", row.until(), describe(&header));
         output.print(row, text)
     }
 }
@@ -146,16 +188,13 @@ pub struct Unpin {
 impl Unpin {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let batch = self.batch;
-        let Unpinned { base_until_ms, silent } =
-            self.cluster.open()?.unpin(batch).await.map_err(made_harmless)?;
-        if !silent.is_empty() {
-            note(format_args!("{} will hear of it from the others", silent.join(", ")));
-        }
-        let files = match base_until_ms.map(time) {
-            Some(end) => format!("stay until {end}, since later batches may have no other base"),
-            None => "go, unless the schedule keeps it or it is a base".into(),
+        let cluster = self.cluster.open()?;
+        let is_held = policy_of(&cluster).await?.holds().any(|(held, _)| held == batch);
+        ensure!(is_held, "nobody ordered batch {batch} pinned, or its pin has ended");
+        let fate = match change(&cluster, Command::Release(batch)).await?.run_of(batch) {
+            Some(_) => "It is kept as long as any other",
+            None => "It is past the retention, so it goes for good",
         };
-        let text = format!("Batch {batch} is unpinned. Its files {files}.");
-        output.print(json!({ "batch": batch, "base_until_ms": base_until_ms }), text)
+        output.print(json!({ "batch": batch }), format!("Batch {batch} is unpinned. {fate}."))
     }
 }

@@ -1,0 +1,57 @@
+//! A ledger node as the owner of a keeper, and as the operator's way to the store's policy.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rootbook_archive::{Command, History, Keeper, Owner};
+use rootbook_objects::async_trait;
+use rootbook_protocol::{BatchNumber, SignedHeader};
+use rootbook_rpc::{Refusal, Response, StatusCode, reply};
+use tokio::time::timeout;
+
+use crate::node::Node;
+
+const STORING_PATIENCE: Duration = Duration::from_secs(2);
+
+#[async_trait]
+impl Owner for Node {
+    fn stored(&self) -> Option<BatchNumber> {
+        self.stored.batch()
+    }
+
+    async fn trusts(&self, signed: &SignedHeader) -> bool {
+        self.history.header(signed.header.batch).await.header == signed.header
+    }
+
+    fn rank(&self) -> u32 {
+        self.turn() as u32
+    }
+}
+
+pub async fn run(node: Arc<Node>, history: History) -> Infallible {
+    Keeper::new(&node.host, history, node.clone(), node.settings.keeper).run().await
+}
+
+/// Answers with the policy that has taken `command`.
+pub async fn obey(node: &Node, history: &History, command: Command) -> Result<Response, Refusal> {
+    match command {
+        Command::Keep { .. } | Command::Release(_) => {}
+        Command::Hold { batch, .. } => {
+            let mut stored = node.stored.watch();
+            let storing = stored.wait_for(|&stored| stored >= Some(batch));
+            if timeout(STORING_PATIENCE, storing).await.is_err() {
+                return Err(Refusal::unavailable(format!("batch {batch} is not in the store yet")));
+            }
+        }
+        _ => return Err(Refusal::forbidden("only a keep, a hold or a release can be asked for")),
+    }
+    match history.change(&command).await.map_err(Refusal::unavailable)? {
+        Ok(kept) => {
+            tracing::info!(?command, "the store's policy has taken an operator's command");
+            Ok(reply::json(&*kept.policy))
+        }
+        Err(gone @ rootbook_archive::Refusal::Gone(_)) => Err(Refusal::gone(gone)),
+        Err(refusal) => Err(Refusal::new(StatusCode::CONFLICT, refusal)),
+    }
+}
