@@ -98,6 +98,11 @@ impl Copier {
         let packed = source.last_packed().await?;
         let last = source.last_batch().await?;
         pass.bases().await?;
+        if self.packed.is_none() {
+            for batches in source.policy.bare_deltas() {
+                pass.own_objects(batches.clone(), Need::Optional).await?;
+            }
+        }
         for run in source.policy.runs() {
             let end = run.last.unwrap_or(packed);
             for large in run.spans(Level::Large, run.base.max(since) + 1..=end) {

@@ -8,7 +8,7 @@
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use rootbook_protocol::{BatchNumber, Cosignature, Encoded};
+use rootbook_protocol::{BatchNumber, Cosignature, Digest, Encoded};
 
 use crate::error::HistoryError;
 use crate::names::{Document, Name};
@@ -35,15 +35,26 @@ fn group_of(one: &Cosignature) -> BatchNumber {
     one.batch.round_down(Name::COSIGNED_BATCHES)
 }
 
+fn pack(in_order: &[Cosignature]) -> Vec<u8> {
+    let mut pack = PREAMBLE.to_vec();
+    in_order.iter().for_each(|one| one.write(&mut pack));
+    pack
+}
+
+/// The name that [`HistoryStore::put_cosignatures`] gives these, of the group that starts at `first`.
+pub fn cosignature_pack_name(first: BatchNumber, group: &[Cosignature]) -> Name {
+    let mut group = group.to_vec();
+    put_in_order(&mut group);
+    Name::Document(Document::Cosignatures, first, Digest::of(&pack(&group)))
+}
+
 impl HistoryStore {
     /// Writes one pack for each group that they touch. They may be in any order.
     pub async fn put_cosignatures(&self, cosignatures: &[Cosignature]) -> Result<(), HistoryError> {
         let mut all = cosignatures.to_vec();
         put_in_order(&mut all);
         let write = |group: &[Cosignature]| {
-            let mut pack = PREAMBLE.to_vec();
-            group.iter().for_each(|one| one.write(&mut pack));
-            self.put_document(Document::Cosignatures, group[0].batch, pack.into())
+            self.put_document(Document::Cosignatures, group[0].batch, pack(group).into())
         };
         let groups = all.chunk_by(|one, next| group_of(one) == group_of(next));
         let writes = Vec::from_iter(groups.map(write));

@@ -56,7 +56,7 @@ mod versions;
 pub use batches::BatchObject;
 pub use cells::cell_depth;
 pub use copying::{Copied, Copier};
-pub use cosignatures::Cosigned;
+pub use cosignatures::{Cosigned, cosignature_pack_name};
 pub use coverage::{Cosigner, Coverage};
 pub use error::HistoryError;
 pub use evidence::EvidenceFile;

@@ -4,6 +4,7 @@
 //! or an old ledger, removes too little and never too much. See `journal/retention-policy.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use rootbook_protocol::BatchNumber;
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,10 @@ pub struct Policy {
     own_objects_floor: BatchNumber,
     holds: BTreeMap<BatchNumber, Hold>,
     marks: Marks,
+    /// Batches of an upgraded ledger that have their own objects, and no snapshot before them. They
+    /// cannot be rebuilt, but a follower that has the tree can replay them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    bare_deltas: Vec<RangeInclusive<BatchNumber>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -162,7 +167,23 @@ impl Policy {
             own_objects_floor: first.base,
             holds: BTreeMap::new(),
             marks: Marks::default(),
+            bare_deltas: Vec::new(),
         }
+    }
+
+    /// They are kept until the floor next rises to their end, or past it.
+    #[must_use]
+    pub fn with_bare_deltas(self, bare_deltas: Vec<RangeInclusive<BatchNumber>>) -> Self {
+        Self { bare_deltas, ..self }
+    }
+
+    pub fn bare_deltas(&self) -> &[RangeInclusive<BatchNumber>] {
+        &self.bare_deltas
+    }
+
+    /// Whether the batch's own object is kept, though no run has its delta.
+    pub fn has_bare_delta(&self, batch: BatchNumber) -> bool {
+        self.bare_deltas.iter().any(|batches| batches.contains(&batch))
     }
 
     /// A refused command changes nothing.
@@ -200,11 +221,10 @@ impl Policy {
     }
 
     fn start_run(&mut self, last: BatchNumber, base: BatchNumber) -> Result<(), Refusal> {
-        let least = self.marks.newest().unwrap_or_default().max(self.merged);
         let growing = self.runs.last_mut().expect("the floor never passes the last run");
         if growing.base == base {
             return Ok(());
-        } else if last < least.max(growing.base) || base <= last {
+        } else if last < self.merged.max(growing.base) || base <= last {
             return Err(Refusal::NoEnd(last));
         }
         growing.last = Some(last);
@@ -244,6 +264,7 @@ impl Policy {
             run.origin = run.origin.max(to.round_down(Level::Small.batches()));
             self.merged = run.origin;
         }
+        self.bare_deltas.retain(|batches| *batches.end() > to);
         self.marks.forget_through(to);
         Ok(())
     }
@@ -359,6 +380,7 @@ impl Policy {
 
     pub fn keeps(&self, name: Name) -> bool {
         let is_held = match name {
+            Name::Batch(batch) => self.has_bare_delta(batch),
             Name::Manifest(Layer::Snapshot(Life::Lasting, batch))
             | Name::Part(Layer::Snapshot(Life::Lasting, batch), _) => {
                 self.holds.contains_key(&batch)

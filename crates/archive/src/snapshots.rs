@@ -94,7 +94,11 @@ impl Snapshot<'_> {
                 totals.merge(part);
             }
             let commitment = Totals::commitment(&totals.digest(), &note.blinder);
-            require(commitment == self.front.published.table[slice].totals, what)?;
+            require(
+                note.blinder == Blinder::ZERO
+                    || commitment == self.front.published.table[slice].totals,
+                what,
+            )?;
         }
         let copies = parts.iter().map(|part| part.copy).collect();
         let manifest =
@@ -105,7 +109,7 @@ impl Snapshot<'_> {
 
 impl HistoryStore {
     /// For entries from elsewhere, as at genesis. `blinders` has one for each slice, and the asset
-    /// list must be stored already.
+    /// list must be stored already. A blinder of zeros is one that is not known, and opens no totals.
     pub async fn begin_snapshot(
         &self,
         life: Life,

@@ -32,7 +32,7 @@ use tokio::sync::watch;
 
 pub use ages::Ages;
 pub use archive::own_deltas::OwnDeltas;
-pub use archive::{Archive, ReadError, WriteError, missing_deltas, newest_headers};
+pub use archive::{Archive, ArchiveFiles, ReadError, WriteError, missing_deltas, newest_headers};
 pub use batch::Batch;
 pub use check::check;
 pub use client::{FeedClient, FeedError, Follower, Piece, Sources};

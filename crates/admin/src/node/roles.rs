@@ -1,6 +1,5 @@
 //! Hands each role its keys and settings.
 
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -20,7 +19,8 @@ use crate::folder::{self, Folder};
 use crate::founding::genesis;
 use crate::identity::form_of;
 use crate::node::settings::from_settings;
-use crate::store::{Store, StoreSection};
+use crate::store::{Store, StoreSection, holder_of};
+use crate::upgrade;
 
 /// With this in its environment, a node takes settings that keep fewer than the latest 100 roots,
 /// so a test sees a batch leave the window after a few batches, not hundreds. It is off by default
@@ -43,6 +43,7 @@ pub enum Prepared {
 
 impl Prepared {
     pub fn read(folder: &Folder, config: &Config, absent_voters: Vec<String>) -> Result<Self> {
+        upgrade::require_none_removed(&config.settings).with_context(|| in_config(folder))?;
         let prepared = Self::from_folder(folder, config, absent_voters)?;
         if std::env::var_os(SHORT_WINDOWS).is_none() {
             prepared.require_whole_window().with_context(|| in_config(folder))?;
@@ -190,6 +191,7 @@ impl Prepared {
                 relay::run(host, transport, history, trust, settings, shutdown).await?
             }
             Self::Auditor(identity, settings) => {
+                upgrade::move_own_history(platform, folder, &host).await?;
                 rootbook_follower::auditor::run(
                     host, transport, trust, identity, settings, shutdown,
                 )
@@ -198,12 +200,6 @@ impl Prepared {
         }
         Ok(())
     }
-}
-
-/// By name, since a node's folder may be a link to a volume of its own.
-fn holder_of(folder: &Path) -> Result<PathBuf> {
-    let folder = std::path::absolute(folder)?;
-    Ok(folder.file_name().and(folder.parent()).map_or_else(|| folder.join(".."), Path::to_owned))
 }
 
 /// The role's defaults with `[settings]` laid over them, key by key. Reading the table directly

@@ -2,14 +2,18 @@
 //! copy of its own, and a network file system does not keep their writes apart.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
+use futures::future::join_all;
 use rootbook_rpc::{Member, Role, Roster};
+use tokio::time::timeout;
 
 use super::Places;
 use crate::Cluster;
 use crate::addresses::{is_this_machine, parse_address};
 
+const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
 pub(crate) const BUCKET_ADVICE: &str = "Name a bucket, with --store s3://BUCKET/PREFIX";
 
 /// Ledger nodes write to it, and the others only read.
@@ -43,13 +47,32 @@ pub(crate) fn require_reach(places: &Places, hosts: &[&str], advice: &str) -> Re
 impl Cluster {
     /// For a server that is added at `host`, or moved there.
     pub(crate) fn require_store_in_reach_of(&self, host: &str) -> Result<()> {
+        self.require_in_reach(&self.store_section()?.places(), Some(host))
+    }
+
+    pub(crate) fn require_in_reach(&self, places: &Places, new_host: Option<&str>) -> Result<()> {
         let roster = self.roster()?;
         let mut hosts = store_hosts(&roster)?;
-        hosts.push(host);
+        hosts.extend(new_host);
         let advice = format!(
             "First stop the ledger nodes, and move it to a bucket: rootbook anchor found -c {} --store s3://BUCKET/PREFIX",
             self.path().display()
         );
-        require_reach(&self.store_section()?.places(), &hosts, &advice)
+        require_reach(places, &hosts, &advice)
+    }
+
+    /// One that is only out of reach passes.
+    pub(crate) async fn require_stopped(&self, is_meant: impl Fn(&Member) -> bool) -> Result<()> {
+        let network = self.platform().network();
+        let if_running = async |node: &Member| {
+            let connected = timeout(CONNECT_PATIENCE, network.connect(node.address.as_ref()?));
+            matches!(connected.await, Ok(Ok(_))).then(|| node.name.clone())
+        };
+        let roster = self.roster()?;
+        let running =
+            join_all(roster.members().iter().filter(|it| is_meant(it)).map(if_running)).await;
+        let running = Vec::from_iter(running.into_iter().flatten());
+        ensure!(running.is_empty(), "first stop {}", running.join(", "));
+        Ok(())
     }
 }

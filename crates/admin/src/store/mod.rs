@@ -1,18 +1,16 @@
-//! The store outside the ledger, which holds its anchor: naming it, opening it, and founding one.
+//! The store outside the ledger, which holds its anchor and history: naming it, opening it, and founding one.
 
 mod flags;
 mod machines;
 mod named;
-mod next_anchor;
 mod opened;
 mod section;
-mod upgrade;
 
 pub use flags::StoreFlags;
 pub(crate) use machines::{BUCKET_ADVICE, require_reach, store_hosts, store_users, uses_store};
 pub use named::Anchoring;
-pub use next_anchor::OldAnchor;
 pub(crate) use opened::Store;
+pub(crate) use section::holder_of;
 pub use section::{Places, StoreSection};
 
 /// In the cluster folder, unless another store is named.

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::executor::block_on;
 use rootbook_archive::History;
 use rootbook_io::{Inline, ReadOnlyDisk};
-use rootbook_ledger::{Anchor, AnchorError, Tip};
+use rootbook_ledger::{Anchor, AnchorError, Slot, Tip};
 use rootbook_objects::Location;
 use rootbook_rpc::Role;
 use serde::Deserialize;
@@ -50,7 +50,7 @@ impl StoreSection {
         files::replace(path, edited, Readers::Anyone).map(|()| true)
     }
 
-    fn read_from(path: &Path) -> Result<Option<Self>> {
+    pub(crate) fn read_from(path: &Path) -> Result<Option<Self>> {
         #[derive(Deserialize)]
         struct File {
             store: Option<StoreSection>,
@@ -85,7 +85,10 @@ impl Cluster {
 
     /// Straight from the store, which it asks nothing yet. A bucket needs its keys here.
     pub fn history(&self) -> Result<History> {
-        let section = self.store_section()?;
+        self.history_of(&self.store_section()?)
+    }
+
+    pub(crate) fn history_of(&self, section: &StoreSection) -> Result<History> {
         self.store_at(&section.base(self.path()), section.places())?.history()
     }
 
@@ -103,16 +106,30 @@ impl Cluster {
         Ok(block_on(self.last_slot(&section, tip))?.err().map(|error| (path, error)))
     }
 
-    pub(super) fn anchor_of(&self, section: &StoreSection) -> Result<Anchor> {
+    /// The inner error says why the anchor is not sound, or does not reach `tip`.
+    pub(crate) async fn last_slot(
+        &self,
+        section: &StoreSection,
+        tip: Option<Tip>,
+    ) -> Result<Result<Slot, AnchorError>> {
+        let Ok(tip) = Tip::within(section.anchor_id(), tip) else {
+            bail!(
+                "a ledger node has used a later anchor than this folder names. Put the newest [store] section in exchange/store.toml"
+            );
+        };
+        Ok(self.anchor_of(section)?.last_past_gaps(tip.slot).await)
+    }
+
+    pub(crate) fn anchor_of(&self, section: &StoreSection) -> Result<Anchor> {
         self.store_at(&section.base(self.path()), section.places())?.anchor(section.anchor_id())
     }
 
-    pub(super) fn store_at(&self, base: &Path, places: Places) -> Result<Store> {
+    pub(crate) fn store_at(&self, base: &Path, places: Places) -> Result<Store> {
         Ok(Store::new(self.platform(), Arc::new(Inline), base, self.trust()?.ledger, places))
     }
 
     /// A store in which an anchor can be founded for these ledger nodes.
-    pub(super) async fn checked_store(&self, base: &Path, places: Places) -> Result<Store> {
+    pub(crate) async fn checked_store(&self, base: &Path, places: Places) -> Result<Store> {
         require_reach(&places, &store_hosts(&self.roster()?)?, BUCKET_ADVICE)?;
         for place in places.all() {
             let Location::Folder(path) = place else { continue };
@@ -134,26 +151,46 @@ impl Cluster {
     }
 
     /// The latest anchor that any file here names. Among equals the exchange's file counts.
-    pub(super) fn newest_section(&self) -> Result<Option<StoreSection>> {
+    pub(crate) fn newest_section(&self) -> Result<Option<StoreSection>> {
         let mut sections = Vec::new();
         for path in self.naming_files()?.iter().rev() {
             sections.extend(StoreSection::read_from(path)?);
         }
-        Ok(sections.into_iter().max_by_key(|section| section.anchor_id().generation))
+        let is_upgraded = sections.iter().any(StoreSection::is_upgraded);
+        let newest = sections.into_iter().max_by_key(|section| section.anchor_id().generation);
+        Ok(newest.map(|section| section.upgraded(is_upgraded)))
     }
 
-    pub(super) fn names_everywhere(&self, section: &StoreSection) -> Result<bool> {
+    /// The files that do not have this very section.
+    pub(crate) fn naming_otherwise(&self, section: &StoreSection) -> Result<Vec<PathBuf>> {
+        let mut paths = Vec::new();
+        for path in self.naming_files()? {
+            let differs = StoreSection::read_from(&path)?.as_ref() != Some(section);
+            paths.extend(differs.then_some(path));
+        }
+        Ok(paths)
+    }
+
+    pub(crate) fn names_everywhere(&self, section: &StoreSection) -> Result<bool> {
         self.naming_files()?.iter().try_fold(true, |all, path| {
             let named = StoreSection::read_from(path)?.map(|it| it.anchor_id());
             Ok(all && named == Some(section.anchor_id()))
         })
     }
 
-    pub(super) fn name_everywhere(&self, section: StoreSection) -> Result<Anchoring> {
-        let mut written = Vec::new();
-        for path in self.naming_files()? {
-            written.extend(section.write_to(&path)?.then_some(path));
-        }
+    pub(crate) fn name_everywhere(&self, section: StoreSection) -> Result<Anchoring> {
+        let was_upgraded = self.newest_section()?.is_some_and(|named| named.is_upgraded());
+        let section = if was_upgraded { section.upgraded(true) } else { section };
+        let written = self.naming_otherwise(&section)?;
+        written.iter().try_for_each(|path| section.write_to(path).map(drop))?;
+        self.anchoring(section, written)
+    }
+
+    pub(crate) fn anchoring(
+        &self,
+        section: StoreSection,
+        written: Vec<PathBuf>,
+    ) -> Result<Anchoring> {
         let roster = self.roster()?;
         let names = store_users(&roster).map(|node| node.name.clone());
         let hosts = store_hosts(&roster)?.into_iter().map(str::to_owned);
@@ -162,7 +199,7 @@ impl Cluster {
     }
 
     /// The furthest that a checkpoint in this folder has come, in any anchor. Its node may be running.
-    pub(super) fn furthest_tip(&self) -> Result<Option<Tip>> {
+    pub(crate) fn furthest_tip(&self) -> Result<Option<Tip>> {
         let mut tips = Vec::new();
         for node in self.roster()?.with_role(Role::Ledger) {
             let data = ReadOnlyDisk::unlocked(&self.folder(&node.name).data());

@@ -109,6 +109,18 @@ impl Store {
         Ok(())
     }
 
+    /// Keeps a mistyped name from taking a machine's history.
+    pub async fn require_claimed(&self) -> Result<()> {
+        let place = &self.places.store;
+        let objects = self.platform.objects(place, &self.access)?;
+        self.require_no_other_owner(&*objects).await.with_context(|| cannot_use(place))?;
+        ensure!(
+            objects.read(OWNER).await?.is_some(),
+            "`{place}` is not this ledger's store. First run `rootbook upgrade -c DIR --ahead --store URL`, where the cluster folder is"
+        );
+        Ok(())
+    }
+
     async fn claim(&self, place: &Location) -> Result<()> {
         let objects = self.platform.objects(place, &self.access)?;
         let _taken_by_a_repeat = objects.create(OWNER, self.owner_line().into()).await?;

@@ -12,7 +12,7 @@ use toml::{Table, Value};
 use crate::files;
 
 const NAME: &str = "store";
-pub(super) const FIRST: Generation = Generation(1);
+pub(crate) const FIRST: Generation = Generation(1);
 
 /// A relative folder starts at the section's [base](StoreSection::base).
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,7 +23,7 @@ pub struct Places {
 }
 
 impl Places {
-    pub(super) fn all(&self) -> impl Iterator<Item = &Location> {
+    pub(crate) fn all(&self) -> impl Iterator<Item = &Location> {
         std::iter::once(&self.store).chain(&self.anchor)
     }
 
@@ -54,11 +54,29 @@ pub struct StoreSection {
     base: Option<PathBuf>,
     generation: Generation,
     nonce: Digest,
+    /// Whether the ledger is older than its store's history, so that a disk may have more.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    upgraded: bool,
 }
 
 impl StoreSection {
-    pub(super) fn new(places: Places, AnchorId { generation, nonce }: AnchorId) -> Self {
-        Self { url: places.store, anchor: places.anchor, base: None, generation, nonce }
+    pub(crate) fn new(places: Places, AnchorId { generation, nonce }: AnchorId) -> Self {
+        Self {
+            url: places.store,
+            anchor: places.anchor,
+            base: None,
+            generation,
+            nonce,
+            upgraded: false,
+        }
+    }
+
+    pub(crate) fn upgraded(self, upgraded: bool) -> Self {
+        Self { upgraded, ..self }
+    }
+
+    pub(crate) fn is_upgraded(&self) -> bool {
+        self.upgraded
     }
 
     pub(crate) fn based_at(self, base: &Path) -> Result<Self> {
@@ -94,7 +112,7 @@ impl StoreSection {
     ///
     /// A new section goes ahead of the others. At the end it would make a whole line of one that
     /// was [cut short](crate::node::retention).
-    pub(super) fn set_in(&self, text: &str) -> Result<String> {
+    pub(crate) fn set_in(&self, text: &str) -> Result<String> {
         let mut expected: Table = text.parse()?;
         expected.insert(NAME.to_owned(), Value::try_from(self)?);
 
@@ -124,6 +142,12 @@ impl StoreSection {
         );
         Ok(edited)
     }
+}
+
+/// By name, since a node's folder may be a link to a volume of its own.
+pub(crate) fn holder_of(folder: &Path) -> Result<PathBuf> {
+    let folder = std::path::absolute(folder)?;
+    Ok(folder.file_name().and(folder.parent()).map_or_else(|| folder.join(".."), Path::to_owned))
 }
 
 fn begins(line: &str, start: &str) -> bool {

@@ -26,6 +26,7 @@ mod repair;
 mod retention;
 mod space;
 mod state;
+mod stopped;
 mod writer;
 
 pub(crate) use repair::RepairError;
@@ -37,6 +38,7 @@ pub use handle::Archive;
 pub(crate) use held::Held;
 pub(crate) use offline::check;
 pub use offline::{missing_deltas, newest_headers};
+pub use stopped::ArchiveFiles;
 
 const FOLDER: &str = "archive";
 

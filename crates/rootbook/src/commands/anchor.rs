@@ -1,38 +1,21 @@
-//! `upgrade` and `anchor`: giving a ledger its first anchor, or its next.
+//! `anchor`: moving a ledger to another store, or going on after the loss of its own.
 
+use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use rootbook_admin::{Anchoring, OldAnchor, StoreFlags};
-use serde_json::json;
+use rootbook_archive::{Kept, Run};
+use rootbook_protocol::BatchNumber;
+use serde_json::{Map, Value, json};
 
 use super::ClusterFlag;
 use crate::output::Output;
 
-#[derive(Args)]
-pub struct Upgrade {
-    #[command(flatten)]
-    cluster: ClusterFlag,
-    #[command(flatten)]
-    places: StoreFlags,
-}
-
-impl Upgrade {
-    pub async fn run(self, output: Output) -> Result<ExitCode> {
-        let anchoring = self.cluster.open()?.upgrade(&self.places).await?;
-        print(
-            &self.cluster,
-            anchoring,
-            "Restart the ledger nodes together with this release, and then the others in turn.",
-            output,
-        )
-    }
-}
-
 #[derive(Subcommand)]
 pub enum Anchor {
-    /// Found the next anchor, with the ledger nodes stopped. The old one is closed
+    /// Found the next anchor, with the ledger nodes stopped. The old one is closed, and --store moves the history too
     Found(Found),
 }
 
@@ -42,7 +25,7 @@ pub struct Found {
     cluster: ClusterFlag,
     #[command(flatten)]
     places: StoreFlags,
-    /// The old anchor is gone for good. The next start then waits for the witnesses
+    /// The anchor or some history is gone for good. The nodes' disks refill what they can
     #[arg(long)]
     lost: bool,
     /// The slot that a ledger node or `restore` has found missing. A shortened anchor looks sound
@@ -58,40 +41,92 @@ impl Anchor {
             None if lost => OldAnchor::Lost,
             None => OldAnchor::Readable,
         };
-        let anchoring = cluster.open()?.found_next_anchor(&places, old).await?;
-        print(&cluster, anchoring, "Start the ledger nodes.", output)
+        let opened = cluster.open()?;
+        let anchoring = opened.found_next_anchor(&places, old).await?;
+        let mut report = Report::default();
+        report.add_history(opened.kept().await?.as_ref());
+        report.add_anchor(&cluster.path, &anchoring)?;
+        report.lines.extend(anchoring.elsewhere.iter().map(|(name, host)| {
+            format!(
+                "Copy {} to {host}, or only its [store] section into the file there.",
+                cluster.path.join(name).join("node.toml").display()
+            )
+        }));
+        let last_step = match (report.fields.contains_key("runs"), places.store) {
+            (false, _) => {
+                "The store has no history. Run `rootbook restore` with a backup, or for an earlier release `rootbook upgrade`."
+            }
+            (true, None) => "Start the ledger nodes.",
+            (true, Some(_)) => "Start the ledger nodes, and restart the relays and proof servers.",
+        };
+        report.print(last_step, output)
     }
 }
 
-fn print(
-    cluster: &ClusterFlag,
-    Anchoring { section, written, elsewhere }: Anchoring,
-    last_step: &str,
-    output: Output,
-) -> Result<ExitCode> {
-    let generation = section.anchor_id().generation;
-    let places = section.places();
-    let base = section.base(&cluster.path);
-    let anchor = places.of_anchor(generation)?.under(&base);
-    let mut lines = vec![format!("The anchor is in `{anchor}`.")];
-    lines.extend(written.iter().map(|path| format!("Wrote {}", path.display())));
-    lines.extend(elsewhere.iter().map(|(name, host)| {
-        format!(
-            "Copy {} to {host}, or only its [store] section into the file there.",
-            cluster.path.join(name).join("node.toml").display()
-        )
-    }));
-    if !elsewhere.is_empty() && !anchor.is_outside() {
-        lines.push(format!("Copy the folder `{anchor}` there too, unless it is there already."));
+/// What a command has made of the store.
+#[derive(Default)]
+pub(super) struct Report {
+    pub lines: Vec<String>,
+    fields: Map<String, Value>,
+}
+
+impl Report {
+    pub fn add_fields(&mut self, fields: Value) {
+        self.fields.extend(fields.as_object().cloned().unwrap_or_default());
     }
-    lines.push("Copy exchange/store.toml into every other copy of exchange/.".to_owned());
-    lines.push(last_step.to_owned());
-    let fields = json!({
-        "store": places.store.under(&base),
-        "anchor": anchor,
-        "generation": generation,
-        "written": Vec::from_iter(written.iter().map(|path| path.to_string_lossy())),
-        "copy_to": elsewhere,
-    });
-    output.print(fields, lines.join("\n"))
+
+    pub fn add_history(&mut self, kept: Option<&Kept>) {
+        let Some(Kept { policy, .. }) = kept else { return };
+        let mut runs = Vec::new();
+        let mut next = BatchNumber::GENESIS;
+        for Run { base, last, .. } in policy.runs() {
+            if next < base {
+                self.lines.push(format!("Gap: {} cannot be rebuilt.", batches(next, base - 1)));
+            }
+            self.lines.push(match last {
+                Some(last) => format!("Kept: {}.", batches(base, last)),
+                None => format!("Kept: every batch from {base} on."),
+            });
+            runs.push(json!({"from": base, "to": last}));
+            next = last.unwrap_or(base) + 1;
+        }
+        let holds = Vec::from_iter(policy.holds().map(|(batch, _)| batch));
+        self.add_fields(json!({"runs": runs, "holds": holds, "keep_ms": policy.keep_ms()}));
+    }
+
+    pub fn add_anchor(&mut self, cluster: &Path, anchoring: &Anchoring) -> Result<()> {
+        let Anchoring { section, written, elsewhere } = anchoring;
+        let generation = section.anchor_id().generation;
+        let places = section.places();
+        let base = section.base(cluster);
+        let anchor = places.of_anchor(generation)?.under(&base);
+        self.lines.push(format!("The anchor is in `{anchor}`."));
+        self.lines.extend(written.iter().map(|path| format!("Wrote {}", path.display())));
+        if !written.is_empty() {
+            self.lines.push("Copy exchange/store.toml into every other copy of exchange/.".into());
+        }
+        if !elsewhere.is_empty() && !anchor.is_outside() {
+            let store = places.store.under(&base);
+            self.lines.push(format!(
+                "Copy the folder `{store}` to where the servers run, unless it is there already."
+            ));
+        }
+        self.add_fields(json!({
+            "store": places.store.under(&base),
+            "anchor": anchor,
+            "generation": generation,
+            "written": Vec::from_iter(written.iter().map(|path| path.to_string_lossy())),
+            "copy_to": elsewhere,
+        }));
+        Ok(())
+    }
+
+    pub fn print(mut self, last_step: &str, output: Output) -> Result<ExitCode> {
+        self.lines.push(last_step.to_owned());
+        output.print(Value::Object(self.fields), self.lines.join("\n"))
+    }
+}
+
+fn batches(first: BatchNumber, last: BatchNumber) -> String {
+    if first == last { format!("batch {first}") } else { format!("batches {first} to {last}") }
 }

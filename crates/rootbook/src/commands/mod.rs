@@ -30,6 +30,7 @@ mod stream;
 mod submit;
 mod table;
 mod threads;
+mod upgrade;
 mod verify;
 
 use std::path::{Path, PathBuf};

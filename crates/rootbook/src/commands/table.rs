@@ -13,7 +13,8 @@ use super::{
     issue, ledger, monitor, past,
 };
 use super::{
-    prove, prover, reconcile, run, signing_key, split_keys, spool, status, stream, submit, verify,
+    prove, prover, reconcile, run, signing_key, split_keys, spool, status, stream, submit, upgrade,
+    verify,
 };
 use crate::help::Group;
 use crate::output::Output;
@@ -215,8 +216,8 @@ pub enum Operate {
     /// Move the anchor, or replace one that is lost
     #[command(subcommand)]
     Anchor(anchor::Anchor),
-    /// Give a cluster of an earlier release its store. It is safe to repeat
-    Upgrade(anchor::Upgrade),
+    /// Move a cluster of an earlier release to a store, with its history. It is safe to repeat
+    Upgrade(upgrade::Upgrade),
     /// Give a folder from 0.3.0 a separate key for each job
     SplitKeys(split_keys::SplitKeys),
 }
@@ -238,8 +239,8 @@ impl Operate {
             Self::Prover(prover) => on_this_thread(prover.run(output)),
             Self::SigningKey(step) => on_this_thread(step.run(output)),
             Self::Certificates(step) => on_this_thread(step.run(output)),
-            Self::Anchor(step) => on_this_thread(step.run(output)),
-            Self::Upgrade(upgrade) => on_this_thread(upgrade.run(output)),
+            Self::Anchor(step) => on_every_core(step.run(output)),
+            Self::Upgrade(upgrade) => on_every_core(upgrade.run(output)),
             Self::SplitKeys(separate) => on_this_thread(separate.run(output)),
         }
     }

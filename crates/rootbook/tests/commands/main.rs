@@ -34,4 +34,5 @@ mod spool;
 mod spool_faults;
 mod stream;
 mod unread_output;
+mod upgrade;
 mod workers;

@@ -12,8 +12,8 @@ use serde_json::json;
 
 use crate::shell::{Shell, eventually, own_ports};
 
-/// The ports that the fixture's cluster had.
-const PORTS: Range<u16> = 26000..26006;
+/// The ports that the fixtures' clusters had.
+const PORTS: [Range<u16>; 2] = [26000..26006, 28000..28008];
 const LEDGERS: [&str; 3] = ["ledger-1", "ledger-2", "ledger-3"];
 const FOLLOWERS: [&str; 4] = ["relay-1", "prover-1", "auditor-1", "auditor-2"];
 const ROOT_AT_130: &str = "f257be65fca452b543f68bee79d6159fe4006fe904b8fb25e07c2bd7ad023a41";
@@ -22,8 +22,14 @@ fn unpacked() -> Shell {
     fixture("0.3.0")
 }
 
-/// A release's files, with its cluster moved to free ports and upgraded.
 pub fn fixture(release: &str) -> Shell {
+    let shell = old_fixture(release);
+    shell.run("upgrade -c c").succeeds();
+    shell
+}
+
+/// A release's files, with its cluster moved to free ports.
+pub fn old_fixture(release: &str) -> Shell {
     let shell = Shell::new();
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(release);
     for file in fs::read_dir(folder).unwrap().map(Result::unwrap) {
@@ -37,14 +43,14 @@ pub fn fixture(release: &str) -> Shell {
     for folder in shell.list("c") {
         for file in ["node.toml", "roster.toml"].map(|name| format!("c/{folder}/{name}")) {
             if shell.path(&file).exists() {
-                let moved = PORTS.zip(first_port..).fold(shell.read(&file), |text, (old, new)| {
+                let ports = PORTS.into_iter().flat_map(|ports| ports.zip(first_port..));
+                let moved = ports.fold(shell.read(&file), |text, (old, new)| {
                     text.replace(&format!(":{old}"), &format!(":{new}"))
                 });
                 shell.write(&file, moved);
             }
         }
     }
-    shell.run("upgrade -c c").succeeds();
     shell
 }
 

@@ -1,20 +1,17 @@
-//! Replaces a ledger's anchor, to move it or because it is lost.
+//! Replaces a ledger's anchor, to move it with the history or because either is lost.
 
-use std::time::Duration;
-
-use anyhow::{Result, bail, ensure};
-use futures::future::{join_all, try_join};
+use crate::upgrade::if_founded;
+use anyhow::{Context, Result, bail};
+use futures::future::try_join;
+use rootbook_archive::{Copier, History};
 use rootbook_client::status::status;
 use rootbook_io::reached;
-use rootbook_ledger::{AnchorError, Content, Generation, Past, Slot, Tip};
+use rootbook_ledger::{AnchorError, Content, Generation, Past, Slot};
 use rootbook_protocol::BatchNumber;
-use rootbook_rpc::{Member, Role};
-use tokio::time::timeout;
+use rootbook_rpc::Role;
 
-use super::{Anchoring, Places, StoreFlags, StoreSection};
 use crate::Cluster;
-
-const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
+use crate::store::{Anchoring, Places, StoreFlags, StoreSection};
 
 /// What the operator says of the anchor that is replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,8 +30,9 @@ impl Cluster {
         said: OldAnchor,
     ) -> Result<Anchoring> {
         let _alone = self.lock()?;
-        let ((), followed) =
-            try_join(self.require_ledger_nodes_stopped(), self.furthest_followed()).await?;
+        // One that is only out of reach can release nothing without the old anchor.
+        let stopped = self.require_stopped(|member| member.role == Role::Ledger);
+        let ((), followed) = try_join(stopped, self.furthest_followed()).await?;
         let tip = self.furthest_tip()?;
         let old = match (self.newest_section()?, tip) {
             (Some(named), _) => named,
@@ -48,6 +46,14 @@ impl Cluster {
         let is_open = last.as_ref().is_ok_and(|last| last.content != Content::Closing);
         if is_open && places == old.places() && !self.names_everywhere(&old)? {
             // A killed run founded that one.
+            return self.name_everywhere(old);
+        }
+        if is_open
+            && places == old.places()
+            && said == OldAnchor::Lost
+            && self.refill(self.history_of(&old)?).await?
+        {
+            // Only history was lost, so the anchor stays.
             return self.name_everywhere(old);
         }
         let last = match said {
@@ -73,6 +79,7 @@ impl Cluster {
 
         // A refusal up to here leaves the old anchor in use.
         let store = self.checked_store(&base, places.clone()).await?;
+        self.bring_history(&old, &places, store.history()?, said).await?;
         let marker = match last {
             Some(last) => Some(self.hand_over(&old, last, &places).await?),
             None => None,
@@ -83,6 +90,39 @@ impl Cluster {
         self.name_everywhere(store.found_anchor(generation, past).await?.based_at(&base)?)
     }
 
+    /// Copies the history if the store is another, and refills it if the old one may have lost some.
+    async fn bring_history(
+        &self,
+        old: &StoreSection,
+        next: &Places,
+        history: History,
+        said: OldAnchor,
+    ) -> Result<()> {
+        let is_lost = said != OldAnchor::Readable;
+        let from = old.places().store;
+        if from != next.store {
+            let found = async {
+                let source = self.history_of(old)?;
+                anyhow::Ok(if_founded(&source).await?.map(|_| source))
+            };
+            match found.await {
+                Ok(Some(source)) => {
+                    let copied = Copier::new(source, history.clone()).pass().await;
+                    copied.with_context(|| format!("cannot copy the history in `{from}`"))?;
+                }
+                Err(error) if !is_lost => {
+                    return Err(error.context(format!("cannot read `{from}`")));
+                }
+                Err(error) => tracing::warn!("going on without the history in `{from}`: {error:#}"),
+                Ok(None) => {}
+            }
+        }
+        if is_lost {
+            self.refill(history).await?;
+        }
+        Ok(())
+    }
+
     /// Gives the marker that closes the `old` anchor, whose last slot was `last`.
     async fn hand_over(&self, old: &StoreSection, last: Slot, next: &Places) -> Result<Slot> {
         let store = self.store_at(&old.base(self.path()), old.places())?;
@@ -91,39 +131,12 @@ impl Cluster {
         Ok(marker)
     }
 
-    /// The inner error says why the anchor is not sound, or does not reach `tip`.
-    pub(super) async fn last_slot(
-        &self,
-        section: &StoreSection,
-        tip: Option<Tip>,
-    ) -> Result<Result<Slot, AnchorError>> {
-        let Ok(tip) = Tip::within(section.anchor_id(), tip) else {
-            bail!(
-                "a ledger node has used a later anchor than this folder names. Put the newest [store] section in exchange/store.toml"
-            );
-        };
-        Ok(self.anchor_of(section)?.last_past_gaps(tip.slot).await)
-    }
-
     /// It shows that an anchor is short when the ledger's disks are gone too. Auditors are left out,
     /// since another firm's word must not stop this command.
     async fn furthest_followed(&self) -> Result<BatchNumber> {
         let nodes = status(&self.transport()?).await.nodes.into_iter();
         let own = nodes.filter(|node| matches!(node.role, Role::Relay | Role::Prover));
         Ok(own.filter_map(|node| node.batch).max().unwrap_or(BatchNumber::GENESIS))
-    }
-
-    /// One that is only out of reach does no harm, since it can release nothing without the old anchor.
-    async fn require_ledger_nodes_stopped(&self) -> Result<()> {
-        let network = self.platform().network();
-        let if_running = async |node: &Member| {
-            let connected = timeout(CONNECT_PATIENCE, network.connect(node.address.as_ref()?));
-            matches!(connected.await, Ok(Ok(_))).then(|| node.name.clone())
-        };
-        let running = join_all(self.roster()?.with_role(Role::Ledger).map(if_running)).await;
-        let running = Vec::from_iter(running.into_iter().flatten());
-        ensure!(running.is_empty(), "first stop {}", running.join(", "));
-        Ok(())
     }
 }
 

@@ -1,0 +1,366 @@
+//! From data folders to a store with a policy. It can be killed anywhere, and called again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use rootbook_archive::{Command, Document, History, HistoryError, Kept, Level, Name, Policy, Run};
+use rootbook_io::reached;
+use rootbook_objects::Objects;
+use rootbook_protocol::{BatchNumber, Encoded, Keyring, Secret, SignedHeader, Slicing, Trust};
+
+use super::listing::{self, small_block, stretches};
+use super::losses::{Accepts, Loss, Lost};
+use super::old_pins::{FOR_EVER_MS, ends_ms};
+use super::pieces::Piece;
+use super::source::Source;
+use super::staging::{self, Notes};
+use super::{chain, side_by_side};
+
+const READS_AT_ONCE: usize = 32;
+
+#[derive(Clone)]
+pub struct Filling {
+    pub history: History,
+    /// With the retired keys.
+    pub trust: Trust,
+    /// Without it, a snapshot whose delta is gone cannot open its totals.
+    pub secret: Option<Secret>,
+    pub now_ms: u64,
+    pub accepts: Accepts,
+}
+
+pub struct Filled {
+    pub kept: Kept,
+    /// The newest run has every batch up to this.
+    pub newest: BatchNumber,
+    /// A line for each thing that it went on without.
+    pub losses: Vec<String>,
+    pub deltas_sent: usize,
+}
+
+/// What the steps of one filling share.
+pub(super) struct Work {
+    pub filling: Filling,
+    pub sources: Vec<Source>,
+    /// Until the store is founded, its policy keeps no batch.
+    pub kept: Kept,
+    pub is_founded: bool,
+    /// No delta up to this is written or looked for.
+    pub settled: BatchNumber,
+    pub keyring: Mutex<Keyring>,
+    pub notes: Mutex<Notes>,
+    pub pieces: Mutex<Vec<Piece>>,
+    /// The later batches that have an object.
+    pub deltas: Mutex<BTreeSet<BatchNumber>>,
+    /// The first batch of each small block.
+    pub packed: Mutex<BTreeSet<BatchNumber>>,
+    /// The lengths of the asset lists that have been sent.
+    pub asset_counts: tokio::sync::Mutex<BTreeSet<u32>>,
+}
+
+/// `None` if it has no policy yet.
+pub(crate) async fn if_founded(history: &History) -> Result<Option<Kept>, HistoryError> {
+    match history.current().await {
+        Err(HistoryError::Unfounded) => Ok(None),
+        kept => kept.map(Some),
+    }
+}
+
+impl Filling {
+    /// Founds the store's history, or gives one that is founded what it lacks.
+    pub async fn fill(&self, sources: Vec<Source>) -> Result<Filled> {
+        self.fill_past(sources, None).await
+    }
+
+    /// The same, for a store whose newest run may have a hole anywhere after `sound`.
+    pub(super) async fn fill_past(
+        &self,
+        sources: Vec<Source>,
+        sound: Option<BatchNumber>,
+    ) -> Result<Filled> {
+        let objects = self.history.objects();
+        let work = self.begin(sources, Notes::gather(&**objects).await?, sound).await?;
+        let work = work.context("no disk has a batch of this ledger")?;
+        let deltas_before = work.deltas.lock().len();
+        work.send().await?;
+        let deltas_sent = work.deltas.lock().len() - deltas_before;
+        reached!("upgrade: the deltas are sent");
+        let staged = staging::staged_pieces(objects).await?;
+        work.pieces.lock().extend(staged);
+        let filled = if work.is_founded { work.extend().await? } else { work.found().await? };
+        reached!("upgrade: the history is founded");
+        staging::tidy(objects).await.map(|()| Filled { deltas_sent, ..filled })
+    }
+
+    /// Sends what a later [`Self::fill`] needs of these disks, on whichever machine that runs.
+    /// `stopped` names those whose nodes will add nothing.
+    pub(super) async fn hand_over(&self, sources: Vec<Source>, stopped: &[String]) -> Result<()> {
+        let mut notes = Notes::default();
+        if let Some(work) = self.begin(sources, Notes::default(), None).await? {
+            work.send().await?;
+            work.stage().await?;
+            notes = work.notes.lock().clone();
+        }
+        if stopped.is_empty() {
+            // A running node's files come and go, and its pins may yet be withdrawn.
+            notes.losses.clear();
+        }
+        notes.stopped.extend(stopped.iter().cloned());
+        notes.leave_in(&**self.history.objects()).await
+    }
+
+    /// Does as much of [`Self::fill`] as can be done while the nodes run.
+    pub(super) async fn work_ahead(&self, sources: Vec<Source>) -> Result<()> {
+        let objects = self.history.objects();
+        let notes = Notes::gather(&**objects).await?;
+        let Some(work) = self.begin(sources, notes, None).await? else { return Ok(()) };
+        work.send().await?;
+        let staged = staging::staged_pieces(objects).await?;
+        work.pieces.lock().extend(staged);
+        work.snapshot_pins().await
+    }
+
+    /// `None` if nothing shows how the ledger is sliced, as when every disk is empty.
+    async fn begin(
+        &self,
+        sources: Vec<Source>,
+        mut notes: Notes,
+        sound: Option<BatchNumber>,
+    ) -> Result<Option<Arc<Work>>> {
+        let founded = if_founded(&self.history).await?;
+        let known = founded.as_ref().map(|kept| kept.store.slicing()).or(notes.slicing);
+        notes.slicing = known.or_else(|| sources.iter().find_map(Source::slicing));
+        let Some(slicing) = notes.slicing else { return Ok(None) };
+        let mut pieces = Vec::new();
+        for source in &sources {
+            pieces.extend(notes.take_in(source, slicing));
+        }
+
+        let objects = self.history.objects();
+        let is_founded = founded.is_some();
+        let kept = founded.unwrap_or_else(|| Kept {
+            store: Arc::new(self.history.unfounded(slicing)),
+            policy: Arc::new(Policy::new(vec![Run::new(BatchNumber(1 << 62), None)], 0)),
+            edition: 0,
+        });
+        let mut settled = BatchNumber::GENESIS;
+        let mut end = notes.newest;
+        if is_founded {
+            settled = kept.last_packed().await?.min(sound.unwrap_or(BatchNumber::MAX));
+            end = end.max(kept.last_batch().await?);
+        }
+        let unsettled = settled + 1..=end;
+        let mut deltas = listing::batches(objects, Name::Batch, unsettled.clone()).await?;
+        if is_founded {
+            deltas = sound_ones(&kept, deltas).await?;
+        }
+        Ok(Some(Arc::new(Work {
+            filling: self.clone(),
+            sources,
+            is_founded,
+            settled,
+            keyring: Mutex::new(self.keyring(&kept).await?),
+            notes: Mutex::new(notes),
+            pieces: Mutex::new(pieces),
+            deltas: Mutex::new(deltas),
+            packed: Mutex::new(listing::batches(objects, small_block, unsettled).await?),
+            asset_counts: Default::default(),
+            kept,
+        })))
+    }
+
+    /// The trust file's, after the changes of key that an earlier run has stored.
+    async fn keyring(&self, kept: &Kept) -> Result<Keyring> {
+        let mut handovers = Vec::new();
+        for bytes in kept.store.documents(Document::Headers, None).await? {
+            let headers = SignedHeader::decode_joined(&bytes)?.into_iter();
+            handovers.extend(headers.filter(|signed| signed.header.hands_over()));
+        }
+        handovers.sort_by_key(|signed| signed.header.batch);
+        let mut keyring = self.trust.keyring();
+        chain::vet(&mut keyring, &handovers);
+        Ok(keyring)
+    }
+}
+
+async fn sound_ones(kept: &Kept, listed: BTreeSet<BatchNumber>) -> Result<BTreeSet<BatchNumber>> {
+    let mut jobs = Vec::new();
+    for batch in listed {
+        let store = kept.store.clone();
+        jobs.push(async move {
+            match store.claimed_batch(batch, 0..store.slicing().count()).await {
+                Ok(_) => Ok(Some(batch)),
+                Err(HistoryError::Missing(_) | HistoryError::Damaged { .. }) => Ok(None),
+                Err(error) => Err(error.into()),
+            }
+        });
+    }
+    Ok(side_by_side(READS_AT_ONCE, jobs).await?.into_iter().flatten().collect())
+}
+
+impl Notes {
+    /// Gives the disk's pieces.
+    fn take_in(&mut self, source: &Source, slicing: Slicing) -> Vec<Piece> {
+        let known = source.batches().chain(source.pins.fronts.keys().copied());
+        self.newest = known.fold(self.newest, BatchNumber::max);
+        self.orders.extend(&source.pins.orders);
+        self.losses.extend(source.pins.losses.iter().cloned());
+        if source.will_be_cleared {
+            self.pinned.extend(source.pins.slices.iter().map(|&(batch, _)| batch));
+        }
+        let found = source.pinned_pieces().chain(source.segment_pieces(slicing));
+        let pieces = found.filter_map(|it| it.map_err(|loss| self.losses.insert(loss)).ok());
+        let pieces = Vec::from_iter(pieces);
+        self.newest = pieces.iter().map(|piece| piece.batch).fold(self.newest, BatchNumber::max);
+        pieces
+    }
+}
+
+impl Work {
+    pub fn objects(&self) -> &Arc<dyn Objects> {
+        self.filling.history.objects()
+    }
+
+    pub fn lose(&self, losses: impl IntoIterator<Item = Loss>) {
+        self.notes.lock().losses.extend(losses);
+    }
+
+    async fn found(self: &Arc<Self>) -> Result<Filled> {
+        self.snapshot_pins().await?;
+        let mut runs = self.runs_from(BatchNumber::GENESIS).await?;
+        let newest = self.require_newest_in(runs.last().and_then(|run| run.last))?;
+        let growing = runs.pop().map(|run| Run::new(run.base, None));
+        runs.extend(growing);
+        self.pack_runs(&runs, newest).await?;
+
+        let is_bare =
+            |&batch: &BatchNumber| runs.iter().all(|it| it.span_of(Level::Small, batch).is_none());
+        let bare = stretches(self.deltas.lock().iter().copied().filter(is_bare));
+        let keep_ms = self.notes.lock().keep_ms.max(Policy::DEFAULT_KEEP_MS);
+        let mut policy = Policy::new(runs, keep_ms).with_bare_deltas(bare);
+        let now_ms = self.now_ms(newest).await?;
+        for hold in self.holds(&policy, now_ms) {
+            policy.apply(&hold)?;
+        }
+        let losses = self.judge_losses(&policy, now_ms).await?;
+        reached!("upgrade: all but the policy is written");
+        let kept = self.filling.history.found(self.kept.store.slicing(), policy).await?;
+        Ok(Filled { kept, newest, losses, deltas_sent: 0 })
+    }
+
+    async fn extend(self: &Arc<Self>) -> Result<Filled> {
+        let mut newest = self.settled;
+        while self.deltas.lock().contains(&(newest + 1)) {
+            newest += 1;
+        }
+        let mut commands = Vec::new();
+        for run in self.runs_from(newest + 1).await? {
+            commands.push(Command::NewRun { last: newest, base: run.base });
+            newest = run.last.unwrap_or(run.base);
+        }
+        self.require_newest_in(Some(newest))?;
+        let mut policy = Policy::clone(&self.kept.policy);
+        commands.iter().try_for_each(|command| policy.apply(command))?;
+        let now_ms = self.now_ms(newest).await?;
+        commands.extend(self.holds(&policy, now_ms));
+        let ms = self.notes.lock().keep_ms;
+        commands.extend((ms > policy.keep_ms()).then_some(Command::Keep { ms }));
+        let losses = self.judge_losses(&policy, now_ms).await?;
+
+        let mut kept = self.kept.clone();
+        for command in commands {
+            kept = self.filling.history.change(&command).await??;
+        }
+        Ok(Filled { kept, newest, losses, deltas_sent: 0 })
+    }
+
+    /// `reached` is where the last run ends.
+    fn require_newest_in(&self, reached: Option<BatchNumber>) -> Result<BatchNumber> {
+        // Later objects are those of a running ledger, which writes them in any order.
+        let end = self.notes.lock().newest;
+        let newest = self.deltas.lock().range(..=end).next_back().copied().unwrap_or_default();
+        let causes = Accepts::Anything.judge(self.notes.lock().losses.iter().cloned().collect())?;
+        ensure!(
+            reached >= Some(newest),
+            "no pin or segments on these disks lead to batch {newest}, which is their newest. Bring the disk of another ledger node or proof server, or a backup{}",
+            String::from_iter(causes.iter().take(10).map(|cause| format!("\n  {cause}")))
+        );
+        Ok(reached.unwrap_or(newest))
+    }
+
+    /// A pin has ended only once both this machine's clock and the ledger's have passed its end.
+    async fn now_ms(&self, newest: BatchNumber) -> Result<u64> {
+        let dated = self.kept.claimed_headers(newest).await?.pop().map(|it| it.header.time_ms);
+        Ok(self.filling.now_ms.min(dated.unwrap_or(u64::MAX)))
+    }
+
+    /// For each pin that has not ended, and has no hold yet.
+    fn holds(&self, policy: &Policy, now_ms: u64) -> Vec<Command> {
+        let held = BTreeMap::from_iter(policy.holds());
+        let mut ends = ends_ms(&self.notes.lock().orders);
+        ends.retain(|&batch, &mut end_ms| {
+            end_ms > now_ms && policy.run_of(batch).is_some() && !held.contains_key(&batch)
+        });
+        let hold = |(batch, end_ms): (BatchNumber, u64)| Command::Hold {
+            batch,
+            for_ms: (end_ms < FOR_EVER_MS).then(|| end_ms - now_ms),
+        };
+        ends.into_iter().map(hold).collect()
+    }
+
+    /// Fails unless all that `policy` leaves lost is accepted.
+    async fn judge_losses(&self, policy: &Policy, now_ms: u64) -> Result<Vec<String>> {
+        let notes = self.notes.lock().clone();
+        let ends = ends_ms(&notes.orders);
+        let is_missed = |batch| {
+            policy.run_of(batch).is_none() && ends.get(&batch).is_none_or(|&ms| ms > now_ms)
+        };
+        let has_delta = |batch| {
+            policy.has_bare_delta(batch)
+                || policy.run_of(batch).is_some_and(|run| batch > run.base || batch == 0)
+        };
+        let mut losses = Vec::new();
+        let mut headers = (None, Vec::new());
+        for loss in notes.losses {
+            let stands = match loss.of {
+                Lost::Delta(batch) if batch <= self.settled => !has_delta(batch),
+                Lost::Delta(batch) => !self.deltas.lock().contains(&batch),
+                Lost::Header(batch) => {
+                    let group = Some(batch.round_down(Name::HEADER_BATCHES));
+                    if headers.0 != group {
+                        headers = (group, self.kept.claimed_headers(batch).await?);
+                    }
+                    headers.1.iter().all(|signed| signed.header.batch != batch)
+                }
+                Lost::Pin(batch) => is_missed(batch) && notes.pinned.contains(&batch),
+                Lost::Base => self.deltas.lock().iter().any(|&it| policy.run_of(it).is_none()),
+                Lost::Other => true,
+            };
+            losses.extend(stands.then_some(loss));
+        }
+        for &batch in notes.pinned.iter().filter(|&&batch| is_missed(batch)) {
+            let why = if self.is_founded { "was left out" } else { "is whole on no set of disks" };
+            losses.push(Loss::certain(Lost::Other, format!("the pin of batch {batch} {why}")));
+        }
+        for source in self.sources.iter().filter(|it| it.will_be_cleared && self.is_founded) {
+            let unkept =
+                BTreeSet::from_iter(source.batches().filter(|&it| it > 0 && !has_delta(it)));
+            for (first, last) in
+                stretches(unkept.into_iter()).into_iter().map(RangeInclusive::into_inner)
+            {
+                let text =
+                    format!("{}: the store does not keep batches {first} to {last}", source.name);
+                losses.push(Loss::certain(Lost::Other, text));
+            }
+        }
+        let mut lines = self.filling.accepts.judge(losses)?;
+        let unwritten = ends.keys().filter(|&&it| is_missed(it) && !notes.pinned.contains(&it));
+        lines.extend(
+            unwritten.map(|it| format!("batch {it} was to be pinned, but cannot be rebuilt")),
+        );
+        Ok(lines)
+    }
+}

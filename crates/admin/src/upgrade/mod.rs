@@ -1,0 +1,57 @@
+//! Filling a store from data folders. Nothing else reads the files of earlier releases.
+//!
+//! Each disk first *sends* what it has, which needs no other disk. The store's contents then decide
+//! its runs, and the policy is founded. Only after that is a disk *cleared* of its old files.
+//! `journal/upgrading-to-the-store.md` has the reasons.
+//!
+//! | Subject | Modules |
+//! |---|---|
+//! | Reading a disk | `source`, `old_pins`, `pieces`, `chain` |
+//! | Filling a store | `fill`, `send`, `staging`, `runs`, `listing`, `losses` |
+//! | Old data and settings | `gate`, `settings` |
+//! | The commands | `flags`, `cluster`, `machine`, `refill`, `own_history` |
+
+mod chain;
+mod cluster;
+mod fill;
+mod flags;
+mod gate;
+mod listing;
+mod losses;
+mod machine;
+mod old_pins;
+mod own_history;
+mod pieces;
+mod refill;
+mod runs;
+mod send;
+mod settings;
+mod source;
+mod staging;
+
+use anyhow::Result;
+use tokio::task::JoinSet;
+
+pub(crate) use fill::{Filled, Filling, if_founded};
+pub use flags::{UpgradeFlags, Upgraded};
+pub(crate) use gate::{admit, mark_moved};
+pub use losses::Accepts;
+pub use machine::upgrade_nodes;
+pub(crate) use own_history::move_own_history;
+pub(crate) use settings::require_none_removed;
+pub use source::Source;
+
+/// Gives each job a task, since jobs hash and wait for disks. The answers are in no order.
+async fn side_by_side<T: Send + 'static>(
+    at_once: usize,
+    jobs: Vec<impl Future<Output = Result<T>> + Send + 'static>,
+) -> Result<Vec<T>> {
+    let mut waiting = jobs.into_iter();
+    let mut running = JoinSet::from_iter(waiting.by_ref().take(at_once));
+    let mut answers = Vec::new();
+    while let Some(ended) = running.join_next().await {
+        answers.push(ended??);
+        running.extend(waiting.next());
+    }
+    Ok(answers)
+}

@@ -1,0 +1,65 @@
+//! An open auditor's own history, which it moves to its own store when it starts.
+
+use std::fs;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use rootbook_archive::History;
+use rootbook_io::Host;
+use rootbook_objects::{Access, Location};
+
+use super::source::{ARCHIVE, BOARD, PINS};
+use super::{Accepts, Filling, Source, gate};
+use crate::folder::Folder;
+use crate::{Platform, files};
+
+const STORE: &str = "history";
+/// Old files that held more than the store could take.
+const SET_ASIDE: &str = "old-history";
+
+/// The caller has locked the data folder.
+pub(crate) async fn move_own_history(
+    platform: &Arc<dyn Platform>,
+    folder: &Folder,
+    host: &Host,
+) -> Result<()> {
+    let data = folder.data();
+    if !gate::has_archive(&data)? {
+        return Ok(());
+    }
+    tracing::info!("moving this auditor's history to data/{STORE}");
+    let access = Access::from_environment(&data, host.workers.clone());
+    let place = Location::Folder(STORE.into());
+    place.make(&access).await?;
+    let trust = folder.trust()?;
+    let history = History::new(platform.objects(&place, &access)?, trust.ledger);
+    let now_ms = host.clock.unix_ms();
+    let filling = Filling { history, trust, secret: None, now_ms, accepts: Accepts::Damage };
+    let filled = async {
+        let mut source = Source::open("data", &data)?;
+        source.will_be_cleared = true;
+        filling.fill(vec![source]).await
+    };
+    let filled = filled.await.with_context(|| {
+        format!(
+            "cannot move this auditor's history. To start without it, move {ARCHIVE}/, {BOARD}/ and {PINS}/ out of {}",
+            data.display()
+        )
+    })?;
+    for loss in &filled.losses {
+        tracing::error!("{loss}. The old files are kept in data/{SET_ASIDE}");
+    }
+    // The archive last, since it is what tells a start that there is work left.
+    for old in [PINS, BOARD, ARCHIVE] {
+        if files::is_there(&data.join(old))? {
+            let aside = Folder::at(data.join(SET_ASIDE)).made()?.file(old);
+            // One that is a volume cannot be renamed.
+            let left = fs::rename(data.join(old), &aside).map_or(data.join(old), |()| aside);
+            if filled.losses.is_empty() {
+                gate::remove_folder(&left)?;
+            }
+        }
+    }
+    let _unless_it_has_files = fs::remove_dir(data.join(SET_ASIDE));
+    gate::mark_moved(&data)
+}

@@ -1,0 +1,86 @@
+//! The settings that the store has replaced.
+
+use std::fs;
+use std::io::ErrorKind::NotFound;
+
+use anyhow::{Context, Result, ensure};
+use toml_edit::{DocumentMut, Item};
+
+use super::gate::OLD_NOTES;
+use crate::files::{self, Readers};
+use crate::folder::{CONFIG, Folder};
+
+/// By their paths under `[settings]`.
+const REMOVED: [&str; 7] = [
+    "pins",
+    "archive.keep_ms",
+    "archive.leave_free_bytes",
+    "archive.backfill_bytes_per_s",
+    "feed.archive.keep_ms",
+    "feed.archive.leave_free_bytes",
+    "feed.archive.backfill_bytes_per_s",
+];
+/// They allowed for days of history, and now size a cache.
+const CHANGED: [&str; 2] = ["archive.keep_bytes", "feed.archive.keep_bytes"];
+const PERIODS: [&str; 3] = ["archive.keep_ms", "feed.archive.keep_ms", "pins.keep_ms"];
+
+pub(crate) fn require_none_removed(settings: &toml::Table) -> Result<()> {
+    let is_set = |path: &&str| {
+        let mut keys = path.split('.');
+        let first = keys.next().and_then(|key| settings.get(key));
+        first.and_then(|first| keys.try_fold(first, |table, key| table.get(key))).is_some()
+    };
+    let set = Vec::from_iter(REMOVED.into_iter().filter(is_set));
+    ensure!(
+        set.is_empty(),
+        "remove `settings.{}`, by hand or with `rootbook upgrade`. The store keeps the history now, for as long as `rootbook retention` says",
+        set.join("` and `settings.")
+    );
+    Ok(())
+}
+
+fn read(folder: &Folder) -> Result<DocumentMut> {
+    files::parse(&folder.file(CONFIG), str::parse::<DocumentMut>)
+}
+
+fn longest_in(settings: &Item) -> Option<u64> {
+    let period = |path: &str| {
+        let nested = || path.split('.').try_fold(settings, |table, key| table.get(key));
+        settings.get(path).or_else(nested)?.as_integer()?.try_into().ok()
+    };
+    PERIODS.into_iter().filter_map(period).max()
+}
+
+/// The longest that a node was set to keep anything. Its notes outlast a `node.toml` that was cut or
+/// replaced.
+pub(super) fn keep_ms(folder: &Folder) -> Result<u64> {
+    let mut longest = read(folder)?.get("settings").and_then(longest_in);
+    for path in OLD_NOTES.map(|name| folder.data().join(name)) {
+        let bytes = match fs::read(&path) {
+            Err(error) if error.kind() == NotFound => continue,
+            read => read.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let note = String::from_utf8_lossy(&bytes).parse::<DocumentMut>().ok();
+        longest = longest.max(note.and_then(|note| longest_in(note.as_item())));
+    }
+    Ok(longest.unwrap_or(0))
+}
+
+/// Leaves every other line as it is, and says whether that changed the file. `is_old` is false once
+/// the operator may have sized the cache.
+pub(super) fn take_out(folder: &Folder, is_old: bool) -> Result<bool> {
+    fn remove(item: &mut Item, path: &str) -> Option<Item> {
+        let table = item.as_table_like_mut()?;
+        match path.split_once('.') {
+            Some((first, rest)) => remove(table.get_mut(first)?, rest),
+            None => table.remove(path),
+        }
+    }
+    let mut file = read(folder)?;
+    let paths = REMOVED.iter().chain(CHANGED.iter().filter(|_| is_old));
+    let removed = paths.filter_map(|path| remove(file.as_item_mut(), &format!("settings.{path}")));
+    if removed.count() == 0 {
+        return Ok(false);
+    }
+    folder.write(CONFIG, file.to_string(), Readers::Anyone).map(|()| true)
+}
