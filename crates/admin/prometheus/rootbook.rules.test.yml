@@ -194,6 +194,8 @@ tests:
       - { series: 'rootbook_pins_failing{instance="prover-2"}', values: 0 0 0 0 1 0x3 }
       - { series: 'rootbook_refusals_total{instance="prover-1",port="public",status="503"}', values: 0+600x8 }
       - { series: 'rootbook_refusals_total{instance="prover-2",port="public",status="404"}', values: 0+600x8 }
+      - { series: 'rootbook_cosignature_unstored_seconds{instance="relay-1"}', values: 301x8 }
+      - { series: 'rootbook_cosignature_unstored_seconds{instance="relay-2"}', values: 95x8 }
       - { series: 'rootbook_certificate_expiry_time_seconds{instance="prover-1"}', values: 1123200x8 }
       - { series: 'rootbook_certificate_expiry_time_seconds{instance="prover-2"}', values: 1296000x8 }
     alert_rule_test:
@@ -221,6 +223,11 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: prover-1, port: public, status: "503" }
             exp_annotations: { summary: prover-1 is turning users away }
+      - eval_time: 1m
+        alertname: RootbookCosignaturesNotStored
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: relay-1 }
+            exp_annotations: { summary: Cosignatures on relay-1 have waited five minutes for the store }
       - eval_time: 1m
         alertname: RootbookCertificateExpiring
         exp_alerts:

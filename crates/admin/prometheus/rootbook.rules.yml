@@ -36,6 +36,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot use the anchor, which every root waits for"
 
+      # They wait under a minute, or two if another node has to step in for the leader.
+      - alert: RootbookCosignaturesNotStored
+        expr: rootbook_cosignature_unstored_seconds > 300
+        labels: { severity: warning }
+        annotations:
+          summary: "Cosignatures on {{ $labels.instance }} have waited five minutes for the store"
+
       # The age looks back 20 roots, which in a burst are under 5 s old however long the lag.
       - alert: RootbookRootNotCosigned
         expr: rootbook_cluster_uncosigned_age_seconds > 5 or rootbook_cluster_uncosigned_roots >= 20

@@ -4,11 +4,13 @@
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
+use bytes::Bytes;
+pub use rootbook_archive::Cosigner;
 use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Evidence, Root, SignedHeader};
 use rootbook_rpc::{Call, CallError, Peer, Route, State, StatusCode};
 use serde::{Deserialize, Serialize};
 
-pub use crate::cosignature_store::Cosigner;
+use crate::cosignature_store::{Due, MOST_OFFERED};
 use crate::frames::malformed;
 
 /// The most cosignatures in one post or one frame.
@@ -22,6 +24,10 @@ pub(crate) const KEEP_MS: &str = "rootbook-keep-ms";
 /// Above a cosignature for every part of 500 auditors.
 const MAX_BATCH_COSIGNATURES_BYTES: usize = 8 << 20;
 
+/// For all of one member's evidence together.
+pub(crate) const EVIDENCE_BYTES: usize = 256 << 20;
+
+const OFFER_TIMEOUT: Duration = Duration::from_secs(20);
 const TIMEOUT: Duration = Duration::from_secs(3);
 const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a feed server waits for a round of its backfill, before it answers that it is still
@@ -137,6 +143,33 @@ pub async fn uncosigned(
     let numbers =
         Vec::from_iter(bytes.as_chunks().0.iter().copied().map(BatchNumber::from_be_bytes));
     Ok(numbers.as_chunks().0.iter().map(|&[first, last]| first..=last).collect())
+}
+
+/// Those that a feed server wants packed, of the batches up to `last`. None of them is checked.
+pub(crate) async fn unstored_cosignatures(
+    server: &Peer,
+    last: BatchNumber,
+    due: Due,
+) -> Result<Vec<Cosignature>, CallError> {
+    let overdue = due == Due::LongAgo;
+    let path = format!("{}?to={last}&overdue={overdue}", Route::UnstoredCosignatures.path());
+    let call = server.get(&path).timeout(OFFER_TIMEOUT);
+    Cosignature::decode_joined(&call.bytes(MOST_OFFERED * Cosignature::BYTES).await?)
+        .map_err(malformed)
+}
+
+/// Unlike the whole list, it needs no answer from the store.
+pub(crate) async fn evidence_on_disk(server: &Peer) -> Result<Vec<String>, CallError> {
+    server
+        .get(&format!("{}?stored=false", Route::EvidenceNames.path()))
+        .timeout(TIMEOUT)
+        .json()
+        .await
+}
+
+pub(crate) async fn evidence(server: &Peer, name: &str) -> Result<Bytes, CallError> {
+    let path = Route::Evidence.with(&[&name]);
+    server.get(&path).timeout(EVIDENCE_TIMEOUT).bytes(EVIDENCE_BYTES).await
 }
 
 pub async fn post_report(server: &Peer, report: &Report) -> Result<(), CallError> {

@@ -18,6 +18,13 @@ pub(crate) fn member_of(name: &str) -> &str {
     name.split_once('.').map_or(name, |(member, _)| member)
 }
 
+/// Whether a name that a peer gave is safe in a path and as a file's name.
+pub(crate) fn is_plain(name: &str) -> bool {
+    name.len() <= 255
+        && name.ends_with(SUFFIX)
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte))
+}
+
 /// A name without a digest, which only an operator gives, says nothing against its file.
 pub(crate) fn is_damaged(file: &str, encoded: &[u8]) -> bool {
     let parts = file.strip_suffix(SUFFIX).and_then(|stem| stem.rsplit_once('.'));

@@ -36,7 +36,7 @@ pub use archive::{Archive, ArchiveFiles, ReadError, WriteError, missing_deltas, 
 pub use batch::Batch;
 pub use check::check;
 pub use client::{FeedClient, FeedError, Follower, Piece, Sources};
-pub use cosignature_store::{CosignatureStore, Unaccepted};
+pub use cosignature_store::{Beside, CosignatureStore, Unaccepted};
 pub use evidence_files::check_evidence;
 pub use frames::Chunks;
 pub use patience::Failures;

@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 pub use crate::Settings;
 use crate::seen::{NewestFence, answer_rollback_check};
 use crate::{
-    Archive, Chunks, CosignatureStore, FeedClient, FeedError, FeedServer, LiveTrust, Pieces,
+    Archive, Beside, Chunks, CosignatureStore, FeedClient, FeedError, FeedServer, LiveTrust, Pieces,
 };
 use crate::{Sources, WriteError, newest_headers, seen_header};
 
@@ -67,8 +67,10 @@ pub async fn run(
     archive.set_floor(BatchNumber::MAX);
     reached!("start: the relay's archive is open");
 
+    let beside =
+        Beside { archive: archive.clone(), history: history.clone(), transport: transport.clone() };
     let cosignature_store =
-        CosignatureStore::open_beside(&archive, &host, trust.clone(), settings.cosignature_store)
+        CosignatureStore::open_beside(beside, &host, trust.clone(), settings.cosignature_store)
             .await?;
     let ledgers =
         FeedClient::new(&host, transport.clone(), trust.clone(), Sources::Ledgers, settings.client);
@@ -121,7 +123,6 @@ pub async fn run(
         port.serve(crate::StoreRoutes::before(history.clone(), Role::Relay, answer), stop.clone()),
         cosignature_store.run(stop.clone()),
         stop.run_until_cancelled(relay.archive.mend(&relay.ledgers)),
-        stop.run_until_cancelled(relay.server.backfill(&host, &transport, trust, settings.client)),
     );
     Ok(written?)
 }
@@ -371,10 +372,7 @@ impl Relay {
             {
                 (State::Stale, format!("following {source}, which is stale"))
             }
-            (Upstream::Following(source), _) => match self.server.backfill_progress() {
-                Some(work) => (State::Ready, format!("following {source}, and {work}")),
-                None => (State::Ready, format!("following {source}")),
-            },
+            (Upstream::Following(source), _) => (State::Ready, format!("following {source}")),
         };
         NodeStatus {
             batch: head.map(|head| head.batch),

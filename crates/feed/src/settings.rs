@@ -61,15 +61,17 @@ impl Default for ArchiveSettings {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct CosignatureStoreSettings {
-    /// For how many batches each auditor's cosignatures are kept.
+    /// For how many batches each auditor's newest cosignatures are held in memory.
     pub keep_batches: usize,
+    /// How many may wait for the store on a feed server. The auditors share it equally.
+    pub max_unstored: usize,
     /// The least time between two syncs that nobody waits for.
     pub sync_ms: u64,
 }
 
 impl Default for CosignatureStoreSettings {
     fn default() -> Self {
-        Self { keep_batches: 256, sync_ms: 1000 }
+        Self { keep_batches: 256, max_unstored: 1 << 20, sync_ms: 1000 }
     }
 }
 

@@ -27,9 +27,7 @@ impl Past {
         let host = Host { disk: data, ..Self::diskless(workers.clone()) };
         let archive = Archive::open(&host, Default::default()).await?;
         let Some(head) = archive.head() else { return Ok(None) };
-        let cosignatures =
-            CosignatureStore::open_beside(&archive, &host, trust.clone(), Default::default())
-                .await?;
+        let cosignatures = CosignatureStore::open(&host, trust.clone(), Default::default()).await?;
         let feed =
             FeedServer::new(&host, archive, cosignatures, Arc::new(NoPieces), Default::default());
         let pins = Pins::open(&host, trust.clone()).await?;

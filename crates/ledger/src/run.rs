@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use rootbook_archive::History;
-use rootbook_feed::{CosignatureStore, FeedServer, LiveTrust, WriteError};
+use rootbook_feed::{Beside, CosignatureStore, FeedServer, LiveTrust, WriteError};
 use rootbook_io::{Host, Lane, reached};
 use rootbook_protocol::BatchNumber;
 use rootbook_raft::Consensus;
@@ -75,7 +75,11 @@ pub async fn run_on(
     reached!("ledger start: opens its archive");
     let history = PublishedBatches::open(&host, &transport, trust.clone(), &settings).await?;
     let cosignature_store = CosignatureStore::open_beside(
-        &history.archive,
+        Beside {
+            archive: history.archive.clone(),
+            history: store.clone(),
+            transport: transport.clone(),
+        },
         &host,
         trust.clone(),
         settings.feed.cosignature_store,
@@ -129,6 +133,8 @@ pub async fn run_on(
     let handler = routes::handler(node.clone(), feed.clone(), store.clone());
     let handler = rootbook_feed::StoreRoutes::before(store.clone(), Role::Ledger, handler);
     tasks.spawn(port.serve(handler, stop.clone()));
+    let collecting = collect(node.clone(), feed.clone());
+    tasks.spawn(stop.clone().run_until_cancelled_owned(collecting).map(drop));
     let storing = store_until_halted(node.clone(), feed, store.clone());
     tasks.spawn(stop.clone().run_until_cancelled_owned(storing).map(drop));
     let (refuse, refused) = oneshot::channel();
@@ -174,6 +180,16 @@ async fn store_until_halted(node: Arc<Node>, feed: FeedServer, store: History) {
         never = queue::watch(&node) => match never {},
     }
     rollback::spread(&node).await;
+}
+
+/// It goes on after a halt, which is when evidence comes. The work is light, and goes to the leader
+/// because a dead one is soon replaced.
+async fn collect(node: Arc<Node>, feed: FeedServer) {
+    let is_in_charge = || {
+        let status = node.log.status();
+        status.borrow().leader.as_deref().is_none_or(|leader| leader == node.transport.name())
+    };
+    match feed.collect(is_in_charge).await {}
 }
 
 /// All that a node stops doing when it halts.

@@ -171,6 +171,8 @@ routes! {
     PostCosignatures: POST "/v1/cosignatures" => AUDITORS;
     /// The batches that lack an auditor's cosignature
     Uncosigned: GET "/v1/uncosigned/{form}/{key}" => ROLES;
+    /// The cosignatures that are due to go to the store
+    UnstoredCosignatures: GET "/v1/unstored-cosignatures" => LEDGER;
     /// How long the last batches took to be cosigned
     Recent: GET "/v1/recent" => EXCHANGE | MONITOR_KEY;
     /// Each auditor's last report
@@ -190,8 +192,6 @@ routes! {
     Inventory: GET "/v1/inventory" => FEED_SERVERS;
     /// A batch's whole delta, to fill a gap
     Delta: GET "/v1/deltas/{batch}" => FEED_SERVERS;
-    /// One file's worth of cosignatures, to fill a gap
-    CosignatureGroup: GET "/v1/cosignature-groups/{first}" => FEED_SERVERS;
     /// Whether a feed server has all that the others have
     Backfill: GET "/v1/backfill" => EXCHANGE;
 

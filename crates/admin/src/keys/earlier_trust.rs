@@ -15,6 +15,14 @@ use crate::folder::read_trust;
 pub(crate) const EARLIER_TRUST: &str = "earlier-trust";
 const PREFIX: &str = "up-to-";
 
+pub(crate) fn is_earlier_trust(name: &str) -> bool {
+    name.starts_with(PREFIX) && name.ends_with(".json")
+}
+
+pub(crate) fn last_batch_in(name: &str) -> Option<BatchNumber> {
+    name.strip_prefix(PREFIX)?.strip_prefix("batch-")?.strip_suffix(".json")?.parse().ok()
+}
+
 impl Cluster {
     /// Keeps `trust` for the batches up to `last`. If the ledger could not say which that is, the
     /// file has no end, and is named for the roster's edition.
@@ -55,7 +63,7 @@ impl Cluster {
         }
         for entry in fs::read_dir(&folder.path)? {
             let name = entry?.file_name().to_string_lossy().into_owned();
-            if name.starts_with(PREFIX) && name.ends_with(".json") {
+            if is_earlier_trust(&name) {
                 let kept = read_trust(&folder.file(&name))?;
                 let updated = in_light_of(newest, kept.clone());
                 if updated != kept {

@@ -1,6 +1,7 @@
 //! Runs one node from its folder.
 
 mod copied;
+mod editions;
 pub(crate) mod first_relay;
 mod memory;
 pub(crate) mod process;

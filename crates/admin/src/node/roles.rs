@@ -18,6 +18,7 @@ use crate::config::Config;
 use crate::folder::{self, Folder};
 use crate::founding::genesis;
 use crate::identity::form_of;
+use crate::node::editions;
 use crate::node::settings::from_settings;
 use crate::store::{Store, StoreSection, holder_of};
 use crate::upgrade;
@@ -173,6 +174,13 @@ impl Prepared {
             Self::Ledger(keys, section, settings) => {
                 let anchor = open(&section, host.workers.clone())?.anchor(section.anchor_id())?;
                 let store = (anchor, history(&section)?);
+                tokio::spawn(editions::keep(
+                    platform.clone(),
+                    (holder_of(&folder.path)?, folder.clone()),
+                    store.1.clone(),
+                    transport.clone(),
+                    trust.clone(),
+                ));
                 rootbook_ledger::run(host, transport, keys, store, trust, settings, shutdown)
                     .await?
             }

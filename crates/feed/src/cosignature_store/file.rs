@@ -1,5 +1,5 @@
-//! The cosignature store on disk: files of records, each a cosignature (which starts with its own
-//! format version) and a CRC-32 of it. Records are appended, and now and then a file is replaced.
+//! The cosignature store on disk: a log of records, each a cosignature (which starts with its own
+//! format version) and a CRC-32 of it. Records are appended, and now and then the file is replaced.
 
 use std::io;
 
@@ -7,7 +7,7 @@ use rootbook_io::{Disk, reached};
 use rootbook_protocol::{Cosignature, Encoded};
 
 pub(super) const FOLDER: &str = "board";
-pub(super) const WINDOW: &str = "cosignatures";
+pub(super) const LOG: &str = "cosignatures";
 pub(super) const RECORD_BYTES: usize = Cosignature::BYTES + 4;
 /// The least that the kernel fails to read at once.
 const PAGE_BYTES: usize = 4096;
@@ -23,22 +23,22 @@ fn encode(cosignatures: &[Cosignature]) -> Vec<u8> {
 }
 
 /// Each record, or `None` where it is torn, damaged or unreadable. One bad record costs no other.
-pub(super) fn read(disk: &dyn Disk, name: &str) -> io::Result<Vec<Option<Cosignature>>> {
-    match disk.read(name) {
+pub(super) fn read(disk: &dyn Disk) -> io::Result<Vec<Option<Cosignature>>> {
+    match disk.read(LOG) {
         Ok(whole) => Ok(decode(&whole.unwrap_or_default())),
-        Err(_) => read_around_bad_pages(disk, name).map(|bytes| decode(&bytes)),
+        Err(_) => read_around_bad_pages(disk).map(|bytes| decode(&bytes)),
     }
 }
 
 /// A bad page becomes zeros, which fail their checksums. Its cosignatures are then asked for again,
 /// and the next write replaces the file.
-fn read_around_bad_pages(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
-    let file = disk.open(name)?;
+fn read_around_bad_pages(disk: &dyn Disk) -> io::Result<Vec<u8>> {
+    let file = disk.open(LOG)?;
     let mut bytes = vec![0; file.size()? as usize];
     for (page, offset) in bytes.chunks_mut(PAGE_BYTES).zip((0..).step_by(PAGE_BYTES)) {
         if let Err(error) = file.read_at(offset, page) {
             reached!("cosignatures: a page cannot be read");
-            tracing::warn!(%error, name, offset, "cannot read some cosignatures");
+            tracing::warn!(%error, offset, "cannot read some cosignatures");
             page.fill(0);
         }
     }
@@ -55,17 +55,12 @@ pub(super) fn decode(bytes: &[u8]) -> Vec<Option<Cosignature>> {
     bytes.chunks_exact(RECORD_BYTES).map(decode).collect()
 }
 
-pub(super) fn replace(disk: &dyn Disk, name: &str, cosignatures: &[Cosignature]) -> io::Result<()> {
-    disk.replace(name, &encode(cosignatures))
+pub(super) fn replace(disk: &dyn Disk, cosignatures: &[Cosignature]) -> io::Result<()> {
+    disk.replace(LOG, &encode(cosignatures))
 }
 
-pub(super) fn append(
-    disk: &dyn Disk,
-    name: &str,
-    records: usize,
-    new: &[Cosignature],
-) -> io::Result<()> {
-    let file = disk.open(name)?;
+pub(super) fn append(disk: &dyn Disk, records: usize, new: &[Cosignature]) -> io::Result<()> {
+    let file = disk.open(LOG)?;
     file.write_at((records * RECORD_BYTES) as u64, &encode(new))?;
     file.sync()
 }

@@ -75,7 +75,7 @@ impl CosignatureStore {
         loop {
             if let (FrameKind::Cosignatures, payload) = frames.next().await? {
                 let wanted_from = from();
-                self.0.window.lock().wanted_from = wanted_from;
+                self.0.held.lock().window.wanted_from = wanted_from;
                 let added =
                     self.add(Cosignature::decode_joined(&payload).map_err(malformed)?).await;
                 if added == Err(Unaccepted::Forged) {

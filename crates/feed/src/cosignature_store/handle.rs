@@ -1,24 +1,23 @@
 //! The store's shared state: opening it, adding to it and reading from it.
 
-use std::collections::BTreeMap;
 use std::io;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rootbook_io::{Disk, Host, Lane, Turns, Workers};
+use rootbook_archive::History;
+use rootbook_io::{Disk, Host, Lane, Metrics, Turns, Workers};
 use rootbook_protocol::{BatchNumber, Cosignature, Header, PublicKey, Trust};
+use rootbook_rpc::Transport;
 use tokio::sync::watch;
 
-use super::window::Window;
-use super::{Cosigner, file, group_files};
+use super::held::{Held, Room};
+use super::{Due, file};
 use crate::calls::MAX_COSIGNATURES;
 use crate::{Archive, CosignatureStoreSettings, LiveTrust};
 
-/// Past this, those that have left are filed at once, and adding waits for that.
-pub(super) const FILED_AT_ONCE: usize = 4096;
-/// An auditor with no more than this among them does not wait.
-const UNFILED_SHARE: usize = 128;
+/// An auditor can sign any batch number. If a feed server is further behind than this, half an hour
+/// at full rate, the one that its auditors read has their cosignatures.
+const MOST_BATCHES_AHEAD: u64 = 1 << 12;
 /// Jobs that check signatures, so that however many are posted, a root waits behind this many.
 const CHECKS_AT_ONCE: usize = 2;
 
@@ -29,6 +28,27 @@ pub enum Unaccepted {
     Stranger,
     #[error("a cosignature is forged")]
     Forged,
+    #[error("too many of this auditor's cosignatures are waiting for the store")]
+    Full,
+}
+
+/// What only a feed server has.
+#[derive(Clone)]
+pub struct Beside {
+    pub archive: Archive,
+    pub history: History,
+    pub transport: Transport,
+}
+
+impl Beside {
+    pub(crate) fn head(&self) -> Option<BatchNumber> {
+        self.archive.head().map(|head| head.batch())
+    }
+
+    /// A feed server's auditors may be behind it or ahead of it.
+    fn oldest_wanted(&self, settings: &CosignatureStoreSettings) -> BatchNumber {
+        self.head().unwrap_or_default().saturating_sub(settings.keep_batches as u64 / 2)
+    }
 }
 
 /// Cheap to clone. Nothing reaches the disk unless [`Self::run`] is running.
@@ -39,33 +59,21 @@ pub(super) struct Shared {
     pub(super) disk: Arc<dyn Disk>,
     pub(super) workers: Arc<dyn Workers>,
     pub(super) checks: Turns,
-    /// On a feed server, whose group files go as far back as this does.
-    pub(super) archive: Option<Archive>,
-    pub(super) look_ups: Turns,
+    pub(super) metrics: Metrics,
+    pub(super) beside: Option<Beside>,
     pub(super) trust: LiveTrust,
     pub(super) settings: CosignatureStoreSettings,
-    pub(super) window: Mutex<Window>,
-    pub(super) sums: Arc<tokio::sync::Mutex<Sums>>,
+    pub(super) held: Mutex<Held>,
+    pub(super) packing: tokio::sync::Mutex<()>,
     /// The window's end.
     pub(super) added: watch::Sender<u64>,
     pub(super) written: watch::Sender<Written>,
 }
 
-#[derive(Default)]
-pub(super) struct Sums {
-    /// For each group file, the size that it had when it was last read, and its sum.
-    pub(super) files: BTreeMap<BatchNumber, (u64, u64)>,
-    pub(super) scrub_from: BatchNumber,
-    /// Files that no longer read as their sums say.
-    pub(super) suspects: Vec<BatchNumber>,
-    /// When a long pass over all the files last ended.
-    pub(super) reread_at: Option<tokio::time::Instant>,
-}
-
 #[derive(Clone, Default)]
 pub(super) struct Written {
-    /// The window's end when it was last written.
-    pub(super) cursor: u64,
+    /// How many had been added when it was last written.
+    pub(super) additions: u64,
     /// How many records the file has, if it is known to be sound.
     pub(super) records: Option<usize>,
     /// Why the last attempt failed.
@@ -81,58 +89,73 @@ impl CosignatureStore {
         Self::start(host, trust, settings, None).await
     }
 
-    /// A feed server's cosignature store, which keeps every batch's cosignatures for as long as
-    /// `archive` has its delta.
+    /// A feed server's, which keeps every cosignature until it is in the store.
     pub async fn open_beside(
-        archive: &Archive,
+        beside: Beside,
         host: &Host,
         trust: LiveTrust,
         settings: CosignatureStoreSettings,
     ) -> io::Result<Self> {
-        Self::start(host, trust, settings, Some(archive.clone())).await
+        Self::start(host, trust, settings, Some(beside)).await
     }
 
     async fn start(
         host: &Host,
         trust: LiveTrust,
         settings: CosignatureStoreSettings,
-        archive: Option<Archive>,
+        beside: Option<Beside>,
     ) -> io::Result<Self> {
         let data = host.disk.clone();
         let read = move || {
             let disk = data.folder(file::FOLDER)?;
-            file::read(&*disk, file::WINDOW).map(|records| (disk, records))
+            file::read(&*disk).map(|records| (disk, records))
         };
         let (disk, records) = host.workers.run(Lane::Disk, read).await?;
-        let mut window = Window::new(settings.keep_batches, archive.is_some());
-        window.wanted_from =
-            archive.as_ref().map_or(BatchNumber::GENESIS, |it| oldest_wanted(it, &settings));
+        let mut held = Held::new(settings.keep_batches);
+        held.window.wanted_from =
+            beside.as_ref().map_or(BatchNumber::GENESIS, |it| it.oldest_wanted(&settings));
         let is_kept = |one: &Cosignature| {
             let trust = trust.borrow();
-            trust.auditor_of(one).is_some() || (archive.is_some() && is_unlisted(&trust, one))
+            trust.auditor_of(one).is_some() || (beside.is_some() && is_unlisted(&trust, one))
         };
-        records.into_iter().flatten().filter(is_kept).for_each(|one| window.add(one));
-        let (added, window) = (watch::Sender::new(window.end()), Mutex::new(window));
-        let workers = host.workers.clone();
-        let checks = Turns::new(workers.clone(), Lane::Compute, CHECKS_AT_ONCE);
-        let look_ups = Turns::new(workers.clone(), Lane::Disk, 1);
+        // The log does not say which were seen in the store, so all are looked for again.
+        let room =
+            beside.as_ref().map(|_| Room { last_batch: BatchNumber::MAX, per_auditor: usize::MAX });
+        for one in records.into_iter().flatten().filter(is_kept) {
+            held.add(one, room).expect("the room has no limit");
+        }
         Ok(Self(Arc::new(Shared {
             disk,
-            workers,
-            checks,
-            archive,
-            look_ups,
+            workers: host.workers.clone(),
+            checks: Turns::new(host.workers.clone(), Lane::Compute, CHECKS_AT_ONCE),
+            metrics: host.metrics.clone(),
+            beside,
             trust,
             settings,
-            window,
-            sums: Arc::default(),
-            added,
+            added: watch::Sender::new(held.window.end()),
+            held: Mutex::new(held),
+            packing: tokio::sync::Mutex::default(),
             written: watch::Sender::default(),
         })))
     }
 
+    pub(crate) fn beside(&self) -> &Beside {
+        self.0.beside.as_ref().expect("only a feed server uses the store")
+    }
+
+    /// Whether auditors post here. Otherwise cosignatures come only from the store.
+    pub(crate) fn is_posted_to(&self) -> bool {
+        self.0.beside.as_ref().is_none_or(|Beside { transport, .. }| {
+            transport.roster().feed_servers().any(|it| it.name == transport.name())
+        })
+    }
+
+    pub(crate) fn history(&self) -> Option<History> {
+        self.0.beside.as_ref().map(|beside| beside.history.clone())
+    }
+
     /// Keeps those that an enrolled auditor signed. One that is here already costs no check. A feed
-    /// server keeps them for any batch that it has, and [`Self::stored`] waits for its disk.
+    /// server keeps them for any batch, and [`Self::stored`] waits for its disk.
     pub async fn add(&self, cosignatures: Vec<Cosignature>) -> Result<(), Unaccepted> {
         self.add_from(None, cosignatures).await
     }
@@ -141,6 +164,23 @@ impl CosignatureStore {
     /// yet to list. That file is copied by hand, and an auditor need not sign them a second time.
     pub(crate) async fn add_from(
         &self,
+        poster: Option<PublicKey>,
+        cosignatures: Vec<Cosignature>,
+    ) -> Result<(), Unaccepted> {
+        let auditors = self.trust().auditors.iter().filter(|it| it.last_batch.is_none()).count();
+        let room = self.0.beside.as_ref().map(|beside| Room {
+            last_batch: beside
+                .head()
+                .unwrap_or(BatchNumber::MAX)
+                .saturating_add(MOST_BATCHES_AHEAD),
+            per_auditor: self.0.settings.max_unstored.div_ceil(auditors.max(1)),
+        });
+        self.add_within(room, poster, cosignatures).await
+    }
+
+    pub(super) async fn add_within(
+        &self,
+        room: Option<Room>,
         poster: Option<PublicKey>,
         mut cosignatures: Vec<Cosignature>,
     ) -> Result<(), Unaccepted> {
@@ -154,58 +194,53 @@ impl CosignatureStore {
         });
         let mut outcome =
             if cosignatures.len() == offered { Ok(()) } else { Err(Unaccepted::Stranger) };
+        let (checked, mut unchecked): (Vec<_>, Vec<_>);
         {
-            let from = self.0.archive.as_ref().map(|it| oldest_wanted(it, &self.0.settings));
-            let mut window = self.0.window.lock();
-            window.wanted_from = from.unwrap_or(window.wanted_from);
-            cosignatures.retain(|one| window.wants(one));
+            let from = self.0.beside.as_ref().map(|it| it.oldest_wanted(&self.0.settings));
+            let mut held = self.0.held.lock();
+            held.window.wanted_from = from.unwrap_or(held.window.wanted_from);
+            (checked, unchecked) = cosignatures.into_iter().partition(|one| held.window.has(one));
+            unchecked.retain(|one| {
+                held.window.wants(one) || room.is_some_and(|room| held.is_for_outbox(one, room))
+            });
         }
+        let mut fits = self.hold(checked, room);
         // In short jobs, so that a long list never holds a thread that a root is waiting for.
-        for some in cosignatures.chunks(16).map(<[_]>::to_vec) {
-            self.wait_for_room(&some).await;
+        for some in unchecked.chunks(16).map(<[_]>::to_vec) {
             let check = move || some.into_iter().partition(Cosignature::is_signed);
             let (signed, forged): (Vec<_>, Vec<_>) = self.0.checks.run(check).await;
             if !forged.is_empty() {
                 outcome = Err(Unaccepted::Forged);
             }
-            let mut window = self.0.window.lock();
-            signed.into_iter().for_each(|one| window.add(one));
-            self.0.added.send_replace(window.end());
+            fits = fits.and(self.hold(signed, room));
+        }
+        fits.and(outcome)
+    }
+
+    fn hold(&self, checked: Vec<Cosignature>, room: Option<Room>) -> Result<(), Unaccepted> {
+        let mut held = self.0.held.lock();
+        let before = held.additions;
+        let mut outcome = Ok(());
+        for one in checked {
+            outcome = outcome.and(held.add(one, room));
+        }
+        if held.additions > before {
+            self.0.added.send_replace(held.window.end());
         }
         outcome
     }
 
     /// On a feed server, waits until all that was added before this call would outlast a power cut.
     pub async fn stored(&self) -> io::Result<()> {
-        if self.0.archive.is_none() {
+        if self.0.beside.is_none() {
             return Ok(());
         }
-        let end = self.0.window.lock().end();
-        let written = self.until_written(|written| written.cursor >= end).await;
-        written.failure.map_or(Ok(()), |failure| Err(io::Error::other(failure)))
-    }
-
-    /// Keeps a backlog from arriving faster than it is filed, and holds up no other auditor.
-    async fn wait_for_room(&self, new: &[Cosignature]) {
-        let is_theirs =
-            |(_, old): &(_, &Cosignature)| new.iter().any(|it| it.auditor == old.auditor);
-        self.until_written(|_| {
-            let window = self.0.window.lock();
-            window.unfiled().len() <= FILED_AT_ONCE
-                || window.unfiled().filter(is_theirs).nth(UNFILED_SHARE).is_none()
-        })
-        .await;
-    }
-
-    async fn until_written(&self, is_done: impl Fn(&Written) -> bool) -> Written {
+        let additions = self.0.held.lock().additions;
         let mut changes = self.0.written.subscribe();
-        loop {
-            let written = changes.borrow_and_update().clone();
-            if written.failure.is_some() || is_done(&written) {
-                return written;
-            }
-            changes.changed().await.expect("the store holds the sender");
-        }
+        let written =
+            changes.wait_for(|it| it.failure.is_some() || it.additions >= additions).await;
+        let failure = written.expect("the store holds the sender").failure.clone();
+        failure.map_or(Ok(()), |failure| Err(io::Error::other(failure)))
     }
 
     /// The cosignatures of exactly this header, by auditors who are enrolled now.
@@ -214,34 +249,12 @@ impl CosignatureStore {
         let counts = |one: &&Cosignature| {
             one.header == hash && one.slices.fits(header.slicing) && trust.auditor_of(one).is_some()
         };
-        self.0.window.lock().of_batch(header.batch).filter(counts).copied().collect()
+        self.0.held.lock().window.of_batch(header.batch).filter(counts).copied().collect()
     }
 
-    /// All that it has for a batch of any age, under whatever header and key.
-    pub(crate) async fn of_batch(&self, batch: BatchNumber) -> io::Result<Vec<Cosignature>> {
-        // Memory first, since a cosignature leaves it only once it is on disk.
-        let mut found: Vec<_> = {
-            let window = self.0.window.lock();
-            let unfiled = window.unfiled().map(|(_, one)| one).filter(|one| one.batch == batch);
-            window.of_batch(batch).chain(unfiled).copied().collect()
-        };
-        let disk = self.0.disk.clone();
-        found.extend(self.0.look_ups.run(move || group_files::of_batch(&*disk, batch)).await?);
-        Ok(found)
-    }
-
-    /// Those of `batches` that this feed server keeps, and knows that it lacks `cosigner`'s
-    /// cosignature of.
-    pub(crate) fn uncosigned(
-        &self,
-        cosigner: Cosigner,
-        batches: RangeInclusive<BatchNumber>,
-    ) -> Vec<RangeInclusive<BatchNumber>> {
-        let kept = self.0.archive.as_ref().and_then(|it| Some((it.oldest()?, it.head()?.batch())));
-        let Some((oldest, newest)) = kept else { return Vec::new() };
-        let (from, to) = batches.into_inner();
-        let from = from.max(self.trust().first_batch_of(cosigner.auditor));
-        self.0.window.lock().gaps(cosigner, from.max(oldest)..=to.min(newest))
+    /// Those that a ledger node should pack now, of the batches up to `last`.
+    pub(crate) fn offer(&self, last: BatchNumber, due: Due) -> Vec<Cosignature> {
+        self.0.held.lock().outbox.offer(last, due)
     }
 
     /// Waits, with no time-out of its own, until [`Self::cosignatures`] are `enough`.
@@ -277,7 +290,7 @@ impl CosignatureStore {
     pub(crate) async fn next(&self, cursor: &mut u64, from: BatchNumber) -> Vec<Cosignature> {
         loop {
             self.grown_past(*cursor).await;
-            let window = self.0.window.lock();
+            let window = &self.0.held.lock().window;
             let wanted = window.since(*cursor).filter(|(_, one)| one.batch >= from);
             let (arrivals, some): (Vec<_>, Vec<_>) = wanted.take(MAX_COSIGNATURES).unzip();
             *cursor = arrivals.last().map_or(window.end(), |last| last + 1);
@@ -289,13 +302,6 @@ impl CosignatureStore {
 }
 
 /// Whether the trust file lacks its key, even as a revoked one.
-fn is_unlisted(trust: &Trust, one: &Cosignature) -> bool {
+pub(super) fn is_unlisted(trust: &Trust, one: &Cosignature) -> bool {
     trust.auditors.iter().all(|auditor| auditor.key != one.auditor)
-}
-
-/// A feed server's auditors may be behind it or ahead of it.
-fn oldest_wanted(archive: &Archive, settings: &CosignatureStoreSettings) -> BatchNumber {
-    archive.head().map_or(BatchNumber::GENESIS, |head| {
-        head.batch().saturating_sub(settings.keep_batches as u64 / 2)
-    })
 }

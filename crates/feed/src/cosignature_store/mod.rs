@@ -1,22 +1,21 @@
-//! Checked cosignatures, kept across restarts.
+//! Checked cosignatures, on their way to receipts and to the store.
 //!
-//! The *window* holds each auditor's newest in memory, and is logged to `board/cosignatures`. On a
-//! feed server, those that leave it move to *group files* of 64 batches each, which last as long as
-//! the batches' deltas. A feed server syncs before it answers a post, and a proof server once a
-//! second. What damage takes is fetched again from other feed servers, or from its auditor.
+//! The *window* holds each auditor's newest in memory. A feed server also has an *outbox*, where each
+//! stays until the feed server has itself read it from the store. Both are logged to
+//! `board/cosignatures`. A feed server syncs before it answers a post, and a proof server once a
+//! second. What damage takes is signed again by its auditor.
 
-mod coverage;
 mod file;
 mod follow;
-mod group_files;
-mod groups;
 mod handle;
-mod mend;
+mod held;
 mod offline;
+mod outbox;
+mod packing;
+mod packs;
 mod window;
 mod writer;
 
-pub use coverage::Cosigner;
-pub(crate) use group_files::GROUP_BATCHES;
-pub use handle::{CosignatureStore, Unaccepted};
+pub use handle::{Beside, CosignatureStore, Unaccepted};
 pub(crate) use offline::check;
+pub(crate) use outbox::{Due, MOST_OFFERED};

@@ -3,12 +3,10 @@
 //! Those for batches far ahead of the node's own are bounded apart. They may be of a chain that a
 //! thief signed, and must not push out the same auditor's cosignatures of the true one.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Bound, RangeInclusive};
+use std::collections::BTreeMap;
+use std::ops::Bound;
 
 use rootbook_protocol::{BatchNumber, Cosignature, PublicKey};
-
-use super::coverage::{Cosigner, Coverage};
 
 /// One for each key range of an auditor that is split over machines.
 pub(super) const PER_AUDITOR_AND_BATCH: usize = 64;
@@ -16,7 +14,6 @@ pub(super) const PER_AUDITOR_AND_BATCH: usize = 64;
 #[derive(Default)]
 pub(super) struct Window {
     keep_batches: usize,
-    has_group_files: bool,
     /// The `keep_batches` from this one on are never pushed out.
     pub(super) wanted_from: BatchNumber,
     /// By order of arrival, so that a reader needs only a cursor, and no queue of its own.
@@ -24,16 +21,11 @@ pub(super) struct Window {
     arrivals: u64,
     /// The arrivals of each auditor's newest batches.
     by_auditor: BTreeMap<PublicKey, BTreeMap<BatchNumber, Vec<u64>>>,
-    /// The other arrivals, which stay until the group files have them.
-    unfiled: BTreeSet<u64>,
-    pub(super) filed: Coverage,
-    /// From which batch on `filed` tells of what earlier runs left in the group files.
-    pub(super) surveyed_from: Option<BatchNumber>,
 }
 
 impl Window {
-    pub(super) fn new(keep_batches: usize, has_group_files: bool) -> Self {
-        Self { keep_batches, has_group_files, ..Self::default() }
+    pub(super) fn new(keep_batches: usize) -> Self {
+        Self { keep_batches, ..Self::default() }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -51,7 +43,7 @@ impl Window {
         let Some(kept) = batches.get(&new.batch) else {
             let (side, most) = self.side_of(new.batch);
             let newer = batches.range(side).filter(|it| *it.0 > new.batch);
-            return newer.count() < most || (self.has_group_files && !self.filed.has(new));
+            return newer.count() < most;
         };
         let claim = |one: &Cosignature| (one.header, one.form, one.slices);
         kept.len() < PER_AUDITOR_AND_BATCH
@@ -66,9 +58,10 @@ impl Window {
         }
     }
 
-    pub(super) fn add(&mut self, new: Cosignature) {
+    /// Says whether it was wanted.
+    pub(super) fn add(&mut self, new: Cosignature) -> bool {
         if !self.wants(&new) {
-            return;
+            return false;
         }
         let (side, most) = self.side_of(new.batch);
         let batches = self.by_auditor.entry(new.auditor).or_default();
@@ -77,34 +70,14 @@ impl Window {
         self.arrivals += 1;
         let oldest = batches.range(side).rev().skip(most).map(|(batch, _)| *batch);
         for arrival in Vec::from_iter(oldest).iter().filter_map(|it| batches.remove(it)).flatten() {
-            if self.has_group_files {
-                self.unfiled.insert(arrival);
-            } else {
-                self.arrived.remove(&arrival);
-            }
+            self.arrived.remove(&arrival);
         }
+        true
     }
 
-    /// Each with its number of arrival.
-    pub(super) fn unfiled(&self) -> impl ExactSizeIterator<Item = (u64, &Cosignature)> {
-        self.unfiled.iter().map(|arrival| (*arrival, &self.arrived[arrival]))
-    }
-
-    pub(super) fn forget(&mut self, arrival: u64) {
-        assert!(self.unfiled.remove(&arrival), "only those that have left the window may go");
-        self.arrived.remove(&arrival);
-    }
-
-    /// Those of `batches` of which `cosigner`'s is known to be neither here nor in the group files.
-    pub(super) fn gaps(
-        &self,
-        cosigner: Cosigner,
-        batches: RangeInclusive<BatchNumber>,
-    ) -> Vec<RangeInclusive<BatchNumber>> {
-        let Some(surveyed_from) = self.surveyed_from else { return Vec::new() };
-        let here = self.arrived.values().filter(|one| Cosigner::of(one) == cosigner);
-        let known = surveyed_from.max(*batches.start())..=*batches.end();
-        self.filed.gaps(cosigner, known, here.map(|one| one.batch))
+    pub(super) fn has(&self, one: &Cosignature) -> bool {
+        let kept = self.by_auditor.get(&one.auditor).and_then(|batches| batches.get(&one.batch));
+        kept.into_iter().flatten().any(|arrival| self.arrived[arrival] == *one)
     }
 
     pub(super) fn of_batch(&self, batch: BatchNumber) -> impl Iterator<Item = &Cosignature> {

@@ -81,7 +81,8 @@ impl FeedServer {
         settings: ServerSettings,
     ) -> Self {
         let latencies = Latencies::start(host, source.archive.clone(), cosignatures.clone());
-        let inbox = Inbox::new(host, source.archive.settings().leave_free_bytes);
+        let inbox =
+            Inbox::new(host, cosignatures.history(), source.archive.settings().leave_free_bytes);
         let (source, slots) = (Arc::new(source), Mutex::default());
         let streams_end = CancellationToken::new();
         Self(Arc::new(Shared {

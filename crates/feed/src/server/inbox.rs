@@ -3,23 +3,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rootbook_archive::History;
 use rootbook_io::{Disk, Host, Lane, Workers};
 use rootbook_protocol::{Encoded, Evidence};
 use rootbook_rpc::{Refusal, Request, StatusCode, declared_bytes, read_body};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::calls::{Report, Reported};
+use super::stored_evidence::{Listed, StoredEvidence};
+use crate::calls::{EVIDENCE_BYTES, Report, Reported};
 use crate::evidence_files::{self, FOLDER, SUFFIX, is_damaged, list, member_of};
 
 /// An auditor halts at its first finding, so it has no honest use for many.
-const EVIDENCE_PER_MEMBER: usize = 4;
-/// For all of one member's together.
-pub(super) const EVIDENCE_BYTES: usize = 256 << 20;
+pub(super) const EVIDENCE_PER_MEMBER: usize = 4;
 /// Evidence is held in memory whole, so anything larger is taken from only two members at once.
 const SMALL_EVIDENCE_BYTES: u64 = 8 << 20;
 const LARGE_EVIDENCE_AT_ONCE: usize = 2;
@@ -29,19 +28,18 @@ const DETAIL_CHARS: usize = 1000;
 
 pub(super) struct Inbox {
     data: Arc<dyn Disk>,
-    workers: Arc<dyn Workers>,
+    pub(super) workers: Arc<dyn Workers>,
     reports: Mutex<BTreeMap<String, (Instant, Report)>>,
     /// Held while evidence is written, so that the limit on it holds.
     writing: Arc<tokio::sync::Mutex<()>>,
     large_evidence: Semaphore,
-    /// When a scrub last began, unless damage has shown since.
-    scrubbed: Mutex<Option<Instant>>,
+    stored: Option<StoredEvidence>,
     /// What new batches need, and evidence may not take.
     leave_free_bytes: u64,
 }
 
 impl Inbox {
-    pub(super) fn new(host: &Host, leave_free_bytes: u64) -> Self {
+    pub(super) fn new(host: &Host, history: Option<History>, leave_free_bytes: u64) -> Self {
         let (data, workers) = (host.disk.clone(), host.workers.clone());
         let large_evidence = Semaphore::new(LARGE_EVIDENCE_AT_ONCE);
         Self {
@@ -50,7 +48,7 @@ impl Inbox {
             reports: Mutex::default(),
             writing: Arc::default(),
             large_evidence,
-            scrubbed: Mutex::default(),
+            stored: history.map(StoredEvidence::new),
             leave_free_bytes,
         }
     }
@@ -140,69 +138,44 @@ impl Inbox {
         .await
     }
 
-    /// Sets damaged evidence aside, once in each `pause` or when a read has met some: it may be the
-    /// last copy, and still prove its point. It leaves what `own_name` found itself, since a relay
-    /// stays halted only while that file is there.
-    ///
-    /// Gives the names of the files that are left damaged or unreadable.
-    pub(super) async fn scrub_evidence(
-        &self,
-        own_name: &str,
-        pause: Duration,
-    ) -> Result<BTreeSet<String>, Refusal> {
-        if self.scrubbed.lock().is_some_and(|at| at.elapsed() < pause) {
-            return Ok(BTreeSet::new());
+    /// With those in the store, whichever feed server they were posted to.
+    pub(super) async fn all_evidence_names(&self) -> Result<BTreeSet<String>, Refusal> {
+        let mut names = BTreeSet::from_iter(self.evidence_names().await?);
+        let Some(stored) = &self.stored else { return Ok(names) };
+        let Listed { files, damage } = stored.list().await.map_err(Refusal::unavailable)?;
+        names.extend(files.into_iter().map(|(name, _)| name));
+        match damage {
+            Some(damage) if names.is_empty() => Err(Refusal::unavailable(damage)),
+            _ => Ok(names),
         }
-        *self.scrubbed.lock() = Some(Instant::now());
-        let (own_name, writing) = (own_name.to_owned(), self.writing.clone().lock_owned().await);
-        let scrub = move |folder: &dyn Disk| {
-            let _writing = writing;
-            let is_left_unsound = |name: &String| match folder.read(name) {
-                Ok(Some(encoded)) if is_damaged(name, &encoded) => {
-                    tracing::warn!(file = format!("{FOLDER}/{name}"), "damaged evidence");
-                    let aside = format!("{name}.damaged");
-                    member_of(name) == own_name || folder.rename(name, &aside).is_err()
-                }
-                read => read.is_err(),
-            };
-            Ok(BTreeSet::from_iter(list(folder)?.into_iter().filter(is_left_unsound)))
-        };
-        let left = self.in_folder(scrub).await;
-        if !left.as_ref().is_ok_and(BTreeSet::is_empty) {
-            *self.scrubbed.lock() = None;
+    }
+
+    /// The first that `member` has left on this disk. An operator ends a relay's halt by removing it.
+    pub(super) async fn evidence_from(&self, member: &str) -> Result<Option<Bytes>, Refusal> {
+        match self.evidence_names().await?.iter().find(|name| member_of(name) == member) {
+            Some(name) => self.sound_copy(name).await,
+            None => Ok(None),
         }
-        left
     }
 
-    /// The first that `member` has left.
-    pub(super) async fn evidence_from(&self, member: &str) -> Result<Option<Vec<u8>>, Refusal> {
-        let member = member.to_owned();
-        self.read_first(move |name| member_of(name) == member).await
+    pub(super) async fn evidence(&self, name: &str) -> Result<Bytes, Refusal> {
+        self.sound_copy(name).await?.ok_or_else(|| Refusal::not_found("no such evidence"))
     }
 
-    pub(super) async fn evidence(&self, name: &str) -> Result<Vec<u8>, Refusal> {
-        let name = name.to_owned();
-        let read = self.read_first(move |kept| kept == name).await?;
-        read.ok_or_else(|| Refusal::not_found("no such evidence"))
-    }
-
-    /// A damaged file counts as none.
-    async fn read_first(
-        &self,
-        is_wanted: impl Fn(&str) -> bool + Send + 'static,
-    ) -> Result<Option<Vec<u8>>, Refusal> {
+    async fn sound_copy(&self, name: &str) -> Result<Option<Bytes>, Refusal> {
+        let file = name.to_owned();
         let read = move |folder: &dyn Disk| {
-            let Some(name) = list(folder)?.into_iter().find(|name| is_wanted(name)) else {
-                return Ok(None);
-            };
-            Ok(folder.read(&name)?.map(|encoded| (is_damaged(&name, &encoded), encoded)))
+            let encoded = if list(folder)?.contains(&file) { folder.read(&file)? } else { None };
+            Ok(encoded.filter(|encoded| !is_damaged(&file, encoded)).map(Bytes::from))
         };
-        let Some((is_damaged, encoded)) = self.in_folder(read).await? else { return Ok(None) };
-        if is_damaged {
-            *self.scrubbed.lock() = None;
-            return Ok(None);
+        let own = self.in_folder(read).await;
+        match &self.stored {
+            Some(stored) if !matches!(own, Ok(Some(_))) => {
+                let copy = stored.read(name).await.map_err(Refusal::unavailable)?;
+                if copy.is_some() { Ok(copy) } else { own }
+            }
+            _ => own,
         }
-        Ok(Some(encoded))
     }
 
     async fn in_folder<T: Send + 'static>(

@@ -31,9 +31,6 @@ pub(super) struct Latencies {
 
 struct Timings {
     ages: Ages,
-    /// Auditors do not call this feed server. Cosignatures come only with the backfill, too late
-    /// to be worth timing.
-    is_indirect: bool,
     by_auditor: Labelled<Histogram>,
     intervals: Histogram,
     batches: BTreeMap<BatchNumber, Timing>,
@@ -56,7 +53,6 @@ impl Latencies {
         let between = "From one batch's arrival here to the next one's";
         let timings = Arc::new(Mutex::new(Timings {
             ages: Ages::new(host),
-            is_indirect: false,
             by_auditor: host.metrics.histograms("auditor_latency_seconds", help, ["auditor"]),
             intervals: host.metrics.histogram("batch_interval_seconds", between),
             batches: BTreeMap::new(),
@@ -65,10 +61,6 @@ impl Latencies {
         let held = archive.head().map_or(BatchNumber::GENESIS, |head| head.batch());
         let task = tokio::spawn(watch(archive, held, cosignatures.clone(), timings.clone()));
         Self { cosignatures, timings, _task: AbortOnDropHandle::new(task) }
-    }
-
-    pub(super) fn set_indirect(&self, is_indirect: bool) {
-        self.timings.lock().is_indirect = is_indirect;
     }
 
     pub(super) fn recent(&self) -> Recent {
@@ -126,9 +118,11 @@ async fn watch(
             }
         }
         let (mut timings, trust) = (timings.lock(), cosignatures.trust());
+        // Those that come from the store are too late to be worth timing.
+        let is_posted_to = cosignatures.is_posted_to();
         untimed.retain(|one: &Cosignature| {
             let is_early = one.batch >= next_batch;
-            if !is_early && !timings.is_indirect {
+            if !is_early && is_posted_to {
                 timings.time(one, &trust);
             }
             is_early

@@ -4,13 +4,14 @@
 //! follower can hold up a root or another follower. [`Route`](rootbook_rpc::Route) says who may
 //! call what.
 
-mod backfill;
 mod batches;
+mod collector;
 mod handle;
 mod inbox;
 mod latencies;
 mod pace;
 mod routes;
+mod stored_evidence;
 mod streams;
 
 use std::io;

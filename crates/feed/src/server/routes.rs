@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Evidence, Form, PublicKey, SliceRange};
 use rootbook_rpc::{Caller, Refusal, Request, Response, Role, Route};
@@ -10,11 +11,12 @@ use rootbook_rpc::{parse, query, read_body, read_json, reply};
 use tokio::time::timeout;
 
 use super::handle::Shared;
-use super::{FeedServer, backfill, streams, unreadable};
+use super::{FeedServer, streams, unreadable};
 use crate::archive::Wanted;
 use crate::calls::{Cosigner, KEEP_MS, MAX_COSIGNATURES, MAX_GAPS, Report, joined};
+use crate::cosignature_store::Due;
 use crate::frames::Extra;
-use crate::{Chunks, MAX_HEADERS};
+use crate::{Chunks, MAX_HEADERS, Unaccepted};
 
 const MAX_REPORT_BYTES: usize = 16 << 10;
 /// An auditor's next cosignature waits for its last post, so a hung disk must not hold one long.
@@ -88,8 +90,8 @@ impl FeedServer {
                 self.limited(&caller, async { Ok(stream) }).await
             }
             (Route::BatchCosignatures, [batch, ..]) => {
-                let kept = cosignatures.of_batch(parse(batch, "the batch")?).await;
-                Ok(reply::bytes(joined(&kept.map_err(unreadable)?)))
+                let kept = cosignatures.of_batch(parse(batch, "the batch")?).await?;
+                Ok(reply::bytes(joined(&kept)))
             }
             (Route::PostCosignatures, _) => {
                 let body = read_body(request, MAX_COSIGNATURES * Cosignature::BYTES).await?;
@@ -97,14 +99,24 @@ impl FeedServer {
                 let added = cosignatures.add_from(Some(PublicKey(caller.key)), posted).await;
                 let stored = timeout(STORING_TIMEOUT, cosignatures.stored()).await;
                 stored.unwrap_or_else(|late| Err(late.into())).map_err(unreadable)?;
-                added.map(|()| reply::empty()).map_err(Refusal::bad_request)
+                match added {
+                    Ok(()) => Ok(reply::empty()),
+                    Err(full @ Unaccepted::Full) => Err(Refusal::unavailable(full)),
+                    Err(unsound) => Err(Refusal::bad_request(unsound)),
+                }
+            }
+            (Route::UnstoredCosignatures, _) => {
+                let is_overdue = query(&uri, "overdue")?.unwrap_or(false);
+                let due = if is_overdue { Due::LongAgo } else { Due::Now };
+                let last = query(&uri, "to")?.unwrap_or(BatchNumber::MAX);
+                Ok(reply::bytes(joined(&cosignatures.offer(last, due))))
             }
             (Route::Uncosigned, [text, key, ..]) => {
                 let (form, auditor) = (form(text)?, parse(key, "the key")?);
                 let slices = query(&uri, "slices")?;
                 let slices = slices.ok_or_else(|| Refusal::bad_request("slices is missing"))?;
                 let batches = from()?..=query(&uri, "to")?.unwrap_or(BatchNumber::MAX);
-                let gaps = cosignatures.uncosigned(Cosigner { auditor, form, slices }, batches);
+                let gaps = cosignatures.uncosigned(Cosigner { auditor, form, slices }, batches)?;
                 let newest = gaps[gaps.len().saturating_sub(MAX_GAPS)..].iter();
                 let ends = newest.flat_map(|gap| [*gap.start(), *gap.end()]);
                 Ok(reply::bytes(Vec::from_iter(ends.flat_map(BatchNumber::to_be_bytes))))
@@ -120,12 +132,15 @@ impl FeedServer {
                 let _slot = self.take_slot(&caller, "evidence", 1)?;
                 inbox.receive_evidence(&caller.name, request).await.map(|()| reply::empty())
             }
-            (Route::EvidenceNames, _) => Ok(reply::json(&inbox.evidence_names().await?)),
+            (Route::EvidenceNames, _) => match query(&uri, "stored")?.unwrap_or(true) {
+                true => Ok(reply::json(&inbox.all_evidence_names().await?)),
+                false => Ok(reply::json(&inbox.evidence_names().await?)),
+            },
             (Route::Evidence, [name, ..]) => Ok(reply::bytes(inbox.evidence(name).await?)),
             (Route::RelayEvidence, _) => {
                 let own = inbox.evidence_from(source.upstream()?.transport().name()).await?;
                 // All else names assets or holds records.
-                let may_read = |own: &Vec<u8>| {
+                let may_read = |own: &Bytes| {
                     caller.role == Role::OpenAuditor
                         || matches!(
                             Evidence::decode(own),
@@ -136,21 +151,11 @@ impl FeedServer {
                 };
                 own.filter(may_read).map(reply::bytes).ok_or_else(|| Refusal::not_found("none"))
             }
-            (Route::Inventory, _) => Ok(reply::json(&self.inventory().await?)),
             (Route::Deltas, _) => {
                 let mut answer = reply::json(&source.archive.delta_ranges().await);
                 answer.headers_mut().insert(KEEP_MS, source.archive.settings().keep_ms.into());
                 Ok(answer)
             }
-            (Route::Delta, [batch, ..]) => {
-                backfill::serve_delta(&source.archive, parse(batch, "the batch")?).await
-            }
-            (Route::CosignatureGroup, [first, ..]) => {
-                let group =
-                    cosignatures.group(parse(first, "the batch")?).await.map_err(unreadable)?;
-                Ok(reply::bytes(joined(&Vec::from_iter(group.into_values()))))
-            }
-            (Route::Backfill, _) => Ok(reply::json(&self.backfilled().await)),
             _ => Err(Refusal::no_route()),
         }
     }

@@ -1,12 +1,11 @@
 //! The cosignature store of cosignatures.
 
 use std::io::ErrorKind;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use rootbook_feed::calls::{cosignatures_of, post_cosignatures};
+use rootbook_feed::calls::post_cosignatures;
 use rootbook_feed::*;
-use rootbook_io::{Aftermath, Disk, DiskFault, MemoryDisk};
+use rootbook_io::{Aftermath, DiskFault, MemoryDisk};
 use rootbook_protocol::{BatchId, BatchNumber, Cosignature, Form, Header};
 use tokio_util::sync::CancellationToken;
 
@@ -123,52 +122,4 @@ async fn a_proof_server_gathers_from_every_feed_server_and_waits_for_enough() {
         tokio::join!(soon(cosignature_store.wait_for(&new, |all| all.len() >= 3)), post);
     assert_eq!((enough.len(), cosignature_store.cosignatures(&old).len()), (3, 0));
     assert_eq!(first.calls_to("prover-1"), 1, "heartbeats keep an idle stream open");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_relay_keeps_cosignatures_through_a_power_cut_for_as_long_as_their_deltas() {
-    let (mut cluster, chain, disk) =
-        (Cluster::new(1, 1), Chain::new(BatchNumber(200)), MemoryDisk::new());
-    cluster.settings.cosignature_store.keep_batches = 4;
-    let ledger = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(0)).await;
-    let post = async |cluster: &Cluster, batches: RangeInclusive<BatchNumber>| {
-        pass_seconds(3).await;
-        ledger.kept.add(&chain, batches.clone()).await;
-        pass_seconds(3).await;
-        let signed = Vec::from_iter(
-            BatchNumber::each(batches).map(|batch| cosign(&chain.signed(batch).header, 1)),
-        );
-        post_cosignatures(&cluster.peer("auditor-1", "relay-1"), &signed).await.unwrap();
-        pass_seconds(3).await;
-    };
-    let relay = cluster.relay("relay-1", &disk);
-    post(&cluster, BatchNumber(1)..=BatchNumber(100)).await;
-    let header = chain.signed(BatchNumber(1)).header;
-    let unreached = Vec::from_iter(
-        (1..50).map(|n| cosign(&Header { batch: BatchNumber(n << 20), ..header }, 2)),
-    );
-    post_cosignatures(&cluster.peer("auditor-2", "relay-1"), &unreached).await.unwrap();
-    pass_seconds(3).await;
-    relay.task.abort();
-    pass_seconds(3).await;
-
-    let disk = disk.power_cut(0);
-    let files = || disk.folder("board").unwrap().list().unwrap();
-    assert_eq!(files(), ["000000000000.cosignatures", "000000000064.cosignatures", "cosignatures"]);
-    disk.flip_bit("board/000000000064.cosignatures", 9);
-    assert_eq!(check(&disk).unwrap()[0].file, "board/000000000064.cosignatures");
-    cluster.settings.archive.keep_bytes = 0;
-    let _relay = cluster.relay("relay-1", &disk);
-    pass_seconds(3).await;
-    for batch in (1..=100).filter(|&batch| batch != 64).map(BatchNumber) {
-        let kept = cosignatures_of(&cluster.peer("prover-1", "relay-1"), batch).await.unwrap();
-        assert_eq!(kept, [cosign(&chain.signed(batch).header, 1)]);
-    }
-    let ahead = Vec::from_iter(
-        (200..205).map(|batch| cosign(&Header { batch: BatchNumber(batch), ..header }, 3)),
-    );
-    post(&cluster, BatchNumber(101)..=BatchNumber(200)).await;
-    post_cosignatures(&cluster.peer("auditor-3", "relay-1"), &ahead).await.unwrap();
-    pass_seconds(3).await;
-    assert_eq!(files(), ["000000000192.cosignatures", "cosignatures"]);
 }

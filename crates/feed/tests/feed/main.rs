@@ -4,7 +4,6 @@ mod support;
 
 mod archive;
 mod asset_lists;
-mod backfill;
 mod cosignature_store;
 mod disks;
 mod doubts;

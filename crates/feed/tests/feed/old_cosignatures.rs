@@ -1,38 +1,100 @@
-//! What a relay owes an auditor: to keep what it took, and to say what it lacks.
+//! What a relay owes an auditor: to keep what it took until the store has it, and to say what is lacking.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rootbook_feed::calls::{Cosigner, cosignatures_of, post_cosignatures, uncosigned};
-use rootbook_io::{Disk, MemoryDisk};
-use rootbook_protocol::{BatchId, BatchNumber, Cosignature, Form, Header};
+use rootbook_archive::{Coverage, History, Kept as Founded, Policy, Run};
+use rootbook_feed::calls::{
+    Cosigner, cosignatures_of, post_cosignatures, post_evidence, uncosigned,
+};
+use rootbook_feed::{Beside, CosignatureStore, FeedServer, relay};
+use rootbook_io::{Host, MemoryDisk, Metrics};
+use rootbook_objects::{Faults, MemoryStore, Reach, StoreErrorKind};
+use rootbook_protocol::{BatchId, BatchNumber, Cosignature, Encoded, Evidence, Form, Header};
 use rootbook_rpc::{CallError, StatusCode};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::support::*;
 
-/// A relay that has followed batches 0 to 200, and holds four of an auditor's in memory.
+/// A relay that holds four of an auditor's in its window, and may only read the store.
 struct Site {
     cluster: Cluster,
     chain: Chain,
+    store: MemoryStore,
+    founded: Founded,
     disk: MemoryDisk,
-    relay: Relay,
-    _ledger: TestServer,
+    metrics: Metrics,
+    relay: Option<AbortOnDropHandle<Result<(), relay::RelayError>>>,
+    ledger: TestServer,
 }
 
 impl Site {
     async fn new(batches: BatchNumber) -> Self {
-        let (mut cluster, chain, disk) =
-            (Cluster::new(1, 1), Chain::new(BatchNumber(200)), MemoryDisk::new());
+        let mut cluster = Cluster::new(3, 1);
+        let chain = Chain::new(BatchNumber(200));
         cluster.settings.cosignature_store.keep_batches = 4;
-        let (ledger, relay) = (
-            cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(0)).await,
-            cluster.relay("relay-1", &disk),
-        );
+        let store = MemoryStore::new(0);
+        let policy = Policy::new(vec![Run::new(BatchNumber(0), None)], 0);
+        let slicing = chain.signed(BatchNumber(0)).header.slicing;
+        let founded = History::new(store.objects(), LEDGER).found(slicing, policy).await.unwrap();
+        let ledger = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(0)).await;
+        let (disk, metrics) = (MemoryDisk::new(), Metrics::default());
+        let mut site = Self { cluster, chain, store, founded, disk, metrics, relay: None, ledger };
+        site.collect_for_a_while().await;
+        site.restart_after_a_power_cut().await;
+        site.ledger.kept.add(&site.chain, BatchNumber(1)..=batches).await;
         pass_seconds(3).await;
-        ledger.kept.add(&chain, BatchNumber(1)..=batches).await;
-        pass_seconds(3).await;
-        Self { cluster, chain, disk, relay, _ledger: ledger }
+        site
+    }
+
+    /// What the ledger node of this number does, until the result is dropped.
+    async fn collect(&self, number: u8, is_in_charge: bool) -> AbortOnDropHandle<()> {
+        let host = Host::inline(MemoryDisk::new());
+        let archive = self.ledger.kept.archive.clone();
+        let beside = Beside {
+            archive: archive.clone(),
+            history: History::new(self.store.objects(), LEDGER),
+            transport: self.cluster.transport(&format!("ledger-{number}")),
+        };
+        let trust = self.cluster.trust.subscribe();
+        let own = CosignatureStore::open_beside(beside, &host, trust, Default::default()).await;
+        let pieces = Arc::new(NamedPieces(String::new()));
+        let server = FeedServer::new(&host, archive, own.unwrap(), pieces, Default::default());
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            match server.collect(|| is_in_charge).await {}
+        }))
+    }
+
+    async fn collect_for_a_while(&self) {
+        let _leader = self.collect(1, true).await;
+        pass_seconds(12).await;
+    }
+
+    fn stored(&self, folder: &str) -> Vec<String> {
+        self.store.contents().into_keys().filter(|name| name.starts_with(folder)).collect()
+    }
+
+    fn packs(&self) -> Vec<String> {
+        self.stored("kept/cosignatures/")
+    }
+
+    fn set_reach(&self, reach: Reach) {
+        self.store.set_store_faults(Faults { reach, ..Faults::default() });
+    }
+
+    fn longest_wait(&self) -> f64 {
+        let text = Metrics::encode(&[&self.metrics]);
+        let line =
+            text.lines().find_map(|it| it.strip_prefix("rootbook_cosignature_unstored_seconds "));
+        line.unwrap().parse().unwrap()
+    }
+
+    async fn lose_the_disk(&mut self) {
+        self.disk = MemoryDisk::new();
+        self.restart_after_a_power_cut().await;
     }
 
     fn cosign(&self, batch: BatchNumber) -> Cosignature {
@@ -57,10 +119,24 @@ impl Site {
 
     async fn restart_with(&mut self, damage: impl FnOnce(&MemoryDisk)) {
         self.disk = self.disk.power_cut(0);
-        self.relay.task.abort();
+        self.relay = None;
         damage(&self.disk);
         pass_seconds(1).await;
-        self.relay = self.cluster.relay("relay-1", &self.disk);
+        let store = self.store.handle();
+        store.set_faults(Faults {
+            refuses_creates: Some(StoreErrorKind::Locked),
+            ..Faults::default()
+        });
+        let host = Host::inline(self.disk.clone());
+        self.metrics = host.metrics.clone();
+        self.relay = Some(AbortOnDropHandle::new(tokio::spawn(relay::run(
+            host,
+            self.cluster.transport("relay-1"),
+            History::new(store.objects(), LEDGER),
+            self.cluster.trust.subscribe(),
+            self.cluster.settings,
+            CancellationToken::new(),
+        ))));
         pass_seconds(3).await;
     }
 
@@ -68,6 +144,18 @@ impl Site {
         let relay = self.cluster.peer("prover-1", "relay-1");
         for batch in BatchNumber::each(batches) {
             assert_eq!(cosignatures_of(&relay, batch).await.unwrap(), [self.cosign(batch)]);
+        }
+    }
+
+    /// To a proof server that has just started.
+    async fn assert_streams(&self, batch: BatchNumber) {
+        let own = self.cluster.cosignature_store(&MemoryDisk::new()).await;
+        let transport = self.cluster.transport("prover-1");
+        let header = self.chain.signed(batch).header;
+        tokio::select! {
+            biased;
+            found = soon(own.wait_for(&header, |all| !all.is_empty())) => assert_eq!(found, [self.cosign(batch)]),
+            never = own.follow_feed_servers(&transport, Default::default(), move || batch) => match never {},
         }
     }
 
@@ -134,33 +222,156 @@ async fn a_relay_says_which_it_lacks_and_counts_a_damaged_one() {
     site.post(BatchNumber(150)..=BatchNumber(198)).await.unwrap();
     assert_eq!(site.gaps().await, [0..=4, 71..=149, 199..=200].map(batches));
 
-    pass_seconds(3).await;
-    site.post(BatchNumber(199)..=BatchNumber(200)).await.unwrap();
-    site.disk.flip_bit("board/000000000064.cosignatures", 9);
-    site.restart_after_a_power_cut().await;
+    site.post(batches(199..=200)).await.unwrap();
+    site.collect_for_a_while().await;
+    site.lose_the_disk().await;
+    assert_eq!(site.gaps().await, [0..=4, 71..=149].map(batches));
+
+    let pack = &site.packs()[1];
+    let mut bytes = site.store.contents()[pack].to_vec();
+    bytes[40] ^= 1;
+    site.store.overwrite(pack, bytes.into());
+    site.cluster.trust.send_modify(|trust| {
+        Arc::make_mut(trust).require.truncate(1);
+        Arc::make_mut(trust).require[0].at_least = 1;
+    });
+    site.assert_keeps(batches(65..=70)).await;
+    let relay = site.cluster.peer("prover-1", "relay-1");
+    assert!(is_unavailable(cosignatures_of(&relay, BatchNumber(64)).await));
     assert_eq!(site.gaps().await, [0..=4, 64..=64, 71..=149].map(batches));
 
-    site.post(BatchNumber(0)..=BatchNumber(200)).await.unwrap();
+    site.post(batches(0..=200)).await.unwrap();
     assert_eq!(site.gaps().await, []);
+    site.collect_for_a_while().await;
+    assert_eq!(site.gaps().await, []);
+    site.lose_the_disk().await;
+    assert_eq!(site.gaps().await, []);
+    site.assert_keeps(batches(0..=200)).await;
 }
 
-/// One bad sector once failed every later post, and no later cosignature was filed.
 #[tokio::test(start_paused = true)]
-async fn a_bad_sector_among_old_ones_costs_only_those_until_they_are_sent_again() {
-    let mut site = Site::new(BatchNumber(200)).await;
-    site.post(BatchNumber(0)..=BatchNumber(99)).await.unwrap();
-    pass_seconds(3).await;
-    site.post(BatchNumber(100)..=BatchNumber(100)).await.unwrap();
-    let damage =
-        |disk: &MemoryDisk| disk.set_unreadable("board/000000000000.cosignatures", Some(5000));
-    site.restart_with(damage).await;
-    let gaps = site.gaps().await;
+async fn a_busy_ledger_gets_one_pack_a_group_and_a_quiet_one_waits_seconds() {
+    let site = Site::new(BatchNumber(0)).await;
+    let _nodes =
+        [site.collect(1, true).await, site.collect(2, false).await, site.collect(3, false).await];
+    let publish = async |batch| {
+        site.ledger.kept.add(&site.chain, batches(batch..=batch)).await;
+        let header = site.chain.signed(BatchNumber(batch)).header;
+        for auditor in 2..=6 {
+            let key = auditor_key(auditor);
+            let one =
+                Cosignature::new(&header, Form::Blind, header.slicing.all(), BatchNumber(0), &key);
+            let relay = site.cluster.peer(&format!("auditor-{auditor}"), "relay-1");
+            let one = [one];
+            let (posted, ()) =
+                tokio::join!(post_cosignatures(&relay, &one), sleep(Duration::from_millis(100)));
+            posted.unwrap();
+        }
+    };
+    for batch in 1..192 {
+        publish(batch).await;
+    }
+    pass_seconds(6).await;
+    assert_eq!((site.packs().len(), site.longest_wait()), (3, 0.0));
+    for batch in 192..195 {
+        publish(batch).await;
+        pass_seconds(4).await;
+        assert_eq!(site.founded.store.cosignatures(BatchNumber(batch)).await.found.len(), 5);
+    }
+}
 
-    site.post(BatchNumber(0)..=BatchNumber(100)).await.unwrap();
-    pass_seconds(3).await;
-    site.post(BatchNumber(101)..=BatchNumber(200)).await.unwrap();
-    site.assert_keeps(BatchNumber(0)..=BatchNumber(200)).await;
-    assert_eq!(gaps, [26..=52, 101..=200].map(batches));
+#[tokio::test(start_paused = true)]
+async fn another_ledger_node_packs_what_is_overdue() {
+    let site = Site::new(BatchNumber(200)).await;
+    let _stand_in = site.collect(2, false).await;
+    site.post(batches(0..=200)).await.unwrap();
+    pass_seconds(50).await;
+    assert!(site.packs().is_empty() && site.longest_wait() > 48.0);
+    pass_seconds(50).await;
+    assert_eq!((site.packs().len(), site.longest_wait()), (4, 0.0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn while_the_store_is_silent_a_full_outbox_refuses_and_loses_none() {
+    let mut site = Site::new(BatchNumber(200)).await;
+    site.cluster.settings.cosignature_store.max_unstored = 150 * AUDITORS as usize;
+    site.set_reach(Reach::Away(Duration::from_secs(5)));
+    site.restart_after_a_power_cut().await;
+    site.post(batches(0..=149)).await.unwrap();
+    assert!(is_unavailable(site.post(batches(150..=200)).await));
+    let relay = site.cluster.peer("auditor-1", "relay-1");
+    assert!(is_unavailable(cosignatures_of(&relay, BatchNumber(7)).await));
+    let cosigner = Cosigner::of(&site.cosign(BatchNumber(0)));
+    assert!(is_unavailable(uncosigned(&relay, cosigner, batches(0..=200)).await));
+    site.assert_streams(BatchNumber(200)).await;
+
+    site.restart_after_a_power_cut().await;
+    site.set_reach(Reach::Answers);
+    site.collect_for_a_while().await;
+    site.post(batches(150..=200)).await.unwrap();
+    site.collect_for_a_while().await;
+    site.lose_the_disk().await;
+    site.assert_keeps(batches(0..=200)).await;
+    site.assert_streams(BatchNumber(200)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn packs_that_no_coverage_tells_of_are_read_back_to_the_floor() {
+    let mut site = Site::new(BatchNumber(200)).await;
+    site.stored("kept/cosigned/").iter().for_each(|name| site.store.lose(name));
+    let moved = Vec::from_iter((3..=200).map(|batch| site.cosign(BatchNumber(batch))));
+    site.founded.store.put_cosignatures(&moved).await.unwrap();
+    site.lose_the_disk().await;
+    assert_eq!(site.gaps().await, []);
+    site.collect_for_a_while().await;
+    pass_seconds(60).await;
+    assert_eq!(site.gaps().await, [batches(0..=2)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_gaps_of_ten_million_batches_take_two_requests() {
+    let mut site = Site::new(BatchNumber(0)).await;
+    site.relay = None;
+    let first = site.cosign(BatchNumber(0));
+    let mut coverage = Coverage::default();
+    for batch in (0..=10_000_000).step_by(1250).map(BatchNumber) {
+        coverage.known_from = batch;
+        coverage.insert(&first);
+        site.founded.store.put_coverage(batch, &coverage).await.unwrap();
+    }
+    let before = site.store.requests();
+    let newest = site.founded.store.coverage(BatchNumber(10_001_000)).await.unwrap();
+    assert_eq!(
+        (newest, site.store.requests() - before),
+        (Some((BatchNumber(10_000_000), coverage)), 2)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn evidence_is_stored_once_and_outlasts_a_relays_damage_and_its_disk() {
+    let mut site = Site::new(BatchNumber(5)).await;
+    let evidence = Evidence::Fork(Box::new([1, 2].map(|it| site.chain.signed(BatchNumber(it)))));
+    post_evidence(&site.cluster.peer("auditor-1", "relay-1"), &evidence).await.unwrap();
+    site.collect_for_a_while().await;
+    site.collect_for_a_while().await;
+    assert_eq!(site.stored("forever/evidence/").len(), 1);
+    let assert_serves = async |site: &Site| {
+        let relay = site.cluster.peer("ledger-1", "relay-1");
+        let [name]: [String; 1] = relay.get("/v1/evidence").json().await.unwrap();
+        let served = relay.get(&format!("/v1/evidence/{name}")).bytes(1 << 20).await.unwrap();
+        assert!(name.starts_with("auditor-1.") && served == evidence.encode());
+        name
+    };
+    let name = assert_serves(&site).await;
+    site.disk.flip_bit(&format!("evidence/{name}"), 900);
+    assert_serves(&site).await;
+    site.lose_the_disk().await;
+    assert_serves(&site).await;
+
+    site.set_reach(Reach::Away(Duration::ZERO));
+    let relay = site.cluster.peer("ledger-1", "relay-1");
+    assert!(is_unavailable(relay.get("/v1/evidence").send().await));
+    assert!(is_unavailable(relay.get(&format!("/v1/evidence/{name}")).send().await));
 }
 
 /// The relay once could not start.
@@ -191,7 +402,7 @@ async fn an_auditors_word_on_a_longer_chain_does_not_shut_out_its_true_word() {
         following.follow_feed_servers(&transport, Default::default(), || BatchNumber(98)).await
     });
     post_cosignatures(&site.cluster.peer("auditor-1", "relay-1"), &astray).await.unwrap();
-    pass_seconds(3).await;
+    site.collect_for_a_while().await;
     assert!(site.gaps().await[0].contains(&BatchNumber(97)), "it asks for those that it has filed");
 
     site.post(BatchNumber(1)..=BatchNumber(100)).await.unwrap();
@@ -223,7 +434,7 @@ async fn those_of_an_auditor_that_only_the_roster_lists_are_kept() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn one_auditors_scattered_ones_take_few_files_and_hold_up_no_other() {
+async fn one_auditors_scattered_ones_take_no_packs_and_hold_up_no_other() {
     let site = Site::new(BatchNumber(200)).await;
     let (header, key) = (site.chain.signed(BatchNumber(1)).header, auditor_key(2));
     let made_up = |number: u64| {
@@ -246,9 +457,13 @@ async fn one_auditors_scattered_ones_take_few_files_and_hold_up_no_other() {
     };
     let (_, most_calls) = tokio::join!(futures::future::join_all(posts), honest);
     assert!(most_calls < 60, "a post waited for {most_calls} writes and syncs");
-    pass_seconds(30).await;
+    site.collect_for_a_while().await;
     site.assert_keeps(batches(150..=200)).await;
-    assert!(site.disk.folder("board").unwrap().list().unwrap().len() < 70);
+    assert_eq!((site.packs().len(), site.longest_wait()), (2, 0.0));
+}
+
+fn is_unavailable<T>(answer: Result<T, CallError>) -> bool {
+    answer.is_err_and(|error| error.status() == Some(StatusCode::SERVICE_UNAVAILABLE))
 }
 
 fn batches(range: RangeInclusive<u64>) -> RangeInclusive<BatchNumber> {

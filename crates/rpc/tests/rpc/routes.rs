@@ -58,6 +58,7 @@ const USUAL: &str = "
     LWRPOBE-- GET /v1/cosignatures/7
     ----OB--- POST /v1/cosignatures
     LWRPOBE-- GET /v1/uncosigned/open/key
+    L-------- GET /v1/unstored-cosignatures
     ------EM- GET /v1/recent
     LWRPOBEM- GET /v1/reports
     ----OB--- POST /v1/reports
@@ -67,7 +68,6 @@ const USUAL: &str = "
     ---POB--- POST /v1/evidence
     L-R------ GET /v1/inventory
     L-R------ GET /v1/deltas/7
-    L-R------ GET /v1/cosignature-groups/0
     ------E-- GET /v1/backfill
     LWRPOBE-- GET /v1/pins
     L-----E-- POST /v1/pins

@@ -246,7 +246,7 @@ impl Conduct {
 }
 
 /// Each piece is a line that says whose it is.
-struct NamedPieces(String);
+pub struct NamedPieces(pub String);
 
 impl Pieces for NamedPieces {
     fn piece(&self, form: Form, slice: usize) -> BoxFuture<'_, Result<Chunks, Refusal>> {

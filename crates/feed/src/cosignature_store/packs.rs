@@ -1,0 +1,246 @@
+//! What a feed server reads from the store's packs: to answer for old batches, to empty its outbox,
+//! and to tell each auditor its gaps.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rootbook_archive::{Cosigned, Cosigner, Coverage, Document, HistoryError, Kept, Name};
+use rootbook_io::Retry;
+use rootbook_protocol::{BatchNumber, Cosignature, Digest, PROVABLE_ROOTS, PublicKey};
+use rootbook_rpc::Refusal;
+use tokio::time::{sleep, timeout};
+
+use super::CosignatureStore;
+use super::handle::is_unlisted;
+use super::outbox::group_of;
+use super::window::PER_AUDITOR_AND_BATCH;
+
+pub(super) const GROUPS_AT_ONCE: usize = 8;
+const TICK: Duration = Duration::from_millis(500);
+const FIRST_REFRESH: Duration = Duration::from_secs(5);
+pub(super) const REFRESH: Duration = Duration::from_secs(600);
+/// Less than its callers wait.
+const LOOK_UP_TIMEOUT: Duration = Duration::from_millis(2500);
+
+/// The store's cosignatures of one group of batches.
+pub(super) struct Packed {
+    sound: BTreeMap<(BatchNumber, PublicKey), Vec<Cosignature>>,
+    /// Why there were more.
+    damage: Option<HistoryError>,
+}
+
+impl Packed {
+    pub(super) fn wants(&self, new: &Cosignature) -> bool {
+        let kept = self.sound.get(&(new.batch, new.auditor));
+        kept.is_none_or(|kept| kept.len() < PER_AUDITOR_AND_BATCH && !kept.contains(new))
+    }
+
+    pub(super) fn add(&mut self, new: Cosignature) {
+        self.sound.entry((new.batch, new.auditor)).or_default().push(new);
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Cosignature> {
+        self.sound.values().flatten()
+    }
+}
+
+fn is_kept(kept: &Kept, batch: BatchNumber) -> bool {
+    kept.policy.keeps(Name::Document(Document::Cosignatures, group_of(batch), Digest::ZERO))
+}
+
+/// The first batch of each group that `batches` touch, newest first.
+pub(super) fn groups(batches: RangeInclusive<BatchNumber>) -> Vec<BatchNumber> {
+    let numbers =
+        batches.start().0 / Name::COSIGNED_BATCHES..=batches.end().0 / Name::COSIGNED_BATCHES;
+    numbers.rev().map(|group| BatchNumber(group * Name::COSIGNED_BATCHES)).collect()
+}
+
+impl CosignatureStore {
+    /// All that it and the store have for a batch of any age, under whatever header and key.
+    pub(crate) async fn of_batch(&self, batch: BatchNumber) -> Result<Vec<Cosignature>, Refusal> {
+        // Memory first, since a cosignature leaves it only once it is in the store.
+        let mut all: Vec<_> = {
+            let held = self.0.held.lock();
+            held.window.of_batch(batch).chain(held.outbox.of_batch(batch)).copied().collect()
+        };
+        let Some(beside) = &self.0.beside else { return Ok(all) };
+        let look_up = async {
+            let kept = beside.history.current().await?;
+            // The whole group, so that auditors are asked for whatever it has lost.
+            let packed = self.read_group(&kept, group_of(batch)).await?;
+            // A sweep may have come in between.
+            Ok::<_, HistoryError>((packed, beside.history.current().await?))
+        };
+        let answer = timeout(LOOK_UP_TIMEOUT, look_up).await;
+        let answer = answer.map_err(|_| Refusal::unavailable("the store does not answer"))?;
+        let (packed, kept) = answer.map_err(Refusal::unavailable)?;
+        if !is_kept(&kept, batch) {
+            return Err(Refusal::gone(format!("batch {batch} is no longer kept")));
+        }
+        all.extend(packed.all().filter(|one| one.batch == batch));
+        all.sort_unstable_by_key(|one| (one.auditor, one.signature.0));
+        all.dedup();
+        let Some(damage) = packed.damage else { return Ok(all) };
+        // Damage lasts, and must not hide a receipt that the rest can make.
+        if let Ok(own) = beside.archive.headers(batch, 1).await
+            && let about =
+                Vec::from_iter(all.iter().filter(|it| it.is_about(&own[0].header)).copied())
+            && self.trust().count_cosigners(&own[0].header, &about).is_ok()
+        {
+            return Ok(all);
+        }
+        Err(Refusal::unavailable(damage))
+    }
+
+    /// Those of `batches` that are kept, and that it knows to lack `cosigner`'s cosignature.
+    pub(crate) fn uncosigned(
+        &self,
+        cosigner: Cosigner,
+        batches: RangeInclusive<BatchNumber>,
+    ) -> Result<Vec<RangeInclusive<BatchNumber>>, Refusal> {
+        let Some(beside) = &self.0.beside else { return Ok(Vec::new()) };
+        let from = self.trust().first_batch_of(cosigner.auditor).max(*batches.start());
+        let known = beside.history.last_known().zip(beside.head());
+        let held = self.0.held.lock();
+        let Some((kept, head)) = known.filter(|_| held.packed.known_from < BatchNumber::MAX) else {
+            return Err(Refusal::unavailable("it has yet to read the store"));
+        };
+        let to = head.min(*batches.end());
+        let waiting = held.outbox.of_auditor(cosigner.auditor);
+        let waiting = waiting.filter(|one| Cosigner::of(one) == cosigner).map(|one| one.batch);
+        let waiting = Vec::from_iter(waiting);
+        let runs = kept.policy.runs().into_iter();
+        let asked = runs.map(|run| from.max(run.base)..=to.min(run.last.unwrap_or(to)));
+        Ok(asked.flat_map(|it| held.packed.gaps(cosigner, it, waiting.iter().copied())).collect())
+    }
+
+    pub(super) async fn watch_the_store(&self) -> Infallible {
+        let emptying = async {
+            let mut retry = Retry::doubling(TICK, FIRST_REFRESH);
+            loop {
+                match self.release_the_stored().await {
+                    Ok(()) => retry.reset(),
+                    Err(error) => tracing::debug!(%error, "cannot look for cosignatures"),
+                }
+                sleep(retry.next_pause()).await;
+            }
+        };
+        let refreshing = async {
+            let mut pauses = Retry::doubling(FIRST_REFRESH, REFRESH);
+            drop(self.beside().archive.watch_head().wait_for(Option::is_some).await);
+            loop {
+                let retry = Retry::doubling(TICK, FIRST_REFRESH);
+                let _only_success_ends_it = retry.run(|| self.refresh()).await;
+                sleep(pauses.next_pause()).await;
+            }
+        };
+        let timing = async {
+            let help = "How long the oldest cosignature here has waited to be seen in the store";
+            let gauge = self.0.metrics.gauge("cosignature_unstored_seconds", help);
+            loop {
+                let head = self.beside().head().unwrap_or_default();
+                gauge.set(self.0.held.lock().outbox.longest_wait(head).as_secs_f64());
+                sleep(2 * TICK).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            never = emptying => never,
+            never = refreshing => never,
+            never = timing => never,
+        }
+    }
+
+    async fn release_the_stored(&self) -> Result<(), HistoryError> {
+        let firsts = self.0.held.lock().outbox.to_look_for();
+        if firsts.is_empty() {
+            return Ok(());
+        }
+        let kept = &self.beside().history.current().await?;
+        let release = |first| async move {
+            let packed = self.read_group(kept, first).await?;
+            let belongs = self.belonging(kept);
+            self.0.held.lock().outbox.release(first, |one| !(packed.wants(one) && belongs(one)));
+            Ok(())
+        };
+        stream::iter(firsts).map(release).buffer_unordered(GROUPS_AT_ONCE).try_collect().await
+    }
+
+    /// Which cosignatures belong in the store. Feed servers wait only for those that ledger nodes pack.
+    pub(super) fn belonging(&self, kept: &Kept) -> impl Fn(&Cosignature) -> bool + use<> {
+        let trust = self.trust();
+        let roster = self.beside().transport.roster();
+        let kept = kept.clone();
+        move |one| {
+            let is_admitted =
+                || roster.with_key(&one.auditor.0).is_some_and(|it| it.role.is_auditor());
+            is_kept(&kept, one.batch)
+                && (trust.auditor_of(one).is_some() || (is_unlisted(&trust, one) && is_admitted()))
+        }
+    }
+
+    /// Reads the newest stored coverage, and the packs since. Gives the newest batch, and that coverage.
+    pub(super) async fn refresh(
+        &self,
+    ) -> Result<(BatchNumber, Option<(BatchNumber, Coverage)>), HistoryError> {
+        let kept = &self.beside().history.current().await?;
+        let head = self.beside().head().unwrap_or_default();
+        let newest = kept.last_batch().await?.max(head);
+        let stored = kept.store.coverage(newest).await?;
+        let mut from = newest.saturating_sub(PROVABLE_ROOTS);
+        let mut known_from = group_of(from);
+        if let Some((batch, coverage)) = &stored {
+            from = from.min(batch.saturating_sub(PROVABLE_ROOTS));
+            known_from = known_from.min(coverage.known_from);
+            let packed = &mut self.0.held.lock().packed;
+            // Until the packs since have been read, they would pass for a gap.
+            let before = packed.known_from;
+            packed.merge(coverage);
+            packed.known_from = before;
+        }
+        let read = |first| async move {
+            let packed = self.read_group(kept, first).await?;
+            // Proof servers need these, and their auditors may be away.
+            let provable = packed.all().filter(|one| one.batch + PROVABLE_ROOTS >= newest);
+            let provable = Vec::from_iter(provable.copied());
+            let _only_sound_ones_are_kept = self.add_within(None, None, provable).await;
+            Ok::<_, HistoryError>(())
+        };
+        let reads = stream::iter(groups(from..=newest)).map(read);
+        reads.buffer_unordered(GROUPS_AT_ONCE).try_collect::<()>().await?;
+        self.0.held.lock().packed.known_from = known_from;
+        Ok((newest, stored))
+    }
+
+    /// What damage took counts as absent, so that it is asked for and packed again.
+    pub(super) async fn read_group(
+        &self,
+        kept: &Kept,
+        first: BatchNumber,
+    ) -> Result<Packed, HistoryError> {
+        let Cosigned { found, doubt } = kept.store.cosignatures_of_group(first).await;
+        if let Some(silence @ HistoryError::Unknown(_)) = doubt {
+            return Err(silence);
+        }
+        let mut packed = Packed { sound: BTreeMap::new(), damage: doubt };
+        found.into_iter().for_each(|one| packed.add(one));
+        self.note_group(first, &packed).await;
+        Ok(packed)
+    }
+
+    /// An auditor that has followed a thief has cosigned other headers for the same batches, and
+    /// those leave a gap. Without its own header a feed server cannot tell, and asks for nothing.
+    pub(super) async fn note_group(&self, first: BatchNumber, packed: &Packed) {
+        let count = Name::COSIGNED_BATCHES as usize;
+        let headers = self.beside().archive.run_of_headers(first, count, true).await;
+        let hashes = headers.iter().flatten().map(|it| (it.header.batch, it.header.hash()));
+        let hashes = BTreeMap::from_iter(hashes);
+        let is_own = |one: &&Cosignature| hashes.get(&one.batch).is_none_or(|&it| it == one.header);
+        let coverage = &mut self.0.held.lock().packed;
+        coverage.forget(first..first.saturating_add(Name::COSIGNED_BATCHES));
+        packed.all().filter(is_own).for_each(|one| coverage.insert(one));
+    }
+}
