@@ -93,9 +93,6 @@ fn damaged_spots(folder: &Folder, name: &str, role: Role) -> Result<Vec<rootbook
     if role != Role::Relay {
         spots.extend(rootbook_replica::check(&*disk)?);
     }
-    if matches!(role, Role::Ledger | Role::Worker | Role::Prover | Role::OpenAuditor) {
-        spots.extend(rootbook_history::check(&*disk)?);
-    }
     if role.is_auditor() {
         spots.extend(check_headers(&*disk, &folder.trust()?.keyring())?);
     }
@@ -152,7 +149,6 @@ fn foreign_parts(disk: &dyn Disk, ledger: LedgerId) -> Result<Vec<rootbook_io::D
     let parts = [
         is_foreign(&rootbook_feed::newest_headers(disk)?).then(|| "archive".into()),
         is_foreign(accepted.recent()).then(|| ACCEPTED_FILE.into()),
-        rootbook_history::foreign_pin(disk, ledger)?,
     ];
     let problem = "it belongs to another ledger";
     let damage = |file| rootbook_io::Damage { file, offset: 0, problem: problem.into() };

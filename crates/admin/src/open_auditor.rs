@@ -4,19 +4,25 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use rootbook_archive::{History, HistoryError};
 use rootbook_follower::auditor::TOTALS_FILE;
-use rootbook_io::{Disk, ReadOnlyDisk};
+use rootbook_history::Past;
+use rootbook_io::{Disk, ReadOnlyDisk, Threads, is_there};
 use rootbook_protocol::{BatchNumber, Header, Opening, Owed, SignedHeader, SigningKey, Trust};
 use rootbook_replica::accepted_sums;
 use rootbook_rpc::{Role, Transport};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::RealPlatform;
 use crate::config::Config;
 use crate::folder::{self, Folder};
 use crate::heads::Heads;
+use crate::past::Way;
 
+const NO_HISTORY: &str = "this auditor has kept no history, only its newest totals. To keep it from \
+    now on, set `history_days` under [settings] in its node.toml, and restart it";
 /// For a running auditor to save the totals of a batch that it has just accepted.
 const SAVING_PATIENCE: Duration = Duration::from_secs(3);
 const SAVING_PAUSE: Duration = Duration::from_millis(50);
@@ -49,6 +55,21 @@ impl OpenAuditor {
         let (transport, trust) = (folder.transport(&RealPlatform, &name)?, folder.trust()?);
         let data = Arc::new(ReadOnlyDisk::unlocked(&folder.data()));
         Ok(Self { transport, trust, key, data, folder })
+    }
+
+    pub async fn past_by(&self, way: Way) -> Result<Past> {
+        let workers = Arc::new(Threads::new(0)?);
+        let trust = watch::channel(Arc::new(self.trust.clone())).1;
+        if way == Way::ThroughNodes {
+            return Ok(Past::new(workers, self.transport.clone(), trust));
+        }
+        let path = self.folder.data().join("history");
+        ensure!(is_there(&path)?, NO_HISTORY);
+        let objects = Arc::new(rootbook_objects::Folder::at(path, workers.clone()));
+        match Past::offline(workers, History::new(objects, self.trust.ledger), trust).await {
+            Err(HistoryError::Unfounded) => bail!(NO_HISTORY),
+            opened => opened.context("cannot read the auditor's own history"),
+        }
     }
 
     /// Fails unless a header from the feed is of the history that the auditor has accepted. A fork

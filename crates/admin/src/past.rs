@@ -5,6 +5,8 @@ use std::sync::Arc;
 use anyhow::Result;
 use rootbook_archive::History;
 use rootbook_feed::ServedStore;
+use rootbook_history::Past;
+use tokio::sync::watch;
 
 use crate::Cluster;
 
@@ -26,5 +28,14 @@ impl Cluster {
             )),
             Way::Offline => self.history(),
         }
+    }
+
+    pub async fn past_by(&self, way: Way) -> Result<Past> {
+        let workers = self.platform().workers(0)?;
+        let trust = watch::channel(Arc::new(self.trust()?)).1;
+        Ok(match way {
+            Way::ThroughNodes => Past::new(workers, self.transport()?, trust),
+            Way::Offline => Past::offline(workers, self.history()?, trust).await?,
+        })
     }
 }

@@ -6,7 +6,19 @@ use rootbook_protocol::BatchNumber;
 use crate::error::HistoryError;
 use crate::history::Kept;
 use crate::names::{Layer, Name};
-use crate::spans::Level;
+use crate::retention::Policy;
+use crate::spans::{Level, Run};
+
+impl Policy {
+    /// `batch` if it is kept, or else the next that is, with what to read it from.
+    pub fn first_kept_from(&self, batch: BatchNumber) -> (BatchNumber, Run) {
+        let kept = |batch| Some((batch, self.run_of(batch)?));
+        let bases = self.runs().into_iter().map(|run| run.base);
+        let starts = self.holds().map(|(held, _)| held).chain(bases);
+        let next = kept(batch).or_else(|| kept(starts.filter(|&start| start > batch).min()?));
+        next.expect("the newest run has no end")
+    }
+}
 
 impl Kept {
     /// Blocks have every delta of the newest run up to this batch. They are made in order.

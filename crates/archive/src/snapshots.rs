@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use rootbook_hash::Lanes;
 use rootbook_protocol::{
-    AssetList, Blinder, Header, Leaf, OpenRecord, Published, Record, SliceSummary, Subtree, Totals,
+    AssetList, BatchNumber, Blinder, Header, Leaf, OpenRecord, Published, Record, SliceSummary,
+    Subtree, Totals,
 };
 
 use crate::cells::{MAX_DEPTH, cell_depth, join};
@@ -178,21 +179,28 @@ impl HistoryStore {
 
     /// The table and blinders of any batch of the run.
     pub async fn front(&self, run: Run, header: &Header) -> Result<Front, HistoryError> {
-        let Some(span) = run.span_of(Level::Small, header.batch) else {
-            return Ok(self.top(header).await?.front);
-        };
-        let front = self.claimed_fronts(span, header.batch, header.batch).await?.remove(0);
+        let front = self.claimed_front(run, header.batch).await?;
         front.expect(header)?;
         Ok(front)
     }
 
+    /// The caller must decide whether to trust its header.
+    pub async fn claimed_front(&self, run: Run, batch: BatchNumber) -> Result<Front, HistoryError> {
+        Ok(match run.span_of(Level::Small, batch) {
+            Some(span) => self.claimed_fronts(span, batch, batch).await?.remove(0),
+            None => self.claimed_top(batch).await?.front,
+        })
+    }
+
+    async fn claimed_top(&self, batch: BatchNumber) -> Result<Top, HistoryError> {
+        let layer = Layer::Snapshot(Life::Lasting, batch);
+        let top = self.manifest(layer).await?.top.filter(|top| top.front.header().batch == batch);
+        top.ok_or_else(|| HistoryError::damaged(Name::Manifest(layer), "it is another layer's"))
+    }
+
     /// Of the lasting snapshot at this header.
     pub(crate) async fn top(&self, header: &Header) -> Result<Top, HistoryError> {
-        let layer = Layer::Snapshot(Life::Lasting, header.batch);
-        let top = self.manifest(layer).await?.top;
-        let top = top.filter(|top| top.front.header().batch == header.batch);
-        let top = top
-            .ok_or_else(|| HistoryError::damaged(Name::Manifest(layer), "it is another layer's"))?;
+        let top = self.claimed_top(header.batch).await?;
         top.front.expect(header)?;
         require(join(&top.cells).root() == header.post_root, || {
             format!("a cell of batch {}", header.batch)

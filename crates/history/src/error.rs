@@ -2,6 +2,7 @@
 
 use std::io;
 
+use rootbook_archive::{HistoryError, Policy};
 use rootbook_feed::FeedError;
 use rootbook_protocol::BatchNumber;
 
@@ -10,6 +11,9 @@ pub enum PastError {
     /// Wait, or ask for another.
     #[error("batch {batch} has not been published")]
     NotYet { batch: BatchNumber },
+    /// Likewise.
+    #[error("batch {batch} is published, but so far the store has batches only up to {stored}")]
+    NotStored { batch: BatchNumber, stored: BatchNumber },
     /// Ask for another.
     #[error("no batch {0}")]
     NoSuchBatch(String),
@@ -19,17 +23,17 @@ pub enum PastError {
     )]
     Misdated { batch: BatchNumber },
     /// Final.
-    #[error("batch {batch} is not pinned, and the archive no longer reaches it")]
-    Gone { batch: BatchNumber },
+    #[error("batch {batch} is no longer kept: the history starts at batch {floor}")]
+    Expired { batch: BatchNumber, floor: BatchNumber },
     /// Final.
-    #[error("no server has slice {slice} as of batch {batch} or earlier, to replay from")]
-    NoBase { batch: BatchNumber, slice: usize },
+    #[error("batch {batch} is in a gap of the history, which goes on at batch {next}")]
+    InGap { batch: BatchNumber, next: BatchNumber },
     /// Try again if auditors were down. Those that began after the batch can never vouch for it.
     #[error("too few auditors vouch for the totals of batch {batch}: {cause}")]
     NotVouched { batch: BatchNumber, cause: String },
     /// Ask the exchange's servers, or name an earlier batch.
-    #[error("the auditor's own history ends at batch {last}, so it cannot tell what came later")]
-    BeyondOwnHistory { last: BatchNumber },
+    #[error("this history ends at batch {last}, so it cannot tell what came later")]
+    BeyondHistory { last: BatchNumber },
     /// Try again later.
     #[error("{0}")]
     Unavailable(String),
@@ -41,14 +45,28 @@ pub enum PastError {
     Sink(#[from] io::Error),
 }
 
+impl From<HistoryError> for PastError {
+    fn from(error: HistoryError) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
 impl PastError {
-    /// What `error` means to somebody who wants `batch`.
+    /// What `error` means to somebody who wants the header of `batch`, which is kept for ever.
     pub(crate) fn of(batch: BatchNumber, error: FeedError) -> Self {
         match error {
             FeedError::NotYet => Self::NotYet { batch },
-            FeedError::Gone => Self::Gone { batch },
-            FeedError::Unavailable(_) => Self::Unavailable(error.to_string()),
+            FeedError::Gone | FeedError::Unavailable(_) => Self::Unavailable(error.to_string()),
             FeedError::Contradiction(_) => Self::Contradicted,
+        }
+    }
+
+    /// For a batch that `policy` does not keep.
+    pub(crate) fn gone(batch: BatchNumber, policy: &Policy) -> Self {
+        let floor = policy.floor();
+        match policy.runs().iter().find(|run| run.base > batch) {
+            Some(run) if batch >= floor => Self::InGap { batch, next: run.base },
+            _ => Self::Expired { batch, floor },
         }
     }
 }

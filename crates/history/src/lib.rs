@@ -1,30 +1,15 @@
-//! The ledger's past: batches that have left the window of recent roots.
+//! The one reader of the ledger's past, for commands.
 //!
-//! A slice at any batch is an earlier copy of it, the *base*, with the deltas since laid over it.
-//! [`Rebuild`] does that merge without a tree, and checks the result against the batch's header.
-//! [`Pins`] are such rebuilds kept on disk, and are the bases for later ones. Proof servers prove from
-//! theirs. Ledger nodes keep those that the archive needs as bases, if proof servers do not.
+//! [`Past`] finds a batch's signed header and its cosignatures, and reads its entries from the
+//! store: through the nodes, or offline. It believes only what the header binds.
 
-mod archived;
-mod catalog;
 mod error;
-mod holding;
-mod offline;
-mod only_base;
-mod orders;
+mod headers;
 mod past;
-mod pins;
 mod rebuild;
+mod search;
 mod vouching;
 
-pub use archived::Archived;
-pub use catalog::{Catalog, Front, Listed, ScheduleTime};
 pub use error::PastError;
-pub use holding::hold_deltas;
-pub use orders::{Order, Orders};
 pub use past::Past;
-pub use pins::{
-    Duty, Keeper, Pin, PinSettings, PinStatus, Pins, answer_for_workers, check, foreign_pin,
-    merge_orders, pinned_headers,
-};
 pub use rebuild::{Entry, Rebuild, Sink};

@@ -15,9 +15,7 @@ use rootbook_protocol::Header;
 use rootbook_replica::{SEGMENTS_FOLDER, segment_name};
 use rootbook_rpc::{Credentials, Member, NodeKey, Role};
 
-use super::old_history::{
-    ARCHIVE, Data, PINS, add_deltas, add_pins, join_pins, keep_own_deltas, with_pin_advice,
-};
+use super::old_history::{ARCHIVE, Data, PINS, add_deltas, add_pins, join_pins, keep_own_deltas};
 use super::swap::{mend_killed_swap, swap_in};
 use super::work::{WorkFolder, discard};
 use crate::Cluster;
@@ -241,7 +239,7 @@ impl NewLedger<'_> {
         {
             let own = files::is_there(&old.join(PINS))?.then(|| read(old)).transpose()?;
             let own = own.as_deref().map(|disk| Data { path: old, disk });
-            add_pins(&backup, own.as_ref(), &draft).map_err(with_pin_advice)?;
+            add_pins(&backup, own.as_ref(), &draft)?;
         }
         Ok(())
     }

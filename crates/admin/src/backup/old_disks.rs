@@ -3,13 +3,11 @@
 use std::cmp::Reverse;
 
 use anyhow::{Context, Result, bail, ensure};
-use rootbook_history::pinned_headers;
 use rootbook_io::Knowledge::{Has, HasNone, Unknown};
 use rootbook_ledger::{Memory, OldLog, Sealed};
 use rootbook_protocol::{BatchId, BatchNumber, Form, Header, SignedHeader};
 
 use super::mirror::Mirror;
-use super::old_history::with_pin_advice;
 use super::witnesses::Witnesses;
 use crate::Cluster;
 use crate::folder::Folder;
@@ -31,7 +29,6 @@ impl OldLogs {
         let read = async {
             let mut headers = salvage_archive(folder, cluster, mirror).await?;
             let data = folder.claim_data(|data| cluster.platform().lock_to_read(data))?;
-            headers.extend(pinned_headers(&*data).map_err(with_pin_advice)?);
             match Memory::read(&*data)?.contradiction {
                 Has(shown) => headers.push(shown),
                 HasNone => {}

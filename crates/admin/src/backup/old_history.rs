@@ -10,9 +10,8 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::Path;
 
-use anyhow::{Error, Result, anyhow};
+use anyhow::Result;
 use rootbook_feed::{Archive, CosignatureStore};
-use rootbook_history::merge_orders;
 use rootbook_io::Disk;
 
 use crate::files;
@@ -68,18 +67,9 @@ pub fn add_pins(backup: &Data, own: Option<&Data>, draft: &Data) -> Result<()> {
     // Such as a volume's `lost+found`.
     names.retain(|name| !fs::symlink_metadata(old.join(name)).is_ok_and(|it| it.is_dir()));
     if let Some(own) = own {
-        let damaged = damaged_pins(own)?;
-        let mended = if damaged.is_empty() { damaged } else { &damaged - &damaged_pins(backup)? };
-        names = &names - &(&names_in(&own.path.join(PINS))? - &mended);
-        merge_orders(own.disk, draft.disk)?;
+        names = &names - &names_in(&own.path.join(PINS))?;
     }
-    merge_orders(backup.disk, draft.disk)?;
     copy_over(&(&names - &names_in(&new)?), &old, &new)
-}
-
-fn damaged_pins(data: &Data) -> Result<BTreeSet<OsString>> {
-    let found = rootbook_history::check(data.disk)?;
-    Ok(found.iter().filter_map(|it| Path::new(&it.file).file_name()).map(OsString::from).collect())
 }
 
 /// If both have pins, moves those of `draft` in among those of `data`, whose folder stays in place.
@@ -100,14 +90,6 @@ pub fn join_pins(draft: &Path, data: &Path) -> Result<()> {
     }
     File::open(own)?.sync_all()?;
     Ok(fs::remove_dir_all(new)?)
-}
-
-/// Without it, the evident step is to leave out the whole disk, with its log.
-pub fn with_pin_advice(error: impl Into<Error>) -> Error {
-    anyhow!(
-        "{:#}. If a file in pins/ cannot be read, remove it, and the restore goes on without that part of the pin",
-        error.into()
-    )
 }
 
 /// What it replaces may be a link to an old disk's file, so nothing is written in place.

@@ -25,7 +25,7 @@ use super::anchored::{AnchoredBatches, last_slot};
 use super::install::{NewLedger, copy_batches};
 use super::mirror::Mirror;
 use super::old_disks::{OldLogs, salvage_archive};
-use super::old_history::{PINS, with_pin_advice};
+use super::old_history::PINS;
 use super::witnesses::Witnesses;
 use super::work::{WorkFolder, discard};
 use super::{Backup, verify_backup};
@@ -453,14 +453,9 @@ impl Restore<'_> {
         }
         // Of a worker's disk only the pins are kept, and they too must be of this history.
         for worker in self.ledgers.iter().filter(|member| member.role == Role::Worker) {
-            let (name, folder) = (&worker.name, self.cluster.folder(&worker.name));
+            let folder = self.cluster.folder(&worker.name);
             if files::is_there(&folder.data().join(PINS))? {
                 let _perhaps_cut_off = self.require_stopped(worker).await?;
-                let data = folder.claim_data(|data| self.platform().lock_to_read(data))?;
-                let headers = rootbook_history::pinned_headers(&*data)
-                    .map_err(with_pin_advice)
-                    .with_context(|| format!("cannot read {name}'s data/pins/"))?;
-                witnesses.headers.extend(headers.iter().map(|it| (format!("{name}'s disk"), *it)));
             }
         }
         if !self.restoring.accepts_damaged_log {

@@ -10,7 +10,6 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use rootbook_feed::ArchiveSettings;
-use rootbook_history::PinSettings;
 use rootbook_io::Damage;
 use toml::{Table, Value};
 
@@ -21,16 +20,14 @@ use crate::folder::{self, Folder};
 const NOTES: [&str; 2] = ["retention.toml", "retention.copy"];
 
 /// Each setting's path under `[settings]`, and its default.
-fn guarded() -> [(&'static str, Guarded); 7] {
-    let (archive, pins) = (ArchiveSettings::default(), PinSettings::default());
+fn guarded() -> [(&'static str, Guarded); 5] {
+    let archive = ArchiveSettings::default();
     let limit = |default: u64| Guarded::Limit(default as i64);
     [
         ("archive.keep_ms", limit(archive.keep_ms)),
         ("archive.keep_bytes", limit(archive.keep_bytes)),
         ("feed.archive.keep_ms", limit(archive.keep_ms)),
         ("feed.archive.keep_bytes", limit(archive.keep_bytes)),
-        ("pins.keep_ms", limit(pins.keep_ms)),
-        ("pins.every_ms", Guarded::Period(pins.every_ms as i64)),
         ("history_days", limit(0)),
     ]
 }

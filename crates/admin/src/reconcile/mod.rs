@@ -20,11 +20,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures::TryStreamExt;
 use rootbook_books::{Dump, Input, Loading, Sorted};
-use rootbook_history::{Past, Rebuild};
-use rootbook_io::Threads;
+use rootbook_history::Rebuild;
 use rootbook_protocol::{BatchId, BatchNumber, Header, Root, Secret, Subtree, TopTree};
 use rootbook_store::SubtreeHasher;
-use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
 use self::compare::Comparison;
@@ -33,6 +31,7 @@ use self::naming::Findings;
 pub use self::source::DumpFile;
 use self::spill::{LineEntry, Spill, SpillWriter};
 use crate::Cluster;
+use crate::past::Way;
 
 /// The batch that a dump is of.
 #[derive(Clone, Copy, Debug)]
@@ -56,15 +55,21 @@ pub struct Reconciled {
 
 impl Cluster {
     /// Compares the roots. That needs no entry from the ledger, and batches may go on meanwhile.
-    pub async fn reconcile(&self, dump: DumpFile, at: At, loading: Loading) -> Result<Reconciled> {
-        let trust = watch::channel(Arc::new(self.trust()?)).1;
-        let past = Past::new(Arc::new(Threads::new(0)?), self.transport()?, trust);
-        let batch = match at {
-            At::Id(id) => past.with_id(id).await?.batch,
-            At::Batch(batch) => batch,
-            At::Newest => past.newest().await?.batch,
+    pub async fn reconcile(
+        &self,
+        dump: DumpFile,
+        at: At,
+        way: Way,
+        loading: Loading,
+    ) -> Result<Reconciled> {
+        let past = self.past_by(way).await?;
+        let header = match at {
+            At::Id(id) => past.with_id(id).await?,
+            At::Batch(batch) => past.header(batch).await?.header,
+            At::Newest => past.newest().await?,
         };
-        let (rebuild, secret) = (past.rebuild(batch).await?, self.secret()?);
+        let rebuild = past.rebuild(&header).await?;
+        let secret = self.secret()?;
         spawn_blocking(move || Reconciled::new(dump, secret, rebuild, loading)).await?
     }
 }

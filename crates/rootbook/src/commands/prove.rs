@@ -39,10 +39,10 @@ pub struct Prove {
     #[command(flatten)]
     own: AuditorFlags,
     /// Ask only this proof server, such as prover-2
-    #[arg(long, value_name = "NAME", conflicts_with = "url")]
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["url", "offline"])]
     from: Option<String>,
     /// A proof server. Give several to fall back on
-    #[arg(long, requires_all = ["trusting", "keyed"])]
+    #[arg(long, requires_all = ["trusting", "keyed"], conflicts_with = "offline")]
     url: Vec<String>,
     /// The trust file
     #[arg(long, value_name = "FILE")]
@@ -81,9 +81,9 @@ impl Prove {
             credential.certificate.ledger == trust.ledger,
             "the proof key and the trust file are for different ledgers"
         );
-        let client = match auditor {
-            Some(_) => None,
-            None => Some(ProofClient::new(self.servers()?, trust.clone())),
+        let client = match auditor.is_some() || self.own.offline {
+            true => None,
+            false => Some(ProofClient::new(self.servers()?, trust.clone())),
         };
         let ProvenJointly { receipt, statements } = match &client {
             Some(client) if !self.when.needs_a_search() => {
@@ -131,6 +131,11 @@ impl Prove {
             note(in_words(&statements, &receipt));
         }
         Ok(code)
+    }
+
+    /// Otherwise it hashes next to nothing, and starting threads would only slow it.
+    pub fn may_hash_cells(&self) -> bool {
+        self.when.batch.is_some() || self.when.needs_a_search() || !self.own.is_plain()
     }
 
     /// Whoever names a proof server wants that server's answer.

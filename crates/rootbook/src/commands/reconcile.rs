@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::Args;
+use rootbook_admin::Way;
 use rootbook_admin::reconcile::{At, Difference, DumpFile};
 use rootbook_books::{Input, Loading};
 use rootbook_protocol::{BatchId, BatchNumber};
@@ -38,6 +39,9 @@ pub struct Reconcile {
     /// Where a large dump is sorted, at about 60 bytes a row [default: the temporary folder]
     #[arg(long, value_name = "DIR")]
     scratch: Option<PathBuf>,
+    /// Read the store itself, with no node running
+    #[arg(long)]
+    offline: bool,
     #[command(flatten)]
     listing: ListingFlags,
     #[command(flatten)]
@@ -62,7 +66,8 @@ impl Reconcile {
         let dump = DumpFile::open(&self.file, self.notation.mark(), &loading.scratch);
         let dump = dump.map_err(|error| in_file(error.into(), &self.file))?;
         let at = self.id.map(At::Id).or(self.batch.map(At::Batch)).unwrap_or(At::Newest);
-        let reconciled = cluster.reconcile(dump, at, loading).await;
+        let way = if self.offline { Way::Offline } else { Way::ThroughNodes };
+        let reconciled = cluster.reconcile(dump, at, way, loading).await;
         let reconciled = reconciled.map_err(|error| in_file(error, &self.file))?;
 
         let (header, agrees) = (reconciled.header, reconciled.agrees());

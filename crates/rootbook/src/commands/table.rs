@@ -143,6 +143,7 @@ pub enum User {
 impl User {
     fn run(self, output: Output) -> Result<ExitCode> {
         match self {
+            Self::Prove(prove) if prove.may_hash_cells() => on_every_core(prove.run(output)),
             Self::Prove(prove) => on_this_thread(prove.run(output)),
             Self::Verify(verify) => verify.run(output),
         }

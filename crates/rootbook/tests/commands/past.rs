@@ -1,17 +1,10 @@
 //! A regulator asks about batches that have left the latest roots.
 
 mod asking;
-mod bases;
-mod new_bases;
-mod newcomers;
-mod outages;
-mod own_history;
-mod unpin;
 
 use std::fs;
-use std::os::unix::fs::{FileTypeExt, MetadataExt, symlink};
-use std::thread::sleep;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::os::unix::fs::{FileTypeExt, symlink};
+use std::time::{Duration, Instant};
 
 use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
@@ -26,10 +19,6 @@ retained_versions = 3
 fold_cycle_batches = 2
 [settings.board]
 keep_batches = 3
-[settings.pins]
-sync_ms = 200
-tend_ms = 20
-leave_free_bytes = 0
 ";
 
 const FOLDS_AT_ONCE: &str =
@@ -61,170 +50,36 @@ fn submit(shell: &Shell, ids: std::ops::RangeInclusive<u64>) {
     ids.for_each(|id| assert_eq!(shell.submit(BatchId(id), "1001,BTC,1").json(0)["batch"], id));
 }
 
-fn pins(shell: &Shell) -> Vec<Value> {
-    shell.run("pins -c c --json").json(0)["pins"].as_array().unwrap().clone()
-}
-
-fn wait_for_pin(shell: &Shell, batch: BatchNumber, copies: usize) {
-    eventually(&format!("batch {batch} has {copies} copies"), || {
-        let is_it = |pin: &Value| pin["batch"] == batch.0 && pin["copies"] == copies;
-        pins(shell).iter().any(|pin| is_it(pin) && pin["is_cosigned"] == true)
-    });
-}
-
 /// A held asset and an absent one, verified offline.
 #[track_caller]
 pub fn assert_proves(shell: &Shell, batch: BatchNumber, server: &str) {
-    let receipt =
-        shell.run(&format!("prove -c c 1001 BTC USDT ETH --batch {batch} --from {server}"));
+    assert_receipt(shell, batch, &format!("--batch {batch} --from {server}"));
+}
+
+#[track_caller]
+fn assert_receipt(shell: &Shell, batch: BatchNumber, flags: &str) {
+    let receipt = shell.run(&format!("prove -c c 1001 BTC USDT ETH {flags}"));
     let shown = shell.pipe(&receipt.succeeds(), "verify - --trust c/trust.json --json").json(0);
     let balances = [0, 1, 2].map(|place| &shown["entries"][place]["balance"]);
     assert_eq!(json!(balances), json!([format!("{batch}.5"), "1250.75", null]));
     assert_eq!(shown["batch"], batch.0);
 }
 
-fn wait_until_old(shell: &Shell, batch: BatchNumber, server: &str) {
-    let prove = format!("prove -c c 1001 BTC --batch {batch} --from {server}");
-    eventually("an unpinned batch is refused", || shell.run(&prove).stderr.contains("not pinned"));
-}
-
 #[test]
-fn a_pin_outlives_the_window_a_crash_damage_and_every_server_that_saw_it() {
-    let shell = cluster(2, "--auditors 1");
-    let _ledger = start(&shell, "ledger-1");
-    let auditor = start(&shell, "auditor-1");
-    let first = start(&shell, "prover-1");
-    submit(&shell, 1..=2);
-    let pinned = shell.run("pin -c c --id 2 --json").json(0);
-    assert_eq!((&pinned["batch"], &pinned["cosigners"]), (&json!(2), &json!(1)));
-    submit(&shell, 3..=9);
-    shell.wait_for_node("prover-1", "ready", Some(BatchNumber(9)));
-    shell
-        .run("prove -c c 1001 BTC --batch 3 --from prover-1")
-        .fails_with("too old for the latest roots");
-    assert_proves(&shell, BatchNumber(2), "prover-1");
-
-    // The cosignature now exists only in the pin.
-    drop(auditor);
-    first.stop(Signal::KILL);
-    let first = start(&shell, "prover-1");
-    assert_proves(&shell, BatchNumber(2), "prover-1");
-    assert_proves(&shell, BatchNumber(0), "prover-1");
-
-    let _second = start(&shell, "prover-2");
-    wait_for_pin(&shell, BatchNumber(2), 2);
-    let (folder, mark) = ("c/prover-1/data/pins", "2.whole-0-3");
-    eventually("it is marked", || shell.path(folder).join(mark).exists());
-    assert_eq!(first.stop(Signal::TERM), Some(0));
-    assert_proves(&shell, BatchNumber(2), "prover-2");
-
-    let [slice, away] = [shell.path(folder).join("2.003.slice"), shell.path("away")];
-    fs::rename(&slice, &away).unwrap();
-    let found = shell.run("check c/prover-1 --json").json(1).to_string();
-    assert!(found.contains("2.003.slice") && found.contains("missing"), "{found}");
-    fs::rename(&away, &slice).unwrap();
-
-    let mut names = shell.list(folder);
-    names.retain(|name| name.starts_with("2.") && name != mark);
-    let read = |name: &String| fs::read(shell.path(&format!("{folder}/{name}"))).unwrap();
-    let slices: Vec<_> = names.iter().filter(|name| name.ends_with(".slice")).collect();
-    let sound: Vec<_> = slices.iter().copied().map(read).collect();
-    for name in &names {
-        let mut bytes = read(name);
-        bytes[20] ^= 1;
-        shell.write(&format!("{folder}/{name}"), bytes);
-    }
-    let found = shell.run("check c/prover-1 --json").json(1);
-    assert_eq!(found["damage"].as_array().unwrap().len(), names.len());
-    let _first = start(&shell, "prover-1");
-    eventually("the front is back", || {
-        shell.run("prove -c c 1001 BTC --batch 2 --from prover-1").code == Some(0)
-    });
-    assert_proves(&shell, BatchNumber(2), "prover-1");
-    eventually("the damage is mended", || {
-        slices.iter().copied().map(read).eq(sound.iter().cloned())
-    });
-
-    shell.run("unpin -c c --batch 2").succeeds();
-    eventually("its files go", || !shell.list(folder).iter().any(|name| name.starts_with("2.")));
-    wait_until_old(&shell, BatchNumber(2), "prover-1");
-    shell.run("unpin -c c --batch 0").fails_with("nobody ordered");
-}
-
-#[test]
-fn servers_agree_on_the_last_batch_of_each_period_even_if_they_were_down() {
-    const PERIOD_MS: u64 = 3000;
-    let shell = cluster(2, "--auditors 1 --prover-ranges 2");
-    for server in ["prover-1", "prover-2"] {
-        configure(&shell, server, &format!("settings.pins.every_ms = {PERIOD_MS}"));
-    }
-    let _nodes = ["ledger-1", "auditor-1", "prover-1"].map(|node| start(&shell, node));
-    submit(&shell, 1..=2);
-    let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
-    sleep(Duration::from_millis(PERIOD_MS - now_ms % PERIOD_MS));
-    submit(&shell, 3..=3);
-    eventually("batch 2 is cosigned", || {
-        pins(&shell).iter().any(|pin| pin["batch"] == 2 && pin["is_cosigned"] == true)
-    });
-    submit(&shell, 4..=8);
-
-    let period = |batch: BatchNumber| {
-        let rebuilt = shell.run(&format!("rebuild -c c --batch {batch} --json")).json(0);
-        rebuilt["time_ms"].as_u64().unwrap() / PERIOD_MS
-    };
-    let periods: Vec<_> = (0..=8).map(BatchNumber).map(period).collect();
-    let is_due = |&batch: &usize| batch == 0 || periods[batch] < periods[batch + 1];
-    let due: Vec<_> = (0..8).filter(is_due).map(|batch| json!([batch, 1])).collect();
-    let _late = start(&shell, "prover-2");
-    eventually("both ranges hold just the batches that are due", || {
-        pins(&shell).iter().map(|pin| json!([pin["batch"], pin["copies"]])).eq(due.clone())
-    });
-    for (server, slices) in [("prover-1", "000"), ("prover-2", "002")] {
-        let files = shell.list(&format!("c/{server}/data/pins"));
-        let own: Vec<_> = files.iter().filter(|it| it.starts_with("2.0")).collect();
-        assert_eq!((own.len(), own[0]), (2, &format!("2.{slices}.slice")));
-        eventually("it has the cosignature", || {
-            shell.run(&format!("prove -c c 1001 BTC --batch 2 --from {server}")).code == Some(0)
-        });
-        assert_proves(&shell, BatchNumber(2), server);
-    }
-}
-
-#[test]
-fn a_full_disk_is_reported_and_the_pin_is_written_once_there_is_room() {
-    let shell = cluster(1, "--auditors 1");
-    configure(&shell, "prover-1", "settings.pins.leave_free_bytes = 1_000_000_000_000_000_000");
-    let _nodes = ["ledger-1", "auditor-1"].map(|node| start(&shell, node));
-    let server = start(&shell, "prover-1");
-    submit(&shell, 1..=1);
-    shell.run("pin -c c --keep 7years").fails_with("prover-1: the disk needs");
-    assert!(shell.run("status -c c").succeeds().contains("cannot pin batch 1"));
-    submit(&shell, 2..=6);
-    assert_proves(&shell, BatchNumber(6), "prover-1");
-
-    server.stop(Signal::TERM);
-    configure(&shell, "prover-1", FORGETFUL);
-    let _server = start(&shell, "prover-1");
-    wait_for_pin(&shell, BatchNumber(1), 1);
-    wait_until_old(&shell, BatchNumber(2), "prover-1");
-    assert_proves(&shell, BatchNumber(1), "prover-1");
-}
-
-#[test]
-fn any_archived_batch_rebuilds_and_has_totals_that_verify_offline() {
+fn any_kept_batch_rebuilds_and_has_totals_that_verify_offline() {
     let shell = cluster(1, "--auditors 2");
-    // The ledger's own pieces move on, and its cosignature store forgets, so only the pins can
-    // serve.
+    // The ledger's own pieces move on, and its cosignature store forgets, so only the store serves.
     configure(&shell, "ledger-1", FOLDS_AT_ONCE);
     configure(&shell, "ledger-1", "settings.feed.board.keep_batches = 3");
     let up = shell.up();
-    wait_for_pin(&shell, BatchNumber(0), 1);
     let crowd: String = (0..400).map(|it| format!("u{it},BTC,0.01\nu{it},USDT,2\n")).collect();
     shell.submit(BatchId(10), &crowd).json(0);
     let root = shell.submit(BatchId(20), "1002,BTC,-2\n1001,RARE,7").json(0)["root"].clone();
     (21..=30).for_each(|id| drop(shell.submit(BatchId(id), "1001,BTC,1\nu7,USDT,0.1").json(0)));
-    let listed = shell.run("pins -c c --json").json(0);
-    assert_eq!((&listed["archived_from"], &listed["newest"]), (&json!(0), &json!(12)));
+    eventually("every batch is stored", || {
+        let listed = shell.run("pins --auditor c/auditor-1 --json").json(0);
+        [&listed["archived_from"], &listed["newest"]] == [0, 12]
+    });
 
     let rebuilt = shell.run("rebuild --auditor c/auditor-1 --id 20 --out 2.csv --json").json(0);
     assert_eq!(
@@ -284,124 +139,6 @@ fn any_archived_batch_rebuilds_and_has_totals_that_verify_offline() {
     }
 }
 
-fn until_ms(shell: &Shell, batch: BatchNumber) -> Option<u64> {
-    pins(shell).iter().find(|pin| pin["batch"] == batch.0)?["until_ms"].as_u64()
-}
-
-/// Once it returns, the server has been through its pins at least twice.
-fn pin_next(shell: &Shell, id: BatchId) {
-    submit(shell, id.0..=id.0);
-    shell.run(&format!("pin -c c --batch {id}")).succeeds();
-}
-
-/// Only damaged orders were once taken for lost. With none, the pin was deleted at the next start.
-#[test]
-fn a_pin_outlives_the_loss_of_the_orders_and_a_shorter_schedule() {
-    let shell = cluster(1, "--auditors 0");
-    let _ledger = start(&shell, "ledger-1");
-    let server = start(&shell, "prover-1");
-    pin_next(&shell, BatchId(1));
-    server.stop(Signal::TERM);
-    for copy in ["orders", "orders.copy"] {
-        fs::remove_file(shell.path(&format!("c/prover-1/data/pins/{copy}"))).unwrap();
-    }
-    let server = start(&shell, "prover-1");
-    pin_next(&shell, BatchId(2));
-    assert!(until_ms(&shell, BatchNumber(1)).is_some(), "the ordered pin has gone");
-
-    shell.run("unpin -c c --batch 0").succeeds();
-    let promised = until_ms(&shell, BatchNumber(0));
-    server.stop(Signal::TERM);
-    configure(&shell, "prover-1", "settings.pins.keep_ms = 86_400_000");
-    let _server = start(&shell, "prover-1");
-    pin_next(&shell, BatchId(3));
-    assert_eq!(until_ms(&shell, BatchNumber(0)), promised);
-}
-
-/// It once deleted its range, of which it had the only copy, and then heard of the order.
-#[test]
-fn a_server_that_was_down_hears_that_a_pin_was_extended_before_it_ends_it() {
-    let shell = cluster(2, "--auditors 0 --prover-ranges 2");
-    let _ledger = start(&shell, "ledger-1");
-    let [first, second] = ["prover-1", "prover-2"].map(|node| start(&shell, node));
-    submit(&shell, 1..=1);
-    let ends_ms = shell.run("pin -c c --batch 1 --keep 3s --json").json(0)["until_ms"].clone();
-    second.stop(Signal::TERM);
-    let _covers_one_range = shell.start("pin -c c --batch 1");
-    eventually("the order is taken", || until_ms(&shell, BatchNumber(1)) > ends_ms.as_u64());
-    sleep(Duration::from_secs(3));
-    submit(&shell, 2..=2);
-
-    // The server that knows is slow to answer.
-    let slice = shell.path("c/prover-2/data/pins/1.002.slice");
-    let held = fs::File::open(slice).unwrap();
-    first.signal(Signal::STOP);
-    let _second = shell.start("node c/prover-2");
-    sleep(Duration::from_secs(1));
-    first.signal(Signal::CONT);
-    pin_next(&shell, BatchId(3));
-    assert_eq!(held.metadata().unwrap().nlink(), 1, "the slice was deleted");
-}
-
-/// It once forgot an order that it could not write down, and deleted the only copy of its range.
-#[test]
-fn a_server_that_cannot_save_an_extension_still_keeps_the_pin() {
-    let shell = cluster(2, "--auditors 0 --prover-ranges 2");
-    let _ledger = start(&shell, "ledger-1");
-    let _servers = ["prover-1", "prover-2"].map(|node| start(&shell, node));
-    // A pin ends only once a header is later than its end, so neither can end before batch 3.
-    submit(&shell, 1..=2);
-    let pin = |batch| shell.run(&format!("pin -c c --batch {batch} --keep 5s --json")).json(0);
-    pin(1);
-    let ends_ms = pin(2)["until_ms"].as_u64();
-
-    // A folder in the draft's place fails the write, as a full disk does.
-    let file = |name: &str| shell.path(&format!("c/prover-2/data/pins/{name}"));
-    fs::create_dir(file("orders.draft")).unwrap();
-    let _covers_one_range = shell.start("pin -c c --batch 1");
-    eventually("the order is taken", || until_ms(&shell, BatchNumber(1)) > ends_ms);
-    sleep(Duration::from_secs(5));
-    submit(&shell, 3..=3);
-    eventually("the other pin goes, which makes room", || !file("2.002.slice").exists());
-    assert!(file("1.002.slice").exists(), "the slice was deleted");
-}
-
-#[test]
-fn a_server_that_cannot_save_a_withdrawal_still_ends_the_pin() {
-    let shell = cluster(2, "--auditors 0");
-    let _nodes = ["ledger-1", "prover-1", "prover-2"].map(|node| start(&shell, node));
-    submit(&shell, 1..=2);
-    let file = |name: &str| shell.path(&format!("c/prover-2/data/pins/{name}"));
-    for batch in 1..=2 {
-        shell.run(&format!("pin -c c --batch {batch} --keep 7years")).succeeds();
-        eventually("it is written", || file(&format!("{batch}.002.slice")).exists());
-    }
-
-    // A folder in the draft's place fails the write, as a full disk does.
-    fs::create_dir(file("orders.draft")).unwrap();
-    shell.run("unpin -c c --batch 1").succeeds();
-    eventually("the pin goes, which makes room", || !file("1.002.slice").exists());
-    assert!(file("2.002.slice").exists(), "the other pin was deleted");
-}
-
-#[test]
-fn an_order_that_no_server_took_is_given_again() {
-    let shell = cluster(1, "--auditors 0");
-    let _nodes = ["ledger-1", "prover-1"].map(|node| start(&shell, node));
-    pin_next(&shell, BatchId(1));
-    submit(&shell, 2..=2);
-
-    // A folder in the draft's place fails every write, for a fraction of the command's patience.
-    let draft = shell.path("c/prover-1/data/pins/orders.draft");
-    std::fs::create_dir(&draft).unwrap();
-    let mending = std::thread::spawn(move || {
-        std::thread::sleep(std::time::Duration::from_secs(2));
-        std::fs::remove_dir(draft).unwrap();
-    });
-    shell.run("pin -c c --batch 2").succeeds();
-    mending.join().unwrap();
-}
-
 /// The first relay's newest batch was once taken for the ledger's, however far behind it was.
 #[test]
 fn a_relay_that_is_cut_off_does_not_decide_which_batch_was_the_last() {
@@ -446,7 +183,7 @@ fn a_pipe_or_a_link_is_written_through() {
 }
 
 /// With fewer files allowed than connections, users once took them all. The server could then
-/// neither save a batch nor read a pin, and it took that for damage.
+/// neither save a batch nor read the store, and it took that for damage.
 #[test]
 fn users_cannot_take_the_files_that_a_server_needs() {
     const FILES: usize = 512;
@@ -455,130 +192,122 @@ fn users_cannot_take_the_files_that_a_server_needs() {
     let _ledger = start(&shell, "ledger-1");
     let _server = shell.start_with_file_limit(FILES, "node c/prover-1");
     shell.wait_for_node("prover-1", "ready", None);
-    pin_next(&shell, BatchId(1));
+    submit(&shell, 1..=1);
+    assert_proves(&shell, BatchNumber(1), "prover-1");
 
     let connect = |_| std::net::TcpStream::connect(("127.0.0.1", port + 2)).unwrap();
     let _idle: Vec<_> = (0..FILES).map(connect).collect();
-    pin_next(&shell, BatchId(2));
+    submit(&shell, 2..=8);
+    shell.wait_for_node("prover-1", "ready", Some(BatchNumber(8)));
+    assert_proves(&shell, BatchNumber(1), "prover-1");
 }
 
-/// The later order once won whatever it said, and the files went at its end.
+/// It once gave whichever batch the ledger had reached after two seconds.
 #[test]
-fn a_later_pin_never_shortens_an_earlier_even_one_that_only_a_stopped_server_knows() {
-    let shell = cluster(2, "--auditors 0");
-    let ledger = start(&shell, "ledger-1");
-    let first = start(&shell, "prover-1");
-    submit(&shell, 1..=1);
-    let pin_for = |period: &str| {
-        shell.run(&format!("pin -c c --batch 1 --keep {period} --json")).json(0)["until_ms"]
-            .as_u64()
+fn a_time_in_the_middle_of_a_backlog_waits_for_the_ledger_to_pass_it() {
+    let shell = cluster(1, "--auditors 0 --closed-at 2020-03-01T00:00:00Z");
+    let _ledger = start(&shell, "ledger-1");
+    shell.write("credit.csv", "account,asset,change\n1001,BTC,1\n");
+    // A batch is published between the start and the end of its command, so each span that is
+    // measured here covers one whole wait for the next batch.
+    let (mut previous_began, mut longest_span) = (Instant::now(), Duration::ZERO);
+    let mut close = |id: BatchId, at: &str| {
+        let began = Instant::now();
+        shell.run(&format!("submit -c c --id {id} --closed-at {at} credit.csv")).succeeds();
+        longest_span = longest_span.max(std::mem::replace(&mut previous_began, began).elapsed());
     };
-    let long = pin_for("7years");
-    assert_eq!(pin_for("1day"), long);
-
-    first.stop(Signal::TERM);
-    // The ledger node's copy of the order would give it away.
-    ledger.stop(Signal::TERM);
-    fs::remove_dir_all(shell.path("c/ledger-1/data/pins")).unwrap();
-    let _ledger = shell.start("node c/ledger-1");
-    let dismiss = || shell.run("dismiss -c c prover-1,prover-2").code == Some(0);
-    eventually("the ledger goes on without its proof servers", dismiss);
-    let _second = start(&shell, "prover-2");
-    assert!(pin_for("1day") < long);
-    let first = start(&shell, "prover-1");
-    wait_for_pin(&shell, BatchNumber(1), 2);
-    eventually("the other has taken the longer order", || {
-        fs::read(shell.path("c/prover-2/data/pins/orders"))
-            .is_ok_and(|note| String::from_utf8_lossy(&note).contains(&long.unwrap().to_string()))
-    });
-    first.stop(Signal::TERM);
-    assert_eq!(until_ms(&shell, BatchNumber(1)), long);
-
-    shell.run("unpin -c c --batch 1").succeeds();
-    assert!(pin_for("1day") < long);
-}
-
-/// Feed servers once forgot a batch's cosignatures after a few minutes, and kept its delta for
-/// days.
-#[test]
-fn a_batch_that_is_pinned_long_after_every_cosignature_store_has_moved_on_has_receipts() {
-    let shell =
-        Shell::with_cluster("--ledgers 1 --relays 1 --slice-bits 2 --provers 1 --auditors 1");
-    configure(&shell, "prover-1", FORGETFUL);
-    configure(&shell, "relay-1", "settings.board.keep_batches = 3");
-    let [_ledger, relay, auditor, _server] =
-        ["ledger-1", "relay-1", "auditor-1", "prover-1"].map(|node| start(&shell, node));
-    wait_for_pin(&shell, BatchNumber(0), 1);
-    submit(&shell, 1..=9);
-    assert_proves(&shell, BatchNumber(9), "prover-1");
-    drop(auditor);
-    relay.stop(Signal::TERM);
-    let _relay = start(&shell, "relay-1");
-    assert_eq!(shell.run("pin -c c --batch 2 --json").json(0)["cosigners"], 1);
-    assert_proves(&shell, BatchNumber(2), "prover-1");
-}
-
-/// The command once said to delete the folder, and the new server could no longer copy from it.
-#[test]
-fn the_only_server_that_has_a_pin_is_not_removed() {
-    let shell = cluster(2, "--auditors 0");
-    let _nodes = ["ledger-1", "prover-1"].map(|node| start(&shell, node));
-    pin_next(&shell, BatchId(1));
-    shell.run("prover remove -c c prover-1").fails_with("only prover-1 has all of pinned batch");
-    let _second = start(&shell, "prover-2");
-    eventually("the pins are copied", || shell.run("prover remove -c c prover-1").code == Some(0));
-    assert_proves(&shell, BatchNumber(1), "prover-2");
-}
-
-/// It once said that the batch was not pinned, which tells a user to give up.
-#[test]
-fn a_new_server_that_has_yet_to_hear_of_a_pin_does_not_deny_it() {
-    let shell = cluster(2, "--auditors 0");
-    let [_ledger, first] = ["ledger-1", "prover-1"].map(|node| start(&shell, node));
-    pin_next(&shell, BatchId(1));
-    submit(&shell, 2..=6);
-    // The server that knows is slow to answer.
-    first.signal(Signal::STOP);
-    let _second = shell.start("node c/prover-2");
+    let mut last = 0;
     let asked = std::thread::scope(|scope| {
-        eventually("it serves", || {
-            shell.run("prove -c c 1001 BTC --from prover-2").code == Some(0)
-        });
-        let asking = scope.spawn(|| shell.run("prove -c c 1001 BTC --batch 1 --from prover-2"));
-        sleep(Duration::from_millis(500));
-        first.signal(Signal::CONT);
+        let asking = scope.spawn(|| shell.run("totals -c c --at 2020-03-02T00:00:00Z --json"));
+        let began = Instant::now();
+        while began.elapsed() < Duration::from_secs(5) {
+            last += 1;
+            close(BatchId(last), "2020-03-01T12:00:00Z");
+        }
+        close(BatchId(last + 1), "2020-03-02T12:00:00Z");
         asking.join().unwrap()
     });
-    asked.succeeds();
-    wait_until_old(&shell, BatchNumber(2), "prover-2");
+    // A starved machine can make the ledger look idle for two seconds, and the command must then
+    // say just that.
+    if longest_span >= Duration::from_secs(2) && asked.code != Some(0) {
+        assert!(asked.json(2)["error"].to_string().contains("still in a spool"), "{asked:?}");
+    } else {
+        assert_eq!(asked.json(0)["batch"], last);
+    }
+}
+
+/// For each slice, it once waited out every relay and ledger node first.
+#[test]
+fn an_empty_server_does_not_wait_for_a_silent_ledger() {
+    let shell =
+        Shell::with_cluster("--ledgers 1 --relays 1 --slice-bits 2 --provers 2 --auditors 0");
+    configure(&shell, "relay-1", "settings.client.request_ms = 3_600_000");
+    configure(&shell, "prover-2", "settings.feed.request_ms = 3_600_000");
+    let [ledger, _relay, _first] =
+        ["ledger-1", "relay-1", "prover-1"].map(|node| start(&shell, node));
+    submit(&shell, 1..=2);
+    shell.wait_for_node("prover-1", "ready", Some(BatchNumber(2)));
+    eventually("the relay has genesis", || {
+        shell.path("c/relay-1/data/archive/000000000000.batch").exists()
+    });
+    ledger.signal(Signal::STOP);
+    fs::remove_dir_all(shell.path("c/prover-2/data")).ok();
+    let _second = shell.start("node c/prover-2");
+    eventually("it proves", || {
+        shell.run("prove -c c 1001 BTC --batch 2 --from prover-2").code == Some(0)
+    });
+    assert_proves(&shell, BatchNumber(2), "prover-2");
 }
 
 #[test]
-fn one_account_is_proved_at_an_old_id_or_time_with_no_pin() {
+fn one_account_is_proved_at_any_id_or_time_through_the_nodes_and_from_the_store_alone() {
     let shell = cluster(1, "--auditors 1");
-    let [_ledger, auditor, prover] =
+    let [ledger, auditor, prover] =
         ["ledger-1", "auditor-1", "prover-1"].map(|node| start(&shell, node));
     submit(&shell, 1..=2);
-    let between = jiff::Timestamp::now();
-    submit(&shell, 3..=9);
-    shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(9)));
-    wait_until_old(&shell, BatchNumber(3), "prover-1");
-    let at = format!("--at {between}");
-    for (when, batch) in [("--id 3", 3), ("--batch 3", 3), (&*at, 2), ("--id 9", 9)] {
-        let receipt = shell.run(&format!("prove -c c 1001 BTC USDT ETH {when}")).succeeds();
-        let shown = shell.pipe(&receipt, "verify - --trust c/trust.json --json").json(0);
-        let balances = [0, 1, 2].map(|place| &shown["entries"][place]["balance"]);
-        assert_eq!(json!(balances), json!([format!("{batch}.5"), "1250.75", null]));
-        assert_eq!([&shown["batch"], &shown["cosigners"]], [batch, 1]);
-    }
-    assert!(pins(&shell).iter().all(|pin| pin["batch"] == 0));
-    shell.run("prove -c c 1001 BTC --id 99").fails_with("no batch has the id 99");
-
-    drop(auditor);
-    submit(&shell, 10..=16);
-    wait_until_old(&shell, BatchNumber(10), "prover-1");
-    shell.run("prove -c c 1001 BTC --id 10").fails_with("no receipt that the trust file accepts");
+    let at = format!("--at {}", jiff::Timestamp::now());
+    asking::stream(&shell, 3..=140);
+    shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(140)));
+    let assert_old_ones_prove = |way: &str| {
+        for (when, batch) in [("--id 3", 3), ("--batch 0", 0), (&*at, 2), ("--id 70", 70)] {
+            assert_receipt(&shell, BatchNumber(batch), &format!("{when} {way}"));
+        }
+    };
+    assert_old_ones_prove("");
+    shell.run("prove -c c 1001 BTC --id 999").fails_with("no batch has the id 999");
 
     drop(prover);
-    assert_eq!(shell.run("prove -c c 1001 BTC --batch 3").json(0)["balance"], "3.5");
+    assert_old_ones_prove("");
+    submit(&shell, 141..=141);
+    assert_receipt(&shell, BatchNumber(141), "--id 141");
+
+    drop(auditor);
+    submit(&shell, 142..=142);
+    shell.run("prove -c c 1001 BTC --id 142").fails_with("no receipt that the trust file accepts");
+
+    eventually("the cosignatures are stored", || {
+        shell.run("prove -c c 1001 BTC --id 70 --offline").code == Some(0)
+    });
+    let totals = shell.run("totals -c c --json").json(0);
+    drop(ledger);
+    assert_old_ones_prove("--offline");
+    assert_eq!(shell.run("totals -c c --offline --json").json(0), totals);
+    shell.run("reconcile -c c books.csv --batch 0 --offline").succeeds();
+    assert_eq!(shell.run("reconcile -c c books.csv --offline --json").json(1)["wrong_balance"], 1);
+    shell.run("totals -c c --offline --id 143").fails_with("ends at batch 142");
+}
+
+#[test]
+fn while_the_store_is_away_a_recent_batch_is_proved_and_no_batch_is_called_gone() {
+    let shell = cluster(1, "--auditors 1");
+    let _nodes = ["ledger-1", "auditor-1", "prover-1"].map(|node| start(&shell, node));
+    submit(&shell, 1..=2);
+    assert_proves(&shell, BatchNumber(2), "prover-1");
+    // As when its volume is not mounted.
+    let [marker, away] = ["c/store/ROOTBOOK-STORE", "away"].map(|path| shell.path(path));
+    fs::rename(&marker, &away).unwrap();
+    assert_receipt(&shell, BatchNumber(2), "--id 2");
+    shell.run("totals -c c --id 1").fails_with("the store cannot be reached");
+    fs::rename(&away, &marker).unwrap();
+    shell.run("totals -c c --id 1").succeeds();
 }

@@ -42,7 +42,8 @@ fn a_slice_that_has_begun_goes_on_while_nobody_asks_for_it() {
         let trust = watch::channel(Arc::new(cluster.trust().unwrap())).1;
         let workers = Arc::new(Threads::new(1).unwrap());
         let past = Past::new(workers, cluster.transport().unwrap(), trust);
-        past.rebuild(BatchNumber(0)).await.unwrap().slices(vec![0], start)
+        let genesis = past.header(BatchNumber(0)).await.unwrap().header;
+        past.rebuild(&genesis).await.unwrap().slices(vec![0], start)
     });
     runtime.block_on(async {
         tokio::select! {

@@ -7,17 +7,14 @@ mod receipt;
 mod totals;
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
 use jiff::Timestamp;
-use rootbook_admin::{Cluster, OpenAuditor};
+use rootbook_admin::{Cluster, OpenAuditor, Way};
 use rootbook_history::{Past, PastError, Rebuild as Rebuilding};
-use rootbook_io::Threads;
 use rootbook_protocol::{BatchId, BatchNumber, Header, SignedHeader, Trust};
-use tokio::sync::watch;
 
 pub use self::calendar::ClosedAtFlag;
 use self::calendar::{unix_ms, unix_ms_rounded_up};
@@ -45,9 +42,10 @@ pub struct AuditorFlags {
     /// That auditor's data folder, if it runs with `node --data`
     #[arg(long, value_name = "PATH", requires = "auditor")]
     data: Option<PathBuf>,
-    /// Answer from that folder alone. All but the newest totals need `settings.history_days`
-    #[arg(long, requires = "auditor")]
-    offline: bool,
+    /// Ask no node. The exchange reads its store. An auditor reads its own folder, where all but
+    /// the newest totals need `settings.history_days`
+    #[arg(long)]
+    pub offline: bool,
 }
 
 /// Who asks about the past, and its way there.
@@ -69,6 +67,10 @@ impl AskerFlags {
 }
 
 impl AuditorFlags {
+    pub fn is_plain(&self) -> bool {
+        self.auditor.is_none() && !self.offline
+    }
+
     pub fn open(&self) -> Result<Option<OpenAuditor>> {
         self.auditor
             .as_deref()
@@ -78,49 +80,35 @@ impl AuditorFlags {
 
     /// The auditor if these flags name one, or else the exchange.
     pub async fn asker(&self, cluster: Option<&Path>) -> Result<Asker> {
+        let way = if self.offline { Way::Offline } else { Way::ThroughNodes };
         let Some(own) = self.open()? else {
-            return Asker::exchange(Cluster::open(cluster.context("give -c DIR")?)?);
+            return Asker::exchange(Cluster::open(cluster.context("give -c DIR")?)?, way).await;
         };
+        let past = own.past_by(way).await?;
         let trust = own.trust.clone();
-        let (workers, live_trust) = (Arc::new(Threads::new(0)?), unchanging(&trust));
-        let past = if self.offline {
-            Past::offline(own.data.clone(), workers, live_trust).await?.context(
-                "this auditor has kept no history, only its newest totals. To keep it from now on, \
-                 set `history_days` under [settings] in its node.toml, and restart it",
-            )?
-        } else {
-            Past::new(workers, own.transport.clone(), live_trust)
-        };
         let identity = Identity::Auditor { own: Box::new(own), is_offline: self.offline };
         Ok(Asker { past, trust, identity })
     }
 }
 
 impl Asker {
-    fn exchange(cluster: Cluster) -> Result<Self> {
-        let trust = cluster.trust()?;
-        let past = Past::new(Arc::new(Threads::new(0)?), cluster.transport()?, unchanging(&trust));
-        Ok(Self { past, trust, identity: Identity::Exchange(cluster) })
+    async fn exchange(cluster: Cluster, way: Way) -> Result<Self> {
+        let past = cluster.past_by(way).await?;
+        Ok(Self { past, trust: cluster.trust()?, identity: Identity::Exchange(cluster) })
     }
 
     /// An auditor answers only from the history that it has accepted, whatever the relays now serve.
-    async fn require_own(&self, signed: &SignedHeader) -> Result<()> {
-        match &self.identity {
-            Identity::Auditor { own, is_offline: false } => own.require_same_history(signed).await,
-            Identity::Auditor { .. } | Identity::Exchange(_) => Ok(()),
-        }
+    async fn require_own(&self, header: &Header) -> Result<()> {
+        let Identity::Auditor { own, is_offline: false } = &self.identity else { return Ok(()) };
+        let signed = self.past.header(header.batch).await?;
+        ensure!(signed.header == *header, PastError::Contradicted);
+        own.require_same_history(&signed).await
     }
 
     async fn rebuild(&self, header: &Header) -> Result<Rebuilding> {
-        let rebuild = self.past.rebuild(header.batch).await?;
-        self.require_own(&rebuild.published().signed).await?;
-        ensure!(rebuild.published().header() == header, PastError::Contradicted);
-        Ok(rebuild)
+        self.require_own(header).await?;
+        Ok(self.past.rebuild(header).await?)
     }
-}
-
-fn unchanging(trust: &Trust) -> watch::Receiver<Arc<Trust>> {
-    watch::channel(Arc::new(trust.clone())).1
 }
 
 #[derive(Args)]

@@ -24,7 +24,7 @@ async fn change(cluster: &Cluster, command: Command) -> Result<Policy> {
 }
 
 async fn policy_of(cluster: &Cluster) -> Result<Policy> {
-    Ok(Policy::clone(&cluster.history_by(Way::ThroughNodes)?.current().await?.policy))
+    Ok(Policy::clone(&cluster.past_by(Way::ThroughNodes).await?.kept().await?.policy))
 }
 
 #[derive(Args)]
@@ -104,8 +104,7 @@ pub struct Pins {
 impl Pins {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let Asker { past, trust, .. } = &self.asker.open().await?;
-        let cluster = Cluster::open(self.asker.cluster.as_deref().context("give -c DIR")?)?;
-        let kept = &cluster.history_by(Way::ThroughNodes)?.current().await?;
+        let kept = &past.kept().await?;
         let newest = kept.last_batch().await?;
         let rows = stream::iter(kept.policy.hold_dates()).map(|(batch, until_ms)| async move {
             let header = past.header(batch).await?.header;
@@ -155,7 +154,7 @@ pub struct Pin {
 impl Pin {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let cluster = self.cluster.open()?;
-        let Asker { past, trust, .. } = Asker::exchange(cluster.clone())?;
+        let Asker { past, trust, .. } = Asker::exchange(cluster.clone(), Way::ThroughNodes).await?;
         let header = self.batch.find(&past).await?;
         let batch = header.batch;
         let now = Timestamp::now();

@@ -1,6 +1,6 @@
 //! `rebuild`: every entry of a past batch, checked against its header.
 
-use std::io::{self, Write};
+use std::io::{self, BufReader, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -11,10 +11,15 @@ use futures::TryStreamExt;
 use rootbook_history::{Entry, Rebuild as Rebuilding, Sink};
 use rootbook_protocol::AssetList;
 use serde_json::json;
+use tempfile::{SpooledTempFile, spooled_tempfile};
 
 use super::{AskerFlags, BatchFlags, describe, every_slice, progress};
 use crate::listing::{OutFile, text_mark};
 use crate::output::{Output, counted, note};
+
+/// A larger slice waits in a nameless file in the temporary folder.
+const ROWS_IN_MEMORY_BYTES: usize = 64 << 20;
+const COPY_BYTES: usize = 1 << 20;
 
 #[derive(Args)]
 pub struct Rebuild {
@@ -80,27 +85,37 @@ pub(super) async fn each_slice<S: Sink>(
 }
 
 async fn write_rows(rebuild: &Rebuilding, out: &mut impl Write) -> Result<()> {
-    let mut write = |bytes: &[u8]| out.write_all(bytes).context("cannot write the entries");
-    write(b"tag,asset,balance\n")?;
+    const CANNOT_WRITE: &str = "cannot write the entries";
+    out.write_all(b"tag,asset,balance\n").context(CANNOT_WRITE)?;
     let assets = rebuild.assets().clone();
-    let start = move |_| Rows { assets: assets.clone(), text: Vec::new() };
-    each_slice(rebuild, start, |rows| write(&rows.text)).await
+    let start =
+        move |_| Rows { assets: assets.clone(), text: spooled_tempfile(ROWS_IN_MEMORY_BYTES) };
+    let write = |Rows { mut text, .. }| {
+        text.rewind()?;
+        let mut text = BufReader::with_capacity(COPY_BYTES, text);
+        io::copy(&mut text, out).map(drop).context(CANNOT_WRITE)
+    };
+    each_slice(rebuild, start, write).await
 }
 
+/// No row is written out before its slice has been checked.
 struct Rows {
     assets: Arc<AssetList>,
-    text: Vec<u8>,
+    text: SpooledTempFile,
 }
 
 impl Sink for Rows {
     fn push(&mut self, entries: &[Entry]) -> io::Result<()> {
+        let mut text = Vec::new();
         for (_, record) in entries {
             let asset = self.assets.get(record.asset).expect("a sink is given only known assets");
             let mut tag = [0; 64];
             hex::encode_to_slice(record.tag.0, &mut tag).expect("there are two digits for a byte");
-            self.text.extend(tag);
-            writeln!(self.text, ",{}{asset},{}", text_mark(asset.as_str()), record.amount)?;
+            text.extend(tag);
+            writeln!(text, ",{}{asset},{}", text_mark(asset.as_str()), record.amount)?;
         }
-        Ok(())
+        self.text.write_all(&text).map_err(|error| {
+            io::Error::other(format!("cannot write in the temporary folder, TMPDIR: {error}"))
+        })
     }
 }

@@ -1,16 +1,16 @@
-//! `prove` from the archive: one account's receipt at any batch that can be rebuilt.
+//! `prove` from the store: one account's receipt at any batch that is kept.
 
-use std::sync::Arc;
+use std::pin::pin;
 
 use anyhow::{Context, Result};
+use futures::future::{Either, join, select};
 use rootbook_client::prove::{ProofClient, ProvenJointly};
-use rootbook_io::OsDisk;
 use rootbook_protocol::{Asset, Credential, JointReceipt, Trust};
 
 use super::{Asker, BatchFlags};
 
 impl BatchFlags {
-    /// Asks any proof servers first, since they are quicker for a batch that is recent or pinned.
+    /// Asks any proof servers first for a recent batch, which they have even while the store is away.
     pub async fn prove(
         &self,
         asker: Asker,
@@ -19,21 +19,26 @@ impl BatchFlags {
         assets: &[Asset],
     ) -> Result<ProvenJointly> {
         let past = &asker.past;
-        let batch = self.find(past).await?.batch;
-        if let Some(client) = client {
-            match client.prove_all(credential, assets, Some(batch)).await {
+        // The policy is fetched meanwhile, but a batch that a proof server has must not wait for it.
+        let header = match select(pin!(self.find(past)), pin!(past.recently_kept())).await {
+            Either::Left((header, _)) => header?,
+            Either::Right((_, search)) => search.await?,
+        };
+        if let Some(client) = client
+            && past.is_in_the_window(header.batch).await
+        {
+            match client.prove_all(credential, assets, Some(header.batch)).await {
                 Err(error) if error.is_for_want_of_a_server() => {}
                 proven => return Ok(proven?),
             }
         }
-        let attested = past.attested(batch, trust).await?;
-        asker.require_own(&attested.header).await?;
+        asker.require_own(&header).await?;
 
         let tag = |asset| credential.proof_key.nonce(asset).tag(credential.account(), asset);
-        let scratch = tempfile::tempdir().context("cannot make a temporary folder")?;
-        let disk = Arc::new(OsDisk::lock(scratch.path())?);
-        let answer = past.prove(batch, &Vec::from_iter(assets.iter().map(tag)), disk).await?;
-        let receipt = JointReceipt::new(credential, assets, answer, attested);
+        let tags = Vec::from_iter(assets.iter().map(tag));
+        let (answer, attested) =
+            join(past.prove(&header, &tags), past.attested(header.batch, trust)).await;
+        let receipt = JointReceipt::new(credential, assets, answer?, attested?);
         let statements = receipt.verify(trust).context("the receipt would not hold")?;
         Ok(ProvenJointly { receipt, statements })
     }

@@ -79,8 +79,7 @@ impl Totals {
              reader who may see single balances, add --reveal-balances"
         );
         let out = OutFile::start(path)?;
-        // First, since feed servers keep a batch's cosignatures for less time than a large rebuild
-        // takes.
+        // First, since a large rebuild would be in vain without them.
         let (links, attested) = asker.past.vouched(header.batch).await?;
         let tallies = tally(&rebuild).await?;
         let mut statement = TotalsStatement::new(sum(&tallies, rebuild.assets()), links, attested);
@@ -191,7 +190,7 @@ fn open(rebuild: &Rebuild, tallies: Vec<Tally>, secret: &Secret) -> Opening {
         totals: tally.totals,
     };
     Opening {
-        published: (**rebuild.published()).clone(),
+        published: rebuild.published().clone(),
         assets: (**rebuild.assets()).clone(),
         slices: tallies.into_iter().enumerate().map(open_slice).collect(),
     }

@@ -149,16 +149,3 @@ fn with_the_relays_down_a_ledger_node_has_the_cosignatures_or_the_silence_is_nam
     assert_eq!(prove_as_auditor(&shell, 1).json(0)["balance"], "1.5");
     prove_as_auditor(&shell, 2).fails_with("no answer from relay-1");
 }
-
-#[test]
-fn an_auditor_proves_a_batch_whose_cosignatures_only_its_pin_has() {
-    let shell = cluster(1, "--auditors 1");
-    let [ledger, auditor, _prover] =
-        ["ledger-1", "auditor-1", "prover-1"].map(|node| start(&shell, node));
-    pin_next(&shell, BatchId(1));
-    wait_for_pin(&shell, BatchNumber(1), 1);
-    drop((auditor, ledger));
-    fs::remove_dir_all(shell.path("c/ledger-1/data/board")).unwrap();
-    let _ledger = start_ledger_without(&shell, "auditor-1");
-    assert_eq!(prove_as_auditor(&shell, 1).json(0)["balance"], "1.5");
-}
