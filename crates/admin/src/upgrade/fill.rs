@@ -306,7 +306,8 @@ impl Work {
         });
         let hold = |(batch, end_ms): (BatchNumber, u64)| Command::Hold {
             batch,
-            for_ms: (end_ms < FOR_EVER_MS).then(|| end_ms - now_ms),
+            term: (end_ms < FOR_EVER_MS)
+                .then(|| rootbook_archive::Term { for_ms: end_ms - now_ms, until_ms: end_ms }),
         };
         ends.into_iter().map(hold).collect()
     }
