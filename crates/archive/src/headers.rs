@@ -146,11 +146,16 @@ impl Kept {
             let last = run.last.unwrap_or(last).min(last);
             let mut next = run.base;
             while next <= last {
-                let mut loose = self.join_headers(owner, next).await?;
+                let first = next.round_down(Name::HEADER_BATCHES);
+                let mut loose = match self.join_headers(owner, first).await {
+                    // Damage among those below the floor must not keep it from rising.
+                    Err(failure) if failure.is_fault() => self.headers_of_runs(first).await?,
+                    found => found?,
+                };
                 loose.retain(|signed| (next..=last).contains(&signed.header.batch));
                 owner.accept_all(&loose).await?;
                 self.store.put_headers(&loose).await?;
-                next = next.round_down(Name::HEADER_BATCHES) + Name::HEADER_BATCHES;
+                next = first + Name::HEADER_BATCHES;
             }
         }
         Ok(())
@@ -160,12 +165,20 @@ impl Kept {
         &self,
         first: BatchNumber,
     ) -> Result<Vec<SignedHeader>, HistoryError> {
-        let last = first + (Name::HEADER_BATCHES - 1);
         let mut headers = Vec::new();
         for bytes in self.store.documents(Document::Headers, Some(first)).await? {
             let decoded = SignedHeader::decode_joined(&bytes);
             headers.extend(decoded.map_err(|it| HistoryError::damaged(Name::Headers(first), it))?);
         }
+        headers.retain(|signed| group_of(signed) == first);
+        headers.extend(self.headers_of_runs(first).await?);
+        Ok(headers)
+    }
+
+    /// Those of a group that kept snapshots and fronts have, in order.
+    async fn headers_of_runs(&self, first: BatchNumber) -> Result<Vec<SignedHeader>, HistoryError> {
+        let last = first + (Name::HEADER_BATCHES - 1);
+        let mut headers = Vec::new();
         for run in self.policy.runs() {
             if (first..=last).contains(&run.base) {
                 let manifest = self.store.manifest(Layer::Snapshot(Life::Lasting, run.base));
@@ -174,7 +187,7 @@ impl Kept {
             let deltas = first.max(run.base + 1)..=last.min(run.last.unwrap_or(last));
             let spans = run.spans(Level::Small, deltas).into_iter();
             let found = try_join_all(spans.map(|span| self.store.headers_in_fronts(span))).await?;
-            headers.extend(found.into_iter().flatten());
+            headers.extend(found.into_iter().flatten().filter(|it| it.header.batch > run.base));
         }
         headers.retain(|signed| group_of(signed) == first);
         Ok(headers)

@@ -68,7 +68,9 @@ impl Edition {
             .filter(|(line, digest)| digest.parse().ok() == Some(Digest::of(line.as_bytes())))
             .ok_or("it fails its digest")?;
         let edition = serde_json::from_str::<Self>(line).ok();
-        edition.filter(|it| it.version == VERSION).ok_or("a later release wrote it")
+        edition
+            .filter(|it| it.version == VERSION && it.policy.is_well_formed())
+            .ok_or("a later release wrote it")
     }
 }
 
@@ -137,9 +139,10 @@ impl History {
                 self.newest_listed_after(known.edition).await?.ok_or(lost)?
             }
             (Ok(found), None) => self.newest_listed_after(found.number).await?.unwrap_or(found),
-            (Err(HistoryError::Unfounded), None) => {
-                self.newest_listed_after(0).await?.ok_or(HistoryError::Unfounded)?
-            }
+            (Err(HistoryError::Unfounded), known) => self
+                .newest_listed_after(known.map_or(0, |it| it.edition))
+                .await?
+                .ok_or(HistoryError::Unfounded)?,
             (Err(failure), _) => return Err(failure),
         };
         Ok(self.learn(newest))

@@ -123,7 +123,7 @@ impl Keeper {
             // These take turns, since a rise of the floor may rename the large block in the making.
             apart(|it| it.work_on(&[Floor, LargeBlocks, Snapshots]).boxed()),
             apart(|it| it.scrub().boxed()),
-            keeper.sweep().boxed(),
+            apart(|it| it.sweep().boxed()),
             keeper.keep_time().boxed(),
         ];
         select_all(tasks).await.0

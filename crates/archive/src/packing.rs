@@ -19,6 +19,13 @@ use crate::store::HistoryStore;
 
 const FRONT_OBJECTS_AT_ONCE: usize = 32;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Parts {
+    /// A large block takes hours, so a try goes on where the last one stopped.
+    Missing,
+    All,
+}
+
 /// One slice of one delta, while it is put together again.
 struct Rebuilt {
     so_far: Sha256,
@@ -32,6 +39,18 @@ impl HistoryStore {
     /// When it returns, the block has been read back and has given every signed delta, so what it
     /// replaces may go. While that is still there, calling again mends a damaged block.
     pub async fn pack(&self, span: Span, last: &Header) -> Result<(), HistoryError> {
+        match self.pack_parts(span, last, Parts::Missing).await {
+            Err(failure) if failure.is_fault() => self.pack_parts(span, last, Parts::All).await,
+            answer => answer,
+        }
+    }
+
+    async fn pack_parts(
+        &self,
+        span: Span,
+        last: &Header,
+        parts: Parts,
+    ) -> Result<(), HistoryError> {
         assert_eq!(span.last, last.batch);
         if span.level == Level::Small {
             self.pack_fronts(span, last).await?;
@@ -43,6 +62,11 @@ impl HistoryStore {
         let shape = Shape::of(changes, self.part_versions);
         let mut manifest = Manifest { shape, copies: Vec::new(), top: None };
         for prefix in Prefix::ROOT.at(shape.part_depth) {
+            let name = Name::Part(block, prefix.number());
+            if parts == Parts::Missing && self.has_only_first_copy(name).await? {
+                manifest.copies.push(0);
+                continue;
+            }
             let versions = Mutex::new(Vec::new());
             self.read_sources(span, prefix, &|found| versions.lock().extend(found)).await?;
             let versions = in_order(versions.into_inner());
@@ -51,6 +75,11 @@ impl HistoryStore {
         self.check_block(span, last, &manifest).await?;
         // A crash before this leaves parts that no reader looks at, and that the next try finds.
         self.put_manifest(block, &manifest).await
+    }
+
+    async fn has_only_first_copy(&self, name: Name) -> Result<bool, HistoryError> {
+        Ok(self.objects.read_range(&name.of_copy(0), 0..1).await?.is_some()
+            && self.objects.read_range(&name.of_copy(1), 0..1).await?.is_none())
     }
 
     pub(crate) async fn pack_fronts(&self, span: Span, last: &Header) -> Result<(), HistoryError> {

@@ -145,6 +145,14 @@ impl Hold {
     }
 }
 
+fn are_in_order(runs: &[Run]) -> bool {
+    let are_apart =
+        |one: &Run, next: &Run| one.last.is_some_and(|last| one.base <= last && last < next.origin);
+    runs.is_sorted_by(are_apart)
+        && runs.iter().all(|run| run.origin <= run.base)
+        && runs.last().is_some_and(|run| run.last.is_none())
+}
+
 impl Policy {
     /// Seven years, whichever leap days they have.
     pub const DEFAULT_KEEP_MS: u64 = (7 * 365 + 2) * DAY_MS;
@@ -154,10 +162,7 @@ impl Policy {
 
     /// `runs` are in order and apart, each has its base's snapshot, and the last is still growing.
     pub fn new(runs: Vec<Run>, keep_ms: u64) -> Self {
-        assert!(runs.is_sorted_by(|one, next| {
-            one.last.is_some_and(|last| one.base <= last && last < next.base)
-        }));
-        assert!(runs.last().is_some_and(|run| run.last.is_none()));
+        assert!(are_in_order(&runs));
         let first = runs[0];
         Self {
             keep_ms,
@@ -184,6 +189,11 @@ impl Policy {
     /// Whether the batch's own object is kept, though no run has its delta.
     pub fn has_bare_delta(&self, batch: BatchNumber) -> bool {
         self.bare_deltas.iter().any(|batches| batches.contains(&batch))
+    }
+
+    /// An edition may have come through a relay, and its digest is no signature.
+    pub(crate) fn is_well_formed(&self) -> bool {
+        are_in_order(&self.runs) && self.runs[0].origin <= self.merged
     }
 
     /// A refused command changes nothing.

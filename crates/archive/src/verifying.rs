@@ -155,6 +155,7 @@ impl Pass<'_> {
             for span in run.spans(level, batches.clone()) {
                 if span.last <= last {
                     self.visit(Item::Block(run, span)).await?;
+                    self.require_headers_before(run, span).await?;
                 }
             }
         }
@@ -165,6 +166,17 @@ impl Pass<'_> {
             self.visit(Item::Snapshot(run, life, BatchNumber(batch))).await?;
         }
         Ok(())
+    }
+
+    /// A group is joined before its medium block is made. No listing would show that it is lost.
+    async fn require_headers_before(&self, run: Run, span: Span) -> Result<(), HistoryError> {
+        let group = Item::Headers(span.first - 1);
+        let is_lost = span.level == Level::Medium
+            && span.count() == Name::HEADER_BATCHES
+            && span.first > run.base
+            && self.is_expected(Item::Block(run, span)).await?
+            && !self.kept.store.has(group.name()).await?;
+        if is_lost { self.visit(group).await } else { Ok(()) }
     }
 
     async fn read_batches(
@@ -288,7 +300,11 @@ impl Pass<'_> {
             }
             _ => return Ok(true),
         };
-        Ok(last <= self.kept.policy.merged() || self.kept.store.has(Name::Manifest(layer)).await?)
+        let has = |layer| self.kept.store.has(Name::Manifest(layer));
+        let is_made_in_order = matches!(layer, Layer::Block(Level::Small, _));
+        Ok(last <= self.kept.policy.merged()
+            || has(layer).await?
+            || (is_made_in_order && has(Layer::Block(Level::Small, last + 1)).await?))
     }
 
     async fn check_fronts(&self, fronts: &[Front]) -> Result<(), HistoryError> {

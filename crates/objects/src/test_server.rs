@@ -85,6 +85,30 @@ impl S3Server {
         format!("s3://{BUCKET}/{prefix}").parse().expect("a test's prefix is plain")
     }
 
+    /// A place in a second bucket, whose lock keeps every object for a day. This needs `curl`.
+    pub fn locked_location(&self) -> Location {
+        let rule = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule>\
+            <DefaultRetention><Mode>COMPLIANCE</Mode><Days>1</Days></DefaultRetention>\
+            </Rule></ObjectLockConfiguration>";
+        for (path, body) in [("locked", ""), ("locked?object-lock=", rule)] {
+            let output = Command::new("curl")
+                .args(["-sS", "--fail-with-body", "--noproxy", "*", "-X", "PUT", "--data", body])
+                .args(["--aws-sigv4", "aws:amz:us-east-1:s3", "-u", &format!("{KEY_ID}:{SECRET}")])
+                .args([
+                    "-H",
+                    "x-amz-bucket-object-lock-enabled: true",
+                    "-H",
+                    "content-type: text/xml",
+                ])
+                .args(["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"])
+                .arg(format!("http://{}/{path}", self.address))
+                .output()
+                .expect("curl is installed");
+            assert!(output.status.success(), "{path}: {output:?}");
+        }
+        "s3://locked/books".parse().expect("it is plain")
+    }
+
     pub fn address(&self) -> SocketAddr {
         self.address
     }

@@ -1,5 +1,6 @@
 //! Finding the next block, snapshot or floor that is due, and making it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rootbook_protocol::BatchNumber;
@@ -132,6 +133,9 @@ impl Keeper {
     }
 
     pub(super) async fn carry_out(&self, kept: &Kept, job: Job) -> Result<(), HistoryError> {
+        // A job may take a million calls, and one that fails must not end it.
+        let store = Arc::new(self.history.patient().unfounded(kept.store.slicing));
+        let kept = &Kept { store, ..kept.clone() };
         match job.work {
             Work::Pack(run, span) => {
                 if span.level == Level::Medium {

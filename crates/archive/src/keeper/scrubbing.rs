@@ -127,7 +127,7 @@ impl Keeper {
         if bytes_per_s == 0 {
             return std::future::pending().await;
         }
-        let objects = self.history.objects().clone();
+        let objects = self.history.patient().objects().clone();
         let next = Mutex::new(Instant::now());
         let paced = Arc::new(Paced { objects, owner: self.owner.clone(), bytes_per_s, next });
         let paced = History::new(paced, self.history.ledger());

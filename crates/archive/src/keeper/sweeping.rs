@@ -35,16 +35,19 @@ impl Keeper {
             if is_same && seen < again {
                 continue;
             }
-            let newest = || self.history.last_known().unwrap_or_else(|| kept.clone());
-            while seen.elapsed() < grace(&newest().policy) + PATIENCE * self.owner.rank() {
+            let known = || self.history.last_known().unwrap_or_else(|| kept.clone());
+            while seen.elapsed() < grace(&known().policy) + PATIENCE * self.owner.rank() {
                 sleep(LOOK).await;
             }
             let swept = loop {
                 let sweep = async {
                     // A store that was put back needs what the edition lets go.
-                    if !self.history.current().await?.is_of_one_chain_with(&kept) {
+                    let newest = self.history.current().await?;
+                    if !newest.is_of_one_chain_with(&kept) {
                         return Ok(Swept::default());
                     }
+                    // Its writer may have stopped before it was durable, or had its second copy.
+                    self.history.check_edition(newest.edition, true).await?;
                     Ok(sweeper.sweep(&kept.store, &kept.policy).await?)
                 };
                 match sweep.await {

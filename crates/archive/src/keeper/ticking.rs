@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep};
 use super::{Chore, Keeper, LOOK};
 use crate::error::HistoryError;
 use crate::history::Kept;
+use crate::names::Name;
 use crate::retention::{Command, Policy};
 
 /// How often it asks for editions that others have written.
@@ -57,9 +58,13 @@ impl Ticker<'_> {
 
     async fn look(&mut self) -> Result<(), HistoryError> {
         let history = &self.keeper.history;
-        let is_due = history.last_known().is_some_and(|kept| self.due(&kept).is_some());
-        if !is_due && Instant::now() < self.next_poll {
-            return Ok(());
+        if let Some(kept) = history.last_known().filter(|kept| self.due(kept).is_none()) {
+            if Instant::now() < self.next_poll {
+                return Ok(());
+            } else if !kept.store.has(Name::Policy(kept.edition + 1)).await? {
+                self.next_poll = Instant::now() + POLL;
+                return Ok(());
+            }
         }
         let kept = history.current().await?;
         if let Some((tick, seen)) = self.due(&kept)

@@ -1,9 +1,13 @@
 //! History in a store, against the plain model of a ledger.
 
 mod copying;
+mod editions;
 mod faults;
 mod formats;
+mod keeping;
 mod ledger;
 mod papers;
 mod reading;
 mod retention;
+mod scrubbing;
+mod tended;

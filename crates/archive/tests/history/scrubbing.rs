@@ -1,0 +1,115 @@
+//! Finding what a store has lost, and mending it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rootbook_archive::{Command, Document, HistoryError, KeeperSettings, Name, Policy};
+use rootbook_objects::MemoryStore;
+use rootbook_protocol::{BatchNumber, SignedHeader};
+use tokio::time::sleep;
+
+use crate::ledger::{BOUND, Ledger};
+use crate::tended::{QUICK_SCRUB, SECOND, Tended};
+
+async fn packed(base: BatchNumber, last: BatchNumber) -> (MemoryStore, Tended) {
+    let memory = MemoryStore::new(0);
+    let ledger = Arc::new(Ledger::new(1, 1, 12, base, last));
+    let tended = Tended::found(&ledger, memory.objects(), Policy::DEFAULT_KEEP_MS).await;
+    tended.store_through(last).await;
+    tended.catch_up().await;
+    (memory, tended)
+}
+
+async fn faults(tended: &Tended) -> Vec<Name> {
+    tended.history.verify(tended).await.unwrap().faults.iter().map(|fault| fault.name).collect()
+}
+
+fn spoil(memory: &MemoryStore, name: &str) {
+    let mut bytes = memory.contents()[name].to_vec();
+    *bytes.last_mut().unwrap() ^= 1;
+    memory.overwrite(name, bytes.into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_object_that_others_can_give_again_is_reported_and_then_mended() {
+    let interim = BatchNumber(32_768);
+    let recent = ["batches", "small-blocks", "medium-blocks", "snapshots"];
+    let lasting = ["kept/fronts/", "kept/blocks/", "kept/snapshots/", "forever/headers/"];
+    for (base, last, folders) in [
+        (interim - 70, interim + 64, recent.map(|name| format!("recent/{name}/"))),
+        (BOUND - 2048, BOUND, lasting.map(String::from)),
+    ] {
+        let (memory, tended) = packed(base, last).await;
+        let sound = memory.contents();
+        for folder in folders {
+            // Of a layer, these are its part and its manifest.
+            let names = Vec::from_iter(sound.keys().filter(|name| name.starts_with(&folder)));
+            assert!(!names.is_empty(), "{folder}");
+            let base_objects = if folder == "kept/snapshots/" { 2 } else { 0 };
+            for name in names.into_iter().skip(base_objects).take(2) {
+                // Without these a layer is one that is not made yet, and is made as any other.
+                let is_optional = name.ends_with("manifest")
+                    && ["recent/medium", "recent/snap"].iter().any(|it| name.starts_with(it));
+                for harm in &[spoil, MemoryStore::lose][..if is_optional { 1 } else { 2 }] {
+                    memory.empty();
+                    sound.iter().for_each(|(name, bytes)| memory.overwrite(name, bytes.clone()));
+                    let keeper = tended.start(memory.objects(), 0, QUICK_SCRUB);
+                    sleep(5 * SECOND).await;
+                    harm(&memory, name);
+                    assert!(faults(&tended).await.iter().any(|it| it.folder() == folder), "{name}");
+                    sleep(35 * SECOND).await;
+                    let counts = ["store_mended_total", "store_faults"].map(|it| keeper.metric(it));
+                    assert_eq!((faults(&tended).await, counts), (vec![], [1.0, 0.0]), "{name}");
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_cannot_be_mended_is_counted_until_it_is_put_back() {
+    let (memory, tended) = packed(BatchNumber::GENESIS, BatchNumber(70)).await;
+    let store = tended.kept().await.store;
+    store.put_document(Document::Roster, BatchNumber(3), Bytes::from("members")).await.unwrap();
+    tended.ledger.put_cells(&store, 3).await;
+    let keeper = tended.start(memory.objects(), 0, QUICK_SCRUB);
+    let sound = memory.contents();
+    for folder in
+        ["forever/assets/", "forever/rosters/", "kept/cells/", "kept/snapshots/", "recent/batches/"]
+    {
+        let name = tended.names(folder).await.pop().unwrap();
+        spoil(&memory, &name);
+        sleep(50 * SECOND).await;
+        assert!(keeper.metric("store_faults") > 0.0, "{name}");
+        assert!(faults(&tended).await.iter().any(|it| it.folder() == folder), "{name}");
+        memory.overwrite(&name, sound[&name].clone());
+        sleep(50 * SECOND).await;
+        assert_eq!(keeper.metric("store_faults"), 0.0, "{name}");
+    }
+    let doubted = tended.history.verify(&|_: &SignedHeader| false).await.unwrap();
+    assert!(matches!(doubted.faults[0].error, HistoryError::OtherHeader(_)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_edition_gets_back_its_second_copy() {
+    let (memory, tended) = packed(BatchNumber::GENESIS, BatchNumber(3)).await;
+    tended.change(Command::Keep { ms: Policy::DEFAULT_KEEP_MS + 1 }).await;
+    let _keeper = tended.start(memory.objects(), 0, QUICK_SCRUB);
+    let name = Name::Policy(0).to_string();
+    memory.overwrite(&name, "rubbish".into());
+    sleep(30 * SECOND).await;
+    memory.lose(&format!("{name}.1"));
+    assert_eq!(faults(&tended).await, []);
+    memory.lose(&format!("{name}.2"));
+    assert_eq!(faults(&tended).await, [Name::Policy(0)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scrub_keeps_to_its_rate() {
+    let (memory, tended) = packed(BatchNumber::GENESIS, BatchNumber(1000)).await;
+    let _keeper = tended.start(memory.objects(), 0, KeeperSettings::default());
+    sleep(61 * SECOND).await;
+    let before = memory.requests();
+    sleep(10 * SECOND).await;
+    assert!((500..700).contains(&(memory.requests() - before)));
+}
