@@ -14,7 +14,6 @@ use serde::Serialize;
 
 use crate::config::Config;
 use crate::folder::{self, Folder};
-use crate::node::retention;
 use crate::store::DEFAULT_FOLDER;
 use crate::{Cluster, files};
 
@@ -99,7 +98,6 @@ fn damaged_spots(folder: &Folder, name: &str, role: Role) -> Result<Vec<rootbook
     if role == Role::OpenAuditor {
         spots.extend(damaged_totals(&*disk));
     }
-    spots.extend(retention::damaged_notes(folder));
     let mut add = |mut lacking: Vec<rootbook_io::Damage>| {
         lacking.retain(|lack| spots.iter().all(|spot| spot.file != lack.file));
         spots.extend(lacking);

@@ -12,7 +12,6 @@ use crate::addresses::{is_loopback, parse_address};
 use crate::fields;
 use crate::files::{self, Readers};
 use crate::folder::{self, Folder};
-use crate::node::retention::Retention;
 use crate::store::{StoreSection, uses_store};
 
 /// Where a proof server's HTTPS certificate from the cluster's own authority goes.
@@ -60,14 +59,6 @@ impl Config {
 
     pub fn read(folder: &Folder) -> Result<Self> {
         files::parse(&folder.file(folder::CONFIG), Self::parse)
-    }
-
-    /// As the node runs with it, which is not always [all that the file says](crate::node::retention).
-    pub fn read_to_run(folder: &Folder) -> Result<(Self, Retention)> {
-        let parse = |text: &str| Self::parse(text).map(|config| (config, text.to_owned()));
-        let (mut config, text) = files::parse(&folder.file(folder::CONFIG), parse)?;
-        let retention = Retention::uphold(folder, &text, &mut config.settings)?;
-        Ok((config, retention))
     }
 
     fn parse(text: &str) -> Result<Self> {

@@ -97,7 +97,7 @@ impl HistoryStore {
         Ok(deltas.into_iter().map(Bytes::from).collect())
     }
 
-    async fn gather(
+    pub(crate) async fn gather(
         &self,
         run: Run,
         batches: RangeInclusive<BatchNumber>,

@@ -15,7 +15,7 @@
 //! | Where things are | `spans`, `prefix`, `names` |
 //! | Their bytes | `checksum`, `front`, `versions`, `part` |
 //! | Writing and reading each kind | `store`, `batches`, `layers`, `cells`, `headers`, `documents`, `cosignatures`, `coverage`, `evidence` |
-//! | The past | `changes`, `snapshots`, `packing`, `entries`, `remembered`, `past_batch`, `proving` |
+//! | The past | `changes`, `snapshots`, `packing`, `unpacking`, `entries`, `remembered`, `past_batch`, `proving` |
 //! | What may go | `marks`, `retention`, `sweep` |
 //! | Tending a store | `owner`, `verifying`, `keeper` |
 
@@ -50,6 +50,7 @@ mod snapshots;
 mod spans;
 mod store;
 mod sweep;
+mod unpacking;
 mod verifying;
 mod versions;
 
@@ -73,5 +74,6 @@ pub use snapshots::{Snapshot, WrittenPart};
 pub use spans::{Level, Run, SNAPSHOT_BATCHES, Span};
 pub use store::HistoryStore;
 pub use sweep::{Sweeper, Swept};
+pub use unpacking::Unpacked;
 pub use verifying::{Fault, Verified};
 pub use versions::Version;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 pub use rootbook_archive::Cosigner;
 use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Evidence, Root, SignedHeader};
-use rootbook_rpc::{Call, CallError, Peer, Route, State, StatusCode};
+use rootbook_rpc::{Call, CallError, Peer, Route, State};
 use serde::{Deserialize, Serialize};
 
 use crate::cosignature_store::{Due, MOST_OFFERED};
@@ -18,8 +18,8 @@ pub const MAX_COSIGNATURES: usize = 1024;
 /// The most runs of batches in one answer to [`uncosigned`].
 pub(crate) const MAX_GAPS: usize = 1024;
 
-/// In the answer to [`Route::Deltas`]: the feed server's `archive.keep_ms`.
-pub(crate) const KEEP_MS: &str = "rootbook-keep-ms";
+/// A request with this header gets 410 for a batch that only the store has.
+pub(crate) const CACHED_ONLY: &str = "rootbook-cached-only";
 
 /// Above a cosignature for every part of 500 auditors.
 const MAX_BATCH_COSIGNATURES_BYTES: usize = 8 << 20;
@@ -30,9 +30,6 @@ pub(crate) const EVIDENCE_BYTES: usize = 256 << 20;
 const OFFER_TIMEOUT: Duration = Duration::from_secs(20);
 const TIMEOUT: Duration = Duration::from_secs(3);
 const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(120);
-/// How long a feed server waits for a round of its backfill, before it answers that it is still
-/// copying.
-pub(crate) const BACKFILL_PATIENCE: Duration = Duration::from_secs(8);
 
 /// An auditor's status. It listens on no port, so this is how an operator sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,49 +61,9 @@ pub struct Reported {
     pub report: Report,
 }
 
-/// The answer to `GET /v1/backfill`: how a feed server compared with the others when it was asked.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Backfilled {
-    /// Why it may lack something that it would keep, in words that follow its name.
-    pub lack: Option<String>,
-    /// The feed servers that did not say what they hold.
-    pub unheard: Vec<String>,
-    /// The feed servers whose settings or disks keep more than its own, and that have a delta which
-    /// no other feed server has.
-    #[serde(default)]
-    pub outlasted_by: Vec<String>,
-}
-
-/// The answer to `GET /v1/deltas`.
-pub struct Deltas {
-    /// The runs of batches whose deltas the feed server has, oldest first.
-    pub runs: Vec<Range<BatchNumber>>,
-    /// How long it is set to keep each, if it says.
-    pub keep_ms: Option<u64>,
-}
-
-/// Has a feed server copy what it lacks now. `None` from a feed server of release 0.3.0, which
-/// copies nothing.
-pub async fn backfilled(server: &Peer) -> Result<Option<Backfilled>, CallError> {
-    match server.get(Route::Backfill.path()).timeout(BACKFILL_PATIENCE + TIMEOUT).json().await {
-        Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => Ok(None),
-        answer => answer.map(Some),
-    }
-}
-
-/// `None` from a feed server of release 0.3.0.
-pub async fn deltas_kept_by(server: &Peer) -> Result<Option<Deltas>, CallError> {
-    let answer = match server.get(Route::Deltas.path()).timeout(TIMEOUT).send().await {
-        Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => return Ok(None),
-        answer => answer?,
-    };
-    let keep_ms = answer.headers().get(KEEP_MS).and_then(|it| it.to_str().ok()?.parse().ok());
-    Ok(Some(Deltas { runs: answer.json().await?, keep_ms }))
-}
-
-/// The runs of [`deltas_kept_by`].
-pub async fn deltas_of(server: &Peer) -> Result<Option<Vec<Range<BatchNumber>>>, CallError> {
-    Ok(deltas_kept_by(server).await?.map(|deltas| deltas.runs))
+/// The runs of batches in a feed server's cache, oldest first.
+pub async fn deltas_of(server: &Peer) -> Result<Vec<Range<BatchNumber>>, CallError> {
+    server.get(Route::Deltas.path()).timeout(TIMEOUT).json().await
 }
 
 /// Once this returns, they are on the feed server's disk.

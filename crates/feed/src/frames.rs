@@ -45,14 +45,6 @@ impl Frames {
         Ok((kind, self.take(length).await?))
     }
 
-    /// For a stream that does end, so that its connection can be used again.
-    pub(crate) async fn finish(mut self) -> Result<(), CallError> {
-        if self.unread.is_empty() && self.reply.chunk(self.stall).await?.is_none() {
-            return Ok(());
-        }
-        Err(malformed("a frame is out of place"))
-    }
-
     /// Copies, because a view of the socket's buffer would keep all of that buffer alive.
     async fn take(&mut self, length: usize) -> Result<Bytes, CallError> {
         let allowed = self.stall + Duration::from_secs_f64(length as f64 / SLOWEST_BYTES_PER_S);

@@ -17,7 +17,6 @@ mod frames;
 mod patience;
 pub mod recent;
 pub mod relay;
-mod retention_clock;
 pub mod seen;
 mod served_store;
 mod server;
@@ -31,8 +30,9 @@ use rootbook_protocol::Trust;
 use tokio::sync::watch;
 
 pub use ages::Ages;
-pub use archive::own_deltas::OwnDeltas;
-pub use archive::{Archive, ArchiveFiles, ReadError, WriteError, missing_deltas, newest_headers};
+pub use archive::{
+    Archive, ArchiveFiles, LEAVE_FREE_BYTES, ReadError, WriteError, missing_deltas, newest_headers,
+};
 pub use batch::Batch;
 pub use check::check;
 pub use client::{FeedClient, FeedError, Follower, Piece, Sources};
@@ -40,7 +40,6 @@ pub use cosignature_store::{Beside, CosignatureStore, Unaccepted};
 pub use evidence_files::check_evidence;
 pub use frames::Chunks;
 pub use patience::Failures;
-pub use retention_clock::RetentionClock;
 pub use rootbook_io::Damage;
 pub use seen::{SEEN, seen_header};
 pub use served_store::{ServedStore, StoreRoutes};

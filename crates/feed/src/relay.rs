@@ -1,8 +1,10 @@
 //! The relay: takes each batch from a ledger node or another relay, and passes it to many
 //! followers.
 //!
-//! Each slice is passed on as soon as it has been checked. With an empty disk a relay starts at the
-//! newest batch. If the ledger signs a contradiction, the relay passes the header on, keeps the
+//! Each slice is passed on as soon as it has been checked. A relay that is empty, or behind all that its
+//! sources cache, starts at the newest batch.
+//!
+//! If the ledger signs a contradiction, the relay passes the header on, keeps the
 //! evidence for its auditors to fetch, and follows no further while that file is there, restarts
 //! included.
 
@@ -34,7 +36,7 @@ const FRESH_BATCHES: u64 = 2;
 const EVIDENCE_PAUSE: Duration = Duration::from_secs(1);
 const LED_ASTRAY: &str = "it holds batches that a key signed after it was retired: empty its data/";
 /// The routes that show the archive's headers.
-const WITH_HEADERS: [Route; 8] = [
+const WITH_HEADERS: [Route; 7] = [
     Route::Head,
     Route::Heads,
     Route::Newest,
@@ -42,7 +44,6 @@ const WITH_HEADERS: [Route; 8] = [
     Route::Handovers,
     Route::Batch,
     Route::Stream,
-    Route::Delta,
 ];
 
 #[derive(Debug, thiserror::Error)]
@@ -62,7 +63,7 @@ pub async fn run(
     settings: Settings,
     shutdown: CancellationToken,
 ) -> Result<(), RelayError> {
-    let archive = Archive::open(&host, settings.archive).await?;
+    let archive = Archive::open_over(&host, settings.archive, history.clone()).await?;
     archive.require_ledger(trust.borrow().ledger)?;
     archive.set_floor(BatchNumber::MAX);
     reached!("start: the relay's archive is open");
@@ -232,7 +233,7 @@ impl Relay {
         }
     }
 
-    /// Starts at the ledger's newest batch. The backfill copies the older ones.
+    /// Starts at the ledger's newest batch. Readers get the older ones from the store.
     async fn join(&self) -> Result<SignedHeader, Interruption> {
         let head = self.ledgers.head().await?;
         self.archive.append(self.ledgers.batch(head.batch(), Form::Open, None).await?).await?;
@@ -363,6 +364,7 @@ impl Relay {
             }
             (Upstream::LedAstray, _) => (State::Halted, LED_ASTRAY.into()),
             (_, None) => (State::Joining, "waiting for a ledger node".into()),
+            _ if self.archive.is_full() => (State::Stale, "its disk does not keep up".into()),
             (Upstream::OutOfTouch, _) => (State::Stale, "no ledger node answers".into()),
             (Upstream::Following(_), Some(head)) if heard > head.batch + FRESH_BATCHES => {
                 (State::Stale, format!("catching up to batch {heard}"))

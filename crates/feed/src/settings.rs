@@ -19,12 +19,11 @@ pub struct Settings {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct ArchiveSettings {
-    /// A delta goes once it is this much older than the newest, by their headers' times.
-    pub keep_ms: u64,
-    /// The oldest deltas go once all together pass this size, or what is left free on the disk.
+    /// The size of the cache on disk. Deltas that the node still needs are kept beyond it.
     pub keep_bytes: u64,
-    /// The oldest deltas go, too, while the disk has less than this free.
-    pub leave_free_bytes: u64,
+    /// Memory for deltas that are unpacked from the store's blocks, while a reader wants those. A
+    /// block is read once for each half of this, so more lets the reader catch up sooner.
+    pub unpack_bytes: u64,
     /// Batches held in memory after they are written, counted in the open form.
     pub cache_bytes: u64,
     /// Batches waiting to be written. Past this, appending waits.
@@ -36,24 +35,20 @@ pub struct ArchiveSettings {
     pub scrub_header_bytes: u64,
     /// The pause between one pass of the scrub and the next.
     pub scrub_pause_ms: u64,
-    /// How fast older deltas are copied from other feed servers.
-    pub backfill_bytes_per_s: u64,
 }
 
 impl Default for ArchiveSettings {
     fn default() -> Self {
         Self {
-            // Seven days of batches to rebuild, and up to one more back to the pin before them.
-            keep_ms: 8 * 24 * HOUR_MS,
-            keep_bytes: 4 << 40,
-            leave_free_bytes: 512 * MIB,
+            // 1,700 batches of 50,000 changes, of which a follower's restart needs 700.
+            keep_bytes: 4096 * MIB,
+            unpack_bytes: 1024 * MIB,
             cache_bytes: 32 * MIB,
             backlog_bytes: 256 * MIB,
             retry_ms: 500,
             scrub_bytes_per_s: 8 * MIB,
             scrub_header_bytes: 1024 * MIB,
             scrub_pause_ms: HOUR_MS,
-            backfill_bytes_per_s: 64 * MIB,
         }
     }
 }

@@ -73,7 +73,8 @@ pub async fn run_on(
     let disk = host.disk.clone();
     host.workers.run(Lane::Disk, move || require_unmixed(&*disk)).await?;
     reached!("ledger start: opens its archive");
-    let history = PublishedBatches::open(&host, &transport, trust.clone(), &settings).await?;
+    let history =
+        PublishedBatches::open(&host, &transport, store.clone(), trust.clone(), &settings).await?;
     let cosignature_store = CosignatureStore::open_beside(
         Beside {
             archive: history.archive.clone(),

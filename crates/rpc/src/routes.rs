@@ -153,7 +153,7 @@ routes! {
         OnWorker => FEED_SERVERS | WORKER | EXCHANGE | BACKUP_KEY;
     /// The asset list
     Assets: GET "/v1/assets/{count}" => OPEN_READERS;
-    /// Which batches' deltas are kept, and in `rootbook-keep-ms` for how long
+    /// Which batches' deltas are in its cache
     Deltas: GET "/v1/deltas" => ROLES;
 
     /// A range of one of the history's objects
@@ -187,13 +187,6 @@ routes! {
     RelayEvidence: GET "/v1/contradiction" => AUDITORS;
     /// Delivers evidence against the ledger
     PostEvidence: POST "/v1/evidence" => AUDITORS | PROVER;
-
-    /// What a feed server holds
-    Inventory: GET "/v1/inventory" => FEED_SERVERS;
-    /// A batch's whole delta, to fill a gap
-    Delta: GET "/v1/deltas/{batch}" => FEED_SERVERS;
-    /// Whether a feed server has all that the others have
-    Backfill: GET "/v1/backfill" => EXCHANGE;
 
     /// The pinned batches, and the orders to pin
     Pins: GET "/v1/pins" => ROLES;

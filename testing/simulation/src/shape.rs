@@ -256,7 +256,6 @@ impl Shape {
         settings.client.check_bytes = 100;
         settings.archive.keep_bytes = self.archive_bytes;
         settings.archive.cache_bytes = self.cache_bytes;
-        settings.archive.leave_free_bytes = 2000;
         settings.archive.scrub_pause_ms = 3000;
         settings.client.request_ms = 2000;
         settings

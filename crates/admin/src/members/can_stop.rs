@@ -203,7 +203,7 @@ async fn require_unstored_copied(
     let stored = found
         .stored
         .context("history could be lost: no ledger node can tell which batches the store has")?;
-    let runs = Vec::from_iter(lists.into_iter().flatten().flatten().flatten());
+    let runs = Vec::from_iter(lists.into_iter().flatten().flatten());
     // Any later batch is in the others' logs.
     let newest = runs.iter().map(|run| run.end - 1).max().or(found.batch);
     let first = first_outside(runs, stored + 1);

@@ -35,8 +35,7 @@ impl Cluster {
         if member.role == Role::Ledger {
             self.hand_signing_keys_to(&folder)?;
         }
-        // Writing it again would make a whole line of one that was cut short.
-        let (mut config, _) = Config::read_to_run(&folder)?;
+        let mut config = Config::read(&folder)?;
         config.store = has_store.then(|| self.store_section()).transpose()?;
         (config.host, config.listen) = (host.to_owned(), Some(listen_address(host, port)));
         folder.write_credentials(&self.authority()?.issue(name, &[host.to_owned()], &key)?)?;

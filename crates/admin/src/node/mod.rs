@@ -6,7 +6,6 @@ pub(crate) mod first_relay;
 mod memory;
 pub(crate) mod process;
 pub(crate) mod reload;
-pub(crate) mod retention;
 pub(crate) mod roles;
 pub(crate) mod run;
 pub(crate) mod settings;

@@ -18,7 +18,6 @@ use crate::node::first_relay;
 use crate::node::memory::{LEAST_MIB, Memory};
 use crate::node::process::{stop_signal, supervisor_gone};
 use crate::node::reload;
-use crate::node::retention::Retention;
 use crate::node::roles::Prepared;
 use crate::node::systemd;
 use crate::node::vitals;
@@ -33,7 +32,6 @@ const AUDITOR_NICENESS: i32 = 5;
 pub struct Node {
     folder: Folder,
     config: Config,
-    retention: Retention,
     absent_voters: Vec<String>,
     platform: Arc<dyn Platform>,
 }
@@ -55,14 +53,8 @@ impl Node {
         if let Some(data) = data {
             require_one_data_folder(&folder.file(folder::DATA), data)?;
         }
-        let (config, retention) = Config::read_to_run(&folder)?;
-        Ok(Self {
-            config,
-            retention,
-            folder,
-            absent_voters: Vec::new(),
-            platform: Arc::new(RealPlatform),
-        })
+        let config = Config::read(&folder)?;
+        Ok(Self { config, folder, absent_voters: Vec::new(), platform: Arc::new(RealPlatform) })
     }
 
     pub fn role(&self) -> Role {
@@ -150,7 +142,6 @@ impl Node {
             platform.host(data, self.config.machine.compute_threads(self.config.role))
         })?;
         reached!("start: data claimed");
-        self.retention.note(&self.folder);
         let mut host = Host { metrics: transport.vitals().metrics().clone(), ..host };
         if self.config.role == Role::Prover {
             // For the users' port. The members' is the transport's, and stays on this runtime.

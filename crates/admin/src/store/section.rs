@@ -111,7 +111,7 @@ impl StoreSection {
     /// `text` with this section in place of any other, and every other line as the operator left it.
     ///
     /// A new section goes ahead of the others. At the end it would make a whole line of one that
-    /// was [cut short](crate::node::retention).
+    /// was cut short.
     pub(crate) fn set_in(&self, text: &str) -> Result<String> {
         let mut expected: Table = text.parse()?;
         expected.insert(NAME.to_owned(), Value::try_from(self)?);

@@ -3,46 +3,43 @@
 use std::io;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rootbook_archive::History;
 use rootbook_io::{Counter, Disk, Host, Lane, Metrics, Turns, Workers};
-use rootbook_protocol::{BatchNumber, Header, Published};
-use tokio::sync::{Notify, watch};
+use rootbook_protocol::{BatchNumber, Published};
+use tokio::sync::{Notify, Semaphore, watch};
 
 use super::state::State;
+use super::stored::StoreReader;
 use super::{FOLDER, WriteError};
-use crate::{ArchiveSettings, Batch, RetentionClock};
+use crate::{ArchiveSettings, Batch};
 
 /// Old batches share the disk's threads with the ledger's log, so only a few are read at once.
 const COLD_READS: usize = 3;
-/// [`Archive::hold`] is kept on disk, since a node prunes as soon as it starts, before it can ask anybody.
-pub(super) const HOLD: &str = "archive.hold";
+/// Batches being fetched from ledger nodes at once, which bounds the load that readers put on them.
+const PEER_FETCHES: usize = 4;
 
 /// Cheap to clone. Nothing reaches the disk unless [`Self::run`] is running.
 #[derive(Clone)]
 pub struct Archive(pub(super) Arc<Shared>);
 
 pub(super) struct Shared {
-    /// The node's data folder, and the archive's part of it.
-    pub(super) data: Arc<dyn Disk>,
     pub(super) disk: Arc<dyn Disk>,
     pub(super) workers: Arc<dyn Workers>,
     pub(super) settings: ArchiveSettings,
     pub(super) state: Mutex<State>,
-    pub(super) clock: RetentionClock,
+    pub(super) store: Option<Arc<StoreReader>>,
+    pub(super) peer_turns: Semaphore,
     /// Wakes readers when a batch appears, and appenders when the backlog shrinks.
     pub(super) changed: Notify,
     pub(super) to_write: Notify,
     pub(super) to_repair: Notify,
-    pub(super) to_backfill: Notify,
-    /// Held while headers are fetched, so that none is fetched twice.
-    pub(super) repairing_headers: tokio::sync::Mutex<()>,
     pub(super) head: watch::Sender<Option<Arc<Published>>>,
     pub(super) durable: watch::Sender<Option<BatchNumber>>,
     pub(super) cold_reads: Turns,
     pub(super) meters: Meters,
-    lent: OnceLock<Box<dyn Fn() -> u64 + Send + Sync>>,
 }
 
 pub(super) struct Meters {
@@ -63,39 +60,69 @@ impl Meters {
 
 impl Archive {
     /// Opens the archive, made if it is missing. No delta is pruned before [`Self::set_floor`].
+    pub async fn open_over(
+        host: &Host,
+        settings: ArchiveSettings,
+        history: History,
+    ) -> io::Result<Self> {
+        let store = StoreReader::new(host, history, settings.unpack_bytes);
+        Self::start(host, settings, Some(store)).await
+    }
+
+    /// The same with no store behind it, for a tool that reads or fills a data folder.
     pub async fn open(host: &Host, settings: ArchiveSettings) -> io::Result<Self> {
+        Self::start(host, settings, None).await
+    }
+
+    async fn start(
+        host: &Host,
+        settings: ArchiveSettings,
+        store: Option<Arc<StoreReader>>,
+    ) -> io::Result<Self> {
         let data = host.disk.clone();
         let recover = move || {
             let disk = data.folder(FOLDER)?;
-            let mut state = State::recover(&*disk)?;
-            state.hold = read_hold(&*data);
-            io::Result::Ok((disk, state))
+            State::recover(&*disk).map(|state| (disk, state))
         };
-        let (disk, mut state) = host.workers.run(Lane::Disk, recover).await?;
+        let (disk, state) = host.workers.run(Lane::Disk, recover).await?;
         let head = state.head.as_ref().map(|head| head.published.clone());
-        let header = head.as_ref().map(|head| head.header());
-        let clock;
-        (clock, state.awaits_time) = open_clock(host, settings.keep_ms, header).await;
         let meters = Meters::new(&host.metrics);
         meters.damaged.inc_by(state.suspects.len() as u64);
         Ok(Self(Arc::new(Shared {
-            data: host.disk.clone(),
             disk,
             workers: host.workers.clone(),
             settings,
             state: Mutex::new(state),
-            clock,
+            store,
+            peer_turns: Semaphore::new(PEER_FETCHES),
             changed: Notify::new(),
             to_write: Notify::new(),
             to_repair: Notify::new(),
-            to_backfill: Notify::new(),
-            repairing_headers: Default::default(),
             durable: watch::Sender::new(head.as_ref().map(|head| head.batch())),
             head: watch::Sender::new(head),
             cold_reads: Turns::new(host.workers.clone(), Lane::Disk, COLD_READS),
             meters,
-            lent: OnceLock::new(),
         })))
+    }
+
+    pub fn settings(&self) -> &ArchiveSettings {
+        &self.0.settings
+    }
+
+    pub fn history(&self) -> Option<&History> {
+        self.0.store.as_ref().map(|store| &store.history)
+    }
+
+    /// Whether the batch is behind the head, and neither in memory nor in a file.
+    pub(crate) fn lacks(&self, batch: BatchNumber) -> bool {
+        let state = self.0.state.lock();
+        let is_here = state.held.contains_key(&batch) || state.stored.contains_key(&batch);
+        !is_here && Some(batch) < state.newest()
+    }
+
+    /// False once the owner's floor is known to be past the batch.
+    pub(crate) fn may_need(&self, batch: BatchNumber) -> bool {
+        self.0.state.lock().floor <= Some(batch)
     }
 
     /// The newest batch, durable or not.
@@ -112,9 +139,21 @@ impl Archive {
         self.0.durable.subscribe()
     }
 
-    /// The oldest batch that is kept. There may be gaps after it.
+    /// The oldest batch in the cache. There may be gaps after it.
     pub fn oldest(&self) -> Option<BatchNumber> {
         self.0.state.lock().oldest()
+    }
+
+    /// The batches in the cache that have failed no read, in rising order.
+    pub fn delta_ranges(&self) -> Vec<Range<BatchNumber>> {
+        let state = self.0.state.lock();
+        let is_sound = |batch: &_| !state.suspects.contains(batch);
+        let written = state.stored.keys().copied().filter(is_sound);
+        let mut batches = Vec::from_iter(written.chain(state.unwritten.iter().map(Batch::number)));
+        drop(state);
+        batches.sort();
+        let runs = batches.chunk_by(|one, next| *next - *one <= 1);
+        runs.map(|run| run[0]..run[run.len() - 1] + 1).collect()
     }
 
     /// What the deltas after `batch` take, written or not. The cost grows with their number.
@@ -133,16 +172,6 @@ impl Archive {
             self.0.to_write.notify_one();
             self.0.to_repair.notify_one();
         }
-    }
-
-    /// The deltas leave as much free as they take. Files of so many `bytes` may lie in that part and
-    /// cost them nothing, since those make way when the disk fills. Call it once, before [`Self::run`].
-    pub fn lend_room(&self, bytes: impl Fn() -> u64 + Send + Sync + 'static) {
-        assert!(self.0.lent.set(Box::new(bytes)).is_ok(), "the room is lent already");
-    }
-
-    pub(super) fn lent_bytes(&self) -> u64 {
-        self.0.lent.get().map_or(0, |bytes| bytes())
     }
 
     /// Whether the backlog is full, so that [`Self::append`] would wait.
@@ -199,26 +228,4 @@ impl Archive {
         let disk = self.0.disk.clone();
         self.0.workers.run(lane, move || job(&*disk))
     }
-}
-
-/// The clock of an archive that opens with this head, and whether it awaits its peers' time.
-///
-/// Only genesis starts a clock. Any later header's time may have leapt, while the other feed
-/// servers still keep what came before. So any other new clock runs from 1970, and nothing expires.
-async fn open_clock(host: &Host, keep_ms: u64, head: Option<&Header>) -> (RetentionClock, bool) {
-    let founded_ms = head.filter(|it| it.batch == BatchNumber::GENESIS).map(|it| it.time_ms);
-    let clock =
-        RetentionClock::new(host, "archive.clock", keep_ms).starting_at(founded_ms.unwrap_or(0));
-    let has_time = head.is_some() && matches!(clock.is_new().await, Ok(false));
-    (clock, founded_ms.is_none() && !has_time)
-}
-
-/// A hold that cannot be read holds everything, until its owner has asked again. Blocks.
-fn read_hold(data: &dyn Disk) -> Option<Range<BatchNumber>> {
-    let decode = |bytes: &[u8]| {
-        let (start, end) = str::from_utf8(bytes).ok()?.strip_suffix('\n')?.split_once(' ')?;
-        Some(start.parse().ok()?..end.parse().ok()?)
-    };
-    let hold = data.read(HOLD).transpose()?.ok().and_then(|bytes| decode(&bytes));
-    Some(hold.unwrap_or(BatchNumber::GENESIS..BatchNumber::MAX)).filter(|hold| !hold.is_empty())
 }

@@ -1,4 +1,4 @@
-//! Fetching absent headers from peers, around any that no peer has.
+//! Fetching absent headers from peers or the store, around any that neither has.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -27,8 +27,7 @@ fn worse(one: Outcome, other: Outcome) -> Outcome {
 
 impl Archive {
     /// Fetches the headers that are known to be absent, newest first.
-    pub(crate) async fn repair_absent_headers(&self, peers: &FeedClient) -> Outcome {
-        let _turn = self.0.repairing_headers.lock().await;
+    pub(super) async fn repair_absent_headers(&self, peers: &FeedClient) -> Outcome {
         let (mut absent, mut outcome) = (self.0.state.lock().absent_headers.clone(), Ok(()));
         while let Some(&newest) = absent.last() {
             let (reached, repaired) = self.repair_headers(peers, newest).await;
@@ -64,6 +63,9 @@ impl Archive {
                 let end = start + run.len() as u64;
                 if run[0].header().is_none() {
                     let filled = self.fill_headers(peers, start..end).await;
+                    if !matches!(filled, Ok(()) | Err(RepairError::Lost(_))) {
+                        self.resume_at(end - 1, batch);
+                    }
                     match filled {
                         Ok(()) | Err(RepairError::Lost(_) | RepairError::Withheld { .. }) => {}
                         // Every peer may be down, or the only one may have a bad sector just here.
@@ -78,6 +80,15 @@ impl Archive {
                 Some(older) => first = older,
                 None => return (first, outcome),
             }
+        }
+    }
+
+    /// For a copy that began at `origin` and was cut short. The next try would find that filled.
+    fn resume_at(&self, batch: BatchNumber, origin: BatchNumber) {
+        let mut state = self.0.state.lock();
+        state.absent_headers.insert(batch);
+        if state.uncopied_headers.contains(&origin) {
+            state.uncopied_headers.insert(batch);
         }
     }
 
@@ -137,7 +148,7 @@ impl Archive {
         held.extend(written);
     }
 
-    /// Those of `gap` that our own deltas or any peer has, and why there are no more.
+    /// Those of `gap` that our own deltas, any peer or the store has, and why there are no more.
     async fn find_headers(
         &self,
         peers: &FeedClient,
@@ -166,6 +177,22 @@ impl Archive {
                     outcome = worse(outcome, Err(why));
                     next = end;
                 }
+            }
+        }
+        if let Some(store) = self.0.store.as_ref().filter(|_| outcome.is_err()) {
+            match store.headers(gap.clone(), peers.keyring()).await {
+                Ok(stored) => {
+                    for signed in stored {
+                        found.entry(signed.header.batch).or_insert(signed);
+                    }
+                }
+                Err(error) if error.is_lack() => {}
+                Err(error) => {
+                    outcome = worse(outcome, Err(FeedError::Unavailable(error.to_string()).into()));
+                }
+            }
+            if found.len() as u64 == gap.end - gap.start {
+                outcome = Ok(());
             }
         }
         Ok((found, outcome))

@@ -21,7 +21,11 @@ pub(crate) struct Held {
     /// For every slice, or for none.
     pub(crate) inserts: Vec<Inserts>,
     slices: Vec<Forms>,
+    /// [`Self::memory_bytes`], of the slices that it began with.
+    pub(crate) memory_bytes: u64,
     workers: Arc<dyn Workers>,
+    /// Where the other forms are derived.
+    lane: Lane,
 }
 
 #[derive(Default)]
@@ -38,10 +42,18 @@ type Derived = OnceLock<Shared<BoxFuture<'static, Option<Bytes>>>>;
 
 impl Held {
     /// Holds the slices that `batch` has. The others may follow through [`Self::fill`].
-    pub(super) fn new(batch: &Batch, workers: Arc<dyn Workers>) -> Arc<Self> {
+    pub(super) fn new(batch: &Batch, workers: Arc<dyn Workers>, lane: Lane) -> Arc<Self> {
         let slices = (0..slice_count(batch.header())).map(|_| Forms::default()).collect();
         let (published, assets) = (batch.published.clone(), batch.assets.clone());
-        let held = Self { published, assets, inserts: batch.inserts.clone(), slices, workers };
+        let held = Self {
+            published,
+            assets,
+            inserts: batch.inserts.clone(),
+            slices,
+            memory_bytes: Self::memory_bytes(batch),
+            workers,
+            lane,
+        };
         held.fill(batch);
         Arc::new(held)
     }
@@ -96,7 +108,7 @@ impl Held {
         place: &Derived,
         job: impl FnOnce() -> Option<Vec<u8>> + Send + 'static,
     ) -> Option<Bytes> {
-        let start = || self.workers.run(Lane::Compute, || job().map(Bytes::from)).boxed().shared();
+        let start = || self.workers.run(self.lane, || job().map(Bytes::from)).boxed().shared();
         place.get_or_init(start).clone().await
     }
 }

@@ -1,44 +1,45 @@
-//! The archive: every signed header for ever, and the deltas for a while.
+//! The archive: every signed header for ever, and a cache of the newest deltas. The store has the
+//! older ones.
 //!
 //! An appended batch can be read at once, and is written behind. Batches may come in any order and
-//! leave gaps, so a restart after an outage, a backfill and a repair are all just appends.
+//! leave gaps, so a restart after an outage and a repair are just appends.
 //!
 //! - A batch file is written as a draft, and renamed once it and its header are synced. A crash
 //!   leaves only drafts, which the next start removes.
 //! - A failed write is tried again from the start. A failed sync stops the archive for good.
-//! - Every read from disk is checked. Damage is fetched again from a peer.
+//! - Every read from disk is checked. A damaged delta is dropped, or fetched again if it is needed.
 //! - Only the open form is stored. The blind and short forms are derived when they are asked for.
-//! - Deltas make way for other files only once those have held the room for ten minutes.
 //! - No delta at or above the owner's *floor* is pruned, whatever the settings say.
 
 mod asset_file;
-mod backfill;
 mod batch_file;
+mod bounds;
+mod fetch;
 mod handle;
 mod header_file;
 mod header_repair;
 mod held;
 mod offline;
-pub(crate) mod own_deltas;
 mod read;
-mod refill;
 mod repair;
-mod retention;
-mod space;
 mod state;
 mod stopped;
+mod stored;
+mod unpacked;
 mod writer;
 
-pub(crate) use repair::RepairError;
 use rootbook_io::Damage;
 use rootbook_protocol::{BatchNumber, SignedHeader};
 
 pub(crate) use batch_file::Wanted;
+pub use bounds::LEAVE_FREE_BYTES;
+pub(crate) use fetch::Unfetched;
 pub use handle::Archive;
 pub(crate) use held::Held;
 pub(crate) use offline::check;
 pub use offline::{missing_deltas, newest_headers};
 pub use stopped::ArchiveFiles;
+pub(crate) use stored::Unstored;
 
 const FOLDER: &str = "archive";
 
@@ -46,7 +47,7 @@ const FOLDER: &str = "archive";
 pub enum ReadError {
     #[error("batch {0} is not here yet")]
     NotYet(BatchNumber),
-    /// Pruned, or in a gap. A peer may have it.
+    /// Pruned, or in a gap. The store or a peer may have it.
     #[error("batch {0} is not kept here")]
     Gone(BatchNumber),
     /// [`Archive::mend`] has been told. Meanwhile, ask a peer.

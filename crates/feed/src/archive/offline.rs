@@ -44,7 +44,7 @@ pub(crate) fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
 }
 
 /// Names the first of each run of batch files that is missing between `after` and the newest. With
-/// no `after`, it begins at the oldest, since those before may have been pruned. Blocks.
+/// no `after`, only the newest must be there, since a cache may have gaps. Blocks.
 pub fn missing_deltas(data: &dyn Disk, after: Option<BatchNumber>) -> io::Result<Vec<Damage>> {
     let names = data.folder(FOLDER)?.list()?;
     let mut batches = Vec::from_iter(names.iter().filter_map(|name| batch_file::number(name)));
@@ -55,13 +55,16 @@ pub fn missing_deltas(data: &dyn Disk, after: Option<BatchNumber>) -> io::Result
             first.map(|it| in_batch_file(it, "every delta is missing".into())),
         ));
     }
-    batches.retain(|&batch| Some(batch) > after);
-    batches.extend(after);
+    let Some(after) = after else { return Ok(Vec::new()) };
+    batches.retain(|&batch| batch > after);
+    batches.push(after);
     batches.sort_unstable();
     let gaps = batches.windows(2).map(|pair| (pair[0] + 1, pair[1])).filter(|(from, to)| from < to);
-    let harm = if after.is_some() { ", and a restart needs them" } else { "" };
     let damage = |(from, to)| {
-        in_batch_file(from, format!("the deltas from it up to batch {to} are missing{harm}"))
+        in_batch_file(
+            from,
+            format!("the deltas from it up to batch {to} are missing, and a restart needs them"),
+        )
     };
     Ok(gaps.map(damage).collect())
 }

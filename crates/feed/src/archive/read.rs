@@ -69,21 +69,25 @@ impl Archive {
         wanted: Wanted,
     ) -> Result<Arc<Held>, ReadError> {
         {
-            let state = self.0.state.lock();
+            let mut state = self.0.state.lock();
             if let Some(held) = state.held.get(&batch) {
                 return Ok(held.clone());
             } else if state.newest() < Some(batch) {
                 return Err(ReadError::NotYet(batch));
             }
+            let is_needed = state.floor.is_some_and(|floor| floor <= batch);
+            if is_needed && !state.stored.contains_key(&batch) && state.suspects.insert(batch) {
+                self.0.to_repair.notify_one();
+            }
         }
         let read = self.read_file(Lane::Disk, batch, wanted).await?;
         let inserts = self.0.state.lock().inserts.of(batch);
-        Ok(self.hold_apart(&Batch { inserts, ..read }))
+        Ok(Held::new(&Batch { inserts, ..read }, self.0.workers.clone(), Lane::Compute))
     }
 
-    /// A copy in memory that outlasts any pruning.
-    pub(crate) fn hold_apart(&self, batch: &Batch) -> Arc<Held> {
-        Held::new(batch, self.0.workers.clone())
+    /// For a reader of the past, who must not take the threads that new batches need.
+    pub(crate) fn hold_fetched(&self, batch: &Batch) -> Arc<Held> {
+        Held::new(batch, self.0.workers.clone(), Lane::History)
     }
 
     /// Queues the header for repair. It counts as damage if any of `slots`, which were read with it,
@@ -99,7 +103,7 @@ impl Archive {
         self.0.to_repair.notify_one();
     }
 
-    /// Queues any damage for repair.
+    /// Has a damaged file repaired or dropped.
     pub(super) async fn read_file(
         &self,
         lane: Lane,
@@ -120,6 +124,7 @@ impl Archive {
                     tracing::warn!(%damage, "found damage in the archive");
                     self.0.meters.damaged.inc();
                     self.0.to_repair.notify_one();
+                    self.0.to_write.notify_one();
                 }
                 if is_unread {
                     state.unread.note(batch);

@@ -1,23 +1,26 @@
-//! Finding damage and gaps in the background, and filling them from peers.
+//! Finding damage and gaps in the background, and filling them from the store or from peers.
 
 use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::FutureExt;
 use rootbook_io::{Lane, Retry};
-use rootbook_protocol::{BatchNumber, Form};
+use rootbook_protocol::BatchNumber;
 use tokio::time::sleep;
 
+use super::bounds::MOST_FILES;
 use super::header_file::{self, Slot};
-use super::{Archive, ReadError, Wanted, asset_file};
+use super::{Archive, ReadError, Unfetched, Unstored, Wanted, asset_file};
 use crate::{FeedClient, FeedError, MAX_HEADERS};
 
 pub(super) const RUN: u64 = MAX_HEADERS as u64;
 
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum RepairError {
+pub(super) enum RepairError {
     #[error(transparent)]
     Fetch(#[from] FeedError),
+    #[error(transparent)]
+    Unfetched(#[from] Unfetched),
     #[error(transparent)]
     Read(#[from] ReadError),
     #[error(transparent)]
@@ -31,9 +34,15 @@ pub(crate) enum RepairError {
     Withheld { batch: BatchNumber, holders: String },
 }
 
+/// Deltas that are missing from here on are fetched unasked, and older ones only once they are read.
+/// So a floor that is far behind does not bring the whole store onto this disk.
+fn unbroken_from(floor: Option<BatchNumber>, newest: BatchNumber) -> BatchNumber {
+    floor.unwrap_or(newest).clamp(newest.saturating_sub(MOST_FILES), newest)
+}
+
 impl Archive {
-    /// Scrubs the files, and fetches from `peers` whatever a read or the scrub finds damaged or
-    /// missing. Drop the future to stop it.
+    /// Scrubs the files. From the store or from `peers`, it fetches every header that is damaged or
+    /// missing, and every such delta that is needed. Drop the future to stop it.
     pub async fn mend(&self, peers: &FeedClient) -> Infallible {
         tokio::select! {
             biased;
@@ -148,11 +157,10 @@ impl Archive {
 
     /// Finds where a copy of the headers was cut short, far sooner than the scrub would. They are
     /// copied downwards a run at a time, so what is left ends with a run, or just behind a delta.
-    pub(crate) async fn sample_headers(&self) {
+    async fn sample_headers(&self) {
         let ends =
             BatchNumber(RUN).through(self.until(|state| state.newest()).await).step_by(MAX_HEADERS);
-        let starts =
-            self.delta_ranges_in(Lane::Disk).await.into_iter().map(|stretch| stretch.start);
+        let starts = self.delta_ranges().into_iter().map(|stretch| stretch.start);
         for batch in ends.chain(starts).filter_map(|end| end.checked_sub(1)) {
             let slots = self.slots(Lane::Disk, batch..batch + 1).await;
             if slots[0].header().is_none() && Some(batch) < self.0.state.lock().newest() {
@@ -164,14 +172,14 @@ impl Archive {
     }
 
     /// What [`Self::mend`] has yet to make durable before this archive can stand in for its peers'.
-    /// That is every header, and the deltas from the floor on, as far as any peer has them.
+    /// That is every header, and the deltas from the floor on, as far as they can be had.
     pub fn uncopied(&self) -> Option<&'static str> {
         let durable = self.0.durable.borrow().unwrap_or(BatchNumber::GENESIS);
         let state = self.0.state.lock();
         if !state.is_sampled || !state.uncopied_headers.is_empty() {
             return Some("older headers");
         }
-        let needed = state.floor.filter(|floor| *floor < durable)?..durable;
+        let needed = unbroken_from(state.floor, durable)..durable;
         let lost =
             state.unrepaired.range(needed.clone()).filter(|it| !state.stored.contains_key(it));
         let settled = state.stored.range(needed.clone()).count() + lost.count();
@@ -197,8 +205,8 @@ impl Archive {
     /// The batches to fetch, newest first.
     fn batches_due(&self) -> Vec<BatchNumber> {
         let state = self.0.state.lock();
-        let needed =
-            state.floor.unwrap_or(BatchNumber::MAX)..state.newest().unwrap_or(BatchNumber::GENESIS);
+        let newest = state.newest().unwrap_or(BatchNumber::GENESIS);
+        let needed = unbroken_from(state.floor, newest)..newest;
         let is_missing =
             |batch: &BatchNumber| !state.stored.contains_key(batch) && !state.is_unwritten(*batch);
         // Only its owner may bring the archive a peer's batch that is past the head.
@@ -211,41 +219,30 @@ impl Archive {
         peers: &FeedClient,
         batch: BatchNumber,
     ) -> Result<(), RepairError> {
-        let leave_it = || {
-            self.0.state.lock().suspects.remove(&batch);
-            Ok(())
-        };
-        let read = self.read_file(Lane::Background, batch, Wanted::Whole).await;
-        // A file that the disk would not give may be sound, so it is read again until it does.
-        let is_unread = self.0.state.lock().unread.contains(&batch);
-        let unread = match read {
-            Ok(_) => {
-                self.0.state.lock().unrepaired.remove(&batch);
-                return leave_it();
-            }
-            Err(ReadError::Gone(_)) if Some(batch) < self.0.state.lock().floor => {
-                return leave_it();
-            }
-            Err(ReadError::Gone(_)) => None,
-            Err(error) => is_unread.then_some(error),
-        };
-        let give_up = || unread.map_or_else(leave_it, |error| Err(error.into()));
-        if is_unread && self.0.state.lock().unrepaired.contains(&batch) {
-            return give_up();
+        // The writer drops any other. A start needs the newest file, whatever the floor.
+        if !self.may_need(batch) && Some(batch) < *self.0.durable.borrow() {
+            return Ok(());
         }
-        let whole = match peers.batch(batch, Form::Open, None).await {
-            Err(FeedError::Gone) => {
-                tracing::error!(
-                    batch = batch.0,
-                    "no peer keeps a batch that is damaged or missing here"
-                );
-                if self.0.state.lock().unrepaired.insert(batch) {
-                    self.0.to_backfill.notify_one();
-                }
-                return give_up();
+        // A file that the disk would not give may be sound.
+        if self.read_file(Lane::Background, batch, Wanted::Whole).await.is_ok() {
+            let mut state = self.0.state.lock();
+            state.suspects.remove(&batch);
+            state.unrepaired.remove(&batch);
+            return Ok(());
+        }
+        let fetched = self.fetch(batch, Wanted::Whole, Some(peers)).await;
+        if let Err(Unfetched { store, peers: FeedError::Gone }) = &fetched
+            && store.is_lack()
+        {
+            let mut state = self.0.state.lock();
+            if state.unrepaired.insert(batch) {
+                tracing::error!(batch = batch.0, %store, "no peer has a batch that is needed here");
             }
-            fetched => fetched?,
-        };
+            if matches!(store, Unstored::Gone) && !state.unread.contains(&batch) {
+                return Ok(());
+            }
+        }
+        let whole = fetched?;
         self.append(whole).await?;
         self.flush().await?;
         tracing::info!(batch = batch.0, "repaired a batch in the archive");

@@ -2,15 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
-use rootbook_io::{Disk, Workers};
+use rootbook_io::{Disk, Lane, Workers};
 use rootbook_protocol::{AssetList, BatchNumber, SignedHeader};
-use tokio::time::Instant;
 
 use super::batch_file::{self, Wanted};
-use super::space::{RecentRoom, Space};
 use super::{Held, WriteError, asset_file, same_header};
 use crate::Batch;
 use crate::Failures;
@@ -38,24 +35,18 @@ pub(super) struct State {
 
     /// Each batch file's size.
     pub(super) stored: BTreeMap<BatchNumber, u64>,
-    stored_bytes: u64,
-    pub(super) recent_room: RecentRoom,
-    /// When the log last said that deltas went for want of room.
-    pub(super) warned_of_room: Option<Instant>,
+    pub(super) stored_bytes: u64,
     /// The list that the asset files hold. Empty for as long as batches hold their own.
     pub(super) filed_assets: AssetList,
     /// Whether one of those files is damaged or behind.
     pub(super) must_refile_assets: bool,
     pub(super) floor: Option<BatchNumber>,
-    pub(super) hold: Option<Range<BatchNumber>>,
-    /// Whether the retention's clock has yet to get its time from another feed server.
-    pub(super) awaits_time: bool,
 
     /// Batches whose files failed a read, or are missing above the floor.
     pub(super) suspects: BTreeSet<BatchNumber>,
     /// Batches whose files the disk would not give.
     pub(super) unread: Failures<BatchNumber>,
-    /// Damaged batches that no ledger node keeps. Only a backfill may yet find them.
+    /// Needed batches that neither the store nor any ledger node had, when last asked.
     pub(super) unrepaired: BTreeSet<BatchNumber>,
     /// For each of these batches, the run of absent headers that ends with it is to be fetched.
     pub(super) absent_headers: BTreeSet<BatchNumber>,
@@ -91,9 +82,6 @@ impl State {
         }
         // A process that died may have renamed a file and not synced the folder.
         disk.sync()?;
-        if state.stored.keys().any(|&batch| batch > BatchNumber::GENESIS) {
-            state.recent_room = RecentRoom::after_a_restart();
-        }
         state.filed_assets = asset_file::read(disk).list;
         for &batch in state.stored.keys().rev() {
             match batch_file::read(disk, batch, Wanted::Front, &state.filed_assets) {
@@ -114,18 +102,9 @@ impl State {
         self.head.as_ref().map(Batch::number)
     }
 
-    /// What the batch files take.
-    pub(super) fn space(&self) -> Space {
-        Space { bytes: self.stored_bytes, files: self.stored.len() as u64 }
-    }
-
     pub(super) fn oldest(&self) -> Option<BatchNumber> {
         let unwritten = self.unwritten.iter().map(Batch::number);
         self.stored.keys().copied().take(1).chain(unwritten).min()
-    }
-
-    pub(super) fn is_damaged(&self, batch: BatchNumber) -> bool {
-        self.suspects.contains(&batch) || self.unrepaired.contains(&batch)
     }
 
     pub(super) fn needs_repair(&self) -> bool {
@@ -143,7 +122,11 @@ impl State {
                 same_header(&held.published.signed, &batch.published.signed)?;
                 held.fill(batch);
             }
-            None => _ = self.held.insert(batch.number(), Held::new(batch, workers.clone())),
+            None => {
+                _ = self
+                    .held
+                    .insert(batch.number(), Held::new(batch, workers.clone(), Lane::Compute))
+            }
         }
         self.inserts.add(batch.number(), &batch.inserts);
         Ok(())

@@ -5,23 +5,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rootbook_io::{Disk, Lane, reached};
-use rootbook_protocol::{AssetList, BatchNumber, Published, SignedHeader};
-use tokio::time::{Instant, sleep};
+use rootbook_protocol::{AssetList, Published, SignedHeader};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use super::space::{Space, excess};
+use super::bounds::Free;
 use super::state::State;
 use super::{Archive, FOLDER, WriteError, asset_file, batch_file, header_file, same_header};
 use crate::Batch;
 
 /// Small enough that a long backlog shows progress, and has few files open.
 const GROUP_BATCHES: usize = 32;
-/// Files removed between two writes, so that a lowered limit does not hold the writes up.
-const PRUNE_BATCHES: usize = 2 * GROUP_BATCHES;
 /// Others fill the disk too, and then no batch may come to wake the writer.
 const IDLE_PRUNE_PERIOD: Duration = Duration::from_secs(5);
-/// A disk that is too small loses a delta with every batch.
-const WARNING_PERIOD: Duration = Duration::from_secs(60);
 /// With fewer free inodes than this, a node cannot count on making the files that it starts with.
 const FEWEST_INODES: u64 = 8;
 
@@ -128,9 +124,6 @@ impl Archive {
             let backlog = state.backlog_bytes;
             (backlog == 0 || backlog < self.0.settings.backlog_bytes).then(|| {
                 state.hold(&batch, &self.0.workers)?;
-                if state.newest().is_some_and(|newest| newest + 1 < number) {
-                    self.0.to_backfill.notify_one();
-                }
                 if state.enqueue(&batch) {
                     self.0.head.send_replace(Some(batch.published.clone()));
                 }
@@ -170,7 +163,8 @@ impl Archive {
         loop {
             match self.write_group().await {
                 Ok(wrote) => {
-                    if self.prune(0).await || wrote {
+                    let free = self.on_disk(Lane::Disk, Free::on).await;
+                    if self.prune(free.unwrap_or(Free::PLENTY)).await || wrote {
                         continue;
                     }
                     self.count_inodes().await;
@@ -206,7 +200,6 @@ impl Archive {
         let mut state = self.0.state.lock();
         state.filed_assets = assets;
         state.must_refile_assets &= !files_assets;
-        state.recent_room.spend((headers.len() * header_file::SLOT_BYTES) as u64);
         for signed in headers {
             state.unwritten_headers.remove(&signed.header.batch);
         }
@@ -223,15 +216,12 @@ impl Archive {
     }
 
     async fn recover_from(&self, error: io::Error) {
-        let (is_news, backlog_bytes) = {
-            let mut state = self.0.state.lock();
-            let trouble = format!("cannot write the archive: {error}");
-            (state.trouble.replace(trouble).is_none(), state.backlog_bytes)
-        };
+        let trouble = format!("cannot write the archive: {error}");
+        let is_news = self.0.state.lock().trouble.replace(trouble).is_none();
         if is_news {
             tracing::error!(%error, "cannot write the archive; will keep trying");
         }
-        if !(is_full(&error) && self.prune(backlog_bytes).await) {
+        if !(is_full(&error) && self.prune(Free::NOTHING).await) {
             self.count_inodes().await;
             sleep(Duration::from_millis(self.0.settings.retry_ms)).await;
         }
@@ -242,64 +232,21 @@ impl Archive {
         self.0.state.lock().is_out_of_inodes = free.is_ok_and(|free| free < FEWEST_INODES);
     }
 
-    /// Removes the oldest files that the settings let go, and more until `wanted_bytes` are free, if
-    /// the floor allows. Says whether it removed any.
-    async fn prune(&self, wanted_bytes: u64) -> bool {
-        let settings = self.0.settings;
-        // First, so that the clock sees every head from the first on.
-        let oldest_ms = self.oldest_kept_ms().await;
-        // Also while nothing may go, so that the room is known from before the disk fills.
-        let measured = self.on_disk(Lane::Disk, Space::free_on).await;
-        let (candidates, stored, free) = {
-            let mut state = self.0.state.lock();
-            let stored = state.space();
-            let free = measured.map_or(Space::ENDLESS, |it| state.recent_room.free(stored, it));
-            let (Some(floor), Some(durable)) = (state.floor, *self.0.durable.borrow()) else {
-                return false;
-            };
-            let below = state.stored.range(..floor.min(durable)).take(PRUNE_BATCHES);
-            (below.map(|(&batch, &size)| (batch, size)).collect::<Vec<_>>(), stored, free)
-        };
-        if candidates.is_empty() {
-            return false;
-        }
-        let held_from = self.hold().map_or(BatchNumber::MAX, |hold| hold.start);
-        let by_settings = excess(stored, Space::ENDLESS, 0, &settings);
-        let mut excess = excess(stored, free, self.lent_bytes(), &settings);
-        // A write can find no space on a disk that has room, as when a thin pool runs out.
-        // Deleting would not help then.
-        excess.bytes = excess.bytes.max(wanted_bytes.saturating_sub(free.bytes));
-        let is_short = excess != by_settings;
-        let choose = move |disk: &dyn Disk| {
-            let (mut doomed, mut are_all_expired) = (Vec::new(), true);
-            for (batch, bytes) in candidates {
-                let slot = &header_file::read(disk, batch..batch + 1)[0];
-                let is_old = slot.header().is_some_and(|signed| signed.header.time_ms < oldest_ms);
-                let is_expired = is_old && batch < held_from;
-                if excess.is_zero() && !is_expired {
-                    break;
-                }
-                excess = excess.less(Space { bytes, files: 1 });
-                are_all_expired &= is_expired;
-                doomed.push(batch);
-            }
-            (doomed, are_all_expired)
-        };
-        let (mut doomed, are_all_expired) = self.on_disk(Lane::Disk, choose).await;
+    /// Removes some of the files that the cache has no use or room for. Says whether there were any.
+    async fn prune(&self, free: Free) -> bool {
+        let durable = *self.0.durable.borrow();
+        let mut doomed = Vec::new();
         {
             // Forgotten before they are removed, so that no reader takes the loss for damage.
             let mut state = self.0.state.lock();
-            doomed.retain(|&batch| Some(batch) < state.floor);
-            doomed.iter().for_each(|&batch| state.forget(batch));
-            if let Some(first) = doomed.first().filter(|_| is_short && !are_all_expired)
-                && state.warned_of_room.is_none_or(|at| at.elapsed() >= WARNING_PERIOD)
-            {
-                state.warned_of_room = Some(Instant::now());
-                tracing::warn!(
-                    from = first.0,
-                    "short of disk: erasing the oldest deltas and their cosignatures before their time"
-                );
+            let Some(before) = state.floor.min(durable) else { return false };
+            for batch in state.surplus(before, self.0.settings.keep_bytes, free) {
+                doomed.extend(state.stored.contains_key(&batch).then_some(batch));
+                state.forget(batch);
             }
+        }
+        if doomed.is_empty() {
+            return false;
         }
         let remove = move |disk: &dyn Disk| {
             for batch in &doomed {
@@ -307,8 +254,8 @@ impl Archive {
                     tracing::warn!(batch = batch.0, %error, "an old batch stays on disk until the next start");
                 }
             }
-            !doomed.is_empty()
         };
-        self.on_disk(Lane::Disk, remove).await
+        self.on_disk(Lane::Disk, remove).await;
+        true
     }
 }

@@ -1,17 +1,18 @@
 //! The client's shared state, and the order in which it tries its sources.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rootbook_io::{Host, Workers};
-use rootbook_protocol::{AssetList, BatchNumber, KeyId, PublicKey, SignedHeader, SliceRange};
-use rootbook_rpc::{Call, CallError, Peer, StatusCode, Transport};
+use rootbook_protocol::{AssetList, BatchNumber, KeyId, PublicKey, SignedHeader};
+use rootbook_rpc::{Call, CallError, Peer, Role, StatusCode, Transport};
 use tokio::time::Instant;
 
 use super::{FeedError, Miss, Sources};
-use crate::{Batch, ClientSettings, Failures, LiveTrust, OwnDeltas};
+use crate::calls::CACHED_ONLY;
+use crate::{ClientSettings, Failures, LiveTrust};
 
 /// Cheap to clone. Each request tries every source once, the best first.
 #[derive(Clone)]
@@ -30,7 +31,6 @@ pub(super) struct Shared {
     pub(super) seen: Mutex<Seen>,
     /// The longest asset list so far, whose memory the others share.
     pub(super) assets: Mutex<AssetList>,
-    own: OnceLock<OwnDeltas>,
 }
 
 #[derive(Default)]
@@ -60,33 +60,10 @@ impl FeedClient {
         settings: ClientSettings,
     ) -> Self {
         let (workers, failed, seen) = (host.workers.clone(), Mutex::default(), Mutex::default());
-        let (assets, leader, unheard, own) = Default::default();
-        let shared = Shared {
-            transport,
-            workers,
-            trust,
-            settings,
-            leader,
-            failed,
-            unheard,
-            seen,
-            assets,
-            own,
-        };
+        let (assets, leader, unheard) = Default::default();
+        let shared =
+            Shared { transport, workers, trust, settings, leader, failed, unheard, seen, assets };
         Self(Arc::new(shared), sources)
-    }
-
-    /// Gives it the node's [own deltas](Self::own_batch). Only the first call counts.
-    pub fn read_from(&self, own: OwnDeltas) {
-        self.0.own.get_or_init(|| own);
-    }
-
-    /// From the node's own disk, in the open form, and checked against its own header. With no
-    /// `range`, without its slices.
-    pub async fn own_batch(&self, batch: BatchNumber, range: Option<SliceRange>) -> Option<Batch> {
-        let read = self.0.own.get()?.read(batch, range).await?;
-        let signed = &read.published.signed;
-        (self.keyring().check(signed).is_ok() && self.remember(signed).is_ok()).then_some(read)
     }
 
     /// A client of other sources, which shares all that this one has seen.
@@ -176,7 +153,13 @@ impl FeedClient {
     }
 
     pub(super) fn get(&self, source: &Peer, path: &str) -> Call {
-        source.get(path).timeout(Duration::from_millis(self.0.settings.request_ms))
+        let call = source.get(path).timeout(Duration::from_millis(self.0.settings.request_ms));
+        // These have nothing to gain from the distant past, and no root may wait for the store.
+        let transport = &self.0.transport;
+        match transport.roster().named(transport.name()).map(|member| member.role) {
+            Some(Role::Ledger | Role::Worker | Role::Relay) => call.header(CACHED_ONLY, "1"),
+            _ => call,
+        }
     }
 
     pub(super) fn stall(&self) -> Duration {

@@ -145,7 +145,7 @@ impl<'a> Reading<'a> {
         let (form, from, range) = (self.form, self.last.header.batch + 1, self.range);
         let extra = self.extra.query();
         let path = Route::Stream.with(&[&form]);
-        let call = source.get(&format!("{path}?from={from}&slices={range}{extra}"));
+        let call = self.client.get(source, &format!("{path}?from={from}&slices={range}{extra}"));
         let reply = self.client.with_newest_seen(call).timeout(self.client.stall()).send().await?;
         let frames = Frames::new(reply, self.client.stall());
         self.progress.lock().connect(source, from - 1);

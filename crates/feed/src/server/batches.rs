@@ -1,47 +1,82 @@
-//! Where a server finds batches: its archive and, on a relay, the ledger nodes behind it.
+//! Where a server finds batches: its cache, the store and, on a relay, the ledger nodes behind it.
+//!
+//! What it fetches for a reader stays briefly in memory, and never enters the cache.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, ready};
 use parking_lot::Mutex;
-use rootbook_protocol::{BatchNumber, Evidence, Form, Published, SignedHeader};
-use rootbook_rpc::{Refusal, StatusCode};
-use tokio::sync::{Semaphore, watch};
+use rootbook_protocol::{BatchNumber, Evidence, Published, SignedHeader};
+use rootbook_rpc::{Refusal, StatusCode, newest};
+use tokio::sync::watch;
+use tokio::time::timeout;
 
-use crate::archive::{Held, Wanted};
+use crate::archive::{Held, Unfetched, Unstored, Wanted};
 use crate::{Archive, FeedClient, FeedError, ReadError, Sources};
-use rootbook_rpc::newest;
 
-/// Old batches being fetched at once. This bounds the memory that joining followers can claim, and
-/// the load that they can put on the ledger.
-const FETCHING: usize = 4;
-/// Those, and the ones waiting for their turn.
+/// Old batches that are being fetched, or wait for their turn.
 const MOST_FETCHES: usize = 1024;
+/// Fetched batches are kept for their other slices, and for readers who are close behind.
+const FETCHED_BYTES: u64 = 64 << 20;
+/// How far ahead of a stream they are fetched, which hides the store's round trips.
+const AHEAD_BYTES: u64 = FETCHED_BYTES / 3;
+const AHEAD_BATCHES: u64 = 16;
 
-type Fetch = Shared<BoxFuture<'static, Result<Arc<Held>, Refusal>>>;
+type Fetch = Shared<BoxFuture<'static, Result<Arc<Held>, Lack>>>;
+
+/// How far a caller wants a server to look.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Reach {
+    /// For one who would sooner skip ahead than replay the distant past, or wait for the store.
+    Cache,
+    Store,
+}
+
+/// Why a batch is not at hand.
+#[derive(Clone)]
+pub(super) enum Lack {
+    /// The store has it, in a block.
+    Unpacking,
+    /// Its fetch goes on.
+    Unanswered,
+    Refused(Refusal),
+}
 
 pub(super) struct BatchSource {
     pub(super) archive: Archive,
     upstream: Option<FeedClient>,
-    fetches: Arc<Mutex<BTreeMap<BatchNumber, Fetch>>>,
-    /// The last few. The archive may prune one at once, while its slices are still being asked for.
-    fetched: Arc<Mutex<VecDeque<Arc<Held>>>>,
-    turns: Arc<Semaphore>,
+    fetches: Mutex<Fetches>,
     contradiction: watch::Sender<Option<Evidence>>,
+}
+
+#[derive(Default)]
+struct Fetches {
+    under_way: BTreeMap<BatchNumber, Fetch>,
+    done: BTreeMap<BatchNumber, Arc<Held>>,
+    /// Those, in the order that they came.
+    order: VecDeque<BatchNumber>,
+    bytes: u64,
+}
+
+impl Fetches {
+    fn keep(&mut self, held: &Arc<Held>) {
+        self.bytes += held.memory_bytes;
+        while self.bytes > FETCHED_BYTES
+            && let Some(oldest) = self.order.pop_front()
+        {
+            self.bytes -= self.done.remove(&oldest).map_or(0, |it| it.memory_bytes);
+        }
+        self.order.push_back(held.published.batch());
+        self.done.insert(held.published.batch(), held.clone());
+    }
 }
 
 impl BatchSource {
     pub(super) fn new(archive: Archive, upstream: Option<FeedClient>) -> Self {
-        Self {
-            archive,
-            upstream,
-            fetches: Arc::default(),
-            fetched: Arc::default(),
-            turns: Arc::new(Semaphore::new(FETCHING)),
-            contradiction: watch::Sender::default(),
-        }
+        Self { archive, upstream, fetches: Mutex::default(), contradiction: Default::default() }
     }
 
     pub(super) fn head(&self) -> Result<Arc<Published>, Refusal> {
@@ -65,18 +100,43 @@ impl BatchSource {
         newest::newest(transport, newest::PATIENCE).await.map_err(Refusal::unavailable)
     }
 
+    /// `patience` is only for a fetch, which goes on after that.
     pub(super) async fn batch(
-        &self,
+        self: &Arc<Self>,
         batch: BatchNumber,
         wanted: Wanted,
-    ) -> Result<Arc<Held>, Refusal> {
-        match self.archive.held(batch, wanted).await {
-            Ok(held) => Ok(held),
-            Err(error) => {
-                let fetched = self.fetch(self.upstream_for(error.clone())?, batch)?.await;
-                fetched.map_err(|refusal| in_doubt_if_unread(refusal, error))
-            }
+        reach: Reach,
+        patience: Duration,
+    ) -> Result<Arc<Held>, Lack> {
+        let own = match self.archive.held(batch, wanted).await {
+            Ok(held) => return Ok(held),
+            Err(own) => own,
+        };
+        // What the floor wants is being repaired, and the caller may have no other way to it.
+        let is_in_reach = reach == Reach::Store || self.archive.may_need(batch);
+        if matches!(own, ReadError::NotYet(_)) || !is_in_reach {
+            return Err(Lack::Refused(own.into()));
         }
+        match timeout(patience, self.fetch(batch, wanted)).await.unwrap_or(Err(Lack::Unanswered)) {
+            Err(_) if reach == Reach::Cache => Err(Lack::Refused(own.into())),
+            Err(Lack::Refused(refusal)) => Err(Lack::Refused(in_doubt_if_unread(refusal, own))),
+            outcome => outcome,
+        }
+    }
+
+    /// For a stream that has come to `held`: if that was fetched, starts on the next few, from `first`
+    /// on. Gives the `first` for the next call.
+    pub(super) fn fetch_ahead(self: &Arc<Self>, held: &Held, first: BatchNumber) -> BatchNumber {
+        let batch = held.published.batch();
+        if !self.archive.lacks(batch) {
+            return first;
+        }
+        let end = batch + 1 + (AHEAD_BYTES / held.memory_bytes).min(AHEAD_BATCHES);
+        let ahead = BatchNumber::each(first.max(batch + 1)..end);
+        for later in ahead.filter(|&later| self.archive.lacks(later)) {
+            let _it_goes_on_unwatched = self.fetch(later, Wanted::Whole);
+        }
+        first.max(end)
     }
 
     pub(super) async fn headers(
@@ -113,44 +173,66 @@ impl BatchSource {
         }
     }
 
-    /// Fetches a batch once for all who want it, in a task that outlives any of them.
-    fn fetch(&self, upstream: &FeedClient, batch: BatchNumber) -> Result<Fetch, Refusal> {
+    /// Fetches a delta once for all who want it, in a task that outlives any of them.
+    fn fetch(self: &Arc<Self>, batch: BatchNumber, wanted: Wanted) -> Fetch {
         let mut fetches = self.fetches.lock();
-        if let Some(shared) = fetches.get(&batch) {
-            return Ok(shared.clone());
-        } else if let Some(held) =
-            self.fetched.lock().iter().find(|it| it.published.batch() == batch)
-        {
-            return Ok(ready(Ok(held.clone())).boxed().shared());
-        } else if fetches.len() >= MOST_FETCHES {
-            return Err(Refusal::unavailable("too many old batches are being fetched"));
+        if let Some(held) = fetches.done.get(&batch) {
+            return ready(Ok(held.clone())).boxed().shared();
+        } else if matches!(wanted, Wanted::Front) {
+            return self.clone().fetch_now(batch, wanted).boxed().shared();
+        } else if let Some(shared) = fetches.under_way.get(&batch) {
+            return shared.clone();
+        } else if fetches.under_way.len() >= MOST_FETCHES {
+            let refusal = Refusal::unavailable("too many old batches are being fetched");
+            return ready(Err(refusal.into())).boxed().shared();
         }
-        let (archive, upstream) =
-            (self.archive.clone(), upstream.reading(Sources::LedgersForFollowers));
-        let (turn, fetched) = (self.turns.clone().acquire_owned(), self.fetched.clone());
-        let contradiction = self.contradiction.clone();
-        let fetch = async move {
-            let _turn = turn.await;
-            let whole = upstream.batch(batch, Form::Open, None).await;
-            if let Err(FeedError::Contradiction(evidence)) = &whole {
-                contradiction.send_replace(Some(evidence.clone()));
-            }
-            let whole = whole?;
-            if archive.is_full() {
-                return Err(Refusal::unavailable("the archive's backlog is full"));
-            }
-            let held = archive.hold_apart(&whole);
-            archive.append(whole).await.map_err(Refusal::unavailable)?;
-            let mut fetched = fetched.lock();
-            fetched.truncate(FETCHING - 1);
-            fetched.push_front(held.clone());
-            Ok(held)
-        };
-        let all = self.fetches.clone();
-        let task = tokio::spawn(fetch.inspect(move |_| _ = all.lock().remove(&batch)));
+        let source = self.clone();
+        let task = tokio::spawn(self.clone().fetch_now(batch, wanted).inspect(move |outcome| {
+            let mut fetches = source.fetches.lock();
+            fetches.under_way.remove(&batch);
+            outcome.iter().for_each(|held| fetches.keep(held));
+        }));
         let shared = task.map(|joined| joined.map_err(Refusal::unavailable)?).boxed().shared();
-        fetches.insert(batch, shared.clone());
-        Ok(shared)
+        fetches.under_way.insert(batch, shared.clone());
+        shared
+    }
+
+    async fn fetch_now(
+        self: Arc<Self>,
+        batch: BatchNumber,
+        wanted: Wanted,
+    ) -> Result<Arc<Held>, Lack> {
+        let ledgers = self.upstream.as_ref().map(|it| it.reading(Sources::LedgersForFollowers));
+        let Unfetched { store, peers } =
+            match self.archive.fetch(batch, wanted, ledgers.as_ref()).await {
+                Ok(found) => return Ok(self.archive.hold_fetched(&found)),
+                Err(unfetched) => unfetched,
+            };
+        if let FeedError::Contradiction(evidence) = &peers {
+            self.contradiction.send_replace(Some(evidence.clone()));
+        }
+        Err(match store {
+            Unstored::Unpacking => Lack::Unpacking,
+            Unstored::Gone => Lack::Refused(peers.into()),
+            // The cause is in the log. It may name the bucket, which is no outsider's business.
+            _ => Refusal::unavailable("this node cannot read it from the store just now").into(),
+        })
+    }
+}
+
+impl From<Refusal> for Lack {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
+}
+
+impl From<Lack> for Refusal {
+    fn from(lack: Lack) -> Self {
+        match lack {
+            Lack::Unpacking => Self::unavailable(Unstored::Unpacking),
+            Lack::Unanswered => Self::unavailable("the store has yet to give it"),
+            Lack::Refused(refusal) => refusal,
+        }
     }
 }
 

@@ -2,22 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use rootbook_io::Host;
-use rootbook_protocol::{BatchNumber, Encoded, Evidence};
+use rootbook_protocol::{Encoded, Evidence};
 use rootbook_rpc::Refusal;
-use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::Pieces;
 use super::batches::BatchSource;
 use super::inbox::Inbox;
 use super::latencies::Latencies;
-use crate::calls::Backfilled;
 use crate::evidence_files::member_of;
-use crate::{Archive, CosignatureStore, FeedClient, ServerSettings};
+use crate::{Archive, CosignatureStore, FeedClient, LEAVE_FREE_BYTES, ServerSettings};
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -33,24 +30,10 @@ pub(super) struct Shared {
     /// By member and kind of request. Each request under way holds a clone of its entry.
     pub(super) slots: Mutex<BTreeMap<String, Arc<()>>>,
     pub(super) streams_end: CancellationToken,
-    pub(super) rounds: Rounds,
-}
-
-/// How far the backfill's rounds have got.
-#[derive(Default)]
-pub(super) struct Rounds {
-    pub(super) begun: Mutex<u64>,
-    /// The last to have ended: its number, and what it came to.
-    pub(super) ended: watch::Sender<(u64, Backfilled)>,
-    pub(super) wanted: Notify,
-    /// Whether somebody will act on the next round's outcome.
-    pub(super) is_asked: AtomicBool,
-    /// The batch whose delta is being copied.
-    pub(super) copying: Mutex<Option<BatchNumber>>,
 }
 
 impl FeedServer {
-    /// Serves what `archive` has, and no more.
+    /// Serves what `archive` and its store have.
     pub fn new(
         host: &Host,
         archive: Archive,
@@ -61,7 +44,7 @@ impl FeedServer {
         Self::over(host, BatchSource::new(archive, None), cosignatures, pieces, settings)
     }
 
-    /// Fetches from `upstream` the older batches that `archive` lacks.
+    /// Also asks `upstream` for the older batches that those lack.
     pub(crate) fn relaying(
         host: &Host,
         archive: Archive,
@@ -81,8 +64,7 @@ impl FeedServer {
         settings: ServerSettings,
     ) -> Self {
         let latencies = Latencies::start(host, source.archive.clone(), cosignatures.clone());
-        let inbox =
-            Inbox::new(host, cosignatures.history(), source.archive.settings().leave_free_bytes);
+        let inbox = Inbox::new(host, cosignatures.history(), LEAVE_FREE_BYTES);
         let (source, slots) = (Arc::new(source), Mutex::default());
         let streams_end = CancellationToken::new();
         Self(Arc::new(Shared {
@@ -94,7 +76,6 @@ impl FeedServer {
             settings,
             slots,
             streams_end,
-            rounds: Default::default(),
         }))
     }
 

@@ -10,10 +10,12 @@ use rootbook_rpc::{Caller, Refusal, Request, Response, Role, Route};
 use rootbook_rpc::{parse, query, read_body, read_json, reply};
 use tokio::time::timeout;
 
+use super::batches::Reach;
 use super::handle::Shared;
+use super::streams::Manner;
 use super::{FeedServer, streams, unreadable};
 use crate::archive::Wanted;
-use crate::calls::{Cosigner, KEEP_MS, MAX_COSIGNATURES, MAX_GAPS, Report, joined};
+use crate::calls::{CACHED_ONLY, Cosigner, MAX_COSIGNATURES, MAX_GAPS, Report, joined};
 use crate::cosignature_store::Due;
 use crate::frames::Extra;
 use crate::{Chunks, MAX_HEADERS, Unaccepted};
@@ -21,6 +23,8 @@ use crate::{Chunks, MAX_HEADERS, Unaccepted};
 const MAX_REPORT_BYTES: usize = 16 << 10;
 /// An auditor's next cosignature waits for its last post, so a hung disk must not hold one long.
 const STORING_TIMEOUT: Duration = Duration::from_secs(2);
+/// For an old batch to be fetched. It is less than a reader waits for an answer.
+const FETCH_PATIENCE: Duration = Duration::from_secs(8);
 /// The longest silence on a stream of short slices, or to a relay. Linux halves the window of a
 /// connection that has sent nothing for a round trip and 200 ms, and the next batch then takes a
 /// round trip more.
@@ -34,18 +38,21 @@ impl FeedServer {
         let heartbeat = Duration::from_millis(settings.heartbeat_ms);
         let form = |text| parse::<Form>(text, "the form");
         let from = || query(&uri, "from")?.ok_or_else(|| Refusal::bad_request("from is missing"));
+        let reach =
+            if request.headers().contains_key(CACHED_ONLY) { Reach::Cache } else { Reach::Store };
+        let held = |batch, wanted| source.batch(batch, wanted, reach, FETCH_PATIENCE);
 
         match Route::find(request.method(), uri.path())? {
             (Route::Head, _) => Ok(reply::bytes(source.head()?.encode())),
             (Route::Newest, _) => Ok(reply::json(&source.newest().await?)),
             (Route::Batch, [batch, ..]) => {
-                let held = source.batch(parse(batch, "the batch")?, Wanted::Front).await?;
+                let held = held(parse(batch, "the batch")?, Wanted::Front).await?;
                 Ok(reply::bytes(held.published.encode()))
             }
             (Route::BatchSlice, [batch, text, slice]) => {
                 let (form, slice) = (form(text)?, parse(slice, "the slice")?);
                 let range = SliceRange::new(slice, slice).map_err(Refusal::bad_request)?;
-                let held = source.batch(parse(batch, "the batch")?, Wanted::Range(range)).await?;
+                let held = held(parse(batch, "the batch")?, Wanted::Range(range)).await?;
                 Ok(reply::bytes(held.slice(form, slice.into()).await?))
             }
             (Route::Headers, _) => match query(&uri, "count")?.unwrap_or(1) {
@@ -69,8 +76,8 @@ impl FeedServer {
                 let extra = Extra::named(query(&uri, "extra")?);
                 let warm = heartbeat.min(KEEP_WARM);
                 let heartbeat = if extra == Extra::None { heartbeat } else { warm };
-                let stream =
-                    streams::batches(source.clone(), form, from()?, range, extra, heartbeat, pace);
+                let manner = Manner { form, extra, reach, heartbeat, pace_bytes_per_s: pace };
+                let stream = streams::batches(source.clone(), from()?, range, manner);
                 self.limited(&caller, stream).await
             }
             (Route::Heads, _) => {
@@ -151,11 +158,7 @@ impl FeedServer {
                 };
                 own.filter(may_read).map(reply::bytes).ok_or_else(|| Refusal::not_found("none"))
             }
-            (Route::Deltas, _) => {
-                let mut answer = reply::json(&source.archive.delta_ranges().await);
-                answer.headers_mut().insert(KEEP_MS, source.archive.settings().keep_ms.into());
-                Ok(answer)
-            }
+            (Route::Deltas, _) => Ok(reply::json(&source.archive.delta_ranges())),
             _ => Err(Refusal::no_route()),
         }
     }

@@ -13,7 +13,7 @@ use rootbook_protocol::{BatchNumber, Digest, Encoded, Form, FrameKind, SliceRang
 use rootbook_rpc::Refusal;
 use tokio::time::timeout;
 
-use super::batches::BatchSource;
+use super::batches::{BatchSource, Lack, Reach};
 use super::pace::paced;
 use crate::archive::{Held, Wanted};
 use crate::calls::joined;
@@ -23,28 +23,35 @@ use crate::{Archive, Chunks, CosignatureStore, Inserts};
 
 /// Slices derived ahead of the one being sent.
 const SLICES_AHEAD: usize = 8;
+/// How long the first batch is waited for. Readers give up on a silent server after three seconds.
+const OPENING_PATIENCE: Duration = Duration::from_secs(2);
+
+/// How a stream of batches is sent.
+pub(super) struct Manner {
+    pub(super) form: Form,
+    pub(super) extra: Extra,
+    pub(super) reach: Reach,
+    pub(super) heartbeat: Duration,
+    pub(super) pace_bytes_per_s: u64,
+}
 
 struct Cursor {
     source: Arc<BatchSource>,
-    form: Form,
+    manner: Manner,
     range: SliceRange,
-    extra: Extra,
-    heartbeat: Duration,
-    pace_bytes_per_s: u64,
     next: BatchNumber,
+    /// The first batch that has not been fetched ahead.
+    unfetched: BatchNumber,
     /// The digest of the asset list that the reader has.
     assets: Option<Digest>,
 }
 
-/// Each batch in the archive from `from` on, and then each new one as it arrives.
+/// Each batch from `from` on, and then each new one as it arrives.
 pub(super) async fn batches(
     source: Arc<BatchSource>,
-    form: Form,
     from: BatchNumber,
     range: Option<SliceRange>,
-    extra: Extra,
-    heartbeat: Duration,
-    pace_bytes_per_s: u64,
+    manner: Manner,
 ) -> Result<Chunks, Refusal> {
     let head = source.head()?;
     let range = range.unwrap_or(head.header().slicing.all());
@@ -53,18 +60,15 @@ pub(super) async fn batches(
     } else if !range.fits(head.header().slicing) {
         return Err(Refusal::bad_request("the ledger has no such slices"));
     }
-    let mut cursor = Cursor {
-        source,
-        form,
-        range,
-        extra,
-        heartbeat,
-        pace_bytes_per_s,
-        next: from,
-        assets: None,
-    };
-    // Read before the status is sent, so that a batch that is gone gets its 410.
-    let first = if from <= head.batch() { Some(cursor.advance().await?) } else { None };
+    let mut cursor = Cursor { source, manner, range, next: from, unfetched: from, assets: None };
+    // Read before the status is sent, so that a batch that cannot be had gets its 410 or 503.
+    let mut first = None;
+    if from <= head.batch() {
+        first = match cursor.next_batch(OPENING_PATIENCE).await {
+            Err(Lack::Unpacking) => None,
+            outcome => Some(outcome?),
+        };
+    }
     // A later batch that is missing ends the stream, and the reader learns why when it asks again.
     // An error would drop the connection, and with it the unsent end of the batch before.
     let rest =
@@ -79,27 +83,37 @@ pub(super) async fn batches(
 impl Cursor {
     /// The next batch's frames, or a heartbeat.
     async fn advance(&mut self) -> Result<Chunks, Refusal> {
-        if timeout(self.heartbeat, self.source.archive.reached(self.next)).await.is_err() {
-            return Ok(ready(head_frame(self.source.head()?.batch())));
+        let heartbeat = self.manner.heartbeat;
+        if timeout(heartbeat, self.source.archive.reached(self.next)).await.is_ok() {
+            match self.next_batch(heartbeat).await {
+                Err(Lack::Unpacking | Lack::Unanswered) => {}
+                outcome => return Ok(outcome?),
+            }
         }
-        let held = self.source.batch(self.next, Wanted::Range(self.range)).await?;
+        Ok(ready(head_frame(self.source.head()?.batch())))
+    }
+
+    async fn next_batch(&mut self, patience: Duration) -> Result<Chunks, Lack> {
+        let Manner { form, extra, reach, pace_bytes_per_s, .. } = self.manner;
+        let held = self.source.batch(self.next, Wanted::Range(self.range), reach, patience).await?;
+        self.unfetched = self.source.fetch_ahead(&held, self.unfetched);
         self.next += 1;
 
         let mut front = Vec::new();
-        if self.extra == Extra::Inserts
+        if extra == Extra::Inserts
             && let Some(inserts) = held.inserts.get(self.range.first()..=self.range.last())
         {
             front.extend(frame(FrameKind::Inserts, Inserts::join(inserts)));
         }
         front.extend(frame(FrameKind::Published, held.published.encode()));
         let assets = held.published.header().assets;
-        if self.form == Form::Open && self.assets.replace(assets) != Some(assets) {
+        if form == Form::Open && self.assets.replace(assets) != Some(assets) {
             front.extend(frame(FrameKind::Assets, held.assets.encode()));
         }
         // A reader that is behind keeps its connection busy, and TCP then finds the pace itself.
         let is_newest = self.next > self.source.head()?.batch();
-        let pace = if is_newest { self.pace_bytes_per_s } else { 0 };
-        Ok(ready(front).chain(slices(held, self.form, self.range, self.extra, pace)).boxed())
+        let pace = if is_newest { pace_bytes_per_s } else { 0 };
+        Ok(ready(front).chain(slices(held, form, self.range, extra, pace)).boxed())
     }
 }
 

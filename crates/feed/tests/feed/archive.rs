@@ -53,15 +53,14 @@ async fn every_batch_comes_back_from_disk_in_both_forms() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn deltas_go_by_age_or_size_but_never_past_the_floor_and_headers_stay() {
+async fn deltas_go_by_size_but_never_past_the_floor_and_headers_stay() {
     let chain = Chain::new(BatchNumber(20));
-    let by_age = ArchiveSettings { keep_ms: 2000, cache_bytes: 0, ..Default::default() };
-    let by_size = ArchiveSettings { keep_bytes: 1, ..by_age };
-    for (settings, oldest) in [(by_age, 16), (by_size, 20)] {
+    let each = chain.batch(BatchNumber(20)).bytes();
+    for (keep_bytes, oldest) in [(each * 11 / 2, 16), (1, 20)] {
+        let settings = ArchiveSettings { keep_bytes, cache_bytes: 0, ..Default::default() };
         let disk = MemoryDisk::new();
         let kept = Kept::open(&disk, settings).await.unwrap();
         kept.add(&chain, BatchNumber(0)..=BatchNumber(20)).await;
-        kept.archive.learn_time(chain.signed(BatchNumber(20)).header.time_ms).await;
         for (floor, oldest) in [(None, 0), (Some(7), 7), (Some(BatchNumber::MAX.0), oldest)] {
             floor.inspect(|&floor| kept.archive.set_floor(BatchNumber(floor)));
             pass_seconds(1).await;
@@ -165,7 +164,7 @@ async fn gaps_and_damage_are_mended_from_a_peer() {
     kept.add(&chain, BatchNumber(0)..=BatchNumber(9)).await;
     kept.add(&chain, BatchNumber(20)..=BatchNumber(30)).await;
     kept.archive.set_floor(BatchNumber(15));
-    disk.flip_bit("archive/000000000004.batch", 8 * 1500);
+    disk.flip_bit("archive/000000000024.batch", 8 * 1500);
     disk.flip_bit("archive/000000000000.headers", 8 * 365 * 25 + 100);
     assert_eq!(check(&disk).unwrap().len(), 3);
 
@@ -180,7 +179,7 @@ async fn gaps_and_damage_are_mended_from_a_peer() {
     assert_eq!(check(&disk).unwrap(), []);
     let kept = Kept::uncached(&disk).await;
     assert_eq!(kept.archive.headers(BatchNumber(0), 100).await.unwrap().len(), 31);
-    for batch in [4, 15, 19].map(BatchNumber) {
+    for batch in [15, 19, 24].map(BatchNumber) {
         chain.assert_has(batch, &kept.archive.batch(batch, Form::Open, None).await.unwrap());
     }
     assert_eq!(
@@ -201,22 +200,6 @@ async fn a_gap_is_not_filled_with_headers_from_another_branch() {
     let peers = cluster.client("ledger-1", Sources::Ledgers);
     tokio::select! { biased; _ = kept.archive.mend(&peers) => {}, () = pass_seconds(20) => {} }
     assert_eq!(kept.archive.header(BatchNumber(5)).await, Err(ReadError::Gone(BatchNumber(5))));
-}
-
-#[tokio::test(start_paused = true)]
-async fn by_default_deltas_take_as_much_of_the_disk_as_they_leave() {
-    let (chain, disk) = (Chain::new(BatchNumber(60)), MemoryDisk::new());
-    disk.set_capacity(Some(100_000));
-    let settings = ArchiveSettings { leave_free_bytes: 0, ..Default::default() };
-    let kept = Kept::open(&disk, settings).await.unwrap();
-    kept.archive.set_floor(BatchNumber::MAX);
-    for batch in (0..=60).map(BatchNumber) {
-        kept.add(&chain, batch..=batch).await;
-    }
-    pass_seconds(1).await;
-    let deltas = disk.files().into_iter().filter(|(name, _)| name.ends_with(".batch"));
-    let (stored, free) = (deltas.map(|(_, size)| size).sum::<u64>(), 100_000 - disk.used_bytes());
-    assert!((free * 8 / 10..=free).contains(&stored), "{stored} stored and {free} free");
 }
 
 #[tokio::test(start_paused = true)]
@@ -317,4 +300,17 @@ async fn a_check_names_a_whole_batch_file_from_another_branch() {
     disk.folder("archive").unwrap().replace(name, &file).unwrap();
     let found = Vec::from_iter(check(&disk).unwrap().into_iter().map(|damage| damage.file));
     assert_eq!(found, [format!("archive/{name}")]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tiny_batches_do_not_fill_the_folder() {
+    let (chain, disk) = (Chain::sized(BatchNumber(4200), 0, 0), MemoryDisk::new());
+    let kept = Kept::uncached(&disk).await;
+    kept.add(&chain, BatchNumber(0)..=chain.newest()).await;
+    for (floor, oldest) in [(BatchNumber(50), 50), (BatchNumber::MAX, 4200 - 4095)] {
+        kept.archive.set_floor(floor);
+        pass_seconds(1).await;
+        assert_eq!(kept.archive.oldest(), Some(BatchNumber(oldest)));
+    }
+    assert_eq!(disk.files().iter().filter(|(name, _)| name.ends_with(".batch")).count(), 4096);
 }

@@ -1,6 +1,7 @@
 //! Archives of a ledger with thousands of assets.
 
 use std::io::ErrorKind;
+use std::ops::RangeInclusive;
 
 use rootbook_feed::*;
 use rootbook_io::{Aftermath, Disk, DiskFault, MemoryDisk};
@@ -8,10 +9,10 @@ use rootbook_protocol::{BatchNumber, Encoded, Form};
 
 use crate::support::*;
 
-async fn assert_whole(disk: &MemoryDisk, chain: &Chain, newest: BatchNumber) {
+async fn assert_whole(disk: &MemoryDisk, chain: &Chain, batches: RangeInclusive<BatchNumber>) {
     let kept = Kept::uncached(disk).await;
-    assert_eq!(kept.archive.head().unwrap().batch(), newest);
-    for batch in (0..=newest.0).map(BatchNumber) {
+    assert_eq!(kept.archive.head().unwrap().batch(), *batches.end());
+    for batch in BatchNumber::each(batches) {
         chain.assert_has(batch, &kept.archive.batch(batch, Form::Open, None).await.unwrap());
     }
 }
@@ -23,7 +24,7 @@ async fn a_long_list_is_stored_twice_however_many_batches_name_it() {
     Kept::uncached(&disk).await.add(&chain, BatchNumber(0)..=BatchNumber(40)).await;
     let list_bytes = chain.batch(BatchNumber(40)).assets.encode().len() as u64;
     assert!(disk.used_bytes() < 2 * list_bytes + 41 * 2500, "{} bytes", disk.used_bytes());
-    assert_whole(&disk.power_cut(0), &chain, BatchNumber(40)).await;
+    assert_whole(&disk.power_cut(0), &chain, BatchNumber(0)..=BatchNumber(40)).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -46,7 +47,7 @@ async fn a_list_that_grows_long_outlasts_a_fault_at_every_call() {
         let newest = kept.archive.head().unwrap().batch();
         assert!(Some(newest) >= durable, "{calls}");
         kept.add(&chain, newest..=BatchNumber(9)).await;
-        assert_whole(&disk.power_cut(0), &chain, BatchNumber(9)).await;
+        assert_whole(&disk.power_cut(0), &chain, BatchNumber(0)..=BatchNumber(9)).await;
     }
 }
 
@@ -71,6 +72,8 @@ async fn either_copy_of_the_list_mends_the_other_and_a_peer_mends_both() {
         ledger.inspect(|ledger| ledger.stop.cancel());
         assert_eq!(check(&disk).unwrap(), [], "{damaged:?}");
         disk.folder("archive").unwrap().remove("first.assets").unwrap();
-        assert_whole(&disk, &chain, BatchNumber(6)).await;
+        // Without either, the older deltas were of no use, and the cache has dropped them.
+        let oldest = BatchNumber(if damaged.len() == 2 { 6 } else { 0 });
+        assert_whole(&disk, &chain, oldest..=BatchNumber(6)).await;
     }
 }

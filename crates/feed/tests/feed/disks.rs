@@ -142,19 +142,6 @@ async fn a_full_disk_bounds_the_backlog_says_why_and_heals() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_small_disk_makes_room_by_dropping_what_the_floor_lets_go() {
-    let (chain, disk) = (Chain::new(BatchNumber(30)), MemoryDisk::new());
-    disk.set_capacity(Some(25_000));
-    let settings = ArchiveSettings { leave_free_bytes: 0, ..Default::default() };
-    let kept = Kept::open(&disk, settings).await.unwrap();
-    kept.archive.set_floor(BatchNumber::MAX);
-    for batch in (0..=30).map(BatchNumber) {
-        kept.add(&chain, batch..=batch).await;
-    }
-    assert!((20..30).contains(&kept.archive.oldest().unwrap().0));
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_flipped_bit_anywhere_is_named_and_never_read_as_data() {
     let (chain, disk) = (Chain::new(BatchNumber(2)), MemoryDisk::new());
     let kept = Kept::uncached(&disk).await;
@@ -242,126 +229,48 @@ async fn a_slice_that_runs_past_its_file_is_refused_by_its_length() {
     assert_eq!(damage.problem, "the file ends before slice 3 does");
 }
 
-/// A thin pool runs out while the file system on it has room.
+/// Each once saw the other's deltas ten minutes late, and a restart began those minutes anew.
 #[tokio::test(start_paused = true)]
-async fn a_write_that_finds_no_space_on_a_roomy_disk_costs_no_delta() {
-    let (chain, disk) = (Chain::new(BatchNumber(10)), MemoryDisk::new());
-    let kept = Kept::open(&disk, Default::default()).await.unwrap();
-    kept.archive.set_floor(BatchNumber::MAX);
-    kept.add(&chain, BatchNumber(0)..=BatchNumber(5)).await;
-    for (batch, calls) in BatchNumber::each(BatchNumber(6)..=BatchNumber(10)).zip(2..) {
-        pass_seconds(1).await;
-        disk.fail_after(calls, DiskFault::Error(ErrorKind::StorageFull, Aftermath::Lost));
-        kept.add(&chain, batch..=batch).await;
+async fn two_caches_on_a_small_disk_leave_it_room_at_once_and_after_a_restart() {
+    let (chain, disk) = (Chain::sized(BatchNumber(60), 2, 100), MemoryDisk::new());
+    disk.set_capacity(Some(LEAVE_FREE_BYTES + 400_000));
+    for batches in [0..=30, 31..=60] {
+        let (mut archives, mut writers) = (Vec::new(), tokio::task::JoinSet::new());
+        for name in ["one", "two"] {
+            let host = Host { disk: disk.folder(name).unwrap(), ..Host::inline(disk.clone()) };
+            let archive = Archive::open(&host, Default::default()).await.unwrap();
+            archive.set_floor(BatchNumber::MAX);
+            archives.push(archive.clone());
+            writers.spawn(async move { archive.run(Default::default()).await });
+        }
+        for batch in batches.map(BatchNumber) {
+            for archive in &archives {
+                archive.append(chain.batch(batch)).await.unwrap();
+            }
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            assert!(disk.free_bytes().unwrap() >= LEAVE_FREE_BYTES, "after batch {batch}");
+        }
+        assert!(disk.used_bytes() > 300_000, "they drop no more than they must");
     }
-    assert_eq!(kept.archive.oldest(), Some(BatchNumber(0)));
-}
-
-/// An archive of batches 0 to 5 that may prune any.
-async fn prunable(chain: &Chain, disk: &MemoryDisk) -> Kept {
-    let kept = Kept::open(disk, Default::default()).await.unwrap();
-    kept.archive.set_floor(BatchNumber::MAX);
-    kept.add(chain, BatchNumber(0)..=BatchNumber(5)).await;
-    pass_seconds(3600).await;
-    kept
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_disk_that_others_fill_for_minutes_costs_no_delta() {
+async fn a_want_of_room_or_inodes_drops_only_what_the_floor_lets_go_and_batches_go_on() {
     let fillings: [fn(&MemoryDisk); 3] = [
         |disk| disk.set_capacity(Some(disk.used_bytes())),
-        |disk| disk.set_capacity(Some(disk.used_bytes() + (1 << 20))),
         |disk| disk.set_file_capacity(Some(disk.files().len())),
+        // As under a quota, which the file system's free space does not show.
+        |disk| disk.fail_after(1, DiskFault::Error(ErrorKind::QuotaExceeded, Aftermath::Lost)),
     ];
     for fill in fillings {
-        let (chain, disk) = (Chain::new(BatchNumber(7)), MemoryDisk::new());
-        let kept = prunable(&chain, &disk).await;
+        let (chain, disk) = (Chain::new(BatchNumber(24)), MemoryDisk::new());
+        let kept = Kept::uncached(&disk).await;
+        kept.archive.set_floor(BatchNumber(10));
+        kept.add(&chain, BatchNumber(0)..=BatchNumber(20)).await;
+        pass_seconds(1).await;
         fill(&disk);
-        kept.archive.append(chain.batch(BatchNumber(6))).await.unwrap();
-        pass_seconds(9 * 60).await;
-        disk.set_capacity(None);
-        disk.set_file_capacity(None);
-        kept.add(&chain, BatchNumber(7)..=BatchNumber(7)).await;
+        kept.add(&chain, BatchNumber(21)..=BatchNumber(24)).await;
         pass_seconds(3600).await;
-        assert_eq!(kept.archive.oldest(), Some(BatchNumber(0)));
-    }
-}
-
-/// After a start it once erased as much as it wrote, and one delta that goes cuts a pin's chain.
-#[tokio::test(start_paused = true)]
-async fn a_restart_on_a_disk_that_others_nearly_fill_costs_no_delta() {
-    let (chain, disk) = (Chain::new(BatchNumber(8)), MemoryDisk::new());
-    drop(prunable(&chain, &disk).await);
-    let disk = disk.kill();
-    disk.set_capacity(Some(disk.used_bytes() + (1 << 20)));
-    let kept = Kept::open(&disk, Default::default()).await.unwrap();
-    kept.archive.set_floor(BatchNumber::MAX);
-    for batch in (6..=8).map(BatchNumber) {
-        pass_seconds(3 * 60).await;
-        kept.add(&chain, batch..=batch).await;
-    }
-    disk.set_capacity(None);
-    pass_seconds(3600).await;
-    assert_eq!(kept.archive.oldest(), Some(BatchNumber(0)));
-}
-
-/// Each sees the other's deltas ten minutes late, so the disk must take what they write in that time.
-#[tokio::test(start_paused = true)]
-async fn two_archives_that_fill_one_disk_slowly_leave_it_room() {
-    let (chain, disk) = (Chain::sized(BatchNumber(60), 2, 100), MemoryDisk::new());
-    disk.set_capacity(Some(600_000));
-    let settings = ArchiveSettings { leave_free_bytes: 250_000, ..Default::default() };
-    let mut archives = Vec::new();
-    for name in ["one", "two"] {
-        let host = Host { disk: disk.folder(name).unwrap(), ..Host::inline(disk.clone()) };
-        let archive = Archive::open(&host, settings).await.unwrap();
-        archive.set_floor(BatchNumber::MAX);
-        archives.push(archive.clone());
-        tokio::spawn(async move { archive.run(Default::default()).await });
-    }
-    for batch in (0..=60).map(BatchNumber) {
-        for archive in &archives {
-            archive.append(chain.batch(batch)).await.unwrap();
-            pass_seconds(150).await;
-        }
-        let free = disk.free_bytes().unwrap();
-        assert!(free > 200_000, "{free} bytes are free after batch {batch}");
-    }
-    assert!(archives.iter().all(|archive| archive.oldest() > Some(BatchNumber(0))));
-}
-
-#[tokio::test(start_paused = true)]
-async fn deltas_make_way_once_the_disk_has_stayed_full_even_after_a_restart() {
-    let (chain, disk) = (Chain::new(BatchNumber(6)), MemoryDisk::new());
-    drop(prunable(&chain, &disk).await);
-    let disk = disk.kill();
-    disk.set_capacity(Some(disk.used_bytes()));
-    let kept = Kept::open(&disk, Default::default()).await.unwrap();
-    kept.archive.set_floor(BatchNumber::MAX);
-    kept.archive.append(chain.batch(BatchNumber(6))).await.unwrap();
-    pass_seconds(9 * 60).await;
-    assert_eq!(kept.archive.oldest(), Some(BatchNumber(0)));
-    pass_seconds(2 * 60).await;
-    assert_eq!(*kept.archive.durable().borrow(), Some(BatchNumber(6)));
-    assert_eq!(kept.archive.oldest(), Some(BatchNumber(6)));
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_archive_with_no_clock_does_not_follow_a_leap_in_the_headers_time() {
-    const YEAR_MS: u64 = 365 * 24 * 3_600_000;
-    let chain =
-        Chain::new(BatchNumber(5)).branch(BatchNumber(5), |header| header.time_ms = YEAR_MS);
-    for (first, is_killed) in [(0, false), (3, true)] {
-        let disk = MemoryDisk::new();
-        let mut kept = Kept::uncached(&disk).await;
-        kept.add(&chain, BatchNumber(first)..=BatchNumber(6)).await;
-        if is_killed {
-            drop(kept);
-            let _unless_it_was_never_saved = disk.remove("archive.clock");
-            kept = Kept::uncached(&disk.kill()).await;
-        }
-        kept.archive.set_floor(BatchNumber::MAX);
-        pass_seconds(20).await;
-        assert_eq!(kept.archive.oldest(), Some(BatchNumber(first)));
+        assert_eq!(kept.archive.delta_ranges(), [BatchNumber(10)..BatchNumber(25)]);
     }
 }

@@ -36,14 +36,13 @@ async fn a_relay_waits_for_a_silent_ledger_node_before_it_calls_a_batch_gone() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_file_that_cannot_be_read_is_waited_for_and_one_that_is_wrong_is_not() {
+async fn a_needed_file_that_cannot_be_read_is_waited_for_and_one_that_is_wrong_is_not() {
     const FILE: &str = "archive/000000000002.batch";
-    let (mut cluster, chain, disk) =
-        (Cluster::new(1, 1), Chain::new(BatchNumber(9)), MemoryDisk::new());
+    let (mut cluster, chain) = (Cluster::new(1, 0), Chain::new(BatchNumber(9)));
     cluster.settings.archive.cache_bytes = 0;
-    Kept::uncached(&disk).await.add(&chain, BatchNumber(0)..=BatchNumber(9)).await;
-    let _ledger = cluster.feed_server("ledger-1", &chain, BatchNumber(7)..=BatchNumber(9)).await;
-    let _relay = cluster.relay("relay-1", &disk);
+    let ledger = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(9)).await;
+    ledger.kept.archive.set_floor(BatchNumber(1));
+    let disk = &ledger.disk;
     pass_seconds(5).await;
 
     // Each fault gets its own ten minutes, whether or not the front of the file can be read.

@@ -10,5 +10,6 @@ mod doubts;
 mod following;
 mod late_sources;
 mod old_cosignatures;
+mod past;
 mod relaying;
 mod serving;

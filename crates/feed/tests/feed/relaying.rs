@@ -91,7 +91,7 @@ async fn a_relay_starts_empty_resumes_and_skips_what_is_gone() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_damaged_copy_is_never_served_and_is_replaced() {
+async fn a_damaged_copy_is_never_served_and_is_dropped() {
     let (mut cluster, chain, disk) =
         (Cluster::new(1, 1), Chain::new(BatchNumber(4)), MemoryDisk::new());
     cluster.settings.archive.cache_bytes = 0;
@@ -248,7 +248,7 @@ async fn evidence_leaves_the_disks_reserve_alone_and_no_draft_behind() {
     pass_seconds(5).await;
     let headers = Box::new([chain.signed(BatchNumber(0)), chain.signed(BatchNumber(1))]);
     let auditor = cluster.peer("auditor-1", "relay-1");
-    let (reserve, large) = (cluster.settings.archive.leave_free_bytes, 2 << 20);
+    let (reserve, large) = (LEAVE_FREE_BYTES, 2 << 20);
     for (room, bytes, is_taken, files) in [
         (reserve + (1 << 20), large, false, 0),
         (1000, 2000, false, 0),

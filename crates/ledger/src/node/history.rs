@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use parking_lot::Mutex;
+use rootbook_archive::History;
 use rootbook_feed::{
     Archive, Batch, FeedClient, FeedError, Follower, LiveTrust, ReadError, Sources,
 };
@@ -41,11 +42,12 @@ impl PublishedBatches {
     pub async fn open(
         host: &Host,
         transport: &Transport,
+        store: History,
         trust: LiveTrust,
         settings: &Settings,
     ) -> io::Result<Self> {
         let client = settings.feed.client;
-        let archive = Archive::open(host, settings.feed.archive).await?;
+        let archive = Archive::open_over(host, settings.feed.archive, store).await?;
         // Its log would pass for this ledger's, and could replace that of the sound nodes.
         archive.require_ledger(trust.borrow().ledger)?;
         let mut floors = Floors::default();

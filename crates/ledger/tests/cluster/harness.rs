@@ -542,7 +542,6 @@ fn small_settings() -> Settings {
     settings.consensus.reserve_bytes = 1 << 20;
     settings.feed.archive.keep_bytes = 0;
     settings.feed.archive.cache_bytes = 0;
-    settings.feed.archive.leave_free_bytes = 0;
     settings
 }
 

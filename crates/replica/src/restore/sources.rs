@@ -49,8 +49,6 @@ impl<'a> Sources<'a> {
             && let Ok(published) = archive.published(batch).await
         {
             return Ok(published);
-        } else if let Some(own) = self.feed.own_batch(batch, None).await {
-            return Ok(own.published);
         }
         self.feed.published(batch).await
     }
@@ -130,7 +128,7 @@ impl Deltas<'_> {
         let (number, range) = (self.last.header.batch + 1, Some(self.range));
         let kept = match archive {
             Some(archive) => archive.batch(number, form, range).await.ok(),
-            None => feed.own_batch(number, range).await,
+            None => None,
         };
         let batch = if let Some(batch) = kept {
             self.stream = None;

@@ -164,16 +164,6 @@ fn check_names_the_damaged_file() {
 }
 
 #[test]
-fn check_names_a_damaged_note_of_the_retention() {
-    let (shell, file) = (Shell::with_cluster(SMALL), "c/ledger-2/data/retention.copy");
-    shell.write(file, "\"feed.archive.keep_ms\" = 1\n");
-    shell.run("check c").succeeds();
-    shell.write(file, [0; 16]);
-    let found = shell.run("check c --json").json(1);
-    assert!(found["damage"][0]["file"].as_str().unwrap().ends_with(file), "{found}");
-}
-
-#[test]
 fn check_names_a_missing_segment() {
     let shell = Shell::with_cluster(&format!("{SMALL} --slice-bits 1"));
     std::fs::remove_file(shell.path("c/ledger-2/data/segments/slice-001.segment")).unwrap();

@@ -10,6 +10,7 @@ mod auditor_keys;
 mod backup;
 mod buckets;
 mod can_stop;
+mod catching_up;
 mod dates;
 mod gateway;
 mod harmed_anchors;

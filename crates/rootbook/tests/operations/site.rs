@@ -34,13 +34,17 @@ impl Site {
         Self::run_by(THIS_BUILD, Shell::with_cluster(flags))
     }
 
-    pub fn run_by(program: impl AsRef<OsStr>, shell: Shell) -> Self {
-        let site = Self {
+    pub fn stopped(shell: Shell) -> Self {
+        Self {
             shell,
             running: RefCell::default(),
             saved: Cell::new(0),
             outdated: RefCell::default(),
-        };
+        }
+    }
+
+    pub fn run_by(program: impl AsRef<OsStr>, shell: Shell) -> Self {
+        let site = Self::stopped(shell);
         site.nodes().iter().for_each(|name| site.start_with(&program, name, |_| {}));
         site.wait_until_level();
         site

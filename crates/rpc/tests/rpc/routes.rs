@@ -66,9 +66,6 @@ const USUAL: &str = "
     L-R---E-- GET /v1/evidence/name
     ----OB--- GET /v1/contradiction
     ---POB--- POST /v1/evidence
-    L-R------ GET /v1/inventory
-    L-R------ GET /v1/deltas/7
-    ------E-- GET /v1/backfill
     LWRPOBE-- GET /v1/pins
     L-----E-- POST /v1/pins
     LW-PO-E-- GET /v1/pins/7

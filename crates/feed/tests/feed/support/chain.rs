@@ -71,10 +71,14 @@ impl Chain {
         table[0].subtree = Subtree { hash: Hash(sha256(&[&batch.to_be_bytes()])), count: 1 };
         let mut slices = Vec::new();
         for (slice, summary) in table.iter_mut().enumerate().filter(|_| batch > 0) {
-            let records = Vec::from_iter((0..self.records_per_slice).map(|index| OpenRecord {
-                tag: Tag(sha256(&[&batch.to_be_bytes(), &[slice as u8], &index.to_be_bytes()])),
-                asset: (batch / 3) as u16,
-                amount: Amount(index.into()),
+            let tag = |draw: u64| {
+                Tag(sha256(&[&batch.to_be_bytes(), &[slice as u8], &draw.to_be_bytes()]))
+            };
+            let tags = (0..).map(tag).filter(|tag| self.slicing.slice_of(&tag.path()) == slice);
+            let mut tags = Vec::from_iter(tags.take(self.records_per_slice as usize));
+            tags.sort_by_cached_key(Tag::path);
+            let records = Vec::from_iter(tags.into_iter().zip(0u64..).map(|(tag, index)| {
+                OpenRecord { tag, asset: (batch / 3) as u16, amount: Amount(index.into()) }
             }));
             let blinded = records.iter().map(|record| record.blind(&assets).unwrap());
             summary.blind =
@@ -104,6 +108,10 @@ impl Chain {
         edit(&mut header);
         let published = Published { signed: header.sign(&signer), table };
         self.batches.push(Batch::whole(Arc::new(published), Arc::new(assets), slices));
+    }
+
+    pub fn newest(&self) -> BatchNumber {
+        BatchNumber(self.batches.len() as u64 - 1)
     }
 
     pub fn batch(&self, batch: BatchNumber) -> Batch {

@@ -11,11 +11,11 @@ use futures::future::{BoxFuture, pending};
 use futures::{FutureExt, StreamExt, stream};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
-use rootbook_archive::History;
+use rootbook_archive::{History, Policy, Run};
 use rootbook_feed::*;
 use rootbook_io::{Host, MemoryDisk, Pipes};
 use rootbook_objects::MemoryStore;
-use rootbook_protocol::{Auditor, BatchNumber, Form, SignedHeader, SigningKey, Trust};
+use rootbook_protocol::{Auditor, BatchNumber, Form, SignedHeader, SigningKey, Slicing, Trust};
 use rootbook_rpc::{Body, Caller, Member, Peer, Refusal, Request, Role, Roster, Transport};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -47,10 +47,13 @@ pub struct Kept {
 
 impl Kept {
     pub async fn open(disk: &MemoryDisk, settings: ArchiveSettings) -> std::io::Result<Self> {
-        let archive = Archive::open(&Host::inline(disk.clone()), settings).await?;
+        Archive::open(&Host::inline(disk.clone()), settings).await.map(Self::writing)
+    }
+
+    fn writing(archive: Archive) -> Self {
         let writing = archive.clone();
         let writer = tokio::spawn(async move { writing.run(CancellationToken::new()).await });
-        Ok(Self { archive, writer })
+        Self { archive, writer }
     }
 
     /// With no cache to speak of, so that reads go to the disk.
@@ -77,6 +80,8 @@ pub struct Cluster {
     roster: Roster,
     pub trust: watch::Sender<Arc<Trust>>,
     pub settings: Settings,
+    /// Until it is [filled](Self::fill_store), its policy keeps no batch of any test.
+    pub store: MemoryStore,
 }
 
 impl Cluster {
@@ -108,7 +113,12 @@ impl Cluster {
             groups: Vec::new(),
             last_batch: None,
         });
+        let store = MemoryStore::new(0);
+        let policy = Policy::new(vec![Run::new(BatchNumber(1 << 30), None)], 0);
+        let history = History::new(store.objects(), LEDGER);
+        futures::executor::block_on(history.found(Slicing::new(2).unwrap(), policy)).unwrap();
         Self {
+            store,
             network: Arc::default(),
             roster: Roster::new(members.collect()).unwrap(),
             trust: watch::Sender::new(Arc::new(Trust::new(
@@ -118,6 +128,28 @@ impl Cluster {
             ))),
             settings: Settings::default(),
         }
+    }
+
+    pub fn history(&self) -> History {
+        History::new(self.store.objects(), LEDGER)
+    }
+
+    /// Gives the servers that start after this a store with the chain's deltas in `run`.
+    pub async fn fill_store(&mut self, chain: &Chain, run: Run) {
+        self.store = MemoryStore::new(0);
+        let policy = Policy::new(vec![run], Policy::DEFAULT_KEEP_MS);
+        let slicing = chain.signed(run.base).header.slicing;
+        let store = self.history().found(slicing, policy).await.unwrap().store;
+        for batch in &chain.batches[run.base.0 as usize + 1..] {
+            store.put_batch(&batch.published, &batch.slices).await.unwrap();
+        }
+    }
+
+    pub async fn kept(&self, disk: &MemoryDisk) -> Kept {
+        let host = Host::inline(disk.clone());
+        Kept::writing(
+            Archive::open_over(&host, self.settings.archive, self.history()).await.unwrap(),
+        )
     }
 
     pub fn transport(&self, name: &str) -> Transport {
@@ -148,9 +180,8 @@ impl Cluster {
         batches: RangeInclusive<BatchNumber>,
     ) -> TestServer {
         let disk = MemoryDisk::new();
-        let kept = Kept::open(&disk, self.settings.archive).await.unwrap();
+        let kept = self.kept(&disk).await;
         kept.add(chain, batches.clone()).await;
-        kept.archive.learn_time(chain.signed(*batches.end()).header.time_ms).await;
         let (host, cosignature_store) =
             (Host::inline(disk.clone()), self.cosignature_store(&disk).await);
         let (archive, pieces) = (kept.archive.clone(), Arc::new(NamedPieces(name.into())));
@@ -175,7 +206,7 @@ impl Cluster {
         };
         let (port, stop) = (self.transport(name).listen().await.unwrap(), CancellationToken::new());
         tokio::spawn(port.serve(handler, stop.clone()));
-        TestServer { kept, cosignature_store, conduct, stop }
+        TestServer { disk, kept, cosignature_store, conduct, stop }
     }
 
     /// A real relay.
@@ -186,7 +217,7 @@ impl Cluster {
     pub fn relay_on(&self, name: &str, host: Host) -> Relay {
         let stop = CancellationToken::new();
         let (transport, trust) = (self.transport(name), self.trust.subscribe());
-        let history = History::new(MemoryStore::new(0).objects(), trust.borrow().ledger);
+        let history = self.history();
         let task =
             tokio::spawn(relay::run(host, transport, history, trust, self.settings, stop.clone()));
         Relay { task, stop }
@@ -199,6 +230,7 @@ pub struct Relay {
 }
 
 pub struct TestServer {
+    pub disk: MemoryDisk,
     pub kept: Kept,
     pub cosignature_store: CosignatureStore,
     pub conduct: Arc<Mutex<Conduct>>,

@@ -1,0 +1,60 @@
+//! Which deltas the cache drops. Each is in the store, so no choice here can lose one.
+
+use std::io;
+
+use rootbook_io::Disk;
+use rootbook_protocol::BatchNumber;
+
+use super::state::State;
+
+/// Half an hour of batches. A start opens each file.
+pub(super) const MOST_FILES: u64 = 4096;
+/// On a disk that is too small for it, the cache leaves this to what a node cannot do without.
+pub const LEAVE_FREE_BYTES: u64 = 512 << 20;
+const LEAVE_FREE_FILES: u64 = 1024;
+/// Files removed between two writes, so that a lowered limit does not hold the writes up.
+const DROPPED_AT_ONCE: usize = 64;
+
+#[derive(Clone, Copy)]
+pub(super) struct Free {
+    bytes: u64,
+    files: u64,
+}
+
+impl Free {
+    pub(super) const NOTHING: Self = Self { bytes: 0, files: 0 };
+    pub(super) const PLENTY: Self = Self { bytes: u64::MAX, files: u64::MAX };
+
+    /// Blocks.
+    pub(super) fn on(disk: &dyn Disk) -> io::Result<Self> {
+        Ok(Self { bytes: disk.free_bytes()?, files: disk.free_files()? })
+    }
+}
+
+impl State {
+    /// Of the files `before` a batch: the damaged ones, and the oldest while there are too many.
+    pub(super) fn surplus(
+        &self,
+        before: BatchNumber,
+        keep_bytes: u64,
+        free: Free,
+    ) -> Vec<BatchNumber> {
+        let mut bytes = (self.stored_bytes.saturating_sub(keep_bytes))
+            .max(LEAVE_FREE_BYTES.saturating_sub(free.bytes));
+        let mut files = ((self.stored.len() as u64).saturating_sub(MOST_FILES))
+            .max(LEAVE_FREE_FILES.saturating_sub(free.files));
+        let mut surplus = Vec::from_iter(self.suspects.range(..before).copied());
+        surplus.truncate(DROPPED_AT_ONCE);
+        for (&batch, &size) in self.stored.range(..before).take(DROPPED_AT_ONCE) {
+            if bytes == 0 && files == 0 {
+                break;
+            }
+            bytes = bytes.saturating_sub(size);
+            files = files.saturating_sub(1);
+            surplus.push(batch);
+        }
+        surplus.sort_unstable();
+        surplus.dedup();
+        surplus
+    }
+}
