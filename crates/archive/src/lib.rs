@@ -55,7 +55,7 @@ mod verifying;
 mod versions;
 
 pub use batches::BatchObject;
-pub use cells::cell_depth;
+pub use cells::{MAX_DEPTH as MAX_CELL_DEPTH, cell_depth};
 pub use copying::{Copied, Copier};
 pub use cosignatures::{Cosigned, cosignature_pack_name};
 pub use coverage::{Cosigner, Coverage};

@@ -201,6 +201,6 @@ impl PastBatch {
         signed: Subtree,
     ) -> Result<(), HistoryError> {
         let batch = self.0.front.header().batch;
-        require(found == signed, || format!("what the store has for batch {batch}"))
+        require(found.hash == signed.hash, || format!("what the store has for batch {batch}"))
     }
 }

@@ -25,7 +25,7 @@ use crate::node::{Keys, Node, PublishedBatches};
 use crate::offline::restore::require_unmixed;
 use crate::rollback::{self, Memory};
 use crate::split::WorkersPieces;
-use crate::storing::{queue, tending, uploader};
+use crate::storing::{cells, queue, tending, uploader};
 use crate::{Settings, routes, status};
 
 #[derive(Debug, thiserror::Error)]
@@ -53,7 +53,7 @@ pub async fn run(
     settings: Settings,
     shutdown: CancellationToken,
 ) -> Result<(), Error> {
-    let replica = Replica::new(host.clone(), settings.replica.clone());
+    let replica = Replica::new(host.clone(), settings.of_tree());
     run_on(replica, host, transport, keys, store, trust, settings, shutdown).await
 }
 
@@ -138,6 +138,8 @@ pub async fn run_on(
     tasks.spawn(stop.clone().run_until_cancelled_owned(collecting).map(drop));
     let storing = store_until_halted(node.clone(), feed, store.clone());
     tasks.spawn(stop.clone().run_until_cancelled_owned(storing).map(drop));
+    let storing_cells = cells::run(node.clone(), replica.reader(), store.clone());
+    tasks.spawn(stop.clone().run_until_cancelled_owned(storing_cells).map(drop));
     let (refuse, refused) = oneshot::channel();
     let committing = commit_until_halted(node.clone(), replica, events, fold_limit, refuse);
     tasks.spawn(stop.clone().run_until_cancelled_owned(committing).map(drop));

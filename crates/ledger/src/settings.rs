@@ -68,6 +68,13 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// For the replica of a ledger node or a worker, which also keeps what the store's cells need.
+    pub fn of_tree(&self) -> rootbook_replica::Settings {
+        let mut settings = self.replica.clone();
+        settings.store.row_depth = rootbook_archive::MAX_CELL_DEPTH as u32;
+        settings
+    }
+
     pub(crate) fn queue_wait(&self) -> Duration {
         Duration::from_millis(self.queue_wait_ms)
     }

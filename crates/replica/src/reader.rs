@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arc_swap::ArcSwapOption;
 use rootbook_io::{Counter, Metrics};
-use rootbook_protocol::{AssetList, BatchNumber, OpenRecord, Path, PathProof, Published};
+use rootbook_protocol::{AssetList, BatchNumber, Hash, OpenRecord, Path, PathProof, Published};
 use rootbook_store::Error;
 use tokio::sync::watch;
 
@@ -106,6 +106,12 @@ impl<R: StoredRecord> Reader<R> {
     /// The batch of the oldest segment: a restart replays the deltas after it.
     pub fn oldest_segment(&self) -> Option<BatchNumber> {
         self.0.view.load().as_ref()?.slices.iter().map(|slice| slice.segment_batch()).min()
+    }
+
+    /// The [row](rootbook_store::Pinned::row) of each slice that it holds, if all have one for `batch`.
+    pub fn cells(&self, batch: BatchNumber) -> Option<Vec<Vec<Hash>>> {
+        let view = self.0.view.load_full()?;
+        view.slices.iter().map(|slice| Some(slice.pin(batch).ok()?.row()?.to_vec())).collect()
     }
 
     /// For fault tests: see [`rootbook_store::Reader::flip_bit`].

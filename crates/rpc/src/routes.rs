@@ -209,6 +209,8 @@ routes! {
     FenceAge: POST "/v1/fence-age" => LEDGER;
     /// A connection to a worker, which takes it from its own head alone
     Work: GET "/v1/work" => LEDGER;
+    /// A worker's cell hashes at a recent batch
+    Cells: GET "/v1/cells/{batch}" => LEDGER;
     /// A slice's blinder at a published batch
     Blinder: GET "/v1/blinders/{batch}/{slice}" => WORKER;
     /// A connection for Raft's replication or pings

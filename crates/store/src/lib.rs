@@ -17,7 +17,7 @@
 //!
 //! A batch is one or more steps (`step`), which update the tree in place and give a *staged*
 //! version. Staged versions stack. Discarding one copies its undo records back, and publishing one
-//! touches no node. A proof (`prove`, `view`) reads the tree, corrects it from the undo records of
+//! changes no node. A proof (`prove`, `view`) reads the tree, corrects it from the undo records of
 //! later versions, and rehashes the records below the levels that those still have.
 //!
 //! # Invariants

@@ -212,6 +212,7 @@ pub fn open<R: Hashable>(
             overflow,
             undos: Vec::new(),
             undo_levels: 0,
+            row: None,
         }]),
         staged: SharedQueue::from_iter([]),
         slow_before: BatchNumber::GENESIS,

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use rootbook_hash::Hashable;
-use rootbook_protocol::{AssetList, BatchNumber, Path, PathProof, Subtree};
+use rootbook_protocol::{AssetList, BatchNumber, Hash, Path, PathProof, Subtree};
 
 use crate::prefetch::Prefetcher;
 use crate::state::{Shared, State, Version};
@@ -89,6 +89,12 @@ impl<R: Hashable> Pinned<R> {
     /// Whether so few of its hashes are kept that a proof must hash thousands of records, or more.
     pub fn is_slow(&self) -> bool {
         self.is_slow
+    }
+
+    /// All its hashes of one level: see [`Settings::row_depth`](crate::Settings::row_depth). `None` if it is
+    /// too small, was loaded from a segment, or has left the window.
+    pub fn row(&self) -> Option<Arc<[Hash]>> {
+        self.shared.state().find(self.batch).ok()?.1.row.clone()
     }
 
     pub(crate) fn read<T>(&self, read: impl Fn(&View<R>) -> Result<T, Error>) -> Result<T, Error> {

@@ -14,6 +14,10 @@ pub struct Settings {
     /// Whether to keep the hashes that batches replace. Without them, an old version is still
     /// provable, but each proof hashes a whole slice.
     pub serves_proofs: bool,
+    /// Each version keeps its hashes at this depth from the root, or as near as its size allows, for
+    /// [`Pinned::row`](crate::Pinned::row). With 0, none does.
+    #[serde(skip)]
+    pub row_depth: u32,
     /// Memory is set aside for the old hashes of a window of batches up to this size. Larger ones
     /// may keep fewer, and older versions are then slower to prove.
     pub usual_batch: u64,
@@ -32,6 +36,7 @@ impl Default for Settings {
             memory_mib: 0,
             largest_batch: 100_000,
             serves_proofs: true,
+            row_depth: 0,
             usual_batch: 100_000,
             bucket_capacity: 4,
             fold_cycle_batches: 600,

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use rootbook_hash::Hashable;
-use rootbook_protocol::{AssetList, BatchNumber, Path, Subtree};
+use rootbook_protocol::{AssetList, BatchNumber, Hash, Path, Subtree};
 
 use crate::budget::{Budget, SLOW_ENTRIES};
 use crate::compaction::last_changes;
@@ -16,6 +16,9 @@ use crate::state::{Retained, Shared, Version};
 use crate::step::{Updates, step};
 use crate::undo::Undo;
 use crate::{Applied, ApplyError, Change, Error, Reader};
+
+/// With this many entries under each node of a row, hardly ever is a lone leaf lifted above it.
+const ROW_ENTRIES: u64 = 16;
 
 /// A merged replay takes this many paths a step, which bounds its memory and what it asks of the
 /// page cache.
@@ -211,9 +214,11 @@ impl<R: Hashable> Slice<R> {
         updates: Updates,
         resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
     ) -> Result<Applied<R>, ApplyError<E>> {
+        self.copy_row();
         let (version, overflow) =
             (Version { batch, ..self.tip().version }, self.tip().overflow.clone());
-        let retained = Retained { version, overflow, undos: Vec::new(), undo_levels: u32::MAX };
+        let retained =
+            Retained { version, overflow, undos: Vec::new(), undo_levels: u32::MAX, row: None };
         // No version before a merged replay stays, so nothing will want its old hashes.
         let room = if batch == self.batch() + 1 { self.budget.undo_bytes } else { 0 };
         self.staged.push_back(Staged { retained, steps: Vec::new(), room });
@@ -227,6 +232,7 @@ impl<R: Hashable> Slice<R> {
         resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
     ) -> Result<Applied<R>, ApplyError<E>> {
         let staged = self.staged.back_mut().expect("only a staged version is amended");
+        staged.retained.row = None;
         let (changes, replaced) = step(
             &self.shared,
             &mut staged.retained,
@@ -252,15 +258,33 @@ impl<R: Hashable> Slice<R> {
         }
     }
 
+    /// For the newest staged version, whose hashes the tree has now.
+    fn copy_row(&mut self) {
+        let wanted = self.shared.store.settings.row_depth.checked_sub(self.shared.prefix.depth);
+        if let Some(wanted @ 1..) = wanted
+            && let Some(Staged { retained, .. }) = self.staged.back_mut()
+            && retained.row.is_none()
+        {
+            let tree = &self.shared.state().tree;
+            let dense = (retained.version.subtree.count / ROW_ENTRIES).max(1).ilog2();
+            let level = wanted.min(dense).min(tree.grid.levels);
+            let hashes = (0..1 << level).map(|node| Hash(tree.hash(level, node)));
+            retained.row = (level > 0).then(|| hashes.collect());
+        }
+    }
+
     fn staged_undos(&self) -> SharedQueue<Arc<Undo>> {
         self.staged.iter().flat_map(|it| &it.steps).cloned().collect()
     }
 
     /// Shows readers every staged version up to `batch`, and lets the oldest leave the window.
-    /// It touches no node, so it takes microseconds.
+    /// It changes no node, so it takes microseconds.
     pub fn publish(&mut self, batch: BatchNumber) -> Result<(), Error> {
         if batch > self.batch() {
             return Err(Error::OutOfTurn { expected: self.batch() + 1, received: batch });
+        }
+        if batch == self.batch() {
+            self.copy_row();
         }
         let due = self.staged.partition_point(|staged| staged.retained.version.batch <= batch);
         let due = Vec::from_iter(self.staged.drain(..due).map(|staged| staged.retained));

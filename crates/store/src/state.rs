@@ -50,6 +50,8 @@ pub struct Retained<R> {
     /// What its steps replaced, oldest first, down to at least `undo_levels`.
     pub undos: Vec<Arc<Undo>>,
     pub undo_levels: u32,
+    /// All the hashes of one level, copied before a later version overwrote them.
+    pub row: Option<Arc<[Hash]>>,
 }
 
 #[derive(Clone)]

@@ -14,6 +14,7 @@
 //!   synced.
 //! - A worker never sees an account's name or the secret, and its key signs nothing.
 
+mod cells;
 mod gather;
 mod link;
 mod messages;
@@ -22,6 +23,7 @@ mod remote_tree;
 mod states;
 mod worker;
 
+pub use cells::cells_of_workers;
 pub use gather::{gather, gather_ahead, have_workers_rebuild};
 pub use pieces::{WorkersPieces, serve_blinder};
 pub use remote_tree::RemoteTree;

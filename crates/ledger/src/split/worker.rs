@@ -25,6 +25,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use super::cells::serve_cells;
 use super::link::{Link, Outbox, out_of_turn};
 use super::messages::{Order, Reply};
 use super::pieces::HeadsBlinders;
@@ -65,7 +66,7 @@ pub async fn run_worker(
     shutdown: CancellationToken,
 ) -> Result<(), Error> {
     settings.replica.slices = Some(place(&transport)?.1);
-    let replica = Replica::new(host.clone(), settings.replica.clone());
+    let replica = Replica::new(host.clone(), settings.of_tree());
     run_worker_on(replica, host, transport, trust, settings, shutdown).await
 }
 
@@ -279,6 +280,7 @@ impl Worker {
                 let piece = self.pieces.piece(parse(form, "the form")?, parse(slice, "the slice")?);
                 Ok(reply::stream(piece.await?))
             }
+            (Route::Cells, [batch, ..]) => serve_cells(&self.reader, batch).await,
             (Route::Work, _) => {
                 if (caller.role, &*caller.name) != (Role::Ledger, self.head.name()) {
                     return Err(Refusal::forbidden(format!(

@@ -1,7 +1,8 @@
 //! Putting every published batch in the store. `journal/uploading.md` has the reasons and numbers.
 //!
-//! No root waits for any of this, until the [queue](queue) is full.
+//! No root waits for any of this, until the [`queue`] is full.
 
+pub mod cells;
 pub mod queue;
 pub mod tending;
 pub mod uploader;

@@ -313,7 +313,7 @@ impl Cluster {
         let host = Host { network, workers, ..Host::inline(machine.disk.clone()) };
         let trust = watch::channel(Arc::new(self.trust.clone())).1;
         settings.replica.slices = Some(machine.range);
-        let replica = Replica::new(host.clone(), settings.replica.clone());
+        let replica = Replica::new(host.clone(), settings.of_tree());
         let (reader, stop) = (replica.reader(), killed.clone());
         let run =
             rootbook_ledger::run_worker_on(replica, host, transport.clone(), trust, settings, stop);
@@ -335,7 +335,7 @@ impl Cluster {
         let trust = watch::channel(Arc::new(self.trust.clone())).1;
         let (keys, mut settings) = (machine.keys.clone(), machine.settings.clone());
         settings.workers = machine.workers.iter().map(|worker| worker.name.clone()).collect();
-        let replica = Replica::new(host.clone(), settings.replica.clone());
+        let replica = Replica::new(host.clone(), settings.of_tree());
         let reader = replica.reader();
         let run = rootbook_ledger::run_on(
             replica,

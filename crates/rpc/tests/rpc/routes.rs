@@ -76,6 +76,7 @@ const USUAL: &str = "
     L-------- GET /v1/clock
     L-------- POST /v1/fence-age
     L-------- GET /v1/work
+    L-------- GET /v1/cells/7
     -W------- GET /v1/blinders/7/0
     L-------- GET /v1/raft/replicate
     L-------- POST /v1/raft/vote
