@@ -2,6 +2,7 @@
 //! fronts of each small span, which outlives them.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -92,13 +93,26 @@ impl HistoryStore {
         require(header.ledger == self.ledger && header.slicing == self.slicing, || {
             "this store's ledger".into()
         })?;
+        let is_forged = AtomicBool::new(false);
         let object = |found: &[u8]| match Front::read(&mut Reader::new(found)) {
-            Ok(it) if it.header().batch == header.batch && is_genuine(&it.published.signed) => {
-                it.expect(&header)
-            }
+            Ok(front) if front.header().batch == header.batch => match front.expect(&header) {
+                Err(_) if !is_genuine(&front.published.signed) => {
+                    is_forged.store(true, Relaxed);
+                    Ok(())
+                }
+                verdict => verdict,
+            },
             Ok(_) | Err(_) => Ok(()),
         };
-        self.put_unless(Name::Batch(header.batch), bytes, object).await.map(drop)
+        let name = Name::Batch(header.batch);
+        let sound = self.put_unless(name, bytes, object).await?;
+        // Readers pass over other damage, but those that have no header yet cannot tell a forgery.
+        if is_forged.into_inner() {
+            for copy in 0..sound {
+                let _a_lock_may_refuse = self.objects.remove(&name.of_copy(copy)).await;
+            }
+        }
+        Ok(())
     }
 
     /// What durably has the name of a batch's first copy, for [`BatchObject::is_sound`].

@@ -149,7 +149,7 @@ pub fn status(node: &Node) -> Status {
         },
         term: log.term,
         archived: node.history.durable(),
-        store_trouble: store.trouble,
+        store_trouble: store.hindrance(),
         signing_keys: node.keys.signing.iter().map(|key| key.public()).collect(),
         witnessed,
         doubted_term: node.witnesses.doubted_term(),

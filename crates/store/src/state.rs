@@ -20,7 +20,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use parking_lot::Mutex;
 use rootbook_hash::Hashable;
-use rootbook_protocol::{AssetList, BatchNumber, Path, Subtree};
+use rootbook_protocol::{AssetList, BatchNumber, Hash, Path, Subtree};
 
 use crate::budget::Budget;
 use crate::overflow::OverflowTrie;

@@ -1,9 +1,13 @@
 //! How far this node knows the store to be right. The uploader writes this, and other tasks read it.
 
+use std::time::Duration;
+
 use parking_lot::Mutex;
 use rootbook_io::{Gauge, Metrics};
 use rootbook_protocol::{BatchId, BatchNumber, Header};
 use tokio::sync::watch;
+
+const LONG_STALL: Duration = Duration::from_secs(10);
 
 pub struct Stored {
     batch: watch::Sender<Option<BatchNumber>>,
@@ -18,9 +22,19 @@ pub struct StoreStanding {
     /// turned out to hold no history of this ledger.
     pub newest: Option<(BatchNumber, BatchId)>,
     /// Why the last upload or check failed, until one succeeds.
-    pub trouble: Option<String>,
+    trouble: Option<String>,
     /// Of the deltas that wait for the store.
     pub queued_bytes: u64,
+    /// How long batches have waited with none stored.
+    pub stall: Duration,
+}
+
+impl StoreStanding {
+    /// Why batches wait. A call to a folder that hangs never fails.
+    pub fn hindrance(&self) -> Option<String> {
+        let silence = || format!("the store has taken no batch for {} s", self.stall.as_secs());
+        self.trouble.clone().or_else(|| (self.stall >= LONG_STALL).then(silence))
+    }
 }
 
 impl Stored {
@@ -63,7 +77,9 @@ impl Stored {
         }
     }
 
-    pub fn set_queued_bytes(&self, bytes: u64) {
-        self.standing.lock().queued_bytes = bytes;
+    pub fn set_queue(&self, bytes: u64, stall: Duration) {
+        let mut standing = self.standing.lock();
+        standing.queued_bytes = bytes;
+        standing.stall = stall;
     }
 }

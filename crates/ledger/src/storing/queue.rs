@@ -27,6 +27,7 @@ pub async fn watch(node: &Node) -> Infallible {
     let mut changes = node.stored.watch();
     let mut queued_after = newest();
     let mut moved_at = Instant::now();
+    let mut waiting = None;
     loop {
         let stored = *changes.borrow_and_update();
         node.history.keep_unstored(stored);
@@ -40,7 +41,10 @@ pub async fn watch(node: &Node) -> Infallible {
             let all = archive.bytes_after(BatchNumber::GENESIS);
             bytes = bytes.max(all.saturating_sub(node.settings.feed.archive.keep_bytes));
         }
-        node.stored.set_queued_bytes(bytes);
+        node.stored.set_queue(bytes, moved_at.elapsed());
+        // A full queue counts as a slow disk, so that a leader hands over to a node that has room.
+        let wait = || node.log.waiting_for_disk("the store to take its queue");
+        waiting = (bytes > node.settings.max_unstored_bytes).then(|| waiting.unwrap_or_else(wait));
         bytes_gauge.set(bytes as f64);
         stall_gauge.set(moved_at.elapsed().as_secs_f64());
         let _either_way = timeout(PERIOD, changes.changed()).await;
@@ -54,7 +58,7 @@ pub fn require_room(node: &Node) -> Result<(), Refusal> {
 
 /// What an operator should know of the queue, if anything.
 pub fn trouble(node: &Node) -> Option<String> {
-    let failure = || node.stored.standing().trouble;
+    let failure = || node.stored.standing().hindrance();
     why_full(node).or_else(|| failure().map(|why| format!("batches wait for the store: {why}")))
 }
 
@@ -62,7 +66,7 @@ fn why_full(node: &Node) -> Option<String> {
     let standing = node.stored.standing();
     let limit = node.settings.max_unstored_bytes;
     (standing.queued_bytes > limit).then(|| {
-        let why = standing.trouble.as_deref().unwrap_or("the store is too slow");
+        let why = standing.hindrance().unwrap_or("the store is too slow".into());
         format!(
             "over {limit} bytes wait for the store, so no batch is taken until it has them: {why}"
         )

@@ -56,6 +56,8 @@ pub struct Machine {
     pub keys: Keys,
     /// Its own way to the cluster's store.
     pub store: MemoryStore,
+    /// Where its history is, if not beside the anchor.
+    pub history_apart: Option<MemoryStore>,
     pub settings: Settings,
     /// In place of the cluster's.
     pub clock: Option<Arc<dyn Clock>>,
@@ -150,6 +152,7 @@ impl Cluster {
             paging_time: DiskTime::default(),
             keys: Keys { secret: SECRET, signing: vec![key(1)] },
             store: store.handle(),
+            history_apart: None,
             settings: small_settings(),
             clock: None,
             running: None,
@@ -337,12 +340,13 @@ impl Cluster {
         settings.workers = machine.workers.iter().map(|worker| worker.name.clone()).collect();
         let replica = Replica::new(host.clone(), settings.of_tree());
         let reader = replica.reader();
+        let history = machine.history_apart.as_ref().unwrap_or(&machine.store);
         let run = rootbook_ledger::run_on(
             replica,
             host,
             transport.clone(),
             keys,
-            (anchor, History::new(machine.store.objects(), LEDGER)),
+            (anchor, History::new(history.objects(), LEDGER)),
             trust,
             settings,
             killed.clone(),

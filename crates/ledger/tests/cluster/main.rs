@@ -20,6 +20,7 @@ mod rollback;
 mod rules;
 mod slow_disks;
 mod split;
+mod storing;
 mod submitter;
 mod uploads;
 mod wrong_nodes;
