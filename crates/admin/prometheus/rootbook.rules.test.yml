@@ -65,6 +65,51 @@ tests:
             exp_annotations: { summary: "ledger-1 cannot use the anchor, which every root waits for" }
       - { eval_time: 40s, alertname: RootbookAnchorFailing }
 
+  - name: a store that fails, hangs, lags or is put back is told of long before batches are refused
+    interval: 30s
+    input_series:
+      - { series: 'rootbook_store_failing{instance="fails"}', values: 0 1x5 }
+      - { series: 'rootbook_store_failing{instance="stumbles"}', values: 0 1 0 1 0 0 }
+      - { series: 'rootbook_store_stalled_seconds{instance="hangs"}', values: 0+30x5 }
+      - { series: 'rootbook_store_stalled_seconds{instance="stumbles"}', values: 2x5 }
+      - { series: rootbook_cluster_batch, values: 0+60x6 }
+      - { series: rootbook_cluster_stored_batch, values: 0+10x6 }
+      - { series: 'rootbook_unstored_bytes{instance="fails"}', values: 8000000000x5 }
+      - { series: 'rootbook_unstored_limit_bytes{instance="fails"}', values: 72000000000x5 }
+      - { series: 'rootbook_unstored_bytes{instance="small"}', values: 2000000000x5 }
+      - { series: 'rootbook_disk_free_bytes{instance="small"}', values: 9000000000x5 }
+      - { series: 'rootbook_unstored_bytes{instance="stumbles"}', values: 7000000000x5 }
+      - { series: 'rootbook_unstored_limit_bytes{instance="stumbles"}', values: 72000000000x5 }
+      - { series: 'rootbook_disk_free_bytes{instance="stumbles"}', values: 90000000000x5 }
+      - { series: 'rootbook_store_losses_total{instance="fails"}', values: 0 0 1x3 }
+      - { series: 'rootbook_store_losses_total{instance="stumbles"}', values: 0x5 }
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: RootbookStoreFailing
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: fails }
+            exp_annotations: { summary: fails cannot put batches in the store }
+          - exp_labels: { severity: warning, instance: hangs }
+            exp_annotations: { summary: hangs cannot put batches in the store }
+      - { eval_time: 2m, alertname: RootbookStoreBehind }
+      - eval_time: 3m
+        alertname: RootbookStoreBehind
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: The newest 300 batches are not in the store }
+      - eval_time: 2m
+        alertname: RootbookStoreQueueFilling
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: fails }
+            exp_annotations: { summary: "8GB wait for the store on fails, which will run out of room" }
+          - exp_labels: { severity: critical, instance: small }
+            exp_annotations: { summary: "2GB wait for the store on small, which will run out of room" }
+      - eval_time: 2m
+        alertname: RootbookStorePutBack
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: fails }
+            exp_annotations: { summary: fails found that the store had lost batches }
+
   - name: roots that come too fast to grow old are still told of if none is cosigned
     interval: 5s
     input_series:
@@ -190,8 +235,6 @@ tests:
       - { series: 'rootbook_damaged_slices_total{instance="prover-1"}', values: 0 0 1x6 }
       - { series: 'rootbook_damaged_slices_total{instance="prover-2"}', values: 0x8 }
       - { series: 'rootbook_archive_damaged_batches_total{instance="relay-1"}', values: 0 0 1x6 }
-      - { series: 'rootbook_pins_failing{instance="prover-1"}', values: 1x8 }
-      - { series: 'rootbook_pins_failing{instance="prover-2"}', values: 0 0 0 0 1 0x3 }
       - { series: 'rootbook_refusals_total{instance="prover-1",port="public",status="503"}', values: 0+600x8 }
       - { series: 'rootbook_refusals_total{instance="prover-2",port="public",status="404"}', values: 0+600x8 }
       - { series: 'rootbook_cosignature_unstored_seconds{instance="relay-1"}', values: 301x8 }
@@ -213,11 +256,6 @@ tests:
             exp_annotations: { summary: prover-1 found damage in its memory or on its disk }
           - exp_labels: { severity: warning, instance: relay-1 }
             exp_annotations: { summary: relay-1 found damage in its memory or on its disk }
-      - eval_time: 2m
-        alertname: RootbookPinsFailing
-        exp_alerts:
-          - exp_labels: { severity: warning, instance: prover-1 }
-            exp_annotations: { summary: prover-1 cannot write a pinned batch }
       - eval_time: 3m
         alertname: RootbookProofsRefused
         exp_alerts:

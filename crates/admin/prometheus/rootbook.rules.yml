@@ -51,6 +51,39 @@ groups:
         annotations:
           summary: "The newest roots lack the cosignatures that receipts need"
 
+  - name: rootbook-store
+    rules:
+      # By default the queue takes four hours of the full load.
+      - alert: RootbookStoreFailing
+        expr: rootbook_store_failing > 0 or rootbook_store_stalled_seconds > 10
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot put batches in the store"
+
+      # A store that works, but is slower than the ledger.
+      - alert: RootbookStoreBehind
+        expr: rootbook_cluster_batch - rootbook_cluster_stored_batch > 120
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The newest {{ $value }} batches are not in the store"
+
+      - alert: RootbookStoreQueueFilling
+        expr: >-
+          rootbook_unstored_bytes > rootbook_unstored_limit_bytes / 10
+          or rootbook_unstored_bytes > rootbook_disk_free_bytes / 10
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value | humanize }}B wait for the store on {{ $labels.instance }}, which will run out of room"
+
+      - alert: RootbookStorePutBack
+        expr: increase(rootbook_store_losses_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} found that the store had lost batches"
+
   - name: rootbook-members
     rules:
       - alert: RootbookAuditorHalted
@@ -144,17 +177,9 @@ groups:
         expr: >-
           increase(rootbook_damaged_slices_total[1h]) > 0
           or increase(rootbook_archive_damaged_batches_total[1h]) > 0
-          or increase(rootbook_pins_damaged_slices_total[1h]) > 0
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} found damage in its memory or on its disk"
-
-      - alert: RootbookPinsFailing
-        expr: rootbook_pins_failing > 0
-        for: 1m
-        labels: { severity: warning }
-        annotations:
-          summary: "{{ $labels.instance }} cannot write a pinned batch"
 
       - alert: RootbookProofsRefused
         expr: rate(rootbook_refusals_total{port="public", status="503"}[1m]) > 1

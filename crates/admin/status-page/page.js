@@ -6,9 +6,10 @@ const TIMEOUT_MS = 4000;
 const ROOTS_SHOWN = 12;
 const TROUBLES_SHOWN = 5;
 const AUDITOR_TARGET_MS = 1000;
-// These two match the alert rules.
+// These three match the alert rules.
 const OLD_ROOT_MS = 10_000;
 const UNCOSIGNED_MS = 5000;
+const UNSTORED_BATCHES = 120;
 const TONES = { ready: "good", joining: "slow", stale: "slow", halted: "bad", down: "bad" };
 
 function element(tag, className, ...children) {
@@ -121,6 +122,8 @@ function troubles(survey) {
     survey.can_cosign === false && ["bad", "Too few auditors are at work, so no new batch can have receipts"],
     ...among("slow", "down"),
     ...among("slow", "stale", "joining"),
+    leader && survey.stored == null && ["slow", "No ledger node can tell what is stored"],
+    survey.batch - (survey.stored ?? survey.batch) > UNSTORED_BATCHES && ["slow", "Batches wait for the store"],
   ].filter(Boolean);
 }
 
@@ -146,6 +149,7 @@ function draw(survey) {
   const times = survey.roots.flatMap((root) => root.cosigned_ms ?? []).sort((a, b) => a - b);
   const ready = auditors.filter((node) => node.state === "ready");
   fill("batch", count(survey.batch));
+  fill("stored", count(survey.stored));
   fill("age", duration(survey.root_age_ms));
   fill("cosigned", duration(times[times.length >> 1]));
   fill("auditing", `${ready.length} of ${auditors.length}`);

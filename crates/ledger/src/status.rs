@@ -96,6 +96,7 @@ pub fn status(node: &Node) -> Status {
     let leader = state == State::Ready && node.leadership.current().is_some();
     let member = node.log.members().borrow().state_of(node.transport.name());
     let witnessed = node.witnesses.have_vouched();
+    let store = node.stored.standing();
     let anchor_trouble = node.anchor.trouble();
     let (state, detail) = match state {
         State::Ready | State::Joining if log.phase == Phase::Voting && anchor_trouble.is_some() => {
@@ -111,6 +112,10 @@ pub fn status(node: &Node) -> Status {
             (State::Stale, Some("it votes no more: finish `rootbook ledger remove`".into()))
         }
         State::Ready if !witnessed => (State::Joining, Some(node.witnesses.why_waiting())),
+        // Until then it cannot tell which deltas it must copy.
+        State::Ready if store.newest.is_none() && store.hindrance().is_none() => {
+            (State::Joining, Some("asking the store which batches it has".into()))
+        }
         State::Ready if let Some(what) = node.history.uncopied() => {
             (State::Joining, Some(format!("copying {what}")))
         }
@@ -133,7 +138,6 @@ pub fn status(node: &Node) -> Status {
         State::Halted => archived.into_iter().chain(applied).max_by_key(|header| header.batch),
         _ => applied.or(archived),
     };
-    let store = node.stored.standing();
     Status {
         node: NodeStatus {
             batch: newest.map(|header| header.batch),

@@ -3,13 +3,15 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures::future::join_all;
 use rootbook_protocol::BatchNumber;
-use rootbook_rpc::{Refusal, StatusCode};
-use tokio::time::{Instant, timeout};
+use rootbook_rpc::{NodeStatus, Peer, Refusal, Role, Route, StatusCode};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::node::Node;
 
 const PERIOD: Duration = Duration::from_millis(100);
+const ASKING_PERIOD: Duration = Duration::from_secs(1);
 
 /// Keeps the cache's floor below the queue, and measures the queue.
 pub async fn watch(node: &Node) -> Infallible {
@@ -27,7 +29,6 @@ pub async fn watch(node: &Node) -> Infallible {
     let mut changes = node.stored.watch();
     let mut queued_after = newest();
     let mut moved_at = Instant::now();
-    let mut waiting = None;
     loop {
         let stored = *changes.borrow_and_update();
         node.history.keep_unstored(stored);
@@ -42,12 +43,31 @@ pub async fn watch(node: &Node) -> Infallible {
             bytes = bytes.max(all.saturating_sub(node.settings.feed.archive.keep_bytes));
         }
         node.stored.set_queue(bytes, moved_at.elapsed());
-        // A full queue counts as a slow disk, so that a leader hands over to a node that has room.
-        let wait = || node.log.waiting_for_disk("the store to take its queue");
-        waiting = (bytes > node.settings.max_unstored_bytes).then(|| waiting.unwrap_or_else(wait));
         bytes_gauge.set(bytes as f64);
         stall_gauge.set(moved_at.elapsed().as_secs_f64());
         let _either_way = timeout(PERIOD, changes.changed()).await;
+    }
+}
+
+/// While its queue is full and a peer's is not, this node counts as one with a slow disk. So a
+/// leader that alone is cut off from the store hands over.
+pub async fn give_way(node: &Node) -> Infallible {
+    let has_room = |peer: Peer| async move {
+        let status =
+            peer.get(Route::Status.path()).timeout(ASKING_PERIOD).json::<NodeStatus>().await;
+        let stored = status.ok().and_then(|it| it.stored);
+        stored.is_some_and(|it| {
+            node.history.archive.bytes_after(it) <= node.settings.max_unstored_bytes / 2
+        })
+    };
+    let mut waiting = None;
+    loop {
+        sleep(ASKING_PERIOD).await;
+        let peers = node.transport.peers(Role::Ledger).into_iter();
+        let is_worse =
+            why_full(node).is_some() && join_all(peers.map(has_room)).await.contains(&true);
+        let wait = || node.log.waiting_for_disk("the store to take its queue");
+        waiting = is_worse.then(|| waiting.unwrap_or_else(wait));
     }
 }
 

@@ -58,6 +58,7 @@ pub async fn run(node: &Node, history: &History) -> Infallible {
         written: metrics.counter("store_written_batches", "Batches that this node has uploaded"),
         write_times: metrics.histogram("store_write_seconds", "What a batch's upload took"),
     };
+    let losses = metrics.counter("store_losses", "Times that the store had lost stored batches");
     node.history.until_published(BatchNumber::GENESIS).await;
     loop {
         let Err(failure) = uploader.follow().await else { continue };
@@ -75,6 +76,7 @@ pub async fn run(node: &Node, history: &History) -> Infallible {
                 | HistoryError::OtherLedger,
             ) => {
                 reached!("store: it has lost what it had");
+                losses.inc_by(node.stored.batch().is_some().into());
                 node.stored.set(None);
                 uploader.seen.send_replace(BatchNumber::GENESIS);
                 history.forget();

@@ -246,7 +246,7 @@ async fn with_another_header(signer: SigningKey) -> (Cluster, MemoryStore) {
     let header = twin.headers(0).await[1].header;
     let (front, slices) =
         open(&twins_store).await.store.batch(&header, slicing().all()).await.unwrap();
-    let signed = Header { time_ms: 777, ..header }.sign(&signer);
+    let signed = Header { time_ms: 777, key_id: signer.public().id(), ..header }.sign(&signer);
 
     let (mut cluster, store) = start(Cluster::found(3)).await;
     let published = Published { signed, ..front.published };
@@ -280,7 +280,7 @@ async fn a_forged_header_or_rubbish_under_a_batchs_name_is_only_damage() {
 /// `put_cells` takes only those that give each batch's root.
 #[tokio::test(start_paused = true)]
 async fn a_busy_ledger_stores_cells_whether_it_is_split_or_not_and_a_small_one_none() {
-    for (workers, rows, depth) in [(0, 400, Some(4)), (2, 400, Some(4)), (0, 0, None)] {
+    for (workers, rows, depth) in [(0, 400, Some(5)), (2, 400, Some(5)), (0, 0, None)] {
         let mut cluster = Cluster::found_split(&[workers]);
         cluster.machines[0].settings.replica.store.retained_versions = 100;
         cluster.machines[0].settings.step_rows = 256;
