@@ -11,7 +11,7 @@ use rootbook_feed::calls::deltas_of;
 use rootbook_ledger::LACKS_SIGNING_KEY;
 use rootbook_protocol::{BatchNumber, Slicing, Trust};
 use rootbook_rpc::newest::{PATIENCE, newest};
-use rootbook_rpc::{Member, NodeStatus, Role, Roster, State, StatusCode, Transport};
+use rootbook_rpc::{CallError, Member, NodeStatus, Role, Roster, State, StatusCode, Transport};
 use tokio::time::{Instant, sleep};
 
 use crate::Cluster;
@@ -72,31 +72,11 @@ impl Cluster {
         let is_feed_server = matches!(node.role, Role::Ledger | Role::Relay);
         let ask = async |it: &&Member| Standby::of(&transport.peer(&it.name)).await;
         let feed_servers = if is_feed_server { &ready[..] } else { &[] };
-        let mut hindrances = Vec::new();
-        let mut broken_links = Vec::new();
-        for (one, answer) in feed_servers.iter().zip(join_all(feed_servers.iter().map(ask)).await) {
-            let one = &one.name;
-            match answer {
-                Ok(Standby { has_room, unheard }) => {
-                    hindrances
-                        .extend((!has_room).then(|| format!("the disk of {one} is nearly full")));
-                    broken_links.extend(unheard.into_iter().map(|other| [one.clone(), other]));
-                }
-                // An earlier release cannot say, and must count, or no upgrade could begin.
-                Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => {}
-                Err(error) => {
-                    hindrances.push(format!("{one} does not say if it has room: {error}"))
-                }
-            }
-        }
-        let require_room = |needed: usize| {
-            let why = hindrances.join("; ");
-            ensure!(
-                ready.len() - hindrances.len() >= needed,
-                "too few others have room for new batches: {why}"
-            );
-            Ok(())
-        };
+        let answers = join_all(feed_servers.iter().map(ask)).await;
+        let standbys = Vec::from_iter(feed_servers.iter().map(|it| it.name.as_str()).zip(answers));
+        let broken_links = Vec::from_iter(standbys.iter().flat_map(|(one, answer)| {
+            answer.iter().flat_map(|it| &it.unheard).map(|other| [one.to_string(), other.clone()])
+        }));
         let check = || match node.role {
             Role::Ledger => {
                 // That many also let the node rejoin: both others of three, or three of five.
@@ -106,11 +86,11 @@ impl Cluster {
                 let can_sign = ready.iter().any(|it| !lacks_key(&it.name));
                 ensure!(can_sign, "roots need a ledger node that has the signing key");
                 require_in_touch(&ready, &broken_links, majority)?;
-                require_room(majority)
+                require_room(&standbys, majority)
             }
             Role::Relay => {
                 ensure!(!ready.is_empty(), "auditors need another relay");
-                require_room(1)
+                require_room(&standbys, 1)
             }
             Role::Prover => match slicing.gap(ready.iter().map(|member| member.slices())) {
                 Some(gap) => bail!("no other proof server is ready for slices {gap}"),
@@ -190,6 +170,21 @@ fn require_in_touch(
     Ok(())
 }
 
+fn require_room(standbys: &[(&str, Result<Standby, CallError>)], needed: usize) -> Result<()> {
+    let hindrances = Vec::from_iter(standbys.iter().filter_map(|(name, answer)| match answer {
+        Ok(standby) => (!standby.has_room).then(|| format!("the disk of {name} is nearly full")),
+        // An earlier release cannot say, and must count, or no upgrade could begin.
+        Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => None,
+        Err(error) => Some(format!("{name} does not say if it has room: {error}")),
+    }));
+    ensure!(
+        standbys.len() - hindrances.len() >= needed,
+        "too few others have room for new batches: {}",
+        hindrances.join("; ")
+    );
+    Ok(())
+}
+
 /// It asks what the `others` have, and not what `leaving` has, whose disk may be failing.
 async fn require_unstored_copied(
     transport: &Transport,
@@ -218,4 +213,21 @@ async fn require_unstored_copied(
 fn first_outside(mut runs: Vec<Range<BatchNumber>>, from: BatchNumber) -> BatchNumber {
     runs.sort_by_key(|run| run.start);
     runs.iter().fold(from, |next, run| if run.contains(&next) { run.end } else { next })
+}
+
+#[cfg(test)]
+mod tests {
+    use rootbook_rpc::Refusal;
+
+    use super::*;
+
+    #[test]
+    fn a_relay_that_is_full_or_cannot_tell_is_no_spare() {
+        let verdict = |answer| require_room(&[("relay-2", answer)], 1);
+        let with_room = |has_room| verdict(Ok(Standby { has_room, unheard: Vec::new() }));
+        with_room(true).unwrap();
+        assert!(with_room(false).unwrap_err().to_string().contains("relay-2 is nearly full"));
+        verdict(Err(Refusal::unavailable("its disk fails").into())).unwrap_err();
+        verdict(Err(Refusal::no_route().into())).unwrap();
+    }
 }

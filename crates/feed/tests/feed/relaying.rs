@@ -386,3 +386,21 @@ async fn a_delta_that_is_missing_after_a_given_batch_is_named() {
     assert_eq!(missing(1), ["archive/000000000003.batch"]);
     assert!(missing(4).is_empty());
 }
+
+/// `can-stop` once counted such a relay, since it is ready until a write fails.
+#[tokio::test(start_paused = true)]
+async fn an_idle_relay_says_so_when_its_disk_is_full() {
+    let (cluster, chain, disk) =
+        (Cluster::new(1, 1), Chain::new(BatchNumber(1)), MemoryDisk::new());
+    let _ledger = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(1)).await;
+    let _relay = cluster.relay("relay-1", &disk);
+    assert_eq!(status_of(&cluster).await, (State::Ready, Some(BatchNumber(1))));
+    let has_room =
+        async || Standby::of(&cluster.peer("exchange-1", "relay-1")).await.unwrap().has_room;
+    assert!(has_room().await);
+    disk.set_capacity(Some(disk.used_bytes()));
+    assert!(!has_room().await);
+    disk.set_capacity(None);
+    disk.set_file_capacity(Some(disk.files().len()));
+    assert!(!has_room().await);
+}

@@ -3,6 +3,7 @@
 //! A node takes no peer's word and keeps no mark, so any one node suffices, and a restart or a
 //! failure only begins again with a survey of the store.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -104,14 +105,28 @@ impl Uploader<'_> {
         *self.seen.borrow()
     }
 
-    /// Gives the newest of this node's batches that is in a block. Fails unless the store still has
-    /// what was seen in it.
-    async fn survey(&self) -> Result<(Kept, BatchNumber), Failure> {
-        let seen = self.seen();
+    /// With the newest of this node's batches that is in a block.
+    async fn packed(&self) -> Result<(Kept, BatchNumber), Failure> {
         let kept = self.history.current().await?;
         let packed = kept.last_packed().await?.min(self.node.history.newest());
-        let unpacked = (packed + 1).through(seen).take(SURVEYED_BATCHES);
-        require_batches(&kept, unpacked.chain((seen > packed).then_some(seen))).await?;
+        Ok((kept, packed))
+    }
+
+    /// The same, but it fails unless the store still has what was seen in it.
+    async fn survey(&self) -> Result<(Kept, BatchNumber), Failure> {
+        let seen = self.seen();
+        let (kept, packed) = self.packed().await?;
+        let mut expected = BTreeSet::from_iter((packed + 1).through(seen).take(SURVEYED_BATCHES));
+        expected
+            .extend([seen].into_iter().chain(self.node.stored.batch()).filter(|&it| it > packed));
+        let are_there =
+            try_join_all(expected.iter().map(|&it| kept.store.has(Name::Batch(it)))).await?;
+        // It may just have been packed and swept.
+        if let Some((&lost, _)) = expected.iter().zip(are_there).rfind(|(_, is_there)| !is_there)
+            && lost > self.packed().await?.1
+        {
+            return Err(Failure::PutBack);
+        }
         if packed > seen
             && let Some(claimed) = kept.claimed_header(packed).await?
             && claimed.header != self.node.history.header(packed).await.header
@@ -132,9 +147,7 @@ impl Uploader<'_> {
             let seen = self.seen();
             // A packed batch's own object may be swept, so its absence only calls for a survey.
             let is_there = kept.store.has(Name::Batch(stored)).await?;
-            if !is_there && stored > packed {
-                return Err(Failure::PutBack);
-            } else if !is_there || surveyed_at.elapsed() >= SURVEY_PERIOD {
+            if !is_there || surveyed_at.elapsed() >= SURVEY_PERIOD {
                 (_, packed) = self.survey().await?;
                 surveyed_at = Instant::now();
                 if packed > self.seen() + BATCHES_AT_ONCE as u64 {
@@ -221,12 +234,4 @@ impl Uploader<'_> {
         self.write_times.observe(began.elapsed().as_secs_f64());
         Ok(bytes)
     }
-}
-
-async fn require_batches(
-    kept: &Kept,
-    batches: impl Iterator<Item = BatchNumber>,
-) -> Result<(), Failure> {
-    let are_there = try_join_all(batches.map(|batch| kept.store.has(Name::Batch(batch)))).await?;
-    if are_there.contains(&false) { Err(Failure::PutBack) } else { Ok(()) }
 }

@@ -1,7 +1,12 @@
 //! Replacing every feed server in turn, as the runbook says, loses nothing.
 
 use std::fs;
+use std::path::PathBuf;
 
+use rootbook_archive::Name;
+use rootbook_io::OsDisk;
+use rootbook_protocol::{BatchNumber, Slicing};
+use rootbook_replica::oldest_segment;
 use rustix::process::Signal;
 
 use crate::shell::{Shell, eventually};
@@ -9,21 +14,16 @@ use crate::site::{LEDGERS, Site, THIS_BUILD};
 
 const RELAYS: [&str; 2] = ["relay-1", "relay-2"];
 
-/// Nodes need only their last few batches, so all before those is kept for history's sake alone.
+/// Nodes need only their last few batches, and their caches keep no more.
 fn forgetful_site() -> Site {
     let shell = Shell::with_cluster(
         "--provers 1 --relays 2 --auditors 1 --slice-bits 2 --compute-threads 2",
     );
     let store = "replica.store = { retained_versions = 3, fold_cycle_batches = 2 }";
     for name in LEDGERS {
-        let log = "checkpoint_ms = 20\nlog_kept_entries = 2";
+        let log = "checkpoint_ms = 20\nlog_kept_entries = 2\nfeed.archive.keep_bytes = 0";
         shell.configure(name, &format!("[settings]\n{store}\n{log}"));
     }
-    for name in RELAYS {
-        shell.configure(name, "settings.board.keep_batches = 3");
-    }
-    let pins = "pins = { sync_ms = 200, tend_ms = 20, leave_free_bytes = 0 }";
-    shell.configure("prover-1", &format!("[settings]\n{store}\nboard.keep_batches = 3\n{pins}"));
     Site::run_by(THIS_BUILD, shell)
 }
 
@@ -34,55 +34,65 @@ fn replace(site: &Site, name: &str) {
     site.start(name);
 }
 
-/// A new disk once took only the headers, and the deltas that somebody happened to ask for.
-#[test]
-fn an_older_backup_is_restored_and_an_old_batch_pinned_after_every_feed_server_was_replaced() {
-    let site = forgetful_site();
-    site.pay(1);
-    site.shell.run("backup -c c b").succeeds();
-    site.pay(20);
-    site.assert_sound();
-    site.stop("auditor-1", Signal::TERM);
-    for name in LEDGERS.iter().chain(&RELAYS) {
-        replace(&site, name);
-    }
-    site.shell.run("can-stop -c c relay-1 --wait 60").succeeds();
-    site.wait_until_level();
-    assert_eq!(site.shell.run("pin -c c --batch 5 --json").json(0)["cosigners"], 1);
-    assert_eq!(site.shell.run("prove -c c kim BTC --batch 5").json(0)["balance"], "5");
+/// No object can be written where a folder stands, so `stored` stays before this batch.
+fn block_in_the_store(site: &Site, batch: u64) -> PathBuf {
+    let path = site.shell.path(&format!("c/store/{}", Name::Batch(BatchNumber(batch))));
+    fs::create_dir_all(&path).unwrap();
+    path
+}
 
-    site.start("auditor-1");
-    site.wait_until_level();
-    site.lose_ledger("lost");
-    assert_eq!(site.shell.run("restore -c c b --json").json(0)["batch"], site.saved());
-    LEDGERS.iter().for_each(|name| site.start(name));
-    site.assert_sound();
+fn wait_until_stored(site: &Site, batch: u64) {
+    let stored = || site.shell.run("status -c c --json").json(0)["stored"].clone();
+    eventually("it is stored", || stored() == batch);
 }
 
 #[test]
-fn a_relay_that_has_not_finished_copying_or_cannot_tell_is_no_spare() {
+fn batches_that_wait_for_the_store_outlast_every_feed_servers_disk() {
     let site = forgetful_site();
-    site.pay(3);
-    site.shell.configure("relay-2", "settings.archive.backfill_bytes_per_s = 1");
-    replace(&site, "relay-2");
+    let blocked = [2, 3, 4, 5].map(|batch| block_in_the_store(&site, batch));
+    site.pay(20);
     site.wait_until_level();
-    let refusal = || {
-        let answer = site.shell.run("can-stop -c c relay-1 --json").json(1);
-        let reason = answer["reason"].as_str().unwrap().to_owned();
-        let blames_the_spare = ["history could be lost: relay-2 ", "auditors need another relay"];
-        assert!(blames_the_spare.iter().any(|it| reason.starts_with(it)), "{reason}");
-        reason
-    };
-    // It must refuse every time, but a slow relay-2 may first show another lack, or miss a status.
-    let refuses_since = |cause| eventually(cause, || refusal().contains(cause));
-    refuses_since("relay-2 is still copying older batches");
+    for name in LEDGERS.iter().chain(&RELAYS) {
+        replace(&site, name);
+    }
+    wait_until_stored(&site, 1);
+    assert!(site.shell.run("status -c c").succeeds().contains("stored up to batch 1, id 1"));
 
-    site.stop("relay-1", Signal::TERM);
-    site.stop("relay-2", Signal::TERM);
-    site.shell.configure("relay-2", "settings.archive.backfill_bytes_per_s = 1000000");
-    site.start("relay-2");
+    blocked.iter().for_each(|path| fs::remove_dir(path).unwrap());
+    wait_until_stored(&site, 20);
+    site.assert_sound();
+}
+
+/// A delta that had failed to be read for ten minutes once counted as one that nobody would miss.
+#[test]
+fn a_node_that_cannot_read_the_only_copy_of_a_batch_is_no_spare() {
+    let site = forgetful_site();
+    let blocked = block_in_the_store(&site, 2);
+    let has_folded = |name: &&str| {
+        let data = OsDisk::shared(&site.shell.path(&format!("c/{name}/data"))).unwrap();
+        oldest_segment(&data, Slicing::new(2).unwrap()).is_ok_and(|batch| batch > 2)
+    };
+    eventually("no restart needs batch 2", || {
+        site.pay(1);
+        LEDGERS.iter().all(has_folded)
+    });
     site.wait_until_level();
-    refuses_since("relay-2 cannot tell what relay-1 holds");
-    site.start("relay-1");
-    site.shell.run("can-stop -c c relay-1 --wait 60").succeeds();
+    LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    let delta = |name: &str| site.shell.path(&format!("c/{name}/data/archive/000000000002.batch"));
+    let sound = fs::read(delta("ledger-1")).unwrap();
+    LEDGERS.iter().for_each(|name| fs::remove_file(delta(name)).unwrap());
+    fs::create_dir(delta("ledger-1")).unwrap();
+    LEDGERS.iter().for_each(|name| site.start(name));
+    eventually("it is refused", || {
+        let said = site.shell.run("can-stop -c c ledger-1").stdout;
+        said.contains("batch 2 is not stored yet, and only ledger-1 may have it")
+    });
+
+    site.stop("ledger-1", Signal::TERM);
+    fs::remove_dir(delta("ledger-1")).unwrap();
+    fs::write(delta("ledger-1"), sound).unwrap();
+    fs::remove_dir(blocked).unwrap();
+    site.start("ledger-1");
+    wait_until_stored(&site, site.saved());
+    site.shell.run("can-stop -c c ledger-1 --wait 60").succeeds();
 }
