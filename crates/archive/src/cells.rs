@@ -14,7 +14,7 @@
 
 use std::ops::Range;
 
-use rootbook_protocol::{DecodeError, Hash, Header, Reader, Subtree};
+use rootbook_protocol::{DecodeError, Hash, Header, Reader, Root, Subtree};
 
 use crate::checksum::ensure;
 use crate::error::{HistoryError, require};
@@ -65,13 +65,13 @@ fn encode_cell(cell: &Subtree) -> impl Iterator<Item = u8> {
     cell.hash.0.into_iter().chain([cell.count.min(2) as u8])
 }
 
-fn encode(depth: usize, batches: &[(Header, Vec<Subtree>)]) -> Vec<u8> {
+fn encode<'a>(depth: usize, batches: impl Iterator<Item = &'a Vec<Subtree>>) -> Vec<u8> {
     let mut head = PREAMBLE.to_vec();
     head.push(depth as u8);
     let mut bytes = vec![0; HEAD_BYTES as usize];
     let mut start = bytes.len();
     let mut before: &[Subtree] = &[];
-    for (_, cells) in batches {
+    for cells in batches {
         let end = bytes.len();
         for (place, (cell, old)) in (0u16..).zip(cells.iter().zip(before)) {
             if cell.hash != old.hash {
@@ -101,11 +101,11 @@ fn locate(head: &[u8], place: usize) -> Result<(usize, Range<usize>), DecodeErro
     ensure(fits, "its index is wrong").map(|()| (depth, range))
 }
 
-/// The cells of `header`'s tree. Each that has several entries is taken to have `several`.
+/// The cells under `root`. Each that has several entries is taken to have `several`.
 fn decode(
     stretch: &[u8],
     depth: usize,
-    header: &Header,
+    root: Root,
     several: u64,
 ) -> Result<Vec<Subtree>, DecodeError> {
     let cell = |reader: &mut Reader<'_>| -> Result<_, DecodeError> {
@@ -121,14 +121,14 @@ fn decode(
         ensure(place < cells.len(), "it changes a cell that is not there")?;
         cells[place] = cell(&mut reader)?;
     }
-    ensure(join(&cells).root() == header.post_root, "it lacks a batch's root").map(|()| cells)
+    ensure(join(&cells).root() == root, "it lacks a batch's root").map(|()| cells)
 }
 
 /// Checks a whole object against its span's fronts.
 pub fn check(bytes: &[u8], fronts: &[Front]) -> Result<(), DecodeError> {
     fronts.iter().enumerate().try_for_each(|(place, front)| {
         let (depth, range) = locate(bytes, place)?;
-        decode(bytes.get(range).unwrap_or_default(), depth, front.header(), 2).map(drop)
+        decode(bytes.get(range).unwrap_or_default(), depth, front.header().post_root, 2).map(drop)
     })
 }
 
@@ -146,7 +146,8 @@ impl HistoryStore {
             let is_bound = cells.len() == 1 << depth && join(cells).root() == header.post_root;
             require(is_bound, || format!("a cell of batch {}", header.batch))?;
         }
-        self.put(Name::Cells(span.first), encode(depth, batches).into()).await.map(drop)
+        let bytes = encode(depth, batches.iter().map(|(_, cells)| cells));
+        self.put(Name::Cells(span.first), bytes.into()).await.map(drop)
     }
 
     /// One batch's cells, which join up to its root. Counts above one are only shares of `whole`'s.
@@ -162,8 +163,39 @@ impl HistoryStore {
             let (depth, range) = located.map_err(|error| stored.damaged(error))?;
             let stretch = stored.range(range.start as u64..range.end as u64).await?;
             let several = (whole.count >> depth).max(2);
-            decode(&stretch, depth, header, several).map_err(|error| stored.damaged(error))
+            decode(&stretch, depth, header.post_root, several)
+                .map_err(|error| stored.damaged(error))
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_batch_comes_back_and_a_quiet_span_is_small() {
+        const DEPTH: usize = 8;
+        let whole = CELL_BYTES << DEPTH;
+        for (changes, most_bytes) in
+            [(0, whole), (3, 2 * whole), (40, 19 * whole), (256, 64 * whole)]
+        {
+            let mut cells = vec![Subtree { hash: Hash([255; 32]), count: 2 }; 1 << DEPTH];
+            let batches = Vec::from_iter((0..64).map(|batch| {
+                for place in batch * changes..(batch + 1) * changes {
+                    cells[place % (1 << DEPTH)].hash = Hash([batch as u8 + 1; 32]);
+                }
+                cells.clone()
+            }));
+            let bytes = encode(DEPTH, batches.iter());
+            assert!(bytes.len() <= HEAD_BYTES as usize + most_bytes, "{changes} changes");
+            for (place, cells) in batches.iter().enumerate() {
+                let (depth, range) = locate(&bytes, place).unwrap();
+                let (stretch, root) = (&bytes[range], join(cells).root());
+                assert_eq!(decode(stretch, depth, root, 2).as_ref(), Ok(cells));
+                decode(&stretch[..stretch.len() - 1], depth, root, 2).unwrap_err();
+            }
+        }
     }
 }

@@ -112,12 +112,12 @@ pub fn status(node: &Node) -> Status {
             (State::Stale, Some("it votes no more: finish `rootbook ledger remove`".into()))
         }
         State::Ready if !witnessed => (State::Joining, Some(node.witnesses.why_waiting())),
+        State::Ready if let Some(what) = node.history.uncopied() => {
+            (State::Joining, Some(format!("copying {what}")))
+        }
         // Until then it cannot tell which deltas it must copy.
         State::Ready if store.newest.is_none() && store.hindrance().is_none() => {
             (State::Joining, Some("asking the store which batches it has".into()))
-        }
-        State::Ready if let Some(what) = node.history.uncopied() => {
-            (State::Joining, Some(format!("copying {what}")))
         }
         // It keeps up on its peers' signatures, but could not stand in for them.
         State::Ready

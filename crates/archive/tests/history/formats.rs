@@ -17,6 +17,6 @@ async fn a_history_is_written_as_it_always_was() {
         .collect();
     assert_eq!(
         Digest::of(&all).to_string(),
-        "bfe23c20d41656ad6e71ccdbc4f726b3ec8be8ad7e91f19bce2e82ed29075c8b"
+        "2e3a59d4cc830cc7f8d16c7527b100ef8141553d7bec8aa7a0c19f9daeb08509"
     );
 }

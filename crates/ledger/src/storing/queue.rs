@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rootbook_protocol::BatchNumber;
-use rootbook_rpc::{NodeStatus, Peer, Refusal, Role, Route, StatusCode};
+use rootbook_rpc::{NodeStatus, Peer, Refusal, Role, Route};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::node::Node;
@@ -71,9 +71,9 @@ pub async fn give_way(node: &Node) -> Infallible {
     }
 }
 
-/// Refuses a batch while the queue is full.
+/// Refuses a batch while the queue is full. A client would take a 507 for a full disk, and give up.
 pub fn require_room(node: &Node) -> Result<(), Refusal> {
-    why_full(node).map_or(Ok(()), |why| Err(Refusal::new(StatusCode::INSUFFICIENT_STORAGE, why)))
+    why_full(node).map_or(Ok(()), |why| Err(Refusal::unavailable(why)))
 }
 
 /// What an operator should know of the queue, if anything.

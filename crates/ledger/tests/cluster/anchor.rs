@@ -243,6 +243,8 @@ async fn an_emptied_shortened_or_copied_anchor_is_never_taken_for_the_real_one()
         let mut cluster = with_bucket(3).await;
         sleep(SECOND).await;
         cluster.kill_all();
+        let history = cluster.store.copy();
+        cluster.machines.iter_mut().for_each(|it| it.history_apart = Some(history.handle()));
         harm(&mut cluster);
         let contents = cluster.store.contents();
         cluster.nodes().for_each(|node| cluster.boot(node));

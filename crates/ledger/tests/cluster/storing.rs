@@ -117,7 +117,6 @@ async fn a_store_100_ms_away_takes_a_backlog_at_over_twenty_batches_a_second() {
         until_stored(&cluster, node).await;
     }
     assert!(began.elapsed() < 10 * SECOND, "{:?} of simulated time", began.elapsed());
-    eprintln!("DRAIN {:?}", began.elapsed());
 }
 
 #[tokio::test(start_paused = true)]
@@ -149,7 +148,7 @@ async fn a_full_queue_refuses_batches_and_names_the_store_until_that_has_room() 
     fill_the_queue(&mut cluster).await;
     let request = cluster.request(BatchId(2), changes(&traffic(BatchId(2)))).await;
     let refusal = cluster.deliver(&request).await.unwrap_err();
-    assert_eq!(refusal.status(), Some(StatusCode::INSUFFICIENT_STORAGE));
+    assert_eq!(refusal.status(), Some(StatusCode::SERVICE_UNAVAILABLE));
     assert!(refusal.to_string().contains("the store is full"), "{refusal}");
 
     let waiting = tokio::spawn(cluster.pipeline(3));
