@@ -10,6 +10,8 @@ use clap::{Arg, Args, Command};
 use rootbook_objects::Location;
 
 use super::{DEFAULT_FOLDER, Places};
+use crate::cluster::EXCHANGE;
+use crate::keys::split_keys::RESERVED;
 
 #[derive(Args, Clone, Debug, Default)]
 pub struct StoreFlags {
@@ -49,6 +51,8 @@ fn seen_from(cluster: &Path, location: &Location) -> Result<Location> {
     let path = inside.unwrap_or(&path);
     let location = Location::Folder(path.to_owned());
     ensure!(!path.as_os_str().is_empty(), "the store cannot be the cluster folder itself");
+    let is_reserved = RESERVED.iter().chain(&[EXCHANGE]).any(|name| path.starts_with(name));
+    ensure!(!is_reserved, "`{location}` is in a folder of keys: name another for the store");
     ensure!(
         location.to_string().parse().as_ref() == Ok(&location),
         "a node's configuration cannot hold the path {location}: give the store a plainer one"
@@ -95,6 +99,7 @@ mod tests {
             assert_eq!(named(outside).unwrap().to_string(), outside);
         }
         assert!(named("/srv/c").is_err());
+        assert!(named("/srv/c/offline").is_err());
         assert!(named("/srv/c/s3:books").is_err());
     }
 }

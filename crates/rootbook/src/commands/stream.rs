@@ -82,7 +82,7 @@ impl Stream {
             Event::Decided { id, outcome, lines } => {
                 match Verdict::of(outcome, |reason| lines.explain(reason)) {
                     saved @ Verdict::Saved { .. } => {
-                        drop(saved.print_with(BatchId(id), stored_id, output))
+                        saved.print_with(BatchId(id), stored_id, output);
                     }
                     verdict => ending = Ending::NotSaved(BatchId(id), verdict),
                 }
