@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
+use rootbook_archive::{HistoryError, Verified};
 use rootbook_follower::auditor::{TOTALS_FILE, check_headers};
 use rootbook_io::{Disk, ReadOnlyDisk};
-use rootbook_protocol::{LedgerId, Opening, SignedHeader};
+use rootbook_protocol::{BatchNumber, LedgerId, Opening, SignedHeader};
 use rootbook_replica::{ACCEPTED_FILE, AcceptedHeaders, Holder};
 use rootbook_rpc::Role;
 use serde::Serialize;
@@ -28,22 +29,28 @@ pub struct Damage {
 #[derive(Debug, Serialize)]
 pub struct Checked {
     pub nodes: Vec<String>,
+    /// The last batch of the store's history, if that was read.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stored: Option<BatchNumber>,
     pub damage: Vec<Damage>,
 }
 
 /// Reads every stored byte of one node, or of each node in a cluster folder. It mends nothing.
-/// Of a cluster's anchor in a folder, it reads the end, without which no batch is saved.
+/// Of a cluster's store in a folder, it reads the history and the anchor's end, without which no batch
+/// is saved.
 ///
 /// `data` is where that one node's data is, if not in its folder.
-pub fn check(path: &Path, data: Option<&Path>) -> Result<Checked> {
+pub async fn check(path: &Path, data: Option<&Path>) -> Result<Checked> {
     let mut folders = vec![Folder::at(path.to_owned()).with_data(data)];
     let mut of_anchor = None;
+    let mut has_history = false;
     if let Some(data) = data {
         ensure!(folders[0].has(folder::CONFIG)?, "--data goes with one node's folder");
         ensure!(files::is_there(data)?, "{} is missing", data.display());
     } else if !folders[0].has(folder::CONFIG)? {
         let cluster = Cluster::open(path)?;
         folders = cluster.nodes()?.iter().map(|name| cluster.folder(name)).collect();
+        has_history = cluster.own_history_folder()?.is_some();
         of_anchor = cluster.harm_to_own_anchor()?.map(|(file, error)| Damage {
             node: DEFAULT_FOLDER.to_owned(),
             file,
@@ -53,7 +60,37 @@ pub fn check(path: &Path, data: Option<&Path>) -> Result<Checked> {
     }
     let found: Vec<_> = folders.par_iter().map(check_node).collect::<Result<_>>()?;
     let (nodes, damage): (_, Vec<_>) = found.into_iter().unzip();
-    Ok(Checked { nodes, damage: damage.into_iter().flatten().chain(of_anchor).collect() })
+    let mut damage = Vec::from_iter(damage.into_iter().flatten().chain(of_anchor));
+    let mut stored = None;
+    if has_history {
+        let of_store = check_store(path).await?;
+        damage.extend(of_store.damage);
+        stored = of_store.stored;
+    }
+    Ok(Checked { nodes, stored, damage })
+}
+
+/// Reads all of the history in a cluster's store, which may be in use. A bucket needs its keys.
+pub async fn check_store(path: &Path) -> Result<Checked> {
+    let cluster = Cluster::open(path)?;
+    let keyring = cluster.trust()?.keyring();
+    let folder = cluster.own_history_folder()?.unwrap_or(DEFAULT_FOLDER.into());
+    let spot = |file, error: HistoryError| Damage {
+        node: DEFAULT_FOLDER.to_owned(),
+        file,
+        offset: 0,
+        problem: error.to_string(),
+    };
+    let is_signed = |signed: &SignedHeader| keyring.check(signed).is_ok();
+    let (stored, damage) = match cluster.history()?.verify(&is_signed).await {
+        Ok(Verified { through, faults, .. }) => {
+            let spots =
+                faults.into_iter().map(|it| spot(folder.join(it.name.to_string()), it.error));
+            (Some(through), spots.collect())
+        }
+        Err(error) => (None, vec![spot(folder, error)]),
+    };
+    Ok(Checked { nodes: Vec::new(), stored, damage })
 }
 
 fn check_node(folder: &Folder) -> Result<(String, Vec<Damage>)> {

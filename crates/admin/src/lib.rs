@@ -40,7 +40,7 @@ mod upgrade;
 use rootbook_client::folder::{fields, files, member as folder, membership, x509};
 
 pub use backup::{Backup, Restored, Restoring, verify_backup};
-pub use check::{Checked, Damage, check};
+pub use check::{Checked, Damage, check, check_store};
 pub use cluster::Cluster;
 pub use folder::{read_secret, read_trust};
 pub use founding::follower_genesis::FollowerGenesis;

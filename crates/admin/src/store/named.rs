@@ -92,13 +92,27 @@ impl Cluster {
         self.store_at(&section.base(self.path()), section.places())?.history()
     }
 
+    /// The history's folder, if it is in one and ledger nodes run from here.
+    pub(crate) fn own_history_folder(&self) -> Result<Option<PathBuf>> {
+        let Some(section) = self.newest_section()? else { return Ok(None) };
+        let Location::Folder(path) = section.places().store.under(&section.base(self.path()))
+        else {
+            return Ok(None);
+        };
+        Ok(self.runs_ledger_from_here()?.then_some(path))
+    }
+
+    fn runs_ledger_from_here(&self) -> Result<bool> {
+        Ok(self.roster()?.with_role(Role::Ledger).any(|node| self.runs_from_here(&node.name)))
+    }
+
     /// The anchor's folder and why it is of no use, if ledger nodes run from here. No bucket is asked.
     pub(crate) fn harm_to_own_anchor(&self) -> Result<Option<(PathBuf, AnchorError)>> {
         let Some(section) = self.newest_section()? else { return Ok(None) };
         let id = section.anchor_id();
         let place = section.places().of_anchor(id.generation)?.under(&section.base(self.path()));
         let Location::Folder(path) = place else { return Ok(None) };
-        if !self.roster()?.with_role(Role::Ledger).any(|node| self.runs_from_here(&node.name)) {
+        if !self.runs_ledger_from_here()? {
             return Ok(None);
         }
         // A checkpoint that cannot be read is its node's damage.

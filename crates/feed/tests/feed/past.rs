@@ -19,7 +19,7 @@ const NEVER: Duration = Duration::from_secs(1_000_000);
 /// A ledger node and a relay that cache only their newest batch. The store has all of `chain`.
 async fn forgetful(cluster: &mut Cluster, chain: &Chain) -> (TestServer, MemoryDisk) {
     cluster.settings.archive.keep_bytes = 0;
-    cluster.fill_store(chain, Run::FROM_GENESIS).await;
+    cluster.fill_store(chain).await;
     let ledger = cluster.feed_server("ledger-1", chain, GENESIS..=chain.newest()).await;
     ledger.kept.archive.set_floor(BatchNumber::MAX);
     let disk = MemoryDisk::new();
@@ -212,7 +212,7 @@ async fn a_batch_that_the_store_has_damaged_or_lost_is_not_gone() {
     cluster.store.lose(&own_object(131));
     let mut elsewhere = Cluster::new(1, 0);
     let other = chain.branch(BatchNumber(131), |header| header.id.0 += 1);
-    elsewhere.fill_store(&other, Run::FROM_GENESIS).await;
+    elsewhere.fill_store(&other).await;
     cluster.store.overwrite(&own_object(132), elsewhere.store.contents()[&own_object(132)].clone());
     for server in ["relay-1", "ledger-1"] {
         assert_eq!(statuses(&cluster, server, 70).await, [200; 3]);
@@ -228,13 +228,15 @@ async fn a_batch_that_the_store_has_damaged_or_lost_is_not_gone() {
 #[tokio::test(start_paused = true)]
 async fn a_batch_is_gone_once_the_policy_and_every_ledger_node_have_let_it_go() {
     let (mut cluster, chain) = (Cluster::new(1, 1), Chain::new(BatchNumber(20)));
-    cluster.fill_store(&chain, Run::new(BatchNumber(10), None)).await;
+    let policy = Policy::new(vec![Run::new(BatchNumber(10), None)], Policy::DEFAULT_KEEP_MS);
+    let bare = vec![BatchNumber(4)..=BatchNumber(5)];
+    cluster.fill_store_under(&chain, policy.with_bare_deltas(bare)).await;
     cluster.settings.archive.keep_bytes = 0;
     let ledger = cluster.feed_server("ledger-1", &chain, GENESIS..=chain.newest()).await;
     cluster.relay("relay-1", &MemoryDisk::new());
     ledger.kept.archive.set_floor(BatchNumber(8));
     pass_seconds(5).await;
-    for (batch, status) in [(7, 410), (8, 200), (11, 200)] {
+    for (batch, status) in [(3, 410), (4, 200), (7, 410), (8, 200), (11, 200)] {
         assert_eq!(statuses(&cluster, "relay-1", batch).await, [status; 3], "{batch}");
     }
 }
@@ -243,7 +245,7 @@ async fn a_batch_is_gone_once_the_policy_and_every_ledger_node_have_let_it_go() 
 async fn a_relay_that_was_down_for_long_resumes_at_the_head_with_or_without_the_store() {
     for is_away in [false, true] {
         let (mut cluster, chain) = (Cluster::new(1, 1), Chain::new(BatchNumber(50)));
-        cluster.fill_store(&chain, Run::FROM_GENESIS).await;
+        cluster.fill_store(&chain).await;
         let roomy = std::mem::replace(&mut cluster.settings.archive.keep_bytes, 0);
         let ledger = cluster.feed_server("ledger-1", &chain, GENESIS..=chain.newest()).await;
         ledger.kept.archive.set_floor(BatchNumber(40));
@@ -266,7 +268,7 @@ async fn a_relay_without_room_or_inodes_loses_no_history_and_says_when_it_cannot
         [|disk| disk.set_capacity(Some(0)), |disk| disk.set_file_capacity(Some(0))];
     for make_short in shortages {
         let (mut cluster, chain) = (Cluster::new(1, 1), Chain::new(BatchNumber(60)));
-        cluster.fill_store(&chain, Run::FROM_GENESIS).await;
+        cluster.fill_store(&chain).await;
         cluster.settings.archive.backlog_bytes = 20_000;
         let ledger = cluster.feed_server("ledger-1", &chain, GENESIS..=GENESIS).await;
         let disk = MemoryDisk::new();
@@ -305,7 +307,7 @@ async fn alone(cluster: &Cluster, disk: &MemoryDisk) -> Kept {
 #[tokio::test(start_paused = true)]
 async fn a_needed_delta_comes_back_from_the_store_and_any_other_damaged_one_is_dropped() {
     let (mut cluster, chain) = (Cluster::new(1, 0), Chain::new(BatchNumber(8)));
-    cluster.fill_store(&chain, Run::FROM_GENESIS).await;
+    cluster.fill_store(&chain).await;
     let disk = MemoryDisk::new();
     Kept::uncached(&disk).await.add(&chain, GENESIS..=chain.newest()).await;
     for batch in [2, 5] {
@@ -328,7 +330,7 @@ async fn a_needed_delta_comes_back_from_the_store_and_any_other_damaged_one_is_d
 async fn headers_that_no_peer_has_come_from_the_store_even_if_it_fails_midway() {
     let newest = BatchNumber(MAX_HEADERS as u64 + 20);
     let (mut cluster, chain) = (Cluster::new(1, 0), Chain::sized(newest, 0, 0));
-    cluster.fill_store(&chain, Run::FROM_GENESIS).await;
+    cluster.fill_store(&chain).await;
     let older = Vec::from_iter((0..MAX_HEADERS as u64).map(|it| chain.signed(BatchNumber(it))));
     cluster.history().current().await.unwrap().store.put_headers(&older).await.unwrap();
     // So that the scrub does not come to the older ones.

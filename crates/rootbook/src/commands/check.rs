@@ -7,6 +7,7 @@ use anyhow::Result;
 use clap::Args;
 use rootbook_admin::Damage;
 
+use super::threads::on_this_thread;
 use crate::output::{Output, counted};
 use crate::paths::DataFlag;
 
@@ -17,15 +18,28 @@ pub struct Check {
     path: PathBuf,
     #[command(flatten)]
     data: DataFlag,
+    /// Read only the history in the cluster's store, even in a bucket or while the nodes run
+    #[arg(long, conflicts_with = "data")]
+    store: bool,
 }
 
 impl Check {
     pub fn run(self, output: Output) -> Result<ExitCode> {
-        let checked = rootbook_admin::check(&self.path, self.data.path())?;
+        let checked = if self.store {
+            on_this_thread(rootbook_admin::check_store(&self.path))?
+        } else {
+            on_this_thread(rootbook_admin::check(&self.path, self.data.path()))?
+        };
         let spot = |Damage { file, offset, problem, .. }: &Damage| {
             format!("{} at byte {offset}: {problem}\n", file.display())
         };
         let nodes = counted(checked.nodes.len() as u64, "node", "nodes");
+        let nodes = match (self.store, checked.stored) {
+            (true, Some(batch)) => format!("the store, up to batch {batch}"),
+            (true, None) => "the store".into(),
+            (false, Some(_)) => format!("{nodes} and the store"),
+            (false, None) => nodes,
+        };
         if checked.damage.is_empty() {
             return output.print(&checked, format_args!("No damage in {nodes}."));
         }
@@ -33,7 +47,8 @@ impl Check {
         let count = counted(checked.damage.len() as u64, "damaged spot", "damaged spots");
         let advice = "A node repairs itself from its peers when it runs. It does not repair an \
             auditor's older headers in data/headers/, which it does without, nor another \
-            ledger's files, nor the anchor.";
+            ledger's files, nor the anchor. Ledger nodes mend an object in the store if others have \
+            the same history.";
         output.print(&checked, format_args!("{spots}{count} in {nodes}. {advice}"))?;
         Ok(ExitCode::FAILURE)
     }

@@ -80,3 +80,26 @@ fn auditors_of_this_and_the_first_release_wait_for_the_store_and_skip_nothing() 
         });
     }
 }
+
+#[test]
+fn check_names_a_damaged_object_in_the_store_and_takes_no_gap_in_a_cache_for_damage() {
+    let site = Site::running("--ledgers 1 --provers 0 --relays 1 --auditors 0 --slice-bits 2");
+    let shell = &site.shell;
+    site.pay(4);
+    eventually("all is stored", || shell.run("status -c c --json").json(0)["stored"] == 4);
+    assert_eq!(shell.run("check c --store").succeeds(), "No damage in the store, up to batch 4.\n");
+    site.wait_until_level();
+    for name in site.nodes() {
+        assert_eq!(site.stop(&name, Signal::TERM), Some(0));
+    }
+    fs::remove_file(shell.path("c/relay-1/data/archive/000000000002.batch")).unwrap();
+    assert_eq!(shell.run("check c").succeeds(), "No damage in 2 nodes and the store.\n");
+
+    let object = format!("store/{}", Name::Batch(BatchNumber(3)));
+    shell.write(&format!("c/{object}"), "damaged");
+    for line in ["check c --json", "check c --store --json"] {
+        let found = shell.run(line).json(1);
+        let [spot] = &found["damage"].as_array().unwrap()[..] else { panic!("{found}") };
+        assert!(spot["node"] == "store" && spot["file"].as_str().unwrap().ends_with(&object));
+    }
+}

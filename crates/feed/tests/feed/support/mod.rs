@@ -134,13 +134,17 @@ impl Cluster {
         History::new(self.store.objects(), LEDGER)
     }
 
-    /// Gives the servers that start after this a store with the chain's deltas in `run`.
-    pub async fn fill_store(&mut self, chain: &Chain, run: Run) {
+    /// Gives the servers that start after this a store with the chain's deltas.
+    pub async fn fill_store(&mut self, chain: &Chain) {
+        let policy = Policy::new(vec![Run::FROM_GENESIS], Policy::DEFAULT_KEEP_MS);
+        self.fill_store_under(chain, policy).await;
+    }
+
+    pub async fn fill_store_under(&mut self, chain: &Chain, policy: Policy) {
         self.store = MemoryStore::new(0);
-        let policy = Policy::new(vec![run], Policy::DEFAULT_KEEP_MS);
-        let slicing = chain.signed(run.base).header.slicing;
+        let slicing = chain.batches[0].header().slicing;
         let store = self.history().found(slicing, policy).await.unwrap().store;
-        for batch in &chain.batches[run.base.0 as usize + 1..] {
+        for batch in &chain.batches[1..] {
             store.put_batch(&batch.published, &batch.slices).await.unwrap();
         }
     }
