@@ -20,7 +20,7 @@ use crate::folder::{self, Folder, read_trust};
 use crate::keys::earlier_trust::{EARLIER_TRUST, is_earlier_trust, last_batch_in};
 
 /// Nothing announces a new file in `earlier-trust/`, or an edition with the same members.
-const LOOK_EVERY: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 const LONGEST_RETRY: Duration = Duration::from_secs(30);
 
 #[derive(Clone, PartialEq)]

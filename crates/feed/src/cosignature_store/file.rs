@@ -8,6 +8,8 @@ use rootbook_protocol::{Cosignature, Encoded};
 
 pub(super) const FOLDER: &str = "board";
 pub(super) const LOG: &str = "cosignatures";
+/// An empty file, which says that the log has had records. Release 0.3.0 began with an empty log.
+pub(super) const BEGUN: &str = "begun";
 pub(super) const RECORD_BYTES: usize = Cosignature::BYTES + 4;
 /// The least that the kernel fails to read at once.
 const PAGE_BYTES: usize = 4096;
@@ -56,7 +58,8 @@ pub(super) fn decode(bytes: &[u8]) -> Vec<Option<Cosignature>> {
 }
 
 pub(super) fn replace(disk: &dyn Disk, cosignatures: &[Cosignature]) -> io::Result<()> {
-    disk.replace(LOG, &encode(cosignatures))
+    disk.replace(LOG, &encode(cosignatures))?;
+    if disk.read(BEGUN)?.is_none() { disk.replace(BEGUN, &[]) } else { Ok(()) }
 }
 
 pub(super) fn append(disk: &dyn Disk, records: usize, new: &[Cosignature]) -> io::Result<()> {

@@ -68,7 +68,10 @@ impl CosignatureStore {
         };
         let Some(beside) = &self.0.beside else { return Ok(all) };
         let look_up = async {
-            let kept = beside.history.current().await?;
+            let kept = match beside.history.last_known() {
+                Some(kept) => kept,
+                None => beside.history.current().await?,
+            };
             // The whole group, so that auditors are asked for whatever it has lost.
             let packed = self.read_group(&kept, group_of(batch)).await?;
             // A sweep may have come in between.

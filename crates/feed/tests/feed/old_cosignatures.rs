@@ -329,7 +329,23 @@ async fn packs_that_no_coverage_tells_of_are_read_back_to_the_floor() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_gaps_of_ten_million_batches_take_two_requests() {
+async fn those_before_the_floor_are_gone_and_neither_stored_nor_waited_for() {
+    let mut site = Site::new(BatchNumber(200)).await;
+    site.store.empty();
+    let policy = Policy::new(vec![Run::new(BatchNumber(128), None)], 0);
+    let history = History::new(site.store.objects(), LEDGER);
+    history.found(site.founded.store.slicing(), policy).await.unwrap();
+    site.lose_the_disk().await;
+    assert_eq!(site.gaps().await, [batches(128..=200)]);
+    site.post(batches(0..=200)).await.unwrap();
+    site.collect_for_a_while().await;
+    assert_eq!((site.packs().len(), site.longest_wait()), (2, 0.0));
+    let asked = cosignatures_of(&site.cluster.peer("prover-1", "relay-1"), BatchNumber(7)).await;
+    assert_eq!(asked.unwrap_err().status(), Some(StatusCode::GONE));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_coverage_of_ten_million_batches_is_found_in_two_requests() {
     let mut site = Site::new(BatchNumber(0)).await;
     site.relay = None;
     let first = site.cosign(BatchNumber(0));

@@ -1,16 +1,17 @@
 //! Giving a feed server the older cosignatures that it lacks.
 //!
-//! None is stored. The feed server says which batches it keeps without one, the hash chain from an
+//! The auditor keeps none. The feed server says which kept batches lack one, the hash chain from an
 //! accepted header shows that its headers for them are the ones that were replayed, and signing a
 //! header again gives the very same bytes.
 
 use std::ops::RangeInclusive;
 
 use rootbook_feed::calls::{Cosigner, MAX_COSIGNATURES, post_cosignatures, uncosigned};
-use rootbook_io::{Lane, reached};
+use rootbook_io::{Lane, Retry, reached};
 use rootbook_protocol::{BatchNumber, Cosignature, Encoded, HeaderHash, SignedHeader};
 use rootbook_replica::{Accepted, ended_stretches};
-use rootbook_rpc::{CallError, Peer, Route};
+use rootbook_rpc::{CallError, Peer, Route, StatusCode};
+use tokio::time::sleep;
 
 use crate::auditor::outbox::Outbox;
 
@@ -60,16 +61,31 @@ impl Outbox {
                 Cosignature::new(&signed.header, form, slices, since, &key)
             };
             let sign_all = move || Vec::from_iter(run.into_iter().map(sign));
-            post_cosignatures(
-                feed_server,
-                &self.host.workers.run(Lane::Background, sign_all).await,
-            )
-            .await?;
+            let signed = self.host.workers.run(Lane::Background, sign_all).await;
+            self.post_when_there_is_room(feed_server, &signed).await?;
             if first <= oldest {
                 return Ok(());
             }
             let from = oldest.max(first.saturating_sub(MAX_COSIGNATURES as u64));
             (run, first) = (headers_up_to(previous, feed_server, from..=first - 1).await?, from);
+        }
+    }
+
+    /// A long backlog outruns the store. To give up would mean walking the chain again from its end.
+    async fn post_when_there_is_room(
+        &self,
+        feed_server: &Peer,
+        signed: &[Cosignature],
+    ) -> Result<(), CallError> {
+        let mut retry =
+            Retry::doubling(self.retry_pause(), self.repost_period().max(self.retry_pause()));
+        loop {
+            match post_cosignatures(feed_server, signed).await {
+                Err(error) if error.status() == Some(StatusCode::SERVICE_UNAVAILABLE) => {
+                    sleep(retry.next_pause()).await;
+                }
+                posted => return posted,
+            }
         }
     }
 }

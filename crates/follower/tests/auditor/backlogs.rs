@@ -68,6 +68,25 @@ async fn a_header_that_does_not_lead_to_an_accepted_one_is_never_cosigned() {
     .await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_backlog_waits_for_a_full_feed_server_without_walking_the_chain_again() {
+    let rig = Rig::following(Form::Blind, 150).await;
+    until("it has them all", || rig.cosigned().len() == 151).await;
+    let (walk, walks) = std::sync::mpsc::channel();
+    rig.world.feed_server().tamper = Some(Box::new(move |name, _| {
+        if name == "header 7" {
+            walk.send(()).unwrap();
+        }
+    }));
+    let full = ("/v1/cosignatures", rootbook_rpc::StatusCode::SERVICE_UNAVAILABLE);
+    rig.world.feed_server().refusal = Some(full);
+    rig.world.feed_server().cosignatures.remove(&BatchNumber(7));
+    tokio::time::sleep(Duration::from_millis(4 * rig.settings.repost_ms)).await;
+    rig.world.feed_server().refusal = None;
+    until("it has them all again", || rig.cosigned().len() == 151).await;
+    assert_eq!(walks.try_iter().count(), 1);
+}
+
 /// It once waited for that file for ever, and cosigned nothing.
 #[tokio::test(start_paused = true)]
 async fn a_bad_sector_in_the_list_of_new_starts_costs_only_the_stretch_on_it() {

@@ -1,6 +1,10 @@
 //! An auditor is far behind the ledger.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use rootbook_admin::Cluster;
+use rootbook_archive::{Document, HistoryStore, Name};
 use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
 use serde_json::Value;
@@ -38,13 +42,71 @@ fn every_batch_is_cosigned_though_the_only_relay_restarts_in_the_backlog() {
     let relay = start("relay-1");
     wait_until_all_are_cosigned(&shell);
 
-    // Nobody stores them now, so they can only be signed again.
-    drop([ledger, relay, auditor]);
-    for feed_server in ["ledger-1", "relay-1"] {
-        std::fs::remove_dir_all(shell.path(&format!("c/{feed_server}/data/board"))).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let store = runtime.block_on(open_store(&shell));
+    for batch in (0..=BATCHES).map(BatchNumber) {
+        eventually("it is stored", || {
+            !runtime.block_on(store.cosignatures(batch)).found.is_empty()
+        });
     }
+    let remove = |folder: &str| std::fs::remove_dir_all(shell.path(folder)).unwrap();
+
+    // Only the store has them now.
+    drop([ledger, relay, auditor]);
+    remove("c/ledger-1/data/board");
+    remove("c/relay-1/data/board");
+    let relay = start("relay-1");
+    wait_until_all_are_cosigned(&shell);
+
+    // Nobody has them now, so they can only be signed again.
+    drop(relay);
+    remove("c/relay-1/data/board");
+    remove("c/store/kept/cosignatures");
     let _nodes = NODES.map(start);
     wait_until_all_are_cosigned(&shell);
+}
+
+#[test]
+fn the_store_gets_each_roster_and_trust_file_once() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 3");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let store = runtime.block_on(open_store(&shell));
+    let stored = |kind| runtime.block_on(store.documents(kind, None)).unwrap();
+    let files = [(Document::Roster, "roster.toml"), (Document::Trust, "trust.json")];
+    let wait_for_both = || {
+        for (kind, file) in files {
+            let text = shell.read(&format!("c/ledger-1/{file}")).into();
+            eventually(file, || stored(kind).contains(&text));
+        }
+    };
+    let ledger = shell.start("node c/ledger-1");
+    let _auditors = [1, 2, 3].map(|number| shell.start(&format!("node c/auditor-{number}")));
+    wait_for_both();
+    shell.submit(BatchId(1), "1001,BTC,1").json(0);
+    eventually("the batch is stored", || {
+        runtime.block_on(store.has(Name::Batch(BatchNumber(1)))).unwrap()
+    });
+    drop(ledger);
+    let _ledger = shell.start("node c/ledger-1");
+    shell.submit(BatchId(2), "1001,BTC,1").json(0);
+
+    shell.run("auditor revoke -c c --name auditor-3 --require 1").succeeds();
+    wait_for_both();
+    for (kind, file) in files {
+        let editions = stored(kind);
+        let is_once = BTreeSet::from_iter(&editions).len() == editions.len();
+        assert!(editions.len() > 1 && is_once, "{file}: {editions:?}");
+    }
+    let earlier = shell.read("c/trust.json");
+    std::fs::create_dir_all(shell.path("c/earlier-trust")).unwrap();
+    shell.write("c/earlier-trust/up-to-batch-1.json", &earlier);
+    eventually("the earlier file is stored", || {
+        stored(Document::EarlierTrust).contains(&earlier.clone().into())
+    });
+}
+
+async fn open_store(shell: &Shell) -> Arc<HistoryStore> {
+    Cluster::open(&shell.path("c")).unwrap().history().unwrap().current().await.unwrap().store
 }
 
 fn wait_until_all_are_cosigned(shell: &Shell) {

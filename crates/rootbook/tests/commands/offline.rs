@@ -201,14 +201,12 @@ fn check_names_an_auditors_damaged_older_header() {
 fn check_names_emptied_files_of_headers_and_cosignatures() {
     let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 1");
     let files = ["c/auditor-1/data/headers/000", "c/ledger-1/data/board/cosignatures"];
-    shell.configure("ledger-1", "[settings]\nfeed.board.keep_batches = 2");
     let nodes = ["auditor-1", "ledger-1"].map(|name| shell.start(&format!("node c/{name}")));
     shell.wait_for_node("auditor-1", "ready", None);
     for id in 1..=8 {
         shell.submit(rootbook_protocol::BatchId(id), "1001,BTC,1").json(0);
     }
     eventually("both are written", || files.iter().all(|file| shell.path(file).exists()));
-    eventually("some are filed away", || shell.list("c/ledger-1/data/board")[0].starts_with('0'));
     for node in nodes {
         assert_eq!(node.stop(Signal::TERM), Some(0));
     }
