@@ -6,6 +6,7 @@ use std::process::Command;
 
 use rootbook_admin::Cluster;
 use rootbook_archive::{Document, Kept};
+use rootbook_objects::S3Server;
 use rootbook_protocol::{BatchId, BatchNumber, SignedHeader};
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -267,5 +268,45 @@ fn a_new_auditor_opens_its_old_history_whole() {
             books.json(0)["totals"][0],
             json!({"asset": "BTC", "total": (batch + 2).to_string()})
         );
+    }
+}
+
+/// No machine has a whole pin, and only one has the later deltas.
+#[test]
+fn machines_send_their_own_disks_to_a_bucket_and_wait_for_each_other() {
+    for has_pins in [true, false] {
+        let (server, mut shell) = (S3Server::start(), old_fixture(SPREAD));
+        shell.set_variables(server.variables());
+        forget(&shell, "*", 1..=10);
+        forget(&shell, "relay-1", 100..=150);
+        sh(&shell, "rm -r c/auditor-1/data/{archive,pins}");
+        if !has_pins {
+            sh(&shell, "rm -r c/*/data/pins");
+        }
+        sh(&shell, "mkdir a b; cp -a c/{ledger-1,*worker-1,prover-1} a; cp -a c/{relay-1,*-2} b");
+        sh(&shell, "rm -r c/[lpr]*/data");
+        let store = format!("--store {}", server.location("books"));
+        let [a, b] = ["a", "b"].map(|machine| sh(&shell, &format!("echo -n {machine}/*")));
+        let on = |folders: &str, flags: &str| format!("upgrade --node {folders} {store} {flags}");
+
+        shell.run(&on(&a, "--ahead")).fails_with("is not this ledger's store");
+        upgrade(&shell, &format!("{store} --ahead"));
+        shell.run(&on(&b, "--ahead")).succeeds();
+        shell.run(&on(&a, "")).fails_with("this machine's history is sent");
+        shell.run("upgrade -c c").fails_with("have not sent their history: ledger-1-worker-2, ");
+        let machines = [&a, &b].map(|folders| shell.start(&on(folders, "--wait 600")));
+        let said = upgrade(&shell, "--wait 600");
+        assert_eq!(machines.map(|it| it.wait()), [Some(0); 2]);
+
+        if has_pins {
+            assert_eq!(
+                (&said["runs"], &said["holds"]),
+                (&runs(&[[0, 0]], 10), &json!([0, 10, 70]))
+            );
+        }
+        assert_proves(&shell, [51, 99, 100, 150]);
+        let folders = a.split(' ').chain(b.split(' ')).chain(["c/auditor-1"]);
+        let _running = Vec::from_iter(folders.map(|folder| shell.start(&format!("node {folder}"))));
+        assert_goes_on(&shell, 151);
     }
 }

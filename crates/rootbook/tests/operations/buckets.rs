@@ -11,7 +11,7 @@ use rootbook_objects::{Access, Faults, Location, MemoryStore, Objects, S3Server,
 use crate::shell::{Shell, own_ports};
 use crate::site::{SMALL, Site, THIS_BUILD};
 use crate::stores::{start_ledger, stop_ledger, wait_until_ledger_says};
-use crate::upgrade::run_by_the_release;
+use crate::upgrade::{run_by_the_release, upgrade_servers};
 
 const SETTING: &str = "AWS_ALLOW_HTTP";
 const BAD_DUMP: &str = "account,asset,balance\nkim,BTC,many\n";
@@ -101,6 +101,8 @@ fn a_ledger_moves_from_a_folder_to_a_bucket_and_no_file_gets_its_keys() {
     set(&mut site, server.variables());
     start_ledger(&site);
     site.assert_sound();
+    assert!(site.shell.read("c/relay-1/node.toml").contains("s3://"));
+    site.shell.run("totals -c c --offline --batch 1").succeeds();
     site.shell.run("ledger add -c c --at a.invalid:7000").succeeds();
     assert!(site.shell.read("c/ledger-4/node.toml").contains("s3://"));
 
@@ -116,9 +118,6 @@ fn a_ledger_moves_from_a_folder_to_a_bucket_and_no_file_gets_its_keys() {
 fn a_running_cluster_of_the_release_is_upgraded_to_a_bucket() {
     let (server, mut site) = (S3Server::start(), run_by_the_release(SMALL));
     site.shell.set_variables(server.variables());
-    site.shell.run(&format!("upgrade -c c --store {}", server.location("old"))).succeeds();
-    stop_ledger(&site);
-    start_ledger(&site);
-    // Its relay, proof server and auditor have not been touched.
+    upgrade_servers(&site, &format!("--store {}", server.location("old")));
     site.assert_sound();
 }

@@ -17,6 +17,7 @@ mod harmed_anchors;
 mod known_later;
 mod leaked_keys;
 mod lost_files;
+mod lost_history;
 mod members;
 mod newest;
 mod other_ledgers;

@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use crate::rosters::send_far;
 use crate::shell::{eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site};
-use crate::upgrade::run_by_the_release;
+use crate::upgrade::{run_by_the_release, upgrade_servers};
 
 fn add(site: &Site, kind: &str) -> String {
     let line = format!("{kind} add -c c --at 127.0.0.1:{} --json", own_ports());
@@ -68,10 +68,9 @@ fn every_ledger_node_and_relay_is_replaced_under_load() {
 }
 
 #[test]
-fn a_folder_and_followers_of_the_release_carry_on_from_three_to_five_and_back() {
+fn a_folder_and_an_auditor_of_the_release_carry_on_from_three_to_five_and_back() {
     let site = run_by_the_release(SMALL);
-    site.shell.run("upgrade -c c").succeeds();
-    restart(&site, &LEDGERS.map(str::to_owned));
+    upgrade_servers(&site, "");
     site.assert_sound();
     site.under_load(|| {
         add_and_start(&site, "ledger");

@@ -123,7 +123,7 @@ fn an_anchor_may_be_apart_from_the_store_and_neither_place_takes_a_second_ledger
 }
 
 #[test]
-fn ledger_nodes_on_several_machines_are_refused_a_folder() {
+fn servers_on_several_machines_are_refused_a_folder() {
     let hosts = "--hosts ledger=a.invalid,ledger=b.invalid,127.0.0.1";
     let shell = Shell::with_cluster(SMALL);
     for store in ["", "--store shared"] {
@@ -133,7 +133,12 @@ fn ledger_nodes_on_several_machines_are_refused_a_folder() {
     let files =
         || ["exchange/roster.toml", "ledger-2/key.pem"].map(|it| shell.read(&format!("c/{it}")));
     let before = files();
-    for line in ["ledger add -c c --at a.invalid:7000", "move -c c ledger-2 --to a.invalid:7000"] {
+    for line in [
+        "ledger add -c c --at a.invalid:7000",
+        "relay add -c c --at a.invalid:7000",
+        "move -c c prover-1 --to a.invalid:7000",
+        "move -c c ledger-2 --to a.invalid:7000",
+    ] {
         shell.run(line).fails_with("rootbook anchor found -c c --store s3://");
     }
     assert_eq!(files(), before);
@@ -144,8 +149,8 @@ fn ledger_nodes_on_several_machines_are_refused_a_folder() {
 }
 
 #[test]
-fn a_node_names_the_upgrade_which_keeps_the_operators_text_and_says_what_to_copy() {
-    let shell = founded_by_the_release(&format!("{SMALL} --hosts ledger=a.invalid,127.0.0.1"));
+fn a_node_names_the_upgrade_which_keeps_the_operators_text() {
+    let shell = founded_by_the_release(SMALL);
     let file = "c/ledger-1/node.toml";
     let own = shell.read(file) + "\n# Ours.\n[settings]\ncheckpoint_ms = 1_000  # no sooner";
     shell.write(file, &own);
@@ -153,7 +158,7 @@ fn a_node_names_the_upgrade_which_keeps_the_operators_text_and_says_what_to_copy
     shell.run("anchor found -c c").fails_with("rootbook upgrade -c c");
 
     let said = shell.run("upgrade -c c").succeeds();
-    assert!(said.contains("Copy c/ledger-3/node.toml to a.invalid"), "{said}");
+    assert!(said.contains("Wrote c/relay-1/node.toml"), "{said}");
     let text = shell.read(file);
     let [start, end] = ["[store]", "[machine]"].map(|header| text.find(header).unwrap());
     assert_eq!([&text[..start], &text[end..]].concat(), own);

@@ -1,6 +1,5 @@
-//! Stopping nodes one at a time.
+//! Upgrading a running cluster, and stopping nodes one at a time.
 
-use std::ffi::OsStr;
 use std::os::unix::net::UnixDatagram;
 use std::time::Duration;
 
@@ -8,8 +7,8 @@ use rootbook_admin::Cluster;
 use rootbook_client::submit::api::{Ticket, TicketQuery};
 use rootbook_client::submit::request::{Attempt, Request};
 use rootbook_client::submit::{Kind, RowsBuilder};
-use rootbook_protocol::BatchId;
-use rootbook_rpc::{Route, StatusCode};
+use rootbook_protocol::{BatchId, BatchNumber};
+use rootbook_rpc::Route;
 use rustix::process::Signal;
 use serde_json::Value;
 use tokio::runtime::Runtime;
@@ -18,9 +17,29 @@ use crate::released;
 use crate::shell::{Ran, Shell, eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
 
-const FORGETFUL: &str = "[settings]\ncheckpoint_ms = 20\nlog_kept_entries = 2\n\
+pub const FORGETFUL: &str = "[settings]\ncheckpoint_ms = 20\nlog_kept_entries = 2\n\
     replica.store = { retained_versions = 3, fold_cycle_batches = 2 }\n\
     feed.archive.keep_bytes = 1";
+
+pub fn pay_until_forgotten(site: &Site, nodes: &[&str], batch: u64) {
+    let file = |name| site.shell.path(&format!("c/{name}/data/archive/{batch:012}.batch"));
+    eventually("their disks no longer have the batch", || {
+        site.pay(1);
+        site.wait_until_level();
+        site.saved() > batch + 1 && nodes.iter().all(|name| !file(name).exists())
+    });
+}
+
+fn servers(site: &Site) -> Vec<String> {
+    site.nodes().into_iter().filter(|name| !name.starts_with("auditor")).collect()
+}
+
+/// The auditors are left running.
+pub fn upgrade_servers(site: &Site, flags: &str) {
+    servers(site).iter().for_each(|name| _ = site.stop(name, Signal::KILL));
+    site.shell.run(&format!("upgrade -c c {flags}")).succeeds();
+    servers(site).iter().for_each(|name| site.start(name));
+}
 
 pub fn founded_by_the_release(flags: &str) -> Shell {
     let shell = Shell::new();
@@ -39,33 +58,88 @@ fn submit_by_the_release(site: &Site, id: BatchId, change: i32) -> Ran {
 }
 
 #[test]
-fn ledger_nodes_are_upgraded_together_and_the_rest_in_turn_and_no_batch_or_proof_fails() {
+fn a_cluster_under_load_is_upgraded_and_its_auditors_run_on() {
     let site = run_by_the_release(
         "--provers 2 --relays 2 --auditors 6 --slice-bits 2 --compute-threads 2",
     );
+    let shell = &site.shell;
     let saved = [1, 2].map(|id| submit_by_the_release(&site, BatchId(id), 1).json(0));
     let rejected = submit_by_the_release(&site, BatchId(9000), -5).json(1);
-    site.shell.run("upgrade -c c").succeeds();
-    LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::KILL));
-    LEDGERS.iter().for_each(|name| site.start(name));
+    site.pay(2);
+    let mut receipts = site.under_load(|| {
+        shell.run("upgrade -c c").fails_with("first stop ledger-1, ledger-2, ledger-3, ");
+        assert!(!shell.path("c/store").exists());
+        (0..3).for_each(|_| _ = shell.run("upgrade -c c --ahead").succeeds());
+    });
+    // One batch is on its way through the stop.
+    shell.write("next.csv", "account,asset,change\nkim,BTC,1\n");
+    let next =
+        shell.start(&format!("submit -c c next.csv --id {} --timeout 600", site.saved() + 1));
+    upgrade_servers(&site, "");
+    assert_eq!(next.wait(), Some(0));
+    site.pay(1);
 
     // Its programs go on working too.
     assert_eq!([1, 2].map(|id| submit_by_the_release(&site, BatchId(id), 1).json(0)), saved);
-    assert_eq!(site.shell.run("outcome -c c --id 9000 --json").json(1)["code"], rejected["code"]);
-    assert_eq!(submit_by_the_release(&site, BatchId(3), 1).json(0)["batch"], 3);
-    site.pay(3);
-    site.wait_until_level();
+    assert_eq!(shell.run("outcome -c c --id 9000 --json").json(1)["code"], rejected["code"]);
+    let id = site.saved() + 1;
+    assert_eq!(submit_by_the_release(&site, BatchId(id), 1).json(0)["batch"], id);
+    site.assert_sound();
 
-    let receipts = site.under_load(|| {
+    receipts.extend(site.under_load(|| {
         for name in site.nodes() {
-            site.shell.run(&format!("can-stop -c c {name} --wait 60")).succeeds();
+            shell.run(&format!("can-stop -c c {name} --wait 60")).succeeds();
             assert_eq!(site.stop(&name, Signal::TERM), Some(0));
             site.start(&name);
-            site.shell.wait_for_node(&name, "ready", None);
+            shell.wait_for_node(&name, "ready", None);
         }
-    });
+    }));
     site.assert_sound();
-    site.shell.pipe(&receipts[0], "verify - --trust c/trust.json").succeeds();
+    shell.pipe(&receipts[0], "verify - --trust c/trust.json").succeeds();
+    for batch in 1..=id {
+        let receipt = shell.run(&format!("prove -c c kim BTC --batch {batch}")).json(0);
+        assert_eq!(receipt["balance"], batch.to_string());
+    }
+}
+
+#[test]
+fn a_lagging_auditor_replays_deltas_that_no_snapshot_precedes() {
+    let shell = founded_by_the_release(&SMALL.replace("--provers 1", "--provers 0"));
+    LEDGERS.iter().for_each(|name| shell.configure(name, FORGETFUL));
+    let site = Site::run_by(released::command(), shell);
+    site.pay(1);
+    site.wait_until_level();
+    site.stop("auditor-1", Signal::TERM);
+    pay_until_forgotten(&site, &LEDGERS, 5);
+    servers(&site).iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    let said = site.shell.run("upgrade -c c --without auditor-1 --json").json(0);
+    assert!(said["runs"][0]["from"].as_u64() > Some(2), "{said}");
+
+    std::fs::remove_dir_all(site.shell.path("c/relay-1/data")).unwrap();
+    servers(&site).iter().for_each(|name| site.start(name));
+    site.start_with(released::command(), "auditor-1", |_| {});
+    site.pay(1);
+    site.wait_until_level();
+    let history = Cluster::open(&site.shell.path("c")).unwrap().history().unwrap();
+    let runtime = Runtime::new().unwrap();
+    let store = runtime.block_on(history.current()).unwrap().store;
+    let cosigned = || runtime.block_on(store.cosignatures(BatchNumber(site.saved()))).found;
+    eventually("its cosignature is stored", || !cosigned().is_empty());
+    assert_eq!(cosigned()[0].since, 0);
+}
+
+#[test]
+fn the_release_does_not_start_on_moved_data_even_with_its_own_configuration() {
+    let site = run_by_the_release(SMALL);
+    site.pay(1);
+    servers(&site).iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    site.copy_cluster("old");
+    site.shell.run("upgrade -c c").succeeds();
+    for name in servers(&site) {
+        site.copy(&format!("old/{name}/node.toml"), &format!("c/{name}"));
+        site.start_with(released::command(), &name, |_| {});
+        assert_eq!(site.wait_for_exit(&name), Some(1));
+    }
 }
 
 /// With no checkpoint, this build reads all of that log, and must pass over the same batch.
@@ -93,9 +167,7 @@ fn a_batch_that_the_release_voided_at_a_change_of_leader_stays_void() {
     LEDGERS.iter().for_each(|name| site.start_with(released::command(), name, |_| {}));
     assert_eq!(submit_by_the_release(&site, BatchId(2), 1).json(0)["batch"], 2);
 
-    site.shell.run("upgrade -c c").succeeds();
-    LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::KILL));
-    LEDGERS.iter().for_each(|name| site.start(name));
+    upgrade_servers(&site, "");
     site.pay(2);
     site.assert_sound();
 }
@@ -104,19 +176,18 @@ fn a_batch_that_the_release_voided_at_a_change_of_leader_stays_void() {
 fn a_ledger_that_is_half_upgraded_names_the_rest_and_goes_on_once_they_follow() {
     let site = run_by_the_release(SMALL);
     submit_by_the_release(&site, BatchId(1), 1).succeeds();
-    LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::KILL));
+    servers(&site).iter().for_each(|name| _ = site.stop(name, Signal::KILL));
     site.copy("c/ledger-3/node.toml", "old.toml");
-    site.shell.run("upgrade -c c").succeeds();
-    site.rename("c/ledger-3/node.toml", "new.toml");
+    site.shell.run("upgrade -c c --without ledger-3").succeeds();
     site.rename("old.toml", "c/ledger-3/node.toml");
-    ["ledger-1", "ledger-2"].iter().for_each(|name| site.start(name));
+    ["ledger-1", "ledger-2", "relay-1", "prover-1"].iter().for_each(|name| site.start(name));
     site.start_with(released::command(), "ledger-3", |_| {});
     let names_it =
         |node: &&Value| node["detail"].as_str().is_some_and(|it| it.ends_with("are not: ledger-3"));
     eventually("both say what is wrong", || site.status().iter().filter(names_it).count() == 2);
 
     site.stop("ledger-3", Signal::TERM);
-    site.rename("new.toml", "c/ledger-3/node.toml");
+    site.shell.run("upgrade -c c").succeeds();
     site.start("ledger-3");
     site.pay(1);
     site.assert_sound();

@@ -1,0 +1,49 @@
+//! A ledger whose disks survive goes on after its store has lost history.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::shell::{Shell, eventually};
+use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
+use crate::stores::{start_ledger, stop_ledger};
+use crate::upgrade::{FORGETFUL, pay_until_forgotten};
+
+fn assert_stores_the_next(site: &Site) {
+    site.assert_sound();
+    eventually("it is stored", || {
+        site.shell.run("status -c c --json").json(0)["stored"] == site.saved()
+    });
+    let books = site.shell.run(&format!("totals -c c --offline --json --batch {}", site.saved()));
+    assert_eq!(books.json(0)["totals"][0]["total"], format!("{}.5", site.saved() + 2));
+}
+
+#[test]
+fn a_store_that_is_gone_is_filled_from_the_disks() {
+    let site = Site::running(SMALL);
+    site.pay(3);
+    site.wait_until_level();
+    stop_ledger(&site);
+    fs::remove_dir_all(site.shell.path("c/store")).unwrap();
+    let said = site.shell.run("anchor found -c c --lost --json").json(0);
+    assert_eq!(said["runs"], json!([{"from": 0, "to": null}]));
+    start_ledger(&site);
+    assert_stores_the_next(&site);
+}
+
+#[test]
+fn a_hole_that_no_disk_can_fill_becomes_a_gap_and_the_anchor_stays() {
+    let shell = Shell::with_cluster(&SMALL.replace("--relays 1", "--relays 0"));
+    LEDGERS.iter().for_each(|name| shell.configure(name, FORGETFUL));
+    let site = Site::run_by(THIS_BUILD, shell);
+    pay_until_forgotten(&site, &LEDGERS, 2);
+    site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    fs::remove_file(site.shell.path("c/store/recent/batches/000000/000/002")).unwrap();
+    let _there_may_be_none = fs::remove_dir_all(site.shell.path("c/store/recent/small-blocks"));
+
+    let said = site.shell.run("anchor found -c c --lost --json").json(0);
+    assert_eq!((&said["runs"][0], &said["generation"]), (&json!({"from": 0, "to": 1}), &json!(1)));
+    site.nodes().iter().for_each(|name| site.start(name));
+    assert_stores_the_next(&site);
+}
