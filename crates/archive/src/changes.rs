@@ -38,6 +38,13 @@ fn check_deltas(run: Run, batches: &RangeInclusive<BatchNumber>) -> Result<(), H
     }
 }
 
+fn within(batches: RangeInclusive<BatchNumber>, sink: Sink<'_>) -> impl Fn(&[Version]) + Sync {
+    move |found| {
+        let is_outside = |version: &Version| !batches.contains(&version.batch);
+        found.split(is_outside).filter(|inside| !inside.is_empty()).for_each(sink);
+    }
+}
+
 /// By path and then by batch, each once.
 pub fn in_order(mut versions: Vec<Version>) -> Vec<Version> {
     versions.sort_by_cached_key(|version| (version.record.tag.path(), version.batch));
@@ -117,10 +124,7 @@ impl HistoryStore {
         sink: Sink<'_>,
     ) -> Result<(), HistoryError> {
         check_deltas(run, &batches)?;
-        let sink = |found: &[Version]| {
-            let is_outside = |version: &Version| !batches.contains(&version.batch);
-            found.split(is_outside).filter(|inside| !inside.is_empty()).for_each(sink);
-        };
+        let sink = within(batches.clone(), sink);
         let wanted =
             Wanted { first: *batches.start(), last: *batches.end(), prefixes, sink: &sink };
         self.read_spans(run.spans(Level::Large, batches.clone()), wanted).await
@@ -133,6 +137,8 @@ impl HistoryStore {
         prefix: Prefix,
         sink: Sink<'_>,
     ) -> Result<(), HistoryError> {
+        // A run may have been ended inside a damaged block, whose other parts still reach further.
+        let sink = &within(span.batches(), sink);
         self.read_below(
             span,
             Wanted { first: span.first, last: span.last, prefixes: &[prefix], sink },

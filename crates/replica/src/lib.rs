@@ -50,7 +50,7 @@ pub use pieces::{Blinders, Pieces};
 pub use reader::{PinError, Pinned, ProveError, Reader};
 pub use replica::Replica;
 pub use restore::{BoundedRestoreError, PieceReader, RestoreError};
-pub use segments::{genesis_segments, keep_genesis, oldest_segment, release_genesis, segment_name};
+pub use segments::{oldest_segment, segment_name};
 pub use settings::{Hashing, Settings};
 pub use stage::{
     Hurry, Part, PartitionedRows, Partitioner, RowKeys, RowsDigest, StageError, Staged, Tagger,

@@ -3,8 +3,8 @@
 use std::io;
 
 use rootbook_io::Disk;
-use rootbook_protocol::{BatchNumber, OpenRecord, SliceRange, Slicing};
-use rootbook_store::{Error, Piece, Store};
+use rootbook_protocol::{BatchNumber, OpenRecord, Slicing};
+use rootbook_store::{Error, Store};
 
 use crate::SEGMENTS_FOLDER;
 
@@ -20,30 +20,6 @@ pub fn oldest_segment(data: &dyn Disk, slicing: Slicing) -> Result<BatchNumber, 
     let older =
         |oldest: BatchNumber, slice| Ok(oldest.min(store.piece::<OpenRecord>(slice)?.batch()));
     slicing.all().slices().try_fold(BatchNumber::MAX, older)
-}
-
-/// Keeps the segments that are still at batch 0 on disk, through compaction and restarts, until
-/// [`release_genesis`]. It copies nothing. Call it before compaction starts. Blocks.
-pub fn keep_genesis(data: &dyn Disk, slicing: Slicing, range: SliceRange) -> Result<(), Error> {
-    let store = store(data, slicing)?;
-    let kept = range.slices().map(|slice| store.keep_genesis::<OpenRecord>(slice));
-    // One damaged slice must not cost the others.
-    kept.fold(Ok(()), Result::and)
-}
-
-/// What [`keep_genesis`] kept of each slice. Blocks.
-pub fn genesis_segments(
-    data: &dyn Disk,
-    slicing: Slicing,
-) -> io::Result<Vec<Result<Piece<OpenRecord>, Error>>> {
-    let store = store(data, slicing)?;
-    Ok(slicing.all().slices().filter_map(|slice| store.genesis(slice).transpose()).collect())
-}
-
-/// Blocks.
-pub fn release_genesis(data: &dyn Disk, slicing: Slicing) -> io::Result<()> {
-    let store = store(data, slicing)?;
-    slicing.all().slices().try_for_each(|slice| store.release_genesis(slice))
 }
 
 fn store(data: &dyn Disk, slicing: Slicing) -> io::Result<Store> {

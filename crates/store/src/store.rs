@@ -65,31 +65,11 @@ impl Store {
         Piece::open(file, self.slicing, slice)
     }
 
-    /// Durably gives a segment that is at batch 0 a second name, so that its file outlasts
-    /// compaction.
-    pub fn keep_genesis<R: Hashable>(&self, slice: usize) -> Result<(), Error> {
-        if self.piece::<R>(slice)?.batch() > 0 {
-            return Ok(());
-        }
-        match self.disk.link(&file_name(slice), &genesis_name(slice)) {
-            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(Error::Io(error)),
-            _ => Ok(self.disk.sync()?),
-        }
-    }
-
-    /// What [`Self::keep_genesis`] kept of a slice.
+    /// A slice at batch 0, which earlier releases kept under a second name until they had pinned it.
     pub fn genesis<R: Hashable>(&self, slice: usize) -> Result<Option<Piece<R>>, Error> {
         match self.disk.open(&genesis_name(slice)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             file => Piece::open(file?, self.slicing, slice).map(Some),
-        }
-    }
-
-    /// A crash may undo it.
-    pub fn release_genesis(&self, slice: usize) -> io::Result<()> {
-        match self.disk.remove(&genesis_name(slice)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            removed => removed,
         }
     }
 

@@ -21,7 +21,7 @@ use crate::node::reload;
 use crate::node::roles::Prepared;
 use crate::node::systemd;
 use crate::node::vitals;
-use crate::{Platform, RealPlatform, files, membership};
+use crate::{Platform, RealPlatform, files, membership, upgrade};
 
 /// All that a node has promised is on disk already, so a slow stop is simply cut short.
 const STOP_LIMIT: Duration = Duration::from_secs(5);
@@ -142,6 +142,10 @@ impl Node {
             platform.host(data, self.config.machine.compute_threads(self.config.role))
         })?;
         reached!("start: data claimed");
+        if !self.config.role.is_auditor() {
+            let is_upgraded = self.config.store.as_ref().is_some_and(|it| it.is_upgraded());
+            upgrade::admit(&self.folder, is_upgraded)?;
+        }
         let mut host = Host { metrics: transport.vitals().metrics().clone(), ..host };
         if self.config.role == Role::Prover {
             // For the users' port. The members' is the transport's, and stays on this runtime.

@@ -15,7 +15,9 @@ use super::{Accepts, Filled, Filling, Source, UpgradeFlags, Upgraded, gate, sett
 use crate::cluster::EXCHANGE;
 use crate::folder::{CONFIG, ROSTER, TRUST};
 use crate::keys::earlier_trust::EARLIER_TRUST;
-use crate::store::{Anchoring, StoreFlags, StoreSection};
+use crate::store::{
+    Anchoring, BUCKET_ADVICE, StoreFlags, StoreSection, require_reach, store_hosts,
+};
 use crate::{Cluster, files};
 
 fn or_without(name: &str) -> impl Fn(anyhow::Error) -> anyhow::Error {
@@ -40,7 +42,13 @@ impl Cluster {
                 self.anchored(&flags.places).await?;
                 if_founded(&self.history_of(section)?).await?.is_some()
             }
-            _ => false,
+            Some(_) => false,
+            None => {
+                // Before the operator stops anything.
+                let places = flags.places.places(self.path(), None)?;
+                require_reach(&places, &store_hosts(&roster)?, BUCKET_ADVICE)?;
+                false
+            }
         };
         let here = self.servers_here(without)?;
         let mut unmoved = Vec::new();

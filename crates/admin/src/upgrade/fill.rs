@@ -105,9 +105,12 @@ impl Filling {
             notes = work.notes.lock().clone();
         }
         if stopped.is_empty() {
-            // A running node's files come and go, and its pins may yet be withdrawn.
+            // A running node's files come and go.
             notes.losses.clear();
         }
+        // No other disk can make up for these, and a note of them would outlast their mending.
+        let own = notes.losses.extract_if(.., |loss| loss.of == Lost::Other);
+        self.accepts.judge(own.collect())?;
         notes.stopped.extend(stopped.iter().cloned());
         notes.leave_in(&**self.history.objects()).await
     }

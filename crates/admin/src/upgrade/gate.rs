@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use rootbook_io::{Disk, ReadOnlyDisk, reached};
+use rootbook_replica::SEGMENTS_FOLDER;
 
 use super::source::{ARCHIVE, BOARD, COSIGNATURES, PINS, SPARE_DELTAS};
 use crate::files::{self, Readers};
@@ -56,6 +57,7 @@ pub fn mark_moved(data: &Path) -> Result<()> {
     remove_folder(&data.join(PINS))?;
     remove_folder(&data.join(SPARE_DELTAS))?;
     remove_files(&data.join(BOARD), |file| file.contains(&format!(".{COSIGNATURES}")))?;
+    remove_files(&data.join(SEGMENTS_FOLDER), |file| file.ends_with(".genesis"))?;
     reached!("upgrade: a disk is half cleared");
     remove_files(data, |file| OLD_FILES.contains(&file))?;
     files::replace(&data.join(MARK), MARK_TEXT, Readers::Anyone)

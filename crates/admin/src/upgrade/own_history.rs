@@ -51,15 +51,13 @@ pub(crate) async fn move_own_history(
     }
     // The archive last, since it is what tells a start that there is work left.
     for old in [PINS, BOARD, ARCHIVE] {
-        if files::is_there(&data.join(old))? {
+        if filled.losses.is_empty() {
+            gate::remove_folder(&data.join(old))?;
+        } else if files::is_there(&data.join(old))? {
             let aside = Folder::at(data.join(SET_ASIDE)).made()?.file(old);
-            // One that is a volume cannot be renamed.
-            let left = fs::rename(data.join(old), &aside).map_or(data.join(old), |()| aside);
-            if filled.losses.is_empty() {
-                gate::remove_folder(&left)?;
-            }
+            let renamed = fs::rename(data.join(old), &aside);
+            renamed.with_context(|| format!("cannot move data/{old} to {}", aside.display()))?;
         }
     }
-    let _unless_it_has_files = fs::remove_dir(data.join(SET_ASIDE));
     gate::mark_moved(&data)
 }

@@ -4,6 +4,7 @@ use std::fs;
 use std::io::ErrorKind::NotFound;
 
 use anyhow::{Context, Result, ensure};
+use rootbook_feed::ArchiveSettings;
 use toml_edit::{DocumentMut, Item};
 
 use super::gate::OLD_NOTES;
@@ -20,7 +21,7 @@ const REMOVED: [&str; 7] = [
     "feed.archive.leave_free_bytes",
     "feed.archive.backfill_bytes_per_s",
 ];
-/// They allowed for days of history, and now size a cache.
+/// They allowed for days of history, and now size a cache. One that is above its default goes.
 const CHANGED: [&str; 2] = ["archive.keep_bytes", "feed.archive.keep_bytes"];
 const PERIODS: [&str; 3] = ["archive.keep_ms", "feed.archive.keep_ms", "pins.keep_ms"];
 
@@ -43,12 +44,14 @@ fn read(folder: &Folder) -> Result<DocumentMut> {
     files::parse(&folder.file(CONFIG), str::parse::<DocumentMut>)
 }
 
+/// A note has each whole path as one key.
+fn number(table: &Item, path: &str) -> Option<u64> {
+    let nested = || path.split('.').try_fold(table, |table, key| table.get(key));
+    table.get(path).or_else(nested)?.as_integer()?.try_into().ok()
+}
+
 fn longest_in(settings: &Item) -> Option<u64> {
-    let period = |path: &str| {
-        let nested = || path.split('.').try_fold(settings, |table, key| table.get(key));
-        settings.get(path).or_else(nested)?.as_integer()?.try_into().ok()
-    };
-    PERIODS.into_iter().filter_map(period).max()
+    PERIODS.into_iter().filter_map(|path| number(settings, path)).max()
 }
 
 /// The longest that a node was set to keep anything. Its notes outlast a `node.toml` that was cut or
@@ -77,7 +80,11 @@ pub(super) fn take_out(folder: &Folder, is_old: bool) -> Result<bool> {
         }
     }
     let mut file = read(folder)?;
-    let paths = REMOVED.iter().chain(CHANGED.iter().filter(|_| is_old));
+    let usual_bytes = ArchiveSettings::default().keep_bytes;
+    let is_vast =
+        |path: &&str| number(file.as_item(), &format!("settings.{path}")) > Some(usual_bytes);
+    let vast = Vec::from_iter(CHANGED.into_iter().filter(|path| is_old && is_vast(path)));
+    let paths = REMOVED.into_iter().chain(vast);
     let removed = paths.filter_map(|path| remove(file.as_item_mut(), &format!("settings.{path}")));
     if removed.count() == 0 {
         return Ok(false);

@@ -71,7 +71,7 @@ impl Upgrade {
             let store = section.places().store.under(&section.base(&cluster.path));
             report.lines.extend(anchoring.elsewhere.iter().map(|(name, host)| {
                 format!(
-                    "{name} on {host} needs: rootbook upgrade --node FOLDER --store {store}{more}"
+                    "For {name}, unless that is done, run on {host}: rootbook upgrade --node FOLDER --store {store}{more}"
                 )
             }));
         }

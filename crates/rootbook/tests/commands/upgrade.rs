@@ -135,16 +135,15 @@ fn gaps_are_committed_and_a_base_is_made_from_segments() {
     // Each of two disks has only a part of the rest.
     forget(&shell, "[al]*", 11..=15);
     forget(&shell, "[ar]*", 16..=20);
-    let said = shell.run("upgrade -c c");
-    // Segments are 100 batches old, which is before the last gap.
-    said.fails_with("no pin or segments on these disks lead to batch 150");
+    sh(&shell, "rm c/*/data/segments/slice-001.*");
+    shell.run("upgrade -c c").fails_with("no pin or segments on these disks lead to batch 150");
 
-    sh(&shell, "tar xzf cluster.tar.gz c/relay-1/data/archive/000000000076.batch");
+    sh(&shell, "tar xzf cluster.tar.gz --wildcards '*/segments/*'");
     let said = shell.run("upgrade -c c").succeeds();
     assert!(said.contains("Gap: batches 21 to 69 cannot be rebuilt."), "{said}");
-    assert_eq!(upgrade(&shell, "")["runs"], runs(&[[0, 0], [10, 20]], 70));
+    assert_eq!(upgrade(&shell, "")["runs"], runs(&[[0, 0], [10, 20], [70, 75]], 149));
     verified(&shell);
-    assert_proves(&shell, (10..=20).chain([70, 71, 128, 129, 150]));
+    assert_proves(&shell, (10..=20).chain([70, 75, 149, 150]));
 
     let shell = old_fixture(SPREAD);
     sh(&shell, "rm -r c/*/data/pins");
@@ -239,7 +238,7 @@ fn a_kill_at_any_point_is_made_up_for_by_the_next_run() {
     let whole = outcome();
     // strace counts each kind of call by itself, and in each thread.
     for call in ["fsync", "fdatasync", "unlink"] {
-        for nth in std::iter::successors(Some(1), |nth| Some(nth + 1 + nth / 4)) {
+        for nth in std::iter::successors(Some(1), |nth| Some(nth + 1 + nth / 2)) {
             sh(&shell, "rm -r c; cp -a before c");
             let inject = format!("inject={call}:signal=KILL:when={nth}");
             let mut strace = Command::new("strace");

@@ -2,8 +2,10 @@
 
 use std::fs;
 
+use rootbook_admin::Cluster;
 use rustix::process::Signal;
 use serde_json::json;
+use tokio::runtime::Runtime;
 
 use crate::shell::{Shell, eventually};
 use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
@@ -37,13 +39,21 @@ fn a_hole_that_no_disk_can_fill_becomes_a_gap_and_the_anchor_stays() {
     let shell = Shell::with_cluster(&SMALL.replace("--relays 1", "--relays 0"));
     LEDGERS.iter().for_each(|name| shell.configure(name, FORGETFUL));
     let site = Site::run_by(THIS_BUILD, shell);
+    site.pay(70);
     pay_until_forgotten(&site, &LEDGERS, 2);
+    let block = site.shell.path("c/store/recent/small-blocks/000000/000/001");
+    eventually("the first block is made", || block.join("manifest").exists());
     site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
     fs::remove_file(site.shell.path("c/store/recent/batches/000000/000/002")).unwrap();
-    let _there_may_be_none = fs::remove_dir_all(site.shell.path("c/store/recent/small-blocks"));
+    fs::write(block.join("part-000000"), "damaged").unwrap();
 
     let said = site.shell.run("anchor found -c c --lost --json").json(0);
     assert_eq!((&said["runs"][0], &said["generation"]), (&json!({"from": 0, "to": 1}), &json!(1)));
     site.nodes().iter().for_each(|name| site.start(name));
     assert_stores_the_next(&site);
+    let history = Cluster::open(&site.shell.path("c")).unwrap().history().unwrap();
+    eventually("the keeper gets past the gap", || {
+        let policy = Runtime::new().unwrap().block_on(history.current()).unwrap().policy;
+        policy.merged() == policy.newest_run().base
+    });
 }
