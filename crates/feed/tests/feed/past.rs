@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rootbook_archive::{Layer, Level, Name, Run};
+use rootbook_archive::{Layer, Level, Name, Policy, Run};
 use rootbook_feed::*;
 use rootbook_io::{Disk, MemoryDisk};
 use rootbook_objects::{Faults, Reach};
@@ -351,4 +351,36 @@ async fn headers_that_no_peer_has_come_from_the_store_even_if_it_fails_midway() 
     slow_down(&cluster, 0);
     pass_seconds(30).await;
     assert_eq!((kept.archive.uncopied(), check(&disk).unwrap()), (None, vec![]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "it measures, for journal/delta-cache.md"]
+async fn speed_of_catching_up() {
+    let medium = [Level::Small, Level::Medium];
+    for (batches, changes, levels, unpack_mib) in [
+        (256, 50_000, &[][..], 1024),
+        (256, 50_000, &[Level::Small], 1024),
+        (2048, 5000, &medium, 1024),
+        (2048, 5000, &medium, 64),
+    ] {
+        let chain = Chain::sized(BatchNumber(batches + 1), 2, changes / 4);
+        let mut cluster = Cluster::new(1, 1);
+        cluster.settings.archive.unpack_bytes = unpack_mib << 20;
+        cluster.fill_store(&chain).await;
+        pack(&cluster, &chain, if levels.is_empty() { 0 } else { batches }, levels).await;
+        let _ledger =
+            cluster.feed_server("ledger-1", &chain, chain.newest()..=chain.newest()).await;
+        let workers = std::sync::Arc::new(rootbook_io::Threads::new(8).unwrap());
+        let host = rootbook_io::Host { workers, ..rootbook_io::Host::inline(MemoryDisk::new()) };
+        let relay = cluster.relay_on("relay-1", host);
+        pass_seconds(3).await;
+        slow_down(&cluster, 30);
+        let (mut follower, began) = (follow(&cluster, &chain, 1), Instant::now());
+        for batch in 1..=batches {
+            assert_eq!(soon(follower.next()).await.unwrap().number(), batch);
+        }
+        let rate = batches as f64 / began.elapsed().as_secs_f64();
+        println!("{changes} changes, {levels:?}, {unpack_mib} MiB: {rate:.0} batches a second");
+        relay.stop.cancel();
+    }
 }
