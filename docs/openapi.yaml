@@ -492,13 +492,14 @@ paths:
     get:
       operationId: getPins
       tags: [proofs]
-      summary: The older batches that stay provable
+      summary: The batches that are held beyond the retention
       responses:
         "200":
-          description: This server's pinned batches. Their headers are the authority on their roots and times.
+          description: Other kept batches are provable too. The headers are the authority on roots and times.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Pins"}
+        "503": {$ref: "#/components/responses/AskAnother"}
 
   /v1/trust:
     get:
@@ -599,7 +600,7 @@ components:
       description: The body took over 10 s, and 1 s more for each MB.
       content: *refusal
     TooOld:
-      description: The batch is older than the latest 100, and not pinned. Ask for another.
+      description: The batch is no longer kept. Ask for another.
       content: *refusal
     TooLarge:
       description: The body is over 4 KiB of JSON for the ledger, `max_rows` rows for a batch, 1 MiB and 1 KiB for each of those for a file, or 128 KiB for a proof server.
@@ -834,7 +835,7 @@ components:
       additionalProperties: false
       properties:
         tags: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Bytes32"}}
-        batch: {type: [integer, "null"], minimum: 0, description: "One of the latest 100, or a pinned one. Left out, the newest."}
+        batch: {type: [integer, "null"], minimum: 0, description: "Any batch that is kept. Left out, the newest."}
     ProofAnswer:
       type: object
       required: [batch, root, stale, balances, proof]

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use rootbook_archive::{HistoryError, Verified};
-use rootbook_follower::auditor::{TOTALS_FILE, check_headers};
-use rootbook_io::{Disk, ReadOnlyDisk};
+use rootbook_archive::{History, HistoryError, Owner, Verified};
+use rootbook_follower::auditor::{HISTORY_FOLDER, TOTALS_FILE, check_headers};
+use rootbook_io::{Disk, Inline, ReadOnlyDisk};
 use rootbook_protocol::{BatchNumber, LedgerId, Opening, SignedHeader};
 use rootbook_replica::{ACCEPTED_FILE, AcceptedHeaders, Holder};
 use rootbook_rpc::Role;
@@ -59,8 +59,11 @@ pub async fn check(path: &Path, data: Option<&Path>) -> Result<Checked> {
         });
     }
     let found: Vec<_> = folders.par_iter().map(check_node).collect::<Result<_>>()?;
-    let (nodes, damage): (_, Vec<_>) = found.into_iter().unzip();
+    let (nodes, damage): (Vec<_>, Vec<_>) = found.into_iter().unzip();
     let mut damage = Vec::from_iter(damage.into_iter().flatten().chain(of_anchor));
+    for (folder, node) in folders.iter().zip(&nodes) {
+        damage.extend(check_own_history(folder, node).await?);
+    }
     let mut stored = None;
     if has_history {
         let of_store = check_store(path).await?;
@@ -75,22 +78,46 @@ pub async fn check_store(path: &Path) -> Result<Checked> {
     let cluster = Cluster::open(path)?;
     let keyring = cluster.trust()?.keyring();
     let folder = cluster.own_history_folder()?.unwrap_or(DEFAULT_FOLDER.into());
+    let is_signed = |signed: &SignedHeader| keyring.check(signed).is_ok();
+    let (stored, damage) = verify(&cluster.history()?, &is_signed, DEFAULT_FOLDER, folder).await;
+    Ok(Checked { nodes: Vec::new(), stored, damage })
+}
+
+/// An open auditor's. It wrote only headers that it had accepted, so none is judged again.
+async fn check_own_history(folder: &Folder, node: &str) -> Result<Vec<Damage>> {
+    let path = folder.data().join(HISTORY_FOLDER);
+    if !files::is_there(&path)? {
+        return Ok(Vec::new());
+    }
+    let objects = rootbook_objects::Folder::at(path.clone(), Arc::new(Inline));
+    let history = History::new(Arc::new(objects), folder.trust()?.ledger);
+    if let Err(HistoryError::Unfounded) = history.current().await {
+        return Ok(Vec::new());
+    }
+    Ok(verify(&history, &|_: &SignedHeader| true, node, path).await.1)
+}
+
+/// Gives the history's last batch too, if it could be read that far.
+async fn verify(
+    history: &History,
+    owner: &dyn Owner,
+    node: &str,
+    folder: PathBuf,
+) -> (Option<BatchNumber>, Vec<Damage>) {
     let spot = |file, error: HistoryError| Damage {
-        node: DEFAULT_FOLDER.to_owned(),
+        node: node.to_owned(),
         file,
         offset: 0,
         problem: error.to_string(),
     };
-    let is_signed = |signed: &SignedHeader| keyring.check(signed).is_ok();
-    let (stored, damage) = match cluster.history()?.verify(&is_signed).await {
+    match history.verify(owner).await {
         Ok(Verified { through, faults, .. }) => {
             let spots =
                 faults.into_iter().map(|it| spot(folder.join(it.name.to_string()), it.error));
             (Some(through), spots.collect())
         }
         Err(error) => (None, vec![spot(folder, error)]),
-    };
-    Ok(Checked { nodes: Vec::new(), stored, damage })
+    }
 }
 
 fn check_node(folder: &Folder) -> Result<(String, Vec<Damage>)> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rootbook_archive::{History, HistoryError};
-use rootbook_follower::auditor::TOTALS_FILE;
+use rootbook_follower::auditor::{HISTORY_FOLDER, TOTALS_FILE};
 use rootbook_history::Past;
 use rootbook_io::{Disk, ReadOnlyDisk, Threads, is_there};
 use rootbook_protocol::{BatchNumber, Header, Opening, Owed, SignedHeader, SigningKey, Trust};
@@ -63,7 +63,7 @@ impl OpenAuditor {
         if way == Way::ThroughNodes {
             return Ok(Past::new(workers, self.transport.clone(), trust));
         }
-        let path = self.folder.data().join("history");
+        let path = self.folder.data().join(HISTORY_FOLDER);
         ensure!(is_there(&path)?, NO_HISTORY);
         let objects = Arc::new(rootbook_objects::Folder::at(path, workers.clone()));
         match Past::offline(workers, History::new(objects, self.trust.ledger), trust).await {

@@ -181,7 +181,8 @@ impl PastBatch {
         checked.boxed()
     }
 
-    pub(crate) async fn claimed_cell(self, prefix: Prefix) -> Result<Cell, HistoryError> {
+    /// The entries under any prefix. The caller must check them against the header.
+    pub async fn claimed_cell(self, prefix: Prefix) -> Result<Cell, HistoryError> {
         let Shared { store, remembered, run, front, assets, .. } = &*self.0;
         let read = || store.claimed_entries(*run, front.header().batch, prefix);
         let records = match read().await {

@@ -146,12 +146,23 @@ impl HistoryStore {
         life: Life,
         header: &Header,
     ) -> Result<(), HistoryError> {
-        let front = self.front(run, header).await?;
+        self.derive_snapshot_from(self, run, life, header).await
+    }
+
+    /// The same from a `run` of another store, which need not be trusted.
+    pub async fn derive_snapshot_from(
+        &self,
+        source: &Self,
+        run: Run,
+        life: Life,
+        header: &Header,
+    ) -> Result<(), HistoryError> {
+        let front = source.front(run, header).await?;
         let blinders: Vec<_> = front.slices.iter().map(|note| note.blinder).collect();
         let snapshot = self.begin_snapshot(life, front.published, &blinders).await?;
         let mut parts = Vec::new();
         for prefix in snapshot.parts() {
-            let records = self.claimed_entries(run, header.batch, prefix).await?;
+            let records = source.claimed_entries(run, header.batch, prefix).await?;
             parts.push(snapshot.put_part(prefix, &records).await?);
         }
         snapshot.finish(parts).await

@@ -40,16 +40,6 @@ pub struct Report {
     /// The newest header that it accepted.
     pub header: Option<SignedHeader>,
     pub detail: Option<String>,
-    /// The oldest batch that it can rebuild from its own history, or the one after `batch` if it keeps
-    /// none. Other auditors than this release's may not say, and older relays drop it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub history_from: Option<BatchNumber>,
-    /// The batch from which that history has no gap.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub unbroken_from: Option<BatchNumber>,
-    /// The first and last batch of every earlier run that it can rebuild, if it is sure of them all.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub earlier_runs: Option<Vec<[BatchNumber; 2]>>,
 }
 
 /// A row of `GET /v1/reports`.

@@ -71,7 +71,8 @@ pub(crate) async fn fetch_blinder(
     slice: usize,
 ) -> Option<Blinder> {
     if published.batch() == 0 {
-        return PieceReader::start(feed, Form::Open, slice, 0).await.ok()?.head.blinder;
+        let piece = feed.any_piece(Form::Open, slice, published.batch(), 0).await.ok()?;
+        return PieceReader::open(piece, Form::Open, slice).await.ok()?.head.blinder;
     }
     let bytes = feed.slice(published, Form::Open, slice).await.ok()?;
     SliceHead::read(&mut Reader::new(&bytes)).ok()?.blinder

@@ -42,16 +42,7 @@ impl Blinders for Secret {
     }
 }
 
-/// For a proof server, which knows none at the batches of its segments.
-struct NoBlinders;
-
-impl Blinders for NoBlinders {
-    fn of(&self, _: LedgerId, _: BatchNumber, _: usize) -> BoxFuture<'_, Result<Blinder, Refusal>> {
-        ready(Ok(Blinder::ZERO)).boxed()
-    }
-}
-
-/// A ledger node's pieces, a worker's or a proof server's. They trail the newest batch by a whole
+/// A ledger node's pieces, or a worker's. They trail the newest batch by a whole
 /// window, because compaction does.
 pub struct Pieces {
     workers: Arc<dyn Workers>,
@@ -62,10 +53,6 @@ pub struct Pieces {
 impl Pieces {
     pub fn new(host: &Host, reader: Reader, blinders: impl Blinders + 'static) -> Self {
         Self { workers: host.workers.clone(), reader, blinders: Box::new(blinders) }
-    }
-
-    pub fn without_blinders(host: &Host, reader: Reader) -> Self {
-        Self::new(host, reader, NoBlinders)
     }
 
     async fn start(&self, form: Form, slice: usize) -> Result<Chunks, Refusal> {

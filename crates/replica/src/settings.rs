@@ -15,6 +15,9 @@ pub struct Settings {
     pub slices: Option<SliceRange>,
     /// Snapshot pieces downloaded at once. Each takes a few MiB of buffers, whatever its size.
     pub pieces_at_once: usize,
+    /// A proof server that is twice this far behind takes new pieces, and wants them within this of each
+    /// other. At full load, so many batches have more changes than the tree has entries.
+    pub longest_replay_batches: u32,
     /// A restore crosses the batches before the window in strides of this many bytes of deltas,
     /// which it holds in memory, or its share of them if it has under 64 slices.
     /// With 0 it replays each. It is never more than a third of the memory.
@@ -36,6 +39,7 @@ impl Default for Settings {
         Self {
             slices: None,
             pieces_at_once: 8,
+            longest_replay_batches: 8192,
             stride_bytes: 2 << 30,
             retry_ms: 200,
             upkeep_ms: 250,

@@ -107,6 +107,10 @@ impl Disk for Locked {
         Ok(Arc::new(Self(self.0.folder(name)?, self.1.clone())))
     }
 
+    fn existing_folder(&self, name: &str) -> io::Result<Option<Arc<dyn Disk>>> {
+        Ok(self.0.existing_folder(name)?.map(|it| Arc::new(Self(it, self.1.clone())) as _))
+    }
+
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         self.0.create(name)
     }

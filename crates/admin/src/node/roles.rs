@@ -15,6 +15,7 @@ use toml::{Table, Value};
 
 use crate::Platform;
 use crate::config::Config;
+use crate::files;
 use crate::folder::{self, Folder};
 use crate::founding::genesis;
 use crate::identity::form_of;
@@ -121,6 +122,9 @@ impl Prepared {
             (_, _, Some(form)) => {
                 let mut settings: rootbook_follower::auditor::Settings = settings(folder, config)?;
                 size(&mut settings.replica);
+                settings.is_history_stated = files::parse(&folder.file(folder::CONFIG), |text| {
+                    anyhow::Ok(days_in_whole_lines(text) == Some(settings.history_days.into()))
+                })?;
                 ensure!(
                     settings.history_days == 0
                         || (config.role == Role::OpenAuditor && settings.replica.slices.is_none()),
@@ -227,6 +231,13 @@ fn settings<T: Default + Serialize + DeserializeOwned>(
     let mut table = Table::try_from(T::default())?;
     overlay(&mut table, &config.settings);
     from_settings(table).with_context(|| in_config(folder))
+}
+
+/// TOML has no closing mark, so a file that was cut short still parses, with its last setting gone or
+/// short of digits.
+fn days_in_whole_lines(text: &str) -> Option<i64> {
+    let table = text[..text.rfind('\n')? + 1].parse::<Table>().ok()?;
+    table.get("settings")?.get("history_days")?.as_integer()
 }
 
 fn in_config(folder: &Folder) -> String {

@@ -110,6 +110,7 @@ impl Scrub<'_> {
         let Verified { mended, faults, .. } = pass.found.into_inner();
         for fault in &faults {
             tracing::error!("{} cannot be mended from the store: {}", fault.name, fault.error);
+            keeper.owner.fetch_again(fault.name).await;
         }
         if answer.is_ok() || !faults.is_empty() {
             self.faulty.retain(|(other, _)| other != chapter);

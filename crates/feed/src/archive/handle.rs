@@ -109,6 +109,10 @@ impl Archive {
         &self.0.settings
     }
 
+    pub(crate) fn workers(&self) -> &Arc<dyn Workers> {
+        &self.0.workers
+    }
+
     pub fn history(&self) -> Option<&History> {
         self.0.store.as_ref().map(|store| &store.history)
     }

@@ -1,24 +1,24 @@
 //! Single requests for a batch, a slice, the asset list or a snapshot piece.
 
-use std::cmp::Reverse;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use rootbook_io::Lane;
 use rootbook_protocol::{AssetList, BatchNumber, Digest, Encoded, Form, FrameKind, Header};
 use rootbook_protocol::{DecodeError, Evidence, Published, SliceRange};
-use rootbook_rpc::{CallError, Member, Peer, Reply, Role, Route};
-use serde::Deserialize;
+use rootbook_rpc::{CallError, Member, Peer, Reply, Route};
+use tokio::time::sleep;
 
 use super::{FeedClient, FeedError, Miss, Sources, expect};
 use crate::batch::slice_count;
 use crate::{Batch, Chunks};
 
+/// In stalls. That is longer than one silent source takes to fail.
+const LONGEST_PATIENCE: usize = 4;
 const SLICES_AT_ONCE: usize = 8;
 /// Above the longest table and the longest asset list.
 pub(super) const MAX_LIST_BYTES: usize = 2 << 20;
@@ -27,18 +27,6 @@ pub(super) const MAX_LIST_BYTES: usize = 2 << 20;
 pub struct Piece {
     pub source: String,
     pub chunks: Chunks,
-}
-
-/// As much of the answer to `GET /v1/pins` as says who holds what.
-#[derive(Deserialize)]
-struct Catalog {
-    pins: Vec<Pin>,
-}
-
-#[derive(Deserialize)]
-struct Pin {
-    batch: BatchNumber,
-    slices: Vec<SliceRange>,
 }
 
 impl FeedClient {
@@ -196,30 +184,50 @@ impl FeedClient {
         .await
     }
 
-    /// The newest pinned copy of a slice within `batches`, as an open piece whose blinder is zeros.
-    /// Each `attempt` takes the next best.
-    pub async fn pinned_piece(
+    /// Starts a piece from the store, at the kept batch nearest to `near`.
+    pub async fn stored_piece(
         &self,
+        form: Form,
         slice: usize,
-        batches: RangeInclusive<BatchNumber>,
+        near: BatchNumber,
         attempt: usize,
     ) -> Option<Piece> {
-        let list = async |server: Peer| {
-            let Catalog { pins } = self.get(&server, Route::Pins.path()).json().await.ok()?;
-            let is_of_use = |pin: &Pin| {
-                batches.contains(&pin.batch) && pin.slices.iter().any(|it| it.contains(slice))
-            };
-            Some((pins.into_iter().filter(is_of_use).map(|pin| pin.batch).max()?, server))
-        };
-        let servers = [Role::Prover, Role::Ledger].map(|role| self.0.transport.peers(role));
-        let listed = join_all(servers.into_iter().flatten().map(list)).await;
-        let mut holders = Vec::from_iter(listed.into_iter().flatten());
-        holders.sort_by_key(|(batch, _)| Reverse(*batch));
-        let (batch, holder) = &holders[attempt.checked_rem(holders.len())?];
-        let path = Route::PinSlice.with(&[batch, &slice]);
-        let reply = self.get(holder, &path).send().await.ok()?;
+        let path = &format!("{}?near={near}", Route::Piece.with(&[&form, &slice]));
+        let order = self.order();
         let silence = Duration::from_millis(self.0.settings.request_ms);
-        Some(Piece { source: holder.name().into(), chunks: reply.into_stream(silence) })
+        // No source is shunned for this, since a store that is away says nothing of its feed.
+        for turn in 0..order.len() {
+            let source = &order[(attempt + turn) % order.len()];
+            if let Ok(reply) = self.get(source, path).send().await {
+                return Some(Piece {
+                    source: source.name().into(),
+                    chunks: reply.into_stream(silence),
+                });
+            }
+        }
+        None
+    }
+
+    /// The [newest piece](Self::piece), or a [stored one](Self::stored_piece) if that fails or is late.
+    pub async fn any_piece(
+        &self,
+        form: Form,
+        slice: usize,
+        near: BatchNumber,
+        attempt: usize,
+    ) -> Result<Piece, FeedError> {
+        // It varies, so that a store with useless pieces cannot always come before a slow ledger.
+        let patience = self.stall() * (1 + attempt % LONGEST_PATIENCE) as u32;
+        let stored = || self.stored_piece(form, slice, near, attempt);
+        let refusal = tokio::select! {
+            biased;
+            answer = self.piece(form, slice, attempt) => match answer {
+                Ok(piece) => return Ok(piece),
+                Err(refusal) => refusal,
+            },
+            Some(piece) = sleep(patience).then(|()| stored()) => return Ok(piece),
+        };
+        stored().await.ok_or(refusal)
     }
 
     /// Asks a split node's worker, so that the bytes need not pass through its head.

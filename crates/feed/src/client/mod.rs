@@ -17,7 +17,6 @@ mod headers;
 mod hedge;
 mod merger;
 mod probe;
-mod proof_servers;
 mod reading;
 mod sources;
 

@@ -12,6 +12,7 @@ mod latencies;
 mod pace;
 mod routes;
 mod stored_evidence;
+mod stored_pieces;
 mod streams;
 
 use std::io;

@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 use super::batches::Reach;
 use super::handle::Shared;
+use super::stored_pieces::stored_piece;
 use super::streams::Manner;
 use super::{FeedServer, streams, unreadable};
 use crate::archive::Wanted;
@@ -89,7 +90,10 @@ impl FeedServer {
                 if slice >= source.head()?.header().slicing.count() {
                     return Err(Refusal::bad_request("the ledger has no such slice"));
                 }
-                self.limited(&caller, async { pieces.piece(form, slice).await }).await
+                let Some(near) = query(&uri, "near")? else {
+                    return self.limited(&caller, async { pieces.piece(form, slice).await }).await;
+                };
+                self.limited(&caller, stored_piece(&source.archive, form, slice, near)).await
             }
             (Route::Cosignatures, _) => {
                 let stream =

@@ -6,6 +6,7 @@
 mod backlog;
 mod header_ring;
 mod outbox;
+mod own_history;
 mod settings;
 mod totals_file;
 mod uploader;
@@ -25,6 +26,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use header_ring::{check_headers, kept_header};
 use outbox::{MOST_UNSENT, Outbox};
+pub use own_history::HISTORY_FOLDER;
 pub use settings::Settings;
 pub use totals_file::TOTALS_FILE;
 
@@ -51,7 +53,9 @@ pub async fn run(
             let auditor = Auditor::<OpenRecord>::new(host.clone(), transport, trust, key, settings);
             let totals = totals_file::keep(&host, auditor.follower.totals());
             let headers = auditor.keep_headers();
-            tokio::join!(auditor.run(shutdown), headers, totals);
+            let history =
+                shutdown.run_until_cancelled(Box::pin(own_history::keep(auditor.outbox.clone())));
+            tokio::join!(auditor.run(shutdown.clone()), headers, totals, history);
         }
         Form::Blind => {
             let auditor = Auditor::<BlindRecord>::new(host, transport, trust, key, settings);

@@ -88,16 +88,6 @@ impl Outbox {
             Phase::Halted => (State::Halted, detail),
         };
         let root = accepted.map(|signed| signed.header.post_root);
-        let history_from = batch.filter(|_| self.settings.history_days == 0).map(|it| it + 1);
-        Report {
-            state,
-            batch,
-            root,
-            header: accepted,
-            detail,
-            history_from,
-            unbroken_from: None,
-            earlier_runs: None,
-        }
+        Report { state, batch, root, header: accepted, detail }
     }
 }

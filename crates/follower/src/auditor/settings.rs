@@ -1,5 +1,6 @@
 //! An auditor's `[settings]`.
 
+use rootbook_archive::KeeperSettings;
 use rootbook_feed::ClientSettings;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,12 @@ pub struct Settings {
     /// For how many days an open auditor keeps every batch, to answer from with `--offline`. With
     /// 0 it keeps only the newest totals.
     pub history_days: u32,
+    /// Whether a whole line of `node.toml` gives `history_days`. If not, the file may have been cut
+    /// short, and a history that exists goes on and gets no shorter.
+    #[serde(skip)]
+    pub is_history_stated: bool,
+    /// Of its own history.
+    pub keeper: KeeperSettings,
     /// An auditor proves nothing, so it keeps one version, or two if open, whatever this says.
     pub replica: rootbook_replica::Settings,
     pub feed: ClientSettings,
@@ -32,6 +39,8 @@ impl Default for Settings {
             repost_ms: 10_000,
             short_slices: true,
             history_days: 0,
+            is_history_stated: false,
+            keeper: KeeperSettings::default(),
             replica,
             feed,
         }

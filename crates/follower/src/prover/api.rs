@@ -12,7 +12,7 @@ use rootbook_rpc::{declared_bytes, parse, query, read_body, reply};
 use serde::Serialize;
 use tokio::time::{Instant, timeout_at};
 
-use crate::prover::attesting::{Wait, Wanted, attest};
+use crate::prover::attesting::{Age, Wait, Wanted, attest};
 use crate::prover::freshness::{ALLOWED_LAG, Freshness};
 use crate::prover::gate::OwnedPass;
 use crate::prover::page;
@@ -33,6 +33,7 @@ pub async fn handle(prover: &Prover, request: Request) -> Result<Response, Refus
         (&Method::POST, "/v1/proofs") => proofs(prover, request).await,
         (&Method::GET, "/") => Ok(page::response()),
         (&Method::GET, path) if path.starts_with("/%23") => Ok(page::for_escaped_link(path)),
+        (&Method::GET, "/v1/pins") => Box::pin(holds(prover)).await,
         (&Method::GET, "/v1/trust") => trust(prover, &request),
         (&Method::GET, "/healthz") => Ok(reply::typed("text/plain", "alive\n")),
         (&Method::GET, "/readyz") => {
@@ -76,14 +77,15 @@ fn readiness(prover: &Prover) -> Result<(), Refusal> {
 async fn checks(prover: &Prover, request: Request) -> Result<Response, Refusal> {
     let format = Format::named_by(&request, header::CONTENT_TYPE);
     let wait = Wait::of(&request, Wanted::ByTrustFile, CHECK_WAIT_MS)?;
-    let (Answered { answer, signed }, mut large) = match admit_and_prove(prover, request).await {
+    let (Answered { answer, signed, age }, mut large) = match admit_and_prove(prover, request).await
+    {
         Err(refusal) if refusal.status == StatusCode::NOT_FOUND => {
             return Err(Box::pin(unless_stale(prover, refusal)).await);
         }
         answered => answered?,
     };
     let signed = header_of(prover, &answer, signed).ok_or_else(catching_up)?;
-    let attested = Box::pin(attest(prover, signed, wait, large.as_mut())).await?;
+    let attested = Box::pin(attest(prover, signed, age, wait, large.as_mut())).await?;
     Ok(format.reply(&AttestedAnswer { answer, attested }, large))
 }
 
@@ -115,6 +117,7 @@ struct Answered {
     answer: ProofAnswer,
     /// The header that proving began under. It is kept, since its root may leave the window.
     signed: SignedHeader,
+    age: Age,
 }
 
 /// Admits a request or refuses it at once, so that overload makes no queue. A large one gets a pass,
@@ -127,7 +130,7 @@ async fn admit_and_prove(
     prover.require_caught_up()?;
     let _under_way = prover.requests.enter()?;
     let is_small = declared_bytes(&request).is_some_and(|size| size <= SMALL_BODY_BYTES);
-    let large = if is_small { None } else { Some(prover.large_requests.enter_owned()?) };
+    let mut large = if is_small { None } else { Some(prover.large_requests.enter_owned()?) };
     let catch_up = query(request.uri(), "catch_up")?.unwrap_or(false);
     let format = Format::named_by(&request, header::CONTENT_TYPE);
     let ProofRequest { batch, tags } =
@@ -136,7 +139,9 @@ async fn admit_and_prove(
     let (mut answered, freshness) = match batch {
         // Proved before the round, during which the oldest root could leave the window. `stale` is
         // then about this server, and not about the batch that was named.
-        Some(batch) => (prove_at(prover, batch, tags).await?, prover.freshness(catch_up).await),
+        Some(batch) => {
+            (prove_at(prover, batch, tags, large.as_mut()).await?, prover.freshness(catch_up).await)
+        }
         None => prove_newest(prover, tags, catch_up).await?,
     };
     answered.answer.stale = !freshness.is_fresh();
@@ -144,19 +149,34 @@ async fn admit_and_prove(
     Ok((answered, large))
 }
 
-/// At the batch that the user named: a pinned one, or one of the latest roots.
+/// At the batch that the user named: one of the latest roots, or else from the store.
 async fn prove_at(
     prover: &Prover,
     batch: BatchNumber,
     tags: Vec<Tag>,
+    large: Option<&mut OwnedPass>,
 ) -> Result<Answered, Refusal> {
-    let recent = match prover.reader.pin(batch) {
-        Ok(recent) => recent,
-        // Boxed, like every rare wait here, so that the usual request does not carry its state.
-        Err(_) => Box::pin(prover.recent_by(batch, Instant::now() + prover.batch_wait)).await?,
+    let recent = async {
+        let recent = match prover.reader.pin(batch) {
+            Ok(recent) => recent,
+            // Boxed, like every rare wait here, so that the usual request does not carry its state.
+            Err(_) => Box::pin(prover.recent_by(batch, Instant::now() + prover.batch_wait)).await?,
+        };
+        let signed = recent.published().signed;
+        let answer = routing::prove(prover, recent, tags.clone(), Leeway::None).await?;
+        Ok::<_, Refusal>(Answered { answer, signed, age: Age::Recent })
     };
-    let signed = recent.published().signed;
-    Ok(Answered { answer: routing::prove(prover, recent, tags, Leeway::None).await?, signed })
+    match recent.await {
+        Err(refusal) if refusal.status == StatusCode::GONE => {}
+        answered => return answered,
+    }
+    // It may take long, so it gives up its place among the recent ones.
+    if let Some(pass) = large {
+        *pass = prover.large_past_requests.enter_owned()?;
+    }
+    let signed = Box::pin(prover.past_header(batch)).await?;
+    let answer = Box::pin(prover.past.prove(signed.header, tags)).await?;
+    Ok(Answered { answer, signed, age: Age::Past })
 }
 
 /// At this server's newest batch, picked after the freshness round so that it is as new as can be.
@@ -185,24 +205,44 @@ async fn prove_newest(
     // before an earlier answer.
     let has_gone_back = answer.batch < answered;
     let freshness = if has_gone_back { Freshness::Stale } else { freshness.holding(answer.batch) };
-    Ok((Answered { answer, signed }, freshness))
+    Ok((Answered { answer, signed, age: Age::Recent }, freshness))
 }
 
 /// A batch's signed header, with the cosignatures and changes of key that a receipt needs.
 async fn root(prover: &Prover, batch: &str, request: &Request) -> Result<Response, Refusal> {
     prover.require_caught_up()?;
     let wait = Wait::of(request, Wanted::Cosigners(0), 0)?;
-    let signed = match (batch != "latest").then(|| parse(batch, "the batch")).transpose()? {
-        None => prover.newest()?.published().signed,
-        Some(batch) if let Ok(recent) = prover.reader.pin(batch) => recent.published().signed,
-        Some(batch) => {
-            let may_wait = Instant::now() < wait.deadline;
-            let _waiting = may_wait.then(|| prover.root_waits.enter()).transpose()?;
-            prover.recent_by(batch, wait.deadline).await?.published().signed
-        }
+    let (signed, age) = match (batch != "latest").then(|| parse(batch, "the batch")).transpose()? {
+        None => (prover.newest()?.published().signed, Age::Recent),
+        Some(batch) => header_by(prover, batch, wait.deadline).await?,
     };
-    let attested = attest(prover, signed, wait, None).await?;
+    let attested = attest(prover, signed, age, wait, None).await?;
     Ok(Format::named_by(request, header::ACCEPT).reply(&attested, None))
+}
+
+async fn header_by(
+    prover: &Prover,
+    batch: BatchNumber,
+    deadline: Instant,
+) -> Result<(SignedHeader, Age), Refusal> {
+    let recent = match prover.recent(batch) {
+        Err(not_yet) if not_yet.status == StatusCode::NOT_FOUND && Instant::now() < deadline => {
+            let _waiting = prover.root_waits.enter()?;
+            prover.recent_by(batch, deadline).await
+        }
+        recent => recent,
+    };
+    match recent.map(|recent| (recent.published().signed, Age::Recent)) {
+        Err(refusal) if refusal.status == StatusCode::GONE => {
+            Ok((prover.past_header(batch).await?, Age::Past))
+        }
+        found => found,
+    }
+}
+
+async fn holds(prover: &Prover) -> Result<Response, Refusal> {
+    prover.require_caught_up()?;
+    Ok(reply::json(&prover.past.holds().await?))
 }
 
 /// A verifier saved as a file must be able to ask. No answer depends on who asks, so there is

@@ -5,12 +5,21 @@ use std::time::Duration;
 use futures::FutureExt;
 use rootbook_protocol::{Attested, Cosignature, Header, SignedHeader, Trust};
 use rootbook_rpc::{Refusal, Request, query};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::prover::gate::OwnedPass;
+use crate::prover::past::Cosigned;
 use crate::prover::server::{Prover, catching_up};
 
 const LONGEST_WAIT_MS: u64 = 10_000;
+const STORE_PAUSE: Duration = Duration::from_millis(250);
+
+/// Whether a header is one of the latest roots, or came from the store.
+#[derive(Clone, Copy)]
+pub enum Age {
+    Recent,
+    Past,
+}
 
 /// The cosignatures that a caller waits for.
 #[derive(Clone, Copy)]
@@ -49,12 +58,26 @@ impl Wait {
 pub async fn attest(
     prover: &Prover,
     signed: SignedHeader,
+    age: Age,
     wait: Wait,
     large: Option<&mut OwnedPass>,
 ) -> Result<Attested, Refusal> {
     let header = &signed.header;
     let handovers = timeout(prover.batch_wait, prover.handovers.leading_to(header)).await;
     let handovers = handovers.map_err(|_| catching_up())?;
+    let cosignatures = match age {
+        Age::Recent => recent(prover, header, wait, large).await?,
+        Age::Past => Box::pin(past(prover, header, wait)).await?,
+    };
+    Ok(Attested { header: signed, handovers, cosignatures })
+}
+
+async fn recent(
+    prover: &Prover,
+    header: &Header,
+    wait: Wait,
+    large: Option<&mut OwnedPass>,
+) -> Result<Vec<Cosignature>, Refusal> {
     let is_enough = |held: &[Cosignature]| wait.wanted.is_met(&prover.trust.borrow(), header, held);
     let store = &prover.cosignature_store;
     let mut enough = std::pin::pin!(store.wait_for(header, is_enough));
@@ -70,5 +93,23 @@ pub async fn attest(
             timeout_at(wait.deadline, enough).await.unwrap_or_else(|_| store.cosignatures(header))
         }
     };
-    Ok(Attested { header: signed, handovers, cosignatures: held })
+    Ok(held)
+}
+
+/// Late ones reach this server's memory some seconds before they reach the store.
+async fn past(prover: &Prover, header: &Header, wait: Wait) -> Result<Vec<Cosignature>, Refusal> {
+    loop {
+        let Cosigned { checked: mut held, doubt } = prover.past.cosignatures(*header).await?;
+        held.extend(prover.cosignature_store.cosignatures(header));
+        held.sort_by_key(|one| (one.auditor, one.signature.0));
+        held.dedup();
+        let is_met = |wanted: Wanted| wanted.is_met(&prover.trust.borrow(), header, &held);
+        if is_met(wait.wanted) || Instant::now() >= wait.deadline {
+            // Too few would tell the user that the auditors never signed.
+            let is_short = !is_met(wait.wanted) || !is_met(Wanted::ByTrustFile);
+            return doubt.filter(|_| is_short).map_or(Ok(held), Err);
+        }
+        let _waiting = prover.root_waits.enter()?;
+        sleep_until(wait.deadline.min(Instant::now() + STORE_PAUSE)).await;
+    }
 }

@@ -1,4 +1,4 @@
-//! Serves proofs under the latest roots, and under pinned ones.
+//! Serves proofs under the latest roots, and under every older one that the store keeps.
 //!
 //! A proof server is a follower with a port for users. It answers once it has caught up, checks
 //! each proof before sending it, and asks the ledger nodes whether it may call the answer fresh.
@@ -11,7 +11,7 @@
 //!    server is up to date. That decides the answer's `stale` flag.
 //! 4. `routing` sends on the tags whose slices other servers hold, if there are any.
 //! 5. `Prover::prove` walks this server's own slices, on the same thread unless the list of tags is
-//!    long. For a pinned batch, `disk_proofs` reads the pin's files instead.
+//!    long. For an older batch, `past` reads the store instead.
 //! 6. `proving::checked` joins the walks, and verifies the proof as its user will.
 //! 7. `attesting` adds the root's header, and waits for its cosignatures.
 
@@ -23,6 +23,7 @@ mod handovers;
 mod members;
 mod meters;
 mod page;
+mod past;
 mod proving;
 mod routing;
 mod server;
@@ -46,8 +47,9 @@ use thread_local::ThreadLocal;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use past::Past;
 use server::{Prover, catching_up};
-pub use settings::{RoundSettings, RoutingSettings, Settings};
+pub use settings::{PastSettings, RoundSettings, RoutingSettings, Settings};
 
 /// Runs a proof server until `shutdown`. It fails only if it cannot start.
 pub async fn run(
@@ -70,12 +72,21 @@ pub async fn run(
     let feed = FeedClient::new(&host, transport.clone(), trust.clone(), sources, settings.feed);
     let follower =
         Follower::new(host.clone(), feed.clone(), settings.replica.clone()).with_short_slices(true);
+    let past = Past::new(
+        &host,
+        history.clone(),
+        follower.reader(),
+        feed.clone(),
+        trust.clone(),
+        &settings,
+    );
     let prover = Arc::new(Prover::new(
         &host,
         &transport,
         trust,
         &follower,
         cosignature_store.clone(),
+        past,
         &settings,
     ));
     let (watched, name) = (prover.clone(), transport.name().to_owned());
@@ -130,7 +141,7 @@ pub async fn run(
     let answer_member = {
         let (prover, transport) = (prover.clone(), transport.clone());
         let (feed, progress) = (feed.clone(), follower.progress());
-        move |caller, request| {
+        move |_, request| {
             // Until its accepted headers are read, it would answer wrongly that it has none.
             let may_answer_rollback_check = progress.borrow().has_read_accepted_log;
             let has_stored = || progress.borrow().accepted.is_some();
@@ -138,12 +149,7 @@ pub async fn run(
                 Some(answer) => Either::Left(ready(
                     may_answer_rollback_check.then_some(answer).ok_or_else(catching_up),
                 )),
-                None => Either::Right(members::handle(
-                    prover.clone(),
-                    transport.clone(),
-                    caller,
-                    request,
-                )),
+                None => Either::Right(members::handle(prover.clone(), transport.clone(), request)),
             }
         }
     };

@@ -6,7 +6,7 @@ use rootbook_protocol::{Proof, ProofAnswer, Root, Tag};
 use rootbook_replica::{Pinned, ProveError};
 
 /// The way from the root towards a path, and the entry there if there is one.
-type Walk = (PathProof, Option<OpenRecord>);
+pub type Walk = (PathProof, Option<OpenRecord>);
 
 /// An answer, and the entries that it is checked against.
 pub struct Proved {

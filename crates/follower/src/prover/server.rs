@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use rootbook_feed::{CosignatureStore, FeedClient, LiveTrust};
 use rootbook_io::{Host, Lane, Turns, reached};
-use rootbook_protocol::{BatchNumber, SliceRange, Tag};
-use rootbook_replica::{Follower, Phase, Pieces, PinError, Pinned, Progress, ProveError, Reader};
-use rootbook_rpc::{NodeStatus, Refusal, Role, State, Transport};
+use rootbook_protocol::{BatchNumber, SignedHeader, SliceRange, Tag};
+use rootbook_replica::{Follower, Phase, PinError, Pinned, Progress, ProveError, Reader};
+use rootbook_rpc::{NodeStatus, Refusal, Role, State, StatusCode, Transport};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -17,6 +17,7 @@ use crate::prover::freshness::{ALLOWED_LAG, Freshness, FreshnessChecker};
 use crate::prover::gate::Gate;
 use crate::prover::handovers::Handovers;
 use crate::prover::meters::Meters;
+use crate::prover::past::Past;
 use crate::prover::proving::{Proved, prove, prove_slowly};
 use crate::prover::routing::Holders;
 
@@ -37,11 +38,12 @@ pub struct Prover {
     pub handovers: Handovers,
     pub freshness_checker: FreshnessChecker,
     pub holders: Holders,
-    pub pieces: Pieces,
+    pub past: Arc<Past>,
     pub trust: LiveTrust,
     pub requests: Gate,
     pub large_requests: Arc<Gate>,
     pub large_waits: Arc<Gate>,
+    pub large_past_requests: Arc<Gate>,
     pub root_waits: Gate,
     pub batch_wait: Duration,
     pub meters: Meters,
@@ -65,6 +67,7 @@ impl Prover {
         trust: LiveTrust,
         follower: &Follower,
         cosignature_store: CosignatureStore,
+        past: Arc<Past>,
         settings: &Settings,
     ) -> Self {
         Self {
@@ -73,7 +76,7 @@ impl Prover {
             handovers: Handovers::default(),
             freshness_checker: FreshnessChecker::default(),
             holders: Holders::new(transport.clone(), settings.routing),
-            pieces: Pieces::without_blinders(host, follower.reader()),
+            past,
             disk_requests: Gate::new(
                 settings.pinned_requests_at_once,
                 "requests that read the disk",
@@ -87,6 +90,11 @@ impl Prover {
             large_waits: Gate::new(
                 settings.large_requests_at_once,
                 "large checks that await auditors",
+            )
+            .into(),
+            large_past_requests: Gate::new(
+                settings.large_requests_at_once,
+                "large requests about past batches",
             )
             .into(),
             root_waits: Gate::new(settings.root_waits_at_once, "waits for roots"),
@@ -193,9 +201,21 @@ impl Prover {
         self.recent(batch)
     }
 
-    /// One of the latest roots, or why it cannot be had.
+    /// One of the latest roots, or why it cannot be had. Its 410 is for other proof servers: a user's
+    /// request goes on to [`Self::past_header`].
     pub fn recent(&self, batch: BatchNumber) -> Result<Pinned, Refusal> {
         self.reader.pin(batch).map_err(|error| self.refuse(batch, error))
+    }
+
+    /// The header of a batch that has left the latest roots.
+    pub async fn past_header(&self, batch: BatchNumber) -> Result<SignedHeader, Refusal> {
+        match self.past.header(batch).await {
+            // It may well be among the latest roots, and another server will have it.
+            Err(gone) if gone.status == StatusCode::GONE && !self.reader.holds_full_window() => {
+                Err(catching_up())
+            }
+            header => header,
+        }
     }
 
     pub async fn wait_if_just_ahead(&self, batch: BatchNumber, deadline: Instant) {
@@ -215,11 +235,10 @@ impl Prover {
             PinError::NotYet { .. } => {
                 Refusal::not_found(format!("batch {batch} is not here yet: {error}"))
             }
-            PinError::TooOld { .. } if self.reader.holds_full_window() => {
-                Refusal::unavailable(format!("batch {batch} has left the latest roots: {error}"))
+            PinError::TooOld { .. } => {
+                Refusal::gone(format!("batch {batch} has left the latest roots: {error}"))
             }
-            // It may well be among the latest roots, and another server will have it.
-            PinError::TooOld { .. } | PinError::Empty => catching_up(),
+            PinError::Empty => catching_up(),
         }
     }
 

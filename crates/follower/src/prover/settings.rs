@@ -18,13 +18,14 @@ pub struct Settings {
     /// users who have few. That goes for each of these limits.
     pub requests_at_once: usize,
     /// Of those, requests with bodies over 2 KiB, counted until their answers have been read.
-    /// As many more may be waiting for cosignatures.
+    /// As many more may be waiting for cosignatures, and as many for the store.
     pub large_requests_at_once: usize,
     /// Checks and requests for roots that are waiting for a batch or for cosignatures. More get 503.
     pub root_waits_at_once: usize,
-    /// Requests for proofs that read the disk: of a pinned batch, or of a root that memory has no
-    /// room for. More get 503.
+    /// Requests that wait for the store, about batches before the latest roots. As many more may read
+    /// the disk, for a root that memory has no room for. More get 503.
     pub pinned_requests_at_once: usize,
+    pub past: PastSettings,
     pub rounds: RoundSettings,
     pub routing: RoutingSettings,
     pub limits: Limits,
@@ -43,6 +44,7 @@ impl Default for Settings {
             large_requests_at_once: 128,
             root_waits_at_once: 4_096,
             pinned_requests_at_once: 256,
+            past: PastSettings::default(),
             rounds: RoundSettings::default(),
             routing: RoutingSettings::default(),
             limits: Limits::default(),
@@ -50,6 +52,28 @@ impl Default for Settings {
             cosignature_store: CosignatureStoreSettings::default(),
             replica: rootbook_replica::Settings::default(),
         }
+    }
+}
+
+/// The ration for batches that have left the latest roots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PastSettings {
+    /// Steps under way. One reads a header or its cosignatures, or rebuilds one cell of the tree.
+    pub at_once: NonZero<u16>,
+    /// A request whose tags are in more cells gets 413, unless its batch is held.
+    pub cells_per_request: NonZero<usize>,
+    /// For the cells that were used last.
+    pub cache_mib: usize,
+    /// How long one step may take, with its wait for a turn. Then the request gets 503.
+    pub wait_ms: u64,
+}
+
+impl Default for PastSettings {
+    fn default() -> Self {
+        let at_once = const { NonZero::new(4).unwrap() };
+        let cells_per_request = const { NonZero::new(256).unwrap() };
+        Self { at_once, cells_per_request, cache_mib: 64, wait_ms: 10_000 }
     }
 }
 

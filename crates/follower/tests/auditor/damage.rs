@@ -125,10 +125,12 @@ async fn a_repair_never_lands_past_a_batch_whose_replay_differed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_open_auditor_judges_that_batch_from_a_pin_if_the_pieces_are_past_it() {
-    for is_bad in [false, true] {
-        let mut rig = Rig::new(Form::Open, 1).await;
-        let _prover = rig.world.add_prover().await;
+async fn an_auditor_judges_that_batch_from_a_stored_piece_if_the_live_ones_are_past_it() {
+    for (form, is_bad) in
+        [Form::Open, Form::Blind].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut rig = Rig::new(form, 1).await;
+        rig.world.feed_server().has_store = true;
         rig.start();
         rig.cosigns(rig.world.grow(4)).await;
         settle().await;

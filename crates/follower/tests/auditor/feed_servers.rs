@@ -280,17 +280,3 @@ async fn a_feed_server_whose_pieces_are_before_a_lost_batch_is_passed_over() {
         rig.cosigns(BatchNumber(20)).await;
     }
 }
-
-/// The rig runs no recorder, so the history is never opened.
-#[tokio::test(start_paused = true)]
-async fn it_does_not_deny_a_history_that_it_has_yet_to_open() {
-    for (history_days, stated) in [(0, Some(BatchNumber(3))), (30, None)] {
-        let mut rig = Rig::new(Form::Open, 1).await;
-        rig.settings.history_days = history_days;
-        rig.start();
-        let newest = rig.world.grow(2);
-        let report = || rig.world.feed_server().reports.last().cloned();
-        until("it reported", || report().is_some_and(|it| it.batch == Some(newest))).await;
-        assert_eq!(report().unwrap().history_from, stated);
-    }
-}

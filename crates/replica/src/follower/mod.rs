@@ -21,7 +21,7 @@ use rootbook_protocol::{
     BatchNumber, Encoded, Evidence, Finding, Form, OpenRecord, SignedHeader, TrustError,
 };
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
 pub use accepted_log::{
@@ -40,12 +40,14 @@ pub use sums::accepted_sums;
 use crate::batch_info::BatchInfo;
 use crate::dispute::confirm;
 use crate::replay::Mismatch;
-use crate::restore::{Goal, Sources};
+use crate::restore::{Duty, Goal, Sources};
 use crate::totals::StoredRecord;
 use crate::{Reader, Replica, RestoreError, Settings};
 
 /// How long each write may delay the report of a halt.
 const DISK_WAIT: Duration = Duration::from_secs(2);
+
+const LOOK_PAUSE: Duration = Duration::from_secs(60);
 
 /// Keeps a replica at the ledger's head, and runs its upkeep.
 pub struct Follower<R = OpenRecord> {
@@ -56,6 +58,8 @@ pub struct Follower<R = OpenRecord> {
     ages: Ages,
     /// Whether the sources have said that the next batch is no longer kept.
     is_outdated: bool,
+    /// When a proof server next asks how far behind it is.
+    next_look: Instant,
     /// Only an auditor has one.
     kept_header: Option<KeptHeader>,
     short_slices: ShortSlices,
@@ -64,6 +68,7 @@ pub struct Follower<R = OpenRecord> {
 /// Why the loop stopped taking batches.
 enum Stop {
     Damaged,
+    /// The next batch is no longer kept, or the head is too far to replay to.
     Gone,
     /// A short slice failed, and no source gave the plain one.
     Unexpanded,
@@ -89,7 +94,18 @@ impl<R: StoredRecord> Follower<R> {
         let ages = Ages::new(&host);
         let (replica, progress) = (Replica::new(host, settings), watch::Sender::new(start));
         let (totals, is_outdated, kept_header, short_slices) = Default::default();
-        Self { replica, feed, progress, totals, ages, is_outdated, kept_header, short_slices }
+        let next_look = Instant::now();
+        Self {
+            replica,
+            feed,
+            progress,
+            totals,
+            ages,
+            is_outdated,
+            next_look,
+            kept_header,
+            short_slices,
+        }
     }
 
     /// For one that vouches for what it accepts. It refuses another member's folder, and halts on a
@@ -251,6 +267,8 @@ impl<R: StoredRecord> Follower<R> {
     ) -> Stop {
         let reader = self.reader();
         let mut batches = self.short_slices.follow(&self.feed, start.signed, R::FORM, start.slices);
+        let far = 2 * u64::from(self.replica.settings.longest_replay_batches);
+        let mut looking = pin!(head_at(self.feed.clone(), self.next_look));
         loop {
             // Falling behind is better than being killed for memory.
             let next = async {
@@ -264,6 +282,14 @@ impl<R: StoredRecord> Follower<R> {
                     continue;
                 }
                 () = reader.damaged() => return Stop::Damaged,
+                head = &mut looking, if self.kept_header.is_none() => {
+                    self.next_look = Instant::now() + LOOK_PAUSE;
+                    if head > reader.window().map(|held| *held.end() + far) {
+                        return Stop::Gone;
+                    }
+                    looking.set(head_at(self.feed.clone(), self.next_look));
+                    continue;
+                }
                 batch = next, if !pending.is_full() => batch,
             };
             // The feed has checked the signature, the link, the asset list and the plain slices.
@@ -352,6 +378,7 @@ impl<R: StoredRecord> Follower<R> {
         let batch = before.map_or(BatchNumber::GENESIS, |before| before.batch());
         let goal = Goal {
             batch,
+            duty: if self.kept_header.is_some() { Duty::Auditing } else { Duty::Proving },
             merge_until: batch,
             is_exact: files.is_next_unjudged(),
             awaits_unread: self.kept_header.is_some() && before.is_some(),
@@ -401,7 +428,13 @@ impl<R: StoredRecord> Follower<R> {
         let stopgaps = self.provable(files);
         let Some(&last) = stopgaps.last() else { return };
         let batch = last.header.batch;
-        let goal = Goal { is_exact: true, anchor: Some(last), stopgaps, ..Goal::at_least(batch) };
+        let goal = Goal {
+            duty: Duty::Proving,
+            is_exact: true,
+            anchor: Some(last),
+            stopgaps,
+            ..Goal::at_least(batch)
+        };
         match self.replica.reach(&Sources::new(&self.feed, None, R::FORM), &goal, &drop).await {
             // A segment from another disk may have carried it further.
             Ok(repaired) if self.replica.info().batch() == batch => {
@@ -457,6 +490,11 @@ impl<R: StoredRecord> Follower<R> {
             progress.evidence = evidence.map(Arc::new);
         });
     }
+}
+
+async fn head_at(feed: FeedClient, time: Instant) -> Option<BatchNumber> {
+    sleep_until(time).await;
+    Some(feed.head().await.ok()?.batch())
 }
 
 fn describe(finding: Option<Finding>) -> String {

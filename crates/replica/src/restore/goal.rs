@@ -17,9 +17,21 @@ pub enum RestoreError {
     FalseTotals { batch: BatchNumber, slice: usize },
 }
 
+/// What a tree is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Duty {
+    /// It takes no pieces from the store, since it is sent only the deltas that caches have.
+    Ledger,
+    /// It replays every batch that is kept.
+    Auditing,
+    /// It needs only the latest roots.
+    Proving,
+}
+
 /// The batch at which a restore should end.
 pub struct Goal {
     pub batch: BatchNumber,
+    pub duty: Duty,
     /// Whether to wait for ever rather than land on a later batch.
     pub is_exact: bool,
     /// Whether to wait a while for a segment that cannot be read, rather than land on a later batch.
@@ -35,9 +47,15 @@ pub struct Goal {
 }
 
 impl Goal {
+    /// Whether new pieces are as good as a replay.
+    pub fn may_skip(&self) -> bool {
+        self.duty == Duty::Proving && !self.is_exact
+    }
+
     pub fn at_least(batch: BatchNumber) -> Self {
         Self {
             batch,
+            duty: Duty::Ledger,
             is_exact: false,
             awaits_unread: false,
             anchor: None,

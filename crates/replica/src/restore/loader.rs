@@ -6,21 +6,22 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rootbook_feed::{Failures, FeedError};
 use rootbook_io::{Lane, Workers};
-use rootbook_protocol::{BatchNumber, Form, SliceHead, Totals};
+use rootbook_protocol::{BatchNumber, Totals};
 use rootbook_store::{Error, Store};
 
 use super::merged::MergedDeltas;
-use super::{AttemptError, Goal, PieceReader, RestoreError, Sources};
-use crate::Reader;
+use super::{AttemptError, Duty, Goal, PieceReader, RestoreError, Sources};
 use crate::dispute::fetch_blinder;
 use crate::slice::Slice;
 use crate::totals::{SliceTotals, StoredRecord, count_in};
+use crate::{Reader, Settings};
 
 pub struct SliceLoader<'a> {
     pub workers: Arc<dyn Workers>,
     pub store: Store,
     pub sources: &'a Sources<'a>,
     pub goal: &'a Goal,
+    pub settings: Settings,
     pub unread: Arc<Mutex<Failures<usize>>>,
 }
 
@@ -112,11 +113,7 @@ impl SliceLoader<'_> {
         earliest: BatchNumber,
         attempt: usize,
     ) -> Result<Slice<R>, AttemptError> {
-        let mut piece = PieceReader::start(self.sources.feed, R::FORM, slice, attempt).await?;
-        let pinned = self.pinned_instead::<R>(piece.head, earliest, attempt).await;
-        // A pin has no blinder. As with a segment, the subtree vouches for its totals.
-        let blinder = piece.head.blinder.filter(|_| pinned.is_none());
-        piece = pinned.unwrap_or(piece);
+        let mut piece = self.start_piece::<R>(slice, earliest, attempt).await?;
         let head = piece.head;
         if head.batch < earliest {
             return Err(piece.refuse("is older than any delta that is kept").into());
@@ -157,7 +154,7 @@ impl SliceLoader<'_> {
         let loaded = self.workers.run(Lane::Compute, move || loader.finish(&assets)).await;
         let loaded = loaded.map_err(|error| not_loaded(&piece, error))?;
 
-        let slice_totals = SliceTotals::new(totals, blinder);
+        let slice_totals = SliceTotals::new(totals, head.blinder);
         if loaded.subtree() != signed.subtree {
             return Err(piece.refuse("has another subtree than the ledger signed").into());
         } else if slice_totals.contradict(signed.totals) {
@@ -174,21 +171,36 @@ impl SliceLoader<'_> {
         Ok(Slice::new(tree.map_err(AttemptError::transient)?, slice_totals, info))
     }
 
-    /// A pin to replay from, if `offered` is past a batch that may not be skipped. Pins are open. One
-    /// can be a day old, so it does not replace a segment that the disk may yet read.
-    async fn pinned_instead<R: StoredRecord>(
+    /// A follower turns to the store if the ledger has no piece, or only one that is too old, or past a
+    /// batch that may not be skipped.
+    async fn start_piece<R: StoredRecord>(
         &self,
-        offered: SliceHead,
+        slice: usize,
         earliest: BatchNumber,
         attempt: usize,
-    ) -> Option<PieceReader> {
-        let (slice, goal) = (offered.slice, self.goal);
-        let is_too_late = goal.is_exact && offered.batch > goal.batch;
-        if !is_too_late || R::FORM != Form::Open || self.unread.lock().is_awaited(&slice) {
-            return None;
+    ) -> Result<PieceReader, FeedError> {
+        let Self { sources: Sources { feed, .. }, goal, .. } = self;
+        let open = |piece| PieceReader::open(piece, R::FORM, slice);
+        let end = match (goal.duty, feed.newest_seen()) {
+            (Duty::Ledger, _) => return open(feed.piece(R::FORM, slice, attempt).await?).await,
+            (_, Some(seen)) if goal.anchor.is_none() || goal.may_skip() => {
+                goal.batch.max(seen.header.batch)
+            }
+            _ => goal.batch,
+        };
+        let near = end.saturating_sub(self.settings.retained_versions() as u64 - 1).max(earliest);
+        let offered = open(feed.any_piece(R::FORM, slice, near, attempt).await?).await?;
+        let batch = offered.head.batch;
+        let is_too_old = batch < earliest
+            || (goal.may_skip()
+                && near.saturating_since(batch) > self.settings.longest_replay_batches.into());
+        let is_too_new = goal.is_exact && (near..batch).contains(&goal.batch);
+        if (is_too_old || is_too_new)
+            && let Some(stored) = feed.stored_piece(R::FORM, slice, near, attempt).await
+        {
+            return open(stored).await;
         }
-        let piece = self.sources.feed.pinned_piece(slice, earliest..=goal.batch, attempt).await?;
-        PieceReader::open(piece, Form::Open, slice).await.ok()
+        Ok(offered)
     }
 }
 

@@ -32,7 +32,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub use bounded::BoundedRestoreError;
 use goal::AttemptError;
-pub use goal::{Goal, RestoreError};
+pub use goal::{Duty, Goal, RestoreError};
 use loader::SliceLoader;
 use merged::Stride;
 pub use piece::PieceReader;
@@ -162,7 +162,15 @@ impl<R: StoredRecord> Restore<'_, R> {
         let Layout { store, range } = self.layout().await?;
         let workers = self.replica.host.workers.clone();
         let unread = self.unread.clone();
-        let loader = SliceLoader { workers, store, sources: self.sources, goal: self.goal, unread };
+        let settings = self.replica.settings.clone();
+        let loader = SliceLoader {
+            workers,
+            store,
+            sources: self.sources,
+            goal: self.goal,
+            settings,
+            unread,
+        };
 
         let outdated = self.outdated_slices().await;
         self.hand_to_upkeep(&outdated).await;
@@ -172,6 +180,11 @@ impl<R: StoredRecord> Restore<'_, R> {
         self.fetch_pieces(&loader, range, outdated).await?;
         reached!("replica: it has every slice");
 
+        let far_behind = self.far_behind();
+        if !far_behind.is_empty() {
+            self.hand_to_upkeep(&far_behind).await;
+            self.fetch_pieces(&loader, range, far_behind).await?;
+        }
         self.hand_to_upkeep(&BTreeMap::new()).await;
         self.replay().await
     }
@@ -221,6 +234,17 @@ impl<R: StoredRecord> Restore<'_, R> {
             outdated.extend(is_gone.then_some((slice, next)));
         }
         outdated
+    }
+
+    /// The slices that are quicker fetched than replayed, each with its batch.
+    fn far_behind(&self) -> BTreeMap<usize, BatchNumber> {
+        let earliest =
+            self.target().saturating_sub(self.replica.settings.longest_replay_batches.into());
+        // Up to the goal it is a restart, however seldom its segments were written.
+        let is_far = self.goal.may_skip() && earliest > self.goal.batch;
+        let slices =
+            self.replica.slices.values().filter(|slice| is_far && slice.batch() < earliest);
+        slices.map(|slice| (slice.number(), slice.batch())).collect()
     }
 
     /// Hands the slices to the upkeep, but for those whose segments are about to be replaced.

@@ -2,7 +2,7 @@
 
 use bytes::{Bytes, BytesMut};
 use futures::StreamExt;
-use rootbook_feed::{Chunks, FeedClient, FeedError, Piece};
+use rootbook_feed::{Chunks, FeedError, Piece};
 use rootbook_protocol::{Encoded, Form, SliceHead};
 
 /// About a MiB.
@@ -22,20 +22,6 @@ struct Arriving {
 }
 
 impl PieceReader {
-    /// Each `attempt` begins with another source. A proof server whose feed has no piece takes
-    /// another's. That has no blinder, like a segment from its own disk.
-    pub async fn start(
-        feed: &FeedClient,
-        form: Form,
-        slice: usize,
-        attempt: usize,
-    ) -> Result<Self, FeedError> {
-        let (piece, is_of_proof_server) = feed.any_piece(form, slice, attempt).await?;
-        let mut reader = Self::open(piece, form, slice).await?;
-        reader.head.blinder.take_if(|_| is_of_proof_server);
-        Ok(reader)
-    }
-
     pub async fn open(piece: Piece, form: Form, slice: usize) -> Result<Self, FeedError> {
         let Piece { source, chunks } = piece;
         let mut arriving = Arriving { source, chunks, unread: BytesMut::new() };

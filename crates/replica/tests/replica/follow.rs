@@ -62,6 +62,31 @@ async fn the_last_hundred_roots_are_provable_after_a_join_and_after_a_restart() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_that_is_far_behind_takes_pieces_though_every_delta_is_kept() {
+    for (live, loses_a_segment) in [(56, false), (56, true), (0, false)] {
+        let (world, disk) = (World::new(Chain::new(2, 30), 1).await, MemoryDisk::new());
+        let settings = Settings { longest_replay_batches: 10, ..settings(4) };
+        start(&world, &disk, settings.clone()).reaches(world.grow(5)).await;
+        settle().await;
+        let disk = disk.power_cut(1);
+        if loses_a_segment {
+            let segments = rootbook_io::Disk::folder(&disk, SEGMENTS_FOLDER).unwrap();
+            segments.remove(&segment_name(1)).unwrap();
+        }
+        let head = world.grow(55);
+        world.feed_server().pieces = vec![BatchNumber(live); 4];
+        world.feed_server().has_store = live == 0;
+        // A replay would never get past this.
+        world.feed_server().tamper = Some(Box::new(|name, bytes| {
+            bytes[0] ^= u8::from(name.starts_with("slice 30 "));
+        }));
+        let restarted = start(&world, &disk, settings);
+        restarted.reaches(head).await;
+        prove_everything(&restarted.reader, &world.chain(), head - 3);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_scrub_finds_a_flipped_bit_and_the_whole_window_is_mended() {
     let (world, disk) = (World::new(Chain::new(2, 200), 1).await, MemoryDisk::new());
     let follower = start(&world, &disk, Settings { scrub_records_per_s: 1000, ..settings(4) });

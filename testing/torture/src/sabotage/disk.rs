@@ -102,6 +102,10 @@ impl Disk for FaultyDisk {
         self.saboteur.unsynced.lock().sync_folder(&self.path, covered)
     }
 
+    fn existing_folder(&self, name: &str) -> io::Result<Option<Arc<dyn Disk>>> {
+        self.real.existing_folder(name)?.map(|_| self.folder(name)).transpose()
+    }
+
     fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
         let real = self.real.folder(name)?;
         Ok(Arc::new(Self::new(real, self.path.join(name), self.saboteur.clone())))

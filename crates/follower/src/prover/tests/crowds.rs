@@ -9,7 +9,7 @@ use super::*;
 async fn a_mixed_crowd_is_answered_as_each_would_be_alone() {
     let mut ledger = Ledger::start().await;
     ledger.publish(110).await;
-    let Running { server, .. } = Running::start_alone(&ledger).await;
+    let Running { server, .. } = Running::start(&ledger, patient()).await;
     let ask = async |number: u64| {
         let batch = (!number.is_multiple_of(3)).then_some(number % 111);
         let accounts = number..number + [1, 1, 2, 16, 17][number as usize % 5];

@@ -9,8 +9,10 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use rootbook_archive::{Command, History, Life, Policy, Run};
 use rootbook_feed::{Archive, Batch, Chunks, CosignatureStore, FeedServer, LiveTrust, Pieces};
 use rootbook_io::{Host, Listener, MemoryDisk, Network, Stream, Tcp};
+use rootbook_objects::MemoryStore;
 use rootbook_protocol::*;
 use rootbook_protocol::{BatchId, BatchNumber};
 use rootbook_rpc::{Member, Refusal, Request, Role, Roster, Transport, reply};
@@ -82,6 +84,8 @@ pub struct Ledger {
     pub trust: LiveTrust,
     pub switches: Arc<Switches>,
     pub headers: Vec<Header>,
+    pub store: MemoryStore,
+    pub history: History,
     /// The seed of the key that the next header hands over to.
     pub next_key: u8,
     signing_key: u8,
@@ -108,7 +112,9 @@ impl Ledger {
         let host = Host::inline(MemoryDisk::new());
         let genesis = batch(None, 0, 0);
         Archive::found(&*host.disk, (*genesis.published).clone(), assets()).unwrap();
-        let archive = Archive::open(&host, Default::default()).await.unwrap();
+        let store = MemoryStore::new(0);
+        let history = found(&store, &genesis).await;
+        let archive = Archive::open_over(&host, Default::default(), history.clone()).await.unwrap();
         let cosignature_store =
             CosignatureStore::open(&host, trust.clone(), Default::default()).await.unwrap();
         let feed = FeedServer::new(
@@ -124,7 +130,8 @@ impl Ledger {
         let handler = move |caller, request: Request| {
             let seal = head.borrow().as_ref().unwrap().batch() + watched.seals_ahead.load(SeqCst);
             let (feed, is_down) = (feed.clone(), watched.seals_are_down.load(SeqCst));
-            let has_no_pieces = watched.has_no_pieces.load(SeqCst);
+            let has_no_pieces =
+                watched.has_no_pieces.load(SeqCst) && request.uri().query().is_none();
             async move {
                 match request.uri().path() {
                     path if has_no_pieces && path.starts_with("/v1/pieces/") => {
@@ -146,6 +153,8 @@ impl Ledger {
             trust,
             switches,
             headers,
+            store,
+            history,
             next_key: 0,
             signing_key: 0,
             archive,
@@ -159,7 +168,7 @@ impl Ledger {
             let batch = batch(self.headers.last(), self.signing_key, self.next_key);
             self.signing_key = self.next_key;
             self.headers.push(*batch.header());
-            self.archive.append(batch).await.unwrap();
+            self.append(batch).await;
         }
     }
 
@@ -170,7 +179,30 @@ impl Ledger {
         table[0].totals = Digest::ZERO;
         header.table = SliceSummary::table_digest(&table);
         let published = Arc::new(Published { signed: header.sign(&key(self.signing_key)), table });
-        self.archive.append(Batch { published, ..sound }).await.unwrap();
+        self.append(Batch { published, ..sound }).await;
+    }
+
+    async fn append(&self, batch: Batch) {
+        self.history.unfounded(slicing()).put_batch(&batch.published, &batch.slices).await.unwrap();
+        self.archive.append(batch).await.unwrap();
+    }
+
+    pub async fn command(&self, command: Command) {
+        self.history.change(&command).await.unwrap().unwrap();
+    }
+
+    /// Raises the store's floor.
+    pub async fn keep_from(&self, floor: u64) {
+        let to = BatchNumber(floor);
+        self.command(Command::Keep { ms: 0 }).await;
+        self.command(Command::Tick { running_ms: 1, stored: to + 1000 }).await;
+        let kept = self.history.current().await.unwrap();
+        let snapshots = kept.policy.snapshots_for_floor(to);
+        for batch in &snapshots {
+            let header = &self.headers[batch.0 as usize];
+            kept.store.derive_snapshot(Run::FROM_GENESIS, Life::Lasting, header).await.unwrap();
+        }
+        self.command(Command::RaiseFloor { to, snapshots }).await;
     }
 
     pub async fn cosign(&self, batch: usize) {
@@ -179,6 +211,21 @@ impl Ledger {
             Cosignature::new(header, Form::Open, header.slicing.all(), BatchNumber(0), &key(100));
         self.cosignature_store.add(vec![cosignature]).await.unwrap();
     }
+}
+
+async fn found(objects: &MemoryStore, genesis: &Batch) -> History {
+    let history = History::new(objects.objects(), LEDGER);
+    let store = history.unfounded(slicing());
+    store.put_assets(genesis.header(), &assets()).await.unwrap();
+    let blinders = [0, 1].map(|slice| SECRET.blinder(&LEDGER, BatchNumber(0), slice));
+    let snapshot = store.begin_snapshot(Life::Lasting, (*genesis.published).clone(), &blinders);
+    let snapshot = snapshot.await.unwrap();
+    let all = [0, 1].map(|slice| entries(slice, BatchNumber(0))).concat();
+    let part = snapshot.put_part(snapshot.parts().next().unwrap(), &all).await.unwrap();
+    snapshot.finish(vec![part]).await.unwrap();
+    let policy = Policy::new(vec![Run::FROM_GENESIS], Policy::DEFAULT_KEEP_MS);
+    history.found(slicing(), policy).await.unwrap();
+    history
 }
 
 pub fn transport(network: &Arc<FreePorts>, name: &str) -> Transport {

@@ -5,6 +5,7 @@ mod crowds;
 mod halting;
 mod ledger;
 mod overload;
+mod past;
 mod ranges;
 mod refusals;
 mod rollback_answer;
@@ -15,7 +16,6 @@ use std::time::Duration;
 use rootbook_archive::History;
 use rootbook_client::prove::{FetchError, ProofClient, ProofServer};
 use rootbook_io::MemoryDisk;
-use rootbook_objects::MemoryStore;
 use rootbook_protocol::BatchNumber;
 use rootbook_protocol::*;
 use rootbook_rpc::{Method, NodeStatus, Peer, State, header};
@@ -70,7 +70,7 @@ impl Running {
         let host = Host { network: ledger.network.clone(), ..host };
         let (url, trust) = (format!("http://{}", settings.public_address), ledger.trust.clone());
         let shutdown = CancellationToken::new();
-        let history = History::new(MemoryStore::new(0).objects(), trust.borrow().ledger);
+        let history = History::new(ledger.store.objects(), trust.borrow().ledger);
         let task = tokio::spawn(run(
             host,
             transport.clone(),
@@ -94,17 +94,6 @@ impl Running {
 
     async fn start(ledger: &Ledger, settings: Settings) -> Self {
         let running = Self::spawn(ledger, MemoryDisk::new(), settings);
-        eventually(async || running.server.ready().await.ok()).await;
-        running
-    }
-
-    /// With no other proof server in its roster, whose silence could hide a pin.
-    async fn start_alone(ledger: &Ledger) -> Self {
-        let transport = transport(&ledger.network, "prover-1");
-        let mut members = transport.roster().members().to_vec();
-        members.retain(|member| !["prover-2", "prover-3"].contains(&&*member.name));
-        transport.set_roster(rootbook_rpc::Roster::new(members).unwrap());
-        let running = Self::spawn_as(ledger, transport, MemoryDisk::new(), patient());
         eventually(async || running.server.ready().await.ok()).await;
         running
     }
@@ -145,7 +134,8 @@ fn check(ledger: &Ledger, answer: &ProofAnswer, accounts: impl IntoIterator<Item
 async fn the_latest_hundred_roots_are_provable_and_older_ones_are_refused() {
     let mut ledger = Ledger::start().await;
     ledger.publish(130).await;
-    let Running { server, .. } = Running::start_alone(&ledger).await;
+    ledger.keep_from(31).await;
+    let Running { server, .. } = Running::start(&ledger, patient()).await;
     for batch in (31..=130).map(BatchNumber) {
         let answer = server.fetch(&request(Some(batch), 0..4)).await.unwrap();
         assert_eq!((answer.batch, answer.stale), (batch, false));

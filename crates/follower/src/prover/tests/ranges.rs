@@ -97,7 +97,7 @@ async fn any_server_gives_one_proof_for_tags_in_any_ranges() {
     for Running { server, .. } in &servers {
         let one_each = [0, 1].map(|slice| accounts_in(slice).take(1).collect());
         for accounts in one_each.into_iter().chain([vec![9, 2, 1, 9, 0, 3], (0..1000).collect()]) {
-            for batch in [None, Some(11), Some(60)] {
+            for batch in [None, Some(10), Some(11), Some(60)] {
                 let answer =
                     server.fetch(&request(batch.map(BatchNumber), accounts.clone())).await.unwrap();
                 assert_eq!(
@@ -107,15 +107,6 @@ async fn any_server_gives_one_proof_for_tags_in_any_ranges() {
                 check(&ledger, &answer, accounts.clone());
             }
         }
-        let unknown =
-            server.fetch(&request(Some(BatchNumber(10)), 0..20)).await.unwrap_err().to_string();
-        assert!(unknown.contains("cannot tell whether it is pinned"), "{unknown}");
-    }
-    let _third = start(&ledger, 3, patient()).await;
-    for Running { server, .. } in &servers {
-        let fetch = async || server.fetch(&request(Some(BatchNumber(10)), 0..20)).await;
-        eventually(async || matches!(fetch().await, Err(FetchError::TooOld(_))).then_some(()))
-            .await;
     }
 }
 
@@ -390,18 +381,4 @@ async fn the_only_holder_is_given_up_on_once_it_is_silent() {
     impostor(&ledger, |_| std::future::pending()).await;
     let refused = front.server.fetch(&request(Some(BatchNumber(0)), 0..20)).await;
     assert!(matches!(refused, Err(FetchError::Unavailable(_))));
-}
-
-#[tokio::test]
-async fn an_empty_server_whose_feed_has_no_pieces_takes_its_twins() {
-    let mut ledger = Ledger::start().await;
-    let _others = (start(&ledger, 1, patient()).await, start(&ledger, 3, patient()).await);
-    ledger.publish(5).await;
-    ledger.switches.has_no_pieces.store(true, SeqCst);
-    let Running { server, .. } = start(&ledger, 2, patient()).await;
-    ledger.publish(1).await;
-    for batch in [0, 5, 6].map(BatchNumber) {
-        let answer = server.fetch(&request(Some(batch), accounts_in(1))).await.unwrap();
-        check(&ledger, &answer, accounts_in(1));
-    }
 }

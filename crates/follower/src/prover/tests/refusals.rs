@@ -37,8 +37,16 @@ async fn bare_server(ledger: &Ledger, workers: Arc<dyn Workers>) -> Arc<Prover> 
         FeedClient::new(&host, transport.clone(), trust.clone(), Sources::Ledgers, settings.feed);
     let follower = Follower::new(host.clone(), feed.clone(), settings.replica.clone());
     let store = CosignatureStore::open(&host, trust.clone(), Default::default()).await.unwrap();
+    let past = Past::new(
+        &host,
+        ledger.history.clone(),
+        follower.reader(),
+        feed.clone(),
+        trust.clone(),
+        &settings,
+    );
     let proving = Host { workers, ..host };
-    let prover = Prover::new(&proving, &transport, trust, &follower, store, &settings);
+    let prover = Prover::new(&proving, &transport, trust, &follower, store, past, &settings);
     tokio::spawn(follower.run(|_| {}, CancellationToken::new()));
     tokio::select! {
         () = prover.catch_up(&feed) => {}

@@ -9,7 +9,6 @@ use futures::stream;
 use parking_lot::{Mutex, MutexGuard};
 use rootbook_feed::calls::Report;
 use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Evidence, Form, FrameKind, SliceRange};
-use rootbook_protocol::{Blinder, SliceHead};
 use rootbook_rpc::{Refusal, Request, Response, StatusCode, Transport};
 use rootbook_rpc::{parse, query, read_body, read_json, reply, segments};
 use tokio::time::sleep;
@@ -37,6 +36,8 @@ pub struct FeedServerState {
     pub pieces: Vec<BatchNumber>,
     /// The batches of the next pieces to be asked for, of whichever slice, in place of those.
     pub next_pieces: VecDeque<BatchNumber>,
+    /// Whether it gives pieces at any kept batch.
+    pub has_store: bool,
     pub tamper: Option<Tamper>,
     /// The slices whose pieces have been asked for.
     pub pieces_served: Vec<usize>,
@@ -60,6 +61,7 @@ impl TestServer {
             refused: 0,
             kept_from: BatchNumber(0),
             next_pieces: VecDeque::new(),
+            has_store: false,
             tamper: None,
             pieces_served: Vec::new(),
             posting_time: Duration::ZERO,
@@ -136,6 +138,15 @@ impl TestServer {
                 let (from, count) = (query(&uri, "from")?.unwrap(), query(&uri, "count")?.unwrap());
                 return self.lock().headers(from, count).map(reply::bytes);
             }
+            ["pieces", form, slice] if let Some(near) = query::<BatchNumber>(&uri, "near")? => {
+                let state = self.lock();
+                let near = near.clamp(state.kept_from, state.chain.head());
+                let piece = state.chain.piece(near, parse(form, "form")?, parse(slice, "slice")?);
+                return state
+                    .has_store
+                    .then(|| reply::bytes(piece))
+                    .ok_or(Refusal::unavailable("no store"));
+            }
             ref path => return self.lock().get(path).map(reply::bytes),
         }
         Ok(reply::empty())
@@ -197,17 +208,6 @@ impl FeedServerState {
             ["assets", count] => {
                 let newest = &self.chain.at(self.chain.head()).assets;
                 Ok(newest.prefix(parse(count, "count")?).unwrap().encode())
-            }
-            ["pins"] => {
-                let (batch, slices) = (self.pieces[0], self.chain.slicing.all());
-                Ok(format!(r#"{{"pins":[{{"batch":{batch},"slices":["{slices}"]}}]}}"#).into())
-            }
-            ["pins", batch, slice] => {
-                let (batch, slice) = (parse(batch, "batch")?, parse(slice, "slice")?);
-                let piece = self.chain.piece(batch, Form::Open, slice);
-                let (head, records) = piece.split_at(Form::Open.head_bytes());
-                let head = SliceHead::decode(head).unwrap();
-                Ok([&SliceHead { blinder: Some(Blinder::ZERO), ..head }.encode(), records].concat())
             }
             ["pieces", form, slice] => {
                 let slice: usize = parse(slice, "slice")?;

@@ -54,16 +54,6 @@ impl World {
         Self { feed_servers, caller: "follower", network, roster, _serving: shutdown.drop_guard() }
     }
 
-    /// Adds a proof server, which has pinned the batch of its first piece.
-    pub async fn add_prover(&mut self) -> TestServer {
-        let (name, address) = ("prover-1".into(), Some("prover-1:1".into()));
-        let relay = self.roster.members()[0].clone();
-        let prover = Member { name, address, role: Role::Prover, key: [254; 32], ..relay };
-        self.roster = Roster::new([self.roster.members(), &[prover]].concat()).unwrap();
-        let transport = Transport::plain(self.network.clone(), "prover-1", self.roster.clone());
-        TestServer::start(transport, self.chain(), CancellationToken::new()).await
-    }
-
     /// The first feed server, which a follower prefers.
     pub fn feed_server(&self) -> parking_lot::MutexGuard<'_, FeedServerState> {
         self.feed_servers[0].lock()

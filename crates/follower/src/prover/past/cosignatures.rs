@@ -1,0 +1,33 @@
+//! The cosignatures that the store has for a past header.
+
+use std::sync::Arc;
+
+use rootbook_protocol::Header;
+use rootbook_rpc::Refusal;
+use tokio::time::Instant;
+
+use super::{Cosigned, Past, RECHECK_AFTER};
+
+impl Past {
+    pub async fn cosignatures(self: &Arc<Self>, header: Header) -> Result<Cosigned, Refusal> {
+        match self.cosignatures.get(header.batch) {
+            Some((asked, cosigned)) if asked.elapsed() < RECHECK_AFTER => Ok(cosigned),
+            _ => {
+                self.in_turn(|past| async move { Ok(past.read_cosignatures(&header).await) }).await
+            }
+        }
+    }
+
+    async fn read_cosignatures(&self, header: &Header) -> Cosigned {
+        let asked = Instant::now();
+        let mut read = self.history.unfounded(header.slicing).cosignatures(header.batch).await;
+        let trust = self.trust.borrow().clone();
+        read.found.retain(|one| {
+            one.is_about(header) && trust.auditor_of(one).is_some() && one.is_signed()
+        });
+        let doubt = read.doubt.map(|error| self.unreadable(error));
+        let cosigned = Cosigned { checked: read.found, doubt };
+        self.cosignatures.put(header.batch, (asked, cosigned.clone()), 1);
+        cosigned
+    }
+}

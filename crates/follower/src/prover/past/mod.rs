@@ -1,0 +1,164 @@
+//! Answers from the store, about kept batches that have left the latest roots.
+//!
+//! Anybody may ask, and a proof costs a thousand times what a recent one does. So the work is cut into
+//! steps, which take turns on low-priority threads. A request holds little between its steps, and a
+//! long one goes to the back of the queue after each.
+
+mod cells;
+mod cosignatures;
+mod headers;
+mod holds;
+mod lately;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rootbook_archive::{Cell, History, HistoryError, Kept, PastBatch, Run};
+use rootbook_feed::{FeedClient, LiveTrust};
+use rootbook_io::{Counter, Host, Lane, Workers, drive};
+use rootbook_protocol::{BatchNumber, Cosignature, Header, SignedHeader};
+use rootbook_replica::Reader;
+use rootbook_rpc::Refusal;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout};
+
+use self::lately::Lately;
+use crate::prover::gate::Gate;
+use crate::prover::settings::{PastSettings, Settings};
+
+/// How long it goes by what the store said of things that change: the policy, and cosignatures.
+const RECHECK_AFTER: Duration = Duration::from_secs(1);
+const COMPLAINT_PAUSE: Duration = Duration::from_secs(60);
+/// More than there can be holds.
+const HEADERS_KEPT: usize = 16_384;
+/// Each may remember up to 64 MiB.
+const OPEN_BATCHES: usize = 4;
+const COSIGNED_BATCHES_KEPT: usize = 256;
+
+#[derive(Clone)]
+pub struct Cosigned {
+    /// Of exactly one header, by auditors who are enrolled.
+    pub checked: Vec<Cosignature>,
+    /// Set if the store may have more, which it could not give.
+    pub doubt: Option<Refusal>,
+}
+
+pub struct Past {
+    workers: Arc<dyn Workers>,
+    history: History,
+    reader: Reader,
+    feed: FeedClient,
+    trust: LiveTrust,
+    settings: PastSettings,
+    queue: Gate,
+    turns: Arc<Semaphore>,
+    /// Where a batch has no cell hashes, a whole slice stands in for a cell.
+    large_cells: Semaphore,
+    policy_asked: Mutex<Option<Instant>>,
+    complained: Mutex<Option<Instant>>,
+    /// The last header before the window that was traced from an accepted one.
+    ancestor: Mutex<Option<Header>>,
+    headers: Lately<BatchNumber, SignedHeader>,
+    batches: Lately<BatchNumber, (Run, PastBatch)>,
+    /// By batch, and by the depth and number of their prefix.
+    cells: Lately<(BatchNumber, usize, u64), Arc<Cell>>,
+    cosignatures: Lately<BatchNumber, (Instant, Cosigned)>,
+    rebuilt_cells: Counter,
+}
+
+impl Past {
+    pub fn new(
+        host: &Host,
+        history: History,
+        reader: Reader,
+        feed: FeedClient,
+        trust: LiveTrust,
+        settings: &Settings,
+    ) -> Arc<Self> {
+        let help = "Cells rebuilt from the store, for proofs under past batches";
+        Arc::new(Self {
+            workers: host.workers.clone(),
+            history,
+            reader,
+            feed,
+            trust,
+            settings: settings.past,
+            queue: Gate::new(settings.pinned_requests_at_once, "requests about past batches"),
+            turns: Arc::new(Semaphore::new(settings.past.at_once.get().into())),
+            large_cells: Semaphore::new(1),
+            policy_asked: Mutex::default(),
+            complained: Mutex::default(),
+            ancestor: Mutex::default(),
+            headers: Lately::new(HEADERS_KEPT),
+            batches: Lately::new(OPEN_BATCHES),
+            cells: Lately::new(settings.past.cache_mib.saturating_mul(1 << 20)),
+            cosignatures: Lately::new(COSIGNED_BATCHES_KEPT),
+            rebuilt_cells: host.metrics.counter("rebuilt_cells", help),
+        })
+    }
+
+    async fn in_turn<T, F>(
+        self: &Arc<Self>,
+        step: impl FnOnce(Arc<Self>) -> F,
+    ) -> Result<T, Refusal>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, Refusal>> + Send + 'static,
+    {
+        let _place = self.queue.enter()?;
+        let work = async {
+            let turn = self.turns.clone().acquire_owned().await;
+            let step = step(self.clone());
+            // The turn ends with the work, which may be after its caller has left.
+            let step = async move {
+                let _turn = turn;
+                step.await
+            };
+            drive(self.workers.clone(), Lane::History, step).await
+        };
+        let late = |_| Refusal::unavailable("the ledger's history was not read in time");
+        timeout(Duration::from_millis(self.settings.wait_ms), work).await.map_err(late)?
+    }
+
+    async fn kept(&self) -> Result<Kept, Refusal> {
+        let is_fresh = self.policy_asked.lock().is_some_and(|at| at.elapsed() < RECHECK_AFTER);
+        match self.history.last_known().filter(|_| is_fresh) {
+            Some(kept) => Ok(kept),
+            None => self.kept_now().await,
+        }
+    }
+
+    async fn kept_now(&self) -> Result<Kept, Refusal> {
+        let asked = Instant::now();
+        let kept = self.history.current().await.map_err(|error| self.unreadable(error))?;
+        *self.policy_asked.lock() = Some(asked);
+        Ok(kept)
+    }
+
+    /// For a failure to read `batch`, which the floor may have passed meanwhile.
+    async fn explain(&self, batch: BatchNumber, error: HistoryError) -> Refusal {
+        if matches!(error, HistoryError::Missing(_))
+            && let Ok(kept) = self.kept_now().await
+            && let Err(gone) = run_of(&kept, batch)
+        {
+            return gone;
+        }
+        self.unreadable(error)
+    }
+
+    /// The cause names buckets and objects, which are not for users.
+    fn unreadable(&self, cause: impl std::fmt::Display) -> Refusal {
+        let mut complained = self.complained.lock();
+        if complained.is_none_or(|at| at.elapsed() > COMPLAINT_PAUSE) {
+            *complained = Some(Instant::now());
+            tracing::warn!(%cause, "cannot answer about a past batch");
+        }
+        Refusal::unavailable("the ledger's history cannot be read now")
+    }
+}
+
+fn run_of(kept: &Kept, batch: BatchNumber) -> Result<Run, Refusal> {
+    let gone = || Refusal::gone(format!("batch {batch} is too old to prove: it is no longer kept"));
+    kept.policy.run_of(batch).ok_or_else(gone)
+}
