@@ -11,6 +11,8 @@ batch that auditors have cosigned. Nothing can take either back. There are three
 
 ## The backup is a follower
 
+(A backup is now [a copy of the store](restore-from-the-store.md#a-backup-is-a-copy-of-the-store).)
+
 The [one restore procedure](restore.md) already makes a checked tree from the feed, keeps what it fetched across a
 crash, and replays deltas onto old segments. Run by a command into a folder, that is a checked, resumable, incremental
 backup with no new format, and run with no sources it is the offline check. It needed two changes: to give up after

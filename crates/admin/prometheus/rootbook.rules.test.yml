@@ -271,3 +271,19 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: prover-1 }
             exp_annotations: { summary: The certificate on the users' port of prover-1 expires within 14 days }
+
+  - interval: 1m
+    input_series:
+      - { series: 'rootbook_backup_age_seconds{instance="fresh"}', values: 7200x10 }
+      - { series: 'rootbook_backup_missing{instance="fresh"}', values: 0x10 }
+      - { series: 'rootbook_backup_age_seconds{instance="old"}', values: 14400x10 }
+      - { series: 'rootbook_backup_age_seconds{instance="none"}', values: 0x10 }
+      - { series: 'rootbook_backup_missing{instance="none"}', values: 1x10 }
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: RootbookBackupOld
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: none }
+            exp_annotations: { summary: none knows of no backup in the last three hours }
+          - exp_labels: { severity: warning, instance: old }
+            exp_annotations: { summary: old knows of no backup in the last three hours }

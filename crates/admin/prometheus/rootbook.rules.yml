@@ -78,6 +78,14 @@ groups:
         annotations:
           summary: "{{ $value | humanize }}B wait for the store on {{ $labels.instance }}, which will run out of room"
 
+      # The package's timer runs every hour, and the age is known to within another.
+      - alert: RootbookBackupOld
+        expr: rootbook_backup_age_seconds > 3 * 3600 or rootbook_backup_missing > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} knows of no backup in the last three hours"
+
       - alert: RootbookStorePutBack
         expr: increase(rootbook_store_losses_total[1h]) > 0
         labels: { severity: critical }

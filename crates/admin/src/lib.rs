@@ -39,7 +39,7 @@ mod upgrade;
 
 use rootbook_client::folder::{fields, files, member as folder, membership, x509};
 
-pub use backup::{Backup, Restored, Restoring, verify_backup};
+pub use backup::{BackingUp, Backup, Depth, Restored, Restoring, SegmentsBy, verify_backup};
 pub use check::{Checked, Damage, check, check_store};
 pub use cluster::Cluster;
 pub use folder::{read_secret, read_trust};
@@ -62,7 +62,7 @@ pub use open_auditor::{OpenAuditor, SavedTotals};
 pub use past::Way;
 pub use rootbook_client::folder::read_trust_with_retired_keys;
 pub use rootbook_client::folder::{Platform, RealPlatform, SeenKeeper};
-pub use store::{Anchoring, Places, StoreFlags, StoreSection};
+pub use store::{Anchoring, Discreet, Places, StoreFlags, StoreSection};
 pub use summary::{Commitment, Summary, SummedSlice, root, summarize};
 pub use supervisor::processes::Supervisor;
 pub use upgrade::{UpgradeFlags, Upgraded, upgrade_nodes};

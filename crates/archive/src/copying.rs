@@ -31,7 +31,7 @@ const PAGE_NAMES: usize = 1000;
 const LATE_BATCHES: u64 = 64 * Level::Large.batches();
 
 /// The first pass compares all since the copy's last large block. Later ones look only at the newest
-/// batches, so make a new `Copier` every hour or so.
+/// batches, so [look back](Self::look_back) every hour or so.
 pub struct Copier {
     from: History,
     to: History,
@@ -52,6 +52,11 @@ impl Copier {
         Self { from, to, packed: None }
     }
 
+    /// Has the next pass find what was made late, such as snapshots and cosignatures.
+    pub fn look_back(&mut self) {
+        self.packed = None;
+    }
+
     /// Copies what the source keeps and the copy lacks, founding the copy if need be. It writes
     /// nothing if the source lacks the copy's newest header or edition.
     pub async fn pass(&mut self) -> Result<Copied, HistoryError> {
@@ -59,8 +64,9 @@ impl Copier {
             let source = self.from.current().await?;
             match self.pass_under(&source).await {
                 // It may have been swept meanwhile.
-                Err(HistoryError::Missing(_))
-                    if self.from.current().await?.edition > source.edition => {}
+                Err(HistoryError::Missing(name))
+                    if source.policy.keeps(name)
+                        && !self.from.current().await?.policy.keeps(name) => {}
                 answer => return answer,
             }
         }

@@ -64,7 +64,7 @@ pub use evidence::EvidenceFile;
 pub use front::{Front, SliceNote};
 pub use history::{History, Kept};
 pub use keeper::{Keeper, KeeperSettings};
-pub use names::{Document, Layer, Life, Name};
+pub use names::{COPIES, Document, Layer, Life, Name};
 pub use owner::Owner;
 pub use past_batch::{Cell, PastBatch};
 pub use prefix::Prefix;

@@ -35,6 +35,9 @@ pub struct Policy {
     own_objects_floor: BatchNumber,
     holds: BTreeMap<BatchNumber, Hold>,
     marks: Marks,
+    /// The running time when a backup last finished. It decides nothing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    backed_up_ms: Option<u64>,
     /// Batches of an upgraded ledger that have their own objects, and no snapshot before them. They
     /// cannot be rebuilt, but a follower that has the tree can replay them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -70,6 +73,8 @@ pub enum Command {
         term: Option<Term>,
     },
     Release(BatchNumber),
+    /// Only the first after each tick makes an edition.
+    BackedUp,
     /// Records a gap: the growing run ends at `last`, and one starts at `base`, whose lasting
     /// snapshot the proposer has written.
     NewRun {
@@ -172,6 +177,7 @@ impl Policy {
             own_objects_floor: first.base,
             holds: BTreeMap::new(),
             marks: Marks::default(),
+            backed_up_ms: None,
             bare_deltas: Vec::new(),
         }
     }
@@ -201,6 +207,7 @@ impl Policy {
         match *command {
             Command::Keep { ms } => self.keep_ms = ms,
             Command::Hold { batch, term } => self.hold(batch, term)?,
+            Command::BackedUp => self.backed_up_ms = Some(self.running_ms),
             Command::Release(batch) => _ = self.holds.remove(&batch),
             Command::NewRun { last, base } => self.start_run(last, base)?,
             Command::Tick { running_ms, stored } => self.tick(running_ms, stored)?,
@@ -344,6 +351,11 @@ impl Policy {
 
     pub fn running_ms(&self) -> u64 {
         self.running_ms
+    }
+
+    /// In running time, and so to within an hour. `None` if there has been none.
+    pub fn backup_age_ms(&self) -> Option<u64> {
+        self.backed_up_ms.map(|at_ms| self.running_ms.saturating_sub(at_ms))
     }
 
     pub fn floor(&self) -> BatchNumber {

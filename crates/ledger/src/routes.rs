@@ -121,6 +121,7 @@ impl Routes {
             Route::Retention => {
                 tending::obey(node, &self.store, read_json(request, MAX_JSON_BYTES).await?).await
             }
+            Route::BackedUp => tending::note_backup(&self.store).await,
             Route::Results => reports::serve(node).await,
             Route::FenceAge => {
                 let index = read_json(request, MAX_JSON_BYTES).await?;

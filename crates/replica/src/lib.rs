@@ -41,7 +41,7 @@ mod upkeep;
 
 pub use check::{Holder, check, check_complete};
 pub use comparison::{AcceptedHeaders, Comparison};
-pub use follower::accepted_log::ended_stretches;
+pub use follower::accepted_log::{ended_stretches, newest_accepted};
 pub use follower::{
     ACCEPTED_FILE, Accepted, EVIDENCE_FILE, Follower, NewestTotals, Phase, Progress, accepted_sums,
 };
@@ -49,7 +49,7 @@ pub use genesis::{FollowerSlice, GenesisSlice};
 pub use pieces::{Blinders, Pieces};
 pub use reader::{PinError, Pinned, ProveError, Reader};
 pub use replica::Replica;
-pub use restore::{BoundedRestoreError, PieceReader, RestoreError};
+pub use restore::{PieceReader, RestoreError};
 pub use segments::{oldest_segment, segment_name};
 pub use settings::{Hashing, Settings};
 pub use stage::{

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use rootbook_io::Host;
 use rootbook_protocol::{
     AssetList, BatchNumber, OpenRecord, Published, Secret, SignedHeader, SliceRange, SliceSummary,
+    Totals,
 };
 use rootbook_store::Store;
 use tokio::sync::watch;
@@ -15,9 +16,9 @@ use crate::batch_info::BatchInfo;
 use crate::reader::View;
 use crate::slice::Slice;
 use crate::stage::{Hurry, Open};
-use crate::totals::StoredRecord;
+use crate::totals::{SliceTotals, StoredRecord, count_in};
 use crate::upkeep::Upkeep;
-use crate::{Pinned, Reader, Settings};
+use crate::{Pinned, Reader, SEGMENTS_FOLDER, Settings};
 
 /// The one writer. It holds nothing until [`Self::restore`] has run.
 pub struct Replica<R = OpenRecord> {
@@ -71,6 +72,26 @@ impl<R: StoredRecord> Replica<R> {
             hurry: Hurry::default(),
             failed_fetches,
         }
+    }
+
+    /// Opens segments that the caller has checked against `published`, with no feed. Blocks.
+    pub fn of_segments(
+        host: Host,
+        settings: Settings,
+        (published, assets): (Arc<Published>, Arc<AssetList>),
+    ) -> Result<Self, rootbook_store::Error> {
+        let slicing = published.header().slicing;
+        let range = settings.slices.unwrap_or(slicing.all());
+        let folder = host.disk.folder(SEGMENTS_FOLDER)?;
+        let store = Store::new(folder, slicing, range, settings.store.clone());
+        let info = Arc::new(BatchInfo { top_tree: published.top_tree(), published, assets });
+        let opened = host.workers.map(Vec::from_iter(range.slices()), |slice| {
+            let mut totals = Totals::default();
+            let tree = store.open(slice, &info.assets, |records| count_in(&mut totals, records));
+            tree.map(|tree| (slice, Slice::new(tree, SliceTotals::new(totals, None), info.clone())))
+        });
+        let slices = opened.into_iter().collect::<Result<_, _>>()?;
+        Ok(Self { slices, ..Self::new(host, settings) })
     }
 
     /// Whether the ledger signed this tree under `secret`, whose blinders then open its totals.

@@ -4,11 +4,14 @@
 //! stay on the machine that it was meant to outlive.
 
 use std::any::TypeId;
+use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use clap::builder::{PathBufValueParser, TypedValueParser};
 use clap::{Arg, Command};
+use rootbook_admin::Discreet;
+use rootbook_objects::Location;
 
 pub fn local_only(command: Command) -> Command {
     let check =
@@ -28,6 +31,29 @@ fn require_local(path: PathBuf) -> Result<PathBuf, &'static str> {
         ),
         Some(b"~") => Err("no shell has expanded the ~, so give the whole path"),
         _ => Ok(path),
+    }
+}
+
+/// A bucket's URL, or any path that [`local_only`] takes.
+#[derive(Clone)]
+pub struct FolderOrBucket;
+
+impl TypedValueParser for FolderOrBucket {
+    type Value = Location;
+
+    fn parse_ref(
+        &self,
+        command: &Command,
+        flag: Option<&Arg>,
+        value: &OsStr,
+    ) -> Result<Location, clap::Error> {
+        if value.to_string_lossy().contains("://") {
+            return Discreet.parse_ref(command, flag, value);
+        }
+        PathBufValueParser::new()
+            .try_map(require_local)
+            .parse_ref(command, flag, value)
+            .map(Location::Folder)
     }
 }
 

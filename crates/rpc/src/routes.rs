@@ -118,6 +118,8 @@ routes! {
     RemoveLedgerNode: POST "/v1/remove-ledger-node" => EXCHANGE;
     /// Sets the retention, or pins or unpins a batch
     Retention: POST "/v1/retention" => EXCHANGE;
+    /// Says that a backup has finished
+    BackedUp: POST "/v1/backed-up" => EXCHANGE | BACKUP_KEY;
 
     /// The process is alive
     Health: GET "/healthz" => ROLES | MONITOR_KEY;

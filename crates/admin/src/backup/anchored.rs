@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use rootbook_ledger::{Anchor, AnchorError, Content, SavedBatch, Sealed, Slot};
 use rootbook_protocol::BatchNumber;
 
-use super::mirror::Mirror;
+use super::chain::Chain;
 
 /// How many ids a message lists.
 const IDS_SHOWN: usize = 20;
@@ -32,16 +32,16 @@ pub async fn last_slot(anchor: &Anchor) -> Result<Slot> {
 
 impl AnchoredBatches {
     /// The newest header's hash fixes all before it. So it reads only the `given` batches whose rows
-    /// are at hand, and a few more, and none from before the backup's own.
+    /// are at hand, and a few more, and none from before the newest that is `stored`.
     pub async fn read(
         anchor: &Anchor,
         last: &Slot,
-        backup: BatchNumber,
+        stored: BatchNumber,
         given: usize,
     ) -> Result<Self> {
         let newest = last.newest().map_or(BatchNumber::GENESIS, |saved| saved.batch);
         let unread =
-            newest.saturating_sub(given as u64 + ALWAYS_READ).max(backup.saturating_sub(1));
+            newest.saturating_sub(given as u64 + ALWAYS_READ).max(stored.saturating_sub(1));
         let saved = anchor.saved_after(unread, last).await.context(
             "the anchor's earlier slots cannot be read. If that cannot be mended, first run `rootbook anchor found`, which keeps what the last one says",
         )?;
@@ -82,13 +82,17 @@ impl AnchoredBatches {
         self.get(sealed.batch).is_some_and(|saved| saved.header != sealed.header)
     }
 
-    /// Fails unless `mirror`, which must be as long, is on the anchored history.
-    pub async fn check_against(&self, mirror: &Mirror) -> Result<()> {
+    /// Fails unless `chain`, which must be as long, is on the anchored history.
+    pub async fn require_in(&self, chain: &Chain) -> Result<()> {
         if let Some(SavedBatch { batch, header, .. }) = self.saved.last() {
-            let own = mirror.archive.header(*batch).await?.header;
+            let own = chain.header(*batch).await?.header;
             ensure!(own.hash() == *header, "the anchor has another header for batch {batch}");
         }
-        let own = mirror.newest().context("the backup holds no batch")?.batch();
+        Ok(())
+    }
+
+    pub fn require_reaches(&self, chain: &Chain) -> Result<()> {
+        let own = chain.newest().batch();
         ensure!(
             !self.is_all || own <= self.newest().unwrap_or(BatchNumber::GENESIS),
             "the anchor lacks batch {own}, so it has been put back, or a thief has signed that batch. If it was put back, first run `rootbook anchor found --lost --lacks {}`",

@@ -9,14 +9,17 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
+use rootbook_feed::CosignatureStore;
 use rootbook_io::{Disk, inherit_owner, reached};
-use rootbook_ledger::Slot;
+use rootbook_ledger::{Reach, Slot};
 use rootbook_protocol::Header;
 use rootbook_replica::{SEGMENTS_FOLDER, segment_name};
 use rootbook_rpc::{Credentials, Member, NodeKey, Role};
 
-use super::old_history::{ARCHIVE, Data, PINS, add_deltas, add_pins, join_pins, keep_own_deltas};
-use super::swap::{mend_killed_swap, swap_in};
+use super::chain::Chain;
+use super::segments::owe;
+use super::start::{Base, SegmentsBy};
+use super::swap::{ARCHIVE, mend_killed_swap, swap_in};
 use super::work::{WorkFolder, discard};
 use crate::Cluster;
 use crate::addresses::{listen_address, parse_address};
@@ -25,6 +28,7 @@ use crate::config::Config;
 use crate::files::{self, DraftFolder, Readers};
 use crate::folder::{self, Folder};
 use crate::members::rosters::push;
+use crate::upgrade::mark_moved;
 
 /// Beside the exchange's new key, the one that it had before the first run.
 const FORMER_EXCHANGE: &str = "exchange.old";
@@ -39,11 +43,19 @@ pub struct NewKeys {
     replaced: Credentials,
 }
 
+/// What the new nodes begin with.
+pub struct Start {
+    pub base: Base,
+    pub marker: Slot,
+    pub reach: Reach,
+    /// A node's folder from elsewhere, which may have cosignatures that are not stored.
+    pub other_disk: Option<Folder>,
+}
+
 pub struct NewLedger<'a> {
     pub cluster: &'a Cluster,
     /// Holds the batches that the nodes start with.
     pub work: &'a WorkFolder,
-    pub backup: &'a Path,
     /// Workers come first, so that a head with a log never meets one with an old disk.
     pub members: &'a [Member],
 }
@@ -142,7 +154,7 @@ impl NewLedger<'_> {
 
     /// The work folder's keys go first, since a ledger may run from here on, and a later restore
     /// must then take itself for a new one.
-    pub fn install(&self, newest: &Header, keys: &NewKeys, marker: &Slot) -> Result<()> {
+    pub async fn install(&self, chain: Chain, start: Start, keys: &NewKeys) -> Result<()> {
         let cluster = self.cluster;
         discard(&self.work.keys().path)?;
 
@@ -156,14 +168,22 @@ impl NewLedger<'_> {
                     .with_context(|| format!("cannot clear the drafts in {}", place.display()))?;
             }
         }
+        // Before any old disk is set aside, so that a run after a kill finds their batches.
+        chain.store().await.context("cannot give the store what it lacks")?;
+        reached!("restore: the store has every batch");
+        let newest = *chain.newest().header();
+        drop(chain);
+
         let drafts = places.par_iter().zip(self.members).map(|(data, member)| {
             let draft = DraftFolder::joining(data)?;
             // A draft of a missing folder would stay root's, and the node could not open it.
             inherit_owner(&File::open(draft.path())?, draft.path())?;
-            self.copy_share(member, draft.path())?;
-            self.keep_history(member, data, draft.path()).with_context(|| {
-                format!("cannot keep the older deltas and the pins for {}", member.name)
-            })?;
+            self.copy_share(member, &start.base, draft.path())?;
+            self.keep_cosignatures(member, start.other_disk.as_ref(), draft.path())
+                .with_context(|| format!("cannot keep {}'s cosignatures", member.name))?;
+            if cluster.store_section()?.is_upgraded() {
+                mark_moved(draft.path())?;
+            }
             Ok(draft)
         });
         let drafts = drafts.collect::<Result<Vec<_>>>()?;
@@ -173,19 +193,15 @@ impl NewLedger<'_> {
         let edition = cluster.folder(EXCHANGE).signed_roster()?.number;
         let start_log = |data: &Path| {
             let (disk, max_rows) = (self.lock(data)?, cluster.max_rows()?);
+            let Start { marker, reach, .. } = &start;
             anyhow::Ok(rootbook_ledger::start_log(
-                &disk, newest, max_rows, &voters, edition, marker,
+                &disk, &newest, max_rows, &voters, edition, marker, *reach,
             )?)
         };
-        // From here on it is the only source of what the old disks held.
-        start_log(&self.work.copy().data())?;
-        self.work.settle(newest.batch)?;
         for ((member, folder), draft) in self.members.iter().zip(&folders).zip(drafts) {
             if member.role == Role::Ledger {
                 start_log(draft.path())?;
             }
-            join_pins(draft.path(), &folder.file(folder::DATA))
-                .with_context(|| format!("cannot add to {}'s pins", member.name))?;
             swap_in(folder, draft)
                 .with_context(|| format!("cannot replace {}'s data", member.name))?;
             reached!("restore: a node has its data, and not yet its key");
@@ -196,50 +212,30 @@ impl NewLedger<'_> {
     }
 
     /// A worker gets the segments of its slices, a head the archive, and any other node both.
-    fn copy_share(&self, member: &Member, to: &Path) -> Result<()> {
+    fn copy_share(&self, member: &Member, base: &Base, to: &Path) -> Result<()> {
         let from = self.work.copy().data();
-        if let Some(range) = member.slices() {
-            let names = Vec::from_iter(range.slices().map(segment_name));
-            let is_own = |name: &OsStr| names.iter().any(|own| name == &**own);
-            files::copy_some(&from.join(SEGMENTS_FOLDER), &to.join(SEGMENTS_FOLDER), is_own)
-        } else if self.is_head(member) {
-            files::copy_folder(&from.join(ARCHIVE), &to.join(ARCHIVE))
-        } else {
-            copy_batches(&from, to)
+        if member.role == Role::Ledger {
+            files::copy_folder(&from.join(ARCHIVE), &to.join(ARCHIVE))?;
         }
+        if self.is_head(member) {
+            return Ok(());
+        } else if base.segments_by == SegmentsBy::EachNode {
+            return owe(&*self.lock(to)?, &base.published);
+        }
+        let range = member.slices().unwrap_or(base.published.header().slicing.all());
+        let names = Vec::from_iter(range.slices().map(segment_name));
+        let is_own = |name: &OsStr| names.iter().any(|own| name == &**own);
+        files::copy_some(&from.join(SEGMENTS_FOLDER), &to.join(SEGMENTS_FOLDER), is_own)
     }
 
-    /// A node keeps what its own old disk had. The first ledger node also gets what the backup has,
-    /// which may be a node's folder from elsewhere. Its pins go to the first that has no workers.
-    fn keep_history(&self, member: &Member, old: &Path, new: &Path) -> Result<()> {
-        if member.role != Role::Ledger {
-            return Ok(());
-        }
-        keep_own_deltas(old, new)?;
-        let backup = Folder::at(self.backup.canonicalize()?);
-        let is_backup = |one: &Member| {
-            self.cluster.folder(&one.name).path.canonicalize().is_ok_and(|it| it == backup.path)
-        };
-        if self.members.iter().any(is_backup) {
-            return Ok(());
-        }
-        let ledgers = || self.members.iter().filter(|one| one.role == Role::Ledger);
-        let read = |data: &Path| {
-            let place = Folder::at(data.to_owned()).with_data(Some(data));
-            place.claim_data(|data| self.cluster.platform().lock_to_read(data))
-        };
-        let (from, to) = (read(&backup.data())?, self.lock(new)?);
-        let (backup, draft) =
-            (Data { path: &backup.data(), disk: &*from }, Data { path: new, disk: &*to });
-        if ledgers().next() == Some(member) {
-            add_deltas(&backup, &draft)?;
-        }
-        if ledgers().find(|one| !self.is_head(one)) == Some(member)
-            && files::is_there(&backup.path.join(PINS))?
-        {
-            let own = files::is_there(&old.join(PINS))?.then(|| read(old)).transpose()?;
-            let own = own.as_deref().map(|disk| Data { path: old, disk });
-            add_pins(&backup, own.as_ref(), &draft)?;
+    /// The newest ones may not have reached the store, and the new node sends them there.
+    fn keep_cosignatures(&self, member: &Member, other: Option<&Folder>, new: &Path) -> Result<()> {
+        let own = self.cluster.folder(&member.name);
+        for old in other.into_iter().chain([&own]) {
+            if member.role == Role::Ledger && old.has(folder::DATA)? {
+                let old = old.claim_data(|data| self.cluster.platform().lock_to_read(data))?;
+                CosignatureStore::merge_stopped(&*old, &*self.lock(new)?)?;
+            }
         }
         Ok(())
     }
@@ -280,11 +276,4 @@ impl NewLedger<'_> {
         folder.write_roster(&self.cluster.folder(EXCHANGE).signed_roster()?)?;
         folder.write_credentials(&self.cluster.credentials_for(member, key)?)
     }
-}
-
-/// Copies the segments and the archive of one data folder into another.
-pub fn copy_batches(from: &Path, to: &Path) -> Result<()> {
-    [SEGMENTS_FOLDER, ARCHIVE]
-        .iter()
-        .try_for_each(|part| files::copy_folder(&from.join(part), &to.join(part)))
 }

@@ -3,31 +3,35 @@
 use std::cmp::Reverse;
 
 use anyhow::{Context, Result, bail, ensure};
+use rootbook_archive::{History, Kept};
+use rootbook_feed::Archive;
+use rootbook_io::Host;
 use rootbook_io::Knowledge::{Has, HasNone, Unknown};
 use rootbook_ledger::{Memory, OldLog, Sealed};
-use rootbook_protocol::{BatchId, BatchNumber, Form, Header, SignedHeader};
+use rootbook_protocol::{BatchId, BatchNumber, Form, Header, Secret, SignedHeader, Trust};
 
-use super::mirror::Mirror;
+use super::chain::Chain;
 use super::witnesses::Witnesses;
-use crate::Cluster;
 use crate::folder::Folder;
+use crate::upgrade::{Accepts, Filling, Source};
+use crate::{Cluster, Platform};
 
 /// Each disk's log, with the disk's name. The first is the one that Raft would elect.
 #[derive(Default)]
 pub struct OldLogs(Vec<(String, OldLog)>);
 
 impl OldLogs {
-    /// Gives `mirror` the later batches in a disk's archive, and `witnesses` all that it
+    /// Gives `chain` the later batches in a disk's archive, and `witnesses` all that it
     /// knows.
     pub async fn salvage(
         &mut self,
         (name, folder): (&str, &Folder),
         cluster: &Cluster,
-        mirror: &Mirror,
+        chain: &mut Chain,
         witnesses: &mut Witnesses,
     ) -> Result<()> {
         let read = async {
-            let mut headers = salvage_archive(folder, cluster, mirror).await?;
+            let mut headers = salvage_archive(folder, cluster, chain).await?;
             let data = folder.claim_data(|data| cluster.platform().lock_to_read(data))?;
             match Memory::read(&*data)?.contradiction {
                 Has(shown) => headers.push(shown),
@@ -138,25 +142,46 @@ impl OldLogs {
     }
 }
 
-/// Gives `mirror` the batches that follow its own in the disk's archive, up to the first gap. Returns
+/// Gives `chain` the batches that follow its own in the disk's archive, up to the first gap. Returns
 /// the newest headers there.
 pub async fn salvage_archive(
     folder: &Folder,
     cluster: &Cluster,
-    mirror: &Mirror,
+    chain: &mut Chain,
 ) -> Result<Vec<SignedHeader>> {
-    let old = Mirror::open_to_read(&**cluster.platform(), folder, cluster.trust()?).await?;
-    let ledger = cluster.trust()?.ledger;
-    ensure!(
-        old.newest().is_none_or(|it| it.header().ledger == ledger),
-        "it belongs to another ledger"
-    );
-    while let Some(own) = mirror.newest()
-        && let Ok(next) = old.archive.batch(own.batch() + 1, Form::Open, None).await
-        && next.header().check_follows(own.header()).is_ok()
+    let disk = folder.claim_data(|data| cluster.platform().lock_to_read(data))?;
+    let host = Host { disk, metrics: Default::default(), ..chain.host.clone() };
+    let old = Archive::open(&host, Default::default()).await?;
+    let is_ours = |head: &Header| head.ledger == chain.newest().header().ledger;
+    ensure!(old.head().is_none_or(|it| is_ours(it.header())), "it belongs to another ledger");
+    while let Ok(next) = old.batch(chain.newest().batch() + 1, Form::Open, None).await
+        && next.header().check_follows(chain.newest().header()).is_ok()
     {
-        mirror.append(next).await?;
+        chain.append(next).await?;
     }
-    let newest = old.newest_headers()?;
-    old.close().await.map(|()| newest)
+    let mut newest = rootbook_feed::newest_headers(&*host.disk)?;
+    newest.extend(old.head().map(|head| head.signed));
+    Ok(newest)
+}
+
+/// Begins a history from the entries, deltas and pins in data folders of any release.
+pub async fn found_from(
+    platform: &dyn Platform,
+    disks: &[(String, Folder)],
+    history: History,
+    trust: &Trust,
+    secret: Option<Secret>,
+) -> Result<Kept> {
+    let mut unchanging = Vec::new();
+    let mut sources = Vec::new();
+    for (name, folder) in disks {
+        unchanging.push(folder.claim_data(|data| platform.lock_to_read(data))?);
+        sources.push(Source::open(name, &folder.data())?);
+    }
+    let now_ms = platform.clock().unix_ms();
+    let filling =
+        Filling { history, trust: trust.clone(), secret, now_ms, accepts: Accepts::Damage };
+    let filled = filling.fill(sources).await?;
+    filled.losses.iter().for_each(|loss| tracing::warn!("{loss}"));
+    Ok(filled.kept)
 }

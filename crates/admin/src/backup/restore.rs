@@ -1,34 +1,36 @@
-//! New ledger nodes from a backup, which is always behind what was published.
+//! New ledger nodes from the store or a backup, either of which may be behind what was published.
 //!
 //! A second header for any batch is a fork for ever. So the nodes get a log, without which they
 //! sign nothing, only once their history is level with the anchor's and everybody's, and the old
-//! ledger is shut out of both. `journal/backup.md` has the argument.
+//! ledger is shut out of both. `journal/backup.md` has the argument, and
+//! `journal/restore-from-the-store.md` the rest.
 
 mod old_ledger;
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rootbook_client::submit::Rows;
-use rootbook_feed::{FeedClient, Sources};
 use rootbook_io::{Retry, reached};
-use rootbook_ledger::{SILENT_WITNESS_WAIT, Sealed, Why};
+use rootbook_ledger::{Reach, SILENT_WITNESS_WAIT, Sealed, Why};
+use rootbook_objects::Location;
 use rootbook_protocol::{BatchId, BatchNumber, Published, Root, SignedHeader};
 use rootbook_rpc::{Member, Role};
 use serde::Serialize;
 use tokio::time::Instant;
 
+use super::Backup;
 use super::anchored::{AnchoredBatches, last_slot};
-use super::install::{NewLedger, copy_batches};
-use super::mirror::Mirror;
+use super::chain::Chain;
+use super::install::{NewLedger, Start};
 use super::old_disks::{OldLogs, salvage_archive};
-use super::old_history::PINS;
+use super::place::{Held, Place};
+use super::redo::Redo;
+use super::start::SegmentsBy;
 use super::witnesses::Witnesses;
 use super::work::{WorkFolder, discard};
-use super::{Backup, verify_backup};
 use crate::cluster::EXCHANGE;
 use crate::files;
 use crate::folder::{self, Folder};
@@ -37,7 +39,9 @@ use crate::{Cluster, Platform};
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 pub struct Restoring {
-    pub backup: PathBuf,
+    /// Or a stopped ledger node's folder.
+    pub backup: Option<Location>,
+    pub segments_by: SegmentsBy,
     /// The operator's override: these followers are gone, with whatever only they held, and these
     /// ledger nodes will never run again.
     pub absent: BTreeSet<String>,
@@ -55,10 +59,18 @@ pub struct Restoring {
     pub patience: Duration,
 }
 
+impl Restoring {
+    pub(super) async fn read_backup(&self, cluster: &Cluster) -> Result<Option<Held>> {
+        let Some(place) = &self.backup else { return Ok(None) };
+        Place::new(&**cluster.platform(), place)?.read(cluster.trust()?.ledger).await.map(Some)
+    }
+}
+
 #[derive(Debug, Serialize)]
 pub struct Restored {
     #[serde(flatten)]
     pub at: Backup,
+    /// Where the backup ended, or with none the store.
     pub backup_batch: BatchNumber,
     /// Of the batches that only a log held, and that were applied on the operator's word.
     pub ids_only_in_log: Vec<BatchId>,
@@ -109,6 +121,7 @@ struct CaughtUp {
     newest: Arc<Published>,
     /// Of the batches that only a log has sealed.
     ids_only_in_log: Vec<BatchId>,
+    reach: Reach,
 }
 
 /// Only the final round signs a header that nobody has seen, since only then can nobody show
@@ -122,26 +135,31 @@ enum Round {
 impl Restore<'_> {
     /// A trial round changes nothing. The final round runs once the old ledger is shut out.
     async fn run(&self) -> Result<Restored> {
-        let Self { cluster, work, ledgers: members, restoring: Restoring { backup, .. }, .. } =
-            self;
-        let new = NewLedger { cluster, work, backup, members };
+        let Self { cluster, work, ledgers: members, restoring, .. } = self;
+        let new = NewLedger { cluster, work, members };
         new.mend_disks()?;
         let is_resumed = new.resume()?;
         self.refuse_if_needless(is_resumed).await?;
         let anchor = cluster.anchor()?;
         let last = last_slot(&anchor).await?;
-        let backup =
-            verify_backup(self.platform(), &self.restoring.backup, Some(self.cluster.trust()?))
-                .await?;
-        let mut mirror = self.copy(backup.batch).await?;
+        let backup = restoring.read_backup(cluster).await?;
+        let disks = self.old_disks(backup.as_ref()).await?;
+        work.make()?;
+        discard(&work.copy().path)?;
+        let scratch = work.copy().made()?.data();
+        let mut chain = Chain::open(cluster, backup.as_ref(), &disks, &scratch).await?;
+        chain.require_secret(&cluster.secret()?).await?;
+        let stored = chain.newest().batch();
         let given = self.restoring.lost_batches.len();
-        let anchored = AnchoredBatches::read(&anchor, &last, backup.batch, given).await?;
+        let anchored = AnchoredBatches::read(&anchor, &last, stored, given).await?;
+        let mut base = None;
         if is_resumed {
             // This folder may be a copy, and the original may have finished the restore.
-            self.require_old_ledger_stopped(backup.batch, &anchored).await?;
+            self.require_old_ledger_stopped(stored, &anchored).await?;
         } else {
             // A refusal up to here leaves the cluster as it was.
-            self.catch_up(&mut mirror, Round::Trial, anchored).await?;
+            self.catch_up(&mut chain, &disks, Round::Trial, anchored).await?;
+            base = Some(chain.prepare_start(restoring.segments_by).await?);
             // A follower that was down at first may have a roster that the next would not follow.
             self.cluster.catch_up().await?;
             ensure!(
@@ -150,26 +168,29 @@ impl Restore<'_> {
             );
         }
         reached!("restore: about to change the keys");
-        let known = mirror.newest().context("the backup holds no batch")?;
-        let keys = new.shut_out_old_ledger(known.header(), is_resumed)?;
+        let keys = new.shut_out_old_ledger(chain.newest().header(), is_resumed)?;
         new.tell_followers(&keys).await?;
         let edition = cluster.folder(EXCHANGE).signed_roster()?.number;
         let marker = anchor.mark_restore(last.number, edition).await?;
         // Whoever answers the new exchange key has the new roster, so has heard the last of the old
         // ledger. Only now is what they say final.
-        let anchored = AnchoredBatches::read(&anchor, &marker, backup.batch, given).await?;
-        let CaughtUp { newest, ids_only_in_log } =
-            self.catch_up(&mut mirror, Round::Final, anchored).await?;
-        mirror.close().await?;
+        let anchored = AnchoredBatches::read(&anchor, &marker, stored, given).await?;
+        let CaughtUp { newest, ids_only_in_log, reach } =
+            self.catch_up(&mut chain, &disks, Round::Final, anchored).await?;
+        let base = match base {
+            Some(base) => base,
+            None => chain.prepare_start(restoring.segments_by).await?,
+        };
+        chain.write_batches(&base.last_written).await?;
         reached!("restore: about to write the nodes' folders");
-        new.install(newest.header(), &keys, &marker)?;
+        let backup_batch = match &backup {
+            Some(Held::Copy(copy)) => copy.current().await?.last_batch().await?,
+            _ => stored,
+        };
+        let other_disk = backup.as_ref().and_then(Held::as_disk).map(|(_, folder)| folder);
+        new.install(chain, Start { base, marker, reach, other_disk }, &keys).await?;
         let ledgers = self.ledgers.iter().map(|member| member.name.clone()).collect();
-        Ok(Restored {
-            at: Backup::at(&newest),
-            backup_batch: backup.batch,
-            ids_only_in_log,
-            ledgers,
-        })
+        Ok(Restored { at: Backup::at(&newest), backup_batch, ids_only_in_log, ledgers })
     }
 
     fn platform(&self) -> &dyn Platform {
@@ -194,61 +215,56 @@ impl Restore<'_> {
         Ok(())
     }
 
-    /// Starts from the backup, unless an unfinished run has got further and set the old disks aside.
-    async fn copy(&self, backup_batch: BatchNumber) -> Result<Mirror> {
-        self.work.make()?;
-        let original = match self.work.settled()? {
-            Some((batch, settled)) if batch > backup_batch => settled,
-            _ => Folder::at(self.restoring.backup.clone()),
-        };
-        let _unchanging = original.claim_data(|data| self.platform().lock_to_read(data))?;
-        discard(&self.work.copy().path)?;
-        let copy = self.work.copy().made()?;
-        files::make_private_folder(&copy.data())?;
-        copy_batches(&original.data(), &copy.data())?;
-        Mirror::open(self.platform(), &copy, self.cluster.trust()?).await
-    }
-
-    /// Brings `mirror` to the newest batch that anybody has heard of, or fails.
+    /// Brings `chain` to the newest batch that anybody has heard of, or fails.
     async fn catch_up(
         &self,
-        mirror: &mut Mirror,
+        chain: &mut Chain,
+        disks: &[(String, Folder)],
         round: Round,
         anchored: AnchoredBatches,
     ) -> Result<CaughtUp> {
-        let newest = |mirror: &Mirror| mirror.newest().context("the backup holds no batch");
-        let mut witnesses = self.hear_everyone(round, newest(mirror)?.batch(), anchored).await?;
-        let disks = self.old_disks().await?;
-        let logs = self.salvage(&disks, mirror, &mut witnesses).await?;
+        // The old ledger's last uploads may have landed since.
+        chain.read_on().await?;
+        let mut witnesses = self.hear_everyone(round, chain.newest().batch(), anchored).await?;
+        witnesses.numbers.push(("the store".to_owned(), chain.last_listed().await?));
+        let logs = self.salvage(disks, chain, &mut witnesses).await?;
         let (batch, who) = witnesses.furthest().unwrap_or_default();
-        let feed = self.feed(mirror)?;
+        let feed = chain.feed()?;
         let Restoring { lost_batches, patience, .. } = &self.restoring;
 
         let fetched_up_to = batch.saturating_sub(lost_batches.len() as u64);
         // No relay has a batch that only the anchor knows of, so none is awaited for it.
         let heard_of = witnesses.furthest_heard().unwrap_or_default().0;
-        // Each source may fill a gap in another.
-        let mut reached = loop {
-            let reached =
-                mirror.advance(&feed, fetched_up_to.min(heard_of), *patience).await.map(drop);
-            let before = newest(mirror)?.batch();
-            for (_, folder) in disks.iter().filter(|_| before < batch) {
-                salvage_archive(folder, self.cluster, mirror).await?;
+        let relays_disks = witnesses.stopped_relays.iter().map(|name| self.cluster.folder(name));
+        let archives = Vec::from_iter(relays_disks.chain(disks.iter().map(|(_, it)| it.clone())));
+        // Each source may fill a gap in another. Only the relays are waited for.
+        let mut unfetched = None;
+        loop {
+            let before = chain.newest().batch();
+            chain.read_on().await?;
+            for folder in archives.iter().filter(|_| before < batch) {
+                salvage_archive(folder, self.cluster, chain).await?;
             }
-            if newest(mirror)?.batch() == before {
-                break reached;
+            if chain.newest().batch() > before {
+                continue;
+            } else if unfetched == Some(before) || witnesses.positions.is_empty() {
+                break;
             }
-        };
-        let (name, sealed) = logs.after(newest(mirror)?.header(), &witnesses).unwrap_or_default();
+            if let Err(error) = chain.fetch(&feed, fetched_up_to.min(heard_of), *patience).await {
+                tracing::info!("the relays give no more: {error:#}");
+            }
+            unfetched = Some(chain.newest().batch());
+        }
+        let (name, sealed) = logs.after(chain.newest().header(), &witnesses).unwrap_or_default();
         let shown = witnesses.furthest_header().unwrap_or(BatchNumber::GENESIS);
         let is_all = witnesses.anchored.is_all;
         if self.restoring.last_saved_id.is_none() && !is_all {
-            logs.require_none_unproven(newest(mirror)?.header(), &witnesses)?;
+            logs.require_none_unproven(chain.newest().header(), &witnesses)?;
         }
         let published = if is_all { shown } else { self.last_published(sealed, shown) };
         let sealed = &sealed[..sealed.partition_point(|one| one.batch <= published)];
         let unproven = &sealed[sealed.partition_point(|one| one.batch <= shown)..];
-        logs.require_no_rival((name, unproven), newest(mirror)?.header(), &witnesses)?;
+        logs.require_no_rival((name, unproven), chain.newest().header(), &witnesses)?;
         if let Some(Sealed { id, .. }) = unproven.last() {
             ensure!(
                 self.restoring.last_saved_root.is_some(),
@@ -257,17 +273,14 @@ impl Restore<'_> {
         }
         let last = if round == Round::Final { published } else { batch };
         let replayed = &sealed[..sealed.partition_point(|one| one.batch <= last)];
-        self.replay_log(mirror, &feed, name, replayed).await?;
-        if !replayed.is_empty() {
-            reached = Ok(());
-        }
-        let own = newest(mirror)?.batch();
+        self.replay_log(chain, name, replayed).await?;
+        let own = chain.newest().batch();
         // A new client, since `feed` refuses what contradicts the copy.
-        let relays = self.feed(mirror)?;
+        let relays = chain.feed()?;
         if own < fetched_up_to
             && let Ok(relayed) = relays.headers(own, 1).await
         {
-            let held = newest(mirror)?.signed;
+            let held = chain.newest().signed;
             ensure!(
                 relayed[0].header == held.header,
                 "{} has another header for batch {own} than the relays. If it is from before an earlier restore, take it away",
@@ -281,12 +294,12 @@ impl Restore<'_> {
             if batch - own == 1 { "batch".to_owned() } else { format!("{} batches", batch - own) },
             witnesses.anchored.ids_after(own)
         );
-        reached?;
         let still_lost = &lost_batches[lost_batches.len() - batch.saturating_since(own) as usize..];
-        self.redo(mirror, &feed, &mut witnesses, (own + 1, still_lost)).await?;
-        let newest = mirror.advance(&feed, batch, *patience).await?;
-        witnesses.check_against(mirror).await?;
-        mirror.require_secret(&self.cluster.secret()?)?;
+        Redo::new(self.cluster, chain)?
+            .files(still_lost, &feed, &witnesses.anchored, &mut witnesses.headers)
+            .await?;
+        let newest = chain.newest();
+        witnesses.check_against(chain).await?;
         let last_id = sealed.iter().map(|one| one.id).fold(newest.header().id, BatchId::max);
         if let Some(id) = self.restoring.last_saved_id.filter(|id| *id > last_id) {
             logs.require_none_hidden((name, id), newest.header(), &witnesses)?;
@@ -303,69 +316,23 @@ impl Restore<'_> {
             );
         }
 
-        self.require_last_saved_root(mirror, round).await?;
+        self.require_last_saved_root(chain, round).await?;
 
         self.require_old_ledger_stopped(newest.batch(), &witnesses.anchored).await?;
-        let keys = self.cluster.signing_keys()?;
-        let has_key = keys.values().any(|key| key.public() == newest.header().next_key);
-        ensure!(has_key, "offline/ lacks the signing key {}", newest.header().next_key);
+        chain.require_signing_key()?;
         let only_in_log = replayed.iter().filter(|one| one.batch > shown);
         let ids_only_in_log = only_in_log.map(|one| one.id).collect();
-        Ok(CaughtUp { newest, ids_only_in_log })
-    }
-
-    /// The newest batch may be under a stolen key. The exchange was told its header by the ledger.
-    fn feed(&self, mirror: &Mirror) -> Result<FeedClient> {
-        let feed = mirror.feed(self.cluster.transport()?, Sources::RelaysThenLedgers);
-        self.cluster.seen()?.into_iter().for_each(|seen| feed.vouch_for(seen));
-        Ok(feed)
-    }
-
-    /// Adds the batches from `first` on, from the rows that were submitted.
-    async fn redo(
-        &self,
-        mirror: &mut Mirror,
-        feed: &FeedClient,
-        witnesses: &mut Witnesses,
-        (first, lost): (BatchNumber, &[Rows]),
-    ) -> Result<()> {
-        let (secret, keys) = (self.cluster.secret()?, self.cluster.signing_keys()?);
-        for (nth, number) in BatchNumber::each(first..).take(lost.len()).enumerate() {
-            let missing =
-                || format!("nobody shows the header of batch {number}: give it with --headers");
-            let known = witnesses.headers.iter().map(|(_, signed)| *signed);
-            let next =
-                known.filter(|it| it.header.batch >= number).min_by_key(|it| it.header.batch);
-            let signed = match next {
-                Some(next) if next.header.batch == number => next,
-                _ if let Some(anchored) = witnesses.anchored.get(number) => {
-                    mirror.reenact_anchored(&secret, anchored, &lost[nth], &keys).await?;
-                    continue;
-                }
-                _ if let Ok(relayed) = feed.headers(number, 1).await => relayed[0],
-                // The exchange keeps only its newest header, but each names the one before.
-                next => {
-                    let next = next.with_context(missing)?;
-                    let rows = &lost[nth..][..(next.header.batch - number) as usize];
-                    let found =
-                        mirror.find_headers(&secret, rows, &next, &keys).with_context(missing)?;
-                    witnesses.headers.extend(found.iter().map(|it| ("--batch".to_owned(), *it)));
-                    found[0]
-                }
-            };
-            mirror.reenact(&secret, signed, lost[nth].clone()).await?;
-        }
-        Ok(())
+        Ok(CaughtUp { newest, ids_only_in_log, reach: witnesses.reach })
     }
 
     /// A seal that was voided, or that is from before an earlier restore, has a saved batch's id and
     /// other rows.
-    async fn require_last_saved_root(&self, mirror: &Mirror, round: Round) -> Result<()> {
+    async fn require_last_saved_root(&self, chain: &Chain, round: Round) -> Result<()> {
         let Restoring { last_saved_id: Some(id), last_saved_root: Some(root), .. } = self.restoring
         else {
             return Ok(());
         };
-        match mirror.archive.header_by_id(id).await? {
+        match chain.header_by_id(id).await? {
             Some(signed) => ensure!(
                 signed.header.post_root == root,
                 "what is at hand gives id {id} the root {}, and not {root}. Bring the exchange's `seen`, or a newer disk, and take away any disk from before an earlier restore",
@@ -427,10 +394,8 @@ impl Restore<'_> {
     }
 
     /// Each with its name.
-    async fn old_disks(&self) -> Result<Vec<(String, Folder)>> {
-        let backup = &self.restoring.backup;
-        let mut disks = vec![(backup.display().to_string(), Folder::at(backup.clone()))];
-        disks.extend(self.work.settled()?.map(|(_, it)| (it.path.display().to_string(), it)));
+    async fn old_disks(&self, backup: Option<&Held>) -> Result<Vec<(String, Folder)>> {
+        let mut disks = Vec::from_iter(backup.and_then(Held::as_disk));
         for member in self.ledgers.iter().filter(|member| member.role == Role::Ledger) {
             let folder = self.cluster.folder(&member.name);
             if files::is_there(&folder.file(folder::DATA))? {
@@ -444,19 +409,12 @@ impl Restore<'_> {
     async fn salvage(
         &self,
         disks: &[(String, Folder)],
-        mirror: &Mirror,
+        chain: &mut Chain,
         witnesses: &mut Witnesses,
     ) -> Result<OldLogs> {
         let mut logs = OldLogs::default();
         for (name, folder) in disks {
-            logs.salvage((name, folder), self.cluster, mirror, witnesses).await?;
-        }
-        // Of a worker's disk only the pins are kept, and they too must be of this history.
-        for worker in self.ledgers.iter().filter(|member| member.role == Role::Worker) {
-            let folder = self.cluster.folder(&worker.name);
-            if files::is_there(&folder.data().join(PINS))? {
-                let _perhaps_cut_off = self.require_stopped(worker).await?;
-            }
+            logs.salvage((name, folder), self.cluster, chain, witnesses).await?;
         }
         if !self.restoring.accepts_damaged_log {
             logs.require_whole()?;
@@ -465,22 +423,11 @@ impl Restore<'_> {
     }
 
     /// Adds the next batches from `name`'s log.
-    async fn replay_log(
-        &self,
-        mirror: &mut Mirror,
-        feed: &FeedClient,
-        name: &str,
-        sealed: &[Sealed],
-    ) -> Result<()> {
-        let Some(first) = sealed.first() else { return Ok(()) };
-        reached!("restore: replays an old log");
-        mirror.advance(feed, first.batch - 1, self.restoring.patience).await?;
-        let (secret, keys) = (self.cluster.secret()?, self.cluster.signing_keys()?);
-        for one in sealed {
-            let replayed = mirror.reenact_sealed(&secret, one, &keys).await;
-            replayed
-                .with_context(|| format!("cannot replay batch {} of {name}'s log", one.batch))?;
+    async fn replay_log(&self, chain: &mut Chain, name: &str, sealed: &[Sealed]) -> Result<()> {
+        if !sealed.is_empty() {
+            reached!("restore: replays an old log");
         }
-        Ok(())
+        let replayed = Redo::new(self.cluster, chain)?.log(sealed).await;
+        replayed.with_context(|| format!("cannot replay {name}'s log"))
     }
 }

@@ -3,6 +3,7 @@
 //! The folder itself stays, since it may be a volume or a link to one, so no one rename can do it.
 //! The archive is the first to go and the last to come: where there is one, the rest belongs to it.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::ErrorKind;
@@ -10,16 +11,16 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 
-use super::old_history::{ARCHIVE, PINS, names_in};
 use crate::files::{self, DraftFolder};
 use crate::folder::{self, Folder};
 
+pub const ARCHIVE: &str = "archive";
 /// In `data/`, holds the old contents until the new are all in.
 const REPLACED: &str = ".replaced";
 /// With a number, names a folder that holds what a restore replaced.
 const OLD_DATA: &str = "data.old-";
 
-/// Sets aside all that `data/` holds but the pins, and moves in what `draft` holds.
+/// Sets aside all that `data/` holds, and moves in what `draft` holds.
 pub fn swap_in(folder: &Folder, draft: DraftFolder) -> Result<()> {
     let data = folder.file(folder::DATA);
     if !files::is_there(&data)? {
@@ -28,7 +29,6 @@ pub fn swap_in(folder: &Folder, draft: DraftFolder) -> Result<()> {
     let mut old = names_in(&data)?;
     old.retain(|name| {
         Some(&**name) != draft.path().file_name()
-            && name != PINS
             && name != files::LOST_AND_FOUND
             && !name.as_encoded_bytes().starts_with(OLD_DATA.as_bytes())
     });
@@ -59,6 +59,10 @@ pub fn mend_killed_swap(folder: &Folder) -> Result<()> {
         move_in(&replaced, &data)?;
     }
     set_aside(folder, &replaced)
+}
+
+fn names_in(folder: &Path) -> Result<BTreeSet<OsString>> {
+    fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect()
 }
 
 fn move_in(from: &Path, data: &Path) -> Result<()> {

@@ -1,6 +1,6 @@
 //! Asking everybody who may hold a header how far the lost ledger had got.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -9,10 +9,11 @@ use rootbook_client::status::status;
 use rootbook_io::Knowledge;
 use rootbook_ledger::{Answers, Awaited, Reach, Rule, Survey, Why};
 use rootbook_protocol::{BatchNumber, SignedHeader};
-use rootbook_rpc::{NodeStatus, State};
+use rootbook_rpc::{NodeStatus, Role, State};
 
 use super::anchored::AnchoredBatches;
-use super::mirror::Mirror;
+use super::chain::Chain;
+use super::machine::stopped_followers;
 use crate::Cluster;
 
 /// For a follower's answer, and the most that an auditor's report may have aged.
@@ -28,10 +29,14 @@ pub struct Witnesses {
     /// Those who may know of more, by the rule of a cold start.
     pub awaited: Awaited,
     pub anchored: AnchoredBatches,
+    /// Those whose disks have answered for them.
+    pub stopped_relays: Vec<String>,
+    /// How far the history has spread. The new nodes wait for followers by that.
+    pub reach: Reach,
 }
 
 impl Witnesses {
-    /// The backup holds batch `newest`. `absent` members are not awaited, and are believed only if
+    /// Batch `newest` is at hand. `absent` members are not awaited, and are believed only if
     /// they show a later header that the ledger signed.
     pub async fn gather(
         cluster: &Cluster,
@@ -40,8 +45,15 @@ impl Witnesses {
     ) -> Result<Self> {
         let (transport, seen) = (cluster.transport()?, cluster.seen()?);
         let survey = Survey::take(&transport, ANSWER_PATIENCE, ANSWER_PATIENCE);
-        let (Survey { followers, mut headers, mut numbers, refusing }, status) =
+        let (Survey { mut followers, mut headers, mut numbers, refusing }, status) =
             join(survey, status(&transport)).await;
+        let stopped = BTreeMap::from_iter(stopped_followers(cluster).await?);
+        for (name, &held) in &stopped {
+            _ = followers.insert(name.clone(), held);
+            if let Knowledge::Has(signed) = held {
+                headers.push((name.clone(), signed));
+            }
+        }
         let batch = |signed: SignedHeader| signed.header.batch;
         let believed = followers.into_iter().filter(|(name, _)| !absent.contains(name));
         let answers = Answers {
@@ -68,8 +80,26 @@ impl Witnesses {
         numbers.retain(|(name, _)| !absent.contains(name));
         let mut positions = status.nodes;
         positions.retain(|node| node.state != State::Down && !absent.contains(&node.name));
-        let awaited = rule.awaited(&answers);
-        Ok(Self { headers, numbers, positions, awaited, anchored: AnchoredBatches::default() })
+        // Waiting longer would bring no more from a disk that was found empty, now or at the start.
+        let is_emptied = |name: &String, why: Why| why == Why::Empty && stopped.contains_key(name);
+        let awaits_no_such = |&reach: &Reach| {
+            let awaited = Rule { reach, ..rule }.awaited(&answers).0;
+            !awaited.iter().any(|(name, &why)| is_emptied(name, why))
+        };
+        let reach = [Reach::Audited, Reach::Followed].into_iter().find(awaits_no_such);
+        let mut awaited = rule.awaited(&answers);
+        awaited.0.retain(|name, why| !is_emptied(name, *why));
+        let relays = rule.roster.with_role(Role::Relay).map(|relay| relay.name.clone());
+        let has_header = |name: &String| matches!(stopped.get(name), Some(Knowledge::Has(_)));
+        Ok(Self {
+            headers,
+            numbers,
+            positions,
+            awaited,
+            anchored: AnchoredBatches::default(),
+            stopped_relays: relays.filter(has_header).collect(),
+            reach: reach.unwrap_or(Reach::Unfollowed),
+        })
     }
 
     /// The newest batch that anybody shows a header of, or whose header's hash is anchored.
@@ -94,18 +124,19 @@ impl Witnesses {
     /// Whoever shows `signed`.
     pub fn showing(&self, signed: &SignedHeader) -> String {
         let showing = self.headers.iter().filter(|(_, theirs)| theirs.header == signed.header);
-        Vec::from_iter(BTreeSet::from_iter(showing.map(|(who, _)| &**who))).join(", ")
+        let names = Vec::from_iter(BTreeSet::from_iter(showing.map(|(who, _)| &**who)));
+        if names.is_empty() { "the store or the backup".to_owned() } else { names.join(", ") }
     }
 
-    /// Fails unless everybody is on the history in `mirror`, which must be as long as theirs.
-    pub async fn check_against(&self, mirror: &Mirror) -> Result<()> {
+    /// Fails unless everybody is on the history in `chain`, which must be as long as theirs.
+    pub async fn check_against(&self, chain: &Chain) -> Result<()> {
         for (who, signed) in &self.headers {
-            let own = mirror.archive.header(signed.header.batch).await?.header;
+            let own = chain.header(signed.header.batch).await?.header;
             ensure!(own == signed.header, "{who} has another header for batch {}", own.batch);
         }
         for NodeStatus { name, batch, root, time_ms, .. } in &self.positions {
             if let (Some(batch), Some(root)) = (batch, root) {
-                let own = mirror.archive.header(*batch).await?.header;
+                let own = chain.header(*batch).await?.header;
                 ensure!(
                     own.post_root.to_hex() == *root,
                     "{name} has another root for batch {batch}"
@@ -114,6 +145,7 @@ impl Witnesses {
                 ensure!(is_same, "{name} has another header for batch {batch}");
             }
         }
-        self.anchored.check_against(mirror).await
+        self.anchored.require_in(chain).await?;
+        self.anchored.require_reaches(chain)
     }
 }

@@ -1,17 +1,14 @@
-//! What a restore keeps between runs: the exchange's keys, and batches whose old disks it has set aside.
+//! A restore's scratch folder, and the exchange's keys, which it keeps between runs.
 
 use std::fs::{self, File};
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use rootbook_protocol::BatchNumber;
 
 use crate::folder::Folder;
 use crate::{Cluster, files};
 
 const NAME: &str = ".restoring";
-/// With a number, names a copy that reached that batch and passed every check.
-const SETTLED: &str = "batch-";
 
 pub struct WorkFolder(Folder);
 
@@ -31,27 +28,6 @@ impl WorkFolder {
     /// Where one run gathers its batches. No other run reads it, since it may hold any history.
     pub fn copy(&self) -> Folder {
         Folder::at(self.0.file("copy"))
-    }
-
-    /// Keeps the copy for the next run, if this one does not finish.
-    pub fn settle(&self, batch: BatchNumber) -> Result<()> {
-        let settled = self.0.file(&format!("{SETTLED}{batch}"));
-        if !files::is_there(&settled)? {
-            File::open(self.copy().path)?.sync_all()?;
-            fs::rename(self.copy().path, settled)?;
-        }
-        Ok(File::open(&self.0.path)?.sync_all()?)
-    }
-
-    /// The newest copy that an unfinished run has settled.
-    pub fn settled(&self) -> Result<Option<(BatchNumber, Folder)>> {
-        let mut found = Vec::new();
-        for entry in fs::read_dir(&self.0.path)? {
-            let entry = entry?;
-            let batch = || entry.file_name().to_str()?.strip_prefix(SETTLED)?.parse().ok();
-            found.extend(batch().map(|batch| (batch, Folder::at(entry.path()))));
-        }
-        Ok(found.into_iter().max_by_key(|(batch, _)| *batch))
     }
 
     pub fn discard(&self) -> Result<()> {

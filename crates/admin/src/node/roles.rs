@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use toml::{Table, Value};
 
 use crate::Platform;
+use crate::backup::{fetch_owed_segments, show_backup_age};
 use crate::config::Config;
 use crate::files;
 use crate::folder::{self, Folder};
@@ -174,6 +175,11 @@ impl Prepared {
         };
         // A folder's reads get threads of their own, so that no sync of the node's queues behind them.
         let history = |section: &StoreSection| open(section, platform.workers(1)?)?.history();
+        let fetch = |history, settings: &rootbook_ledger::Settings| {
+            let memory_mib = settings.replica.store.memory_mib;
+            let fetching = fetch_owed_segments(platform, (&host, &transport), history, memory_mib);
+            shutdown.run_until_cancelled(fetching)
+        };
         match self {
             Self::Ledger(keys, section, settings) => {
                 let anchor = open(&section, host.workers.clone())?.anchor(section.anchor_id())?;
@@ -185,10 +191,19 @@ impl Prepared {
                     transport.clone(),
                     trust.clone(),
                 ));
+                let Some(()) = fetch(Some(store.1.clone()), &settings).await.transpose()? else {
+                    return Ok(());
+                };
+                tokio::spawn(show_backup_age(
+                    store.1.clone(),
+                    section.places().store,
+                    host.metrics.clone(),
+                ));
                 rootbook_ledger::run(host, transport, keys, store, trust, settings, shutdown)
                     .await?
             }
             Self::Worker(settings) => {
+                let Some(()) = fetch(None, &settings).await.transpose()? else { return Ok(()) };
                 rootbook_ledger::run_worker(host, transport, trust, settings, shutdown).await?
             }
             Self::Prover(exposure, section, settings) => {

@@ -62,7 +62,7 @@ fn seen_from(cluster: &Path, location: &Location) -> Result<Location> {
 
 /// Never repeats a value that it refuses, since that may hold a key.
 #[derive(Clone)]
-struct Discreet;
+pub struct Discreet;
 
 impl TypedValueParser for Discreet {
     type Value = Location;
@@ -81,8 +81,9 @@ impl TypedValueParser for Discreet {
             Some(text) => text.parse::<Location>().map_err(|error| error.to_string()),
         };
         parsed.map_err(|problem| {
-            let flag = flag.and_then(Arg::get_long).unwrap_or_default();
-            command.clone().error(ErrorKind::ValueValidation, format!("--{flag}: {problem}"))
+            let flag =
+                flag.and_then(Arg::get_long).map_or("the URL".into(), |it| format!("--{it}"));
+            command.clone().error(ErrorKind::ValueValidation, format!("{flag}: {problem}"))
         })
     }
 }

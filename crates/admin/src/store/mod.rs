@@ -6,10 +6,10 @@ mod named;
 mod opened;
 mod section;
 
-pub use flags::StoreFlags;
+pub use flags::{Discreet, StoreFlags};
 pub(crate) use machines::{BUCKET_ADVICE, require_reach, store_hosts, store_users, uses_store};
 pub use named::Anchoring;
-pub(crate) use opened::Store;
+pub(crate) use opened::{OWNER, Store};
 pub(crate) use section::holder_of;
 pub use section::{Places, StoreSection};
 

@@ -78,6 +78,14 @@ impl Cluster {
         section.based_at(&base)
     }
 
+    /// Whether the store and its anchor are folders that were neither moved nor copied here.
+    pub(crate) fn has_its_first_folder_store(&self) -> Result<bool> {
+        let section = StoreSection::read_from(&self.folder(EXCHANGE).file(FILE))?;
+        Ok(section.is_some_and(|it| {
+            !it.places().all().any(Location::is_outside) && it.is_where_it_was_founded(self.path())
+        }))
+    }
+
     /// Asks the store nothing.
     pub fn anchor(&self) -> Result<Anchor> {
         self.anchor_of(&self.store_section()?)

@@ -15,7 +15,7 @@ use super::{Places, StoreSection};
 use crate::Platform;
 
 /// Holds the id of the ledger whose store this is, wherever that ledger's anchor is by now.
-const OWNER: &str = "ledger-id";
+pub(crate) const OWNER: &str = "ledger-id";
 /// Beside a closed anchor. It has a line with the next one's `--store`, and one with its `--anchor`.
 const SUCCESSOR: &str = "successor";
 

@@ -100,6 +100,14 @@ impl StoreSection {
         }
     }
 
+    /// False if the folder that `holder` would use has been moved, and so may be an old copy.
+    pub(super) fn is_where_it_was_founded(&self, holder: &Path) -> bool {
+        let first = self.base.as_ref().and_then(|base| base.canonicalize().ok());
+        self.places().relative_folder().is_none()
+            || first
+                .is_some_and(|first| self.base(holder).canonicalize().is_ok_and(|it| it == first))
+    }
+
     pub fn places(&self) -> Places {
         Places { store: self.url.clone(), anchor: self.anchor.clone() }
     }

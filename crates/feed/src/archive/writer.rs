@@ -102,8 +102,17 @@ impl Archive {
     pub fn found(data: &dyn Disk, genesis: Published, assets: AssetList) -> io::Result<()> {
         let genesis = Batch::whole(Arc::new(genesis), Arc::new(assets), Vec::new());
         assert!(genesis.is_whole(), "only batch 0 has no delta");
-        let headers = vec![genesis.published.signed];
-        let group = Group::new(vec![genesis], headers, &State::default());
+        Self::write_stopped(data, vec![genesis.published.signed], vec![genesis])
+    }
+
+    /// Adds to the archive of a node that has not started. `headers` rise, and include those of
+    /// `batches`, which are later than any that it has. Blocks.
+    pub fn write_stopped(
+        data: &dyn Disk,
+        headers: Vec<SignedHeader>,
+        batches: Vec<Batch>,
+    ) -> io::Result<()> {
+        let group = Group::new(batches, headers, &State::default());
         group.write(&*data.folder(FOLDER)?).map(drop).map_err(io::Error::other)
     }
 

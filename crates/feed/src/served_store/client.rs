@@ -32,13 +32,23 @@ const DISFAVOUR: Duration = Duration::from_secs(10);
 /// It has only the history's objects, and cannot be written.
 pub struct ServedStore {
     transport: Transport,
+    roles: &'static [Role],
     calls: Semaphore,
     last_failures: Mutex<HashMap<String, Instant>>,
 }
 
 impl ServedStore {
     pub fn new(transport: Transport) -> Self {
-        Self { transport, calls: Semaphore::new(CALLS_AT_ONCE), last_failures: Mutex::default() }
+        Self {
+            transport,
+            roles: &SERVING_ROLES,
+            calls: Semaphore::new(CALLS_AT_ONCE),
+            last_failures: Mutex::default(),
+        }
+    }
+
+    pub fn only_ledger_nodes(self) -> Self {
+        Self { roles: &[Role::Ledger], ..self }
     }
 
     /// An edition of the policy that exists, and is seldom far from the newest.
@@ -47,7 +57,8 @@ impl ServedStore {
     }
 
     fn servers(&self) -> Vec<Peer> {
-        let mut servers = SERVING_ROLES.map(|role| self.transport.peers(role)).concat();
+        let mut servers =
+            Vec::from_iter(self.roles.iter().flat_map(|&role| self.transport.peers(role)));
         let mut last_failures = self.last_failures.lock();
         last_failures.retain(|_, failed| failed.elapsed() < DISFAVOUR);
         servers.sort_by_key(|server| last_failures.contains_key(server.name()));

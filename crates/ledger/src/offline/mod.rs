@@ -3,4 +3,5 @@
 pub mod genesis;
 mod lost_headers;
 pub mod old_log;
+pub mod redo;
 pub mod restore;

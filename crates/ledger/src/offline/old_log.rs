@@ -7,8 +7,8 @@ use std::sync::Arc;
 use rootbook_io::Disk;
 use rootbook_protocol::{BatchId, BatchNumber, Header, HeaderHash, PublicKey};
 use rootbook_raft::{Entry, LogId, StoredLog};
-use rootbook_submit::RowsChunk;
 
+use super::redo::LostRows;
 use crate::rules::chain::Tip;
 use crate::rules::command::Command;
 use crate::rules::pending::Pending;
@@ -32,9 +32,9 @@ pub struct Sealed {
     pub batch: BatchNumber,
     pub id: BatchId,
     pub header: HeaderHash,
-    pub(crate) command: Command,
-    pub(crate) chunks: Vec<RowsChunk>,
-    pub(crate) next_key: PublicKey,
+    pub closed_ms: u64,
+    pub rows: LostRows,
+    pub next_key: PublicKey,
 }
 
 /// How far the checkpoint in a node's `data/` folder has come in its anchor, if it says. Blocks.
@@ -66,9 +66,19 @@ impl OldLog {
         while let Some(Seal { position, result, .. }) = pending.decided() {
             let (command, chunks) = pending.pop_decided();
             state = state.after(position.index, &command, result);
-            if let CommandResult::Publish { id, batch, header } = result {
-                let next_key = state.next_key;
-                log.sealed.push(Sealed { batch, id, header, command, chunks, next_key });
+            if let CommandResult::Publish { id, batch, header } = result
+                && let Command::Submit(submit) = command
+            {
+                let rows = LostRows { kind: submit.open.kind, chunks };
+                let closed_ms = submit.close.time_ms;
+                log.sealed.push(Sealed {
+                    batch,
+                    id,
+                    header,
+                    closed_ms,
+                    rows,
+                    next_key: state.next_key,
+                });
             }
         }
         Ok(log)

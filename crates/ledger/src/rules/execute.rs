@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use rootbook_io::{Workers, reached};
-use rootbook_protocol::{AssetList, BatchId, Header, Secret};
+use rootbook_protocol::{AssetList, BatchId, Header, PublicKey, Secret};
 use rootbook_replica::{Replica, RowsDigest, StageError, Staged, Tagger};
 use rootbook_submit::{ChunkTable, Kind, Malformed, Reason, RowsChunk};
 
@@ -174,28 +174,39 @@ impl Execution {
     /// Makes the header of a batch that was staged.
     pub fn conclude(&self, secret: &Secret, staged: Staged) -> Executed {
         let (Self { state, previous, .. }, Submit { open, close }) = (self, self.submit());
-        assert_eq!(staged.batch, previous.batch + 1, "the tree is at the previous header");
-
-        let is_same_list = staged.assets.count() == previous.asset_count;
-        let header = Header {
-            ledger: previous.ledger,
-            batch: staged.batch,
-            id: open.id,
-            time_ms: close.time_ms.max(previous.time_ms),
-            previous: previous.hash(),
-            pre_root: previous.post_root,
-            post_root: staged.root,
-            slicing: previous.slicing,
-            table: staged.table_digest,
-            asset_count: staged.assets.count(),
-            assets: if is_same_list { previous.assets } else { staged.assets.digest() },
-            rows_mark: secret.rows_mark(&previous.ledger, open.id, &staged.rows_digest),
-            key_id: previous.next_key.id(),
-            next_key: state.next_key,
-        };
+        let header =
+            header_after(previous, secret, &staged, (open.id, close.time_ms), state.next_key);
         let result =
             CommandResult::Publish { id: open.id, batch: header.batch, header: header.hash() };
         Executed { result, candidate: Some(Box::new(Candidate { header, staged })) }
+    }
+}
+
+pub fn header_after(
+    previous: &Header,
+    secret: &Secret,
+    staged: &Staged,
+    (id, closed_ms): (BatchId, u64),
+    next_key: PublicKey,
+) -> Header {
+    assert_eq!(staged.batch, previous.batch + 1, "the tree is at the previous header");
+
+    let is_same_list = staged.assets.count() == previous.asset_count;
+    Header {
+        ledger: previous.ledger,
+        batch: staged.batch,
+        id,
+        time_ms: closed_ms.max(previous.time_ms),
+        previous: previous.hash(),
+        pre_root: previous.post_root,
+        post_root: staged.root,
+        slicing: previous.slicing,
+        table: staged.table_digest,
+        asset_count: staged.assets.count(),
+        assets: if is_same_list { previous.assets } else { staged.assets.digest() },
+        rows_mark: secret.rows_mark(&previous.ledger, id, &staged.rows_digest),
+        key_id: previous.next_key.id(),
+        next_key,
     }
 }
 

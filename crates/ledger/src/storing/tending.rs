@@ -55,3 +55,8 @@ pub async fn obey(node: &Node, history: &History, command: Command) -> Result<Re
         Err(refusal) => Err(Refusal::new(StatusCode::CONFLICT, refusal)),
     }
 }
+
+pub async fn note_backup(history: &History) -> Result<Response, Refusal> {
+    let _never_refused = history.change(&Command::BackedUp).await.map_err(Refusal::unavailable)?;
+    Ok(reply::empty())
+}

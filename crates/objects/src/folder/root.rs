@@ -34,6 +34,11 @@ impl Folder {
         Self { root: Root::Disk(disk), workers, entropy }
     }
 
+    /// Whether [`Self::make`] was ever called there. Blocks.
+    pub fn is_at(path: &Path) -> io::Result<bool> {
+        path.join(MARKER).try_exists()
+    }
+
     /// Makes the folder a store, if it is not one already. Only founding a store may call this.
     pub async fn make(&self) -> Result<(), StoreError> {
         let root = self.root.clone();

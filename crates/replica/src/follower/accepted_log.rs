@@ -185,6 +185,15 @@ pub fn read_with_spare(data: &dyn Disk) -> io::Result<[Vec<Accepted>; 2]> {
     Ok(read(&mend_from_spare(data, salvage(data, ACCEPTED_FILE, SLOT_BYTES)?)?))
 }
 
+/// Of a stopped follower. Fails if its file is there and holds no header. Blocks.
+pub fn newest_accepted(data: &dyn Disk) -> io::Result<Option<SignedHeader>> {
+    if data.read(ACCEPTED_FILE)?.is_none() && data.read(SPARE_FILE)?.is_none() {
+        return Ok(None);
+    }
+    let newest = read_with_spare(data)?.into_iter().flatten().max_by_key(Accepted::batch);
+    Ok(Some(newest.ok_or(io::ErrorKind::InvalidData)?.signed))
+}
+
 /// The last batch of each earlier stretch of unbroken replay that can be read now, oldest first.
 /// One that is left out is only not cosigned again, until a later call finds it.
 pub fn ended_stretches(data: &dyn Disk) -> Vec<Accepted> {

@@ -9,7 +9,6 @@
 //! That is a restart, a join, a catch-up and a repair. The only writes are whole, checked segments,
 //! so after a crash at any point the same procedure starts again, with more to start from.
 
-mod bounded;
 mod goal;
 mod loader;
 mod merged;
@@ -30,7 +29,6 @@ use rootbook_protocol::{BatchNumber, Evidence, SignedHeader, SliceRange};
 use rootbook_store::Store;
 use tokio::time::{Instant, sleep, timeout};
 
-pub use bounded::BoundedRestoreError;
 use goal::AttemptError;
 pub use goal::{Duty, Goal, RestoreError};
 use loader::SliceLoader;

@@ -1,14 +1,12 @@
 //! Where past batches come from: the node's own disk first, then the feed.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use rootbook_feed::{Archive, Batch, FeedClient, FeedError, Follower, WriteError};
 use rootbook_protocol::{
     AssetList, BatchNumber, Evidence, Form, Header, Published, SignedHeader, SliceRange,
 };
-use tokio::time::timeout;
 
 use crate::batch_info::{BatchInfo, require_link, require_same};
 
@@ -18,8 +16,6 @@ pub struct Sources<'a> {
     form: Form,
     /// The list last fetched, which nearly every other batch names too.
     assets: Mutex<Option<Arc<AssetList>>>,
-    /// How long to wait for one delta, if not for ever.
-    patience: Option<Duration>,
 }
 
 #[expect(clippy::boxed_local, reason = "the checks give their evidence boxed")]
@@ -29,11 +25,7 @@ pub fn contradiction(evidence: Box<Evidence>) -> FeedError {
 
 impl<'a> Sources<'a> {
     pub fn new(feed: &'a FeedClient, archive: Option<&'a Archive>, form: Form) -> Self {
-        Self { feed, archive, form, assets: Mutex::default(), patience: None }
-    }
-
-    pub fn with_patience(self, patience: Duration) -> Self {
-        Self { patience: Some(patience), ..self }
+        Self { feed, archive, form, assets: Mutex::default() }
     }
 
     /// Any header of the ledger.
@@ -124,7 +116,7 @@ pub struct Deltas<'a> {
 
 impl Deltas<'_> {
     pub async fn next(&mut self) -> Result<Batch, FeedError> {
-        let Sources { feed, archive, form, patience, .. } = *self.sources;
+        let Sources { feed, archive, form, .. } = *self.sources;
         let (number, range) = (self.last.header.batch + 1, Some(self.range));
         let kept = match archive {
             Some(archive) => archive.batch(number, form, range).await.ok(),
@@ -138,11 +130,7 @@ impl Deltas<'_> {
             // An archive takes only whole batches.
             let range = archive.is_none().then_some(self.range);
             let stream = self.stream.get_or_insert_with(|| feed.follow(self.last, form, range));
-            let late = |_| FeedError::Unavailable("the next delta did not come in time".into());
-            let batch = match patience {
-                Some(patience) => timeout(patience, stream.next()).await.map_err(late)??,
-                None => stream.next().await?,
-            };
+            let batch = stream.next().await?;
             self.sources.keep(&batch).await?;
             batch
         };

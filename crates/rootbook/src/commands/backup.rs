@@ -2,19 +2,29 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
 use rootbook_admin::{
-    Cluster, RealPlatform, Restoring, read_trust_with_retired_keys, verify_backup,
+    BackingUp, Cluster, Depth, Platform, RealPlatform, Restoring, SegmentsBy, Way,
+    read_trust_with_retired_keys, stop_signal, verify_backup,
 };
 use rootbook_books::read_batch;
+use rootbook_objects::Location;
 use rootbook_protocol::{BatchId, Root};
+use tokio::time::{Instant, sleep};
 
 use super::{ClusterFlag, NotationFlag};
 use crate::input::{name_of, read_some_headers};
 use crate::output::{Output, counted, time};
+use crate::paths::FolderOrBucket;
+
+const FOLLOW_PAUSE: Duration = Duration::from_secs(1);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
+/// How often `--follow` does all that a single run does.
+const FULL_RUN_PERIOD: Duration = Duration::from_secs(3600);
 
 #[derive(Args)]
 struct PatienceFlag {
@@ -31,9 +41,10 @@ impl PatienceFlag {
 
 #[derive(Args)]
 pub struct Backup {
-    /// A new or empty folder, or an earlier backup to bring up to date
-    #[arg(value_name = "FOLDER")]
-    path: PathBuf,
+    /// A new or empty folder, a bucket such as s3://BUCKET/PREFIX, or an earlier backup to bring up
+    /// to date
+    #[arg(value_name = "BACKUP", value_parser = FolderOrBucket)]
+    place: Location,
     /// The cluster folder
     #[arg(
         short,
@@ -49,28 +60,69 @@ pub struct Backup {
     /// The trust file to check it against [default: the cluster folder's, or else the backup's own]
     #[arg(long, value_name = "FILE", requires = "verify")]
     trust: Option<PathBuf>,
+    /// Keep running, and copy each batch as it is stored
+    #[arg(long, conflicts_with = "verify")]
+    follow: bool,
+    /// Also check every byte of the backup, and copy again what is damaged
+    #[arg(long, conflicts_with_all = ["verify", "follow"])]
+    mend: bool,
+    /// Read the store itself, which needs its keys, and ask no node
+    #[arg(long, conflicts_with = "verify")]
+    offline: bool,
     #[command(flatten)]
     patience: PatienceFlag,
 }
 
 impl Backup {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
-        let backup = match self.cluster.as_ref().filter(|_| !self.verify) {
-            Some(cluster) => {
-                Cluster::open(cluster)?.back_up(&self.path, self.patience.get()).await?
-            }
-            None => {
-                let trust = match (&self.trust, &self.cluster) {
-                    (Some(path), _) => Some(read_trust_with_retired_keys(path)?),
-                    (None, Some(cluster)) => Some(Cluster::open(cluster)?.trust()?),
-                    (None, None) => None,
-                };
-                verify_backup(&RealPlatform, &self.path, trust).await?
+        let Some(cluster) = self.cluster.as_ref().filter(|_| !self.verify) else {
+            let trust = match (&self.trust, &self.cluster) {
+                (Some(path), _) => Some(read_trust_with_retired_keys(path)?),
+                (None, Some(cluster)) => Some(Cluster::open(cluster)?.trust()?),
+                (None, None) => None,
+            };
+            let platform: Arc<dyn Platform> = Arc::new(RealPlatform);
+            return self.print(verify_backup(&platform, &self.place, trust).await?, output);
+        };
+        let cluster = Cluster::open(cluster)?;
+        let way = if self.offline { Way::Offline } else { Way::ThroughNodes };
+        let mut backing_up = cluster.backing_up(&self.place, way).await?;
+        if !self.follow {
+            let depth = if self.mend { Depth::Everything } else { Depth::Newest };
+            return self.print(backing_up.finish(depth, self.patience.get()).await?, output);
+        }
+        let following = async {
+            loop {
+                if let Err(error) = self.follow_for_a_period(&mut backing_up, output).await {
+                    tracing::warn!("the backup will try again: {error:#}");
+                    sleep(PAUSE_AFTER_FAILURE).await;
+                }
             }
         };
+        tokio::select! {
+            () = stop_signal()? => Ok(ExitCode::SUCCESS),
+            never = following => never,
+        }
+    }
+
+    async fn follow_for_a_period(
+        &self,
+        backing_up: &mut BackingUp<'_>,
+        output: Output,
+    ) -> Result<()> {
+        let end = Instant::now() + FULL_RUN_PERIOD;
+        self.print(backing_up.finish(Depth::Newest, self.patience.get()).await?, output)?;
+        while Instant::now() < end {
+            sleep(FOLLOW_PAUSE).await;
+            backing_up.copy_more().await?;
+        }
+        Ok(())
+    }
+
+    fn print(&self, backup: rootbook_admin::Backup, output: Output) -> Result<ExitCode> {
         let text = format!(
             "{} holds batch {} of {}: {}, root {}",
-            self.path.display(),
+            self.place,
             backup.batch,
             time(backup.time_ms),
             counted(backup.entries, "entry", "entries"),
@@ -84,9 +136,19 @@ impl Backup {
 pub struct Restore {
     #[command(flatten)]
     cluster: ClusterFlag,
-    /// A backup, or a stopped ledger node's folder
-    #[arg(value_name = "FOLDER")]
-    backup: PathBuf,
+    /// A backup, or a stopped ledger node's folder, for what the store has lost
+    #[arg(value_name = "BACKUP", value_parser = FolderOrBucket)]
+    backup: Option<Location>,
+    /// Only show that a restore would reach the newest root. It changes nothing, and the ledger may
+    /// be running
+    #[arg(
+        long,
+        conflicts_with_all = ["no_data", "absent", "headers", "accept_damaged_log", "last_saved_id"]
+    )]
+    drill: bool,
+    /// Leave the entries out of the nodes' folders. Each reads its own from the store as it starts
+    #[arg(long)]
+    no_data: bool,
     /// Go on without an answer from these nodes. If a follower holds a later header, or a ledger
     /// node still runs, the history forks. An anchor in a bucket needs no such word
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
@@ -119,6 +181,7 @@ impl Restore {
         let cluster = self.cluster.open()?;
         let mut restoring = Restoring {
             backup: self.backup,
+            segments_by: if self.no_data { SegmentsBy::EachNode } else { SegmentsBy::Restore },
             absent: self.absent.into_iter().collect(),
             headers: Vec::new(),
             lost_batches: Vec::new(),
@@ -134,11 +197,21 @@ impl Restore {
             let file = read_batch(self.notation.open(path)?, cluster.max_rows()?);
             restoring.lost_batches.push(file.with_context(|| name_of(path))?.rows);
         }
+        if self.drill {
+            let drilled = cluster.drill(restoring).await?;
+            let rootbook_admin::Backup { batch, id, root, entries, .. } = drilled.at;
+            let entries = counted(entries, "entry", "entries");
+            let text = format!(
+                "A restore would reach batch {batch} (id {id}, root {root}) with {entries}. Nothing was changed."
+            );
+            return output.print(drilled, text);
+        }
+        let source = if restoring.backup.is_some() { "a backup" } else { "a store" };
         let restored = cluster.restore(restoring).await?;
         let section = cluster.store_section()?;
         let base = section.base(cluster.path());
         let mut text = format!(
-            "Restored to batch {} (id {}, root {}) from a backup of batch {}.\nStart {}, after \
+            "Restored to batch {} (id {}, root {}) from {source} of batch {}.\nStart {}, after \
              copying each folder to its machine. They and the exchange have new keys, so copy \
              exchange/, monitor/ and backup/ to wherever they are used, and destroy the old copies.\n\
              From now on a PUT, as from curl, needs a new ticket. The first is fenced: add the \

@@ -193,9 +193,9 @@ pub enum Operate {
     Dismiss(dismiss::Dismiss),
     /// Look for damage in a stopped node's data
     Check(check::Check),
-    /// Copy a running ledger to a folder, or update or check the copy
+    /// Copy the store to a folder or a second bucket, or update or check the copy
     Backup(backup::Backup),
-    /// Make new ledger nodes from a backup. They end level with all that was published
+    /// Make new ledger nodes from the store or a backup. They end level with all that was published
     Restore(backup::Restore),
     /// Give a ledger node, worker or relay a new address
     Move(run::Move),

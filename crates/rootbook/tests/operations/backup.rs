@@ -56,20 +56,14 @@ fn a_backup_under_load_is_brought_up_to_date_and_checked_offline() {
     shell
         .run(&format!("backup b --verify -c {}", other.path("c").display()))
         .fails_with("another ledger");
-    for part in ["segments", "archive"] {
-        let names = shell.list(&format!("b/data/{part}"));
-        let path = |name| shell.path(&format!("b/data/{part}/{name}"));
-        for file in names.iter().take(3).map(path) {
-            let whole = fs::read(&file).unwrap();
-            let mut damaged = whole.clone();
-            damaged[whole.len() / 2] ^= 1;
-            fs::write(&file, damaged).unwrap();
-            shell.run("backup b --verify").fails_with("cannot be used");
-            fs::write(&file, whole).unwrap();
-        }
+    let files =
+        tool(&site, "find", &["b/recent", "b/kept/snapshots", "b/forever/assets", "-type", "f"]);
+    for file in files.lines() {
+        damage(&site, file);
+        shell.run("backup b --verify").fails_with("cannot be used");
+        damage(&site, file);
     }
-    let segment = shell.list("b/data/segments").remove(0);
-    fs::remove_file(shell.path(&format!("b/data/segments/{segment}"))).unwrap();
+    fs::remove_file(shell.path("b/kept/snapshots/000000/000/000/part-000000")).unwrap();
     shell.run("backup b --verify").fails_with("missing");
 }
 
@@ -79,6 +73,7 @@ fn a_stale_backup_catches_up_from_the_relay_each_time_it_is_restored() {
     let receipt = site.shell.run("prove -c c kim BTC").succeeds();
     for old in ["first", "second"] {
         site.lose_ledger(old);
+        site.unstore_after(1);
         resume(&site, "");
     }
     // Ids that were saved before are still known, with their rows.
@@ -169,6 +164,7 @@ fn a_restore_waits_for_a_relay_that_is_down() {
     let site = with_stale_backup();
     site.stop("relay-1", Signal::TERM);
     site.lose_ledger("old");
+    site.unstore_after(1);
     restore(&site, "--timeout 1").fails_with("no answer from");
     // Giving up on the relay does not give up on the headers that others hold.
     restore(&site, "--timeout 1 --absent relay-1,auditor-1").fails_with("would fork");
@@ -203,6 +199,7 @@ fn a_batch_whose_delta_is_lost_is_never_signed_again_but_can_be_made_from_its_ro
     followers.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
     site.pay(1);
     site.lose_ledger("old");
+    site.unstore_after(1);
     site.start("relay-1");
     site.start("prover-1");
     site.wait_for_followers();
@@ -220,6 +217,7 @@ fn an_old_disk_gives_the_batches_that_no_follower_got() {
     site.pay(2);
     site.shell.wait_for_node("ledger-2", "ready", Some(BatchNumber(5)));
     LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    site.unstore_after(1);
     for lost in ["c/ledger-1", "c/ledger-3"] {
         fs::remove_dir_all(site.shell.path(lost)).unwrap();
     }
@@ -228,7 +226,15 @@ fn an_old_disk_gives_the_batches_that_no_follower_got() {
     assert!(site.shell.path("c/ledger-2/data.old-1").exists());
 }
 
-fn tool(site: &Site, program: &str, arguments: &[&str]) -> String {
+/// A second call undoes it.
+pub fn damage(site: &Site, file: &str) {
+    let mut bytes = fs::read(site.shell.path(file)).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    site.shell.write(file, bytes);
+}
+
+pub fn tool(site: &Site, program: &str, arguments: &[&str]) -> String {
     let ran =
         Command::new(program).args(arguments).current_dir(site.shell.path("")).output().unwrap();
     assert!(ran.status.success());
@@ -240,7 +246,6 @@ fn tool(site: &Site, program: &str, arguments: &[&str]) -> String {
 fn a_read_only_backup_is_checked_and_restored_where_it_lies() {
     let site = with_stale_backup();
     site.lose_ledger("old");
-    site.shell.write("b/data/archive/000000000002.draft", "what a crash left");
     tool(&site, "chmod", &["-R", "a-w", "b"]);
     let listing = || tool(&site, "find", &["b", "-printf", "%p %s %T@\n"]);
     let before = listing();
@@ -420,6 +425,7 @@ fn a_proof_server_that_has_restarted_still_holds_a_restore_to_its_header() {
     let site = with_stale_backup();
     ["relay-1", "prover-1"].iter().for_each(|name| _ = site.stop(name, Signal::KILL));
     site.lose_ledger("old");
+    site.unstore_after(1);
     fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
     site.start("prover-1");
     site.shell.wait_for_node("prover-1", "joining", None);
@@ -439,6 +445,7 @@ fn a_voided_seal_is_not_signed_because_a_proof_server_has_its_root() {
     site.shell.wait_for_node("prover-1", "ready", Some(BatchNumber(4)));
     site.stop("relay-1", Signal::KILL);
     site.lose_ledger("old");
+    site.unstore_after(1);
     fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
     let line = "restore -c c disk --json --timeout 2 --absent relay-1,auditor-1";
     site.shell.run(line).fails_with("prover-1 knows of batch 4");
@@ -456,6 +463,7 @@ fn a_voided_seal_is_not_signed_because_an_auditor_has_its_root() {
     site.shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(4)));
     ["auditor-1", "relay-1", "prover-1"].iter().for_each(|name| _ = site.stop(name, Signal::KILL));
     site.lose_ledger("old");
+    site.unstore_after(1);
     fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
     fs::remove_dir_all(site.shell.path("c/relay-1/data")).unwrap();
     site.shell.write("c/auditor-1/data/evidence", "about something else");

@@ -59,6 +59,7 @@ fn a_ledger_that_ends_at_a_stolen_keys_handover_is_restored_from_the_relays() {
     hand_over(&site);
     site.shell.run("signing-key retire -c c --stolen").succeeds();
     site.lose_ledger("old");
+    site.unstore_after(0);
     resume(&site, "");
 }
 
@@ -70,6 +71,7 @@ fn a_restore_at_a_stolen_keys_handover_asks_for_seen() {
     hand_over(&site);
     site.shell.run("signing-key retire -c c --stolen").succeeds();
     site.lose_ledger("old");
+    site.unstore_after(0);
     site.rename("c/exchange/seen", "seen");
     site.shell.run("restore -c c b --timeout 10").fails_with("only with the exchange's `seen`");
     site.rename("seen", "c/exchange/seen");

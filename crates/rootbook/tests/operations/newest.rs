@@ -110,7 +110,7 @@ fn a_url_is_never_taken_for_a_path() {
     let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
     let before = shell.list(".");
     for line in [
-        "backup -c c s3://bucket/x",
+        "backup -c c s3:/bucket/x",
         "backup -c c root@db1:/var/backups",
         "backup -c c ~/backups",
         "init gs://bucket/c --genesis books.csv",

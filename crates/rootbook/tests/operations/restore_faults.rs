@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rootbook_admin::Cluster;
 use rootbook_exchange::{Batch, Changes, Exchange, Outcome};
-use rootbook_protocol::{BatchId, BatchNumber, Cosignature, PROVABLE_ROOTS};
+use rootbook_protocol::{BatchId, BatchNumber, Cosignature};
 use rootbook_rpc::Method;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -16,7 +16,7 @@ use tokio::net::TcpSocket;
 use tokio::runtime::Runtime;
 
 use crate::backup::{
-    back_up, last_saved, restore, resume, with_batches_only_in_a_log, with_stale_backup,
+    back_up, damage, last_saved, restore, resume, with_batches_only_in_a_log, with_stale_backup,
 };
 use crate::other_ledgers::assert_refuses;
 use crate::released;
@@ -51,40 +51,33 @@ fn restore_briefly(site: &Site, flags: &str) -> Ran {
 #[test]
 fn a_backup_whose_disk_takes_no_more_fails_and_stays_whole() {
     let site = with_stale_backup();
-    block(&site, "b/data/archive/000000000002.draft");
-    let mut backup = site.shell.start_with_errors("backup -c c b");
-    while !backup.next_line().contains("cannot write the archive") {}
-    eventually("it ends", || !backup.is_running());
-    assert_eq!(backup.wait(), Some(1));
-    remove(&site, "b/data/archive/000000000002.draft");
+    let mut strace = Command::new("strace");
+    strace.args(["-f", "-o", "calls", "-e", "inject=/^link:error=ENOSPC", THIS_BUILD]);
+    strace.args(["backup", "-c", "c", "b"]).current_dir(site.shell.path(""));
+    let ran = strace.output().expect("this test needs strace");
+    assert_eq!(ran.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&ran.stderr).contains("is full"), "{ran:?}");
     assert_eq!(site.shell.run("backup b --verify --json").json(0)["batch"], 1);
     assert_eq!(back_up(&site), 3);
 }
 
 #[test]
-fn a_backup_is_not_done_until_its_headers_are_on_disk() {
-    let site = with_stale_backup();
-    back_up(&site);
-    remove(&site, "b/data/archive/000000000000.headers");
-    block(&site, "b/data/archive/000000000000.headers");
-    site.shell.run("backup -c c b").fails_with("cannot write the archive");
-    remove(&site, "b/data/archive/000000000000.headers");
-    back_up(&site);
-    site.shell.run("backup b --verify").succeeds();
-}
-
-#[test]
-fn a_backup_mends_the_files_that_it_did_not_need_to_read() {
+fn a_backup_mends_what_its_newest_root_rests_on_and_when_asked_all_else() {
     let site = Site::running(SMALL);
+    site.pay(1);
     let rows = Vec::from_iter((0..300).map(|asset| format!("kim,A{asset},1")));
-    site.shell.submit(BatchId(1), &rows.join("\n")).json(0);
+    site.shell.submit(BatchId(2), &rows.join("\n")).json(0);
     back_up(&site);
-    for file in ["second.assets", "first.assets", "000000000001.batch"].repeat(4) {
-        let name = format!("b/data/archive/{file}");
-        let mut bytes = fs::read(site.shell.path(&name)).unwrap();
-        *bytes.last_mut().unwrap() ^= 1;
-        site.shell.write(&name, bytes);
-        back_up(&site);
+    for (file, flags) in [
+        ("b/forever/assets/00302", ""),
+        ("b/kept/snapshots/000000/000/000/part-000000", ""),
+        ("b/recent/batches/000000/000/001", ""),
+        ("b/recent/batches/000000/000/002", ""),
+        ("b/forever/assets/00002", " --mend"),
+    ] {
+        damage(&site, file);
+        site.shell.run("backup b --verify").fails_with("cannot be used");
+        site.shell.run(&format!("backup -c c b{flags}")).succeeds();
         site.shell.run("backup b --verify").succeeds();
     }
 }
@@ -98,6 +91,7 @@ fn a_header_without_its_batch_is_not_signed_again() {
     let file = "data/archive/000000000004.batch";
     eventually("it is archived", || site.shell.path(&format!("c/ledger-1/{file}")).exists());
     site.lose_ledger("old");
+    site.unstore_after(1);
     for lost in [&format!("old/ledger-1/{file}"), "old/ledger-1/data/raft", "c/exchange/seen"] {
         remove(&site, lost);
     }
@@ -113,6 +107,7 @@ fn a_restarted_relay_shows_a_header_whose_batch_it_has_lost() {
     let site = with_stale_backup();
     stop(&site, &["prover-1", "auditor-1", "relay-1"]);
     site.lose_ledger("old");
+    site.unstore_after(1);
     for lost in ["c/relay-1/data/archive/000000000003.batch", "c/exchange/seen"] {
         remove(&site, lost);
     }
@@ -151,9 +146,10 @@ fn a_second_run_has_the_batches_of_a_disk_that_the_first_has_set_aside() {
 fn a_run_trusts_no_copy_that_a_killed_one_has_left() {
     let site = with_stale_backup();
     site.lose_ledger("old");
-    for copy in ["c/.restoring/data", "c/.restoring/copy/data", "c/.restoring.discarded/copy"] {
-        fs::create_dir_all(site.shell.path(copy)).unwrap();
-        site.copy("b/data/archive", copy);
+    site.unstore_after(1);
+    for copy in ["c/.restoring/copy/data", "c/.restoring.discarded/copy"] {
+        fs::create_dir_all(site.shell.path(&format!("{copy}/archive"))).unwrap();
+        site.shell.write(&format!("{copy}/archive/000000000004.batch"), "of another history");
     }
     resume(&site, "");
 }
@@ -188,6 +184,7 @@ fn a_disk_with_another_history_is_named_and_then_forgotten() {
     site.assert_sound();
     site.lose_ledger("old");
 
+    site.unstore_after(1);
     site.rename("away/ledger-1", "c/ledger-1");
     restore_briefly(&site, "").fails_with("ledger-1's disk has another header for batch 4");
     remove(&site, "c/ledger-1");
@@ -217,6 +214,7 @@ fn lost_batches_whose_headers_nobody_kept_are_made_from_their_rows() {
     site.shell.submit(BatchId(7), "kim,BTC,1").json(0);
     let told = site.shell.submit(BatchId(9), "eve,ETH,2").json(0);
     site.lose_ledger("old");
+    site.unstore_after(1);
     ["relay-1", "prover-1"].iter().for_each(|name| site.start(name));
     site.shell.write("7.csv", "account,asset,change\nkim,BTC,1\n");
     site.shell.write("9.csv", "account,asset,change\neve,ETH,2\n");
@@ -398,86 +396,42 @@ fn a_first_backup_that_was_killed_as_it_began_can_be_repeated() {
     let site = Site::running(SMALL);
     fs::create_dir_all(site.shell.path("b/.draft-of-rootbook-killed")).unwrap();
     back_up(&site);
-    remove(&site, "b/data");
+    ["b/forever", "b/kept"].iter().for_each(|name| remove(&site, name));
     back_up(&site);
     site.shell.run("backup -c c c").fails_with("already exists");
 }
 
-const FIRST_DELTA: &str = "data/archive/000000000001.batch";
+const COSIGNATURES: &str = "data/board/cosignatures";
 
-/// The ledger is lost to `old/`, whose disks have a delta that the backup lacks.
-fn with_older_deltas_on_lost_disks() -> Site {
-    let shell = Shell::with_cluster(&SMALL.replace("--relays 1", "--relays 0"));
-    LEDGERS
-        .iter()
-        .for_each(|it| shell.configure(it, "settings.replica.store.fold_cycle_batches = 4"));
-    let site = Site::run_by(THIS_BUILD, shell);
-    // No segment is folded past the oldest provable root.
-    site.pay(PROVABLE_ROOTS);
-    eventually("a backup no longer needs the first delta", || {
-        site.pay(10);
-        back_up(&site);
-        let is_needed = site.shell.path(&format!("b/{FIRST_DELTA}")).exists();
-        is_needed.then(|| remove(&site, "b")).is_none()
+/// Nothing runs. Only the disks in `old/` have batches 2 and 3, or any cosignature.
+fn with_deltas_only_on_lost_disks() -> Site {
+    let site = with_stale_backup();
+    eventually("it has a cosignature", || {
+        fs::metadata(site.shell.path(&format!("c/ledger-2/{COSIGNATURES}")))
+            .is_ok_and(|it| it.len() > 0)
+            && site.shell.path("c/ledger-2/data/archive/000000000003.batch").exists()
     });
-    site.wait_until_level();
+    stop(&site, &["relay-1", "prover-1", "auditor-1"]);
     site.lose_ledger("old");
+    site.unstore_after(1);
+    remove(&site, "c/relay-1/data");
+    let _perhaps_none_yet = fs::remove_dir_all(site.shell.path("c/store/kept/cosignatures"));
     site
 }
 
-#[test]
-fn a_surviving_disks_older_deltas_and_cosignatures_outlast_a_restore() {
-    let site = with_older_deltas_on_lost_disks();
-    let cosignatures = site.shell.list("old/ledger-2/data/board");
-    site.rename("old/ledger-2", "c/ledger-2");
-    restore(&site, "--absent auditor-1").json(0);
-    assert_eq!(site.shell.list("c/ledger-2/data/board"), cosignatures);
-    remove(&site, "c/ledger-2/data.old-1");
-    site.shell.run("check c/ledger-2").succeeds();
-    LEDGERS.iter().for_each(|name| site.start(name));
-    site.assert_sound();
-    let copy = site.shell.path(&format!("c/ledger-3/{FIRST_DELTA}"));
-    eventually("the others copy it", || copy.exists());
+fn cosignatures(site: &Site, node: &str) -> BTreeSet<[u8; Cosignature::BYTES + 4]> {
+    let file = fs::read(site.shell.path(&format!("{node}/{COSIGNATURES}"))).unwrap();
+    file.as_chunks().0.iter().copied().collect()
 }
 
 #[test]
-fn a_node_folder_as_the_backup_supplies_what_a_surviving_disk_lacks_or_has_damaged() {
-    const COSIGNATURE_BYTES: usize = Cosignature::BYTES + 4;
-    let site = with_older_deltas_on_lost_disks();
-    // So that each try can begin from one copy of the cluster folder.
-    stop(&site, &["prover-1", "auditor-1"]);
-    site.rename("old/ledger-1", "c/ledger-1");
-    let read = |name: &str| fs::read(site.shell.path(name)).unwrap();
-    let cosignatures = |node: &str| {
-        let board = format!("{node}/data/board");
-        let files = site.shell.list(&board).into_iter().map(|it| read(&format!("{board}/{it}")));
-        let records =
-            |file: Vec<u8>| Vec::from_iter(file.as_chunks::<COSIGNATURE_BYTES>().0.iter().copied());
-        BTreeSet::from_iter(files.flat_map(records))
-    };
-    // Each keeps a cosignature that the other lacks.
-    let both = Vec::from_iter(&cosignatures("c/ledger-1") | &cosignatures("old/ledger-2"));
-    assert!(both.len() > 1);
-    for (node, kept) in [("c/ledger-1", &both[..1]), ("old/ledger-2", &both[1..])] {
-        let board = format!("{node}/data/board");
-        site.shell.list(&board).iter().for_each(|it| remove(&site, &format!("{board}/{it}")));
-        site.shell.write(&format!("{board}/cosignatures"), kept.concat());
-    }
-    let delta = |node: &str, batch: u64| format!("{node}/data/archive/{batch:012}.batch");
-    remove(&site, &delta("c/ledger-1", 1));
-    let sound = read(&delta("old/ledger-2", 1));
-    site.copy("c", "before");
-    for damaged in [None, Some(&sound[..sound.len() - 1])] {
-        if let Some(bytes) = damaged {
-            remove(&site, "c");
-            site.copy("before", "c");
-            site.shell.write(&delta("c/ledger-1", 1), bytes);
-        }
-        site.shell.run("restore -c c old/ledger-2 --absent prover-1,auditor-1").succeeds();
-        assert!(site.shell.path(&delta("c/ledger-1", 1)).exists());
-        assert_eq!(Vec::from_iter(cosignatures("c/ledger-1")), both);
-        site.shell.run("check c/ledger-1").succeeds();
-    }
+fn a_node_folder_gives_the_deltas_and_cosignatures_that_the_store_lacks() {
+    let site = with_deltas_only_on_lost_disks();
+    site.shell.run("restore -c c").fails_with("knows of batch 3");
+    assert_eq!(site.shell.run("restore -c c old/ledger-2 --json").json(0)["batch"], 3);
+    assert_eq!(cosignatures(&site, "c/ledger-1"), cosignatures(&site, "old/ledger-2"));
+    assert_eq!(site.shell.run("restore -c c --drill --json").json(0)["batch"], 3);
+    site.shell.run("check c").succeeds();
 }
 
 /// Gives the renames of the main thread, which is the one that installs. It dies at the last
@@ -505,18 +459,16 @@ fn a_restore_that_is_killed_at_any_rename_on_the_disk_that_it_reads_keeps_as_muc
 }
 
 fn kill_at_each_rename_and_run_again(backup: &str) {
-    let site = with_older_deltas_on_lost_disks();
-    // So that each try can begin from one copy of the cluster folder.
-    stop(&site, &["prover-1", "auditor-1"]);
+    let site = with_deltas_only_on_lost_disks();
     site.rename("old/ledger-2", "c/ledger-2");
     site.copy("c", "before");
-    let cosignatures = site.shell.list("c/ledger-2/data/board");
+    let cosigned = cosignatures(&site, "c/ledger-2");
     let begin_again = || {
         remove(&site, "c");
         site.copy("before", "c");
     };
     let delta = |batch| site.shell.path(&format!("c/ledger-2/data/archive/{batch:012}.batch"));
-    let line = &format!("restore -c c {backup} --absent prover-1,auditor-1");
+    let line = &format!("restore -c c {backup}");
     begin_again();
     let renames = renames_of(&site, line, &[]);
     let names = site.shell.list("c/ledger-2/data");
@@ -529,7 +481,7 @@ fn kill_at_each_rename_and_run_again(backup: &str) {
         assert!(calls.last().unwrap().contains("SIGKILL"), "{calls:?}");
         site.shell.run(line).succeeds();
         assert!((1..=site.saved()).all(|batch| delta(batch).exists()), "{call}");
-        assert_eq!(site.shell.list("c/ledger-2/data/board"), cosignatures, "{call}");
+        assert_eq!(cosignatures(&site, "c/ledger-2"), cosigned, "{call}");
         assert_eq!(site.shell.list("c/ledger-2/data"), names, "{call}");
         site.shell.run("check c/ledger-2").succeeds();
     }
@@ -543,6 +495,7 @@ fn with_two_batches_on_one_disk() -> Site {
     let file = site.shell.path("c/ledger-1/data/archive/000000000005.batch");
     eventually("it is archived", || file.exists());
     site.lose_ledger("old");
+    site.unstore_after(1);
     remove(&site, "old/ledger-1/data/raft");
     site.rename("old/ledger-1", "c/ledger-1");
     followers.iter().for_each(|name| site.start(name));

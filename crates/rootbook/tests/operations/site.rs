@@ -8,9 +8,11 @@ use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use rootbook_admin::Cluster;
 use rootbook_protocol::BatchId;
 use rustix::process::Signal;
 use serde_json::Value;
+use tokio::runtime::Runtime;
 
 use crate::released;
 use crate::shell::{Ran, Shell, eventually, send};
@@ -128,6 +130,27 @@ impl Site {
         self.rename("old-store", "c/store");
     }
 
+    /// As if the ledger, which is stopped, had been lost before it stored its later batches.
+    pub fn unstore_after(&self, batch: u64) {
+        let Ok(objects) = fs::read_dir(self.shell.path("c/store/recent/batches/000000/000")) else {
+            return;
+        };
+        for object in objects.map(Result::unwrap) {
+            if object.file_name().to_str().unwrap().parse().is_ok_and(|it: u64| it > batch) {
+                fs::remove_file(object.path()).unwrap();
+            }
+        }
+    }
+
+    pub fn metrics(&self, name: &str) -> String {
+        let cluster = Cluster::open(&self.shell.path("c")).unwrap();
+        let scrape = async {
+            let peer = cluster.transport().unwrap().peer(name);
+            peer.get("/metrics").send().await.unwrap().bytes(1 << 20).await.unwrap()
+        };
+        String::from_utf8_lossy(&Runtime::new().unwrap().block_on(scrape)).into_owned()
+    }
+
     /// The cluster folder, but for the nodes' data, whose files come and go while they run.
     pub fn copy_cluster(&self, to: &str) {
         let copy = format!("tar -C c --exclude=data -cf {to}.tar . && tar -C {to} -xf {to}.tar");
@@ -141,6 +164,10 @@ impl Site {
         self.saved.get()
     }
 
+    pub fn set_saved(&self, batch: u64) {
+        self.saved.set(batch);
+    }
+
     pub fn pay(&self, batches: u64) {
         (0..batches).for_each(|_| self.saved.set(pay(&self.shell, self.saved())));
     }
@@ -152,6 +179,12 @@ impl Site {
                 |node: &&Value| self.running.borrow().contains_key(node["name"].as_str().unwrap());
             let is_level = |node: &Value| node["state"] == "ready" && node["batch"] == self.saved();
             self.status().iter().filter(is_awaited).all(is_level)
+        });
+    }
+
+    pub fn wait_until_stored(&self) {
+        eventually("every batch is stored", || {
+            self.shell.run("status -c c --json").json(0)["stored"] == self.saved()
         });
     }
 

@@ -1,7 +1,6 @@
 //! Making sure that the old ledger has stopped, or can do no harm.
 
 use std::io::ErrorKind;
-use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
@@ -13,8 +12,7 @@ use tokio::time::timeout;
 
 use super::{RETRY_PAUSE, Restore};
 use crate::backup::anchored::AnchoredBatches;
-
-const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
+use crate::backup::machine::CONNECT_PATIENCE;
 
 impl Restore<'_> {
     /// Fails if anything has the member's port. False if its machine is silent, since only one that is

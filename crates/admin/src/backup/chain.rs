@@ -1,0 +1,248 @@
+//! The history that a restore puts together: the store's, a backup's, and the batches that it adds.
+//!
+//! What it adds goes to a scratch folder, so a drill or a refusal leaves the store as it was.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use rootbook_archive::{Copier, History, HistoryError, Kept, Level, Name};
+use rootbook_feed::{Batch, FeedClient, Sources};
+use rootbook_io::Host;
+use rootbook_objects::Objects;
+use rootbook_protocol::{
+    BatchId, BatchNumber, Form, Keyring, Published, Secret, SignedHeader, Trust,
+};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use super::headers;
+use super::old_disks::found_from;
+use super::overlay::{Gives, Overlay};
+use super::place::Held;
+use super::segments::Entries;
+use crate::folder::Folder;
+use crate::upgrade::if_founded;
+use crate::{Cluster, Platform};
+
+pub struct Chain {
+    /// Its disk is the scratch folder.
+    pub host: Host,
+    pub kept: Kept,
+    cluster: Cluster,
+    store: History,
+    overlay: Arc<Overlay>,
+    has_backup: bool,
+    keyring: Keyring,
+    newest: Arc<Published>,
+}
+
+/// An empty store in the folder `path`.
+pub async fn scratch(platform: &dyn Platform, path: &Path) -> Result<(Host, Arc<dyn Objects>)> {
+    let host = platform.host(path, 0)?;
+    let disk = host.disk.folder("store")?;
+    let objects = rootbook_objects::Folder::on(disk, host.workers.clone(), host.entropy.clone());
+    objects.make().await?;
+    Ok((host, Arc::new(objects)))
+}
+
+/// Fails unless the two are one history. Says whether the backup's policy follows on from the store's.
+async fn has_later_policy(backup: &History, store: &History) -> Result<bool> {
+    let Some(stored) = if_founded(store).await? else { return Ok(true) };
+    let copied = backup.current().await?;
+    let shared = stored.last_batch().await?.min(copied.last_batch().await?);
+    // If either has lost it, the links between the headers that are read must do.
+    if let (Ok(one), Ok(other)) =
+        (headers::header(&stored, shared).await, headers::header(&copied, shared).await)
+    {
+        ensure!(
+            one.header == other.header,
+            "the backup has another header for batch {shared} than the store. If it is from before an earlier restore, leave it out"
+        );
+    }
+    let name = Name::Policy(stored.edition).to_string();
+    Ok(copied.edition > stored.edition
+        && backup.objects().read(&name).await? == store.objects().read(&name).await?)
+}
+
+impl Chain {
+    /// It begins from `disks` only if neither the store nor the backup has a history.
+    pub async fn open(
+        cluster: &Cluster,
+        backup: Option<&Held>,
+        disks: &[(String, Folder)],
+        scratch_folder: &Path,
+    ) -> Result<Self> {
+        let trust = cluster.trust()?;
+        let (host, scratch) = scratch(&**cluster.platform(), scratch_folder).await?;
+        let store = cluster.history()?.patient();
+        let mut layers = vec![(scratch, Gives::All), (store.objects().clone(), Gives::All)];
+        if let Some(Held::Copy(backup)) = backup {
+            let is_later = has_later_policy(backup, &store).await?;
+            let gives = if is_later { Gives::All } else { Gives::NoPolicy };
+            layers.push((backup.objects().clone(), gives));
+        }
+        let overlay = Arc::new(Overlay::new(layers));
+        let history = History::new(overlay.clone(), trust.ledger);
+        let kept = match if_founded(&history).await? {
+            Some(kept) => kept,
+            None if disks.is_empty() => bail!(
+                "the store has no history, so it is the wrong one, or new. Name a backup to fill it from"
+            ),
+            None => {
+                found_from(&**cluster.platform(), disks, history, &trust, Some(cluster.secret()?))
+                    .await?
+            }
+        };
+        let newest = Arc::new(kept.claimed_published(kept.last_packed().await?).await?);
+        let keyring =
+            headers::keys_up_to(&kept, own_keys(cluster, &trust)?, &newest.signed).await?;
+        let has_backup = backup.is_some();
+        let cluster = cluster.clone();
+        let mut chain = Self { host, kept, cluster, store, overlay, has_backup, keyring, newest };
+        chain.read_on().await?;
+        Ok(chain)
+    }
+
+    /// Every kept batch up to this one is at hand.
+    pub fn newest(&self) -> Arc<Published> {
+        self.newest.clone()
+    }
+
+    /// The newest batch may be under a stolen key. The exchange was told its header by the ledger.
+    pub fn feed(&self) -> Result<FeedClient> {
+        let trust = watch::channel(Arc::new(self.cluster.trust()?)).1;
+        let transport = self.cluster.transport()?;
+        let sources = Sources::RelaysThenLedgers;
+        let feed = FeedClient::new(&self.host, transport, trust, sources, Default::default());
+        self.cluster.seen()?.into_iter().for_each(|seen| feed.vouch_for(seen));
+        Ok(feed)
+    }
+
+    /// Goes on through the batches that are stored, up to one that is lost or damaged.
+    pub async fn read_on(&mut self) -> Result<()> {
+        let last = self.kept.last_batch().await?.max(self.last_listed().await?);
+        while self.newest.batch() < last {
+            let slices = 0..self.newest.table.len();
+            let next = match self.kept.store.claimed_batch(self.newest.batch() + 1, slices).await {
+                Err(HistoryError::Missing(_) | HistoryError::Damaged { .. }) => break,
+                found => found?.0.published,
+            };
+            self.admit(&next.signed).context("the store has a batch of another history")?;
+            self.newest = Arc::new(next);
+        }
+        Ok(())
+    }
+
+    /// Uploads overlap, so this may lie past a gap.
+    pub async fn last_listed(&self) -> Result<BatchNumber> {
+        let own = Name::Batch(self.newest.batch());
+        let later = self.overlay.list(own.folder(), Some(&own.to_string()), usize::MAX).await?;
+        let last = later.iter().rev().find_map(|text| Name::parse(text)?.batch());
+        Ok(last.unwrap_or(self.newest.batch()))
+    }
+
+    /// Adds the batches up to `last`. After a failure it keeps those that came.
+    pub async fn fetch(
+        &mut self,
+        feed: &FeedClient,
+        last: BatchNumber,
+        patience: Duration,
+    ) -> Result<()> {
+        let mut deltas = feed.follow(self.newest.signed, Form::Open, None);
+        while self.newest.batch() < last {
+            let next = timeout(patience, deltas.next()).await;
+            self.append(next.context("the next delta did not come in time")??).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn append(&mut self, batch: Batch) -> Result<()> {
+        self.admit(&batch.published.signed)?;
+        if batch.header().assets != self.newest.header().assets {
+            self.kept.store.put_assets(batch.header(), &batch.assets).await?;
+        }
+        self.kept.store.put_batch(&batch.published, &batch.slices).await?;
+        self.newest = batch.published;
+        Ok(())
+    }
+
+    fn admit(&mut self, next: &SignedHeader) -> Result<()> {
+        let newest = self.newest.header();
+        let link = next.header.check_follows(newest);
+        link.with_context(|| format!("at batch {}", next.header.batch))?;
+        self.keyring.introduce(newest.key_id, newest.next_key);
+        Ok(self.keyring.check(next).map(drop)?)
+    }
+
+    pub async fn header(&self, batch: BatchNumber) -> Result<SignedHeader> {
+        ensure!(batch <= self.newest.batch(), "batch {batch} is not at hand");
+        headers::header(&self.kept, batch).await
+    }
+
+    pub async fn header_by_id(&self, id: BatchId) -> Result<Option<SignedHeader>> {
+        let found = headers::first_where(&self.kept, self.newest.signed, |it| it.id >= id).await?;
+        Ok((found.header.id == id).then_some(found))
+    }
+
+    /// With another secret, the next batch would credit accounts that nobody has.
+    pub async fn require_secret(&self, secret: &Secret) -> Result<()> {
+        let header = self.newest.header();
+        let front = self.kept.store.front(self.kept.policy.newest_run(), header).await?;
+        let is_ours = front.slices[0].blinder == secret.blinder(&header.ledger, header.batch, 0);
+        ensure!(is_ours, "exchange/secret is not this ledger's secret: find a sound copy");
+        Ok(())
+    }
+
+    pub fn require_signing_key(&self) -> Result<()> {
+        let next_key = self.newest.header().next_key;
+        let has_key = self.cluster.signing_keys()?.values().any(|key| key.public() == next_key);
+        ensure!(has_key, "offline/ lacks the signing key {next_key}");
+        Ok(())
+    }
+
+    /// `published` is of this chain.
+    pub async fn entries(&self, published: Arc<Published>) -> Result<Entries> {
+        // Each stretch of entries would otherwise read every batch that has no block.
+        let unpacked = self.kept.last_packed().await? + 1;
+        let last = published.batch().round_down(Level::Small.batches());
+        for span in self.kept.policy.newest_run().spans(Level::Small, unpacked..=last) {
+            self.kept.store.pack(span, &self.header(span.last).await?.header).await?;
+        }
+        Entries::at(self.cluster.platform(), &self.kept, published).await
+    }
+
+    /// Gives the store all that it lacks of this history.
+    pub async fn store(&self) -> Result<()> {
+        let whole = History::new(self.overlay.clone(), self.newest.header().ledger);
+        let mut copier = Copier::new(whole, self.store.clone());
+        if if_founded(&self.store).await?.is_none() {
+            return Ok(copier.pass().await.map(drop)?);
+        }
+        let mut names = self.overlay.used_beside(self.store.objects());
+        names.retain(|&name| self.kept.policy.keeps(name));
+        // A pass reads the store's newest batch, and takes a damaged object for a sound one.
+        for name in names.extract_if(.., |name| matches!(name, Name::Batch(_))).collect::<Vec<_>>()
+        {
+            copier.mend(name).await?;
+        }
+        if self.has_backup {
+            copier.pass().await?;
+        }
+        for name in names {
+            match copier.mend(name).await {
+                // Some other object has stood in for it.
+                Err(HistoryError::Missing(_) | HistoryError::Damaged { .. }) => {}
+                answer => answer?,
+            }
+        }
+        Ok(())
+    }
+}
+
+pub fn own_keys(cluster: &Cluster, trust: &Trust) -> Result<Keyring> {
+    let mut keyring = trust.keyring();
+    cluster.signing_keys()?.values().for_each(|key| keyring.learn(key.public()));
+    Ok(keyring)
+}

@@ -1,0 +1,267 @@
+//! Bringing a backup up to date, and checking one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::FutureExt;
+use futures::future::select_ok;
+use rootbook_archive::{Copier, Fault, History, HistoryError, Kept};
+use rootbook_feed::{FeedClient, ServedStore, Sources};
+use rootbook_io::{Host, NoDisk, Retry};
+use rootbook_objects::Location;
+use rootbook_protocol::{Keyring, Published, SignedHeader, Trust};
+use rootbook_rpc::newest::newest;
+use rootbook_rpc::{BACKUP, Role, Route, Transport};
+use tempfile::TempDir;
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::chain::scratch;
+use super::old_disks::found_from;
+use super::overlay::{Gives, Overlay};
+use super::place::{Held, Place};
+use super::segments::Entries;
+use super::{Backup, headers};
+use crate::{Cluster, Platform, Way};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// How much of a backup is read back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Depth {
+    /// What its newest root rests on.
+    Newest,
+    Everything,
+}
+
+pub struct BackingUp<'a> {
+    cluster: &'a Cluster,
+    place: &'a Location,
+    /// With the task that keeps its roster current. `None` if no node is asked.
+    nodes: Option<(Transport, AbortOnDropHandle<()>)>,
+    copy: History,
+    copier: Copier,
+}
+
+impl Cluster {
+    /// `place` is unused, or has an earlier backup. A run that is cut short leaves that whole, and
+    /// the next run keeps what it copied.
+    pub async fn backing_up<'a>(&'a self, place: &'a Location, way: Way) -> Result<BackingUp<'a>> {
+        let trust = self.trust()?;
+        let (source, nodes) = match way {
+            Way::Offline => (self.history()?, None),
+            Way::ThroughNodes => {
+                let transport = self.transport_of(BACKUP)?;
+                let served = || ServedStore::new(transport.clone());
+                // Nothing signs the policy, and a relay that forged one could have the copy swept.
+                let objects = Overlay::new(vec![
+                    (Arc::new(served()), Gives::NoPolicy),
+                    (Arc::new(served().only_ledger_nodes()), Gives::OnlyPolicy),
+                ]);
+                let watching = tokio::spawn(self.keep_current(transport.clone()).map(drop));
+                let nodes = (transport, AbortOnDropHandle::new(watching));
+                (History::new(Arc::new(objects), trust.ledger), Some(nodes))
+            }
+        };
+        let claimed = Place::new(&**self.platform(), place)?;
+        let copy = claimed.claim(&trust).await?;
+        if let Some(old) = claimed.with_data()? {
+            tracing::warn!(
+                "{} is an earlier release's backup, and stays as it is. Remove it once this run has succeeded",
+                old.data().display()
+            );
+        }
+        let copier = Copier::new(source, copy.clone());
+        Ok(BackingUp { cluster: self, place, nodes, copy, copier })
+    }
+}
+
+impl BackingUp<'_> {
+    /// Copies what the store has by now, and reads none of it back.
+    pub async fn copy_more(&mut self) -> Result<Arc<Published>> {
+        let place = self.place;
+        let copied = match self.copier.pass().await {
+            Err(error @ (HistoryError::Behind(_) | HistoryError::OtherHeader(_))) => bail!(
+                "{place} is left as it is, since {error}. Keep it, and take a new backup in an empty place"
+            ),
+            copied => copied.with_context(|| format!("cannot bring {place} up to date"))?,
+        };
+        for damage in &copied.passed_over {
+            tracing::warn!("the backup goes on without an object, since {damage}");
+        }
+        Ok(Arc::new(copied.newest))
+    }
+
+    /// Copies up to the ledger's newest batch, reads the copy back and mends it, and tells the ledger.
+    pub async fn finish(&mut self, depth: Depth, patience: Duration) -> Result<Backup> {
+        let goal = self.newest_header(patience).await?;
+        self.copier.look_back();
+        let mut retry = Retry::every(RETRY_PAUSE).within(patience);
+        let mut reached = self.copy_more().await?;
+        while let Some(goal) = goal.filter(|goal| reached.batch() < goal.header.batch) {
+            ensure!(
+                retry.again().await,
+                "the ledger is at batch {}, but its store and so the backup end at batch {}",
+                goal.header.batch,
+                reached.batch()
+            );
+            reached = self.copy_more().await?;
+        }
+        let place = self.place;
+        self.check_and_mend(&reached, depth)
+            .await
+            .with_context(|| format!("{place} cannot be used"))?;
+        if let Some(SignedHeader { header, .. }) = goal {
+            let own = headers::header(&self.copy.current().await?, header.batch).await?;
+            ensure!(
+                own.header == header,
+                "the ledger has signed two headers for batch {}",
+                header.batch
+            );
+        }
+        self.tell_ledger().await;
+        Ok(Backup::at(&reached))
+    }
+
+    /// A relay that is cut off would let the backup age with no error, so a ledger node is asked.
+    async fn newest_header(&self, patience: Duration) -> Result<Option<SignedHeader>> {
+        let Some((transport, _)) = &self.nodes else { return Ok(None) };
+        let batch = newest(transport, patience).await?;
+        let platform = self.cluster.platform();
+        let host = Host {
+            disk: Arc::new(NoDisk),
+            network: platform.network(),
+            clock: platform.clock(),
+            workers: Arc::new(rootbook_io::Inline),
+            entropy: platform.entropy(),
+            metrics: Default::default(),
+        };
+        let trust = watch::channel(Arc::new(self.cluster.trust()?)).1;
+        let feed =
+            FeedClient::new(&host, transport.clone(), trust, Sources::Ledgers, Default::default());
+        Ok(Some(feed.headers(batch, 1).await?[0]))
+    }
+
+    async fn check_and_mend(&self, newest: &Arc<Published>, depth: Depth) -> Result<()> {
+        let kept = self.copy.current().await?;
+        let keyring =
+            headers::keys_up_to(&kept, self.cluster.trust()?.keyring(), &newest.signed).await?;
+        if depth == Depth::Everything {
+            let faults = faults_in(&self.copy, &keyring).await?;
+            for Fault { name, error } in &faults {
+                tracing::warn!("{name} is copied again, since {error}");
+                self.copier.mend(*name).await?;
+            }
+            if !faults.is_empty() {
+                require_no_faults(&self.copy, &keyring).await?;
+            }
+        }
+        let mut mended = Vec::new();
+        loop {
+            let entries = Entries::at(self.cluster.platform(), &kept, newest.clone());
+            let Err(error) = async { entries.await?.check().await }.await else { return Ok(()) };
+            match error.downcast_ref() {
+                Some(&(HistoryError::Missing(name) | HistoryError::Damaged { name, .. }))
+                    if !mended.contains(&name) =>
+                {
+                    tracing::warn!("{name} is copied again, since {error}");
+                    self.copier.mend(name).await?;
+                    mended.push(name);
+                }
+                _ => return Err(error),
+            }
+        }
+    }
+
+    /// The backup is good either way, and an alert that stays on says the rest.
+    async fn tell_ledger(&self) {
+        let Some((transport, _)) = &self.nodes else { return };
+        let tell = |node: rootbook_rpc::Peer| node.post(Route::BackedUp.path(), "").send().boxed();
+        if let Err(error) = select_ok(transport.peers(Role::Ledger).into_iter().map(tell)).await {
+            tracing::warn!("no ledger node has noted this backup, so its alert may fire: {error}");
+        }
+    }
+}
+
+async fn faults_in(history: &History, keyring: &Keyring) -> Result<Vec<Fault>> {
+    Ok(history.verify(&|signed: &SignedHeader| keyring.check(signed).is_ok()).await?.faults)
+}
+
+async fn require_no_faults(history: &History, keyring: &Keyring) -> Result<()> {
+    match &faults_in(history, keyring).await?[..] {
+        [] => Ok(()),
+        faults @ [first, ..] => bail!(
+            "{} of its objects are missing or damaged, which `backup --mend` copies again. First, {}",
+            faults.len(),
+            first.error
+        ),
+    }
+}
+
+/// A backup that is open for reading, and whose newest header the ledger signed.
+struct Opened {
+    history: History,
+    kept: Kept,
+    keyring: Keyring,
+    newest: Arc<Published>,
+    _scratch: Option<TempDir>,
+}
+
+impl Opened {
+    async fn at(platform: &dyn Platform, place: &Location, trust: &Trust) -> Result<Self> {
+        let held = Place::new(platform, place)?.read(trust.ledger).await?;
+        let (history, scratch) = match &held {
+            Held::Copy(history) => (history.clone(), None),
+            Held::Data(folder) => {
+                let disk = folder.claim_data(|data| platform.lock_to_read(data))?;
+                let damage = [rootbook_feed::check(&*disk)?, rootbook_replica::check(&*disk)?];
+                if let Some(first) = damage.concat().first() {
+                    bail!("data/{} at byte {}: {}", first.file, first.offset, first.problem);
+                }
+                let folder = tempfile::tempdir()?;
+                let history = History::new(scratch(platform, folder.path()).await?.1, trust.ledger);
+                found_from(platform, held.as_disk().as_slice(), history.clone(), trust, None)
+                    .await?;
+                (history, Some(folder))
+            }
+        };
+        let kept = history.current().await?;
+        let newest = Arc::new(kept.claimed_published(kept.last_batch().await?).await?);
+        let keyring = headers::keys_up_to(&kept, trust.keyring(), &newest.signed).await?;
+        Ok(Self { history, kept, keyring, newest, _scratch: scratch })
+    }
+
+    async fn check_newest(&self, platform: &Arc<dyn Platform>) -> Result<Backup> {
+        Entries::at(platform, &self.kept, self.newest.clone()).await?.check().await?;
+        Ok(Backup::at(&self.newest))
+    }
+}
+
+/// Rebuilds a backup's newest root from it alone.
+pub async fn check_newest(
+    platform: &Arc<dyn Platform>,
+    place: &Location,
+    trust: &Trust,
+) -> Result<Backup> {
+    Opened::at(&**platform, place, trust).await?.check_newest(platform).await
+}
+
+/// Checks every byte of a backup with no cluster, against `trust` or else its own trust file. It
+/// writes nothing there.
+pub async fn verify_backup(
+    platform: &Arc<dyn Platform>,
+    place: &Location,
+    trust: Option<Trust>,
+) -> Result<Backup> {
+    let trust = match trust {
+        Some(trust) => trust,
+        None => Place::new(&**platform, place)?.trust().await?,
+    };
+    let verified = async {
+        let opened = Opened::at(&**platform, place, &trust).await?;
+        require_no_faults(&opened.history, &opened.keyring).await?;
+        opened.check_newest(platform).await
+    };
+    verified.await.with_context(|| format!("{place} cannot be used"))
+}

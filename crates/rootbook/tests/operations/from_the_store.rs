@@ -1,0 +1,271 @@
+//! Restores with no server left, drills, and backups as copies of the store.
+
+use std::fs;
+use std::io::Write;
+use std::ops::RangeInclusive;
+
+use rootbook_objects::S3Server;
+use rootbook_protocol::BatchId;
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::backup::{back_up, damage, tool};
+use crate::shell::{Shell, eventually, own_ports};
+use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
+
+const SERVERS: [&str; 5] = ["ledger-1", "ledger-2", "ledger-3", "relay-1", "prover-1"];
+const PAYMENT: &str = "account,asset,change\nkim,BTC,1\n";
+
+/// As [`Site::pay`] does, but through one process.
+fn stream(site: &Site, ids: RangeInclusive<u64>) {
+    let (stream, mut input) =
+        site.shell.start_piped(&format!("stream -c c --after {} --json", site.saved()));
+    let row = json!({ "account": "kim", "asset": "BTC", "change": "1" });
+    for id in ids.clone() {
+        let close = json!({ "close": id, "rows": 1 });
+        writeln!(input, "{}\n{row}\n{close}", json!({ "open": id })).unwrap();
+        while !stream.next_line().contains("\"saved\"") {}
+    }
+    site.set_saved(*ids.end());
+}
+
+fn wipe(site: &Site, names: &[impl AsRef<str>]) {
+    names.iter().for_each(|name| _ = site.stop(name.as_ref(), Signal::KILL));
+    for name in names {
+        fs::remove_dir_all(site.shell.path(&format!("c/{}/data", name.as_ref()))).unwrap();
+    }
+}
+
+fn assert_proves(site: &Site, batch: u64) {
+    let receipt = site.shell.run(&format!("prove -c c kim BTC --batch {batch}"));
+    assert_eq!(receipt.json(0)["balance"], batch.to_string());
+    site.shell.pipe(&receipt.stdout, "verify - --trust c/trust.json").succeeds();
+}
+
+fn on_a_bucket(server: &S3Server) -> Site {
+    let mut shell = Shell::new();
+    shell.set_variables(server.variables());
+    let flags = format!("{SMALL} --store {} --base-port {}", server.location("main"), own_ports());
+    shell.run(&format!("init c --genesis books.csv {flags}")).succeeds();
+    Site::run_by(THIS_BUILD, shell)
+}
+
+/// A pin for seven years once went with the servers' disks.
+#[test]
+fn with_every_disk_lost_the_store_gives_back_the_ledger_its_holds_and_old_receipts() {
+    let site = Site::running(SMALL);
+    let shell = &site.shell;
+    stream(&site, 1..=140);
+    shell.run("pin -c c --batch 2 --for 7years").succeeds();
+    site.wait_until_stored();
+    eventually("its cosignature is stored", || {
+        shell.run("prove -c c kim BTC --batch 2 --offline").code == Some(0)
+    });
+    let root = shell.run("status -c c --json").json(0)["root"].clone();
+    let nodes = site.nodes();
+    wipe(&site, &nodes);
+
+    // A copy's store may be from any time, so there the silent must be named.
+    site.copy("c", "copy");
+    shell.run("restore -c copy --timeout 1").fails_with("no answer from");
+    let restored = shell.run("restore -c c --json").json(0);
+    assert_eq!(
+        [&restored["batch"], &restored["id"], &restored["root"]],
+        [&json!(140), &json!(140), &root]
+    );
+    shell.run("check c").succeeds();
+    fs::remove_file(shell.path("c/exchange/seen")).unwrap();
+    nodes.iter().for_each(|name| site.start(name));
+    site.wait_until_level();
+    assert_eq!(shell.run("pins -c c --json").json(0)["pins"][0]["batch"], 2);
+    [2, 41, 140].into_iter().for_each(|batch| assert_proves(&site, batch));
+    assert_eq!(shell.submit(BatchId(3), "kim,BTC,1").json(0)["batch"], 3);
+    site.assert_sound();
+}
+
+/// Such a batch once needed the file that was submitted.
+#[test]
+fn a_batch_that_no_follower_got_outlives_the_ledgers_disks() {
+    let site = Site::running(SMALL);
+    let followers = ["relay-1", "prover-1", "auditor-1"];
+    followers.iter().for_each(|name| _ = site.stop(name, Signal::KILL));
+    site.pay(2);
+    site.wait_until_stored();
+    wipe(&site, &LEDGERS);
+    followers.iter().for_each(|name| site.start(name));
+    assert_eq!(site.shell.run("restore -c c --json").json(0)["batch"], 2);
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.assert_sound();
+}
+
+#[test]
+fn on_a_stopped_machine_each_followers_disk_shows_that_the_store_went_back() {
+    let site = Site::running(SMALL);
+    site.snapshot_store();
+    site.pay(2);
+    site.wait_until_level();
+    let followers = ["relay-1", "prover-1", "auditor-1"];
+    followers.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    wipe(&site, &LEDGERS);
+    site.put_store_back();
+    fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
+    followers.iter().for_each(|name| site.rename(&format!("c/{name}/data"), name));
+    for name in &followers[1..] {
+        site.rename(name, &format!("c/{name}/data"));
+        site.shell.run("restore -c c").fails_with(&format!("{name} knows of batch 2"));
+        site.rename(&format!("c/{name}/data"), name);
+    }
+    site.rename("relay-1", "c/relay-1/data");
+    assert_eq!(site.shell.run("restore -c c --json").json(0)["batch"], 2);
+    site.nodes().iter().for_each(|name| site.start(name));
+    site.assert_sound();
+}
+
+/// One that was 1,720 batches old was once refused.
+#[test]
+fn an_old_backup_and_the_files_since_refill_a_lost_store() {
+    let site = Site::running(SMALL);
+    let shell = &site.shell;
+    site.pay(1);
+    shell.run("pin -c c --batch 1 --for 7years").succeeds();
+    back_up(&site);
+    stream(&site, 2..=1721);
+    site.wait_until_level();
+    wipe(&site, &SERVERS);
+    // Only the anchor is left, as when it has a bucket of its own.
+    for folder in ["recent", "kept", "forever"] {
+        fs::remove_dir_all(shell.path(&format!("c/store/{folder}"))).unwrap();
+    }
+    shell.run("restore -c c").fails_with("Name a backup");
+    shell.run("restore -c c b").fails_with("ids from");
+    assert!(!shell.path("c/store/kept").exists());
+
+    shell.write("pay.csv", PAYMENT);
+    let line = format!("restore -c c b --json{}", " --batch pay.csv".repeat(1720));
+    assert_eq!(shell.run(&line).json(0)["batch"], 1721);
+    shell.run("backup -c c b --offline").succeeds();
+    assert_eq!(shell.run("backup b --verify --json").json(0)["batch"], 1721);
+    SERVERS.iter().for_each(|name| site.start(name));
+    site.assert_sound();
+    assert_eq!(shell.run("pins -c c --json").json(0)["pins"][0]["batch"], 1);
+}
+
+#[test]
+fn a_backup_mends_what_the_store_has_damaged() {
+    let site = Site::running(SMALL);
+    site.pay(3);
+    back_up(&site);
+    let nodes = site.nodes();
+    wipe(&site, &nodes);
+    damage(&site, "c/store/kept/snapshots/000000/000/000/part-000000");
+    damage(&site, "c/store/recent/batches/000000/000/003");
+    site.shell.run("restore -c c").fails_with("knows of batch 3");
+    site.shell.run("restore -c c b --no-data").succeeds();
+    fs::remove_dir_all(site.shell.path("b")).unwrap();
+    nodes.iter().for_each(|name| site.start(name));
+    site.assert_sound();
+    assert_eq!(site.shell.run("restore -c c --drill --json").json(0)["batch"], 4);
+}
+
+#[test]
+fn each_worker_fetches_its_own_range_when_the_restore_has_left_it_out() {
+    let site = Site::running(&format!("{SMALL} --ledger-ranges 2"));
+    stream(&site, 1..=110);
+    site.wait_until_stored();
+    let nodes = site.nodes();
+    wipe(&site, &nodes);
+    site.shell.run("restore -c c --no-data").succeeds();
+    assert_eq!(tool(&site, "find", &["c", "-name", "*.segment"]), "");
+    nodes.iter().for_each(|name| site.start(name));
+    site.assert_sound();
+    let mut segments = site.shell.list("c/ledger-2-worker-2/data/segments");
+    segments.retain(|name| name.ends_with(".segment"));
+    assert_eq!(segments, ["slice-002.segment", "slice-003.segment"]);
+}
+
+#[test]
+fn a_drill_reaches_the_root_beside_a_running_ledger_and_changes_nothing() {
+    let site = Site::running(SMALL);
+    let shell = &site.shell;
+    site.pay(1);
+    back_up(&site);
+    site.under_load(|| _ = shell.run("restore -c c --drill").succeeds());
+    site.wait_until_stored();
+    let root = shell.run("status -c c --json").json(0)["root"].clone();
+    site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    site.unstore_after(site.saved() - 1);
+    shell.write("pay.csv", PAYMENT);
+
+    let listing = || tool(&site, "find", &["c", "b", "-printf", "%p %s %T@\n"]);
+    let before = listing();
+    for backup in ["", " b"] {
+        let line = format!("restore -c c --drill --timeout 1{backup}");
+        shell.run(&line).fails_with(&format!("the files (id {})", site.saved()));
+        assert_eq!(shell.run(&format!("{line} --json --batch pay.csv")).json(0)["root"], root);
+    }
+    assert_eq!(listing(), before);
+    for (place, backup) in [("b", " b"), ("c/store", "")] {
+        damage(&site, &format!("{place}/kept/snapshots/000000/000/000/part-000000"));
+        shell
+            .run(&format!("restore -c c --drill --batch pay.csv{backup}"))
+            .fails_with("no sound copy");
+    }
+}
+
+#[test]
+fn a_backup_that_follows_takes_each_batch_and_the_metrics_know_of_it() {
+    let site = Site::running(SMALL);
+    let shell = &site.shell;
+    let says =
+        |line| eventually(line, || LEDGERS.iter().all(|name| site.metrics(name).contains(line)));
+    says("rootbook_backup_missing 1");
+    let following = shell.start("backup -c c b --follow");
+    assert!(following.next_line().contains("holds batch 0"));
+    says("rootbook_backup_missing 0");
+    for _ in 0..2 {
+        site.pay(2);
+        eventually("it has them", || {
+            shell.run("backup b --verify --json").json(0)["batch"] == site.saved()
+        });
+        SERVERS.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+        SERVERS.iter().for_each(|name| site.start(name));
+        site.wait_until_level();
+    }
+    says("rootbook_backup_missing 0");
+    assert_eq!(following.stop(Signal::TERM), Some(0));
+}
+
+#[test]
+fn a_ledger_is_restored_from_its_bucket_and_then_from_a_second_one_into_a_third() {
+    let server = S3Server::start();
+    let site = on_a_bucket(&server);
+    let shell = &site.shell;
+    let nodes = site.nodes();
+    site.pay(3);
+    site.wait_until_stored();
+    wipe(&site, &nodes);
+    assert_eq!(shell.run("restore -c c --json").json(0)["batch"], 3);
+    nodes.iter().for_each(|name| site.start(name));
+    site.assert_sound();
+
+    let second = server.location("second");
+    shell.run(&format!("backup -c c {}", server.location("main"))).fails_with("a ledger's store");
+    shell.run(&format!("backup -c c {second}")).succeeds();
+    assert_eq!(shell.run(&format!("backup {second} --verify --json")).json(0)["batch"], 4);
+    site.assert_sound();
+    wipe(&site, &LEDGERS);
+    // The files now name a prefix that has nothing.
+    for file in SERVERS
+        .map(|it| format!("c/{it}/node.toml"))
+        .iter()
+        .chain([&"c/exchange/store.toml".into()])
+    {
+        shell.write(file, shell.read(file).replace("/main", "/gone"));
+    }
+    shell.run(&format!("anchor found -c c --lost --store {}", server.location("third"))).succeeds();
+    assert_eq!(shell.run(&format!("restore -c c {second} --json")).json(0)["batch"], 5);
+    SERVERS[3..].iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    SERVERS.iter().for_each(|name| site.start(name));
+    site.assert_sound();
+    assert_eq!(shell.run("restore -c c --drill --json").json(0)["batch"], 6);
+}
