@@ -26,7 +26,9 @@ impl Past {
         match self.last_up_to(last, holds).await? {
             Some(found) if found.id == id => Ok(found),
             earlier => {
-                self.first_that_fails(earlier, holds).await?;
+                if earlier != Some(last) {
+                    self.first_that_fails(earlier, holds).await?;
+                }
                 Err(PastError::NoSuchBatch(format!("has the id {id}")))
             }
         }

@@ -11,7 +11,7 @@ use rootbook_io::{Host, Lane, reached};
 use rootbook_protocol::BatchNumber;
 use rootbook_raft::Consensus;
 use rootbook_replica::{Pieces, Replica};
-use rootbook_rpc::{PortKind, Role, Roster, Transport};
+use rootbook_rpc::{Role, Roster, Transport};
 use rootbook_submit::api::SEEN_HEADER;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
@@ -100,8 +100,7 @@ pub async fn run_on(
     let outside = anchor.is_outside().then(|| anchor.clone() as Arc<dyn rootbook_raft::Anchor>);
     let (log, events) = Consensus::start_anchored(&host, &transport, consensus, outside).await?;
     // Only now, so that nothing that it has yet to read can pass for something that it lacks.
-    let kind = if settings.workers.is_empty() { PortKind::Usual } else { PortKind::Head };
-    let port = transport.listen().await?.with_kind(kind);
+    let port = transport.listen().await?;
     reached!("ledger start: listens");
 
     let pieces: Arc<dyn rootbook_feed::Pieces> = if settings.workers.is_empty() {

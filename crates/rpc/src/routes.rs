@@ -46,14 +46,11 @@ const ROLES: Callers = FEED_SERVERS | WORKER | PROVER | AUDITORS | EXCHANGE;
 const FEED_READERS: Callers = ROLES | BACKUP_KEY;
 /// Who may learn tags, assets and amounts.
 const OPEN_READERS: Callers = FEED_READERS & !BLIND_AUDITOR;
-const PIN_READERS: Callers = LEDGER | WORKER | PROVER | OPEN_AUDITOR | EXCHANGE;
 
 /// The port that a request came to, where that changes who may call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PortKind {
     Usual,
-    /// A ledger node whose tree is held by workers.
-    Head,
     Worker,
 }
 
@@ -61,7 +58,6 @@ pub enum PortKind {
 #[derive(Clone, Copy)]
 enum When {
     OpenForm,
-    OnHead,
     OnWorker,
 }
 
@@ -190,14 +186,6 @@ routes! {
     /// Delivers evidence against the ledger
     PostEvidence: POST "/v1/evidence" => AUDITORS | PROVER;
 
-    /// The pinned batches, and the orders to pin
-    Pins: GET "/v1/pins" => ROLES;
-    /// Orders a batch pinned. A head passes the order on to its workers
-    OrderPin: POST "/v1/pins" => EXCHANGE | LEDGER, OnHead => EXCHANGE;
-    /// A pinned batch's header, slice table and cosignatures
-    Pin: GET "/v1/pins/{batch}" => PIN_READERS;
-    /// One slice of a pinned batch
-    PinSlice: GET "/v1/pins/{batch}/{slice}" => PIN_READERS;
     /// A connection for the parts of proofs that another proof server holds
     Shares: GET "/v1/shares" => PROVER;
 
@@ -275,7 +263,6 @@ impl Route {
     pub fn admit(self, params: Params, port: PortKind, caller: &Member) -> Result<(), Refusal> {
         let applies = |(when, _): &&(When, Callers)| match when {
             When::OpenForm => params.contains(&"open"),
-            When::OnHead => port == PortKind::Head,
             When::OnWorker => port == PortKind::Worker,
         };
         let narrower = self.row().narrower.iter().filter(applies);
@@ -331,7 +318,6 @@ impl Display for Markdown {
             for (when, fewer) in *narrower {
                 let when = match when {
                     When::OpenForm => "In the open form",
-                    When::OnHead => "On a head",
                     When::OnWorker => "On a worker",
                 };
                 write!(out, ". {when}: {}", describe(*fewer))?;

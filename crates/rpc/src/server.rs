@@ -54,7 +54,7 @@ impl Server {
         Self { limits, ..self }
     }
 
-    /// A head's port and a worker's admit fewer callers to some routes.
+    /// A worker's port admits fewer callers to some routes.
     pub fn with_kind(self, kind: PortKind) -> Self {
         Self { kind, ..self }
     }

@@ -193,7 +193,6 @@ impl FeedClient {
         };
         let asked = || (source.name().to_owned(), signer);
         if !self.keyring().is_stolen(signer)
-            || self.1 == Sources::OwnHistory
             || !is_relay()
             || self.0.seen.lock().left_behind.contains(&asked())
         {

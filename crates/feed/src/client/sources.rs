@@ -21,11 +21,6 @@ pub enum Sources {
     FeedServers,
     /// For proof servers: the relays, and the ledger nodes while those fail.
     RelaysThenLedgers,
-    /// For a ledger node that reads the past: its own port or its head's, and then as a proof
-    /// server does.
-    ItselfThenFeedServers,
-    /// For an auditor that reads what it has itself accepted, from a relay within its process.
-    OwnHistory,
 }
 
 impl Sources {
@@ -53,11 +48,6 @@ impl Sources {
             }
             Self::FeedServers => vec![roster.feed_servers().collect()],
             Self::RelaysThenLedgers => vec![all(Role::Relay), all(Role::Ledger)],
-            Self::OwnHistory => vec![all(Role::Relay)],
-            Self::ItselfThenFeedServers => {
-                let others = Self::RelaysThenLedgers.tiers(roster, follower, leader);
-                return [vec![vec![head.unwrap_or(follower).to_owned()]], others].concat();
-            }
         };
         let leader = leader.filter(|_| self == Self::Upstream);
         let in_order = |tier: Vec<&Member>| {

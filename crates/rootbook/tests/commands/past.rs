@@ -183,7 +183,7 @@ fn a_pipe_or_a_link_is_written_through() {
 }
 
 /// With fewer files allowed than connections, users once took them all. The server could then
-/// neither save a batch nor read the store, and it took that for damage.
+/// save no batch, and it took that for damage.
 #[test]
 fn users_cannot_take_the_files_that_a_server_needs() {
     const FILES: usize = 512;
@@ -196,10 +196,12 @@ fn users_cannot_take_the_files_that_a_server_needs() {
     assert_proves(&shell, BatchNumber(1), "prover-1");
 
     let connect = |_| std::net::TcpStream::connect(("127.0.0.1", port + 2)).unwrap();
-    let _idle: Vec<_> = (0..FILES).map(connect).collect();
+    let idle: Vec<_> = (0..FILES).map(connect).collect();
     submit(&shell, 2..=8);
     shell.wait_for_node("prover-1", "ready", Some(BatchNumber(8)));
-    assert_proves(&shell, BatchNumber(1), "prover-1");
+    drop(idle);
+    eventually("it takes users again", || shell.run("prove -c c 1001 BTC").code == Some(0));
+    assert_proves(&shell, BatchNumber(8), "prover-1");
 }
 
 /// It once gave whichever batch the ledger had reached after two seconds.

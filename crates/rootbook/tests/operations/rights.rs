@@ -18,7 +18,7 @@ fn forbidden_to(shell: &Shell, name: &str) -> Vec<&'static str> {
         "POST ledger-1 /v1/submit",
         "POST ledger-1 /v1/outcome",
         "POST ledger-1 /v1/signing-key",
-        "POST prover-1 /v1/pins",
+        "POST ledger-1 /v1/retention",
         "GET relay-1 /v1/evidence",
         "GET relay-1 /v1/batches/0/open/0",
         "GET relay-1 /v1/pieces/open/0",
@@ -40,7 +40,7 @@ fn forbidden_to(shell: &Shell, name: &str) -> Vec<&'static str> {
 /// Both work on a machine that has only their own folders, whose keys can change nothing.
 fn assert_readers_are_limited(site: &Site) {
     let shell = &site.shell;
-    let writes = ["/v1/ticket", "/v1/submit", "/v1/outcome", "/v1/signing-key", "/v1/pins"];
+    let writes = ["/v1/ticket", "/v1/submit", "/v1/outcome", "/v1/signing-key", "/v1/retention"];
     let neither = [&writes[..], &["/v1/evidence"]].concat();
     let balances = ["/v1/batches/0/open/0", "/v1/pieces/open/0"];
     eventually("the monitor may only watch", || {
@@ -102,7 +102,7 @@ fn assert_issuer_is_limited(site: &Site) {
 #[test]
 fn a_worker_has_none_of_the_exchanges_rights() {
     let site = Site::running(&format!("{SMALL} --ledger-ranges 2"));
-    let writes = ["/v1/ticket", "/v1/submit", "/v1/outcome", "/v1/signing-key", "/v1/pins"];
+    let writes = ["/v1/ticket", "/v1/submit", "/v1/outcome", "/v1/signing-key", "/v1/retention"];
     let expected = [&writes[..], &["/v1/evidence", "/metrics"]].concat();
     assert_eq!(forbidden_to(&site.shell, "ledger-1-worker-1"), expected);
 }

@@ -66,10 +66,6 @@ const USUAL: &str = "
     L-R---E-- GET /v1/evidence/name
     ----OB--- GET /v1/contradiction
     ---POB--- POST /v1/evidence
-    LWRPOBE-- GET /v1/pins
-    L-----E-- POST /v1/pins
-    LW-PO-E-- GET /v1/pins/7
-    LW-PO-E-- GET /v1/pins/7/0
     ---P----- GET /v1/shares
     L-------- GET /v1/results
     ------E-- GET /v1/standby
@@ -84,8 +80,6 @@ const USUAL: &str = "
     L-------- POST /v1/witnesses/testimony
     L-------- POST /v1/witnesses/contradiction
     ------E-- POST /v1/witnesses/dismiss";
-const ON_A_HEAD: &str = "
-    ------E-- POST /v1/pins";
 const ON_A_WORKER: &str = "
     LWR---E-K GET /v1/pieces/blind/0
     LWR---E-K GET /v1/pieces/open/0";
@@ -131,8 +125,7 @@ async fn status_of(peer: &Peer, method: &Method, path: &str) -> u16 {
 
 #[tokio::test]
 async fn every_caller_has_exactly_its_rights_on_every_route() {
-    let ports =
-        [(PortKind::Usual, USUAL), (PortKind::Head, ON_A_HEAD), (PortKind::Worker, ON_A_WORKER)];
+    let ports = [(PortKind::Usual, USUAL), (PortKind::Worker, ON_A_WORKER)];
     for (kind, exceptions) in ports {
         let (peers, calls) = open_port(kind).await;
         for (usual, method, path) in rows(USUAL) {
@@ -157,7 +150,7 @@ fn the_matrix_reaches_every_route_and_the_printed_table_lists_it() {
     assert_eq!(BTreeSet::from_iter(rows(USUAL).map(route_of)), BTreeSet::from_iter(Route::all()));
     let table = Route::table().to_string();
     assert_eq!(table.lines().count(), 2 + Route::all().count());
-    assert!(table.contains("| `POST /v1/pins` | ledger, exchange. On a head: exchange | Orders"));
+    assert!(table.contains(". On a worker: ledger, worker, relay, exchange, backup | A snapshot"));
     assert!(table.contains("| `GET /v1/assets/{count}` | all but blind-auditor, monitor |"));
 }
 
@@ -169,7 +162,7 @@ async fn a_route_that_is_not_in_the_table_reaches_no_handler() {
         - GET /v1/secret
         - GET /v1/status/
         - GET /v1/submit
-        - DELETE /v1/pins
+        - DELETE /v1/retention
         - GET /v1/batches/7/open
         - GET /v1/pieces/blind/0/1";
     for (_, method, path) in rows(unlisted) {
