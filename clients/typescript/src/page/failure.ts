@@ -63,7 +63,7 @@ export const EXPLANATIONS = {
   },
   "batch gone": {
     title: "That batch is too old to ask about",
-    meaning: "Proof servers keep only recent batches and pinned ones. Receipts that you saved for it still hold.",
+    meaning: "That batch is older than the history that the exchange keeps. Receipts that you saved for it still hold.",
     next: "Check the newest batch instead.",
   },
   "no checks": {
