@@ -60,6 +60,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Pinned batches and the archive](pinned-batches.md)
 - [An auditor's own history](own-history.md)
 - [The history's layout in a store](store-layout.md)
+- [The one rule that deletes](retention-policy.md)
 - [The user's page](user-page.md)
 
 ## The exchange

@@ -2,7 +2,7 @@
 
 Seven years at 50,000 changes twice a second are 442 million batches, and 1.1 PB as signed deltas. The targets, at 300 million entries and from a store 30 ms away, are
 35 bytes a change, a receipt at any batch in 1 s, and an account's statement for a quarter in 10 s. Nothing may slow with age, and no step may need the whole tree.
-`crates/archive` has this layout. No node uses it yet.
+`crates/archive` has this layout.
 
 ## The objects
 
@@ -10,22 +10,24 @@ Seven years at 50,000 changes twice a second are 442 million batches, and 1.1 PB
 
 | Name | Holds | Goes |
 |---|---|---|
-| `recent/batches/N` | The header, table and signed slices | Eight days after its large block is made |
+| `recent/batches/N` | The header, table and signed slices | Once it is eight days old and in a large block |
 | `recent/small-blocks/N/` | A layer: the changes of 64 batches | Once its large block is made |
 | `recent/medium-blocks/N/` | The same for 2,048 | Likewise |
 | `recent/snapshots/N/` | A layer: every entry, each 32,768 batches | Likewise |
 | `kept/blocks/N/` | A large block: 131,072 batches, or 18 hours | Below the floor |
-| `kept/snapshots/N/` | Every entry, at each large block's end and for holds | Below the floor, unless held |
+| `kept/snapshots/N/` | Every entry, at each run's start, the floor, each large block's end and each hold that the floor has passed | Below the floor, unless held |
 | `kept/fronts/N` | Headers, tables, blinders and counts of 64 batches | Below the floor |
 | `kept/cells/N` | Their hashes at about depth 12 | Below the floor |
 | `kept/cosignatures/N/DIGEST` | A pack for 64 batches. Readers take the union | Below the floor, unless held |
 | `forever/headers/N`, `forever/assets/COUNT` | 2,048 signed headers; an asset list | Never |
+| `forever/loose-headers/N/DIGEST` | Headers that the floor passed before their group was whole | Never |
+| `forever/policy/EDITION` | What is kept | Never |
 | `forever/{rosters,trust,evidence}/N/DIGEST` | Each version | Never |
 
 Blocks and snapshots have one format: entries in order of path, each with its tag once and then its amounts by batch. A layer is cut by leading bits of the path into parts of up to a million
 versions, and those into chunks of up to 512. So any key range takes two ranged reads after the manifest, and a writer holds one part at a time.
 
-The policy is not an object. It is the result of log commands, which the anchor holds.
+Everything in `recent/` also goes below the floor. [The policy](retention-policy.md) says where that is.
 
 ## Bytes
 
@@ -87,15 +89,16 @@ Seven years leave about 50 million objects. A folder holds at most 1,000 names, 
 | Does a large block hold its snapshot? | No | That would save 1.5 bytes a change, but a restore would read five times as much. |
 | When is a block right? | When it has been read back and has given every signed delta's digest. Deltas are in path order too, so one pass feeds all the digests. | Checking only the last root would miss a wrong amount that a later one replaces. |
 | A damaged object has the name | A sound copy goes under `NAME.1`, then `NAME.2`. A manifest says which copy of each part it checked. | Removing it: a lock refuses that, and a late delete could take the mended copy. |
-| How old is a batch? | By the ledger's running time, which commands raise by at most an hour each | Headers' times, or a wall clock: one jump would erase years. The price is that time spent down lengthens retention. |
+| How old is a batch? | By the ledger's running time, which ticks raise by at most two hours each | Headers' times, or a wall clock: one jump would erase years. The price is that time spent down lengthens retention. |
 | What keeps a hold? | Its own snapshot, which must exist before the floor passes it | Its whole block: 100 GB against 13. |
 
 Interim and lasting snapshots have different names for one reason. A process with an old policy may remove an interim snapshot, and a later hold may be on that very batch.
 
-The floor moves by whole large blocks. A ledger with one batch a minute so keeps up to 91 days more than it was told to.
+The floor may lie inside a block, which then stays until the floor has passed all of it.
 
 ## Under a bucket's lock
 
 Nothing is overwritten, and a refused delete is counted and passed over. But a lock of seven years on the whole bucket keeps `recent/` too, which is ten times the bill.
 So a bucket's default lock should be about a week, with the long one put on `kept/`, `forever/` and `anchor/`. Nothing here sets an object's lock yet.
 A bucket with versions needs a rule that expires old versions and delete markers, or a sweep frees nothing.
+On MinIO with a compliance lock, a sweep succeeds and the names leave the listing. Refused deletes are tested only on the store in memory.

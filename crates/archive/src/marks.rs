@@ -32,6 +32,10 @@ impl Marks {
         self.0.iter().rfind(|&&(_, at_ms)| at_ms <= latest_ms).map(|&(batch, _)| batch)
     }
 
+    pub fn forget_after(&mut self, last: BatchNumber) {
+        self.0.retain(|&(batch, _)| batch <= last);
+    }
+
     pub fn forget_through(&mut self, floor: BatchNumber) {
         self.0.retain(|&(batch, _)| batch > floor);
     }

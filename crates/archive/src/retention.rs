@@ -76,7 +76,7 @@ pub enum Command {
     /// Only the first after each tick makes an edition.
     BackedUp,
     /// Records a gap: the growing run ends at `last`, and one starts at `base`, whose lasting
-    /// snapshot the proposer has written.
+    /// snapshot the proposer has written. No block may reach past `last`.
     NewRun {
         last: BatchNumber,
         base: BatchNumber,
@@ -246,6 +246,8 @@ impl Policy {
         }
         growing.last = Some(last);
         self.runs.push(Run::new(base, None));
+        // The numbers of lost batches may be used again.
+        self.marks.forget_after(last);
         Ok(())
     }
 

@@ -7,7 +7,7 @@ use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use jiff::{Span, Timestamp};
 use rootbook_admin::{Cluster, Way};
-use rootbook_archive::{Command, Policy, Term};
+use rootbook_archive::{Command, Layer, Life, Name, Policy, Term};
 use rootbook_protocol::{BatchId, BatchNumber, Cosignature, Header, Root, Trust};
 use serde::Serialize;
 use serde_json::json;
@@ -130,10 +130,19 @@ impl Pins {
             lines.push(format!("Every batch from {first} to {last} can be rebuilt."));
             next = last + 1;
         }
+        let mut missing = Vec::new();
+        for &Pinned { batch, .. } in rows.iter().filter(|row| row.batch <= kept.policy.floor()) {
+            let name = Name::Manifest(Layer::Snapshot(Life::Lasting, batch));
+            if !kept.store.has(name).await? {
+                lines.push(format!("Batch {batch} is pinned, but the store lacks {name}."));
+                missing.push(batch);
+            }
+        }
         let fields = json!({
             "pins": rows,
             "archived_from": kept.policy.newest_run().base,
             "rebuildable": runs,
+            "missing": missing,
             "newest": newest,
         });
         output.print(fields, lines.join("\n"))

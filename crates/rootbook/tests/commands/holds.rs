@@ -1,0 +1,109 @@
+//! `retention`, `pin`, `unpin` and `pins`, and what the store then keeps.
+
+use std::fs;
+
+use rootbook_admin::Cluster;
+use rootbook_archive::{Command, Layer, Life, Name};
+use rootbook_protocol::{BatchId, BatchNumber};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::shell::{Shell, eventually};
+
+fn is_stored(shell: &Shell, name: Name) -> bool {
+    shell.path(&format!("c/store/{name}")).exists()
+}
+
+fn has_snapshot(shell: &Shell, batch: u64) -> bool {
+    is_stored(shell, Name::Manifest(Layer::Snapshot(Life::Lasting, BatchNumber(batch))))
+}
+
+fn pinned(shell: &Shell, asker: &str) -> Value {
+    let listed = shell.run(&format!("pins {asker} --json")).json(0);
+    listed["pins"].as_array().unwrap().iter().map(|pin| pin["batch"].clone()).collect()
+}
+
+#[track_caller]
+fn assert_proves(shell: &Shell, batch: u64) {
+    let receipt = shell.run(&format!("prove -c c 1001 BTC --id {batch}")).succeeds();
+    let shown = shell.pipe(&receipt, "verify - --trust c/trust.json --json").json(0);
+    assert_eq!(shown["entries"][0]["balance"], format!("{batch}.5"));
+}
+
+/// A pin that ended once took the only base of later batches with it. One that was unpinned stayed
+/// for days, and one dead proof server kept all from ending.
+#[test]
+fn a_pin_outlasts_the_retention_and_its_end_costs_no_other_batch() {
+    let shell = Shell::with_cluster("--relays 1 --provers 2 --auditors 1 --slice-bits 2");
+    let names =
+        ["ledger-1", "prover-2", "ledger-2", "ledger-3", "relay-1", "prover-1", "auditor-1"];
+    let [ledger, prover, _others @ ..] = names.map(|node| shell.start(&format!("node c/{node}")));
+    names.iter().for_each(|node| shell.wait_for_node(node, "ready", None));
+    let retention = |flags| shell.run(&format!("retention -c c --json {flags}")).json(0);
+    assert_eq!(retention(""), json!({ "keep_ms": 2557 * 86_400_000_u64, "from": 0 }));
+    stream(&shell, 1..=150);
+    let pin = |flags| shell.run(&format!("pin -c c --json {flags}")).json(0);
+    let promised = pin("--batch 7 --keep 7years");
+    assert_eq!((&promised["batch"], &promised["cosigners"]), (&json!(7), &json!(1)));
+    assert_eq!(pin("--id 7 --keep 1s"), promised);
+    pin("--batch 8");
+    shell.run("pin -c c --batch 151").fails_with("has not been published");
+    for node in [ledger, prover] {
+        node.stop(Signal::KILL);
+    }
+
+    assert_eq!(shell.run("retention -c c --keep 6m").code, Some(64));
+    assert_eq!(retention("--keep 2s")["keep_ms"], 2000);
+    eventually("the floor rises", || retention("")["from"] == 50);
+    pin("--batch 50 --keep 1s");
+    assert!(shell.run("unpin -c c --batch 8").succeeds().contains("goes for good"));
+    eventually("what is not kept goes", || {
+        let has_delta = is_stored(&shell, Name::Batch(BatchNumber(50)));
+        !has_delta && !has_snapshot(&shell, 0) && !has_snapshot(&shell, 8)
+    });
+    eventually("the short pin ends", || pinned(&shell, "-c c") == json!([7]));
+    [7, 50, 51, 150].into_iter().for_each(|batch| assert_proves(&shell, batch));
+    for gone in ["rebuild -c c --batch 49 --out 49.csv", "pin -c c --batch 8"] {
+        shell.run(gone).fails_with("no longer kept");
+    }
+    assert!(!shell.path("49.csv").exists());
+    assert_eq!(shell.run("outcome -c c --id 49 --json").json(0)["batch"], 49);
+    shell.run("unpin -c c --batch 8").fails_with("nobody ordered");
+    let listed = shell.run("pins --auditor c/auditor-1 --json").json(0);
+    assert_eq!(listed["rebuildable"], json!([[50, 150]]));
+    assert_eq!(listed["pins"][0]["until_ms"], promised["until_ms"]);
+    assert_eq!(listed["missing"], json!([]));
+    fs::remove_dir_all(shell.path("c/store/kept/snapshots/000000/000/007")).unwrap();
+    assert_eq!(shell.run("pins -c c --json").json(0)["missing"], json!([7]));
+}
+
+#[test]
+fn only_a_stored_batch_is_pinned_and_the_pin_needs_no_node_after_that() {
+    let shell = Shell::with_cluster("--ledgers 1 --relays 0 --provers 1 --auditors 1");
+    let up = shell.up();
+    shell.submit(BatchId(1), "1001,BTC,1").succeeds();
+    shell.run("pin -c c --keep 7years").succeeds();
+    let obstacle = shell.path(&format!("c/store/{}", Name::Batch(BatchNumber(2))));
+    fs::create_dir(&obstacle).unwrap();
+    shell.submit(BatchId(2), "1001,BTC,1").succeeds();
+    shell.run("pin -c c --batch 2").fails_with("not in the store yet");
+    fs::remove_dir(obstacle).unwrap();
+
+    let cluster = Cluster::open(&shell.path("c")).unwrap();
+    let tick = Command::Tick { running_ms: 3_600_000, stored: BatchNumber(1) };
+    let refused = tokio::runtime::Runtime::new().unwrap().block_on(cluster.change_policy(&tick));
+    assert!(refused.unwrap_err().to_string().contains("only a keep, a hold or a release"));
+
+    up.stop(Signal::TERM);
+    for node in ["ledger-1", "prover-1", "auditor-1"] {
+        fs::remove_dir_all(shell.path(&format!("c/{node}/data"))).unwrap();
+    }
+    assert_eq!(pinned(&shell, "-c c --offline"), json!([1]));
+}
+pub fn stream(shell: &Shell, ids: std::ops::RangeInclusive<u64>) {
+    let row = json!({ "account": "1001", "asset": "BTC", "change": "1" });
+    let batch = |id| format!("{{\"open\":{id}}}\n{row}\n{{\"close\":{id},\"rows\":1}}\n");
+    let command = format!("stream -c c --after {}", ids.start() - 1);
+    shell.write("batches", String::from_iter(ids.map(batch)));
+    shell.redirect("batches", &command).succeeds();
+}
