@@ -287,3 +287,27 @@ tests:
             exp_annotations: { summary: none knows of no backup in the last three hours }
           - exp_labels: { severity: warning, instance: old }
             exp_annotations: { summary: old knows of no backup in the last three hours }
+
+  - name: a store that is damaged or not tended
+    interval: 1m
+    input_series:
+      - { series: 'rootbook_keeper_behind_seconds{instance="ledger-1", chore="sweep"}', values: 1000x2 }
+      - { series: 'rootbook_keeper_behind_seconds{instance="ledger-1", chore="large_blocks"}', values: 20000x2 }
+      - { series: 'rootbook_store_mended_total{instance="ledger-1"}', values: 0 1 1 }
+      - { series: 'rootbook_store_faults{instance="ledger-2"}', values: 1x2 }
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: RootbookStoreUntended
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: ledger-1, chore: sweep }
+            exp_annotations: { summary: ledger-1 finds the store's sweep overdue }
+      - eval_time: 2m
+        alertname: RootbookStoreMended
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: ledger-1 }
+            exp_annotations: { summary: "ledger-1 found damage in the store, and mended it" }
+      - eval_time: 2m
+        alertname: RootbookStoreDamaged
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: ledger-2 }
+            exp_annotations: { summary: ledger-2 found damage in the store that it cannot mend }

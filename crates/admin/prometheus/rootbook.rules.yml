@@ -92,6 +92,27 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found that the store had lost batches"
 
+      # At full load a large block takes hours, and the next is due after 18.
+      - alert: RootbookStoreUntended
+        expr: >-
+          rootbook_keeper_behind_seconds{chore=~"small_blocks|ticks|sweep"} > 900
+          or rootbook_keeper_behind_seconds > 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} finds the store's {{ $labels.chore }} overdue"
+
+      - alert: RootbookStoreMended
+        expr: increase(rootbook_store_mended_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} found damage in the store, and mended it"
+
+      - alert: RootbookStoreDamaged
+        expr: rootbook_store_faults > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} found damage in the store that it cannot mend"
+
   - name: rootbook-members
     rules:
       - alert: RootbookAuditorHalted
