@@ -20,6 +20,7 @@ Each edition holds the whole policy and is written twice, so only the newest mat
 An hourly tick of up to 5.7 KB comes to 100 MB a year, and each hold in force adds about 1 MB a year. A pin a day for seven years would so cost 3 GB in the last year. The limit is 10,000 holds.
 
 The first form searched for the newest edition from the last one known, and took a lost edition for the end. A process could then write its own in that place, and have a command confirmed that nobody would read. A writer now lists first.
+An operator's command names the edition that its sender saw, so a paused node cannot pass it on late and undo a later keep or hold.
 
 ## Time
 
@@ -61,7 +62,8 @@ Two costs remain. Changes below the floor stay in a cut block, though nothing se
 
 ## The keeper
 
-It keeps nothing on disk, and any two write the same bytes. Ranks only save work: a later one steps in when a job has stood for five seconds, plus its size at 200,000 versions a second. That rate is a guess. Packing has not been timed at full load.
+It keeps nothing on disk, and any two write the same bytes. Ranks only save work: a later one steps in when a job has stood for five seconds, plus its size at 200,000 versions a second. In one run of a debug build on a busy machine, a small block of 1.6 million changes took 1.5 to 2.5 s
+in a folder, and a floor with two snapshots of 1.2 million entries about 7 s. A large block has not been timed at full load.
 
 Small blocks, medium ones, the sweep and the scrub each have a low-priority thread. The floor, large blocks and snapshots share one, since a rise may rename the block in the making. The threads use the node's runtime for timers and sockets.
 A runtime of their own would own the connections that they open, and an upload that drew one from the pool would wait for a sort.
@@ -73,5 +75,5 @@ A runtime of their own would own the connections that they open, and an upload t
 
 ## What the tests found
 
-`crates/archive/tests/history/keeping.rs` races three keepers on a faulty store, kills them, and proves the floor and every hold each second. It found nothing. Tests of single faults found two:
+`crates/archive/tests/history/keeping.rs` races three keepers on a faulty store, kills them, and proves the floor and every hold each second. It found nothing. Review and tests of single faults found more:
 one damaged object of headers below the floor stopped the floor for good, and a lost first edition passed for an empty store.

@@ -7,7 +7,7 @@ use rootbook_archive::{Command, Policy};
 use rootbook_io::Retry;
 use rootbook_rpc::{Role, Route};
 
-use crate::Cluster;
+use crate::{Cluster, Way};
 
 const POLL: Duration = Duration::from_millis(200);
 const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
@@ -17,12 +17,12 @@ impl Cluster {
     /// Takes a keep, a hold or a release, and gives the policy that results.
     pub async fn change_policy(&self, command: &Command) -> Result<Policy> {
         let transport = self.transport()?;
+        let seen = self.history_by(Way::ThroughNodes)?.current().await?.edition;
         let mut retry = Retry::every(POLL).within(PATIENCE);
         loop {
             let mut causes = Vec::new();
-            // One at a time, since a copy that arrived late could undo the next command.
             for node in transport.peers(Role::Ledger) {
-                let call = node.post_json(Route::Retention.path(), command).repeatable();
+                let call = node.post_json(Route::Retention.path(), &(seen, command)).repeatable();
                 match call.timeout(ANSWER_PATIENCE).json().await {
                     Err(error) if error.status().is_none_or(|it| it.is_server_error()) => {
                         causes.push(format!("{}: {error}", node.name()));

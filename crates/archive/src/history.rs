@@ -157,6 +157,27 @@ impl History {
         }
     }
 
+    /// For a command whose sender had seen the edition `seen`. A node that was paused may pass it on
+    /// long after another did, and must not undo what the operator has asked for since.
+    pub async fn change_since(
+        &self,
+        mut seen: u64,
+        command: &Command,
+    ) -> Result<Result<Kept, Refusal>, HistoryError> {
+        loop {
+            let kept = self.current().await?;
+            while seen < kept.edition {
+                seen += 1;
+                if self.edition(seen).await?.command.is_some_and(|later| command.undoes(&later)) {
+                    return Ok(Err(Refusal::Overtaken));
+                }
+            }
+            if let Some(answer) = self.change_after(&kept, command).await? {
+                return Ok(answer);
+            }
+        }
+    }
+
     /// `None` if another edition follows `kept`.
     pub(crate) async fn change_after(
         &self,

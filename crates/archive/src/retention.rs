@@ -107,6 +107,8 @@ pub enum Refusal {
     Gone(BatchNumber),
     #[error("{} batches are held already, which is the limit", Policy::MOST_HOLDS)]
     TooManyHolds,
+    #[error("another command has changed this meanwhile: run it again if it still stands")]
+    Overtaken,
     #[error("the block that ends at batch {0} is not the next one")]
     NotNext(BatchNumber),
     #[error("the growing run cannot end at batch {0}")]
@@ -117,6 +119,17 @@ pub enum Refusal {
     NeedsSnapshot(BatchNumber),
     #[error("the running time cannot rise by more than two hours at once")]
     Leap,
+}
+
+impl Command {
+    /// Whether it would let go of something that `other` keeps.
+    pub(crate) fn undoes(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Keep { ms }, Self::Keep { ms: longer_ms }) => ms < longer_ms,
+            (Self::Release(released), Self::Hold { batch, .. }) => released == batch,
+            _ => false,
+        }
+    }
 }
 
 impl Term {

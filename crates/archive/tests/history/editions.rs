@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use rootbook_archive::{Command, History, HistoryError, Name, Policy, Run};
+use rootbook_archive::{Command, History, HistoryError, Name, Policy, Refusal, Run};
 use rootbook_model::LEDGER;
 use rootbook_objects::{Faults, MemoryStore};
 use rootbook_protocol::{BatchNumber, LedgerId, Slicing};
@@ -86,4 +86,17 @@ async fn no_earlier_edition_stands_in_for_the_newest_and_no_other_ledgers_for_ou
     assert!(matches!(held(&open(&memory)).await, Err(HistoryError::Damaged { .. })));
     memory.lose(&first);
     assert_eq!(held(&history).await, Err(HistoryError::Missing(Name::Policy(1))));
+}
+
+#[tokio::test]
+async fn a_command_that_arrives_again_late_undoes_no_later_one() {
+    let keeps = [Command::Keep { ms: 5 }, Command::Keep { ms: 5000 }];
+    for [early, later] in [keeps, [Command::Release(BatchNumber(1)), hold(1)]] {
+        let (_memory, history) = founded(0).await;
+        history.change(&hold(1)).await.unwrap().unwrap();
+        let send = async || history.change_since(1, &early).await.unwrap().map(|kept| kept.edition);
+        assert_eq!([send().await, send().await], [Ok(2), Ok(2)]);
+        history.change(&later).await.unwrap().unwrap();
+        assert_eq!(send().await, Err(Refusal::Overtaken));
+    }
 }

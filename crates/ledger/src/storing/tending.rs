@@ -33,8 +33,12 @@ pub async fn run(node: Arc<Node>, history: History) -> Infallible {
     Keeper::new(&node.host, history, node.clone(), node.settings.keeper).run().await
 }
 
-/// Answers with the policy that has taken `command`.
-pub async fn obey(node: &Node, history: &History, command: Command) -> Result<Response, Refusal> {
+/// Answers with the policy that has taken `command`, whose sender has `seen` that edition.
+pub async fn obey(
+    node: &Node,
+    history: &History,
+    (seen, command): (u64, Command),
+) -> Result<Response, Refusal> {
     match command {
         Command::Keep { .. } | Command::Release(_) => {}
         Command::Hold { batch, .. } => {
@@ -46,7 +50,7 @@ pub async fn obey(node: &Node, history: &History, command: Command) -> Result<Re
         }
         _ => return Err(Refusal::forbidden("only a keep, a hold or a release can be asked for")),
     }
-    match history.change(&command).await.map_err(Refusal::unavailable)? {
+    match history.change_since(seen, &command).await.map_err(Refusal::unavailable)? {
         Ok(kept) => {
             tracing::info!(?command, "the store's policy has taken an operator's command");
             Ok(reply::json(&*kept.policy))

@@ -8,6 +8,7 @@ use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use crate::past_proofs::stream;
 use crate::shell::{Shell, eventually};
 
 fn is_stored(shell: &Shell, name: Name) -> bool {
@@ -27,7 +28,7 @@ fn pinned(shell: &Shell, asker: &str) -> Value {
 fn assert_proves(shell: &Shell, batch: u64) {
     let receipt = shell.run(&format!("prove -c c 1001 BTC --id {batch}")).succeeds();
     let shown = shell.pipe(&receipt, "verify - --trust c/trust.json --json").json(0);
-    assert_eq!(shown["entries"][0]["balance"], format!("{batch}.5"));
+    assert_eq!(shown["balance"], format!("{batch}.5"));
 }
 
 /// A pin that ended once took the only base of later batches with it. One that was unpinned stayed
@@ -99,11 +100,4 @@ fn only_a_stored_batch_is_pinned_and_the_pin_needs_no_node_after_that() {
         fs::remove_dir_all(shell.path(&format!("c/{node}/data"))).unwrap();
     }
     assert_eq!(pinned(&shell, "-c c --offline"), json!([1]));
-}
-pub fn stream(shell: &Shell, ids: std::ops::RangeInclusive<u64>) {
-    let row = json!({ "account": "1001", "asset": "BTC", "change": "1" });
-    let batch = |id| format!("{{\"open\":{id}}}\n{row}\n{{\"close\":{id},\"rows\":1}}\n");
-    let command = format!("stream -c c --after {}", ids.start() - 1);
-    shell.write("batches", String::from_iter(ids.map(batch)));
-    shell.redirect("batches", &command).succeeds();
 }
