@@ -10,7 +10,7 @@ use rootbook_protocol::{BatchNumber, Cosignature, Header, PublicKey, Trust};
 use rootbook_rpc::Transport;
 use tokio::sync::watch;
 
-use super::held::{Held, Room};
+use super::held::{Held, NoRoom, Room};
 use super::{Due, file};
 use crate::calls::MAX_COSIGNATURES;
 use crate::{Archive, CosignatureStoreSettings, LiveTrust};
@@ -222,7 +222,7 @@ impl CosignatureStore {
         let before = held.additions;
         let mut outcome = Ok(());
         for one in checked {
-            outcome = outcome.and(held.add(one, room));
+            outcome = outcome.and(held.add(one, room).map_err(|NoRoom| Unaccepted::Full));
         }
         if held.additions > before {
             self.0.added.send_replace(held.window.end());

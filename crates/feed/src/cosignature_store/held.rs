@@ -3,7 +3,6 @@
 use rootbook_archive::Coverage;
 use rootbook_protocol::{BatchNumber, Cosignature};
 
-use super::Unaccepted;
 use super::outbox::Outbox;
 use super::window::Window;
 
@@ -26,6 +25,9 @@ pub(super) struct Room {
     pub(super) last_batch: BatchNumber,
     pub(super) per_auditor: usize,
 }
+
+#[derive(Debug)]
+pub(super) struct NoRoom;
 
 pub(super) enum Write {
     Append { after: usize, new: Vec<Cosignature> },
@@ -50,7 +52,7 @@ impl Held {
     }
 
     /// The window takes it even if the outbox is full, so that receipts do not wait for the store.
-    pub(super) fn add(&mut self, new: Cosignature, room: Option<Room>) -> Result<(), Unaccepted> {
+    pub(super) fn add(&mut self, new: Cosignature, room: Option<Room>) -> Result<(), NoRoom> {
         let room = room.filter(|&room| self.is_for_outbox(&new, room));
         let fits = room.map(|room| self.outbox.count_of(new.auditor) < room.per_auditor);
         if fits == Some(true) {
@@ -61,7 +63,7 @@ impl Held {
             self.unlogged.take_if(|unlogged| unlogged.len() == MOST_UNLOGGED);
             self.unlogged.iter_mut().for_each(|unlogged| unlogged.push(new));
         }
-        if fits == Some(false) { Err(Unaccepted::Full) } else { Ok(()) }
+        if fits == Some(false) { Err(NoRoom) } else { Ok(()) }
     }
 
     /// What brings a log of so many sound `records` up to date. The caller must write it, or else
