@@ -183,7 +183,8 @@ impl Archive {
         let lost =
             state.unrepaired.range(needed.clone()).filter(|it| !state.stored.contains_key(it));
         let settled = state.stored.range(needed.clone()).count() + lost.count();
-        ((settled as u64) < needed.end - needed.start).then_some("the deltas that a restart needs")
+        ((settled as u64) < needed.end - needed.start)
+            .then_some("the deltas that a restart or the store needs")
     }
 
     /// The newest files may have failed at the start through a passing fault, and so may the peers'.

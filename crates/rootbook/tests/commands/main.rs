@@ -8,6 +8,7 @@ mod configuration;
 mod conform;
 mod disputes;
 mod forgery;
+mod full_relay;
 mod holds;
 mod idle_connections;
 mod inputs;

@@ -1,7 +1,5 @@
 //! `can-stop` counts only those who would do the job.
 
-use std::fs;
-
 use rustix::process::Signal;
 
 use crate::rosters::copy_without_nodes;

@@ -67,7 +67,7 @@ fn batches_that_wait_for_the_store_outlast_every_feed_servers_disk() {
 #[test]
 fn a_node_that_cannot_read_the_only_copy_of_a_batch_is_no_spare() {
     let site = forgetful_site();
-    let blocked = block_in_the_store(&site, 2);
+    let blocked = block_in_the_store(&site, 1);
     let has_folded = |name: &&str| {
         let data = OsDisk::shared(&site.shell.path(&format!("c/{name}/data"))).unwrap();
         oldest_segment(&data, Slicing::new(2).unwrap()).is_ok_and(|batch| batch > 2)
@@ -84,8 +84,10 @@ fn a_node_that_cannot_read_the_only_copy_of_a_batch_is_no_spare() {
     fs::create_dir(delta("ledger-1")).unwrap();
     LEDGERS.iter().for_each(|name| site.start(name));
     eventually("it is refused", || {
-        let said = site.shell.run("can-stop -c c ledger-1").stdout;
-        said.contains("batch 2 is not stored yet, and only ledger-1 may have it")
+        let refusal = site.shell.run("can-stop -c c ledger-1 --json").json(1);
+        refusal["reason"]
+            .to_string()
+            .contains("batch 2 is not stored yet, and only ledger-1 may have it")
     });
 
     site.stop("ledger-1", Signal::TERM);
