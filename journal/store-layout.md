@@ -39,14 +39,14 @@ Everything in `recent/` also goes below the floor. [The policy](retention-policy
 | A small block; a medium one | 42.0; 38.0 | Measured |
 | **A large block** | **9.9** | Measured |
 | Its snapshot | 1.9 | Measured |
-| Cells | 2.9 | 4,096 × 36 bytes a batch |
+| Cells | 2.7 | 4,096 × 33 bytes a batch |
 | Fronts, and one pack of 30 cosignatures | 0.3 | 16 KB a batch |
 | **Kept for seven years** | **15** | 130 GB a day, and 330 TB in all |
 
 Nearly all of a short block is tags, which repeat only once a span has more changes than the ledger has entries. The benchmark's amounts take about 6 bytes. With 16 random bytes each the sum would be 27.
 The batches' own objects add 4 TB, and the oldest is nine days old, so the figure holds from then and not from the seventh day.
 
-The target is missed where entries far outnumber changes. At 2.5 billion entries and the same load, the sum comes to about 44. Cells cost as much for a quiet batch as for a full one.
+The target is missed where entries far outnumber changes. At 2.5 billion entries and the same load, the sum comes to about 44.
 
 ## A receipt
 

@@ -61,7 +61,7 @@ async fn gather_each(node: &Node, reader: &Reader, spans: Sender<Gathered>) -> I
         }
         let wanted = wanted_depth(node);
         let level = move || Gathered::at_one_depth(batches, wanted);
-        if let Some(gathered) = node.host.workers.run(Lane::Background, level).await {
+        if let Some(gathered) = node.host.workers.run(Lane::History, level).await {
             let _dropped_if_too_many_wait = spans.try_send(gathered);
         }
     }

@@ -49,6 +49,23 @@ pub async fn watch(node: &Node) -> Infallible {
     }
 }
 
+/// The cache fetches only its newest missing deltas unasked. While the store fails, this reads each
+/// batch of the queue once, so that the cache fetches the older ones too.
+pub async fn fetch_missing(node: &Node) -> Infallible {
+    let mut read = None;
+    loop {
+        sleep(ASKING_PERIOD).await;
+        let failing_at = node.stored.standing().hindrance().and(node.stored.batch());
+        let newest = node.history.newest();
+        if let Some(stored) = failing_at {
+            for batch in (read.unwrap_or(stored).max(stored) + 1).through(newest) {
+                let _fetched_if_missing = node.history.archive.published(batch).await;
+            }
+        }
+        read = failing_at.map(|_| newest);
+    }
+}
+
 /// While its queue is full and a peer's is not, this node counts as one with a slow disk. So a
 /// leader that alone is cut off from the store hands over.
 pub async fn give_way(node: &Node) -> Infallible {

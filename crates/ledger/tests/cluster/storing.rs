@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rootbook_archive::{History, Kept, Name};
+use rootbook_client::submit::Outcome;
 use rootbook_objects::{Faults, MemoryStore, Reach, StoreErrorKind};
 use rootbook_protocol::{BatchId, BatchNumber, Header, Published, SigningKey};
 use rootbook_rpc::{State, StatusCode};
@@ -185,6 +186,24 @@ async fn a_new_disk_fetches_what_is_not_stored_and_can_store_it_alone() {
     }
     store.set_store_faults(Faults::default());
     expect_all_stored(&cluster, &store).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_disk_fetches_a_queue_that_has_more_files_than_a_cache() {
+    let mut cluster = Cluster::found(3);
+    cluster.machines.iter_mut().for_each(|it| it.settings.replica.store.fold_cycle_batches = 600);
+    let (mut cluster, store) = start(cluster).await;
+    store.set_store_faults(full());
+    for id in 1..=4200 {
+        let outcome = cluster.submit(BatchId(id), changes(&[])).await;
+        assert!(matches!(outcome, Outcome::Saved { .. }));
+    }
+    sleep(SECOND).await;
+    cluster.kill(0);
+    cluster.machines[0].disk = rootbook_io::MemoryDisk::new();
+    cluster.boot(0);
+    sleep(30 * SECOND).await;
+    assert!(cached(&cluster, 0) >= 4200, "it has {}", cached(&cluster, 0));
 }
 
 #[tokio::test(start_paused = true)]
