@@ -18,9 +18,8 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::headers;
-use super::old_disks::found_from;
 use super::overlay::{Gives, Overlay};
-use super::place::Held;
+use super::place::{Held, found_from};
 use super::segments::Entries;
 use crate::folder::Folder;
 use crate::upgrade::if_founded;

@@ -18,9 +18,8 @@ use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::chain::scratch;
-use super::old_disks::found_from;
 use super::overlay::{Gives, Overlay};
-use super::place::{Held, Place};
+use super::place::{Held, Place, found_from};
 use super::segments::Entries;
 use super::{Backup, headers};
 use crate::{Cluster, Platform, Way};

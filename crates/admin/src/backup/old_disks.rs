@@ -3,18 +3,16 @@
 use std::cmp::Reverse;
 
 use anyhow::{Context, Result, bail, ensure};
-use rootbook_archive::{History, Kept};
 use rootbook_feed::Archive;
 use rootbook_io::Host;
 use rootbook_io::Knowledge::{Has, HasNone, Unknown};
 use rootbook_ledger::{Memory, OldLog, Sealed};
-use rootbook_protocol::{BatchId, BatchNumber, Form, Header, Secret, SignedHeader, Trust};
+use rootbook_protocol::{BatchId, BatchNumber, Form, Header, SignedHeader};
 
 use super::chain::Chain;
 use super::witnesses::Witnesses;
+use crate::Cluster;
 use crate::folder::Folder;
-use crate::upgrade::{Accepts, Filling, Source};
-use crate::{Cluster, Platform};
 
 /// Each disk's log, with the disk's name. The first is the one that Raft would elect.
 #[derive(Default)]
@@ -162,26 +160,4 @@ pub async fn salvage_archive(
     let mut newest = rootbook_feed::newest_headers(&*host.disk)?;
     newest.extend(old.head().map(|head| head.signed));
     Ok(newest)
-}
-
-/// Begins a history from the entries, deltas and pins in data folders of any release.
-pub async fn found_from(
-    platform: &dyn Platform,
-    disks: &[(String, Folder)],
-    history: History,
-    trust: &Trust,
-    secret: Option<Secret>,
-) -> Result<Kept> {
-    let mut unchanging = Vec::new();
-    let mut sources = Vec::new();
-    for (name, folder) in disks {
-        unchanging.push(folder.claim_data(|data| platform.lock_to_read(data))?);
-        sources.push(Source::open(name, &folder.data())?);
-    }
-    let now_ms = platform.clock().unix_ms();
-    let filling =
-        Filling { history, trust: trust.clone(), secret, now_ms, accepts: Accepts::Damage };
-    let filled = filling.fill(sources).await?;
-    filled.losses.iter().for_each(|loss| tracing::warn!("{loss}"));
-    Ok(filled.kept)
 }

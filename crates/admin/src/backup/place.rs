@@ -4,12 +4,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use rootbook_archive::{History, HistoryError};
+use rootbook_archive::{History, HistoryError, Kept};
 use rootbook_objects::{Access, Location, Objects, Purpose, check_conditions};
-use rootbook_protocol::{LedgerId, Trust};
+use rootbook_protocol::{LedgerId, Secret, Trust};
 
 use crate::folder::{self, Folder};
 use crate::store::OWNER;
+use crate::upgrade::{Accepts, Filling, Source};
 use crate::{Platform, files};
 
 pub enum Held {
@@ -129,4 +130,26 @@ impl<'a> Place<'a> {
         ensure!(is_ours, "{} is a backup of another ledger", self.location);
         Ok(())
     }
+}
+
+/// Begins a history from the entries, deltas and pins in data folders of any release.
+pub async fn found_from(
+    platform: &dyn Platform,
+    disks: &[(String, Folder)],
+    history: History,
+    trust: &Trust,
+    secret: Option<Secret>,
+) -> Result<Kept> {
+    let mut unchanging = Vec::new();
+    let mut sources = Vec::new();
+    for (name, folder) in disks {
+        unchanging.push(folder.claim_data(|data| platform.lock_to_read(data))?);
+        sources.push(Source::open(name, &folder.data())?);
+    }
+    let now_ms = platform.clock().unix_ms();
+    let filling =
+        Filling { history, trust: trust.clone(), secret, now_ms, accepts: Accepts::Damage };
+    let filled = filling.fill(sources).await?;
+    filled.losses.iter().for_each(|loss| tracing::warn!("{loss}"));
+    Ok(filled.kept)
 }

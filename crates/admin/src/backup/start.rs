@@ -56,7 +56,9 @@ impl Chain {
             }
         }
         .context("the entries cannot be read. If the store is damaged, name a backup")?;
-        self.write_headers(published.header()).await?;
+        if let Err(error) = self.write_headers(published.header()).await {
+            tracing::warn!("the nodes must find the older headers themselves, since {error:#}");
+        }
         self.write_batches(&published).await?;
         Ok(Base { segments_by, published, last_written: self.newest() })
     }

@@ -24,7 +24,8 @@ impl Cluster {
         let (old, mut trust) = (self.roster()?, self.trust()?);
         for name in RESERVED {
             let is_taken = old.named(name).is_some_and(|member| member.role != Role::Exchange)
-                || self.folder(name).has(folder::DATA)?;
+                || self.folder(name).has(folder::DATA)?
+                || rootbook_objects::Folder::is_at(&self.folder(name).path)?;
             let path = self.folder(name).path;
             ensure!(!is_taken, "{} is needed for keys: move what is there", path.display());
         }

@@ -7,20 +7,8 @@ use rootbook_protocol::{BatchNumber, SignedHeader};
 
 use super::batch_file::{self, Wanted};
 use super::header_file::{self, Slot};
-use super::{Archive, FOLDER, asset_file};
+use super::{FOLDER, asset_file};
 use crate::{Damage, MAX_HEADERS};
-
-impl Archive {
-    /// Tells, by a file's name, whether a stopped node's data folder has that delta whole. Blocks.
-    pub fn delta_checker(data: &dyn Disk) -> io::Result<impl Fn(&str) -> bool + use<>> {
-        let disk = data.folder(FOLDER)?;
-        let list = asset_file::read(&*disk).list;
-        Ok(move |name: &str| {
-            batch_file::number(name)
-                .is_some_and(|batch| batch_file::read(&*disk, batch, Wanted::Whole, &list).is_ok())
-        })
-    }
-}
 
 /// Drafts, and headers past the newest batch, are what a crash leaves, and not damage.
 pub(crate) fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {

@@ -204,6 +204,11 @@ fn an_old_backup_verifies_and_restores() {
     assert_eq!(shell.run("restore -c c backup --json").json(0)["batch"], 130);
     let _ledger = LEDGERS.map(|name| shell.start(&format!("node c/{name}")));
     assert_eq!(shell.submit(BatchId(1310), "1001,BTC,1").json(0)["batch"], 131);
+
+    let old = shell.list("backup/data/archive");
+    shell.run("backup -c c backup").succeeds();
+    assert_eq!(shell.run("backup --verify backup --json").json(0)["batch"], 131);
+    assert_eq!(shell.list("backup/data/archive"), old);
 }
 
 #[test]

@@ -133,6 +133,12 @@ fn every_machine_goes_back_and_a_restore_carries_on_from_the_true_last_batch() {
     assert_eq!(site.shell.run("prove -c c kim BTC").json(0)["stale"], true);
 
     stop_ledger(&site);
+    Runtime::new().unwrap().block_on(async {
+        let objects = server.location(PREFIX).objects(&server.access()).unwrap();
+        for unstored in [2, 3] {
+            objects.remove(&format!("recent/batches/000000/000/00{unstored}")).await.unwrap();
+        }
+    });
     restore(&site, "").fails_with("the last 2 batches (ids 2, 3) with --batch");
     site.shell.write("other.csv", "account,asset,change\neve,BTC,9\n");
     restore(&site, "--batch paid.csv --batch other.csv").fails_with("not the rows of batch 3");

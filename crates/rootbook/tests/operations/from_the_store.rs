@@ -56,7 +56,7 @@ fn with_every_disk_lost_the_store_gives_back_the_ledger_its_holds_and_old_receip
     let site = Site::running(SMALL);
     let shell = &site.shell;
     stream(&site, 1..=140);
-    shell.run("pin -c c --batch 2 --for 7years").succeeds();
+    shell.run("pin -c c --batch 2 --keep 7years").succeeds();
     site.wait_until_stored();
     eventually("its cosignature is stored", || {
         shell.run("prove -c c kim BTC --batch 2 --offline").code == Some(0)
@@ -127,7 +127,7 @@ fn an_old_backup_and_the_files_since_refill_a_lost_store() {
     let site = Site::running(SMALL);
     let shell = &site.shell;
     site.pay(1);
-    shell.run("pin -c c --batch 1 --for 7years").succeeds();
+    shell.run("pin -c c --batch 1 --keep 7years").succeeds();
     back_up(&site);
     stream(&site, 2..=1721);
     site.wait_until_level();

@@ -159,6 +159,7 @@ fn a_restore_heeds_a_signed_header_from_a_member_that_was_named_absent() {
     site.wait_until_level();
     site.lose_ledger("lost");
     forget_seen(&site);
+    site.unstore_after(0);
     stop(&site, &["relay-1", "auditor-1"]);
     let line = "restore -c c b --timeout 2 --absent relay-1,prover-1,auditor-1";
     site.shell.run(line).fails_with("prover-1 knows of batch 2");

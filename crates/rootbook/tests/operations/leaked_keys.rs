@@ -172,6 +172,9 @@ fn a_restore_does_not_end_before_a_handover_that_only_the_trust_file_shows() {
     site.lose_ledger("old");
     site.put_store_back();
     std::fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
+    for name in ["relay-1", "prover-1", "auditor-1"] {
+        site.rename(&format!("c/{name}/data"), name);
+    }
     restore(&site, "--absent relay-1 --absent prover-1 --absent auditor-1")
         .fails_with("the trust file knows of batch 1");
 }

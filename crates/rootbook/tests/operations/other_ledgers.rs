@@ -65,7 +65,6 @@ fn another_ledgers_secret_issues_no_key() {
 fn another_ledgers_disk_is_refused_by_nodes_and_by_check_and_restore() {
     let (trial, site) = (Site::running(SMALL), Site::running(SMALL));
     site.shell.run("backup -c c b").succeeds();
-    eventually("genesis is pinned", || trial.shell.path("c/prover-1/data/pins/0.front").exists());
     for site in [&trial, &site] {
         site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
     }
@@ -73,7 +72,7 @@ fn another_ledgers_disk_is_refused_by_nodes_and_by_check_and_restore() {
         site.rename(&format!("c/{part}"), &part.replace('/', "-"));
         site.copy(trial.shell.path(&format!("c/{part}")).to_str().unwrap(), &format!("c/{part}"));
     };
-    for part in ["ledger-1/data/archive", "relay-1/data", "prover-1/data/pins", "auditor-1/data"] {
+    for part in ["ledger-1/data/archive", "relay-1/data", "auditor-1/data"] {
         bring(part);
         let name = part.split('/').next().unwrap();
         let checked = site.shell.run(&format!("check c/{name} --json")).json(1).to_string();

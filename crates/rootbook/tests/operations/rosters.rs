@@ -26,15 +26,6 @@ fn add_prover(shell: &Shell, cluster: &str) {
     shell.run(&format!("prover add -c {cluster} --at 127.0.0.1:{}", own_ports())).succeeds();
 }
 
-/// A proof server that alone has a pin, or its cosignatures, cannot be removed.
-pub fn wait_for_two_copies_of_genesis(shell: &Shell) {
-    eventually("both proof servers have pinned genesis", || {
-        let listed = serde_json::from_str(&shell.run("pins -c c --json").stdout);
-        let genesis = &listed.unwrap_or(Value::Null)["pins"][0];
-        genesis["copies"] == 2 && genesis["is_cosigned"] == true
-    });
-}
-
 #[test]
 fn a_roster_reaches_servers_auditors_clients_and_nodes_that_were_down() {
     let site = Site::running(SMALL);
@@ -200,7 +191,6 @@ async fn an_old_copy_that_signed_while_out_of_touch_undoes_nothing_and_is_told_h
     ] {
         let site = Site::running(WITH_SPARES);
         let (shell, copy) = (&site.shell, copy_without_nodes(&site));
-        wait_for_two_copies_of_genesis(shell);
         shell.run(&format!("{} -c c", change.replace("PORT", &own_ports().to_string()))).succeeds();
         let newest = shell.read(NEWEST);
         copy.add_relay(&format!("127.0.0.1:{}", own_ports())).unwrap();
@@ -263,7 +253,6 @@ fn a_restore_from_an_old_copy_keeps_the_changes_that_a_follower_knows_of() {
     site.pay(1);
     shell.run("backup -c c b").succeeds();
     site.wait_until_level();
-    wait_for_two_copies_of_genesis(shell);
     shell.run("prover remove -c c prover-1").succeeds();
     site.stop("prover-1", Signal::KILL);
     ["relay-1", "prover-2"].iter().for_each(|name| _ = site.stop(name, Signal::TERM));

@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::rosters::{WITH_SPARES, copy_without_nodes, send_far, wait_for_two_copies_of_genesis};
+use crate::rosters::{WITH_SPARES, copy_without_nodes, send_far};
 use crate::shell::{Shell, eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site};
 
@@ -137,7 +137,6 @@ fn adding_an_authority_calls_no_healthy_server_unreached() {
 fn a_removal_that_reached_only_the_exchanges_folder_can_be_repeated() {
     let site = Site::running(&format!("{WITH_SPARES} --ledger-ranges 2"));
     let shell = &site.shell;
-    wait_for_two_copies_of_genesis(shell);
     for (change, gone) in
         [("prover remove prover-2", "prover-2"), ("ledger unsplit ledger-1", "ledger-1-worker-")]
     {
