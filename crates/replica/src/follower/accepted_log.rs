@@ -355,10 +355,34 @@ impl AcceptedLog {
             bytes.resize(bytes.len().max(offset + SLOT_BYTES), 0);
             bytes[offset..][..SLOT_BYTES].copy_from_slice(&entry.to_slot());
         }
-        self.disk.replace(ACCEPTED_FILE, &bytes)?;
+        let may_overwrite = group.is_empty() && !self.has_bad_sectors;
+        let disk = &*self.disk;
+        let write = |name, bytes| match disk.replace(name, bytes) {
+            Err(error) if may_overwrite && error.kind() == io::ErrorKind::StorageFull => {
+                overwrite(disk, name, bytes)
+            }
+            replaced => replaced,
+        };
+        write(ACCEPTED_FILE, &bytes)?;
         self.has_bad_sectors = false;
-        self.disk.replace(SPARE_FILE, &bytes[..RING_BYTES])?;
+        write(SPARE_FILE, &bytes[..RING_BYTES])?;
         self.files = Some([self.disk.open(ACCEPTED_FILE)?, self.disk.open(SPARE_FILE)?]);
         Ok(())
     }
+}
+
+/// For a start on a full disk. A sync alone could pass over pages whose last sync failed, so each entry
+/// is written again where it is. Blank slots may be holes, which there is no room to fill.
+fn overwrite(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
+    let old = disk.read(name)?.ok_or(io::ErrorKind::StorageFull)?;
+    let file = disk.open(name)?;
+    let is_blank = |slot: &[u8]| slot.iter().all(|&byte| byte == 0);
+    let mut old_slots = old.chunks(SLOT_BYTES);
+    for (slot, offset) in bytes.chunks(SLOT_BYTES).zip((0..).step_by(SLOT_BYTES)) {
+        if !(old_slots.next().is_some_and(is_blank) && is_blank(slot)) {
+            file.write_at(offset, slot)?;
+        }
+    }
+    file.sync()?;
+    disk.sync()
 }

@@ -40,3 +40,23 @@ async fn a_follower_with_a_full_disk_waits_once_its_memory_is_full_too_and_goes_
     disk.set_capacity(None);
     until("it caught up", || newest() == Some(chain.head())).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_restarts_and_follows_on_a_disk_with_no_room_at_all() {
+    let world = World::new(Chain::new(2, 200), 1).await;
+    let mut disk = MemoryDisk::new();
+    for (seed, batches) in [(0, 9), (1, 3), (2, 0)] {
+        let (host, shutdown) = (host(&disk), CancellationToken::new());
+        let follower = Follower::new(host.clone(), world.feed(&host), settings(4));
+        let reader: Reader = follower.reader();
+        tokio::spawn(follower.run(drop, shutdown.clone()));
+        let head = world.grow(batches);
+        until("it caught up", || reader.window().is_some_and(|it| *it.end() == head)).await;
+        prove_everything(&reader, &world.chain(), head);
+        disk = disk.power_cut(seed);
+        shutdown.cancel();
+        let accepted = rootbook_replica::AcceptedHeaders::read(&disk).unwrap();
+        assert_eq!(accepted.recent().last().unwrap().header.batch, head);
+        disk.set_capacity(Some(disk.used_bytes()));
+    }
+}
