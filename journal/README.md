@@ -59,6 +59,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Proofs a second](proof-speed.md)
 - [Pinned batches and the archive](pinned-batches.md)
 - [An auditor's own history](own-history.md)
+- [Past proofs on the public port](past-proofs-in-public.md)
 - [The history's layout in a store](store-layout.md)
 - [The one rule that deletes](retention-policy.md)
 - [The user's page](user-page.md)

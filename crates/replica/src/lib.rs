@@ -49,7 +49,7 @@ pub use genesis::{FollowerSlice, GenesisSlice};
 pub use pieces::{Blinders, Pieces};
 pub use reader::{PinError, Pinned, ProveError, Reader};
 pub use replica::Replica;
-pub use restore::{PieceReader, RestoreError};
+pub use restore::RestoreError;
 pub use segments::{oldest_segment, segment_name};
 pub use settings::{Hashing, Settings};
 pub use stage::{

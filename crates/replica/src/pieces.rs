@@ -93,14 +93,6 @@ impl rootbook_feed::Pieces for Pieces {
     }
 }
 
-impl Reader {
-    /// A slice's segment, which is at or before the oldest retained batch. Holding it keeps its
-    /// file readable, and keeps no version in memory.
-    pub fn segment(&self, slice: usize) -> Option<Piece<OpenRecord>> {
-        self.slice(slice).map(|tree| tree.piece())
-    }
-}
-
 fn encode_chunk(
     piece: &Piece<OpenRecord>,
     first: u64,

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arc_swap::ArcSwapOption;
 use rootbook_io::{Counter, Metrics};
@@ -38,7 +37,6 @@ struct Shared<R> {
     newest: watch::Sender<Option<BatchNumber>>,
     damaged: watch::Sender<BTreeSet<usize>>,
     is_out_of_room: watch::Sender<bool>,
-    cannot_compact: AtomicBool,
     damaged_count: Counter,
     repaired_count: Counter,
 }
@@ -66,7 +64,6 @@ impl<R: StoredRecord> Reader<R> {
             newest,
             damaged,
             is_out_of_room,
-            cannot_compact: AtomicBool::new(false),
             damaged_count: metrics.counter("damaged_slices", "Slices of the tree found damaged"),
             repaired_count: metrics.counter("repaired_slices", "Damaged slices restored"),
         }))
@@ -163,15 +160,6 @@ impl<R: StoredRecord> Reader<R> {
         if !self.0.is_out_of_room.send_replace(is_out) && is_out {
             tracing::warn!("neither memory nor the disk has room for more changes");
         }
-    }
-
-    /// Whether the disk has failed a compaction, and none has finished since.
-    pub fn cannot_compact(&self) -> bool {
-        self.0.cannot_compact.load(Relaxed)
-    }
-
-    pub(crate) fn set_cannot_compact(&self, cannot: bool) {
-        self.0.cannot_compact.store(cannot, Relaxed);
     }
 
     pub(crate) fn found_damage(&self, slice: usize, cause: &dyn std::fmt::Display) {

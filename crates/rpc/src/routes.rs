@@ -146,7 +146,7 @@ routes! {
     BatchSlice: GET "/v1/batches/{batch}/{form}/{slice}" => FEED_READERS, OpenForm => OPEN_READERS;
     /// A stream of deltas
     Stream: GET "/v1/stream/{form}" => FEED_READERS, OpenForm => OPEN_READERS;
-    /// A snapshot of one slice
+    /// A snapshot of one slice. With `near`, from the store
     Piece: GET "/v1/pieces/{form}/{slice}" => FEED_READERS, OpenForm => OPEN_READERS,
         OnWorker => FEED_SERVERS | WORKER | EXCHANGE | BACKUP_KEY;
     /// The asset list

@@ -6,6 +6,7 @@ mod crashes;
 mod damage;
 mod feed_servers;
 mod forgeries;
+mod own_history;
 mod short_slices;
 #[path = "../../../replica/tests/replica/support/mod.rs"]
 mod support;

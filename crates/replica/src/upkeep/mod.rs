@@ -154,7 +154,6 @@ impl<R: StoredRecord> Shared<R> {
             }
             Err((slice, error)) => self.reader.found_damage(slice, &error),
         }
-        self.reader.set_cannot_compact(jobs.is_disk_failing);
 
         let assets = self.assets.lock().clone();
         match jobs.scrubber.step(&slices, &assets, self.records_to_scrub) {

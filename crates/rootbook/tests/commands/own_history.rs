@@ -198,8 +198,11 @@ fn an_outage_beyond_the_ledgers_floor_leaves_a_gap_and_begins_a_new_run() {
 
 #[test]
 fn a_silent_relay_holds_up_no_new_batch() {
-    let (shell, _ledger, auditor) = recording("--relays 2 --auditors 1");
-    let [_relay, silent] = ["relay-1", "relay-2"].map(|node| start(&shell, node));
+    let shell = cluster("--relays 2 --auditors 1");
+    shell.configure("auditor-1", "settings.history_days = 30");
+    let [_ledger, _relay, silent, auditor] =
+        ["ledger-1", "relay-1", "relay-2", "auditor-1"].map(|node| start(&shell, node));
+    wait_until_kept(&shell, 0);
     stream(&shell, 1..=100);
     wait_until_kept(&shell, 100);
     auditor.stop(Signal::TERM);
@@ -214,6 +217,7 @@ fn a_history_that_cannot_be_written_delays_no_cosignature_and_then_catches_up() 
     let (shell, _ledger, _auditor) = recording("--relays 0 --auditors 1");
     let in_the_way =
         format!("{HISTORY}/{}", Name::Batch(BatchNumber(1)).folder().trim_end_matches('/'));
+    fs::create_dir_all(shell.path(&in_the_way).parent().unwrap()).unwrap();
     shell.write(&in_the_way, "");
     stream(&shell, 1..=110);
     shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(110)));
