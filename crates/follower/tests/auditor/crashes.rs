@@ -108,6 +108,8 @@ async fn a_full_disk_is_reported_and_waited_out() {
 async fn a_restart_on_a_full_disk_is_reported_and_cosigns_nothing_meanwhile() {
     let mut rig = Rig::following(Form::Blind, 3).await;
     rig.cut_power(1).await;
+    // So that it needs room.
+    rootbook_io::Disk::remove(&rig.disk, "accepted.spare").unwrap();
     rig.disk.set_capacity(Some(rig.disk.used_bytes()));
     rig.world.feed_server().reports.clear();
     rig.world.feed_server().cosignatures.clear();
@@ -119,6 +121,26 @@ async fn a_restart_on_a_full_disk_is_reported_and_cosigns_nothing_meanwhile() {
     assert!(rig.cosigned().is_empty());
     rig.disk.set_capacity(None);
     rig.cosigns(rig.world.grow(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_power_cut_during_a_start_on_a_full_disk_loses_no_accepted_header() {
+    for call in 0.. {
+        let mut rig = Rig::following(Form::Blind, 3).await;
+        rig.cut_power(1).await;
+        rig.disk.set_capacity(Some(rig.disk.used_bytes()));
+        rig.world.feed_server().cosignatures.clear();
+        rig.disk.fail_after(call, DiskFault::PowerOff);
+        rig.start();
+        settle().await;
+        rig.cut_power(call).await;
+        let accepted = rootbook_replica::AcceptedHeaders::read(&rig.disk).unwrap();
+        assert_eq!(accepted.recent().last(), Some(&rig.world.chain().signed(BatchNumber(3))));
+        if !rig.cosigned().is_empty() {
+            break;
+        }
+        assert!(call < 500, "it never starts");
+    }
 }
 
 /// The first version reported the halt and then wrote it down, so a power cut could undo it.
