@@ -205,7 +205,11 @@ impl StoreReader {
             let mut found = Vec::new();
             let groups = batches.start.round_down(Name::HEADER_BATCHES)..batches.end;
             for group in BatchNumber::each(groups).step_by(Name::HEADER_BATCHES as usize) {
-                for signed in kept.claimed_headers(group).await? {
+                let claimed = match kept.claimed_headers(group).await.map_err(Unstored::from) {
+                    Err(error) if error.is_lack() => continue,
+                    claimed => claimed?,
+                };
+                for signed in claimed {
                     if batches.contains(&signed.header.batch) && keyring.check(&signed).is_ok() {
                         keyring.introduce(signed.header.key_id, signed.header.next_key);
                         found.push(signed);

@@ -368,8 +368,9 @@ async fn speed_of_catching_up() {
         cluster.settings.archive.unpack_bytes = unpack_mib << 20;
         cluster.fill_store(&chain).await;
         pack(&cluster, &chain, if levels.is_empty() { 0 } else { batches }, levels).await;
-        let _ledger =
-            cluster.feed_server("ledger-1", &chain, chain.newest()..=chain.newest()).await;
+        cluster.settings.archive.keep_bytes = 0;
+        let ledger = cluster.feed_server("ledger-1", &chain, GENESIS..=chain.newest()).await;
+        ledger.kept.archive.set_floor(BatchNumber::MAX);
         let workers = std::sync::Arc::new(rootbook_io::Threads::new(8).unwrap());
         let host = rootbook_io::Host { workers, ..rootbook_io::Host::inline(MemoryDisk::new()) };
         let relay = cluster.relay_on("relay-1", host);

@@ -33,6 +33,7 @@ mod shell;
 mod short_of_memory;
 mod signing_key;
 mod slow_clock;
+mod small_disks;
 mod spool;
 mod spool_faults;
 mod stream;
