@@ -52,20 +52,6 @@ impl Archive {
         }
     }
 
-    /// For an archive that is given no more batches: waits until all that it holds is durable, with
-    /// the headers that were fetched and both copies of the asset list.
-    pub async fn settle(&self) -> Result<(), super::WriteError> {
-        self.scrub_assets().await;
-        self.until(|state| {
-            let is_written = state.unwritten.is_empty() && state.unwritten_headers.is_empty();
-            match &state.stopped {
-                _ if is_written && !state.must_refile_assets => Some(Ok(())),
-                stopped => stopped.clone().map(|cause| Err(super::WriteError::Stopped(cause))),
-            }
-        })
-        .await
-    }
-
     /// Headers are kept for ever, so each pass reads only so many, from where the last left off.
     async fn scrub_headers(&self) -> Infallible {
         let settings = self.0.settings;

@@ -39,9 +39,6 @@ fn a_relay_keeps_no_note_of_its_settings() {
     let _up = shell.up();
     shell.submit(BatchId(1), "1001,BTC,1").json(0);
     shell.wait_for_node("relay-1", "ready", Some(BatchNumber(1)));
-    for name in ["retention.toml", "retention.copy"] {
-        shell.write(&format!("c/relay-1/data/{name}"), "\"archive.k");
-    }
-    let settings = shell.run("node c/relay-1 --settings").succeeds();
-    assert!(settings.contains("keep_bytes = 9000000000"), "{settings}");
+    let files = shell.list("c/relay-1/data");
+    assert!(!files.iter().any(|file| file.starts_with("retention")), "{files:?}");
 }
