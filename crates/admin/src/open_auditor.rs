@@ -58,15 +58,14 @@ impl OpenAuditor {
     }
 
     pub async fn past_by(&self, way: Way) -> Result<Past> {
-        let workers = Arc::new(Threads::new(0)?);
         let trust = watch::channel(Arc::new(self.trust.clone())).1;
         if way == Way::ThroughNodes {
-            return Ok(Past::new(workers, self.transport.clone(), trust));
+            return Ok(Past::new(self.transport.clone(), trust));
         }
         let path = self.folder.data().join(HISTORY_FOLDER);
         ensure!(is_there(&path)?, NO_HISTORY);
-        let objects = Arc::new(rootbook_objects::Folder::at(path, workers.clone()));
-        match Past::offline(workers, History::new(objects, self.trust.ledger), trust).await {
+        let objects = Arc::new(rootbook_objects::Folder::at(path, Arc::new(Threads::new(1)?)));
+        match Past::offline(History::new(objects, self.trust.ledger), trust).await {
             Err(HistoryError::Unfounded) => bail!(NO_HISTORY),
             opened => opened.context("cannot read the auditor's own history"),
         }

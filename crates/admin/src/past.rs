@@ -31,11 +31,10 @@ impl Cluster {
     }
 
     pub async fn past_by(&self, way: Way) -> Result<Past> {
-        let workers = self.platform().workers(0)?;
         let trust = watch::channel(Arc::new(self.trust()?)).1;
         Ok(match way {
-            Way::ThroughNodes => Past::new(workers, self.transport()?, trust),
-            Way::Offline => Past::offline(workers, self.history()?, trust).await?,
+            Way::ThroughNodes => Past::new(self.transport()?, trust),
+            Way::Offline => Past::offline(self.history()?, trust).await?,
         })
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rootbook_archive::{History, HistoryError, Kept, PastBatch};
 use rootbook_feed::{ClientSettings, FeedClient, LiveTrust, ServedStore, Sources};
-use rootbook_io::{Host, NoDisk, Retry, Workers};
+use rootbook_io::{Host, NoDisk, Retry};
 use rootbook_protocol::{BatchNumber, Header, ProofAnswer, SignedHeader, Tag};
 use rootbook_rpc::Transport;
 use tokio::sync::OnceCell;
@@ -16,10 +16,9 @@ use crate::error::PastError;
 const STORING_PATIENCE: Duration = Duration::from_secs(15);
 const STORING_PAUSE: Duration = Duration::from_millis(50);
 
-/// It needs the right to read the open form. Cheap to clone.
+/// It needs the right to read the open form, and hashes on its runtime's threads. Cheap to clone.
 #[derive(Clone)]
 pub struct Past {
-    pub(crate) workers: Arc<dyn Workers>,
     pub(crate) trust: LiveTrust,
     pub(crate) source: Source,
     /// As the store has them, once they have been searched for.
@@ -37,26 +36,23 @@ pub(crate) enum Source {
 
 impl Past {
     /// Reads through the nodes. It asks them nothing yet.
-    pub fn new(workers: Arc<dyn Workers>, transport: Transport, trust: LiveTrust) -> Self {
-        let host = Host { workers: workers.clone(), ..Host::inline(NoDisk) };
+    pub fn new(transport: Transport, trust: LiveTrust) -> Self {
+        // A search would wait at each step for a thread of low priority to check its headers.
+        let host = Host::inline(NoDisk);
         let sources = Sources::RelaysThenLedgers;
         let settings = ClientSettings::default();
         let feed = FeedClient::new(&host, transport.clone(), trust.clone(), sources, settings);
         let store = Arc::new(ServedStore::new(transport.clone()));
         let history = History::new(store.clone(), trust.borrow().ledger);
         let source = Source::Nodes { transport, feed, store };
-        Self { workers, trust, source, stored_handovers: Arc::default(), history }
+        Self { trust, source, stored_handovers: Arc::default(), history }
     }
 
     /// Reads the exchange's store or an auditor's own, as far as it reaches now, with no node.
-    pub async fn offline(
-        workers: Arc<dyn Workers>,
-        history: History,
-        trust: LiveTrust,
-    ) -> Result<Self, HistoryError> {
+    pub async fn offline(history: History, trust: LiveTrust) -> Result<Self, HistoryError> {
         let last = history.current().await?.last_batch().await?;
         let source = Source::StoreAlone { last };
-        Ok(Self { workers, trust, source, stored_handovers: Arc::default(), history })
+        Ok(Self { trust, source, stored_handovers: Arc::default(), history })
     }
 
     /// With every command that took effect before the call.

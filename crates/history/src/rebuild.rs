@@ -1,12 +1,13 @@
 //! The entries of a past batch, slice by slice, each checked against the batch's header.
 
 use std::io;
+use std::num::NonZero;
 use std::sync::Arc;
+use std::thread::available_parallelism;
 
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use rootbook_archive::PastBatch;
-use rootbook_io::Lane;
 use rootbook_protocol::{AssetList, Header, OpenRecord, Path, Published};
 
 use crate::error::PastError;
@@ -20,7 +21,7 @@ pub type Entry = (Path, OpenRecord);
 
 /// Where one slice's entries go. They are known to be right only once the sink is handed back.
 pub trait Sink: Send + 'static {
-    /// Takes the next entries, in path order and of known assets. It may block.
+    /// Takes the next entries, in path order and of known assets. It may write to a local file.
     fn push(&mut self, entries: &[Entry]) -> io::Result<()>;
 }
 
@@ -70,7 +71,7 @@ impl Rebuild {
         slices: Vec<usize>,
         start: impl Fn(usize) -> S + Send + 'static,
     ) -> BoxStream<'static, Result<(usize, S), PastError>> {
-        let pieces = (2 * self.past.workers.compute_threads()).min(PIECES_AT_ONCE);
+        let pieces = (2 * available_parallelism().map_or(1, NonZero::get)).min(PIECES_AT_ONCE);
         let at_once = slices.len().clamp(1, pieces);
         let rebuild = self.clone();
         // On a task, since a server would cut off a download that waits for the caller.
@@ -96,14 +97,10 @@ impl Rebuild {
                 Ok(None) => return Ok((slice, sink)),
                 Err(cause) => return Err(self.past.explain(self.published().batch(), cause).await),
             };
-            let push = move || {
-                let mut entries = piece.leaves.iter().map(|leaf| leaf.path).zip(piece.records);
-                while entries.len() > 0 {
-                    sink.push(&Vec::from_iter(entries.by_ref().take(STRETCH_ENTRIES)))?;
-                }
-                io::Result::Ok(sink)
-            };
-            sink = self.past.workers.run(Lane::Compute, push).await?;
+            let mut entries = piece.leaves.iter().map(|leaf| leaf.path).zip(piece.records);
+            while entries.len() > 0 {
+                sink.push(&Vec::from_iter(entries.by_ref().take(STRETCH_ENTRIES)))?;
+            }
         }
     }
 }

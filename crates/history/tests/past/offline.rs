@@ -6,7 +6,6 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use rootbook_archive::{History, Level, Policy, Prefix, Run};
 use rootbook_history::{Past, PastError};
-use rootbook_io::Inline;
 use rootbook_model::{LEDGER, LEDGER_SEEDS, Model, SECRET, Stamp, Write, trust};
 use rootbook_objects::{Faults, MemoryStore};
 use rootbook_protocol::{BatchId, BatchNumber, Trust};
@@ -55,7 +54,7 @@ async fn stored(ledger: &mut Ledger, runs: &[(u64, Option<u64>)]) -> (MemoryStor
     let history = History::new(memory.objects(), LEDGER);
     history.found(store.slicing(), Policy::new(runs.collect(), u64::MAX)).await.unwrap();
     let trust = watch::channel(Arc::new(first_trust())).1;
-    (memory, Past::offline(Arc::new(Inline), history, trust).await.unwrap())
+    (memory, Past::offline(history, trust).await.unwrap())
 }
 
 fn closed_ms(batch: u64) -> u64 {

@@ -88,14 +88,12 @@ impl Prove {
         let ProvenJointly { receipt, statements } = match &client {
             Some(client) if !self.when.needs_a_search() => {
                 match client.prove_all(&credential, &self.assets, self.when.batch).await {
-                    Err(error)
-                        if error.is_for_want_of_a_server() && self.may_read_the_archive() =>
-                    {
-                        let from_archive = async {
+                    Err(error) if error.is_for_want_of_a_server() && self.may_read_the_store() => {
+                        let from_store = async {
                             let asker = self.own.asker(self.cluster.as_deref()).await?;
                             self.when.prove(asker, (None, &trust), &credential, &self.assets).await
                         };
-                        from_archive.await.context(error)?
+                        from_store.await.context(error)?
                     }
                     proven => proven.inspect_err(|error| {
                         if let ProveError::Invalid { error: ReceiptError::Trust(error), .. } = error
@@ -108,7 +106,7 @@ impl Prove {
             _ => {
                 ensure!(
                     client.is_none() || self.cluster.is_some(),
-                    "--at and --id read the archive, which takes -c DIR"
+                    "--at and --id search the history, which takes -c DIR"
                 );
                 let asker = self.own.asker(self.cluster.as_deref()).await?;
                 self.when.prove(asker, (client.as_ref(), &trust), &credential, &self.assets).await?
@@ -139,7 +137,7 @@ impl Prove {
     }
 
     /// Whoever names a proof server wants that server's answer.
-    fn may_read_the_archive(&self) -> bool {
+    fn may_read_the_store(&self) -> bool {
         self.when.batch.is_some() && self.url.is_empty() && self.from.is_none()
     }
 

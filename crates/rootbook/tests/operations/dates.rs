@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use rootbook_admin::Cluster;
 use rootbook_history::{Past, PastError};
-use rootbook_io::Threads;
 use rootbook_protocol::{BatchId, BatchNumber};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
@@ -21,8 +20,7 @@ fn a_header_from_the_future_is_no_proof_that_the_one_before_was_the_last() {
     shell.submit(BatchId(1), "kim,BTC,1").json(0);
     Runtime::new().unwrap().block_on(async {
         let trust = watch::channel(Arc::new(cluster.trust().unwrap())).1;
-        let workers = Arc::new(Threads::new(1).unwrap());
-        let past = Past::new(workers, cluster.transport().unwrap(), trust);
+        let past = Past::new(cluster.transport().unwrap(), trust);
         let closed_ms = past.header(BatchNumber(1)).await.unwrap().header.time_ms;
         assert_eq!(past.before(closed_ms, closed_ms).await.unwrap().0.batch, 0);
         let refused = past.before(closed_ms, closed_ms - HOUR_MS).await;

@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use futures::StreamExt;
 use rootbook_admin::Cluster;
 use rootbook_history::{Entry, Past, Sink};
-use rootbook_io::Threads;
 use rootbook_protocol::BatchNumber;
 use tokio::runtime::Runtime;
 use tokio::sync::{Notify, watch};
@@ -40,8 +39,7 @@ fn a_slice_that_has_begun_goes_on_while_nobody_asks_for_it() {
     let runtime = Runtime::new().unwrap();
     let mut slices = runtime.block_on(async {
         let trust = watch::channel(Arc::new(cluster.trust().unwrap())).1;
-        let workers = Arc::new(Threads::new(1).unwrap());
-        let past = Past::new(workers, cluster.transport().unwrap(), trust);
+        let past = Past::new(cluster.transport().unwrap(), trust);
         let genesis = past.header(BatchNumber(0)).await.unwrap().header;
         past.rebuild(&genesis).await.unwrap().slices(vec![0], start)
     });

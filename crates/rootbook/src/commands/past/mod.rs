@@ -14,7 +14,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use jiff::Timestamp;
 use rootbook_admin::{Cluster, OpenAuditor, Way};
 use rootbook_history::{Past, PastError, Rebuild as Rebuilding};
-use rootbook_protocol::{BatchId, BatchNumber, Header, SignedHeader, Trust};
+use rootbook_protocol::{BatchId, BatchNumber, Header, Trust};
 
 pub use self::calendar::ClosedAtFlag;
 use self::calendar::{unix_ms, unix_ms_rounded_up};
