@@ -91,7 +91,7 @@ impl Cluster {
             done.edited.extend(server.configure(&section)?.then(|| server.folder.file(CONFIG)));
         }
         for server in unmoved.iter().filter(|server| done.moved.contains(&server.name)) {
-            gate::mark_moved(&server.folder.data())?;
+            gate::clear(&server.folder.data())?;
         }
         Ok((Anchoring { written, ..self.name_everywhere(section)? }, done))
     }

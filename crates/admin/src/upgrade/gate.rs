@@ -12,11 +12,11 @@ use super::source::{ARCHIVE, BOARD, COSIGNATURES, PINS, SPARE_DELTAS};
 use crate::files::{self, Readers};
 use crate::folder::Folder;
 
-/// Earlier releases noted their retention in these, and do not start if neither can be parsed.
+/// Earlier releases noted their retention in these. Those after 0.3.0 do not start if neither can be parsed.
 pub(super) const OLD_NOTES: [&str; 2] = [MARK, "retention.copy"];
 const MARK: &str = "retention.toml";
 const MARK_TEXT: &str = "The history of this folder is in the ledger's store.\n\
-    This file is not TOML, so that no earlier release starts here. Leave it as it is.\n";
+    This file is not TOML, to keep earlier releases out. Leave it as it is.\n";
 const OLD_FILES: [&str; 5] =
     ["archive.clock", "orders.clock", "pins.clock", "pins.joined", OLD_NOTES[1]];
 
@@ -27,10 +27,24 @@ fn files_in(folder: &Path) -> Result<Vec<String>> {
     }
 }
 
-pub(super) fn is_marked(data: &Path) -> Result<bool> {
+fn newest_delta(data: &Path) -> Result<String> {
+    let files = files_in(&data.join(ARCHIVE))?.into_iter();
+    Ok(files.filter(|file| file.ends_with(".batch")).max().unwrap_or_default())
+}
+
+/// What follows the mark's text, or `None` without a mark.
+fn mark(data: &Path) -> Result<Option<Vec<u8>>> {
     let path = data.join(MARK);
-    let read = || fs::read(&path).with_context(|| format!("cannot read {}", path.display()));
-    Ok(files::is_there(&path)? && read()? == MARK_TEXT.as_bytes())
+    if !files::is_there(&path)? {
+        return Ok(None);
+    }
+    let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(bytes.strip_prefix(MARK_TEXT.as_bytes()).map(Vec::from))
+}
+
+pub(super) fn is_marked(data: &Path) -> Result<bool> {
+    let Some(limit) = mark(data)? else { return Ok(false) };
+    Ok(limit.is_empty() || newest_delta(data)?.into_bytes() <= limit)
 }
 
 /// A ledger node or relay of 0.3.0 has none, and shows only by the lack of a mark.
@@ -48,10 +62,20 @@ pub(super) fn is_unmoved(data: &Path, is_upgraded: bool) -> Result<bool> {
     Ok(has_old_files(data)? || (is_upgraded && !is_marked(data)? && has_archive(data)?))
 }
 
-/// Removes the files that only earlier releases read, and marks the folder. The store must have all
-/// of its history. The deltas stay, as a cache.
+/// For a folder that this release has made or runs on.
 pub fn mark_moved(data: &Path) -> Result<()> {
     if !files::is_there(data)? {
+        return Ok(());
+    }
+    files::replace(&data.join(MARK), MARK_TEXT, Readers::Anyone)
+}
+
+/// Removes the files that only earlier releases read, and marks the folder. The store must have all
+/// of its history. The deltas stay, as a cache.
+///
+/// Release 0.3.0 passes over the mark. So until the first start, that covers only today's deltas.
+pub(super) fn clear(data: &Path) -> Result<()> {
+    if files::is_free(data)? {
         return Ok(());
     }
     remove_folder(&data.join(PINS))?;
@@ -60,7 +84,7 @@ pub fn mark_moved(data: &Path) -> Result<()> {
     remove_files(&data.join(SEGMENTS_FOLDER), |file| file.ends_with(".genesis"))?;
     reached!("upgrade: a disk is half cleared");
     remove_files(data, |file| OLD_FILES.contains(&file))?;
-    files::replace(&data.join(MARK), MARK_TEXT, Readers::Anyone)
+    files::replace(&data.join(MARK), MARK_TEXT.to_owned() + &newest_delta(data)?, Readers::Anyone)
 }
 
 pub(super) fn remove_folder(folder: &Path) -> Result<()> {
@@ -89,7 +113,7 @@ pub(crate) fn admit(folder: &Folder, is_upgraded: bool) -> Result<()> {
         data.display(),
         folder.path.display()
     );
-    if is_upgraded && !is_marked(&data)? {
+    if is_upgraded && mark(&data)? != Some(Vec::new()) {
         mark_moved(&data)?;
     }
     Ok(())

@@ -152,6 +152,6 @@ async fn move_stopped(
     for server in servers {
         done.edited.extend(server.configure(&section)?.then(|| server.folder.file(CONFIG)));
     }
-    moving.iter().try_for_each(|server| gate::mark_moved(&server.folder.data()))?;
+    moving.iter().try_for_each(|server| gate::clear(&server.folder.data()))?;
     Ok(done)
 }

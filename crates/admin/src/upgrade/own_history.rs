@@ -59,5 +59,5 @@ pub(crate) async fn move_own_history(
             renamed.with_context(|| format!("cannot move data/{old} to {}", aside.display()))?;
         }
     }
-    gate::mark_moved(&data)
+    gate::clear(&data)
 }

@@ -171,7 +171,7 @@ fn old_statements_of_totals_verify_and_withdrawn_certificates_stay_so() {
 /// cosignatures are nowhere else either.
 #[test]
 fn an_old_pin_is_proved_from_its_own_files() {
-    let shell = unpacked();
+    let shell = old_fixture("0.3.0");
     let pins = "c/prover-1/data/pins";
     for file in shell.list(pins).iter().filter(|file| file.starts_with("0.")) {
         fs::remove_file(shell.path(pins).join(file)).unwrap();
@@ -179,13 +179,12 @@ fn an_old_pin_is_proved_from_its_own_files() {
     for name in ["relay-1", "prover-1"] {
         fs::remove_dir_all(shell.path(&format!("c/{name}/data/board"))).unwrap();
     }
+    assert_eq!(shell.run("upgrade -c c --json").json(0)["holds"], json!([5]));
     let _running = ["relay-1", "prover-1"].map(|name| shell.start(&format!("node c/{name}")));
     eventually("the pinned batch is proved", || {
         let ran = shell.run("prove -c c 1001 BTC --batch 5");
         ran.code == Some(0) && ran.json(0)["balance"] == "5"
     });
-    // Only an order that was read can be withdrawn.
-    shell.run("unpin -c c --batch 5").succeeds();
 }
 
 #[test]

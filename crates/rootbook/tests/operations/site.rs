@@ -169,7 +169,8 @@ impl Site {
     }
 
     pub fn pay(&self, batches: u64) {
-        (0..batches).for_each(|_| self.saved.set(pay(&self.shell, self.saved())));
+        (0..batches)
+            .for_each(|_| self.saved.set(pay(&self.shell, self.has_old_ledger(), self.saved())));
     }
 
     /// Until each node that runs is ready, at the newest batch.
@@ -213,12 +214,13 @@ impl Site {
         }
         let (shell, mut saved, is_done) = (&self.shell, self.saved(), &AtomicBool::new(false));
         let prove = self.proving_command();
+        let has_old_ledger = self.has_old_ledger();
         let (saved, receipts) = std::thread::scope(|scope| {
             let exchange = scope.spawn(move || {
                 let mut receipts = Vec::new();
                 loop {
                     let is_last = is_done.load(Relaxed);
-                    saved = pay(shell, saved);
+                    saved = pay(shell, has_old_ledger, saved);
                     receipts.push(prove(shell, "prove -c c kim BTC").succeeds());
                     if is_last {
                         return (saved, receipts);
@@ -233,6 +235,10 @@ impl Site {
         });
         self.saved.set(saved);
         receipts
+    }
+
+    fn has_old_ledger(&self) -> bool {
+        self.outdated.borrow().contains(LEDGERS[0])
     }
 
     /// Today's `prove` is handed out only once the proof servers are upgraded.
@@ -250,8 +256,14 @@ impl Site {
     }
 }
 
-fn pay(shell: &Shell, saved: u64) -> u64 {
-    assert_eq!(shell.submit(BatchId(saved + 1), "kim,BTC,1").json(0)["batch"], saved + 1);
+fn pay(shell: &Shell, by_the_release: bool, saved: u64) -> u64 {
+    let ran = if by_the_release {
+        shell.write("payment.csv", "account,asset,change\nkim,BTC,1\n");
+        released::run(shell, &format!("submit -c c payment.csv --id {} --json", saved + 1))
+    } else {
+        shell.submit(BatchId(saved + 1), "kim,BTC,1")
+    };
+    assert_eq!(ran.json(0)["batch"], saved + 1);
     saved + 1
 }
 

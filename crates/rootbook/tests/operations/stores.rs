@@ -136,7 +136,7 @@ fn servers_on_several_machines_are_refused_a_folder() {
     for line in [
         "ledger add -c c --at a.invalid:7000",
         "relay add -c c --at a.invalid:7000",
-        "move -c c prover-1 --to a.invalid:7000",
+        "move -c c relay-1 --to a.invalid:7000",
         "move -c c ledger-2 --to a.invalid:7000",
     ] {
         shell.run(line).fails_with("rootbook anchor found -c c --store s3://");

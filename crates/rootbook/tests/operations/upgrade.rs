@@ -72,11 +72,11 @@ fn a_cluster_under_load_is_upgraded_and_its_auditors_run_on() {
         (0..3).for_each(|_| _ = shell.run("upgrade -c c --ahead").succeeds());
     });
     // One batch is on its way through the stop.
-    shell.write("next.csv", "account,asset,change\nkim,BTC,1\n");
-    let next =
-        shell.start(&format!("submit -c c next.csv --id {} --timeout 600", site.saved() + 1));
-    upgrade_servers(&site, "");
-    assert_eq!(next.wait(), Some(0));
+    let next = format!("submit -c c payment.csv --id {} --timeout 120", site.saved() + 1);
+    std::thread::scope(|scope| {
+        scope.spawn(|| released::run(shell, &next).succeeds());
+        upgrade_servers(&site, "");
+    });
     site.pay(1);
 
     // Its programs go on working too.
@@ -129,17 +129,33 @@ fn a_lagging_auditor_replays_deltas_that_no_snapshot_precedes() {
 }
 
 #[test]
-fn the_release_does_not_start_on_moved_data_even_with_its_own_configuration() {
+fn the_release_does_not_start_on_moved_data_and_if_it_is_forced_to_the_data_is_old_again() {
     let site = run_by_the_release(SMALL);
+    let stop = || servers(&site).iter().for_each(|name| _ = site.stop(name, Signal::TERM));
     site.pay(1);
-    servers(&site).iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    site.wait_until_level();
+    stop();
     site.copy_cluster("old");
     site.shell.run("upgrade -c c").succeeds();
+    site.copy_cluster("new");
     for name in servers(&site) {
-        site.copy(&format!("old/{name}/node.toml"), &format!("c/{name}"));
         site.start_with(released::command(), &name, |_| {});
         assert_eq!(site.wait_for_exit(&name), Some(1));
+        site.copy(&format!("old/{name}/node.toml"), &format!("c/{name}"));
+        site.start_with(released::command(), &name, |_| {});
     }
+    site.pay(2);
+    site.wait_until_level();
+    stop();
+    for name in servers(&site) {
+        site.copy(&format!("new/{name}/node.toml"), &format!("c/{name}"));
+        site.start(&name);
+        assert_eq!(site.wait_for_exit(&name), Some(1));
+    }
+    site.shell.run("upgrade -c c").succeeds();
+    site.shell.run("totals -c c --offline --batch 3").succeeds();
+    servers(&site).iter().for_each(|name| site.start(name));
+    site.assert_sound();
 }
 
 /// With no checkpoint, this build reads all of that log, and must pass over the same batch.
