@@ -144,7 +144,7 @@ impl HistoryStore {
         let slices = &slices;
         self.get(Name::Batch(batch), 0, |stored| async move {
             let front = read_fronts(stored, front_bytes, 0, batch, 1).await?.remove(0);
-            if slices.is_empty() {
+            if slices.is_empty() || batch == BatchNumber::GENESIS {
                 return Ok((front, Vec::new()));
             }
             let offset = |slice| {

@@ -36,15 +36,19 @@ impl Front {
         (PREAMBLE.len() + published + slicing.count() * (32 + 4) + 4) as u64
     }
 
-    /// Checks that `slices` are the batch's open delta.
+    /// Checks that `slices` are the batch's open delta. Genesis has none.
     pub(crate) fn of_delta(published: &Published, slices: &[Bytes]) -> Result<Self, HistoryError> {
         let note = |(bytes, summary): (&Bytes, &SliceSummary)| {
             let (head, _) = decode_slice::<OpenRecord>(bytes).ok()?;
             let note = SliceNote { blinder: head.blinder?, changes: head.count.try_into().ok()? };
             (Digest::of(bytes) == summary.open).then_some(note)
         };
-        let notes: Vec<_> = slices.iter().zip(&published.table).map_while(note).collect();
-        let is_bound = notes.len() == slices.len()
+        let mut notes: Vec<_> = slices.iter().zip(&published.table).map_while(note).collect();
+        let are_signed = notes.len() == slices.len();
+        if published.batch() == 0 {
+            notes = vec![SliceNote { blinder: Blinder::ZERO, changes: 0 }; published.table.len()];
+        }
+        let is_bound = are_signed
             && notes.len() == published.table.len()
             && SliceSummary::table_digest(&published.table) == published.header().table;
         require(is_bound, || format!("the delta of batch {}", published.batch()))?;

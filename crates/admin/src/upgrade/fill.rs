@@ -241,7 +241,13 @@ impl Work {
 
         let is_bare =
             |&batch: &BatchNumber| runs.iter().all(|it| it.span_of(Level::Small, batch).is_none());
-        let bare = stretches(self.deltas.lock().iter().copied().filter(is_bare));
+        // A follower whose segments are still at genesis needs that table to open them.
+        let genesis = self.notes.lock().front(BatchNumber::GENESIS).filter(|_| runs[0].base > 0);
+        if let Some(genesis) = &genesis {
+            self.kept.store.put_batch(genesis, &[]).await?;
+        }
+        let genesis = genesis.iter().map(|genesis| genesis.batch());
+        let bare = stretches(genesis.chain(self.deltas.lock().iter().copied().filter(is_bare)));
         let keep_ms = self.notes.lock().keep_ms.max(Policy::DEFAULT_KEEP_MS);
         let mut policy = Policy::new(runs, keep_ms).with_bare_deltas(bare);
         let now_ms = self.now_ms(newest).await?;

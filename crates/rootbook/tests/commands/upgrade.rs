@@ -79,7 +79,9 @@ fn assert_goes_on(shell: &Shell, batch: u64) {
 
 #[test]
 fn every_batch_of_each_release_is_proved_from_the_store_and_a_later_repeat_changes_nothing() {
-    for (release, last) in [("0.3.0", 130), ("dcf91ee", 6), ("2124f31e", 6), (SPREAD, 150)] {
+    for (release, last) in
+        [("0.3.0", 130), ("dcf91ee", 6), ("2124f31e", 6), ("61ff8d5d", 6), (SPREAD, 150)]
+    {
         let shell = old_fixture(release);
         assert_eq!(upgrade(&shell, "")["runs"], runs(&[], 0));
         verified(&shell);

@@ -38,6 +38,7 @@ fn a_store_that_is_gone_is_filled_from_the_disks() {
 fn a_hole_that_no_disk_can_fill_becomes_a_gap_and_the_anchor_stays() {
     let shell = Shell::with_cluster(&SMALL.replace("--relays 1", "--relays 0"));
     LEDGERS.iter().for_each(|name| shell.configure(name, FORGETFUL));
+    shell.configure("prover-1", "settings.replica.store.retained_versions = 3");
     let site = Site::run_by(THIS_BUILD, shell);
     site.pay(70);
     pay_until_forgotten(&site, &LEDGERS, 2);

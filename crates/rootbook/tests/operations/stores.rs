@@ -273,6 +273,8 @@ fn the_status_and_the_gauge_name_an_anchor_that_is_away_and_all_resumes_with_it(
         });
     };
     site.rename("c/store", "unmounted");
+    // The uploader may notice first.
+    wait_until_ledger_says(&site, "the anchor cannot be used");
     wait_until_ledger_says(&site, "no store is there");
     assert!(site.shell.run("status -c c").stdout.contains("the anchor cannot be used"));
     wait_for_gauge("1");
