@@ -181,13 +181,13 @@ impl SliceLoader<'_> {
     ) -> Result<PieceReader, FeedError> {
         let Self { sources: Sources { feed, .. }, goal, .. } = self;
         let open = |piece| PieceReader::open(piece, R::FORM, slice);
-        let end = match (goal.duty, feed.newest_seen()) {
-            (Duty::Ledger, _) => return open(feed.piece(R::FORM, slice, attempt).await?).await,
-            (_, Some(seen)) if goal.anchor.is_none() || goal.may_skip() => {
-                goal.batch.max(seen.header.batch)
-            }
-            _ => goal.batch,
-        };
+        // An emptied auditor that joined through a relay alone would pass for a witness that the ledger
+        // ends where that relay does, though it may have cosigned later batches.
+        if goal.duty == Duty::Ledger || (goal.duty == Duty::Auditing && goal.anchor.is_none()) {
+            return open(feed.piece(R::FORM, slice, attempt).await?).await;
+        }
+        let seen = feed.newest_seen().filter(|_| goal.may_skip());
+        let end = seen.map_or(goal.batch, |seen| goal.batch.max(seen.header.batch));
         let near = end.saturating_sub(self.settings.retained_versions() as u64 - 1).max(earliest);
         let offered = open(feed.any_piece(R::FORM, slice, near, attempt).await?).await?;
         let batch = offered.head.batch;
