@@ -60,7 +60,7 @@ A proof reads the batch's front and cells, one cell of the snapshot before it (3
 | After 15 medium blocks, 31 small ones and 63 unpacked batches | 817 ms | 293 |
 
 That is one run of the same example, in a debug build on a busy machine. Its store is in memory, with 30 ms a request and no limit on bandwidth, so add 0.2 s for 19 MB on one connection.
-It leaves out the cosignatures, which can be fetched meanwhile. Over half of the time is eleven or more round trips in a row, several of which could overlap. Nothing depends on the batch's age.
+It leaves out the cosignatures, which can be fetched meanwhile. Over half of the time is eleven or more round trips in a row, which [now overlap](reading-the-past.md). Nothing depends on the batch's age.
 
 ## A statement
 
