@@ -61,6 +61,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [An auditor's own history](own-history.md)
 - [Past proofs on the public port](past-proofs-in-public.md)
 - [The history's layout in a store](store-layout.md)
+- [Reading the past](reading-the-past.md)
 - [The one rule that deletes](retention-policy.md)
 - [The user's page](user-page.md)
 
