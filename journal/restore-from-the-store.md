@@ -47,3 +47,27 @@ A header on such a disk counts as a witness's, and a relay's deltas are used. A 
 
 Blocks are checked by their checksums on the way. Only `--verify` holds all of them against signed headers. A damaged large block in the source stops a first backup, and holds back a later
 one's policy, until it is mended or the floor passes it.
+
+## Times
+
+Four million entries in 64 slices, 170 batches of 20,000 evenly drawn changes, three ledger nodes, and a folder store of 372 MB in the page cache. Each is one run of a development
+build, on 32 cores with a load average near 80.
+
+| Command | Seconds | CPU seconds | Peak MB |
+|---|--:|--:|--:|
+| `restore`, with every disk lost | 5.2 | 4.0 | 1,139 |
+| `restore --no-data` | 3.9 | 3.1 | 955 |
+| `restore`, with the last 10 batches from files | 6.5 | 9.3 | 1,610 |
+| `restore --drill` | 1.1 | 2.6 | 787 |
+| The same on two cores | 1.8 | 2.8 | 183 |
+| A first `backup` | 3.5 | 5.4 | 819 |
+| `backup --verify` | 5.0 | 6.6 | 742 |
+
+Memory follows the number of readers, which is two a core and at most one for each 96 MB of the machine's. Here that was every slice at once.
+
+Scaled by entries, 300 million would take 6.5 minutes and 300 CPU seconds. That is arithmetic, and no run. It leaves out a bucket's delay, and the changes since the last snapshot: at
+full load those are up to 1.6 billion, or 62 GB beside the snapshot's 13, against 255 million when scaled. So the target of 15 minutes needs about 85 MB/s from the store at worst.
+
+## Wrong guesses
+
+- The new nodes were first told to wait for emptied followers whenever `exchange/seen` had a header, since that satisfies the rule. But nothing shows it to them before a submit, so a restored ledger sat waiting.

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use rootbook_ledger::{Anchor, AnchorError, Content, SavedBatch, Sealed, Slot};
-use rootbook_protocol::BatchNumber;
+use rootbook_protocol::{BatchNumber, Header};
 
 use super::chain::Chain;
 
@@ -61,11 +61,11 @@ impl AnchoredBatches {
         Some(&self.saved[at])
     }
 
-    /// For a sentence about the batches after `batch`. An exchange that was put back has forgotten them.
-    pub fn ids_after(&self, batch: BatchNumber) -> String {
+    /// For a sentence about the batches after this one. An exchange that was put back has forgotten them.
+    pub fn ids_after(&self, &Header { batch, id, .. }: &Header) -> String {
         let later = &self.saved[self.saved.partition_point(|saved| saved.batch <= batch)..];
         match later {
-            _ if self.get(batch + 1).is_none() => String::new(),
+            _ if self.get(batch + 1).is_none() => format!(" (all after id {id})"),
             [only] => format!(" (id {})", only.id),
             [first, .., last] if later.len() > IDS_SHOWN => {
                 format!(" (ids from {} to {})", first.id, last.id)

@@ -42,7 +42,7 @@ impl Cluster {
         ensure!(
             own >= unfiled,
             "the anchor knows of batch {goal}, but the store and the relays end at batch {own}. A restore would need a ledger node's disk, or the files{}",
-            anchored.ids_after(own)
+            anchored.ids_after(chain.newest().header())
         );
         let lost = &lost_batches[lost_batches.len() - goal.saturating_since(own) as usize..];
         Redo::new(self, &mut chain)?.files(lost, &feed, &anchored, &mut Vec::new()).await?;

@@ -292,7 +292,7 @@ impl Restore<'_> {
             "{who} knows of batch {batch}, but no relay gives the delta of batch {}, and signing that again would fork the history. Bring back a relay or a backup that has it, or give the rows of the last {}{} with --batch. If batch {batch} is a stolen key's handover, relays count only with the exchange's `seen`",
             own + 1,
             if batch - own == 1 { "batch".to_owned() } else { format!("{} batches", batch - own) },
-            witnesses.anchored.ids_after(own)
+            witnesses.anchored.ids_after(chain.newest().header())
         );
         let still_lost = &lost_batches[lost_batches.len() - batch.saturating_since(own) as usize..];
         Redo::new(self.cluster, chain)?

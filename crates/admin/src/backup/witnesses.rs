@@ -82,8 +82,10 @@ impl Witnesses {
         positions.retain(|node| node.state != State::Down && !absent.contains(&node.name));
         // Waiting longer would bring no more from a disk that was found empty, now or at the start.
         let is_emptied = |name: &String, why: Why| why == Why::Empty && stopped.contains_key(name);
+        // The exchange may not show its header at the start.
+        let at_start = Answers { shown: Knowledge::HasNone, ..answers.clone() };
         let awaits_no_such = |&reach: &Reach| {
-            let awaited = Rule { reach, ..rule }.awaited(&answers).0;
+            let awaited = Rule { reach, ..rule }.awaited(&at_start).0;
             !awaited.iter().any(|(name, &why)| is_emptied(name, why))
         };
         let reach = [Reach::Audited, Reach::Followed].into_iter().find(awaits_no_such);

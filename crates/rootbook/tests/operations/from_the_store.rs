@@ -137,7 +137,7 @@ fn an_old_backup_and_the_files_since_refill_a_lost_store() {
         fs::remove_dir_all(shell.path(&format!("c/store/{folder}"))).unwrap();
     }
     shell.run("restore -c c").fails_with("Name a backup");
-    shell.run("restore -c c b").fails_with("ids from");
+    shell.run("restore -c c b").fails_with("the last 1720 batches (all after id 1)");
     assert!(!shell.path("c/store/kept").exists());
 
     shell.write("pay.csv", PAYMENT);

@@ -5,7 +5,6 @@ use std::time::Duration;
 use rootbook_admin::Cluster;
 use rootbook_rpc::Route;
 use rustix::process::Signal;
-use serde_json::Value;
 
 use crate::shell::{Shell, eventually, own_ports};
 use crate::site::{SMALL, Site};
