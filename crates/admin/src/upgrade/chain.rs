@@ -6,9 +6,9 @@ use anyhow::{Result, bail, ensure};
 use rootbook_archive::Name;
 use rootbook_protocol::{BatchNumber, Keyring, SignedHeader};
 
-use super::fill::Work;
 use super::losses::{Loss, Lost};
 use super::source::Source;
+use super::work::Work;
 
 const STORE: &str = "the store";
 

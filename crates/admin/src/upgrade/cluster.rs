@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use super::fill::if_founded;
 use super::machine::{SECTION, Server, note_retention};
-use super::staging::Notes;
+use super::notes::Notes;
 use super::{Accepts, Filled, Filling, Source, UpgradeFlags, Upgraded, gate, settings};
 use crate::cluster::EXCHANGE;
 use crate::folder::{CONFIG, ROSTER, TRUST};

@@ -8,29 +8,18 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rootbook_archive::{Command, Document, History, HistoryError, Kept, Level, Name, Policy, Run};
 use rootbook_io::reached;
-use rootbook_objects::Objects;
-use rootbook_protocol::{BatchNumber, Encoded, Keyring, Secret, SignedHeader, Slicing, Trust};
+use rootbook_protocol::{BatchNumber, Encoded, Keyring, SignedHeader, Slicing};
 
 use super::listing::{self, small_block, stretches};
 use super::losses::{Accepts, Loss, Lost};
+use super::notes::Notes;
 use super::old_pins::{FOR_EVER_MS, ends_ms};
 use super::pieces::Piece;
 use super::source::Source;
-use super::staging::{self, Notes};
-use super::{chain, side_by_side};
+use super::work::{Filling, Work};
+use super::{chain, side_by_side, staging};
 
 const READS_AT_ONCE: usize = 32;
-
-#[derive(Clone)]
-pub struct Filling {
-    pub history: History,
-    /// With the retired keys.
-    pub trust: Trust,
-    /// Without it, a snapshot whose delta is gone cannot open its totals.
-    pub secret: Option<Secret>,
-    pub now_ms: u64,
-    pub accepts: Accepts,
-}
 
 pub struct Filled {
     pub kept: Kept,
@@ -39,26 +28,6 @@ pub struct Filled {
     /// A line for each thing that it went on without.
     pub losses: Vec<String>,
     pub deltas_sent: usize,
-}
-
-/// What the steps of one filling share.
-pub(super) struct Work {
-    pub filling: Filling,
-    pub sources: Vec<Source>,
-    /// Until the store is founded, its policy keeps no batch.
-    pub kept: Kept,
-    pub is_founded: bool,
-    /// No delta up to this is written or looked for.
-    pub settled: BatchNumber,
-    pub keyring: Mutex<Keyring>,
-    pub notes: Mutex<Notes>,
-    pub pieces: Mutex<Vec<Piece>>,
-    /// The later batches that have an object.
-    pub deltas: Mutex<BTreeSet<BatchNumber>>,
-    /// The first batch of each small block.
-    pub packed: Mutex<BTreeSet<BatchNumber>>,
-    /// The lengths of the asset lists that have been sent.
-    pub asset_counts: tokio::sync::Mutex<BTreeSet<u32>>,
 }
 
 /// `None` if it has no policy yet.
@@ -223,14 +192,6 @@ impl Notes {
 }
 
 impl Work {
-    pub fn objects(&self) -> &Arc<dyn Objects> {
-        self.filling.history.objects()
-    }
-
-    pub fn lose(&self, losses: impl IntoIterator<Item = Loss>) {
-        self.notes.lock().losses.extend(losses);
-    }
-
     async fn found(self: &Arc<Self>) -> Result<Filled> {
         self.snapshot_pins().await?;
         let mut runs = self.runs_from(BatchNumber::GENESIS).await?;

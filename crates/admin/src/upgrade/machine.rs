@@ -10,7 +10,7 @@ use rootbook_rpc::Role;
 use tokio::time::Instant;
 
 use super::fill::if_founded;
-use super::staging::Notes;
+use super::notes::Notes;
 use super::{Filling, Source, UpgradeFlags, Upgraded, gate, settings};
 use crate::config::Config;
 use crate::folder::{CONFIG, Folder};

@@ -6,12 +6,13 @@
 //!
 //! | Subject | Modules |
 //! |---|---|
-//! | Reading a disk | `source`, `old_pins`, `pieces`, `chain` |
-//! | Filling a store | `fill`, `send`, `staging`, `runs`, `listing`, `losses` |
+//! | Reading a disk | `source`, `old_pins`, `pieces`, `checksum`, `chain` |
+//! | Filling a store | `fill`, `work`, `send`, `staging`, `notes`, `runs`, `listing`, `losses` |
 //! | Old data and settings | `gate`, `settings` |
 //! | The commands | `flags`, `cluster`, `machine`, `refill`, `own_history` |
 
 mod chain;
+mod checksum;
 mod cluster;
 mod fill;
 mod flags;
@@ -19,6 +20,7 @@ mod gate;
 mod listing;
 mod losses;
 mod machine;
+mod notes;
 mod old_pins;
 mod own_history;
 mod pieces;
@@ -28,11 +30,12 @@ mod send;
 mod settings;
 mod source;
 mod staging;
+mod work;
 
 use anyhow::Result;
 use tokio::task::JoinSet;
 
-pub(crate) use fill::{Filled, Filling, if_founded};
+pub(crate) use fill::{Filled, if_founded};
 pub use flags::{UpgradeFlags, Upgraded};
 pub(crate) use gate::{admit, mark_moved};
 pub use losses::Accepts;
@@ -40,6 +43,7 @@ pub use machine::upgrade_nodes;
 pub(crate) use own_history::move_own_history;
 pub(crate) use settings::require_none_removed;
 pub use source::Source;
+pub(crate) use work::Filling;
 
 /// Gives each job a task, since jobs hash and wait for disks. The answers are in no order.
 async fn side_by_side<T: Send + 'static>(

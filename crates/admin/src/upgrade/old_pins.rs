@@ -19,8 +19,8 @@ use rootbook_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::checksum::without_checksum;
 use super::losses::{Loss, Lost};
-use super::source::without_checksum;
 
 const PREAMBLE: &[u8] = b"RBn\x01";
 /// The end of the year 9999.

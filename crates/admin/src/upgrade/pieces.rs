@@ -16,10 +16,11 @@ use rootbook_objects::Objects;
 use rootbook_protocol::{AssetList, BatchNumber, OpenRecord, Path, Published, Record, Slicing};
 use rootbook_store::{Store, SubtreeHasher};
 
+use super::checksum::without_checksum;
 use super::losses::{Loss, Lost};
-use super::source::{Source, without_checksum};
-use super::staging;
+use super::source::Source;
 
+pub const CHUNKS: &str = "upgrade/chunks/";
 const CHUNK_RECORDS: u64 = 1 << 16;
 const RECORD_BYTES: u64 = OpenRecord::BYTES as u64;
 const PREAMBLE_BYTES: u64 = 4;
@@ -50,6 +51,10 @@ pub struct SoundPiece {
     pub piece: Piece,
     /// Each chunk's first.
     paths: Vec<Path>,
+}
+
+pub fn chunk_name(piece: &Piece, chunk: u64) -> String {
+    format!("{CHUNKS}{}-{}/{chunk}", piece.batch, piece.slice)
 }
 
 fn pin_file(batch: BatchNumber, slice: usize) -> String {
@@ -128,7 +133,7 @@ impl Piece {
             }
             Place::Segment(segment) => segment.encoded(first, count as usize)?,
             Place::Staged(objects) => {
-                let bytes = objects.read(&staging::chunk_name(self, chunk)).await?;
+                let bytes = objects.read(&chunk_name(self, chunk)).await?;
                 let bytes = bytes.context("a part of it is missing")?;
                 bytes.slice_ref(without_checksum(&bytes).context("it fails its checksum")?)
             }

@@ -6,8 +6,8 @@ use rootbook_protocol::BatchNumber;
 use rootbook_rpc::Role;
 
 use super::fill::if_founded;
+use super::notes::Notes;
 use super::send::SPANS_AT_ONCE;
-use super::staging::Notes;
 use super::{Accepts, Source, side_by_side};
 use crate::Cluster;
 

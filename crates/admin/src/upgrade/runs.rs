@@ -14,11 +14,11 @@ use rootbook_protocol::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use super::fill::Work;
 use super::listing::stretches;
 use super::pieces::{Piece, Place, SoundPiece, loss_of};
 use super::send::SPANS_AT_ONCE;
 use super::side_by_side;
+use super::work::Work;
 
 const SLICES_AT_ONCE: usize = 16;
 /// Each holds up to a million entries.

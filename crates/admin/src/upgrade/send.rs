@@ -9,9 +9,9 @@ use rootbook_feed::Batch;
 use rootbook_protocol::{AssetList, BatchNumber, Cosignature, Digest, Header, Published};
 
 use super::chain::Headers;
-use super::fill::Work;
 use super::losses::{Loss, Lost};
 use super::source::Source;
+use super::work::Work;
 use super::{listing, side_by_side};
 
 /// Packing one holds up to a million changes.

@@ -12,6 +12,7 @@ use rootbook_io::{Disk, ReadOnlyDisk};
 use rootbook_protocol::{BatchNumber, Cosignature, Digest, Encoded, Slicing};
 use rootbook_replica::SEGMENTS_FOLDER;
 
+use super::checksum::without_checksum;
 use super::old_pins::OldPins;
 
 pub(super) const ARCHIVE: &str = "archive";
@@ -109,10 +110,4 @@ impl Source {
         };
         all().unwrap_or_else(|error| vec![Err(error).context(failure(""))])
     }
-}
-
-/// `None` unless they end in the CRC-32 of the rest.
-pub(super) fn without_checksum(bytes: &[u8]) -> Option<&[u8]> {
-    let (summed, sum) = bytes.split_last_chunk()?;
-    (crc32fast::hash(summed).to_be_bytes() == *sum).then_some(summed)
 }

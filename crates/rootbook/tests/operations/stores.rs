@@ -55,14 +55,14 @@ fn stopped_after_a_checkpoint() -> Site {
     site
 }
 
-/// Kills `line` at each of its syncs in turn, each time on a new copy of `c`, and then calls `check`.
-fn kill_at_each_sync(shell: &Shell, line: &str, check: impl Fn()) {
+/// Kills `line` before each file is synced or named, each time on a new copy of `c`, and then calls `check`.
+fn kill_at_each_file(shell: &Shell, line: &str, check: impl Fn()) {
     let script = |text: &str| {
         Command::new("sh").args(["-c", text, THIS_BUILD]).current_dir(shell.path("")).output()
     };
     fs::rename(shell.path("c"), shell.path("before")).unwrap();
     // strace counts each kind of call by itself.
-    for call in ["fsync", "fdatasync"] {
+    for call in ["fdatasync", "linkat", "/^rename"] {
         for nth in 1.. {
             assert!(script("rm -rf c && cp -a before c").unwrap().status.success());
             let inject = format!("-e trace={call} -e inject={call}:signal=KILL:when={nth}");
@@ -171,7 +171,7 @@ fn a_node_names_the_upgrade_which_keeps_the_operators_text() {
 #[test]
 fn an_upgrade_that_is_killed_is_finished_by_the_next() {
     let shell = founded_by_the_release(ALONE);
-    kill_at_each_sync(&shell, "upgrade -c c", || {
+    kill_at_each_file(&shell, "upgrade -c c", || {
         assert_eq!(shell.run("upgrade -c c --json").json(0)["generation"], 1);
         assert_all_name_one_open_anchor(&shell);
     });
@@ -184,7 +184,7 @@ fn a_move_of_the_anchor_that_is_killed_is_finished_by_the_next() {
     site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
     let shell = &site.shell;
     let line = "anchor found -c c --store c/next";
-    kill_at_each_sync(shell, line, || {
+    kill_at_each_file(shell, line, || {
         assert_eq!(shell.run(&format!("{line} --json")).json(0)["store"], "c/next");
         assert_all_name_one_open_anchor(shell);
         assert_eq!(last_slot(shell, "c").newest().unwrap().batch, 1);
