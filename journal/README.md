@@ -62,6 +62,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Past proofs on the public port](past-proofs-in-public.md)
 - [The history's layout in a store](store-layout.md)
 - [Reading the past](reading-the-past.md)
+- [A feed server's deltas are a cache](delta-cache.md)
 - [The one rule that deletes](retention-policy.md)
 - [The user's page](user-page.md)
 

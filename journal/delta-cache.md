@@ -26,11 +26,19 @@ These are two runs of a test build, at a load average of about 60 on 32 cores. U
 | A medium block, in one pass | 5,000 | 1 GiB | 237; 300 |
 | The same, in 16 passes | 5,000 | 64 MiB | 42; the other run was cut off |
 
-## The limit
+## Large blocks at full load
 
-A block is in order of path, so each stretch of deltas costs a pass over all of it. The last row gives about 3 million changes a second. The rest is arithmetic from that.
+A block is in order of path, so each stretch of deltas costs a pass over all of it. Past the eight days of own objects, that is 65 GB and 6.6 billion changes. No such block has been timed, so this is arithmetic.
 
-At 5,000 changes a batch, a large block takes 200 s for each 18 minutes of history, and an auditor gains. At 50,000 it takes half an hour and 65 GB of reads for each 107 s, and the auditor falls further behind.
-The default memory breaks even near 12,000. **So at full load, an auditor that is behind the batches' own objects, which last eight days, does not catch up with the defaults.** It skips nothing, and needs tens of GiB of `unpack_bytes` on one relay.
+One thread decodes 35, 41 and 54 million of its changes a second (`cargo test -p rootbook-archive --lib -- --ignored --nocapture speed`). So two take 80 s a pass, and the changes that are wanted take a second for each 1.2 million, as above.
+The table's last row was ten times slower than that, with an entry for each change and with its threads starved. At that rate the last two rows below would only about break even.
 
-Two remedies were not built. Keeping own objects for 35 days adds 12 TB to 330, but misses 35 bytes a change after a week. Unpacking a whole block in one pass needs 330 GB of scratch disk on a relay.
+| `unpack_bytes` | A pass gives | For each day caught up: passes; read | Hours at 10 Gbit/s; at 1 |
+|---|--:|--:|--:|
+| 1 GiB, the first default, and still a ledger node's | 107 s | 800; 52 TB | 20; 116 |
+| **16 GiB: half of a relay's 32, which is its default** | 29 min | 50; 3.3 TB | 3; 7 |
+| 32 GiB | 57 min | 25; 1.6 TB | 3; 4 |
+
+So the first default would hardly have gained on the ledger.
+
+Two other remedies were not built. Keeping own objects for 35 days adds 12 TB to 330, but misses 35 bytes a change after a week. Unpacking a whole block in one pass needs 330 GB of scratch disk on a relay.

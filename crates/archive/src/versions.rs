@@ -129,4 +129,25 @@ mod tests {
             assert_ne!(decode(&damaged, BatchNumber(7)).as_ref(), Ok(&versions));
         }
     }
+
+    /// A large block of the full ledger has 22 versions of each entry.
+    #[test]
+    #[ignore = "it measures, for journal/delta-cache.md"]
+    fn speed_of_decoding() {
+        let version = |place: u64| Version {
+            batch: BatchNumber(place % 22 * 5000),
+            record: OpenRecord {
+                tag: Tag([(place / 22) as u8; 32]),
+                asset: 1,
+                amount: Amount((place.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 20).into()),
+            },
+        };
+        let mut chunk = Vec::new();
+        encode(&Vec::from_iter((0..396).map(version)), BatchNumber(0), &mut chunk);
+        let began = std::time::Instant::now();
+        let count = |_| decode(std::hint::black_box(&chunk), BatchNumber(0)).unwrap().len();
+        let decoded: usize = (0..100_000).map(count).sum();
+        assert_eq!(decoded, 39_600_000);
+        println!("{:.0} million a second", decoded as f64 / 1e6 / began.elapsed().as_secs_f64());
+    }
 }

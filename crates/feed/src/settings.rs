@@ -22,7 +22,8 @@ pub struct ArchiveSettings {
     /// The size of the cache on disk. Deltas that the node still needs are kept beyond it.
     pub keep_bytes: u64,
     /// Memory for deltas that are unpacked from the store's blocks, while a reader wants those. A
-    /// block is read once for each half of this, so more lets the reader catch up sooner.
+    /// block is read once for each half of this, so more lets the reader catch up sooner. With 0, it is
+    /// half of a relay's memory, and otherwise 1 GiB.
     pub unpack_bytes: u64,
     /// Batches held in memory after they are written, counted in the open form.
     pub cache_bytes: u64,
@@ -42,7 +43,7 @@ impl Default for ArchiveSettings {
         Self {
             // 1,700 batches of 50,000 changes, of which a follower's restart needs 700.
             keep_bytes: 4096 * MIB,
-            unpack_bytes: 1024 * MIB,
+            unpack_bytes: 0,
             cache_bytes: 32 * MIB,
             backlog_bytes: 256 * MIB,
             retry_ms: 500,

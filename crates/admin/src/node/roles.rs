@@ -119,7 +119,13 @@ impl Prepared {
                 let exposure = public.exposure(folder).with_context(|| in_config(folder))?;
                 Self::Prover(exposure, store()?, settings)
             }
-            (Role::Relay, ..) => Self::Relay(store()?, settings(folder, config)?),
+            (Role::Relay, ..) => {
+                let mut settings: relay::Settings = settings(folder, config)?;
+                if settings.archive.unpack_bytes == 0 {
+                    settings.archive.unpack_bytes = (config.machine.memory_mib() << 20) / 2;
+                }
+                Self::Relay(store()?, settings)
+            }
             (_, _, Some(form)) => {
                 let mut settings: rootbook_follower::auditor::Settings = settings(folder, config)?;
                 size(&mut settings.replica);

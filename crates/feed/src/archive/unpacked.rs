@@ -16,6 +16,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 const PLACES: usize = 2;
+/// Where none is set. A ledger node needs its memory for the tree.
+const DEFAULT_BYTES: u64 = 1 << 30;
 const LOOK_PERIOD: Duration = Duration::from_millis(100);
 /// An unread stretch stays for as long as it took to unpack, and at least this.
 const LEAST_PATIENCE: Duration = Duration::from_secs(5);
@@ -68,6 +70,7 @@ impl Stretch {
 
 impl Stretches {
     pub(super) fn new(workers: Arc<dyn Workers>, most_bytes: u64) -> Self {
+        let most_bytes = if most_bytes == 0 { DEFAULT_BYTES } else { most_bytes };
         let bytes_each = most_bytes / PLACES as u64;
         Self { workers, bytes_each, places: Arc::default(), tasks: Mutex::default() }
     }
