@@ -55,7 +55,9 @@ pub async fn leave_far_behind(cluster: &mut Cluster, node: usize) {
     let next = cluster.batch + 1;
     for other in cluster.others(node) {
         let path = format!("/v1/batches/{next}");
-        while cluster.batch < next || cluster.peer(other).get(&path).bytes(1 << 20).await.is_ok() {
+        let peer = cluster.peer(other);
+        let cached = || peer.get(&path).header("rootbook-cached-only", "1").bytes(1 << 20);
+        while cluster.batch < next || cached().await.is_ok() {
             assert!(cluster.batch < 1000, "batch {next} is never pruned");
             cluster.trade(5).await;
         }
