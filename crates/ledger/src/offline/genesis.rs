@@ -42,7 +42,7 @@ impl Genesis {
             pre_root: Root::ZERO,
             post_root: TopTree::new(slicing, table.iter().map(|summary| summary.subtree)).root(),
             slicing,
-            table: SliceSummary::table_digest(&table),
+            table: SliceSummary::table_digest(table),
             asset_count: assets.count(),
             assets: assets.digest(),
             rows_mark: Digest::ZERO,
