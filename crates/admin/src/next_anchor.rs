@@ -107,7 +107,7 @@ impl Cluster {
             };
             match found.await {
                 Ok(Some(source)) => {
-                    let copied = Copier::new(source, history.clone()).pass().await;
+                    let copied = Copier::new(source.patient(), history.patient()).pass().await;
                     copied.with_context(|| format!("cannot copy the history in `{from}`"))?;
                 }
                 Err(error) if !is_lost => {

@@ -222,8 +222,12 @@ impl Cluster {
 
     /// The furthest that a checkpoint in this folder has come, in any anchor. Its node may be running.
     pub(crate) fn furthest_tip(&self) -> Result<Option<Tip>> {
+        self.furthest_tip_without(&[])
+    }
+
+    pub(crate) fn furthest_tip_without(&self, names: &[String]) -> Result<Option<Tip>> {
         let mut tips = Vec::new();
-        for node in self.roster()?.with_role(Role::Ledger) {
+        for node in self.roster()?.with_role(Role::Ledger).filter(|it| !names.contains(&it.name)) {
             let data = ReadOnlyDisk::unlocked(&self.folder(&node.name).data());
             let tip = rootbook_ledger::kept_tip(&data);
             tips.extend(tip.with_context(|| format!("cannot read {}'s checkpoint", node.name))?);

@@ -39,7 +39,7 @@ impl Cluster {
         let named = self.newest_section()?;
         let began_with_store = match &named {
             Some(section) if !section.is_upgraded() => {
-                self.anchored(&flags.places).await?;
+                self.anchored(&flags.places, without).await?;
                 if_founded(&self.history_of(section)?).await?.is_some()
             }
             Some(_) => false,
@@ -61,12 +61,12 @@ impl Cluster {
         self.require_stopped(|member| names.contains(&member.name)).await?;
         let _locks = stopping.map(|it| it.lock(&**self.platform())).collect::<Result<Vec<_>>>()?;
 
-        let section = self.anchored(&flags.places).await?.upgraded(!began_with_store);
+        let section = self.anchored(&flags.places, without).await?.upgraded(!began_with_store);
         let history = self.history_of(&section)?;
         let mut done = Upgraded { kept: if_founded(&history).await?, ..Upgraded::default() };
         let written = self.naming_otherwise(&section)?;
         if done.kept.is_none() {
-            self.prepare_founding(&section, &history, &here).await?;
+            self.prepare_founding(&section, &history, &here, without).await?;
         }
         if done.kept.is_none() || !unmoved.is_empty() {
             let filling = self.filling(history, flags.accepts())?;
@@ -127,7 +127,7 @@ impl Cluster {
 
     /// A ledger that has had an anchor never gets one here, however empty the store is. The new one
     /// would offer slots that the old one has given away.
-    async fn anchored(&self, flags: &StoreFlags) -> Result<StoreSection> {
+    async fn anchored(&self, flags: &StoreFlags, without: &[String]) -> Result<StoreSection> {
         let named = self.newest_section()?;
         let base = named.as_ref().map_or(self.path().to_owned(), |it| it.base(self.path()));
         let places = flags.places(&base, named.as_ref().map(StoreSection::places))?;
@@ -138,7 +138,7 @@ impl Cluster {
                 named.places().of_anchor(named.anchor_id().generation)?
             );
         }
-        let tip = self.furthest_tip()?;
+        let tip = self.furthest_tip_without(without)?;
         let section = match named.map(|it| it.anchor_id()).or(tip.map(|tip| tip.anchor)) {
             None => {
                 self.checked_store(&base, places).await?.found_first_anchor(Past::Unknown).await?
@@ -160,8 +160,9 @@ impl Cluster {
         section: &StoreSection,
         history: &History,
         here: &[Server],
+        without: &[String],
     ) -> Result<()> {
-        let has_used_anchor = self.furthest_tip()?.is_some();
+        let has_used_anchor = self.furthest_tip_without(without)?.is_some();
         let mut marks = Vec::new();
         for data in here.iter().map(|server| server.folder.data()) {
             marks.push((gate::is_marked(&data)?, gate::has_old_files(&data)?));

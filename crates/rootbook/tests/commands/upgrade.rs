@@ -207,8 +207,8 @@ fn what_cannot_be_read_is_not_taken_for_nothing_and_a_disk_that_comes_late_is_no
 #[test]
 fn an_old_disk_is_refused_under_a_new_configuration_and_is_moved_while_the_rest_run() {
     let shell = old_fixture("0.3.0");
-    sh(&shell, "cp -a c before");
-    upgrade(&shell, "");
+    sh(&shell, "cp -a c before; rm -r c/ledger-3/data; ln -s unmounted c/ledger-3/data");
+    upgrade(&shell, "--without ledger-3");
     for name in ["ledger-3", "relay-1", "prover-1"] {
         sh(&shell, &format!("rm -r c/{name}/data; cp -a before/{name}/data c/{name}"));
         shell.run(&format!("node c/{name}")).fails_with("rootbook upgrade");
