@@ -31,8 +31,8 @@ pub struct Notebook {
     pub chores: Vec<Chore>,
     /// The batch of the last backup that succeeded.
     pub backed_up: Option<u64>,
-    /// The next backup must start in an empty folder.
-    pub is_backup_outdated: bool,
+    /// How often a backup has had to start again in an empty place.
+    pub outdated_backups: u64,
     /// The exchange sends no new batch, and only asks what became of those that it sent.
     pub has_halted_trading: bool,
     /// There from the loss of the ledger until its restore.

@@ -1,10 +1,12 @@
-//! The store outside the ledger, which holds its anchor.
+//! The store outside the ledger, which holds its anchor and its history.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rootbook_archive::Name;
 use rootbook_io::Entropy;
 use rootbook_objects::{Faults, MemoryStore, slot_name};
 use rootbook_protocol::HeaderHash;
@@ -13,6 +15,8 @@ use crate::clock::now;
 
 /// `init` refuses a folder for ledger nodes on several hosts, so a folder has this name too.
 pub const URL: &str = "s3://simulated/ledger";
+/// No fault strikes what is under this.
+pub const BACKUPS: &str = "s3://backups";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum StoreKind {
@@ -40,9 +44,18 @@ pub enum Harm {
 #[derive(Clone, Default)]
 pub struct StoreImage(BTreeMap<String, MemoryStore>);
 
+/// Which requests a trouble strikes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Scope {
+    All,
+    /// None of the anchor's.
+    History,
+}
+
 /// Requests meet these faults for a while. Where several apply, the latest counts.
 pub struct Trouble {
     pub machines: BTreeSet<String>,
+    pub scope: Scope,
     pub faults: Faults,
     pub until: Duration,
 }
@@ -56,6 +69,13 @@ pub struct Store {
     /// What was there before each harm or rollback.
     former: Mutex<Vec<MemoryStore>>,
     troubles: Mutex<Vec<Trouble>>,
+    backups: Mutex<StoreImage>,
+    has_lost_history: AtomicBool,
+}
+
+/// For an object's name, or a folder's.
+pub fn is_of_history(name: &str) -> bool {
+    Name::TOP_FOLDERS.iter().any(|folder| name.starts_with(folder))
 }
 
 impl StoreImage {
@@ -72,6 +92,8 @@ impl Store {
             places: Mutex::default(),
             former: Mutex::default(),
             troubles: Mutex::default(),
+            backups: Mutex::default(),
+            has_lost_history: AtomicBool::new(false),
         }
     }
 
@@ -83,17 +105,24 @@ impl Store {
         self.troubles.lock().clear();
     }
 
+    /// Whether it was ever emptied or put back.
+    pub fn has_lost_history(&self) -> bool {
+        self.has_lost_history.load(Relaxed)
+    }
+
     pub fn image(&self) -> StoreImage {
         self.places.lock().copy()
     }
 
     pub fn roll_back(&self, image: &StoreImage) {
+        self.has_lost_history.store(true, Relaxed);
         let replaced = std::mem::replace(&mut *self.places.lock(), image.copy());
         self.former.lock().extend(replaced.0.into_values());
     }
 
     /// Strikes the anchor of every generation.
     pub fn harm(&self, harm: Harm) {
+        self.has_lost_history.fetch_or(matches!(harm, Harm::Emptied), Relaxed);
         for place in self.places.lock().0.values_mut() {
             // A write that is under way lands in the original.
             self.former.lock().extend([place.copy(), place.clone()]);
@@ -120,12 +149,15 @@ impl Store {
     /// What is at `url`, whatever its troubles.
     pub fn place(&self, url: &str, entropy: &dyn Entropy) -> MemoryStore {
         let empty = || MemoryStore::with_clock(entropy.next_u64(), now);
-        self.places.lock().0.entry(url.to_owned()).or_insert_with(empty).clone()
+        let places = if url.starts_with(BACKUPS) { &self.backups } else { &self.places };
+        places.lock().0.entry(url.to_owned()).or_insert_with(empty).clone()
     }
 
-    pub fn faults_of(&self, machine: &str) -> Faults {
+    pub fn faults_of(&self, name: &str, machine: &str) -> Faults {
         let troubles = self.troubles.lock();
-        let trouble = troubles.iter().rfind(|it| now() < it.until && it.machines.contains(machine));
+        let mut fitting =
+            troubles.iter().filter(|it| it.scope == Scope::All || is_of_history(name));
+        let trouble = fitting.rfind(|it| now() < it.until && it.machines.contains(machine));
         let mut faults = trouble.map(|it| it.faults.clone()).unwrap_or_default();
         faults.delay += self.round_trip / 2;
         faults.jitter += self.round_trip / 2;

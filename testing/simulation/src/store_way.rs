@@ -10,7 +10,7 @@ use rootbook_objects::{
 };
 
 use crate::machine::Machine;
-use crate::store::StoreKind;
+use crate::store::{BACKUPS, StoreKind};
 
 /// A process that is paused or dead sends and hears nothing.
 pub struct Way {
@@ -31,13 +31,17 @@ impl Way {
         }
     }
 
-    async fn request<F: Future>(&self, send: impl FnOnce(MemoryStore) -> F) -> F::Output {
+    async fn request<F: Future>(
+        &self,
+        name: &str,
+        send: impl FnOnce(MemoryStore) -> F,
+    ) -> F::Output {
         let Self { machine, url } = self;
         machine.until_it_runs().await;
         let handle = machine.store.place(url, machine).handle();
         // `init` runs before the simulation does, where a delay would be a real one.
-        if turmoil::sim_elapsed().is_some() {
-            handle.set_faults(machine.store.faults_of(&machine.name));
+        if turmoil::sim_elapsed().is_some() && !url.starts_with(BACKUPS) {
+            handle.set_faults(machine.store.faults_of(name, &machine.name));
         }
         let answer = send(handle).await;
         machine.until_it_runs().await;
@@ -48,15 +52,15 @@ impl Way {
 #[async_trait]
 impl Objects for Way {
     async fn create(&self, name: &str, bytes: Bytes) -> Result<Creation, StoreError> {
-        self.request(|place| async move { place.create(name, bytes).await }).await
+        self.request(name, |place| async move { place.create(name, bytes).await }).await
     }
 
     async fn read(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
-        self.request(|place| async move { place.read(name).await }).await
+        self.request(name, |place| async move { place.read(name).await }).await
     }
 
     async fn read_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, StoreError> {
-        self.request(|place| async move { place.read_range(name, range).await }).await
+        self.request(name, |place| async move { place.read_range(name, range).await }).await
     }
 
     async fn list(
@@ -65,17 +69,17 @@ impl Objects for Way {
         after: Option<&str>,
         limit: usize,
     ) -> Result<Vec<String>, StoreError> {
-        self.request(|place| async move { place.list(prefix, after, limit).await }).await
+        self.request(prefix, |place| async move { place.list(prefix, after, limit).await }).await
     }
 
     async fn remove(&self, name: &str) -> Result<(), StoreError> {
-        self.request(|place| async move { place.remove(name).await }).await
+        self.request(name, |place| async move { place.remove(name).await }).await
     }
 }
 
 #[async_trait]
 impl Service for Way {
     async fn origin(&self, name: &str) -> Result<Option<String>, StoreError> {
-        self.request(|place| async move { place.origin(name).await }).await
+        self.request(name, |place| async move { place.origin(name).await }).await
     }
 }

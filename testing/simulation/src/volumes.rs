@@ -111,6 +111,18 @@ impl Disk for Locked {
         Ok(self.0.existing_folder(name)?.map(|it| Arc::new(Self(it, self.1.clone())) as _))
     }
 
+    fn list_folders(&self) -> io::Result<Vec<String>> {
+        self.0.list_folders()
+    }
+
+    fn remove_folder(&self, name: &str) -> io::Result<()> {
+        self.0.remove_folder(name)
+    }
+
+    fn append(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.0.append(name, bytes)
+    }
+
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         self.0.create(name)
     }

@@ -10,7 +10,7 @@ use super::state::{Faults, LONGEST};
 use crate::clock::now;
 use crate::observer::head_of;
 use crate::process::Process;
-use crate::store::{Harm, Trouble};
+use crate::store::{Harm, Scope, Trouble};
 
 /// A real request gives up after this long.
 pub const STORE_TIME_OUT: Duration = Duration::from_secs(4);
@@ -38,7 +38,7 @@ impl Faults {
         }
         tracing::warn!("{machines:?} meet {faults:?}");
         self.world.observer.lock().note_fault("store", &[], until + STORE_TIME_OUT);
-        self.world.store.begin(Trouble { machines, faults, until });
+        self.world.store.begin(Trouble { machines, scope: Scope::All, faults, until });
     }
 
     pub(super) fn some_harm(&mut self) -> Harm {

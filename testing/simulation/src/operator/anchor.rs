@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
-use rootbook_admin::{OldAnchor, StoreFlags};
+use rootbook_admin::{OldAnchor, StoreFlags, UpgradeFlags, upgrade_nodes};
 use rootbook_rpc::Role;
 use tokio::time::timeout;
 
@@ -33,19 +33,37 @@ impl Operator<'_> {
     /// `--lost` is given only if the command asks for it, and the anchor did come to harm.
     pub async fn found_anchor(&mut self) -> Result<()> {
         let harms = self.notebook().harms_to_anchor;
-        let flags = StoreFlags::default();
-        match self.cluster.found_next_anchor(&flags, OldAnchor::Readable).await {
+        match self.cluster.found_next_anchor(&StoreFlags::default(), OldAnchor::Readable).await {
             Err(refusal) if harms > 0 && format!("{refusal:#}").contains("--lost") => {
-                self.world.observer.lock().note_anchor_lost();
-                self.world.observer.lock().may_be_unanchored = MOST_WAITING;
-                self.cluster.found_next_anchor(&flags, OldAnchor::Lost).await?
+                self.give_up_anchor(OldAnchor::Lost).await?;
             }
-            founded => founded?,
-        };
+            founded => _ = founded?,
+        }
+        if self.world.store.has_lost_history() {
+            self.refill_store().await?;
+        }
         let mut notebook = self.notebook();
         notebook.harms_made_good = harms;
         notebook.is_replacing_anchor = false;
         notebook.anchors_founded += 1;
         Ok(())
+    }
+
+    pub(super) async fn give_up_anchor(&self, said: OldAnchor) -> Result<()> {
+        self.world.observer.lock().note_anchor_lost();
+        self.world.observer.lock().may_be_unanchored = MOST_WAITING;
+        self.cluster.found_next_anchor(&StoreFlags::default(), said).await.map(drop)
+    }
+
+    /// Each server has a machine of its own, so it must first send what its disk has.
+    async fn refill_store(&mut self) -> Result<()> {
+        let ahead = UpgradeFlags { ahead: true, ..UpgradeFlags::default() };
+        let servers = [self.nodes(Role::Ledger), self.nodes(Role::Worker)].concat();
+        let folders = Vec::from_iter(servers.iter().map(|server| server.folder()));
+        upgrade_nodes(self.cluster.platform(), &folders, None, &ahead).await?;
+        match self.cluster.found_next_anchor(&StoreFlags::default(), OldAnchor::Lost).await {
+            Err(refusal) if refusal.to_string().contains("is not lost") => Ok(()),
+            refilled => refilled.map(drop),
+        }
     }
 }

@@ -1,26 +1,19 @@
 //! Backups: one that succeeds has the newest batch, and one that is cut short spoils nothing.
 
-use std::fs;
-use std::path::Path;
-
 use anyhow::Result;
 use rand::Rng;
-use rootbook_admin::verify_backup;
+use rootbook_admin::{Backup, Depth, Way, verify_backup};
 use rootbook_checker::Rule;
+use rootbook_objects::Location;
 
 use super::shell::{Operator, PATIENCE};
-
-pub const BACKUP: &str = "backup";
+use crate::store::BACKUPS;
 
 impl Operator<'_> {
     pub async fn back_up(&mut self) -> Result<()> {
-        // Not at the failure itself, when that command's last jobs may still write there.
-        if std::mem::take(&mut self.notebook().is_backup_outdated) {
-            fs::remove_dir_all(BACKUP)?;
-        }
         self.verify_backup().await?;
         let published = self.world.observer.lock().head();
-        match self.cluster.back_up(Path::new(BACKUP), PATIENCE).await {
+        match self.take_backup().await {
             Ok(backup) => {
                 let batch = backup.batch;
                 let may_lack = self.world.observer.lock().has_lost_most();
@@ -37,32 +30,34 @@ impl Operator<'_> {
                 Ok(())
             }
             Err(error) => {
-                if format!("{error:#}").contains("take a new one in an empty folder") {
+                if format!("{error:#}").contains("take a new backup in an empty place") {
                     self.notebook().backed_up = None;
-                    self.notebook().is_backup_outdated = true;
+                    self.notebook().outdated_backups += 1;
                 }
                 Err(error)
             }
         }
     }
 
+    pub(super) fn backup_place(&self) -> Location {
+        format!("{BACKUPS}/{}", self.notebook().outdated_backups).parse().expect("it is a URL")
+    }
+
+    async fn take_backup(&mut self) -> Result<Backup> {
+        let depth = if self.random.random_bool(0.2) { Depth::Everything } else { Depth::Newest };
+        let place = self.backup_place();
+        self.cluster.backing_up(&place, Way::ThroughNodes).await?.finish(depth, PATIENCE).await
+    }
+
     async fn verify_backup(&self) -> Result<()> {
         let Some(promised) = self.notebook().backed_up else { return Ok(()) };
-        let (platform, trust) = (self.cluster.platform(), self.cluster.trust()?);
-        let found = verify_backup(&**platform, Path::new(BACKUP), Some(trust)).await;
+        let trust = self.cluster.trust()?;
+        let found = verify_backup(self.cluster.platform(), &self.backup_place(), Some(trust)).await;
         self.require(
             Rule::WrongBackup,
             found.as_ref().is_ok_and(|found| found.batch >= promised),
             || format!("the backup of batch {promised} is no longer whole: {found:?}"),
         );
         Ok(())
-    }
-
-    /// The shell's last process may have ended because the power failed.
-    pub(super) fn risk_power_cut_on_backup(&mut self) {
-        if self.notebook().backed_up.is_some() && self.random.random_bool(0.5) {
-            let (data, seed) = (Path::new(BACKUP).join("data"), self.random.random());
-            self.shell.machine.volumes.with(&data, |disk| *disk = disk.power_cut(seed));
-        }
     }
 }

@@ -51,7 +51,7 @@ impl Operator<'_> {
         let name = node.name.clone();
         match node.role {
             Role::Ledger | Role::Relay => _ = self.remove_feed_server(node.role, &name).await?,
-            Role::Prover => _ = self.cluster.remove_prover(&name)?,
+            Role::Prover => self.cluster.remove_prover(&name)?,
             Role::OpenAuditor | Role::BlindAuditor => {
                 self.cluster.revoke(&Revoking { name, ..Revoking::default() }).await?;
             }

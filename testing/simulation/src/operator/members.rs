@@ -135,13 +135,9 @@ impl Operator<'_> {
         Ok(())
     }
 
-    pub(super) async fn remove_prover(&mut self) -> Result<()> {
+    pub(super) fn remove_prover(&mut self) -> Result<()> {
         let name = &self.nodes(Role::Prover)[0].name;
-        let has_answered = self.cluster.remove_prover(name)?;
-        if !has_answered {
-            self.world.observer.lock().harmed.insert(name.clone());
-        }
-        Ok(())
+        self.cluster.remove_prover(name)
     }
 
     pub(super) async fn enrol_auditor(&mut self) -> Result<()> {

@@ -15,7 +15,7 @@ mod workers;
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rootbook_rpc::Role;
@@ -67,7 +67,6 @@ pub async fn run(world: &World, shell: &Process) -> Result<()> {
 
 impl Operator<'_> {
     async fn work(&mut self) -> Result<()> {
-        self.risk_power_cut_on_backup();
         loop {
             self.replace_anchor_if_due().await?;
             self.restore_if_lost().await?;
@@ -134,7 +133,6 @@ impl Operator<'_> {
     async fn check_the_rest(&mut self) -> Result<()> {
         sleep((self.world.shape.storm + CALM).saturating_sub(now())).await;
         let backed_up = self.back_up().await;
-        ensure!(!self.notebook().is_backup_outdated, "it starts again in an empty folder");
         self.in_the_end(backed_up.context("no backup can be taken"))?;
         let checked = self.check_pins().await;
         self.in_the_end(checked)

@@ -1,13 +1,13 @@
 //! Pins: one that was granted stays provable with its cosigners, and a batch that had receipts can
-//! still get them for as long as the archive reaches it.
+//! still get them for as long as it is kept.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use rootbook_archive::{Command, Term};
 use rootbook_client::prove::ProofServer;
-use rootbook_history::Order;
 use rootbook_io::Clock;
 use rootbook_protocol::BatchNumber;
 use rootbook_rpc::Role;
@@ -23,20 +23,28 @@ impl Operator<'_> {
         let batch = head.saturating_sub(self.random.random_range(0..30));
         self.note_if_cosigned(head.saturating_sub(1)).await?;
         if self.random.random_bool(0.5) {
-            let until_ms = self.shell.machine.unix_ms() + self.random.random_range(500..4000);
-            self.cluster.pin(BatchNumber(batch), until_ms).await?;
+            let now_ms = self.shell.machine.unix_ms();
+            let term = Term::between(now_ms, now_ms + self.random.random_range(500..4000));
+            self.hold(batch, Some(term)).await?;
             self.pause(0..1500).await;
         }
-        self.cluster.pin(BatchNumber(batch), Order::FOR_EVER).await?;
+        self.hold(batch, None).await?;
         self.notebook().pinned.insert(batch);
         Ok(())
+    }
+
+    async fn hold(&self, batch: u64, term: Option<Term>) -> Result<()> {
+        self.cluster
+            .change_policy(&Command::Hold { batch: BatchNumber(batch), term })
+            .await
+            .map(drop)
     }
 
     pub(super) async fn unpin(&mut self) -> Result<()> {
         let pinned = self.notebook().pinned.clone();
         let Some(batch) = pinned.into_iter().choose(&mut self.random) else { return Ok(()) };
         self.notebook().pinned.remove(&batch);
-        self.cluster.unpin(BatchNumber(batch)).await.map(drop)
+        self.cluster.change_policy(&Command::Release(BatchNumber(batch))).await.map(drop)
     }
 
     pub(super) async fn note_if_cosigned(&mut self, batch: u64) -> Result<()> {
@@ -48,14 +56,13 @@ impl Operator<'_> {
         Ok(())
     }
 
-    /// A new pin may be only on proof servers, so nothing is promised once a fault has harmed one of those.
     pub(super) async fn check_pins(&mut self) -> Result<()> {
-        if self.was_harmed(Role::Prover) {
+        if self.world.store.has_lost_history() {
             return Ok(());
         }
         let oldest = self.notebook().cosigned.first().copied();
-        if let Some(batch) = oldest.filter(|_| self.keeps_history()) {
-            let pinned = self.cluster.pin(BatchNumber(batch), Order::FOR_EVER).await;
+        if let Some(batch) = oldest.filter(|_| !self.was_harmed(Role::Relay)) {
+            let pinned = self.hold(batch, None).await;
             pinned.with_context(|| format!("batch {batch} had receipts, and cannot be pinned"))?;
             self.notebook().pinned.insert(batch);
         }

@@ -4,18 +4,17 @@
 //! rejected batch and signs no second header is checked for every run alike.
 
 use std::fs;
-use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use rand::Rng;
-use rootbook_admin::{Restored, Restoring};
+use rootbook_admin::{OldAnchor, Restored, Restoring, SegmentsBy};
 use rootbook_checker::record::Answer;
 use rootbook_checker::{Rule, saved_rows};
 use rootbook_client::status::status;
+use rootbook_objects::Location;
 use rootbook_protocol::{BatchId, BatchNumber};
 use rootbook_rpc::{Role, State};
 
-use super::backup::BACKUP;
 use super::shell::{Operator, PATIENCE};
 use crate::books;
 use crate::clock::{CALM, now};
@@ -27,7 +26,7 @@ impl Operator<'_> {
         let Some(mut remedies) = self.notebook().remedies.clone() else { return Ok(()) };
         let (restoring, limit) = (self.restoring(&remedies), self.until_interrupted());
         let restoring = self.in_the_end(restoring)?;
-        let is_from_backup = restoring.backup.ends_with(BACKUP);
+        let is_from_node = matches!(restoring.backup, Some(Location::Folder(_)));
         let restored = tokio::time::timeout(3 * limit, self.cluster.restore(restoring)).await;
         let error = match restored.context("interrupted").flatten() {
             Ok(restored) => {
@@ -36,7 +35,7 @@ impl Operator<'_> {
             }
             Err(error) => error,
         };
-        if is_from_backup {
+        if !is_from_node {
             self.heed(&format!("{error:#}"), &mut remedies).await?;
             self.notebook().remedies = Some(remedies);
         }
@@ -57,9 +56,9 @@ impl Operator<'_> {
     }
 
     pub(super) fn restoring(&mut self, remedies: &Remedies) -> Result<Restoring> {
-        // A stopped node's folder serves as a backup too.
-        let node = self.nodes(Role::Ledger).remove(0);
-        let is_from_node = now() < self.world.shape.storm && self.random.random_bool(0.2);
+        let backup = self.backup_to_name();
+        let segments_by =
+            [SegmentsBy::Restore, SegmentsBy::EachNode][self.random.random_range(0..2)];
         // The operator has stopped them, and the network may hide that.
         let stopped = self.nodes(Role::Ledger).into_iter().map(|node| node.name.clone());
         let observer = self.world.observer.lock();
@@ -89,7 +88,8 @@ impl Operator<'_> {
         let mut sent = observer.headers.values().map(|(signed, _)| signed.header);
         let last_saved = sent.rfind(|header| Some(header.id) == last_saved_id);
         Ok(Restoring {
-            backup: if is_from_node { node.folder() } else { PathBuf::from(BACKUP) },
+            backup,
+            segments_by,
             absent: remedies.absent.iter().cloned().chain(stopped).collect(),
             headers,
             lost_batches,
@@ -100,9 +100,20 @@ impl Operator<'_> {
         })
     }
 
+    /// A store that has lost nothing needs none. A stopped node's folder serves as one too.
+    fn backup_to_name(&mut self) -> Option<Location> {
+        if now() < self.world.shape.storm && self.random.random_bool(0.2) {
+            return Some(Location::Folder(self.nodes(Role::Ledger)[0].folder()));
+        }
+        let is_wanted = self.world.store.has_lost_history() || self.random.random_bool(0.3);
+        let is_there = self.notebook().backed_up.is_some();
+        (is_wanted && is_there).then(|| self.backup_place())
+    }
+
     /// The runbook's table of refusals. An override is given only where a fault has made it needed.
     async fn heed(&mut self, refusal: &str, remedies: &mut Remedies) -> Result<()> {
-        let word_after = |words: &str| refusal.split_once(words)?.1.split([' ', ';', '.']).next();
+        let word_after =
+            |words: &str| refusal.split_once(words)?.1.split([' ', ';', '.', '`']).next();
         let number_after = |words| word_after(words)?.trim_end_matches(',').parse::<u64>().ok();
         // A new disk whose copying was cut short looks damaged too.
         let mut harmed = self.world.observer.lock().harmed.clone();
@@ -113,6 +124,10 @@ impl Operator<'_> {
 
         if refusal.contains("--last-saved-id") {
             remedies.gives_last_saved_id = true;
+        } else if let Some(slot) = number_after("--lost --lacks ") {
+            if self.notebook().harms_to_anchor > 0 {
+                self.give_up_anchor(OldAnchor::Lacking(slot)).await?;
+            }
         } else if refusal.contains("--accept-damaged-log") {
             remedies.accepts_damaged_log |= damaged.next().is_some();
         } else if let Some(name) = word_after("if neither is, that of ") {
@@ -152,10 +167,14 @@ impl Operator<'_> {
         Ok(())
     }
 
-    /// Relays hold the batches since the last backup, however their machines were replaced. This is
-    /// how far that promise goes. The exchange must have the rows only of those after it.
+    /// A relay that has dropped nothing gives what the store lacks. The exchange must have the rows
+    /// only of the batches after this.
     async fn last_relayed(&self) -> Result<u64> {
-        if !self.keeps_history() {
+        let has_new_disk = self.notebook().newcomers.iter().any(|name| name.starts_with("relay"));
+        if self.world.shape.archive_bytes < AMPLE_BYTES
+            || has_new_disk
+            || self.was_harmed(Role::Relay)
+        {
             return Ok(0);
         }
         let mut relays = status(&self.cluster.transport()?).await.nodes;
@@ -164,10 +183,6 @@ impl Operator<'_> {
             return Ok(u64::MAX);
         }
         Ok(relays.iter().filter_map(|relay| relay.batch).min().map_or(0, u64::from))
-    }
-
-    pub(super) fn keeps_history(&self) -> bool {
-        self.world.shape.archive_bytes == AMPLE_BYTES && !self.was_harmed(Role::Relay)
     }
 
     fn check_restored(&self, newest: u64, remedies: &Remedies) {

@@ -34,8 +34,10 @@ fn save_one_and_back_up(s: &mut Script) -> Result<()> {
 fn every_machine_goes_back_past_a_batch(s: &mut Script) -> Result<()> {
     save_one_and_back_up(s)?;
     let old = s.snapshot();
+    s.cut_history("ledgers")?;
     s.submit(2, Saved)?;
     s.roll_back("all", old)?;
+    s.mend_store("ledgers")?;
     s.start("all")?;
     s.nothing_saved_for(15, 3)?;
     s.says("ledgers", Joining, "up to batch 2 with id 2")?;

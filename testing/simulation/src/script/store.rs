@@ -1,4 +1,4 @@
-//! What befalls the store, which holds the anchor.
+//! What befalls the store, which holds the anchor and the history.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use super::Script;
 use super::disks::Snapshot;
 use crate::clock::now;
 use crate::faults::STORE_TIME_OUT;
-use crate::store::{Harm, Trouble};
+use crate::store::{Harm, Scope, Trouble};
 
 impl Script {
     /// Their requests time out, until [`Self::mend_store`].
@@ -33,9 +33,28 @@ impl Script {
     /// Their requests meet these faults from now on, in place of any others.
     #[track_caller]
     pub fn trouble_store(&mut self, who: &str, faults: Faults) -> Result<()> {
+        self.trouble(who, Scope::All, faults)
+    }
+
+    /// As [`Self::cut_store`], but the anchor still answers.
+    #[track_caller]
+    pub fn cut_history(&mut self, who: &str) -> Result<()> {
+        self.trouble_history(
+            who,
+            Faults { reach: Reach::Away(STORE_TIME_OUT), ..Faults::default() },
+        )
+    }
+
+    #[track_caller]
+    pub fn trouble_history(&mut self, who: &str, faults: Faults) -> Result<()> {
+        self.trouble(who, Scope::History, faults)
+    }
+
+    #[track_caller]
+    fn trouble(&mut self, who: &str, scope: Scope, faults: Faults) -> Result<()> {
         let machines = self.hosts(who)?.into_iter().collect();
         self.world.observer.lock().note_fault("store", &[], now() + STORE_TIME_OUT);
-        self.world.store.begin(Trouble { machines, faults, until: Duration::MAX });
+        self.world.store.begin(Trouble { machines, scope, faults, until: Duration::MAX });
         Ok(())
     }
 
