@@ -51,20 +51,26 @@ These notes record each design decision: the problem, what was tried, and what f
 - [One transport for everything](transport.md)
 - [Fan-out: from one batch to thirty auditors](fan-out.md)
 - [Distant auditors: one flight for each batch](distant-auditors.md)
-- [Backfill: what a replaced hub copies](backfill.md)
-- [What the archive takes: asset lists and inodes](archive-space.md)
 - [Cosignatures that a hub lacks](owed-cosignatures.md)
 - [Knowing that an answer is fresh](freshness.md)
 - [Key ranges, joint proofs, and every interface](key-ranges.md)
 - [Proofs a second](proof-speed.md)
-- [Pinned batches and the archive](pinned-batches.md)
-- [An auditor's own history](own-history.md)
-- [Past proofs on the public port](past-proofs-in-public.md)
+- [A feed server's deltas are a cache](delta-cache.md)
+- [The user's page](user-page.md)
+
+## History
+
 - [The history's layout in a store](store-layout.md)
-- [Reading the past](reading-the-past.md)
+- [Putting each batch in the store](uploading.md)
+- [Cosignatures in the store](cosignatures-in-the-store.md)
 - [A feed server's deltas are a cache](delta-cache.md)
 - [The one rule that deletes](retention-policy.md)
-- [The user's page](user-page.md)
+- [Reading the past](reading-the-past.md)
+- [Past proofs on the public port](past-proofs-in-public.md)
+- [An auditor's own history](own-history.md)
+- [Restore from the store](restore-from-the-store.md)
+- [Upgrading to the store](upgrading-to-the-store.md)
+- What the store replaced: [pins and the archive](pinned-batches.md), [backfill](backfill.md) and [the archive's room](archive-space.md)
 
 ## The exchange
 
@@ -82,7 +88,6 @@ These notes record each design decision: the problem, what was tried, and what f
 ## Operating
 
 - [A restore that cannot fork](backup.md)
-- [Restore from the store](restore-from-the-store.md)
 - [Changing keys under a running cluster](rotation.md)
 - [A key for each job, and one name for each auditor](separate-keys.md)
 - [A node's keys apart from its data](keys-and-data.md)
