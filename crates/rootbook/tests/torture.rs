@@ -13,13 +13,24 @@ use rootbook_checker::record::{
     SeenCosignature, Span, Start, Submit,
 };
 use rootbook_checker::spec::{Header, Position};
+use rootbook_objects::S3Server;
 use serde_json::Value;
 
 /// Runs in `folder`, which is its temporary folder too.
 #[track_caller]
 fn torture(folder: &Path, arguments: &str, exit_code: i32) -> Value {
+    torture_with(Vec::new(), folder, arguments, exit_code)
+}
+
+#[track_caller]
+fn torture_with(
+    variables: Vec<(String, String)>,
+    folder: &Path,
+    arguments: &str,
+    exit_code: i32,
+) -> Value {
     let mut command = Command::new(env!("CARGO_BIN_EXE_rootbook"));
-    command.args(["torture", "--json"]).args(arguments.split(' '));
+    command.args(["torture", "--json"]).args(arguments.split(' ')).envs(variables);
     let output = command.current_dir(folder).env("TMPDIR", folder).output().unwrap();
     assert_eq!(output.status.code(), Some(exit_code), "{output:?}");
     serde_json::from_slice(&output.stdout).unwrap()
@@ -247,6 +258,27 @@ const FALSIFICATIONS: &[(Rule, Falsify)] = &[
     }),
 ];
 
+#[track_caller]
+fn assert_every_batch_was_rebuilt(report: &Value) {
+    let with_genesis = report["batches"].as_u64().unwrap() + 1;
+    assert_eq!(report["figures"]["batches rebuilt"], with_genesis, "{report}");
+}
+
+#[test]
+fn faults_of_a_bucket_and_its_anchor_cost_no_batch() {
+    let server = S3Server::start();
+    let folder = tempfile::tempdir().unwrap();
+    let arguments = [
+        format!("--seconds 10 --seed 2 --base-port {}", ports::own_ports()),
+        format!("--store {} --anchor {}", server.location("store"), server.location("anchor")),
+        "--faults store-away,store-slow,store-full,store-damage,anchor-trouble".into(),
+        "--entries 2000 --ledgers 3 --auditors 2 --changes 50 --proof-rate 100".into(),
+    ];
+    let report = torture_with(server.variables(), folder.path(), &arguments.join(" "), 0);
+    assert!(report["faults"].as_u64().unwrap() > 0, "{report}");
+    assert_every_batch_was_rebuilt(&report);
+}
+
 #[test]
 fn faults_break_no_promise_and_a_falsified_record_does() {
     let folder = tempfile::tempdir().unwrap();
@@ -258,6 +290,7 @@ fn faults_break_no_promise_and_a_falsified_record_does() {
     for field in ["faults", "batches", "proofs"] {
         assert!(report[field].as_u64().unwrap() > 0, "{report}");
     }
+    assert_every_batch_was_rebuilt(&report);
     assert_eq!(fs::read_dir(folder).unwrap().count(), 1, "only the record is left");
     assert_eq!(torture(folder, "--check record", 0), report);
 

@@ -5,7 +5,8 @@ use rayon::prelude::*;
 
 use crate::chain::Chain;
 use crate::findings::Findings;
-use crate::record::{Ask, Members, Poll, Purpose, Record, Time};
+use crate::keeping::Keeping;
+use crate::record::{Ask, Members, Poll, Record, Span, Time};
 use crate::replay::{self, Replayed};
 
 pub struct Facts<'a> {
@@ -16,8 +17,7 @@ pub struct Facts<'a> {
     pub members: &'a Members,
     /// Those of the roster in force.
     pub polls: Vec<&'a Poll>,
-    /// Each pinned batch, and when it was promised.
-    pub pins: Vec<(u64, Time)>,
+    pub keeping: Keeping,
 }
 
 impl<'a> Facts<'a> {
@@ -33,13 +33,25 @@ impl<'a> Facts<'a> {
         let chain = Chain::assemble(record, asks, findings)?;
         let replayed = replay::run(record, &chain, findings);
         let polls = record.polls.iter().filter(|poll| !poll.is_of_first_roster).collect();
-        let ordered = record.commands.iter().filter_map(|command| match command.purpose {
-            Purpose::Pin(batch) if command.exit == Some(0) => Some((batch, command.span.ended)),
-            _ => None,
-        });
-        // Proof servers pin genesis unasked.
-        let pins = ordered.chain(record.setup.takes_copies.then_some((0, 0))).collect();
-        Ok(Self { record, chain, replayed, members, polls, pins })
+        Ok(Self { record, chain, replayed, members, polls, keeping: Keeping::of(record) })
+    }
+
+    /// Whether the floor cannot have passed `batch` by the span's end.
+    pub fn must_keep(&self, batch: u64, span: Span) -> bool {
+        let replayed = self.replayed.batches.get(batch as usize);
+        batch >= self.oldest_in_window(span.ended)
+            || replayed.is_some_and(|it| self.keeping.retains(it.first_sent, span))
+    }
+
+    /// A hold keeps a batch's entries and cosignatures below the floor, but not its delta.
+    pub fn must_prove(&self, batch: u64, span: Span) -> bool {
+        self.must_keep(batch, span) || self.keeping.held_throughout(span).any(|it| it == batch)
+    }
+
+    /// The newest batch that a ledger node had called stored before then.
+    pub fn stored_at(&self, at: Time) -> u64 {
+        let earlier = self.record.statuses.iter().filter(|status| status.span.ended < at);
+        earlier.flat_map(|status| &status.nodes).filter_map(|node| node.stored).max().unwrap_or(0)
     }
 
     /// The oldest batch that cannot have left the latest roots by then.

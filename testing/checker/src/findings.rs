@@ -28,6 +28,8 @@ pub enum Rule {
     StreamBroken,
     WrongBackup,
     WrongRestore,
+    UnanchoredResult,
+    FalseStored,
 
     // Promise 2: everybody gets one root.
     WrongRoot,
@@ -39,6 +41,7 @@ pub enum Rule {
     NodeHalted,
     WrongTotals,
     WrongReconciliation,
+    WrongRebuild,
 
     // Promise 3: balances are provable.
     WrongProof,
@@ -47,6 +50,7 @@ pub enum Rule {
     GoodRequestRefused,
     WrongReceipt,
     WrongPin,
+    KeptBatchCalledGone,
 
     // Promise 4: answers are fresh.
     OldAnswerCalledFresh,
@@ -59,6 +63,10 @@ pub enum Rule {
     AnswerBeforeCatchingUp,
     CosignatureMissing,
     HistoryLost,
+    AuditorSkipped,
+    StoreNotMended,
+    StoreDelayedRoot,
+    OutageStoppedProofs,
     FalseRoster,
     RosterWentBack,
     RosterNotSpread,

@@ -15,6 +15,7 @@ mod tree;
 // What the record establishes, and the rules that it is then held to.
 mod chain;
 mod facts;
+mod keeping;
 pub mod record;
 mod replay;
 mod rules;
@@ -31,6 +32,7 @@ use rootbook_workload::Batch;
 
 pub use findings::Rule;
 pub use report::Report;
+pub use tree::root_of;
 
 use facts::Facts;
 use findings::Findings;
@@ -58,6 +60,8 @@ pub fn check<I: Iterator<Item = Result<Ask>>>(
     rules::rosters::check(&facts, &mut findings);
     rules::abandoned::check(&facts, &mut findings);
     rules::archive::check(&facts, &mut findings);
+    rules::history::check(&facts, &mut findings);
+    rules::outages::check(&facts, &proofs.answered_at, &mut findings);
     let recovery_ms = rules::recovery::check(&facts, &proofs.fresh_at_last, &mut findings);
     let timing = timing::measure(&facts, &proofs.answered_at);
     Ok(Report::new(&facts, findings, recovery_ms, timing))

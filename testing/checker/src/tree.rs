@@ -46,6 +46,14 @@ impl Leaf {
     }
 }
 
+/// The root of books that have just these entries.
+pub fn root_of(mut claims: Vec<Claim>) -> Hash {
+    claims.sort_unstable_by_key(|claim| claim.path);
+    let mut tree = Tree::default();
+    tree.apply(&Vec::from_iter(claims.iter().map(Leaf::new)), 0);
+    tree.hash
+}
+
 impl Tree {
     /// The changes' paths must rise strictly.
     pub fn apply(&mut self, changes: &[Leaf], depth: usize) {

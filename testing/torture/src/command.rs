@@ -152,10 +152,15 @@ impl Torture {
         let load = AbortOnDropHandle::new(tokio::spawn(async move {
             clients.run(transport, random, async { Ok(is_calm.await?) }, recovery).await
         }));
+        let load_and_history = async {
+            load.await??;
+            stage.clients.check_store(&cluster, recovery).await?;
+            stage.clients.rebuild_history(&cluster, recovery).await
+        };
         tokio::select! {
             failed = stage.keep_running() => failed,
             failed = faults => failed,
-            ended = load => ended?,
+            ended = load_and_history => ended,
         }
     }
 
@@ -173,6 +178,7 @@ impl Torture {
         // A run that adds to a record must not repeat its batches.
         let random = Rng::with_seed(self.seed ^ clients.recorder.last_id << 32);
         clients.run(cluster.transport()?, random, load, seconds(self.recovery_seconds)).await?;
+        clients.rebuild_history(&cluster, seconds(self.recovery_seconds)).await?;
         let mut out = std::io::stdout();
         if json {
             writeln!(

@@ -24,6 +24,18 @@ log_kept_entries = 40
 [settings.consensus]
 file_bytes = 262144
 ";
+/// Followers that fall behind then catch up from the store.
+const HURRIED_RELAY: &str = "
+[settings.archive]
+keep_bytes = 1048576
+cache_bytes = 1048576
+";
+/// In every run, since by default damage to the store can lie unseen for an hour.
+const HURRIED_KEEPER: &str = "
+[settings.keeper]
+scrub_bytes_per_s = 134217728
+scrub_pause_ms = 3000
+";
 
 #[derive(clap::Args)]
 pub struct Shape {
@@ -65,11 +77,13 @@ impl Shape {
         };
         found(path, &Books::new(self.entries, random.u64(..)), &plan, Loading::default())?;
         let (cluster, is_hurried) = (Cluster::open(path)?, random.u8(..4) > 0);
-        for member in cluster.roster()?.members().iter().filter(|_| is_hurried) {
-            let settings = match member.role {
-                Role::Relay | Role::Exchange => continue,
-                Role::Ledger => [HURRIED_LEDGER, HURRIED_REPLICA].concat(),
-                _ => HURRIED_REPLICA.to_owned(),
+        for member in cluster.roster()?.members() {
+            let settings = match (member.role, is_hurried) {
+                (Role::Ledger, true) => [HURRIED_LEDGER, HURRIED_REPLICA, HURRIED_KEEPER].concat(),
+                (Role::Ledger, false) => HURRIED_KEEPER.to_owned(),
+                (Role::Relay, true) => HURRIED_RELAY.to_owned(),
+                (Role::Exchange, _) | (_, false) => continue,
+                (_, true) => HURRIED_REPLICA.to_owned(),
             };
             let config = path.join(&member.name).join("node.toml");
             fs::write(&config, fs::read_to_string(&config)? + &settings)?;

@@ -33,7 +33,9 @@ impl Tool {
             Self::Demo(demo) => on_every_core(demo.run()),
             Self::Bench(bench) => on_every_core(bench.run(output.json)),
             Self::Torture(torture) => on_every_core(torture.run(output.json)),
-            Self::TorturedNode(node) => node.run_on(Arc::new(rootbook_torture::Sabotaged), output),
+            Self::TorturedNode(node) => {
+                node.run_on(Arc::new(rootbook_torture::Sabotaged::default()), output)
+            }
             Self::Conform(conform) => conform.run(output.json),
             Self::Subject(production) => production.run(),
         }

@@ -36,6 +36,7 @@ pub enum Event {
     Command(Command),
     Archive(Archive),
     Kept(Kept),
+    Rebuilt(Rebuilt),
 
     // Only a recorder that causes the faults knows of these.
     Fault(Fault),
@@ -149,11 +150,18 @@ pub struct NodeStatus {
     pub root: Option<String>,
     pub leader: bool,
     pub detail: Option<String>,
+    pub stored: Option<u64>,
+    pub stored_id: Option<u64>,
 }
 
 impl NodeStatus {
     pub fn is_ready_at(&self, batch: u64) -> bool {
         self.state == "ready" && self.batch >= Some(batch)
+    }
+
+    /// It is ready, and if it is a ledger node, it has found the batch in the store.
+    pub fn is_settled_at(&self, batch: u64) -> bool {
+        self.is_ready_at(batch) && (self.role != "ledger" || self.stored >= Some(batch))
     }
 }
 
@@ -196,7 +204,7 @@ pub struct Command {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
     Prove(Slot),
-    ProvePinned(Slot, u64),
+    ProveAt(Slot, u64),
     /// Checks an early receipt with the trust file as it is at the end.
     VerifyReceipt(Slot),
     Drain {
@@ -212,6 +220,16 @@ pub enum Purpose {
     Pin(u64),
     /// Pins for a day a batch that is already pinned for years.
     PinAgain(u64),
+    Unpin(u64),
+    /// Sets the retention, or only shows it.
+    Retention {
+        keep_ms: Option<u64>,
+    },
+    /// `pins --offline`.
+    ListStore,
+    /// `check --store`.
+    CheckStore,
+    Restore,
     RebuildAt {
         time_ms: u64,
     },
@@ -232,16 +250,31 @@ pub struct Archive {
     pub headers: u64,
 }
 
-/// What a feed server had of one batch at the end.
+/// What a feed server gave of one batch.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Kept {
     pub node: String,
     pub batch: u64,
-    /// It gave a slice of the delta.
-    pub has_delta: bool,
-    /// It lists the delta as its own. A relay also gives those that it can fetch from a ledger node.
-    pub is_listed: bool,
+    pub span: Span,
+    /// The HTTP status for a slice of the delta, unless it was silent.
+    pub delta_status: Option<u16>,
+    pub cosignatures_status: Option<u16>,
     pub cosignatures: Hex,
+}
+
+impl Kept {
+    pub fn has_delta(&self) -> bool {
+        self.delta_status == Some(200)
+    }
+}
+
+/// A batch's entries were read back from the store.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Rebuilt {
+    pub batch: u64,
+    pub span: Span,
+    /// What [`root_of`](crate::root_of) makes of them, or why there were none.
+    pub root: Result<Hex, String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

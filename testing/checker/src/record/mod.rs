@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! events.jsonl   an `Event` on each line, starting with the `Setup`
+//! faults.jsonl   more of them, if somebody else caused the faults and wrote them down
 //! proofs-N.bin   run N's `Ask`s, each as a little-endian u32 length and then postcard
 //! ```
 //!
@@ -22,6 +23,7 @@ pub use event::*;
 pub use submit::*;
 
 pub const EVENTS: &str = "events.jsonl";
+pub const FAULTS: &str = "faults.jsonl";
 
 /// The events, sorted by kind.
 #[derive(Clone)]
@@ -47,6 +49,7 @@ pub struct Record {
     pub commands: Vec<Command>,
     pub archives: Vec<Archive>,
     pub kept: Vec<Kept>,
+    pub rebuilt: Vec<Rebuilt>,
     pub faults: Vec<Fault>,
     pub starts: Vec<Start>,
     pub exits: Vec<Exit>,
@@ -89,6 +92,7 @@ impl Record {
             commands: Vec::new(),
             archives: Vec::new(),
             kept: Vec::new(),
+            rebuilt: Vec::new(),
             faults: Vec::new(),
             starts: Vec::new(),
             exits: Vec::new(),
@@ -101,17 +105,15 @@ impl Record {
     }
 
     pub fn read(folder: &Path) -> Result<Self> {
-        let path = folder.join(EVENTS);
-        let file = File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        let mut events = BufReader::new(file).lines().zip(1..).map(|(line, number)| {
-            let place = || format!("{}: line {number}", path.display());
-            serde_json::from_str(&line.with_context(place)?).with_context(place)
-        });
+        let mut events = read_events(folder.join(EVENTS))?;
         let Some(Event::Setup(setup)) = events.next().transpose()? else {
             bail!("{} holds no run", folder.display())
         };
         let mut record = Self::new(setup);
         events.try_for_each(|event| event.map(|event| record.add(event)))?;
+        if folder.join(FAULTS).try_exists()? {
+            read_events(folder.join(FAULTS))?.try_for_each(|it| it.map(|it| record.add(it)))?;
+        }
         Ok(record)
     }
 
@@ -148,6 +150,7 @@ impl Record {
             Event::Command(command) => self.commands.push(command),
             Event::Archive(archive) => self.archives.push(archive),
             Event::Kept(kept) => self.kept.push(kept),
+            Event::Rebuilt(rebuilt) => self.rebuilt.push(rebuilt),
             Event::Fault(fault) => self.faults.push(fault),
             Event::Start(start) => self.starts.push(start),
             Event::Exit(exit) => self.exits.push(exit),
@@ -176,6 +179,14 @@ impl Record {
     pub fn kept_its_disks(&self, from: Time, to: Time) -> bool {
         !self.disk_losses.iter().any(|at| (from..=to).contains(at))
     }
+}
+
+fn read_events(path: PathBuf) -> Result<impl Iterator<Item = Result<Event>>> {
+    let file = File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(BufReader::new(file).lines().zip(1..).map(move |(line, number)| {
+        let place = || format!("{}: line {number}", path.display());
+        serde_json::from_str(&line.with_context(place)?).with_context(place)
+    }))
 }
 
 /// A later event for a call replaces the earlier one.

@@ -9,7 +9,7 @@ use rootbook_workload::Batch;
 use super::polls;
 use crate::facts::Facts;
 use crate::findings::{Findings, Rule};
-use crate::record::{Answer, Fault, NEVER, Question, Reason, Span, Submit, Time, Way};
+use crate::record::{Answer, Fault, NEVER, Purpose, Question, Reason, Span, Submit, Time, Way};
 use crate::replay::Calls;
 use crate::spec::Header;
 
@@ -298,7 +298,13 @@ impl Id<'_> {
         let was_asked = questions.next().is_some();
         let mut earlier = self.calls.submits.iter().filter(|it| it.span.began < began);
         if submit.way == Way::BareFile {
-            return was_asked || earlier.any(|it| it.is_faulty || it.answer.is_rejected());
+            // No restore can know every rejection, so it fences all files that have no ticket.
+            let mut commands = self.facts.record.commands.iter();
+            let is_restored =
+                commands.any(|it| it.purpose == Purpose::Restore && it.span.began < ended);
+            return was_asked
+                || is_restored
+                || earlier.any(|it| it.is_faulty || it.answer.is_rejected());
         }
         // One that was given up may be rejected unheard, after this one began.
         earlier.any(|it| {

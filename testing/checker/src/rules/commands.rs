@@ -8,6 +8,7 @@ use rootbook_workload::{ASSET_NAMES, Slot};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::history;
 use crate::facts::Facts;
 use crate::findings::{Findings, Rule};
 use crate::record::{Command, Purpose, Setup};
@@ -41,7 +42,13 @@ fn check_command(command: &Command, facts: &Facts, findings: &mut Findings) {
             );
             return;
         }
-        Purpose::Prove(_) | Purpose::ProvePinned(..) => ("receipts", Rule::WrongReceipt),
+        Purpose::Prove(_) => ("receipts", Rule::WrongReceipt),
+        Purpose::ProveAt(..) => ("receipts at past batches", Rule::WrongReceipt),
+        Purpose::Unpin(_) => ("unpins", Rule::WrongPin),
+        Purpose::Retention { .. } => ("floors", Rule::KeptBatchCalledGone),
+        Purpose::ListStore => ("listings of the store", Rule::FalseStored),
+        Purpose::CheckStore => ("checks of the store", Rule::StoreNotMended),
+        Purpose::Restore => ("restores", Rule::WrongRestore),
         Purpose::VerifyReceipt(_) => ("early receipts that still hold", Rule::WrongReceipt),
         Purpose::Drain { .. } => ("spools drained", Rule::SpoolBroken),
         Purpose::Pin(_) | Purpose::PinAgain(_) => ("pins", Rule::WrongPin),
@@ -60,6 +67,7 @@ fn check_command(command: &Command, facts: &Facts, findings: &mut Findings) {
         // It waits out any outage, so only our kill may end it.
         Purpose::Drain { .. } => exit.is_none(),
         Purpose::Prove(_) | Purpose::Pin(_) => true,
+        Purpose::ProveAt(_, batch) => !facts.must_prove(*batch, *span),
         _ => span.began < facts.record.calm_at(),
     };
     if may_fail {
@@ -80,7 +88,7 @@ fn check_output(command: &Command, json: &Value, facts: &Facts) -> Result<()> {
             );
             check_receipt(json, slot, stated()?, facts)?;
         }
-        Purpose::ProvePinned(slot, batch) => {
+        Purpose::ProveAt(slot, batch) => {
             ensure!(stated()?.batch == batch, "another batch");
             check_receipt(json, slot, stated()?, facts)?;
         }
@@ -103,6 +111,21 @@ fn check_output(command: &Command, json: &Value, facts: &Facts) -> Result<()> {
             ensure!(stated()?.batch == batch, "another batch");
             let until_ms = json["until_ms"].as_u64().context("no end")?;
             ensure!(until_ms > facts.record.setup.began_ms + LEAST_PIN_MS, "it ends at {until_ms}");
+        }
+        Purpose::Unpin(_) => {}
+        Purpose::Retention { keep_ms } => {
+            ensure!(keep_ms.is_none_or(|ordered| json["keep_ms"] == ordered), "another period");
+            history::check_floor(json, command.span, facts)?;
+        }
+        Purpose::ListStore => history::check_listing(json, command.span, facts)?,
+        Purpose::CheckStore => {
+            let stored = facts.stored_at(command.span.began);
+            ensure!(json["stored"].as_u64() >= Some(stored), "it stops short of batch {stored}");
+        }
+        Purpose::Restore => {
+            let batch = stated()?.batch;
+            let known = facts.chain.known_at(command.span.began);
+            ensure!(batch >= known, "it stops at batch {batch}, though {known} was published");
         }
         Purpose::RebuildAt { time_ms } => {
             let batch = stated()?.batch as usize;

@@ -72,6 +72,8 @@ fn check_ask(ask: &Ask, facts: &Facts, findings: &mut Findings) {
     };
     let Some(position) = findings.require(Rule::WrongProof, at, what, verified) else { return };
     findings.count("proofs", 1);
+    let is_old = position.batch + facts.record.setup.window <= facts.chain.known_at(at);
+    findings.count("proofs from before the window", is_old.into());
     findings.count("stale proofs", position.stale.into());
     findings.require(Rule::WrongProof, at, what, check_position(ask, position, facts));
     if ask.batch.is_none() {
@@ -84,11 +86,13 @@ fn check_ask(ask: &Ask, facts: &Facts, findings: &mut Findings) {
 }
 
 fn judge_refusal(ask: &Ask, status: u16, facts: &Facts) -> Option<Rule> {
-    let is_pinned = |batch| facts.pins.iter().any(|&(pin, at)| pin == batch && at < ask.span.began);
+    let is_pinned = |batch| facts.keeping.held_throughout(ask.span).any(|held| held == batch);
     match (status, ask.batch) {
         (410, Some(batch)) if is_pinned(batch) => Some(Rule::PinnedBatchCalledTooOld),
-        (410, Some(batch)) => (batch >= facts.oldest_in_window(ask.span.ended))
-            .then_some(Rule::RootInWindowCalledTooOld),
+        (410, Some(batch)) if batch >= facts.oldest_in_window(ask.span.ended) => {
+            Some(Rule::RootInWindowCalledTooOld)
+        }
+        (410, Some(batch)) => facts.must_keep(batch, ask.span).then_some(Rule::KeptBatchCalledGone),
         // "Not here yet" and "ask another". Those are held against its other answers.
         (404, Some(_)) | (503, _) => None,
         _ => Some(Rule::GoodRequestRefused),

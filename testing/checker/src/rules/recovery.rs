@@ -37,14 +37,18 @@ pub fn check(
     }
     for prover in &members.provers {
         let window = (newest + 1).saturating_sub(record.setup.window)..=newest;
-        let mut owed = window.chain(facts.pins.iter().map(|pin| pin.0));
+        let mut owed = window.chain(facts.keeping.held_to_the_end());
         if let Some(batch) = owed.find(|&it| !fresh_at_last.contains(&(prover.clone(), it))) {
             lacks.push(format!("{prover} gives no fresh proof for batch {batch} of {newest}"));
         }
         lacks.extend(check_cosigned(facts, prover).err().map(|why| format!("{prover}: {why}")));
     }
-    if record.setup.takes_copies && facts.pins.len() < 2 {
+    if record.setup.takes_copies && facts.keeping.holds.is_empty() {
         lacks.push("no batch could be pinned".into());
+    }
+    let stored = facts.stored_at(NEVER);
+    if facts.keeping.store_from <= calm.at && stored < newest {
+        lacks.push(format!("only {stored} of {newest} batches are stored"));
     }
     if ended_at > calm.whole_by {
         lacks.push(format!("it took {} ms", (ended_at - calm.at) / 1000));

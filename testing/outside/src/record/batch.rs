@@ -1,8 +1,11 @@
 //! A batch, and how it is to be sent.
 
+use std::fs;
+
 use rootbook_checker::record::{self, Submit, Way};
 use rootbook_workload::Batch as Rows;
 
+use super::files;
 use super::run::{Run, wall_clock_ms};
 
 #[derive(Clone)]
@@ -25,6 +28,13 @@ impl Batch {
     pub fn begin(&self, run: &Run) -> Submit {
         let (rows, now) = (record::Rows::Listed(self.rows.clone()), run.now());
         let closed_ms = wall_clock_ms() + self.open_ms;
+        let call = run.next_call();
+        if let Some(folder) = run.options.sent.as_ref().filter(|_| !self.is_faulty) {
+            let file = folder.join(format!("{}-{}-{call}.csv", self.id, self.after));
+            if let Err(error) = fs::write(&file, files::csv(&run.books, &self.rows)) {
+                eprintln!("cannot write {}: {error}", file.display());
+            }
+        }
         Submit {
             way: self.way,
             follows_rejected: self.behind.is_some(),
@@ -32,7 +42,7 @@ impl Batch {
             earliest_ms: closed_ms,
             latest_ms: closed_ms,
             span: run.since(now),
-            ..Submit::new(run.next_call(), self.id, Some(self.after), rows, now)
+            ..Submit::new(call, self.id, Some(self.after), rows, now)
         }
     }
 }

@@ -1,9 +1,9 @@
 //! After the faults: asks each node for all that it should have, until it does or time is up.
 
-use std::{collections::BTreeSet, fs::File, ops::Range, sync::Arc};
+use std::{collections::BTreeSet, fs::File, sync::Arc};
 
 use anyhow::Result;
-use rootbook_checker::record::{Archive, Event, Hex, Kept, Purpose};
+use rootbook_checker::record::{Archive, Event, Purpose};
 use rootbook_checker::spec::{Cosignature, SIGNED_HEADER_BYTES, WINDOW};
 use rootbook_workload::Slot;
 use serde_json::Value;
@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use super::{
     commands,
     exchange::Exchange,
+    history,
     http::Server,
     run::{Run, pause, wall_clock_ms},
     users::{self, Wanted},
@@ -29,7 +30,9 @@ pub async fn inspect(run: &Arc<Run>, exchange: Exchange) -> Result<()> {
         .map(|node| archive(run.clone(), node.clone(), auditor_count))
         .collect();
     archives.join_all().await;
-    audit_the_books(run, exchange).await
+    audit_the_books(run, exchange).await?;
+    history::read_back(run).await;
+    Ok(())
 }
 
 /// Gives whether the cluster is whole. Once time is up it asks on, so that the record shows each lack.
@@ -39,11 +42,11 @@ async fn look(run: &Run, auditor_count: &mut usize) -> bool {
     let lacks = |is_given: bool| !is_given && run.is_patient();
     let nodes = commands::status(run).await.unwrap_or_default();
     *auditor_count = nodes.iter().filter(|node| node.role == "auditor").count();
-    if lacks(!nodes.is_empty() && nodes.iter().all(|node| node.is_ready_at(newest))) {
+    if lacks(!nodes.is_empty() && nodes.iter().all(|node| node.is_settled_at(newest))) {
         return false;
     }
     for node in members.feed_servers() {
-        if lacks(history(run, node, newest).await) {
+        if lacks(headers(run, node, newest).await) {
             return false;
         }
     }
@@ -71,7 +74,7 @@ async fn until(run: &Run, mut is_done: impl AsyncFnMut() -> bool) {
     }
 }
 
-async fn history(run: &Run, node: &Server, newest: u64) -> bool {
+async fn headers(run: &Run, node: &Server, newest: u64) -> bool {
     let mut headers = Vec::new();
     loop {
         let from = (headers.len() / SIGNED_HEADER_BYTES) as u64;
@@ -91,22 +94,19 @@ async fn history(run: &Run, node: &Server, newest: u64) -> bool {
 /// Asks one feed server for a slice and the cosignatures of every batch, newest first.
 async fn archive(run: Arc<Run>, node: Arc<Server>, auditor_count: usize) {
     let newest = run.newest();
-    let is_relay = run.members().relays.iter().any(|relay| relay.name == node.name);
-    let must_keep_all = is_relay && !run.options.no_copies;
     let mut latest = Vec::new();
     for batch in (1..=newest).rev() {
         let kept = loop {
-            let kept = kept(&node, batch).await;
-            let is_whole = if must_keep_all && !kept.is_listed {
-                false
+            let kept = history::kept(&run, &node, batch).await;
+            let is_whole = if [kept.delta_status, kept.cosignatures_status].contains(&Some(410)) {
+                true
             } else if batch == newest {
                 latest.clone_from(&kept.cosignatures.0);
                 let signers: BTreeSet<_> = Cosignature::all_in(&latest).map(|it| it.key).collect();
-                kept.has_delta && signers.len() >= auditor_count
-            } else if kept.has_delta {
-                Cosignature::missing(batch, &kept.cosignatures, &latest).is_empty()
+                kept.has_delta() && signers.len() >= auditor_count
             } else {
-                !must_keep_all
+                kept.has_delta()
+                    && Cosignature::missing(batch, &kept.cosignatures, &latest).is_empty()
             };
             if is_whole || !run.is_patient() {
                 break kept;
@@ -117,31 +117,15 @@ async fn archive(run: Arc<Run>, node: Arc<Server>, auditor_count: usize) {
     }
 }
 
-async fn kept(node: &Server, batch: u64) -> Kept {
-    let get = async |path: String| node.get(&path, 2000).await;
-    let listed = get("/v1/deltas".into()).await.unwrap_or_default();
-    let listed: Vec<Range<u64>> = serde_json::from_slice(&listed).unwrap_or_default();
-    Kept {
-        is_listed: listed.iter().any(|range| range.contains(&batch)),
-        node: node.name.clone(),
-        batch,
-        cosignatures: Hex(get(format!("/v1/cosignatures/{batch}"))
-            .await
-            .unwrap_or_default()
-            .into()),
-        has_delta: get(format!("/v1/batches/{batch}/blind/0")).await.is_ok(),
-    }
-}
-
 /// Asks about the past, and at the same time takes the copies.
 async fn audit_the_books(run: &Run, exchange: Exchange) -> Result<()> {
     let pins = run.pins();
-    let stated = pins.get(1).or(pins.first()).copied().unwrap_or(run.newest());
+    let stated = pins.first().copied().unwrap_or(run.newest());
     let totals = [Purpose::Totals(stated), Purpose::VerifyTotals(stated)];
     let mut past = vec![Purpose::RebuildAt { time_ms: late_in_the_load(run) }];
-    for &batch in pins.iter().skip(1) {
+    for &batch in &pins {
         let slot = fastrand::u32(..run.books.slots());
-        past.extend([Purpose::PinAgain(batch), Purpose::ProvePinned(slot, batch)]);
+        past.extend([Purpose::PinAgain(batch), Purpose::ProveAt(slot, batch)]);
     }
     let kept = *run.kept_receipts.lock().expect("no holder panics");
     past.extend(kept.into_iter().flatten().map(Purpose::VerifyReceipt));

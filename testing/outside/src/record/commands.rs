@@ -81,7 +81,7 @@ pub fn command_line(run: &Run, purpose: Purpose) -> process::Command {
         Purpose::Prove(slot) => {
             command.args(["prove", &run.books.account(slot), run.books.asset(slot)])
         }
-        Purpose::ProvePinned(slot, batch) => command.args([
+        Purpose::ProveAt(slot, batch) => command.args([
             "prove",
             &run.books.account(slot),
             run.books.asset(slot),
@@ -99,6 +99,13 @@ pub fn command_line(run: &Run, purpose: Purpose) -> process::Command {
         Purpose::PinAgain(batch) => {
             command.args(["pin", "--keep=1day", "--batch", &batch.to_string()])
         }
+        Purpose::Unpin(batch) => command.args(["unpin", "--batch", &batch.to_string()]),
+        Purpose::Retention { keep_ms } => {
+            command.arg("retention").args(keep_ms.map(|ms| format!("--keep={ms}ms")))
+        }
+        Purpose::ListStore => command.args(["pins", "--offline"]),
+        Purpose::CheckStore => command.args(["check", "--store"]).arg(&options.cluster),
+        Purpose::Restore => command.arg("restore"),
         Purpose::RebuildAt { time_ms } => {
             let time = humantime::format_rfc3339(UNIX_EPOCH + Duration::from_millis(time_ms));
             command.args(["rebuild", "--at", &time.to_string()])
@@ -162,7 +169,7 @@ async fn back_up(run: &Run) {
     }
 }
 
-/// Pins a batch that has long left the window, so that the archive must give it and its cosignatures.
+/// Pins a batch that has long left the window, so that the store must give it and its cosignatures.
 pub async fn pin_late(run: Arc<Run>) {
     pause(run.options.seconds * 1000 / 2).await;
     pin(&run, run.newest() * 3 / 5).await;

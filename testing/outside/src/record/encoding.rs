@@ -1,11 +1,8 @@
 //! A batch's bytes, for each way in that the manual gives.
 
-use rootbook_checker::spec::{self, sha256};
+use rootbook_checker::spec::sha256;
 use rootbook_workload::{Batch as Rows, Books, Kind, Slot};
-use std::{
-    collections::{BTreeMap, HashMap},
-    fmt::Write,
-};
+use std::collections::{BTreeMap, HashMap};
 
 use super::batch::Batch;
 
@@ -92,32 +89,6 @@ pub fn request(books: &Books, batch: &Batch, ticket: u64, term: u64) -> [Vec<u8>
     let numbers = [batch.id, ticket, term].map(u64::to_be_bytes).concat();
     let head = checked(&[b"RBRQ\x01", &numbers, &after(batch, ticket), &sha256(&[&table])]);
     [[head, table].concat(), chunks.concat()]
-}
-
-pub fn csv(books: &Books, rows: &Rows) -> String {
-    let mut csv = format!("account,asset,{}\n", amount_name(rows));
-    for &(slot, amount) in &rows.rows {
-        writeln!(csv, "{},{},{}", books.account(slot), books.asset(slot), decimal(amount))
-            .expect("a string has room");
-    }
-    csv
-}
-
-pub fn json_lines(books: &Books, rows: &Rows) -> String {
-    let name = amount_name(rows);
-    let line = |&(slot, amount): &(Slot, i128)| {
-        let (account, asset, amount) = (books.account(slot), books.asset(slot), decimal(amount));
-        format!("{{\"account\":\"{account}\",\"asset\":\"{asset}\",\"{name}\":\"{amount}\"}}\n")
-    };
-    rows.rows.iter().map(line).collect()
-}
-
-fn amount_name(rows: &Rows) -> &str {
-    if rows.kind == Kind::Balances { "balance" } else { "change" }
-}
-
-fn decimal(amount: i128) -> String {
-    format!("{}{}", if amount < 0 { "-" } else { "" }, spec::decimal(amount.unsigned_abs()))
 }
 
 fn checked(parts: &[&[u8]]) -> Vec<u8> {

@@ -10,11 +10,11 @@ use anyhow::Result;
 use fastrand::Rng;
 use rootbook_checker::record::{Answer, Ending, Event, Purpose, Submit, Way};
 use rootbook_checker::spec::sha256;
-use rootbook_workload::{Batch as Rows, Kind, Random};
+use rootbook_workload::{Batch as Rows, Kind, Random, Spread};
 
 use super::{
     batch::{Batch, out_of_turn},
-    commands, encoding,
+    commands, files,
     ledger::{Ledger, PATIENCE_MS},
     loiterer,
     pipe::{self, Stop},
@@ -238,7 +238,7 @@ impl Exchange {
         fs::create_dir_all(&spool)?;
         for (batch, submit) in self.book_a_burst(BATCHES_IN_A_SPOOL, Way::Spool) {
             let name = format!("{}.after-{}.csv", batch.id, batch.after);
-            let csv = encoding::csv(&self.run.books, &batch.rows);
+            let csv = files::csv(&self.run.books, &batch.rows);
             let digest = hex::encode(sha256(&[csv.as_bytes()]));
             fs::write(
                 spool.join(format!("{name}.sha256")),
@@ -299,9 +299,18 @@ impl Exchange {
 
     /// Updates, inserts and deletes that the books can bear, under an id that sometimes skips one.
     fn draw(&mut self, row_count: u32, kind: Kind) -> Batch {
-        let rows = Rows::affordable(&self.balances, row_count, kind, &mut self.row_random);
+        let is_skewed = self.run.options.skewed && kind == Kind::Changes;
+        let hot_count = if is_skewed { row_count / 2 } else { 0 };
+        let random = &mut self.row_random;
+        let mut rows = Rows::affordable(&self.balances, row_count - hot_count, kind, random);
+        // Credits, since any entry can bear those.
+        let credit = |_| {
+            let slot = Spread::Skewed.pick(self.run.books.slots(), random);
+            (slot, i128::from(1 + random.below(1 << 50)))
+        };
+        rows.rows.extend((0..hot_count).map(credit));
         if !rows.rows.is_empty() {
-            let touched = rows.rows.iter().take(1000).map(|row| row.0).collect();
+            let touched = rows.rows.iter().rev().take(1000).map(|row| row.0).collect();
             *self.run.touched.lock().expect("no holder panics") = touched;
         }
         let id = self.last_id + if self.random.u8(..10) == 0 { 2 } else { 1 };

@@ -22,6 +22,7 @@ use tokio::{
 use super::{
     batch::Batch,
     encoding::{self, Frames},
+    files,
     http::{BINARY, Body, JSON, Reply, Server, whole},
     run::{Run, pause, wall_clock_ms},
 };
@@ -229,7 +230,7 @@ impl Ledger {
             let ticket = (batch.way == Way::File).then_some(submit.attempts.ticket);
             // JSON Lines cannot say that a batch has no rows.
             let is_csv = batch.id.is_multiple_of(2) || batch.rows.rows.is_empty();
-            let write = if is_csv { encoding::csv } else { encoding::json_lines };
+            let write = if is_csv { files::csv } else { files::json_lines };
             (put(batch, ticket), write(&self.run.books, &batch.rows).into())
         };
         submit.closed_at.get_or_insert(self.run.now());

@@ -14,6 +14,7 @@ use tokio::time::timeout;
 use super::{
     batch::{Batch, out_of_turn},
     encoding::{self, Frames},
+    files,
     http::BINARY,
     ledger::{self, Ledger, PATIENCE_MS},
     run::{Run, pause},
@@ -42,7 +43,7 @@ pub async fn abandon(run: &Run, ledger: &Ledger, batch: &Batch, ending: Ending) 
     let (request, start) = if ending == Ending::ShortFile {
         let mut short = batch.rows.clone();
         short.rows.pop();
-        (ledger::put(batch, None), encoding::csv(&run.books, &short).into())
+        (ledger::put(batch, None), files::csv(&run.books, &short).into())
     } else {
         let mut parts = Frames::cut(&run.books, batch).parts(batch, 0, leader.ticket.term, 0);
         parts.pop();

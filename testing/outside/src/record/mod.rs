@@ -5,6 +5,8 @@ mod closing;
 mod commands;
 mod encoding;
 mod exchange;
+mod files;
+mod history;
 mod http;
 mod ledger;
 mod loiterer;
@@ -70,6 +72,11 @@ async fn play(run: Arc<Run>, balances: Vec<u128>) -> Result<()> {
     watchers.spawn(watch::cosignatures(run.clone()));
     watchers.spawn(commands::statuses(run.clone()));
     watchers.spawn(commands::receipts(run.clone()));
+    watchers.spawn(history::old_deltas(run.clone()));
+    watchers.spawn(history::watch_store(run.clone()));
+    if let Some(seconds) = run.options.keep_seconds {
+        watchers.spawn(history::shorten_retention(run.clone(), seconds * 1000));
+    }
     let users = tokio::spawn(users::load(run.clone()));
     let (mut keeper, mut latecomer) = (JoinSet::new(), JoinSet::new());
     if !run.options.no_copies {

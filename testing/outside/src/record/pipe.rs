@@ -13,7 +13,7 @@ use tokio::{
 
 use super::{
     batch::Batch,
-    commands, encoding,
+    commands, files,
     run::{Run, pause, rfc3339},
 };
 
@@ -113,7 +113,7 @@ async fn stream(run: &Run, purpose: Purpose, input: &[u8], kill_ms: Option<u64>)
 }
 
 fn unclosed(books: &Books, batch: &Submit) -> String {
-    format!("{{\"open\":{}}}\n{}", batch.id, encoding::json_lines(books, &batch.rows.batch(books)))
+    format!("{{\"open\":{}}}\n{}", batch.id, files::json_lines(books, &batch.rows.batch(books)))
 }
 
 fn close(books: &Books, batch: &Submit, miscount: usize) -> String {

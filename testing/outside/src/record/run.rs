@@ -52,6 +52,21 @@ pub struct Options {
     /// For disks with no room for a second copy of the books: no pins, backup or reconciliation
     #[arg(long)]
     pub no_copies: bool,
+    /// Half of each batch's changes go to entries drawn by Zipf's law
+    #[arg(long)]
+    pub skewed: bool,
+    /// Shorten the retention to this, three fifths of the way through
+    #[arg(long)]
+    pub keep_seconds: Option<u64>,
+    /// Also run the commands that open the store itself. A bucket needs its keys for that
+    #[arg(long)]
+    pub opens_store: bool,
+    /// If more batches are kept at the end, only this many are rebuilt
+    #[arg(long, default_value_t = 100)]
+    pub most_rebuilds: u64,
+    /// Write each submit here as ID-AFTER-CALL.csv, for a `restore` that asks for it
+    #[arg(long)]
+    pub sent: Option<PathBuf>,
     /// For a caller that changes the members. The last look must come after that, or it misses a node.
     #[arg(skip)]
     pub is_operating: Arc<AtomicBool>,
@@ -100,7 +115,7 @@ impl Run {
             began: Instant::now(),
             newest_batch: AtomicU64::new(0),
             drawn_id: AtomicU64::new(1),
-            pinned_batches: Mutex::new(if options.no_copies { vec![] } else { vec![0] }),
+            pinned_batches: Mutex::default(),
             kept_receipts: Mutex::default(),
             touched: Mutex::new(vec![0]),
             events,
@@ -154,7 +169,7 @@ impl Run {
         self.newest_batch.load(Ordering::Relaxed)
     }
 
-    /// Genesis, and then each batch that `pin` has promised to keep.
+    /// Each batch that `pin` has promised to keep.
     pub fn pins(&self) -> Vec<u64> {
         self.pinned_batches.lock().expect("no holder panics").clone()
     }

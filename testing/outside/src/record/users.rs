@@ -69,7 +69,7 @@ pub async fn load(run: Arc<Run>) {
             let (run, backend, wanted) =
                 (run.clone(), backends[prover].clone(), draw(&run, &mut random));
             tokio::spawn(async move {
-                // A server can be well and yet lack a pinned batch.
+                // A server can be well and yet be unable to read an old batch.
                 let is_about_the_newest = wanted.batch.is_none();
                 let (status, _) = ask(&run, &backend.server, wanted).await;
                 if status.is_none() || (status == Some(503) && is_about_the_newest) {
@@ -101,6 +101,7 @@ fn draw(run: &Run, random: &mut Rng) -> Wanted {
         2..20 => (Some(run.newest().saturating_sub(random.u64(WINDOW - 3..WINDOW + 2))), false),
         20..250 => (Some(run.newest().saturating_sub(random.u64(..WINDOW))), false),
         250..270 => (None, true),
+        270..275 => (Some(random.u64(..=run.newest())), false),
         _ => (None, false),
     };
     Wanted { slots, batch, catch_up }

@@ -6,10 +6,10 @@ mod ports;
 use std::{
     collections::BTreeMap,
     env,
-    fs::File,
+    fs::{self, File},
     io::Write,
     path::{Path, PathBuf},
-    process::{Child, Command, Stdio},
+    process::{Child, Command},
     thread,
     time::{Duration, Instant},
 };
@@ -17,6 +17,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use outside::books;
 
+const LOG: &str = "node.log";
 const ROLES: [(&str, u32); 4] = [("ledger", 3), ("prover", 2), ("relay", 1), ("auditor", 3)];
 
 /// `ROOTBOOK`, or else the command that the main workspace's tests build.
@@ -100,7 +101,8 @@ impl Cluster {
     pub fn kill_and_start(&mut self, name: &str) -> Result<()> {
         self.kill(name)?;
         let mut node = Command::new(rootbook());
-        node.arg("node").arg(self.folder.join(name)).stderr(Stdio::null());
+        let log = File::create(self.folder.join(name).join(LOG))?;
+        node.arg("node").arg(self.folder.join(name)).stderr(log);
         self.nodes.insert(name.into(), node.spawn()?);
         Ok(())
     }
@@ -108,7 +110,11 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        for node in self.nodes.values_mut() {
+        for (name, node) in &mut self.nodes {
+            if let Ok(Some(status)) = node.try_wait() {
+                let log = fs::read_to_string(self.folder.join(name).join(LOG));
+                eprintln!("{name} ended by itself ({status}):\n{}", log.unwrap_or_default());
+            }
             let _ = node.kill().and_then(|()| node.wait());
         }
     }

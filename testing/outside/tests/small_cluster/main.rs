@@ -18,6 +18,7 @@ use crate::{cluster::Cluster, tampering::Whole};
 
 const ENTRIES: u32 = 5000;
 const SECONDS: u64 = 30;
+const REBUILDS: u64 = 20;
 
 #[test]
 fn a_true_record_passes_and_no_false_one_does() -> Result<()> {
@@ -37,6 +38,11 @@ fn a_true_record_passes_and_no_false_one_does() -> Result<()> {
         proofs: 500,
         seed: 1,
         no_copies: false,
+        skewed: true,
+        keep_seconds: None,
+        opens_store: true,
+        most_rebuilds: REBUILDS,
+        sent: None,
         is_operating: is_operating.clone(),
     };
     let recorder = thread::spawn(|| record::run(options));
@@ -62,11 +68,8 @@ fn a_true_record_passes_and_no_false_one_does() -> Result<()> {
     assert_eq!(report.violations, 0);
     assert_eq!(report.figures["handovers"], 1);
     assert_eq!(report.figures["ledger nodes removed"], 1);
-    // A relay passes on the deltas that a ledger node has, so only its disk shows which are its own.
-    let archive = folder.path().join("cluster/relay-2/data/archive");
-    for batch in 1..=report.batches {
-        assert!(archive.join(format!("{batch:012}.batch")).is_file(), "the relay lacks {batch}");
-    }
+    assert!(report.figures["batches rebuilt"] >= REBUILDS);
+    assert!(report.figures["receipts at past batches"] >= REBUILDS);
     assert!(report.figures["early receipts that still hold"] > 0);
 
     tampering::all().into_par_iter().enumerate().try_for_each(|(case, (rule, tamper))| {

@@ -5,8 +5,8 @@ use rootbook_checker::{
     Report,
     Rule::{self, *},
     record::{
-        Abandoned, Answer, Ask, Attempts, Command, Ending, Garbled, Hex, Kept, NodeStatus, Poll,
-        PolledNode, Purpose, Question, Reason, Record, Reply, Rows, SeenHeader, Span, Start,
+        Abandoned, Answer, Ask, Attempts, Command, Ending, Fault, Garbled, Hex, Kept, NodeStatus,
+        Poll, PolledNode, Purpose, Question, Reason, Record, Reply, Rows, SeenHeader, Span, Start,
         Submit, Way,
     },
     spec::Header,
@@ -270,8 +270,64 @@ pub fn all() -> Vec<(Rule, Tamper)> {
         }),
         (CosignatureMissing, |record| record.kept("relay-2").map(|it| it.cosignatures.0.clear())),
         (CosignatureMissing, |record| record.kept("ledger-1").map(|it| it.cosignatures.0.clear())),
-        (HistoryLost, |record| record.kept("relay-2").map(|kept| kept.has_delta = false)),
-        (HistoryLost, |record| record.kept("relay-2").map(|kept| kept.is_listed = false)),
+        (HistoryLost, |record| record.kept("relay-2").map(|kept| kept.delta_status = Some(503))),
+        (HistoryLost, |record| record.kept("ledger-1").map(|kept| kept.delta_status = None)),
+        (HistoryLost, |record| record.events.rebuilt.last_mut().map(|it| it.root = Err("".into()))),
+        (WrongRebuild, |record| record.events.rebuilt.last_mut().map(|it| it.batch = 0)),
+        (KeptBatchCalledGone, |record| {
+            record.kept("relay-2").map(|it| it.delta_status = Some(410))
+        }),
+        (KeptBatchCalledGone, |record| {
+            record.events.kept.first_mut().map(|it| it.cosignatures_status = Some(410))
+        }),
+        (KeptBatchCalledGone, |record| {
+            record.events.setup.window = 1;
+            record.events.commands.retain(|it| it.purpose != Purpose::Pin(0));
+            record.asks.last_mut().map(|ask| (ask.batch, ask.reply) = (Some(0), refused(410)))
+        }),
+        (KeptBatchCalledGone, |record| {
+            // The floor has risen, though no batch is an hour old.
+            record.events.setup.window = 1;
+            let shown = record.last(Purpose::Retention { keep_ms: None })?;
+            shown.purpose = Purpose::Retention { keep_ms: Some(3_600_000) };
+            shown.output = json!({ "keep_ms": 3_600_000, "from": 1 }).to_string();
+            Some(())
+        }),
+        (FalseStored, |record| record.node().map(|node| node.stored = Some(5_000_000))),
+        (FalseStored, |record| record.list("newest", json!(1))),
+        (FalseStored, |record| record.list("pins", json!([]))),
+        (StoreNotMended, |record| record.last(Purpose::CheckStore).map(|it| it.exit = Some(1))),
+        (NoRecovery, |record| {
+            let nodes = record.events.statuses.iter_mut().flat_map(|status| &mut status.nodes);
+            nodes.for_each(|node| node.stored = None);
+            Some(())
+        }),
+        (AuditorSkipped, |record| {
+            record.fault("kill", Span { began: 0, ended: 0 });
+            let middle = record.events.kept.iter().map(|it| it.batch).max()? / 2;
+            let skipped = record.events.kept.iter_mut().filter(|it| it.batch == middle);
+            skipped.for_each(|it| it.cosignatures.0.clear());
+            Some(())
+        }),
+        (UnanchoredResult, |record| {
+            record.events.questions.clear();
+            record.fault("anchor-away", Span { began: 0, ended: record.events.calm_at() });
+            Some(())
+        }),
+        (UnanchoredResult, |record| {
+            let Span { began, .. } = record.outage("anchor-away")?;
+            record.ask_outcome(5_000_000, Span { began: began + 1, ended: began + 2 });
+            Some(())
+        }),
+        (StoreDelayedRoot, |record| record.outage("store-away").map(drop)),
+        (OutageStoppedProofs, |record| record.outage("anchor-away").map(drop)),
+        (WrongRestore, |record| {
+            let Answer::Saved { batch, root } = record.saved()?.answer.clone() else { return None };
+            let restore = record.last(Purpose::CheckStore)?;
+            restore.purpose = Purpose::Restore;
+            restore.output = json!({ "batch": batch, "root": root }).to_string();
+            Some(())
+        }),
         (NodeHalted, |record| record.node().map(|node| node.state = "halted".into())),
         (NodeHoldsAnotherRoot, |record| record.node().map(|node| node.batch = Some(1))),
         (WrongProof, |record| record.fresh().map(|ask| body(ask)[FIRST_BALANCE_END] ^= 1)),
@@ -286,7 +342,9 @@ pub fn all() -> Vec<(Rule, Tamper)> {
             record.fresh().map(|ask| (ask.batch, ask.reply) = (Some(1), refused(410)))
         }),
         (PinnedBatchCalledTooOld, |record| {
-            record.asks.last_mut().map(|ask| (ask.batch, ask.reply) = (Some(0), refused(410)))
+            let pinned = record.command(|it| matches!(it, Purpose::Pin(_)))?;
+            let Purpose::Pin(batch) = pinned.purpose else { return None };
+            record.asks.last_mut().map(|ask| (ask.batch, ask.reply) = (Some(batch), refused(410)))
         }),
         (GoodRequestRefused, |record| record.fresh().map(|ask| ask.reply = refused(500))),
         (NoRecovery, |record| {
@@ -322,7 +380,7 @@ pub fn all() -> Vec<(Rule, Tamper)> {
             record.print(|it| matches!(it, Purpose::PinAgain(_)), "/until_ms", json!(1))
         }),
         (WrongReceipt, |record| {
-            record.print(|it| matches!(it, Purpose::ProvePinned(..)), "/cosignatures", json!([]))
+            record.print(|it| matches!(it, Purpose::ProveAt(..)), "/cosignatures", json!([]))
         }),
         (WrongTotals, |record| {
             record.print(|it| matches!(it, Purpose::Totals(_)), "/totals/0/total", json!("1"))
@@ -414,7 +472,33 @@ impl Whole {
 
     /// The oldest batch that a feed server has.
     fn kept(&mut self, node: &str) -> Option<&mut Kept> {
-        self.events.kept.iter_mut().rfind(|kept| kept.node == node && kept.has_delta)
+        self.events.kept.iter_mut().rfind(|kept| kept.node == node && kept.has_delta())
+    }
+
+    fn fault(&mut self, kind: &str, span: Span) {
+        self.events.faults.push(Fault { kind: kind.into(), nodes: Vec::new(), span });
+    }
+
+    /// Adds a fault after the last look, in which there is then no root and no proof.
+    fn outage(&mut self, kind: &str) -> Option<Span> {
+        let status = self.events.statuses.last_mut()?;
+        status.nodes.iter_mut().for_each(|node| node.state = "ready".into());
+        let span = Span { began: status.span.ended + 1, ended: status.span.ended + 60_000_000 };
+        self.fault(kind, span);
+        Some(span)
+    }
+
+    fn last(&mut self, purpose: Purpose) -> Option<&mut Command> {
+        self.events.commands.iter_mut().rfind(|it| it.purpose == purpose && it.exit == Some(0))
+    }
+
+    /// Has the last listing of the store give another value in one field.
+    fn list(&mut self, field: &str, value: Value) -> Option<()> {
+        let listing = self.last(Purpose::ListStore)?;
+        let mut json: Value = serde_json::from_str(&listing.output).ok()?;
+        json[field] = value;
+        listing.output = json.to_string();
+        Some(())
     }
 
     fn answer_garbled(&mut self, is_in_rows: bool, outcome: &str) -> Option<()> {

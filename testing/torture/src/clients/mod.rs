@@ -1,6 +1,7 @@
 //! The exchange, its users and its operator. They judge nothing, and record everything.
 
 mod exchange;
+mod historian;
 mod operator;
 mod shared;
 mod users;
@@ -106,7 +107,7 @@ impl Clients {
                 }
             });
             self.look().await?;
-            if self.survey.borrow().nodes.iter().all(|node| node.is_ready_at(head)) {
+            if self.survey.borrow().nodes.iter().all(|node| node.is_settled_at(head)) {
                 let (archives, windows) =
                     try_join(try_join_all(archives), try_join_all(windows)).await?;
                 if archives.into_iter().chain(windows).all(|is_whole| is_whole) {

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::damage;
 use super::stage::Stage;
-use crate::sabotage::Orders;
+use crate::sabotage::{Orders, Outside, Trouble};
 
 const DAY_MS: i64 = 86_400_000;
 
@@ -48,6 +48,16 @@ pub enum Kind {
     /// Fail some reads, writes and syncs
     FailingDisk,
     ClockJump,
+    /// The history's store refuses calls, holds them up, or fails some that have landed
+    StoreAway,
+    /// Each call takes up to two seconds more
+    StoreSlow,
+    /// It takes no writes
+    StoreFull,
+    /// Lose or damage an object that the others can mend
+    StoreDamage,
+    /// The anchor refuses calls, holds them up, or fails some that have landed
+    AnchorTrouble,
     /// Put the leader on the smaller side, with some of the other nodes
     Split,
     KillAll,
@@ -70,6 +80,17 @@ impl Kind {
                 | Self::Amnesia
                 | Self::Resplit
                 | Self::Members
+        )
+    }
+
+    fn strikes_no_node(self) -> bool {
+        matches!(
+            self,
+            Self::StoreAway
+                | Self::StoreSlow
+                | Self::StoreFull
+                | Self::StoreDamage
+                | Self::AnchorTrouble
         )
     }
 
@@ -165,17 +186,35 @@ impl Fault<'_> {
                 let clock_offset_ms = self.random.i64(-DAY_MS..DAY_MS);
                 self.order(Orders { clock_offset_ms, ..calm }).await?;
             }
+            Kind::StoreAway => {
+                let absence = self.absence();
+                self.trouble(Outside::History, absence).await?;
+            }
+            Kind::StoreSlow => {
+                let ms = self.random.u64(30..2000);
+                self.trouble(Outside::History, Trouble::Slow { ms }).await?;
+            }
+            Kind::StoreFull => self.trouble(Outside::History, Trouble::Full).await?,
+            Kind::StoreDamage => {
+                if !self.damage_store().await? {
+                    return Ok(None);
+                }
+            }
+            Kind::AnchorTrouble => {
+                let absence = self.absence();
+                self.trouble(Outside::Anchor, absence).await?;
+            }
             Kind::Split => return self.split().await.map(Some),
             Kind::KillAll | Kind::PowerCutAll => return self.end_all().await.map(Some),
             Kind::Resplit => return self.resplit().await,
             Kind::Members => return self.change_members().await,
             Kind::Amnesia => return self.amnesia().await,
         }
-        Ok(Some(alone.to_vec()))
+        Ok(Some(if self.kind.strikes_no_node() { Vec::new() } else { alone.to_vec() }))
     }
 
     /// Mostly for some elections' time. Now and then, for long enough to fall out of the window.
-    async fn linger(&mut self) {
+    pub(super) async fn linger(&mut self) {
         let ms = if self.random.u8(..8) == 0 { 5000..9000 } else { 100..3000 };
         sleep(Duration::from_millis(self.random.u64(ms))).await;
     }

@@ -5,6 +5,7 @@ mod kinds;
 mod links;
 mod members;
 mod stage;
+mod store;
 
 use std::time::Duration;
 
@@ -110,7 +111,7 @@ async fn strike(mut fault: Fault<'_>, role: &str) -> Result<()> {
     let began_at = recorder.now();
     let Some(nodes) = fault.run().await? else { return Ok(()) };
     let name = fault.kind.to_possible_value().expect("no kind is hidden");
-    let kind = match fault.kind.takes_the_cluster() {
+    let kind = match fault.kind.takes_the_cluster() || nodes.is_empty() {
         true => name.get_name().to_owned(),
         false => format!("{} {role}", name.get_name()),
     };

@@ -29,6 +29,8 @@ pub struct Stage {
     pub cluster: Cluster,
     /// If so, there may be just three voters, however many ledger nodes are listed.
     pub changes_members: bool,
+    /// The spans of 64 batches of which the store has had an object damaged.
+    pub damaged_spans: Mutex<BTreeSet<u64>>,
     roster: Mutex<Roster>,
     links: Mutex<Links>,
     processes: Mutex<Processes>,
@@ -51,6 +53,8 @@ impl Stage {
         let mut supervisor = Supervisor::idle(program, cluster).with_node_command(NODE_COMMAND);
         for name in cluster.local_nodes()? {
             Mailbox::of(&cluster.path().join(&name)).send(Orders::default())?;
+            let start = Start { node: name.clone(), at: clients.recorder.now() };
+            clients.recorder.event(Event::Start(start))?;
             supervisor.restart(&name)?;
         }
         supervisor.ready(START_PATIENCE).await?;
@@ -61,6 +65,7 @@ impl Stage {
             clients,
             cluster,
             changes_members: false,
+            damaged_spans: Mutex::default(),
             roster,
             links,
             processes,

@@ -1,34 +1,52 @@
-//! The part of the torture that runs inside a node: a disk and a clock that misbehave to order.
+//! The part of the torture that runs inside a node: a disk, a clock and a store that misbehave to order.
 //!
 //! Only the hidden `tortured-node` command of `rootbook-tools` leads here, and only in a folder that
 //! has orders. The product's binary holds none of it.
 
 mod disk;
 mod orders;
+mod store;
 mod unsynced;
 
 use std::fs;
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rootbook_admin::{Platform, RealPlatform};
 use rootbook_io::{Clock, Host};
+use rootbook_objects::{Access, Location, Objects, Slots};
 
 use disk::FaultyDisk;
 use orders::Saboteur;
-pub use orders::{Mailbox, Orders};
+pub use orders::{Mailbox, Orders, Outside, Trouble};
+use store::Troubled;
 use unsynced::Unsynced;
 
-/// A real machine whose disk and clock fail on the torture's orders.
-pub struct Sabotaged;
+/// A real machine whose disk, clock and way to the store fail on the torture's orders.
+#[derive(Default)]
+pub struct Sabotaged {
+    /// Known once the node has opened its data.
+    mailbox: Arc<OnceLock<Mailbox>>,
+}
 
 impl Platform for Sabotaged {
     fn host(&self, data: &Path, compute_threads: usize) -> io::Result<Host> {
         let node = data.parent().expect("data/ is in a node's folder");
+        self.mailbox.get_or_init(|| Mailbox::of(node));
         sabotage(node, RealPlatform.host(data, compute_threads)?).map_err(io::Error::other)
+    }
+
+    fn objects(&self, place: &Location, access: &Access) -> Result<Arc<dyn Objects>> {
+        let real = RealPlatform.objects(place, access)?;
+        Ok(Arc::new(Troubled { real, part: Outside::History, mailbox: self.mailbox.clone() }))
+    }
+
+    fn slots(&self, place: &Location, access: &Access) -> Result<Arc<dyn Slots>> {
+        let real = RealPlatform.slots(place, access)?;
+        Ok(Arc::new(Troubled { real, part: Outside::Anchor, mailbox: self.mailbox.clone() }))
     }
 }
 

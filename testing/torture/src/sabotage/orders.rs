@@ -27,6 +27,29 @@ pub struct Orders {
     pub cut_power: bool,
 }
 
+/// The two parts of the store, which fail apart.
+#[derive(Clone, Copy)]
+pub enum Outside {
+    History,
+    Anchor,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Trouble {
+    Refusing,
+    /// Calls wait, and go through late.
+    Silent,
+    Slow {
+        ms: u64,
+    },
+    /// This share of the calls fail, and half of those take effect all the same.
+    Flaky {
+        percent: u8,
+    },
+    /// Only writes fail.
+    Full,
+}
+
 /// The folder, beside a node's `data/`, through which the torture and the node talk.
 pub struct Mailbox(PathBuf);
 
@@ -48,11 +71,30 @@ impl Mailbox {
         self.0.join("limbo")
     }
 
+    fn trouble_file(&self, part: Outside) -> PathBuf {
+        self.0.join(match part {
+            Outside::History => "history.json",
+            Outside::Anchor => "anchor.json",
+        })
+    }
+
+    pub fn send_trouble(&self, part: Outside, trouble: Option<Trouble>) -> Result<()> {
+        self.replace(&self.trouble_file(part), trouble)
+    }
+
+    pub(super) fn trouble(&self, part: Outside) -> Option<Trouble> {
+        serde_json::from_slice(&fs::read(self.trouble_file(part)).ok()?).ok()?
+    }
+
     pub fn send(&self, orders: Orders) -> Result<()> {
+        self.replace(&self.orders(), orders)
+    }
+
+    fn replace(&self, file: &Path, orders: impl Serialize) -> Result<()> {
         fs::create_dir_all(&self.0)?;
         let draft = self.0.join("orders.draft");
         fs::write(&draft, serde_json::to_vec(&orders)?)?;
-        Ok(fs::rename(draft, self.orders())?)
+        Ok(fs::rename(draft, file)?)
     }
 
     pub(super) fn receive(&self) -> Result<Orders> {
