@@ -49,6 +49,13 @@ struct Edition {
     policy: Policy,
 }
 
+/// When a command gets an edition.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Writing {
+    IfChanged,
+    Always,
+}
+
 impl Kept {
     /// False if the history was [forgotten](History::forget) between the two.
     pub(crate) fn is_of_one_chain_with(&self, other: &Self) -> bool {
@@ -159,20 +166,25 @@ impl History {
 
     /// For a command whose sender had seen the edition `seen`. A node that was paused may pass it on
     /// long after another did, and must not undo what the operator has asked for since.
+    /// So even a command that changes nothing gets an edition, which shuts out earlier ones.
     pub async fn change_since(
         &self,
         mut seen: u64,
         command: &Command,
     ) -> Result<Result<Kept, Refusal>, HistoryError> {
+        let mut has_edition = false;
         loop {
             let kept = self.current().await?;
             while seen < kept.edition {
                 seen += 1;
-                if self.edition(seen).await?.command.is_some_and(|later| command.undoes(&later)) {
+                let later = self.edition(seen).await?.command;
+                has_edition |= later.as_ref() == Some(command);
+                if later.is_some_and(|later| command.undoes(&later)) {
                     return Ok(Err(Refusal::Overtaken));
                 }
             }
-            if let Some(answer) = self.change_after(&kept, command).await? {
+            let writing = if has_edition { Writing::IfChanged } else { Writing::Always };
+            if let Some(answer) = self.write_after(&kept, command, writing).await? {
                 return Ok(answer);
             }
         }
@@ -184,6 +196,15 @@ impl History {
         kept: &Kept,
         command: &Command,
     ) -> Result<Option<Result<Kept, Refusal>>, HistoryError> {
+        self.write_after(kept, command, Writing::IfChanged).await
+    }
+
+    async fn write_after(
+        &self,
+        kept: &Kept,
+        command: &Command,
+        writing: Writing,
+    ) -> Result<Option<Result<Kept, Refusal>>, HistoryError> {
         // A new edition in the place of a lost one would undo the holds that came after that.
         if let Some(later) = self.newest_listed_after(kept.edition).await? {
             self.learn(later);
@@ -192,7 +213,7 @@ impl History {
         let mut policy = Policy::clone(&kept.policy);
         if let Err(refusal) = policy.apply(command) {
             return Ok(Some(Err(refusal)));
-        } else if policy == *kept.policy {
+        } else if policy == *kept.policy && writing == Writing::IfChanged {
             return Ok(Some(Ok(kept.clone())));
         }
         let next = Edition {
