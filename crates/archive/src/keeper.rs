@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::error::HistoryError;
 use crate::history::{History, Kept};
+use crate::names::Name;
 use crate::owner::Owner;
 
 /// A look that finds nothing due asks the store nothing.
@@ -156,6 +157,10 @@ impl Keeper {
                 match self.attend(queue).await {
                     Ok(worked) => has_worked |= worked,
                     Err(failure) => {
+                        // By the scrub's turn, the owner's copy may be gone.
+                        if let Some(name @ Name::Batch(_)) = failure.object() {
+                            self.owner.fetch_again(name).await;
+                        }
                         let pause = self.pause_after(queue.chore, &failure);
                         queue.next_look = Instant::now() + pause + start.elapsed();
                     }

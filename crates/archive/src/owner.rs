@@ -16,7 +16,7 @@ pub trait Owner: Send + Sync {
     /// Whether a header from the store is of the true chain. It may be of any age.
     async fn trusts(&self, signed: &SignedHeader) -> bool;
 
-    /// The scrub cannot mend `name` from the store. An owner with another source may write it again.
+    /// A keeper cannot mend `name` from the store. An owner with another source may write it again.
     async fn fetch_again(&self, _name: Name) {}
 
     /// The keeper of rank 0 works at once. Each higher rank waits longer for the others.

@@ -4,33 +4,48 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rootbook_archive::{Command, History, Keeper, Owner};
+use rootbook_archive::{Command, History, Keeper, Name, Owner};
 use rootbook_objects::async_trait;
 use rootbook_protocol::{BatchNumber, SignedHeader};
 use rootbook_rpc::{Refusal, Response, StatusCode, reply};
 use tokio::time::timeout;
 
+use super::uploader;
 use crate::node::Node;
 
 const STORING_PATIENCE: Duration = Duration::from_secs(2);
 
+struct Tender {
+    node: Arc<Node>,
+    history: History,
+}
+
 #[async_trait]
-impl Owner for Node {
+impl Owner for Tender {
     fn stored(&self) -> Option<BatchNumber> {
-        self.stored.batch()
+        self.node.stored.batch()
     }
 
     async fn trusts(&self, signed: &SignedHeader) -> bool {
-        self.history.header(signed.header.batch).await.header == signed.header
+        self.node.history.header(signed.header.batch).await.header == signed.header
+    }
+
+    async fn fetch_again(&self, name: Name) {
+        let Name::Batch(batch) = name else { return };
+        match uploader::write_again(&self.node, &self.history, batch).await {
+            Ok(()) => tracing::warn!("{name} has been written again from a cache"),
+            Err(failure) => tracing::warn!("cannot write {name} again: {failure}"),
+        }
     }
 
     fn rank(&self) -> u32 {
-        self.turn() as u32
+        self.node.turn() as u32
     }
 }
 
 pub async fn run(node: Arc<Node>, history: History) -> Infallible {
-    Keeper::new(&node.host, history, node.clone(), node.settings.keeper).run().await
+    let owner = Arc::new(Tender { node: node.clone(), history: history.clone() });
+    Keeper::new(&node.host, history, owner, node.settings.keeper).run().await
 }
 
 /// Answers with the policy that has taken `command`, whose sender has `seen` that edition.

@@ -32,7 +32,7 @@ const SURVEY_PERIOD: Duration = Duration::from_secs(30);
 const SURVEYED_BATCHES: usize = 128;
 
 #[derive(Debug, thiserror::Error)]
-enum Failure {
+pub(super) enum Failure {
     #[error(transparent)]
     Store(#[from] HistoryError),
     #[error("the store has lost batches that it had, so it was emptied or put back")]
@@ -86,6 +86,26 @@ pub async fn run(node: &Node, history: &History) -> Infallible {
         }
         sleep(RETRY).await;
     }
+}
+
+/// For a batch that was stored, and whose object has since been lost or damaged.
+pub(super) async fn write_again(
+    node: &Node,
+    history: &History,
+    batch: BatchNumber,
+) -> Result<(), Failure> {
+    upload(node, &history.current().await?, batch).await.map(drop)
+}
+
+/// Gives the size of its delta.
+async fn upload(node: &Node, kept: &Kept, batch: BatchNumber) -> Result<usize, Failure> {
+    let delta = node.history.delta(batch).await;
+    let delta = delta.map_err(|error| Failure::NoDelta(batch, Box::new(error)))?;
+    let bytes = delta.bytes() as usize;
+    let encode = move || BatchObject::new(&delta.published, &delta.slices);
+    let object = node.host.workers.run(Lane::Background, encode).await?;
+    kept.store.put_batch_object(object, |other| contradicts(node, other)).await?;
+    Ok(bytes)
 }
 
 impl Uploader<'_> {
@@ -221,14 +241,8 @@ impl Uploader<'_> {
     }
 
     async fn write(&self, kept: &Kept, batch: BatchNumber) -> Result<usize, Failure> {
-        let node = self.node;
-        let delta = node.history.delta(batch).await;
-        let delta = delta.map_err(|error| Failure::NoDelta(batch, Box::new(error)))?;
-        let bytes = delta.bytes() as usize;
         let began = Instant::now();
-        let encode = move || BatchObject::new(&delta.published, &delta.slices);
-        let object = node.host.workers.run(Lane::Background, encode).await?;
-        kept.store.put_batch_object(object, |other| contradicts(node, other)).await?;
+        let bytes = upload(self.node, kept, batch).await?;
         reached!("store: a batch is written");
         self.written.inc();
         self.write_times.observe(began.elapsed().as_secs_f64());
