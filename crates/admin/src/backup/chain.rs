@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, stream};
 use rootbook_archive::{Copier, History, HistoryError, Kept, Level, Name};
 use rootbook_feed::{Batch, FeedClient, Sources};
 use rootbook_io::Host;
@@ -24,6 +25,9 @@ use super::segments::Entries;
 use crate::folder::Folder;
 use crate::upgrade::if_founded;
 use crate::{Cluster, Platform};
+
+/// Each takes several round trips to a bucket.
+pub const BATCHES_AT_ONCE: usize = 8;
 
 pub struct Chain {
     /// Its disk is the scratch folder.
@@ -121,10 +125,13 @@ impl Chain {
 
     /// Goes on through the batches that are stored, up to one that is lost or damaged.
     pub async fn read_on(&mut self) -> Result<()> {
-        let last = self.kept.last_batch().await?.max(self.last_listed().await?);
-        while self.newest.batch() < last {
-            let slices = 0..self.newest.table.len();
-            let next = match self.kept.store.claimed_batch(self.newest.batch() + 1, slices).await {
+        let store = self.kept.store.clone();
+        let slices = self.newest.table.len();
+        let mut batches = stream::iter((self.newest.batch().0 + 1..).map(BatchNumber))
+            .map(|batch| store.claimed_batch(batch, 0..slices))
+            .buffered(BATCHES_AT_ONCE);
+        while let Some(found) = batches.next().await {
+            let next = match found {
                 Err(HistoryError::Missing(_) | HistoryError::Damaged { .. }) => break,
                 found => found?.0.published,
             };
@@ -177,6 +184,9 @@ impl Chain {
 
     pub async fn header(&self, batch: BatchNumber) -> Result<SignedHeader> {
         ensure!(batch <= self.newest.batch(), "batch {batch} is not at hand");
+        if batch == self.newest.batch() {
+            return Ok(self.newest.signed);
+        }
         headers::header(&self.kept, batch).await
     }
 

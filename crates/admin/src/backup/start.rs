@@ -10,7 +10,7 @@ use rootbook_feed::{Archive, Batch};
 use rootbook_io::Disk;
 use rootbook_protocol::{BatchNumber, Header, PROVABLE_ROOTS, Published};
 
-use super::chain::Chain;
+use super::chain::{BATCHES_AT_ONCE, Chain};
 use super::segments::readers;
 use crate::config::Machine;
 
@@ -66,8 +66,10 @@ impl Chain {
     /// Writes the archive from `first` to the newest batch, whose signature so vouches for `first`.
     pub async fn write_batches(&self, first: &Published) -> Result<()> {
         let mut previous: Option<Header> = None;
-        for number in first.batch().through(self.newest().batch()) {
-            let batch = self.batch(number).await?;
+        let numbers = stream::iter(first.batch().through(self.newest().batch()));
+        let mut batches = numbers.map(|number| self.batch(number)).buffered(BATCHES_AT_ONCE);
+        while let Some(batch) = batches.try_next().await? {
+            let number = batch.published.batch();
             match previous.replace(*batch.header()) {
                 Some(previous) => batch.header().check_follows(&previous)?,
                 None => ensure!(batch.header() == first.header(), "batch {number} has two headers"),
