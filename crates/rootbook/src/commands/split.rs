@@ -72,7 +72,7 @@ impl Unsplit {
         if split.in_use {
             steps.push(format!("Then run `ledger split {name} --finish`."));
         } else if !at.is_empty() {
-            steps.push(format!("Then delete any data/segments and data/pins of {name}."));
+            steps.push(format!("Then delete any data/segments of {name}."));
         }
         output.print(&split, steps.join("\n"))
     }

@@ -67,6 +67,8 @@ fn a_pin_outlasts_the_retention_and_its_end_costs_no_other_batch() {
     for gone in ["rebuild -c c --batch 49 --out 49.csv", "pin -c c --batch 8"] {
         shell.run(gone).fails_with("no longer kept");
     }
+    // It once blamed the auditors for the cosignatures that went with the batch.
+    shell.run("prove -c c 1001 BTC --id 49").fails_with("no longer kept");
     assert!(!shell.path("49.csv").exists());
     assert_eq!(shell.run("outcome -c c --id 49 --json").json(0)["batch"], 49);
     shell.run("unpin -c c --batch 8").fails_with("nobody ordered");

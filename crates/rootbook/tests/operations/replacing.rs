@@ -10,7 +10,8 @@ use rootbook_replica::oldest_segment;
 use rustix::process::Signal;
 
 use crate::shell::{Shell, eventually};
-use crate::site::{LEDGERS, Site, THIS_BUILD};
+use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
+use crate::upgrade::{FORGETFUL, pay_until_forgotten};
 
 const RELAYS: [&str; 2] = ["relay-1", "relay-2"];
 
@@ -97,4 +98,24 @@ fn a_node_that_cannot_read_the_only_copy_of_a_batch_is_no_spare() {
     site.start("ledger-1");
     wait_until_stored(&site, site.saved());
     site.shell.run("can-stop -c c ledger-1 --wait 60").succeeds();
+}
+
+/// After the second loss in a day, the rest of that day once could not be rebuilt.
+#[test]
+fn every_batch_is_rebuilt_though_the_only_relay_loses_its_disk_twice() {
+    let shell = Shell::with_cluster(SMALL);
+    LEDGERS.iter().for_each(|name| shell.configure(name, FORGETFUL));
+    let site = Site::run_by(THIS_BUILD, shell);
+    let pay = || pay_until_forgotten(&site, &LEDGERS, site.saved() + 1);
+    pay();
+    for _ in 0..2 {
+        site.stop("relay-1", Signal::KILL);
+        fs::remove_dir_all(site.shell.path("c/relay-1/data")).unwrap();
+        site.start("relay-1");
+        pay();
+    }
+    for batch in 1..=site.saved() {
+        let books = site.shell.run(&format!("totals -c c --json --batch {batch}")).json(0);
+        assert_eq!(books["totals"][0]["total"], format!("{}.5", batch + 2));
+    }
 }

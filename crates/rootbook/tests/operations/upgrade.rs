@@ -102,6 +102,24 @@ fn a_cluster_under_load_is_upgraded_and_its_auditors_run_on() {
     }
 }
 
+/// It once said that the pin would stay for the batches after it, and these nodes then deleted it.
+#[test]
+fn unpin_is_refused_until_the_upgrade_and_then_costs_no_batch() {
+    let site = run_by_the_release(SMALL);
+    let shell = &site.shell;
+    site.pay(3);
+    released::run(shell, "pin -c c --batch 1").succeeds();
+    shell.run("unpin -c c --batch 1").fails_with("no node could read it");
+
+    upgrade_servers(&site, "");
+    site.assert_sound();
+    shell.run("unpin -c c --batch 1").succeeds();
+    for batch in 1..=3 {
+        let books = shell.run(&format!("totals -c c --json --batch {batch}")).json(0);
+        assert_eq!(books["totals"][0]["total"], format!("{}.5", batch + 2));
+    }
+}
+
 #[test]
 fn a_lagging_auditor_replays_deltas_that_no_snapshot_precedes() {
     let shell = founded_by_the_release(&SMALL.replace("--provers 1", "--provers 0"));
