@@ -70,6 +70,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [An auditor's own history](own-history.md)
 - [Restore from the store](restore-from-the-store.md)
 - [Upgrading to the store](upgrading-to-the-store.md)
+- [The bugs that the store closed](bugs-that-the-store-closed.md)
 - What the store replaced: [pins and the archive](pinned-batches.md), [backfill](backfill.md) and [the archive's room](archive-space.md)
 
 ## The exchange

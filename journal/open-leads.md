@@ -6,19 +6,13 @@ Six leads that could lose data or answer wrongly were followed up after `2124f31
 
 | Lead on availability | Ground |
 |---|---|
-| `data/archive/` gains a name for each batch, so a `keep_ms` or `history_days` of some weeks may fill an ext4 folder's index, unless the file system has `large_dir`. | By analogy with [the spool's folder](bugs/full-saved-folder-stops-the-spool.md). Not run. |
 | After every ledger disk was rolled back, a node that was being removed halted while four went on. | Seed 380 with `--members`, at `faa4ae0a`. Whether the halt is right is not known. |
 | A thief's evidence of a bad slice or bad assets may halt an auditor, and the Rust one even past the handover. | Read in the code. |
-| A node whose own log, tree or pins fill its disk within ten minutes waits out that time before its archive makes way. A restart begins the wait again, and for that time its own deltas may fill the disk too. | Read in the code. The same wait for another archive's deltas is [a known issue](bugs/archives-on-one-disk-stop-the-ledger.md). |
 | After `dismiss` of a relay that remembers a lost rejection, the next restart waits for it again. | Seen once. |
 | Two writers that race with the same ticket and rows can get `after_rejected` behind a saved batch. The batch is truly not saved. | Seen about 35 times in a run with 25 failovers, of which four were read. |
 | With a full worker, the first refusal still says "there is no leader yet". | Seen once. |
-| A base that is lost cannot be withdrawn, so `PinsFailing` may stay until its time is up. | Read in the code. |
-| `another_auditor_stands_in_for_it_only_with_a_history_that_has_no_gap` once waited in vain for an auditor's report. The pause between its looks at its history had no limit, and now has one of 30 s. | Seen in 1 of 42 runs, at a load average of 98. The cause is not confirmed, and the limit has no test. |
 | `a_restore_that_is_killed_at_any_rename_on_a_surviving_disk_keeps_as_much_when_run_again` once had `restore` exit 1 before it changed anything. | Seen once, while other clusters used the same ports. |
-| A ledger node that restarts again and again on a small archive gets one base for each start. | Read in the code. |
 | A relay's own damaged evidence is not mended from the same bytes under another member's name. | Seen once. |
-| `pin` can take over 20 s at round trips of 370 ms. | Seen in 18 of 19 tries under faults. |
 | Batches stalled for 3.5 s with no fault. | Seen in [one timed run](cost-of-the-fixes.md). |
 | One bad sector makes a node repair the readable headers after it again and again. | Seen in logs. |
 

@@ -14,4 +14,6 @@
 
 **Cost** Where no archive holds a day, there is one base a day and up to one for each start of a ledger node or worker. That is about eight pins where there was one. Each must leave as much room free as it takes.
 
-**Limits** If the archives drop a base's deltas on its own day and then get more room, or a larger relay, the next base still waits for the next day or a ledger node's restart. So it does if only relays had the room, and they lose their disks twice in a day: `testing/known/known-followers/second-lost-relay-of-a-day-gets-no-base.py`. The lists of deltas do not tell an emptied relay from one that made room. Feed servers would have to say why deltas went, which was not tried.
+**Limits** If the archives drop a base's deltas on its own day and then get more room, or a larger relay, the next base still waits for the next day or a ledger node's restart. So it does if only relays had the room, and they lose their disks twice in a day: `testing/known/known-followers/second-lost-relay-of-a-day-gets-no-base.py` at `2124f31e`. The lists of deltas do not tell an emptied relay from one that made room. Feed servers would have to say why deltas went, which was not tried.
+
+**Since fixed** by [the store](../bugs-that-the-store-closed.md): no relay has the only copy of anything, and there are no bases.

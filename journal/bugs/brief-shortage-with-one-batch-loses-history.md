@@ -10,6 +10,8 @@
 
 **Test** `crates/feed/tests/feed/disks.rs`: `a_disk_that_others_fill_for_minutes_costs_no_delta` and `a_restart_on_a_disk_that_others_nearly_fill_costs_no_delta`.
 
-**Cost** Two archives can again fill a small disk, and stop batches for up to ten minutes. So can one archive after a restart, if less is free than it writes in ten minutes: `testing/known/review-replica/restart-on-a-small-disk-stops-batches.py`, by a model that reviewed this fix.
+**Cost** Two archives can again fill a small disk, and stop batches for up to ten minutes. So can one archive after a restart, if less is free than it writes in ten minutes: `testing/known/review-replica/restart-on-a-small-disk-stops-batches.py` at `2124f31e`, by a model that reviewed this fix.
 
 **Limits** An archive that starts with no delta goes by the room that it finds, or it would fill a small disk at once. [A want of inodes](brief-want-of-inodes-loses-history.md) still costs deltas.
+
+**Since fixed** by [the store](../bugs-that-the-store-closed.md): a cache shrinks at once, which loses nothing.

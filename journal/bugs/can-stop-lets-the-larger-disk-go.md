@@ -14,4 +14,6 @@
 
 **Beside 0.3.0** A relay of that release lists nothing, and counted as a copy. Now it must give the oldest and the newest of the batches that only the leaving relay lists, or be upgraded first. The test is `a_relay_of_the_release_is_a_spare_only_if_it_has_the_old_batches`, in `crates/rootbook/tests/operations/upgrade.rs`.
 
-**Still open** A ledger node of 0.3.0 still counts as a copy, and so does a relay if the leaving one is of 0.3.0 too.
+**Left open** A ledger node of 0.3.0 still counts as a copy, and so does a relay if the leaving one is of 0.3.0 too.
+
+**Since fixed** by [the store](../bugs-that-the-store-closed.md): no node's disk has the only copy of a stored batch.

@@ -10,4 +10,6 @@
 
 **Test** `crates/follower/tests/auditor/damage.rs`, `an_open_auditor_judges_that_batch_from_a_pin_if_the_pieces_are_past_it`.
 
-**Still open** for a blind auditor, and for one that reaches only relays: `testing/known/known-followers/flipped-bit-stops-an-auditor-that-reaches-no-pin.py`. Pins are open, and relays do not pass them on, so that takes a new route. Relays would also need the right to read pins, and so books of any age. That was not tried.
+**Left open** for a blind auditor, and for one that reaches only relays: `testing/known/known-followers/flipped-bit-stops-an-auditor-that-reaches-no-pin.py` at `2124f31e`. Pins are open, and relays do not pass them on, so that takes a new route. Relays would also need the right to read pins, and so books of any age. That was not tried.
+
+**Since fixed** by [the store](../bugs-that-the-store-closed.md): relays give any auditor an older piece from there.

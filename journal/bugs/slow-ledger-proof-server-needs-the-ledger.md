@@ -14,4 +14,6 @@
 
 **Cost** On such a ledger, a proof server fetches each delta twice, and keeps about 700 whole. On any other, it asks the relays for their lists of deltas every 2 to 60 seconds.
 
-**Still open** An empty proof server needs the same deltas, and does not ask another for them. That was not tried.
+**Left open** An empty proof server needs the same deltas, and does not ask another for them. That was not tried.
+
+**Since fixed** by [the store](../bugs-that-the-store-closed.md): an empty proof server gets its pieces and deltas from there, through a relay.

@@ -14,4 +14,6 @@
 
 **Cost** A lost line goes unnoticed if both notes are damaged and an edit adds just as many characters to the retention, all between two starts.
 
-**Still open** If both are damaged and the lengths differ, nothing says what the node kept, and it does not start. `testing/known/limits/two-cut-notes-stop-a-node.py` shows it, and is expected to fail.
+**Left open** If both are damaged and the lengths differ, nothing says what the node kept, and it does not start. `testing/known/limits/two-cut-notes-stop-a-node.py` at `2124f31e` showed it.
+
+**Since fixed** by [the store](../bugs-that-the-store-closed.md): the retention is there, and nodes keep no notes.

@@ -1,6 +1,6 @@
 # Unpinned pins pile up where the archives hold less than a day
 
-**Open.** [The script](../../testing/known/review-replica/unpinned-pins-pile-up-on-a-small-archive.py) shows it.
+**Status:** fixed
 
 **Found by** a model that reviewed [the check in `unpin`](unpin-ends-a-pin-that-no-base-replaces.md), which brought the bug.
 
@@ -15,3 +15,5 @@
 - Let each node end a base whose next delta no archive has. That is the likely fix, but it is a new way to delete the only base, and there was no time to test it.
 
 **Meanwhile** A pin goes at once if it is unpinned after its deltas have gone. The manual now says how long the others stay.
+
+**Since fixed** by [the store](../bugs-that-the-store-closed.md): no batch depends on a pin, so it goes when it ends.
