@@ -120,7 +120,8 @@ fn settings(shell: &Shell) -> String {
         for table in printed.trim().split("\n\n") {
             let (heading, values) = table.split_once('\n').unwrap_or((table, ""));
             let depends_on_machine = |line: &&str| {
-                ["memory_mib ", "public_address "].iter().any(|name| line.starts_with(name))
+                let names = ["memory_mib ", "public_address ", "unpack_bytes "];
+                names.iter().any(|name| line.starts_with(name))
             };
             let values = values.lines().filter(|line| !depends_on_machine(line));
             let values = Vec::from_iter(values.map(|it| format!("`{}`", it.replace(" = ", "="))));
