@@ -2,26 +2,26 @@
 //! `docs/exchange.md` has the format.
 
 mod backlog;
+mod stored;
 
 use std::collections::VecDeque;
-use std::future::ready;
 use std::io::Read;
 use std::ops::RangeInclusive;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
-use std::pin::pin;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
 use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt, stream};
 use rootbook_books::{Mark, RowLines, StreamReader};
 use rootbook_client::folder::ClusterFolder;
 use rootbook_client::submit::{CloseTime, Kind, Outcome, SubmitterSettings};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{Exchange, OpenBatch};
 use backlog::Backlog;
+use stored::StoredIds;
 
 /// Twice what a ledger works on at once. Later batches wait unparsed.
 const PIPELINE_DEPTH: usize = 8;
@@ -31,7 +31,6 @@ const BACKLOG_MEMORY_BYTES: usize = 32 << 20;
 const PIPE_BYTES: usize = 1 << 20;
 /// How long an outage lasts before it is reported, and between reports.
 const OUTAGE_PERIOD: Duration = Duration::from_secs(10);
-const STORED_PERIOD: Duration = Duration::from_millis(500);
 /// How long a rejection waits for those of the batches behind it.
 const SETTLING_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -41,6 +40,8 @@ pub struct Stream {
     pub after: u64,
     /// Where input goes while the ledger is behind: the first of these that has room.
     pub spill_folders: Vec<PathBuf>,
+    /// Whether to give [`Event::Stored`], and to end well only once every batch is stored.
+    pub tells_stored: bool,
 }
 
 pub enum Event<'a> {
@@ -92,13 +93,7 @@ impl Stream {
         exchange.warm_up();
         let clock = self.cluster.platform().clock();
         let backlog = Backlog::of(input, started, clock, BACKLOG_MEMORY_BYTES, self.spill_folders)?;
-        let mut stored_ids = pin!(
-            stream::unfold(exchange.clone(), async |exchange| {
-                sleep(STORED_PERIOD).await;
-                Some((exchange.stored_id().await, exchange))
-            })
-            .filter_map(ready)
-        );
+        let mut stored = StoredIds::of(self.tells_stored.then(|| exchange.clone()));
         let mut pipeline = Pipeline {
             reader: StreamReader::new(self.cluster.max_rows()?),
             exchange,
@@ -123,10 +118,15 @@ impl Stream {
             }
             let Some(oldest) = pipeline.closed.front_mut() else {
                 match end {
+                    Some(End::AllSaved)
+                        if self.tells_stored && stored.last < Some(pipeline.highest_id) =>
+                    {
+                        tell(Event::Stored { id: stored.next().await });
+                    }
                     Some(end) => return Ok(end),
                     None => tokio::select! {
                         biased;
-                        Some(id) = stored_ids.next() => tell(Event::Stored { id }),
+                        id = stored.next() => tell(Event::Stored { id }),
                         block = backlog.next() => pipeline.take(block)?,
                     },
                 }
@@ -164,7 +164,7 @@ impl Stream {
                     }
                     report_at = Instant::now() + OUTAGE_PERIOD;
                 }
-                Some(id) = stored_ids.next() => tell(Event::Stored { id }),
+                id = stored.next() => tell(Event::Stored { id }),
                 block = backlog.next(), if wants_input => pipeline.take(block)?,
             }
         }

@@ -10,6 +10,7 @@ use rootbook_admin::stop_signal;
 use rootbook_exchange::Exchange;
 use rootbook_exchange::stream::{self, End, Event};
 use rootbook_protocol::BatchId;
+use serde_json::json;
 use tracing::Level;
 
 use super::ClusterFlag;
@@ -24,7 +25,7 @@ use crate::output::{Output, note_at, note_exchange_warnings};
   {"account": "1002", "asset": "BTC", "change": "0.25"}
   {"close": 42, "rows": 2, "closed_at": "2027-01-05T16:00:00.5Z"}
 
-Keep each batch until a line's `stored_id` has reached its id. Saved batches may be sent again."#)]
+Keep each batch until it is stored, as --stored or `status` tells. Saved batches may be sent again."#)]
 pub struct Stream {
     #[command(flatten)]
     cluster: ClusterFlag,
@@ -34,6 +35,9 @@ pub struct Stream {
     /// Where input waits during an outage [default: exchange/ in the cluster folder, or else TMPDIR]
     #[arg(long, value_name = "DIR")]
     spill: Option<PathBuf>,
+    /// Also print a line as more batches reach the store, and wait for the last before exiting
+    #[arg(long)]
+    stored: bool,
 }
 
 impl Stream {
@@ -75,19 +79,22 @@ impl Stream {
             cluster: self.cluster.open()?.into(),
             after: self.after.0,
             spill_folders,
+            tells_stored: self.stored,
         };
         let mut ending = Ending::AllSaved;
-        let mut stored_id = None;
         let tell = |event: Event| match event {
             Event::Decided { id, outcome, lines } => {
                 match Verdict::of(outcome, |reason| lines.explain(reason)) {
                     saved @ Verdict::Saved { .. } => {
-                        saved.print_with(BatchId(id), stored_id, output);
+                        saved.print(BatchId(id), output);
                     }
                     verdict => ending = Ending::NotSaved(BatchId(id), verdict),
                 }
             }
-            Event::Stored { id } => stored_id = Some(id),
+            Event::Stored { id } => {
+                let _the_writer_keeps_them =
+                    output.print(json!({ "stored_id": id }), format_args!("stored: up to id {id}"));
+            }
             Event::Outage { cause } => {
                 note_at(Level::WARN, format_args!("waiting for the ledger: {cause}"));
             }

@@ -183,11 +183,7 @@ impl Verdict {
 
     /// The exit code tells the outcome even if nothing can be printed.
     pub fn print(self, id: BatchId, output: Output) -> ExitCode {
-        self.print_with(id, None, output)
-    }
-
-    pub fn print_with(self, id: BatchId, stored_id: Option<u64>, output: Output) -> ExitCode {
-        let (code, outcome, mut text) = match &self {
+        let (code, outcome, text) = match &self {
             Self::Saved { batch, root } => {
                 (0, "saved", format!("id {id} is batch {batch}, root {root}"))
             }
@@ -204,12 +200,8 @@ impl Verdict {
             Self::Saved { batch, root } => (Some(batch), Some(root), None),
             Self::Rejected(reason) | Self::Unknown(reason) => (None, None, Some(reason)),
         };
-        let mut fields =
+        let fields =
             json!({ "outcome": outcome, "id": id, "batch": batch, "root": root, "reason": reason });
-        if let Some(stored_id) = stored_id {
-            fields["stored_id"] = stored_id.into();
-            text += &format!(", stored up to id {stored_id}");
-        }
         if let Err(error) = output.print(fields, format_args!("{outcome}: {text}")) {
             note(format_args!("{outcome}, but {error:#}"));
         }

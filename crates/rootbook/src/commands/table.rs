@@ -193,7 +193,7 @@ pub enum Operate {
     Dismiss(dismiss::Dismiss),
     /// Look for damage in a stopped node's data
     Check(check::Check),
-    /// Copy the store to a folder or a second bucket, or update or check the copy
+    /// Copy the store to a folder or bucket, or check a copy
     Backup(backup::Backup),
     /// Make new ledger nodes from the store or a backup. They end level with all that was published
     Restore(backup::Restore),

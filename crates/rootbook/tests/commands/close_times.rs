@@ -1,11 +1,11 @@
 //! A header's time is when the exchange closed its batch. It was once when the batch arrived, so
-//! after an outage `--at` and the daily pins gave books that lacked the backlog.
+//! after an outage `--at` gave books that lacked the backlog.
 
 use std::fs::File;
 use std::time::{Duration, UNIX_EPOCH};
 
 use jiff::{SignedDuration, Timestamp};
-use rootbook_protocol::{BatchId, BatchNumber, Digest};
+use rootbook_protocol::{BatchId, Digest};
 use serde_json::Value;
 
 use crate::shell::{Shell, eventually};
@@ -65,7 +65,7 @@ fn a_batch_that_is_written_again_because_it_is_not_whole_keeps_its_time() {
 }
 
 #[test]
-fn a_backlog_of_long_ago_keeps_its_times_and_has_a_pin_for_each_day() {
+fn a_backlog_of_long_ago_keeps_its_times_and_each_day_has_its_last_batch() {
     let shell = Shell::with_cluster(&format!("{SMALL} --closed-at 2020-03-01T09:00+09:00"));
     add(&shell, BatchId(1), "--closed-at 2020-03-01T12:00:00Z");
     add(&shell, BatchId(2), "--closed-at 2020-03-01T23:59:59.5Z");
@@ -77,7 +77,6 @@ fn a_backlog_of_long_ago_keeps_its_times_and_has_a_pin_for_each_day() {
     fill(&shell, BatchId(7), "", time("2020-03-03T03:00:00Z"));
     add(&shell, BatchId(8), "");
     let _up = shell.up();
-    eventually("genesis is pinned", || pinned(&shell) == [0]);
     shell.run("spool drain -c c s").succeeds();
 
     let closes = [
@@ -90,11 +89,12 @@ fn a_backlog_of_long_ago_keeps_its_times_and_has_a_pin_for_each_day() {
         "03T03:00:00",
         "03T03:00:00",
     ];
-    eventually("each day's last batch is pinned", || pinned(&shell) == [0, 2, 4, 7]);
     for (id, close) in (0..).zip(closes) {
         assert_eq!(time_of(&shell, BatchId(id)), time(&format!("2020-03-{close}Z")), "id {id}");
     }
-    assert_eq!(rebuilt(&shell, "--at 2020-03-02T00:00:00Z")["batch"], 2);
+    for (day, batch) in [(2, 2), (3, 4), (4, 7)] {
+        assert_eq!(rebuilt(&shell, &format!("--at 2020-03-0{day}T00:00:00Z"))["batch"], batch);
+    }
 }
 
 #[test]
@@ -114,16 +114,6 @@ fn a_late_file_does_not_redate_the_batches_behind_it_that_state_their_times() {
             "id {id}"
         );
     }
-}
-
-fn pinned(shell: &Shell) -> Vec<BatchNumber> {
-    let listed = shell.run("pins -c c --json").json(0);
-    listed["pins"]
-        .as_array()
-        .unwrap()
-        .iter()
-        .map(|pin| BatchNumber(pin["batch"].as_u64().unwrap()))
-        .collect()
 }
 
 #[test]

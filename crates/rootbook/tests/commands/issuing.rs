@@ -82,8 +82,7 @@ fn a_list_has_what_each_account_would_get_alone() {
 /// Behind a proxy, the default was the server's own address in plain HTTP. No server is called.
 #[test]
 fn no_link_sends_a_proof_key_to_a_page_in_plain_http() {
-    let shell =
-        Shell::with_cluster("--ledgers 1 --hosts prover=web.example,127.0.0.1 --behind-proxy");
+    let shell = Shell::with_cluster("--ledgers 1 --hosts web.example --behind-proxy");
     shell.run("link -c c 1001 BTC").fails_with("plain HTTP");
     shell.run("link -c c 1001 BTC --url https://web.example").succeeds();
 

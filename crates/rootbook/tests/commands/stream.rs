@@ -8,7 +8,7 @@ use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 use serde_json::{Value, json};
 
-use crate::shell::{BOOKS, Ran, Running, Shell, eventually};
+use crate::shell::{BOOKS, Ran, Running, Shell};
 
 const ALONE: &str = "--ledgers 1 --provers 0 --relays 0 --auditors 0";
 
@@ -318,16 +318,14 @@ fn a_writer_is_told_to_keep_its_batches_for_as_long_as_the_store_lacks_them() {
     let _up = shell.up();
     // A file where the batches' folder belongs stops their upload, and leaves the anchor alone.
     shell.write("c/store/recent", "");
-    let (stream, mut input) = shell.start_piped("stream -c c --after 0 --json");
-    let mut ids = 1..;
-    let mut next_stored_id = || {
-        input.write_all(leg(ids.next().unwrap(), 0).as_bytes()).unwrap();
-        serde_json::from_str::<Value>(&stream.next_line()).unwrap()["stored_id"].as_u64()
-    };
-    for _ in 0..8 {
-        assert!(next_stored_id() <= Some(0));
+    let (stream, mut input) = shell.start_piped("stream -c c --after 0 --stored --json");
+    assert_eq!(stream.next_line().trim(), r#"{"stored_id":0}"#);
+    for id in 1..=6 {
+        input.write_all(leg(id, 0).as_bytes()).unwrap();
+        expect_saved(&stream, id..=id);
         std::thread::sleep(Duration::from_millis(200));
     }
+    drop(input);
     std::fs::remove_file(shell.path("c/store/recent")).unwrap();
-    eventually("it hears that they are stored", || next_stored_id() >= Some(8));
+    while stream.next_line().trim() != r#"{"stored_id":6}"# {}
 }
