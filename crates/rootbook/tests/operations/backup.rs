@@ -92,6 +92,7 @@ fn a_split_ledger_is_backed_up_and_restored_with_each_part_where_it_belongs() {
     let workers = LEDGERS.map(|head| [1, 2].map(|number| format!("{head}-worker-{number}")));
     let (outliving, lost) = workers.as_flattened().split_first().unwrap();
     site.lose_ledger("old");
+    site.unstore_after(1);
     for name in lost {
         site.stop(name, Signal::KILL);
         site.rename(&format!("c/{name}"), &format!("old/{name}"));
@@ -246,6 +247,8 @@ pub fn tool(site: &Site, program: &str, arguments: &[&str]) -> String {
 fn a_read_only_backup_is_checked_and_restored_where_it_lies() {
     let site = with_stale_backup();
     site.lose_ledger("old");
+    // Or the store would give all, and the backup never be read.
+    fs::remove_dir_all(site.shell.path("c/store/kept/snapshots")).unwrap();
     tool(&site, "chmod", &["-R", "a-w", "b"]);
     let listing = || tool(&site, "find", &["b", "-printf", "%p %s %T@\n"]);
     let before = listing();

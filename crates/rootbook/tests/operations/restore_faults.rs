@@ -145,12 +145,27 @@ fn a_second_run_has_the_batches_of_a_disk_that_the_first_has_set_aside() {
 #[test]
 fn a_run_trusts_no_copy_that_a_killed_one_has_left() {
     let site = with_stale_backup();
+    let followers = ["relay-1", "prover-1", "auditor-1"];
+    stop(&site, &followers);
+    site.wait_until_stored();
+    stop(&site, &LEDGERS);
+    site.snapshot_store();
+    site.nodes().iter().for_each(|name| site.start(name));
+    site.wait_until_level();
+    stop(&site, &followers);
+    // A sound batch 4, which only the killed run's folder has.
+    site.pay(1);
+    site.wait_until_stored();
     site.lose_ledger("old");
-    site.unstore_after(1);
     for copy in ["c/.restoring/copy/data", "c/.restoring.discarded/copy"] {
-        fs::create_dir_all(site.shell.path(&format!("{copy}/archive"))).unwrap();
-        site.shell.write(&format!("{copy}/archive/000000000004.batch"), "of another history");
+        fs::create_dir_all(site.shell.path(copy)).unwrap();
+        site.copy("old/ledger-1/data/archive", copy);
+        site.copy("c/store", copy);
     }
+    site.put_store_back();
+    remove(&site, "c/exchange/seen");
+    site.set_saved(3);
+    followers.iter().for_each(|name| site.start(name));
     resume(&site, "");
 }
 
