@@ -365,6 +365,10 @@ impl Restore<'_> {
         };
         loop {
             let mut witnesses = self.gather(newest).await?;
+            if anchored.is_new {
+                // Only an anchor that has followed the ledger can make up for them.
+                witnesses.awaited.0.append(&mut witnesses.emptied.0);
+            }
             if anchored.is_all
                 && began.elapsed() >= SILENT_WITNESS_WAIT.min(self.restoring.patience / 2)
             {
@@ -379,8 +383,9 @@ impl Restore<'_> {
             reached!("restore: waits for witnesses");
             ensure!(
                 retry.again().await,
-                "{}. Any of them may have held a later header. {advice}, and run this again. Name those that are gone for good with --absent. A revoked auditor is one, since it cannot answer{}",
+                "{}. Any of them may have held a later header. {advice}, and run this again. Name those that are gone for good with --absent. A revoked auditor is one, since it cannot answer. If none of them has a later header, add --absent {}{}",
                 witnesses.awaited,
+                Vec::from_iter(witnesses.awaited.0.keys().cloned()).join(","),
                 self.cluster.authority_advice()?
             );
         }

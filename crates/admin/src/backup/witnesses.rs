@@ -28,6 +28,8 @@ pub struct Witnesses {
     pub positions: Vec<NodeStatus>,
     /// Those who may know of more, by the rule of a cold start.
     pub awaited: Awaited,
+    /// More of those, whose disks here were found empty. Waiting would bring no more from them.
+    pub emptied: Awaited,
     pub anchored: AnchoredBatches,
     /// Those whose disks have answered for them.
     pub stopped_relays: Vec<String>,
@@ -80,7 +82,6 @@ impl Witnesses {
         numbers.retain(|(name, _)| !absent.contains(name));
         let mut positions = status.nodes;
         positions.retain(|node| node.state != State::Down && !absent.contains(&node.name));
-        // Waiting longer would bring no more from a disk that was found empty, now or at the start.
         let is_emptied = |name: &String, why: Why| why == Why::Empty && stopped.contains_key(name);
         // The exchange may not show its header at the start.
         let at_start = Answers { shown: Knowledge::HasNone, ..answers.clone() };
@@ -90,7 +91,8 @@ impl Witnesses {
         };
         let reach = [Reach::Audited, Reach::Followed].into_iter().find(awaits_no_such);
         let mut awaited = rule.awaited(&answers);
-        awaited.0.retain(|name, why| !is_emptied(name, *why));
+        let emptied =
+            Awaited(awaited.0.extract_if(.., |name, why| is_emptied(name, *why)).collect());
         let relays = rule.roster.with_role(Role::Relay).map(|relay| relay.name.clone());
         let has_header = |name: &String| matches!(stopped.get(name), Some(Knowledge::Has(_)));
         Ok(Self {
@@ -98,6 +100,7 @@ impl Witnesses {
             numbers,
             positions,
             awaited,
+            emptied,
             anchored: AnchoredBatches::default(),
             stopped_relays: relays.filter(has_header).collect(),
             reach: reach.unwrap_or(Reach::Unfollowed),

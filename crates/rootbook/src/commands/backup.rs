@@ -207,6 +207,7 @@ impl Restore {
             return output.print(drilled, text);
         }
         let source = if restoring.backup.is_some() { "a backup" } else { "a store" };
+        let absent = Vec::from_iter(restoring.absent.iter().cloned()).join(",");
         let restored = cluster.restore(restoring).await?;
         let section = cluster.store_section()?;
         let base = section.base(cluster.path());
@@ -222,6 +223,12 @@ impl Restore {
             restored.backup_batch,
             restored.ledgers.join(", ")
         );
+        if !absent.is_empty() {
+            text += &format!(
+                "\nIf the ledger nodes then wait for witnesses, run: rootbook dismiss -c {} {absent}",
+                self.cluster.path.display()
+            );
+        }
         if !restored.ids_only_in_log.is_empty() {
             let ids = Vec::from_iter(restored.ids_only_in_log.iter().map(BatchId::to_string));
             text += &format!(

@@ -9,7 +9,7 @@ use rootbook_protocol::BatchId;
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::backup::{back_up, damage, tool};
+use crate::backup::{back_up, damage, tool, with_stale_backup};
 use crate::shell::{Shell, eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
 
@@ -24,6 +24,8 @@ fn stream(site: &Site, ids: RangeInclusive<u64>) {
     for id in ids.clone() {
         let close = json!({ "close": id, "rows": 1 });
         writeln!(input, "{}\n{row}\n{close}", json!({ "open": id })).unwrap();
+    }
+    for _ in ids.clone() {
         while !stream.next_line().contains("\"saved\"") {}
     }
     site.set_saved(*ids.end());
@@ -121,17 +123,32 @@ fn on_a_stopped_machine_each_followers_disk_shows_that_the_store_went_back() {
     site.assert_sound();
 }
 
+/// The new anchor knows of no batch, so nothing shows how old the backup is.
+#[test]
+fn emptied_disks_do_not_vouch_for_a_backup_when_the_store_is_lost_too() {
+    let site = with_stale_backup();
+    wipe(&site, &site.nodes());
+    fs::remove_dir_all(site.shell.path("c/store")).unwrap();
+    fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
+    site.shell.run("anchor found -c c --lost").succeeds();
+    let names = "auditor-1,prover-1,relay-1";
+    site.shell.run("restore -c c b --timeout 1").fails_with(&format!("add --absent {names}"));
+    let said = site.shell.run(&format!("restore -c c b --absent {names}")).succeeds();
+    assert!(said.contains(&format!("rootbook dismiss -c c {names}")), "{said}");
+}
+
 /// One that was 1,720 batches old was once refused.
 #[test]
 fn an_old_backup_and_the_files_since_refill_a_lost_store() {
-    let site = Site::running(SMALL);
+    let site = Site::running(&format!("{SMALL} --ledgers 1"));
+    let servers = ["ledger-1", "relay-1", "prover-1"];
     let shell = &site.shell;
     site.pay(1);
     shell.run("pin -c c --batch 1 --keep 7years").succeeds();
     back_up(&site);
     stream(&site, 2..=1721);
     site.wait_until_level();
-    wipe(&site, &SERVERS);
+    wipe(&site, &servers);
     // Only the anchor is left, as when it has a bucket of its own.
     for folder in ["recent", "kept", "forever"] {
         fs::remove_dir_all(shell.path(&format!("c/store/{folder}"))).unwrap();
@@ -145,7 +162,7 @@ fn an_old_backup_and_the_files_since_refill_a_lost_store() {
     assert_eq!(shell.run(&line).json(0)["batch"], 1721);
     shell.run("backup -c c b --offline").succeeds();
     assert_eq!(shell.run("backup b --verify --json").json(0)["batch"], 1721);
-    SERVERS.iter().for_each(|name| site.start(name));
+    servers.iter().for_each(|name| site.start(name));
     site.assert_sound();
     assert_eq!(shell.run("pins -c c --json").json(0)["pins"][0]["batch"], 1);
 }
