@@ -29,6 +29,7 @@ way, by reading its disk. `restore` does that when all of these hold:
 - The follower's own folder is here, with its key. Other firms' auditors must still answer or be named.
 
 A header on such a disk counts as a witness's, and a relay's deltas are used. A disk with no data has nothing to say, and the new nodes are told not to wait for it either.
+With an anchor that replaces a lost one, nothing shows how old a backup is, so such disks must be named.
 
 **It assumes** that each of those followers kept its data in `DIR/NAME/data`, and did not run from a copy of its folder or with `--data`. It also assumes that the store did not go back
 *while* every disk and `exchange/seen` were lost or went back too. If the store went back and the later headers are only elsewhere, such as in users' receipts, the history forks.
@@ -45,8 +46,22 @@ A header on such a disk counts as a witness's, and a relay's deltas are used. A 
 | What is read back? | What the newest root rests on, which is mended if need be. `--verify` and `--mend` read everything. | Everything in each run: 330 TB. |
 | How do the metrics know? | The run posts to a ledger node, which notes the running time in the policy. That makes at most one edition for each tick. | A gauge in memory, which a restart forgets. A file for an exporter, which needs one more program. |
 
-Blocks are checked by their checksums on the way. Only `--verify` holds all of them against signed headers. A damaged large block in the source stops a first backup, and holds back a later
-one's policy, until it is mended or the floor passes it.
+Blocks are checked by their checksums on the way. Only `--verify` holds all of them against signed headers. A damaged large block in the source fails a run once the rest is copied.
+It holds back an existing copy's policy until it is mended or the floor passes it. A first copy has nothing to lose, so it takes the policy, and notes the name in `owed/`.
+
+## A store that went on without its backup
+
+`anchor found --lost` refills a store from the disks, or records a gap. The backup then has more than the store, under another policy.
+
+| Option | Verdict |
+|---|---|
+| Refuse to refill without a flag | It breaks a released command, and is no help to one who finds the backup a day later. |
+| Replace the store's editions with the backup's | They are written once, and holds made since would go. |
+| One more edition, `Regain`, after the objects | Chosen. It is the only command that keeps more names than before, so only `restore` gives it, with the ledger stopped. |
+
+The backup's runs stay as they are, and the store's carry on from them. The keeper merges again from where the backup had got, which needs the own objects of all later batches. Those last eight days.
+After that, or if the store has early batches that the backup lacks, only holds with a snapshot or a kept batch come back, and `restore` names the batches that stay in the backup alone.
+A block that ended at the gap has the name of the whole one, so it is removed first. A bucket's lock refuses that, and the restore then has to leave the backup out.
 
 ## Times
 

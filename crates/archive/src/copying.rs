@@ -3,6 +3,10 @@
 //! Each object is written after those that it relies on, and the policy after them all. Only then is
 //! the copy swept. So a pass that fails or is killed leaves all that the copy had, and the copy's own
 //! policy says where the next one starts.
+//!
+//! Damage in the source that no other object makes up for fails a pass only after it has copied the rest.
+
+mod regaining;
 
 use std::collections::HashSet;
 use std::ops::{Range, RangeInclusive};
@@ -29,6 +33,8 @@ const PARTS_AT_ONCE: usize = 4;
 const PAGE_NAMES: usize = 1000;
 /// How far back a first pass looks for late cosignatures: 48 days at two batches a second.
 const LATE_BATCHES: u64 = 64 * Level::Large.batches();
+/// Has an object for each name that the copy's policy relies on, and that the source could not give.
+const OWED: &str = "owed/";
 
 /// The first pass compares all since the copy's last large block. Later ones look only at the newest
 /// batches, so [look back](Self::look_back) every hour or so.
@@ -64,8 +70,9 @@ impl Copier {
             let source = self.from.current().await?;
             match self.pass_under(&source).await {
                 // It may have been swept meanwhile.
-                Err(HistoryError::Missing(name))
-                    if source.policy.keeps(name)
+                Err(failure)
+                    if let Some(name) = failure.missing()
+                        && source.policy.keeps(name)
                         && !self.from.current().await?.policy.keeps(name) => {}
                 answer => return answer,
             }
@@ -80,7 +87,7 @@ impl Copier {
 
     fn begin<'a>(&'a self, source: &'a Kept) -> Pass<'a> {
         let to = self.to.unfounded(source.store.slicing);
-        Pass { history: &self.from, source, to, progress: Mutex::default() }
+        Pass { history: &self.from, source, to, doubted: Vec::new(), progress: Mutex::default() }
     }
 
     async fn pass_under(&mut self, source: &Kept) -> Result<Copied, HistoryError> {
@@ -103,22 +110,26 @@ impl Copier {
 
         let packed = source.last_packed().await?;
         let last = source.last_batch().await?;
-        pass.bases().await?;
         if self.packed.is_none() {
-            for batches in source.policy.bare_deltas() {
-                pass.own_objects(batches.clone(), Need::Optional).await?;
-            }
+            pass.owed().await?;
+            pass.bare_deltas().await?;
         }
-        for run in source.policy.runs() {
-            let end = run.last.unwrap_or(packed);
-            for large in run.spans(Level::Large, run.base.max(since) + 1..=end) {
-                pass.changes(large, large.first.max(since + 1)..=large.last.min(end)).await?;
-            }
-            pass.snapshots(run.base.max(merged), end).await?;
-        }
+        // What follows a lost base would hide the newest batch that an earlier copy can rebuild.
+        pass.bases(if copy.is_some() { Need::Required } else { Need::Lasting }).await?;
+        pass.packed(since, merged, packed).await?;
         let newest = pass.unpacked(packed, last).await?;
         pass.listed(since.saturating_sub(late)).await?;
 
+        let lost = pass.progress.lock().lost.clone();
+        for Lost { name, failure, .. } in lost.iter().filter(|lost| !lost.was_owed) {
+            if copy.is_some() {
+                // Under its older policy, the copy may have the same history in other objects.
+                return Err(failure.clone());
+            }
+            let note = failure.to_string().into();
+            let _or_by_a_killed_pass =
+                pass.to.objects.create(&format!("{OWED}{name}"), note).await?;
+        }
         // The newest goes first, since those before it may rely on what the source has swept.
         let first_new = copy.map_or(0, |copy| copy.edition + 1);
         pass.editions(source.edition.max(first_new)..source.edition + 1).await?;
@@ -127,6 +138,10 @@ impl Copier {
         let copy = self.to.current().await?;
         if self.packed.is_none() || copy.edition >= first_new {
             Sweeper::default().sweep(&copy.store, &copy.policy).await?;
+        }
+        if let Some(first) = lost.first() {
+            let first = Box::new(first.failure.clone());
+            return Err(HistoryError::CopiedAllBut { count: lost.len(), first });
         }
         self.packed = Some(packed);
         Ok(Copied { newest: copy.claimed_published(newest).await?, objects, passed_over })
@@ -152,13 +167,24 @@ impl Kept {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Need {
     Required,
+    /// Nothing else has its history, but what comes after it is of use without it.
+    Lasting,
     /// It may not be made yet, and other objects have the same history.
     Optional,
+}
+
+#[derive(Clone)]
+struct Lost {
+    name: Name,
+    failure: HistoryError,
+    /// The copy's policy already does without it.
+    was_owed: bool,
 }
 
 #[derive(Default)]
 struct Progress {
     objects: u64,
+    lost: Vec<Lost>,
     passed_over: Vec<HistoryError>,
     /// The lengths of the asset lists that the copy is known to have.
     asset_lists: HashSet<u32>,
@@ -168,6 +194,8 @@ struct Pass<'a> {
     history: &'a History,
     source: &'a Kept,
     to: HistoryStore,
+    /// The copy's objects for these batches may be damaged, so each is copied again.
+    doubted: Vec<RangeInclusive<BatchNumber>>,
     progress: Mutex<Progress>,
 }
 
@@ -192,19 +220,64 @@ impl Pass<'_> {
             headers.into_iter().find(|signed| signed.header.batch == batch)
         };
         match theirs {
-            None => Err(HistoryError::Behind(format!("batch {batch}"))),
-            Some(theirs) if own.is_none_or(|own| own.header == theirs.header) => Ok(()),
-            Some(theirs) => Err(HistoryError::OtherHeader(Box::new(theirs))),
+            None => return Err(HistoryError::Behind(format!("batch {batch}"))),
+            Some(theirs) if own.is_none_or(|own| own.header == theirs.header) => {}
+            Some(theirs) => return Err(HistoryError::OtherHeader(Box::new(theirs))),
+        }
+        let source = &self.source.policy;
+        let only_copied = copy.policy.batches_not_in(source, batch);
+        if let Some(gap) = only_copied.iter().find(|gap| *gap.end() >= source.floor()) {
+            return Err(HistoryError::Behind(format!("batch {}", gap.start())));
+        }
+        // The blocks at the edge of a gap have the same names as whole ones.
+        match source.batches_not_in(&copy.policy, batch).first() {
+            Some(gap) => Err(HistoryError::Behind(format!("gap at batch {}", gap.start()))),
+            None => Ok(()),
         }
     }
 
+    async fn owed(&self) -> Result<(), HistoryError> {
+        for note in self.to.objects.list(OWED, None, usize::MAX).await? {
+            if let Some(name) = note.strip_prefix(OWED).and_then(Name::parse) {
+                self.offer_if_lacking(name, Need::Lasting).await?;
+            }
+        }
+        self.progress.lock().lost.iter_mut().for_each(|lost| lost.was_owed = true);
+        Ok(())
+    }
+
+    async fn bare_deltas(&self) -> Result<(), HistoryError> {
+        for batches in self.source.policy.bare_deltas() {
+            self.own_objects(batches.clone(), Need::Optional).await?;
+        }
+        Ok(())
+    }
+
+    /// Up to `packed`, the changes after `since` and the snapshots after `merged`.
+    async fn packed(
+        &self,
+        since: BatchNumber,
+        merged: BatchNumber,
+        packed: BatchNumber,
+    ) -> Result<(), HistoryError> {
+        for run in self.source.policy.runs() {
+            let end = run.last.unwrap_or(packed);
+            for large in run.spans(Level::Large, run.base.max(since) + 1..=end) {
+                self.changes(large, large.first.max(since + 1)..=large.last.min(end)).await?;
+            }
+            self.snapshots(run.base.max(merged), end).await?;
+        }
+        Ok(())
+    }
+
     /// The snapshots that nothing else could give again.
-    async fn bases(&self) -> Result<(), HistoryError> {
+    async fn bases(&self, need: Need) -> Result<(), HistoryError> {
         let policy = &self.source.policy;
         let held = policy.holds().map(|(batch, _)| batch).filter(|&batch| batch < policy.floor());
         let bases: Vec<_> = policy.runs().iter().map(|run| run.base).chain(held).collect();
         for batch in bases {
-            self.snapshot(Layer::Snapshot(Life::Lasting, batch), Need::Required).await?;
+            self.offer_if_lacking(Name::Manifest(Layer::Snapshot(Life::Lasting, batch)), need)
+                .await?;
         }
         Ok(())
     }
@@ -214,14 +287,14 @@ impl Pass<'_> {
         while batch <= last {
             let lasts = batch % Level::Large.batches() == 0;
             let life = if lasts { Life::Lasting } else { Life::Interim };
-            self.snapshot(Layer::Snapshot(life, batch), self.once_merged(batch)).await?;
+            let name = Name::Manifest(Layer::Snapshot(life, batch));
+            self.offer_if_lacking(name, self.once_merged(batch)).await?;
             batch += SNAPSHOT_BATCHES;
         }
         Ok(())
     }
 
-    async fn snapshot(&self, layer: Layer, need: Need) -> Result<(), HistoryError> {
-        let name = Name::Manifest(layer);
+    async fn offer_if_lacking(&self, name: Name, need: Need) -> Result<(), HistoryError> {
         if self.source.policy.keeps(name) && !self.to.has(name).await? {
             self.offer(name, need).await?;
         }
@@ -229,7 +302,7 @@ impl Pass<'_> {
     }
 
     fn once_merged(&self, batch: BatchNumber) -> Need {
-        if batch <= self.source.policy.merged() { Need::Required } else { Need::Optional }
+        if batch <= self.source.policy.merged() { Need::Lasting } else { Need::Optional }
     }
 
     /// All that holds the changes of `batches`, which are whole small spans of `large`.
@@ -254,7 +327,7 @@ impl Pass<'_> {
             for span in spans {
                 let has_fronts = !(unfronted.iter().filter_map(|name| name.batch()))
                     .any(|batch| span.batches().contains(&batch));
-                let is_copied = has_fronts
+                let is_copied = (has_fronts || self.once_merged(large.last) == Need::Lasting)
                     && (!lacking.contains(&name(&span))
                         || self.offer(name(&span), self.once_merged(large.last)).await?);
                 if is_copied {
@@ -336,7 +409,10 @@ impl Pass<'_> {
             }
             after = page.pop().expect("the page is full");
         }
-        names.retain(|name| !held.contains(&name.to_string()));
+        let is_doubted = |batch| self.doubted.iter().any(|batches| batches.contains(&batch));
+        names.retain(|name| {
+            !held.contains(&name.to_string()) || name.batch().is_some_and(is_doubted)
+        });
         Ok(names)
     }
 
@@ -351,7 +427,14 @@ impl Pass<'_> {
 
     /// False if the source has no sound copy, and need not.
     async fn offer(&self, name: Name, need: Need) -> Result<bool, HistoryError> {
+        if self.progress.lock().lost.iter().any(|lost| lost.name == name) {
+            return Ok(false);
+        }
         match self.copy(name).await {
+            Err(failure) if need == Need::Lasting && failure.is_of_one_object() => {
+                self.progress.lock().lost.push(Lost { name, failure, was_owed: false });
+                Ok(false)
+            }
             Err(failure) if need == Need::Optional && failure.is_of_one_object() => {
                 if failure != HistoryError::Missing(name) {
                     self.progress.lock().passed_over.push(failure);

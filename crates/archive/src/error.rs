@@ -30,6 +30,9 @@ pub enum HistoryError {
     /// Nothing was copied.
     #[error("the source lacks the copy's {0}, so it was put back, or restored to an earlier state")]
     Behind(String),
+    /// The copy has its policy, and is of use for all that does not rest on these.
+    #[error("all is copied but {count} of the objects that nothing else can give. First, {first}")]
+    CopiedAllBut { count: usize, first: Box<Self> },
     /// What was passed in, or put together from sound objects, is not what the header binds.
     #[error("{0} does not match the signed header")]
     Mismatch(String),
@@ -43,6 +46,14 @@ impl HistoryError {
     /// Whether another object may have the same history.
     pub(crate) fn is_of_one_object(&self) -> bool {
         matches!(self, Self::Missing(_) | Self::Damaged { .. })
+    }
+
+    pub(crate) fn missing(&self) -> Option<Name> {
+        match self {
+            Self::Missing(name) => Some(*name),
+            Self::CopiedAllBut { first, .. } => first.missing(),
+            _ => None,
+        }
     }
 
     pub(crate) fn object(&self) -> Option<Name> {

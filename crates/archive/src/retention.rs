@@ -2,6 +2,9 @@
 //!
 //! A name that a policy does not keep is kept by no later policy. So a process with an old policy,
 //! or an old ledger, removes too little and never too much. See `journal/retention-policy.md`.
+//! The one exception is [`Command::Regain`], which is given only while nothing sweeps.
+
+mod regaining;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -98,6 +101,12 @@ pub enum Command {
     RaiseFloor {
         to: BatchNumber,
         snapshots: BTreeSet<BatchNumber>,
+    },
+    /// Takes back the holds, retention and batches of a backup that ends at `last`. The proposer is a
+    /// restore, which has copied their objects.
+    Regain {
+        backup: Box<Policy>,
+        last: BatchNumber,
     },
 }
 
@@ -229,6 +238,7 @@ impl Policy {
             }
             Command::Merged { to, .. } => return Err(Refusal::NotNext(to)),
             Command::RaiseFloor { to, ref snapshots } => self.raise_floor(to, snapshots)?,
+            Command::Regain { ref backup, last } => self.regain(backup, last)?,
         }
         let replaced = self.newest_aged(OWN_OBJECTS_MS).unwrap_or_default().min(self.merged);
         self.own_objects_floor = self.own_objects_floor.max(replaced).max(self.floor());

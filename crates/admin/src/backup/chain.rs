@@ -37,6 +37,8 @@ pub struct Chain {
     store: History,
     overlay: Arc<Overlay>,
     has_backup: bool,
+    /// The backup, if it is a copy of a store.
+    copy: Option<History>,
     keyring: Keyring,
     newest: Arc<Published>,
 }
@@ -81,7 +83,9 @@ impl Chain {
         let (host, scratch) = scratch(&**cluster.platform(), scratch_folder).await?;
         let store = cluster.history()?.patient();
         let mut layers = vec![(scratch, Gives::All), (store.objects().clone(), Gives::All)];
+        let mut copy = None;
         if let Some(Held::Copy(backup)) = backup {
+            copy = Some(backup.patient());
             let is_later = has_later_policy(backup, &store).await?;
             let gives = if is_later { Gives::All } else { Gives::NoPolicy };
             layers.push((backup.objects().clone(), gives));
@@ -103,7 +107,8 @@ impl Chain {
             headers::keys_up_to(&kept, own_keys(cluster, &trust)?, &newest.signed).await?;
         let has_backup = backup.is_some();
         let cluster = cluster.clone();
-        let mut chain = Self { host, kept, cluster, store, overlay, has_backup, keyring, newest };
+        let mut chain =
+            Self { host, kept, cluster, store, overlay, has_backup, copy, keyring, newest };
         chain.read_on().await?;
         Ok(chain)
     }
@@ -227,7 +232,7 @@ impl Chain {
         let whole = History::new(self.overlay.clone(), self.newest.header().ledger);
         let mut copier = Copier::new(whole, self.store.clone());
         if if_founded(&self.store).await?.is_none() {
-            return Ok(copier.pass().await.map(drop)?);
+            return copy_what_is_sound(&mut copier).await;
         }
         let mut names = self.overlay.used_beside(self.store.objects());
         names.retain(|&name| self.kept.policy.keeps(name));
@@ -237,7 +242,7 @@ impl Chain {
             copier.mend(name).await?;
         }
         if self.has_backup {
-            copier.pass().await?;
+            copy_what_is_sound(&mut copier).await?;
         }
         for name in names {
             match copier.mend(name).await {
@@ -246,8 +251,27 @@ impl Chain {
                 answer => answer?,
             }
         }
+        let Some(copy) = self.copy.clone() else { return Ok(()) };
+        let regained = Copier::new(copy, self.store.clone()).regain().await.context(
+            "cannot take back the backup's holds and older batches. To go on without them, leave it out",
+        )??;
+        for batches in regained {
+            let (first, last) = batches.into_inner();
+            tracing::warn!(
+                "the store has gone on too long to take back batches {first} to {last}: keep the backup, which alone has them"
+            );
+        }
         Ok(())
     }
+}
+
+/// The newest entries have been checked, so what is lost of the past must not keep the ledger down.
+async fn copy_what_is_sound(copier: &mut Copier) -> Result<()> {
+    match copier.pass().await {
+        Err(loss @ HistoryError::CopiedAllBut { .. }) => tracing::warn!("{loss}"),
+        copied => _ = copied?,
+    }
+    Ok(())
 }
 
 pub fn own_keys(cluster: &Cluster, trust: &Trust) -> Result<Keyring> {

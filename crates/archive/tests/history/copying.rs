@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use rootbook_archive::{
-    Command, Copier, Document, History, HistoryError, Layer, Life, Name, Policy, Sweeper,
+    Command, Copier, Document, History, HistoryError, Layer, Level, Life, Name, Policy, Run,
+    Sweeper,
 };
 use rootbook_model::LEDGER;
 use rootbook_objects::{Faults, MemoryStore};
@@ -171,4 +172,85 @@ async fn damage_is_not_copied_and_a_policy_that_relies_on_it_sweeps_nothing() {
     copier(&source, &copy).mend(part).await.unwrap();
     let kept = history(&copy).current().await.unwrap();
     ledger.check(&kept.store, kept.policy.newest_run(), 9).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_first_copy_takes_all_but_a_damaged_large_block_and_fails_until_it_has_that() {
+    let ledger = Ledger::around_the_bound(6, 1, 30);
+    let source = young(&ledger).await;
+    ledger.write_everything(&ledger.open(source.objects())).await;
+    let merged = Command::Merged { from: ledger.run.base, to: BOUND };
+    let kept = history(&source).change(&merged).await.unwrap().unwrap();
+    Sweeper::default().sweep(&kept.store, &kept.policy).await.unwrap();
+    let sound = source.contents();
+    let part = Name::Part(Layer::Block(Level::Large, ledger.run.base + 1), 0).to_string();
+    source.damage(&part);
+
+    let copy = MemoryStore::new(2);
+    for held in [BOUND + 1, BOUND + 2] {
+        history(&source).change(&Command::Hold { batch: held, term: None }).await.unwrap().unwrap();
+        let failure = copier(&source, &copy).pass().await.err().unwrap();
+        assert!(failure.to_string().contains(&part), "{failure}");
+        assert_eq!(newest(&ledger, &copy).await, ledger.last());
+        assert_eq!(history(&copy).current().await.unwrap().policy.holds().last().unwrap().0, held);
+    }
+    source.overwrite(&part, sound[&part].clone());
+    copier(&source, &copy).pass().await.unwrap();
+    let copied = copy.contents();
+    assert!(sound.iter().all(|(name, bytes)| copied[name] == bytes));
+}
+
+/// As when the disks have refilled a lost store from `base` on, and the keeper has packed that.
+async fn founded_again(ledger: &Ledger, base: BatchNumber) -> MemoryStore {
+    let later = Ledger { run: Run::new(base, None), batches: ledger.batches.clone() };
+    let store = young(&later).await;
+    later.write_everything(&later.open(store.objects())).await;
+    if base < BOUND {
+        let merged = Command::Merged { from: base, to: BOUND };
+        let kept = history(&store).change(&merged).await.unwrap().unwrap();
+        Sweeper::default().sweep(&kept.store, &kept.policy).await.unwrap();
+    }
+    store
+}
+
+#[tokio::test]
+async fn a_store_that_was_founded_again_takes_back_a_backups_batches_and_holds() {
+    let ledger = Ledger::around_the_bound(7, 1, 30);
+    let backup = young(&ledger).await;
+    let end = ledger.run.base + 10;
+    history(&backup).change(&Command::Hold { batch: end - 8, term: None }).await.unwrap().unwrap();
+    for base in [end - 5, end - 4, end - 1, end, end + 1, BOUND + 3] {
+        let store = founded_again(&ledger, base).await;
+        for _ in 0..2 {
+            assert_eq!(copier(&backup, &store).regain().await, Ok(Ok(Vec::new())));
+        }
+        let kept = history(&store).current().await.unwrap();
+        Sweeper::default().sweep(&kept.store, &kept.policy).await.unwrap();
+        assert_eq!(Vec::from_iter(kept.policy.holds()), [(end - 8, None)]);
+        assert_eq!(kept.policy.runs().len(), if base <= end { 1 } else { 2 });
+        assert_eq!(kept.last_packed().await.unwrap(), BOUND + 64);
+        for batch in ledger.run.base.through(ledger.last()) {
+            match kept.policy.run_of(batch) {
+                Some(run) => ledger.check_batch(&kept.store, run, batch).await.unwrap(),
+                None => assert!(end < batch && batch < base),
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_hold_below_a_backups_floor_is_taken_back_too() {
+    let ledger = Ledger::around_the_bound(8, 1, 30);
+    let backup = young(&ledger).await;
+    age(&ledger, &backup).await;
+    for base in [HELD + 5, BOUND + 5] {
+        let store = founded_again(&ledger, base).await;
+        assert_eq!(copier(&backup, &store).regain().await, Ok(Ok(Vec::new())));
+        let kept = history(&store).current().await.unwrap();
+        Sweeper::default().sweep(&kept.store, &kept.policy).await.unwrap();
+        for batch in base.min(BOUND).through(ledger.last()).chain([HELD]) {
+            let run = kept.policy.run_of(batch).unwrap();
+            ledger.check_batch(&kept.store, run, batch).await.unwrap();
+        }
+    }
 }

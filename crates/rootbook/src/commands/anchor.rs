@@ -52,6 +52,12 @@ impl Anchor {
                 cluster.path.join(name).join("node.toml").display()
             )
         }));
+        if lost && report.fields.contains_key("runs") {
+            report.lines.push(format!(
+                "If you have a backup, first run `rootbook restore -c {} BACKUP`, which brings back its holds, retention and older batches.",
+                cluster.path.display()
+            ));
+        }
         let last_step = match (report.fields.contains_key("runs"), places.store) {
             (false, _) => {
                 "The store has no history. Run `rootbook restore` with a backup, or for an earlier release `rootbook upgrade`."

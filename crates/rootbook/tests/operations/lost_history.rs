@@ -7,6 +7,7 @@ use rustix::process::Signal;
 use serde_json::json;
 use tokio::runtime::Runtime;
 
+use crate::backup::back_up;
 use crate::shell::{Shell, eventually};
 use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
 use crate::stores::{start_ledger, stop_ledger};
@@ -34,14 +35,59 @@ fn a_store_that_is_gone_is_filled_from_the_disks() {
     assert_stores_the_next(&site);
 }
 
-#[test]
-fn a_hole_that_no_disk_can_fill_becomes_a_gap_and_the_anchor_stays() {
+fn with_small_caches() -> Site {
     let shell = Shell::with_cluster(&SMALL.replace("--relays 1", "--relays 0"));
     LEDGERS.iter().for_each(|name| shell.configure(name, FORGETFUL));
     shell.configure("prover-1", "settings.replica.store.retained_versions = 3");
-    let site = Site::run_by(THIS_BUILD, shell);
+    Site::run_by(THIS_BUILD, shell)
+}
+
+fn assert_restore_brings_back_every_batch(site: &Site) {
+    site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    site.shell.run("restore -c c b").succeeds();
+    site.nodes().iter().for_each(|name| site.start(name));
+    assert_stores_the_next(site);
+    for batch in 0..=site.saved() {
+        let books = site.shell.run(&format!("totals -c c --offline --json --batch {batch}"));
+        assert_eq!(books.json(0)["totals"][0]["total"], format!("{}.5", batch + 2));
+    }
+    site.shell.run("backup -c c new").succeeds();
+    site.shell.run("backup new --verify").succeeds();
+}
+
+#[test]
+fn a_backup_gives_its_holds_and_older_batches_to_a_store_that_the_disks_have_refilled() {
+    let site = with_small_caches();
+    let shell = &site.shell;
+    site.pay(3);
+    shell.run("pin -c c --batch 2 --keep 7years").succeeds();
+    shell.run("retention -c c --keep 10years").succeeds();
+    let retention = shell.run("retention -c c --json").json(0);
+    pay_until_forgotten(&site, &LEDGERS, 3);
+    back_up(&site);
+    site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    fs::remove_dir_all(shell.path("c/store")).unwrap();
+
+    shell.run("restore -c c b").fails_with("anchor found --lost");
+    let said = shell.run("anchor found -c c --lost").succeeds();
+    assert!(said.contains("Gap: "), "{said}");
+    site.nodes().iter().for_each(|name| site.start(name));
+    assert_stores_the_next(&site);
+    shell.run(&format!("pin -c c --batch {}", site.saved())).succeeds();
+    let held = json!([2, site.saved()]);
+    shell.run("backup -c c b").fails_with("b is left as it is");
+    assert_restore_brings_back_every_batch(&site);
+    let pins = shell.run("pins -c c --json").json(0);
+    assert_eq!(json!([pins["pins"][0]["batch"], pins["pins"][1]["batch"]]), held);
+    assert_eq!(shell.run("retention -c c --json").json(0), retention);
+}
+
+#[test]
+fn a_hole_that_no_disk_can_fill_becomes_a_gap_until_a_backup_fills_it() {
+    let site = with_small_caches();
     site.pay(70);
     pay_until_forgotten(&site, &LEDGERS, 2);
+    back_up(&site);
     let block = site.shell.path("c/store/recent/small-blocks/000000/000/001");
     eventually("the first block is made", || block.join("manifest").exists());
     site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
@@ -57,4 +103,7 @@ fn a_hole_that_no_disk_can_fill_becomes_a_gap_and_the_anchor_stays() {
         let policy = Runtime::new().unwrap().block_on(history.current()).unwrap().policy;
         policy.merged() == policy.newest_run().base
     });
+
+    site.shell.run("backup -c c b").fails_with("b is left as it is");
+    assert_restore_brings_back_every_batch(&site);
 }

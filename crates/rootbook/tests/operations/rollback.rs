@@ -288,3 +288,37 @@ fn disks_that_lack_only_a_rejection_wait_for_a_restore() {
     site.wait_until_level();
     site.assert_sound();
 }
+
+/// The store is as old as the ledger's disks, so a server that took its word would seem level.
+#[test]
+fn a_server_that_refills_from_an_old_store_does_not_speak_for_a_silent_auditor() {
+    let site = Site::running(&SMALL.replace("--auditors 1", "--auditors 3"));
+    let behind = ["relay-1", "auditor-1", "auditor-2"];
+    site.pay(1);
+    site.wait_until_audited();
+    behind.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    site.pay(8);
+    site.wait_until_stored();
+    for name in LEDGERS.iter().chain(&["prover-1", "auditor-3"]) {
+        site.stop(name, Signal::TERM);
+    }
+    fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
+    let empty =
+        |name: &str| fs::remove_dir_all(site.shell.path(&format!("c/{name}/data"))).unwrap();
+    empty("prover-1");
+    start(&site, &[&behind[..], &["prover-1"]].concat());
+    eventually("it has refilled", || {
+        site.status().iter().any(|node| node["name"] == "prover-1" && node["batch"] == 1)
+    });
+    start(&site, &LEDGERS);
+    until_they_await(&site, "no answer from auditor-3");
+    assert!(refusal(&site).contains("auditor-3"));
+
+    for name in SERVERS {
+        site.stop(name, Signal::TERM);
+        empty(name);
+    }
+    start(&site, &SERVERS);
+    until_they_await(&site, "no answer from auditor-3");
+    assert!(refusal(&site).contains("auditor-3"));
+}

@@ -1,0 +1,108 @@
+//! Giving a store what only a backup has, after the store went on without it.
+
+use std::ops::RangeInclusive;
+
+use rootbook_protocol::BatchNumber;
+
+use super::{Copier, Need};
+use crate::error::{HistoryError, unless_missing};
+use crate::history::Kept;
+use crate::names::{COPIES, Layer, Name};
+use crate::retention::{Command, Refusal};
+use crate::spans::{Level, Run, Span};
+
+impl Copier {
+    /// For a store of the same headers that was founded again, was put back, or has recorded a gap.
+    /// Nothing may sweep it meanwhile. Gives the batches that it could not take back.
+    pub async fn regain(
+        &self,
+    ) -> Result<Result<Vec<RangeInclusive<BatchNumber>>, Refusal>, HistoryError> {
+        let backup = self.from.current().await?;
+        let store = self.to.current().await?;
+        let last = backup.last_batch().await?;
+        let mut gaps = backup.policy.batches_not_in(&store.policy, last);
+        gaps.retain(|gap| *gap.start() > store.policy.floor());
+        let then = unless_missing(self.to.policy_of(backup.edition).await)?;
+        if gaps.is_empty() && then.as_ref() == Some(&*backup.policy) {
+            // It lacks only what it has let go.
+            return Ok(Ok(Vec::new()));
+        }
+
+        let mut pass = self.begin(&backup);
+        for gap in gaps {
+            pass.doubted
+                .push((*gap.start() - 1).round_down(Level::Small.batches()) + 1..=*gap.end());
+        }
+        pass.bases(Need::Required).await?;
+        if let Some(runs) = store.policy.runs_after(&backup.policy, last) {
+            let was_packed = store.last_packed().await?;
+            store.remove_blocks_that_grow_in(&runs).await?;
+            let packed = backup.last_packed().await?;
+            pass.bare_deltas().await?;
+            pass.packed(BatchNumber::GENESIS, BatchNumber::GENESIS, packed).await?;
+            pass.own_objects(packed + 1..=last, Need::Required).await?;
+            store.pack_lacking(&runs, packed + 1..=was_packed).await?;
+        }
+        pass.listed(BatchNumber::GENESIS).await?;
+        for lost in pass.progress.into_inner().lost {
+            tracing::warn!("the backup cannot give {}: {}", lost.name, lost.failure);
+        }
+        let command = Command::Regain { backup: Box::new((*backup.policy).clone()), last };
+        let regained = self.to.change(&command).await?;
+        Ok(regained.map(|store| backup.policy.batches_not_in(&store.policy, last)))
+    }
+}
+
+impl Kept {
+    /// A block that ends at a gap has the name of the whole one, which would then never be written.
+    async fn remove_blocks_that_grow_in(&self, runs: &[Run]) -> Result<(), HistoryError> {
+        for run in self.policy.runs() {
+            let Some(last) = run.last else { continue };
+            for level in [Level::Large, Level::Medium, Level::Small] {
+                let whole = runs.iter().find_map(|run| run.span_of(level, last));
+                if let Some((cut, whole)) = run.span_of(level, last).zip(whole)
+                    && cut.last < whole.last
+                {
+                    self.remove_block(cut).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn remove_block(&self, span: Span) -> Result<(), HistoryError> {
+        let objects = &self.store.objects;
+        let manifest = Name::Manifest(Layer::of(span)).to_string();
+        // The manifest is listed first, so no reader is led to parts that are gone.
+        let folder = manifest.trim_end_matches(|letter| letter != '/');
+        let mut names = objects.list(folder, None, usize::MAX).await?;
+        if span.level == Level::Small {
+            for name in [Name::Fronts(span.first), Name::Cells(span.first)] {
+                names.extend((0..COPIES).map(|copy| name.of_copy(copy)));
+            }
+        }
+        for name in names {
+            objects.remove(&name).await?;
+        }
+        Ok(())
+    }
+
+    /// Small blocks must leave no hole, or nobody could tell how far they reach.
+    async fn pack_lacking(
+        &self,
+        runs: &[Run],
+        batches: RangeInclusive<BatchNumber>,
+    ) -> Result<(), HistoryError> {
+        let (first, last) = batches.into_inner();
+        for run in runs {
+            let end = run.last.unwrap_or(last).min(last);
+            for span in run.spans(Level::Small, first.max(run.base + 1)..=end) {
+                if span.last <= end && !self.store.has(Name::Manifest(Layer::of(span))).await? {
+                    let fronts = self.store.claimed_fronts(span, span.last, span.last).await?;
+                    self.store.pack(span, fronts[0].header()).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,66 @@
+//! The policy of a store that takes back what only a backup had.
+
+use std::ops::RangeInclusive;
+
+use rootbook_protocol::BatchNumber;
+
+use super::{Policy, Refusal};
+use crate::spans::Run;
+
+impl Policy {
+    /// The batches of its runs, up to `last`, that are in no run of `other`.
+    pub(crate) fn batches_not_in(
+        &self,
+        other: &Self,
+        last: BatchNumber,
+    ) -> Vec<RangeInclusive<BatchNumber>> {
+        let mut found = Vec::new();
+        let mut gap_start = BatchNumber::GENESIS;
+        for theirs in &other.runs {
+            for own in self.runs.iter().filter(|own| own.base < theirs.base) {
+                let end = own.last.unwrap_or(last).min(last).min(theirs.base - 1);
+                found.push(own.base.max(gap_start)..=end);
+            }
+            gap_start = theirs.last.unwrap_or(last) + 1;
+        }
+        found.retain(|batches| !batches.is_empty());
+        found
+    }
+
+    /// The backup's runs, carried on by these. `None` if that gains no batch, or loses one, or if
+    /// the blocks after `last` could not be made again.
+    pub(crate) fn runs_after(&self, backup: &Self, last: BatchNumber) -> Option<Vec<Run>> {
+        let gains = !backup.batches_not_in(self, last).is_empty();
+        let loses = !self.batches_not_in(backup, last).is_empty();
+        if !gains || loses || self.own_objects_floor > last.max(self.runs[0].origin) {
+            return None;
+        }
+        let mut runs = backup.runs();
+        let joined = self.runs.iter().find(|run| run.contains(last));
+        runs.last_mut()?.last = joined.map_or(Some(last), |run| run.last);
+        runs.extend(self.runs.iter().filter(|run| run.base > last));
+        Some(runs)
+    }
+
+    pub(super) fn regain(&mut self, backup: &Self, last: BatchNumber) -> Result<(), Refusal> {
+        let mut next = self.clone();
+        if let Some(runs) = self.runs_after(backup, last) {
+            next.runs = runs;
+            next.merged = backup.merged;
+            next.own_objects_floor = backup.own_objects_floor;
+            next.bare_deltas.retain(|batches| !backup.bare_deltas.contains(batches));
+            next.bare_deltas.extend_from_slice(&backup.bare_deltas);
+        }
+        next.keep_ms = self.keep_ms.max(backup.keep_ms);
+        for (&batch, &hold) in &backup.holds {
+            if next.run_of(batch).is_some() {
+                next.hold(batch, hold.term())?;
+            } else if batch < backup.floor() {
+                // It has a snapshot of its own.
+                next.holds.insert(batch, hold);
+            }
+        }
+        *self = next;
+        Ok(())
+    }
+}
