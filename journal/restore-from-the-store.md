@@ -61,7 +61,7 @@ It holds back an existing copy's policy until it is mended or the floor passes i
 
 The backup's runs stay as they are, and the store's carry on from them. The keeper merges again from where the backup had got, which needs the own objects of all later batches. Those last eight days.
 After that, or if the store has early batches that the backup lacks, only holds with a snapshot or a kept batch come back, and `restore` names the batches that stay in the backup alone.
-A block that ended at the gap has the name of the whole one, so it is removed first. A bucket's lock refuses that, and the restore then has to leave the backup out.
+A block that ended at the gap has the name of the whole one, so it is removed first. A bucket's lock may refuse that, and the restore then has to leave the backup out.
 
 ## Times
 
