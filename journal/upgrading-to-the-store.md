@@ -30,4 +30,4 @@ A mark on every new folder would be one more file whose loss stops a node. So on
 The mark is `data/retention.toml`, with text that is not TOML. Old programs refuse the new `node.toml`. With their old one put back, those after 0.3.0 still do not start, since they cannot parse that note.
 We guessed the same of 0.3.0, and a test showed that it passes over it. So until the first new start the mark names the newest delta, and any later one makes the data old again. After that start the ledger's log has entries that 0.3.0 does not know.
 
-A disk that comes back later goes through the same code. It adds cosignatures, evidence and holds, but the runs before the newest are fixed. If it has batches in a gap, it is not cleared until the operator accepts that.
+A disk that comes back later goes through the same code. It adds cosignatures, evidence and holds, but the runs before the newest are fixed. If it has batches in a gap, or would begin a new run, it is not cleared until the operator accepts that.

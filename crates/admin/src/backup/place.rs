@@ -10,7 +10,7 @@ use rootbook_protocol::{LedgerId, Secret, Trust};
 
 use crate::folder::{self, Folder};
 use crate::store::OWNER;
-use crate::upgrade::{Accepts, Filling, Source};
+use crate::upgrade::{Accepts, Filling, Source, Whose};
 use crate::{Platform, files};
 
 pub enum Held {
@@ -147,8 +147,14 @@ pub async fn found_from(
         sources.push(Source::open(name, &folder.data())?);
     }
     let now_ms = platform.clock().unix_ms();
-    let filling =
-        Filling { history, trust: trust.clone(), secret, now_ms, accepts: Accepts::Damage };
+    let filling = Filling {
+        history,
+        trust: trust.clone(),
+        secret,
+        now_ms,
+        accepts: Accepts::Damage,
+        whose: Whose::Ledgers,
+    };
     let filled = filling.fill(sources).await?;
     filled.losses.iter().for_each(|loss| tracing::warn!("{loss}"));
     Ok(filled.kept)

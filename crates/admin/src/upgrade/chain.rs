@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
 use rootbook_archive::Name;
+use rootbook_feed::ReadError;
 use rootbook_protocol::{BatchNumber, Keyring, SignedHeader};
 
 use super::losses::{Loss, Lost};
@@ -72,7 +73,7 @@ impl Work {
             let slots = archive.headers(group.clone());
             for (batch, slot) in BatchNumber::each(group.clone()).zip(slots) {
                 let in_delta = || archive.front(batch).map(|front| front.published.signed);
-                match slot.or_else(|error| in_delta().map_err(|_| error)) {
+                match slot.or_else(|of_slot| in_delta().map_err(|it| graver(of_slot, it))) {
                     Ok(signed) => claimed.push(signed),
                     // A crash can tear a header whose batch is still to be written.
                     Err(_) if Some(&batch) > archive.batches.last() => {}
@@ -84,6 +85,11 @@ impl Work {
         claimed.dedup();
         claimed
     }
+}
+
+/// A delta that cannot be read may be sound, whatever its slot has.
+fn graver(of_slot: ReadError, of_delta: ReadError) -> ReadError {
+    if matches!(of_delta, ReadError::Unreadable(_)) { of_delta } else { of_slot }
 }
 
 fn forked(one: &str, other: &str, batch: BatchNumber) -> String {

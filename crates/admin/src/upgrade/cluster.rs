@@ -4,14 +4,14 @@ use anyhow::{Context, Result, ensure};
 use rootbook_archive::{Document, History, Kept};
 use rootbook_io::{Disk, ReadOnlyDisk};
 use rootbook_ledger::Past;
-use rootbook_protocol::BatchNumber;
+use rootbook_protocol::{BatchNumber, PROVABLE_ROOTS};
 use rootbook_rpc::Role;
 use tokio::time::Instant;
 
 use super::fill::if_founded;
 use super::machine::{SECTION, Server, note_retention};
 use super::notes::Notes;
-use super::{Accepts, Filled, Filling, Source, UpgradeFlags, Upgraded, gate, settings};
+use super::{Accepts, Filled, Filling, Source, UpgradeFlags, Upgraded, Whose, gate, settings};
 use crate::cluster::EXCHANGE;
 use crate::folder::{CONFIG, ROSTER, TRUST};
 use crate::keys::earlier_trust::EARLIER_TRUST;
@@ -103,6 +103,7 @@ impl Cluster {
             secret: Some(self.secret()?),
             now_ms: self.platform().clock().unix_ms(),
             accepts,
+            whose: Whose::Ledgers,
         })
     }
 
@@ -220,11 +221,17 @@ impl Cluster {
     ) -> Result<bool> {
         let own = Vec::from_iter(sources.iter().filter(|source| source.will_be_cleared));
         let has_data = own.iter().any(|source| source.slicing().is_some());
-        let here = if self.has_run_from(&own)? { self.local_nodes()? } else { Vec::new() };
+        let here = self.needing_no_note(&own)?;
+        let newest = sources.iter().map(Source::newest).max().unwrap_or_default();
+        let objects = &**filling.history.objects();
         let roster = self.roster()?;
         let began = Instant::now();
         loop {
-            let notes = Notes::gather(&**filling.history.objects()).await?;
+            let mut notes = Notes::gather(objects).await?;
+            if newest > notes.newest && !notes.stopped.is_empty() {
+                Notes { newest, ..Notes::default() }.leave_in(objects).await?;
+                notes.stopped.clear();
+            }
             let servers = roster
                 .members()
                 .iter()
@@ -238,11 +245,27 @@ impl Cluster {
             } else if !flags.waits_on(began).await {
                 ensure!(
                     !has_any,
-                    "these servers do not run from this folder, and have not sent their history: {}. Stop each, and on its machine run `rootbook upgrade --node FOLDER --store URL`. If one's disk is gone for good, name it with --without",
+                    "these servers' disks are not in this folder, and since the last batch they have not sent their history: {}. Stop each, and on its machine run `rootbook upgrade --node FOLDER --store URL`, with --data if it runs so. If one's disk is empty or gone for good, name it with --without",
                     lacking.join(", ")
                 );
                 return Ok(false);
             }
+        }
+    }
+
+    /// The servers whose disks are surely these. An empty `data/` may be a volume that is not mounted,
+    /// or stand for one that `node --data` names.
+    fn needing_no_note(&self, own: &[&Source]) -> Result<Vec<String>> {
+        let newest = own.iter().map(|source| source.newest()).max().unwrap_or_default();
+        // As when a trial ran here before the folders were copied out. A crash costs an archive fewer.
+        let is_left_behind =
+            self.seen()?.is_some_and(|it| it.header.batch > newest + PROVABLE_ROOTS);
+        if is_left_behind || !self.has_run_from(own)? {
+            Ok(Vec::new())
+        } else if own.iter().any(|source| source.has_run()) {
+            Ok(own.iter().map(|source| source.name.clone()).collect())
+        } else {
+            self.local_nodes()
         }
     }
 

@@ -1,6 +1,7 @@
 //! From data folders to a store with a policy. It can be killed anywhere, and called again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -15,8 +16,9 @@ use super::losses::{Accepts, Loss, Lost};
 use super::notes::Notes;
 use super::old_pins::{FOR_EVER_MS, ends_ms};
 use super::pieces::Piece;
+use super::runs::SEND_ALL_FIRST;
 use super::source::Source;
-use super::work::{Filling, Work};
+use super::work::{Filling, Whose, Work};
 use super::{chain, side_by_side, staging};
 
 const READS_AT_ONCE: usize = 32;
@@ -28,6 +30,16 @@ pub struct Filled {
     /// A line for each thing that it went on without.
     pub losses: Vec<String>,
     pub deltas_sent: usize,
+}
+
+/// The disks were read, and no batch can be rebuilt from them.
+#[derive(Debug)]
+pub(super) struct NoBatch;
+
+impl fmt::Display for NoBatch {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str("no disk has a batch of this ledger")
+    }
 }
 
 /// `None` if it has no policy yet.
@@ -52,7 +64,7 @@ impl Filling {
     ) -> Result<Filled> {
         let objects = self.history.objects();
         let work = self.begin(sources, Notes::gather(&**objects).await?, sound).await?;
-        let work = work.context("no disk has a batch of this ledger")?;
+        let work = work.context(NoBatch)?;
         let deltas_before = work.deltas.lock().len();
         work.send().await?;
         let deltas_sent = work.deltas.lock().len() - deltas_before;
@@ -176,8 +188,7 @@ async fn sound_ones(kept: &Kept, listed: BTreeSet<BatchNumber>) -> Result<BTreeS
 impl Notes {
     /// Gives the disk's pieces.
     fn take_in(&mut self, source: &Source, slicing: Slicing) -> Vec<Piece> {
-        let known = source.batches().chain(source.pins.fronts.keys().copied());
-        self.newest = known.fold(self.newest, BatchNumber::max);
+        self.newest = self.newest.max(source.newest());
         self.orders.extend(&source.pins.orders);
         self.losses.extend(source.pins.losses.iter().cloned());
         if source.will_be_cleared {
@@ -196,8 +207,7 @@ impl Work {
         self.snapshot_pins().await?;
         let mut runs = self.runs_from(BatchNumber::GENESIS).await?;
         let newest = self.require_newest_in(runs.last().and_then(|run| run.last))?;
-        let growing = runs.pop().map(|run| Run::new(run.base, None));
-        runs.extend(growing);
+        runs.last_mut().context(NoBatch)?.last = None;
         self.pack_runs(&runs, newest).await?;
 
         let is_bare =
@@ -228,6 +238,12 @@ impl Work {
         }
         let mut commands = Vec::new();
         for run in self.runs_from(newest + 1).await? {
+            // No disk that comes after this one could fill it.
+            let text = format!(
+                "the store ends at batch {newest}, and these disks go on only from {}. {SEND_ALL_FIRST}",
+                run.base
+            );
+            self.lose([Loss::certain(Lost::Other, text)]);
             commands.push(Command::NewRun { last: newest, base: run.base });
             newest = run.last.unwrap_or(run.base);
         }
@@ -254,7 +270,7 @@ impl Work {
         let newest = self.deltas.lock().range(..=end).next_back().copied().unwrap_or_default();
         let causes = Accepts::Anything.judge(self.notes.lock().losses.iter().cloned().collect())?;
         ensure!(
-            reached >= Some(newest),
+            reached >= Some(newest) || self.filling.whose == Whose::Auditors,
             "no pin or segments on these disks lead to batch {newest}, which is their newest. Bring the disk of another ledger node or proof server, or a backup{}",
             String::from_iter(causes.iter().take(10).map(|cause| format!("\n  {cause}")))
         );

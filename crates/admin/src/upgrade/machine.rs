@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::fill::if_founded;
 use super::notes::Notes;
-use super::{Filling, Source, UpgradeFlags, Upgraded, gate, settings};
+use super::{Filling, Source, UpgradeFlags, Upgraded, Whose, gate, settings};
 use crate::config::Config;
 use crate::folder::{CONFIG, Folder};
 use crate::store::{Store, StoreSection, holder_of, uses_store};
@@ -64,6 +64,16 @@ pub(super) async fn note_retention(history: &History, keep_ms: u64) -> Result<()
     Ok(())
 }
 
+/// A note lapses once another disk shows a later batch. The caller holds their locks.
+async fn note_still_stopped(history: &History, names: &[String]) -> Result<()> {
+    let Notes { stopped, newest, .. } = Notes::gather(&**history.objects()).await?;
+    if names.iter().all(|name| stopped.contains(name)) {
+        return Ok(());
+    }
+    let stopped = names.iter().cloned().collect();
+    Notes { stopped, newest, ..Notes::default() }.leave_in(&**history.objects()).await
+}
+
 /// Sends their history, and once the cluster folder's command has founded the store, clears them.
 /// `data` is as for `rootbook node`.
 pub async fn upgrade_nodes(
@@ -97,6 +107,7 @@ pub async fn upgrade_nodes(
         trust,
         now_ms: platform.clock().unix_ms(),
         accepts: flags.accepts(),
+        whose: Whose::Ledgers,
     };
     if flags.ahead {
         filling.hand_over(servers.iter().map(Server::source).collect::<Result<_>>()?, &[]).await?;
@@ -125,7 +136,14 @@ async fn move_stopped(
     let mut sources = Vec::new();
     for server in servers {
         if done.kept.is_none() || gate::is_unmoved(&server.folder.data(), section.is_upgraded())? {
-            locks.push(server.lock(platform)?);
+            let lock = server.lock(platform)?;
+            ensure!(
+                lock.is_some() || flags.accept_loss,
+                "{} has nothing in {}. Mount its disk, or name it with --data. If it has none, add --accept-loss",
+                server.name,
+                server.folder.data().display()
+            );
+            locks.push(lock);
             sources.push(server.source()?);
             note_retention(history, settings::keep_ms(&server.folder)?).await?;
             done.moved.push(server.name.clone());
@@ -135,6 +153,7 @@ async fn move_stopped(
         filling.hand_over(sources, &done.moved).await?;
         let began = Instant::now();
         while if_founded(history).await?.is_none() {
+            note_still_stopped(history, &done.moved).await?;
             ensure!(
                 flags.waits_on(began).await,
                 "this machine's history is sent. Run `rootbook upgrade -c DIR` where the cluster folder is, and then this again. With --wait the two wait for each other"

@@ -43,7 +43,7 @@ pub use machine::upgrade_nodes;
 pub(crate) use own_history::move_own_history;
 pub(crate) use settings::require_none_removed;
 pub use source::Source;
-pub(crate) use work::Filling;
+pub(crate) use work::{Filling, Whose};
 
 /// Gives each job a task, since jobs hash and wait for disks. The answers are in no order.
 async fn side_by_side<T: Send + 'static>(

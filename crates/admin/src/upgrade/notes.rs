@@ -1,5 +1,6 @@
 //! What machines tell each other through the store, while it is filled.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
@@ -15,7 +16,7 @@ pub const NOTES: &str = "upgrade/notes/";
 /// All that disks know beside the objects that they have sent.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Notes {
-    /// The nodes that were stopped when they sent, so that the store has all that they had.
+    /// The nodes that had sent all that they had, and were still stopped, when the ledger was at `newest`.
     pub stopped: BTreeSet<String>,
     pub slicing: Option<Slicing>,
     pub newest: BatchNumber,
@@ -37,7 +38,8 @@ impl Notes {
         Published::decode(&hex::decode(self.fronts.get(&batch)?).ok()?).ok()
     }
 
-    /// Those of every machine together.
+    /// Those of every machine together. A node that was stopped before the newest batch may have run
+    /// again since, as after an upgrade that was given up.
     pub async fn gather(objects: &dyn Objects) -> Result<Self> {
         let mut all = Self::default();
         for name in objects.list(NOTES, None, usize::MAX).await? {
@@ -45,7 +47,11 @@ impl Notes {
             let damaged = || format!("`{name}` in the store is damaged. Remove it, and send again");
             ensure!(name == format!("{NOTES}{}", Digest::of(&bytes)), damaged());
             let one: Self = serde_json::from_slice(&bytes).with_context(damaged)?;
-            all.stopped.extend(one.stopped);
+            match one.newest.cmp(&all.newest) {
+                Ordering::Greater => all.stopped = one.stopped,
+                Ordering::Equal => all.stopped.extend(one.stopped),
+                Ordering::Less => {}
+            }
             all.slicing = all.slicing.or(one.slicing);
             all.newest = all.newest.max(one.newest);
             all.keep_ms = all.keep_ms.max(one.keep_ms);

@@ -8,8 +8,9 @@ use rootbook_archive::History;
 use rootbook_io::Host;
 use rootbook_objects::{Access, Location};
 
+use super::fill::NoBatch;
 use super::source::{ARCHIVE, BOARD, PINS};
-use super::{Accepts, Filling, Source, gate};
+use super::{Accepts, Filling, Source, Whose, gate};
 use crate::folder::Folder;
 use crate::{Platform, files};
 
@@ -34,24 +35,36 @@ pub(crate) async fn move_own_history(
     let trust = folder.trust()?;
     let history = History::new(platform.objects(&place, &access)?, trust.ledger);
     let now_ms = host.clock.unix_ms();
-    let filling = Filling { history, trust, secret: None, now_ms, accepts: Accepts::Damage };
-    let filled = async {
+    let filling = Filling {
+        history,
+        trust,
+        secret: None,
+        now_ms,
+        accepts: Accepts::Damage,
+        whose: Whose::Auditors,
+    };
+    let losses = async {
         let mut source = Source::open("data", &data)?;
         source.will_be_cleared = true;
-        filling.fill(vec![source]).await
+        match filling.fill(vec![source]).await {
+            Err(error) if error.is::<NoBatch>() => {
+                Ok(vec!["no batch of this auditor's history can be rebuilt".to_owned()])
+            }
+            filled => filled.map(|filled| filled.losses),
+        }
     };
-    let filled = filled.await.with_context(|| {
+    let losses = losses.await.with_context(|| {
         format!(
             "cannot move this auditor's history. To start without it, move {ARCHIVE}/, {BOARD}/ and {PINS}/ out of {}",
             data.display()
         )
     })?;
-    for loss in &filled.losses {
+    for loss in &losses {
         tracing::error!("{loss}. The old files are kept in data/{SET_ASIDE}");
     }
     // The archive last, since it is what tells a start that there is work left.
     for old in [PINS, BOARD, ARCHIVE] {
-        if filled.losses.is_empty() {
+        if losses.is_empty() {
             gate::remove_folder(&data.join(old))?;
         } else if files::is_there(&data.join(old))? {
             let aside = Folder::at(data.join(SET_ASIDE)).made()?.file(old);

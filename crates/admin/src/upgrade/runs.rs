@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use rootbook_archive::{Layer, Level, Life, Name, Prefix, Run};
 use rootbook_objects::StoreError;
@@ -18,13 +18,15 @@ use super::listing::stretches;
 use super::pieces::{Piece, Place, SoundPiece, loss_of};
 use super::send::SPANS_AT_ONCE;
 use super::side_by_side;
-use super::work::Work;
+use super::work::{Whose, Work};
 
 const SLICES_AT_ONCE: usize = 16;
 /// Each holds up to a million entries.
 const PARTS_AT_ONCE: usize = 2;
 const SNAPSHOTS_AT_ONCE: usize = 3;
 const DELTAS_AT_ONCE: usize = 32;
+pub(super) const SEND_ALL_FIRST: &str =
+    "First run `rootbook upgrade --node FOLDER --ahead` for every server that is not moved yet";
 
 impl Work {
     /// Those that begin at `from` or later, in order and all closed. Each has its snapshot.
@@ -183,6 +185,11 @@ impl Work {
             let (front, _) = self.kept.store.claimed_batch(batch, 0..0).await?;
             return Ok(front.slices.iter().map(|note| note.blinder).collect());
         }
+        let is_served = self.is_founded && self.filling.whose == Whose::Ledgers;
+        ensure!(
+            self.filling.secret.is_some() || !is_served,
+            "the store does not lead to batch {batch}, and a snapshot there needs the ledger's secret. {SEND_ALL_FIRST}, and then move a ledger node"
+        );
         let blinder = |slice| match &self.filling.secret {
             Some(secret) => secret.blinder(&self.filling.trust.ledger, batch, slice),
             None => Blinder::ZERO,

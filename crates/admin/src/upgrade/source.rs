@@ -76,6 +76,11 @@ impl Source {
         self.batches().any(|batch| batch > 0) || !self.pins.fronts.is_empty()
     }
 
+    /// By its deltas and pins.
+    pub(super) fn newest(&self) -> BatchNumber {
+        self.batches().chain(self.pins.fronts.keys().copied()).max().unwrap_or_default()
+    }
+
     /// Those that have a file. Genesis may be one, though it has no delta.
     pub(super) fn batches(&self) -> impl Iterator<Item = BatchNumber> {
         self.archives.iter().flat_map(|archive| &archive.batches).copied()

@@ -22,6 +22,16 @@ pub struct Filling {
     pub secret: Option<Secret>,
     pub now_ms: u64,
     pub accepts: Accepts,
+    pub whose: Whose,
+}
+
+/// Whose store is filled.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Whose {
+    /// It must lead to the newest batch, and open auditors start from its snapshots.
+    Ledgers,
+    /// The auditor goes on from wherever it ends, with the ledger's help.
+    Auditors,
 }
 
 /// What the steps of one filling share.

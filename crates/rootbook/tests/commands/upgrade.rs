@@ -272,6 +272,131 @@ fn a_new_auditor_opens_its_old_history_whole() {
     }
 }
 
+#[test]
+fn a_new_auditor_starts_though_nothing_leads_to_its_newest_old_delta() {
+    for has_pins in [true, false] {
+        let shell = old_fixture(SPREAD);
+        upgrade(&shell, "");
+        forget(&shell, "auditor-1", 21..=30);
+        sh(&shell, "rm -r c/auditor-1/data/segments");
+        if !has_pins {
+            sh(&shell, "rm -r c/auditor-1/data/pins");
+        }
+        let auditor = shell.start("node c/auditor-1");
+        eventually("it has moved its files", || !shell.path("c/auditor-1/data/archive").exists());
+        auditor.stop(Signal::KILL);
+        let totals =
+            |batch| shell.run(&format!("totals --auditor c/auditor-1 --offline --batch {batch}"));
+        if has_pins {
+            totals(20).succeeds();
+        } else {
+            assert!(shell.path("c/auditor-1/data/old-history/archive/000000000020.batch").exists());
+        }
+
+        let _up = shell.up();
+        (151..=152).for_each(|batch| assert_goes_on(&shell, batch));
+        let stored = shell.path("c/auditor-1/data/history/recent/batches/000000/000/153");
+        eventually("it has a history", || {
+            shell.path("c/auditor-1/data/history/forever/policy").exists()
+        });
+        assert_goes_on(&shell, 153);
+        eventually("its history grows again", || stored.exists());
+        totals(if has_pins { 25 } else { 152 }).succeeds();
+    }
+}
+
+#[test]
+fn an_empty_data_folder_is_not_taken_for_the_servers_disk() {
+    let shell = old_fixture(SPREAD);
+    forget(&shell, "[al]*", 1..=9);
+    sh(&shell, "mv c/relay-1/data volume; mkdir c/relay-1/data");
+    shell.run("upgrade -c c").fails_with("have not sent their history: relay-1. ");
+    let line = "upgrade --node c/relay-1 --store c/store";
+    shell.run(line).fails_with("relay-1 has nothing in c/relay-1/data");
+
+    let relay = shell.start(&format!("{line} --data volume --wait 600"));
+    assert_eq!(upgrade(&shell, "--wait 600")["runs"], runs(&[], 0));
+    assert_eq!(relay.wait(), Some(0));
+    assert_proves(&shell, [1, 9]);
+}
+
+/// Leaves the servers in `c` as they were at batch 20, and their real folders in `far`.
+fn with_old_copies() -> Shell {
+    let shell = old_fixture(SPREAD);
+    sh(&shell, "mkdir far; cp -a c/[lpr]*-? far; rm -r c/auditor-1/data");
+    forget(&shell, "*", 21..=150);
+    sh(&shell, "rm -rf c/*/data/{segments,deltas,pins/[78]0.*,pins/orders*}");
+    shell
+}
+
+#[test]
+fn what_a_trial_left_in_the_cluster_folder_is_not_taken_for_the_servers_disks() {
+    let shell = with_old_copies();
+    shell.run("upgrade -c c").fails_with("have not sent their history: ledger-1, ");
+    let far = sh(&shell, "echo -n far/*");
+    let far = shell.start(&format!("upgrade --node {far} --store c/store --wait 600"));
+    assert_eq!(upgrade(&shell, "--wait 600")["runs"], runs(&[], 0));
+    assert_eq!(far.wait(), Some(0));
+    assert_proves(&shell, [21, 150]);
+}
+
+#[test]
+fn a_late_disk_commits_no_gap_that_another_could_fill() {
+    let shell = with_old_copies();
+    sh(
+        &shell,
+        "rm -r c/exchange/seen* far/ledger-1/data/archive/{000000000021..000000000070}.batch",
+    );
+    upgrade(&shell, "");
+    let late = |folders| shell.run(&format!("upgrade --node {folders} --store c/store"));
+    late("far/prover-1 far/prover-2 far/ledger-1").fails_with("the store ends at batch 20");
+    late("far/relay-1 --ahead").succeeds();
+    late("far/prover-1 far/prover-2 far/ledger-1").succeeds();
+    assert_eq!(upgrade(&shell, "")["runs"], runs(&[], 0));
+    assert_proves(&shell, [21, 69, 150]);
+}
+
+/// An open auditor would refuse the pieces of such a snapshot.
+#[test]
+fn a_machine_without_the_secret_gives_the_ledger_no_snapshot_that_lacks_its_blinders() {
+    let shell = with_old_copies();
+    sh(&shell, "rm -rf c/exchange/seen* far/*/data/deltas");
+    upgrade(&shell, "");
+    let line = "upgrade --node far/prover-1 far/prover-2 --store c/store --accept-loss";
+    shell.run(line).fails_with("needs the ledger's secret");
+    assert_eq!(sh(&shell, "find c/store -path '*snapshots*/070*'"), "");
+}
+
+#[test]
+fn a_server_that_has_run_again_since_it_sent_is_waited_for() {
+    let shell = with_old_copies();
+    sh(&shell, "mv c/relay-1/data then; rm -r c/[lp]*/data; cp -a far/[lp]* c");
+    forget(&shell, "ledger-1", 21..=69);
+    upgrade(&shell, "--ahead");
+    let given_up = "upgrade --node c/relay-1 --data then --store c/store";
+    shell.run(given_up).fails_with("this machine's history is sent");
+    shell.run("upgrade -c c").fails_with("have not sent their history: relay-1. ");
+
+    // One that lags behind the rest is heard too.
+    sh(&shell, "rm far/relay-1/data/archive/000000000150.batch");
+    let relay = shell.start("upgrade --node far/relay-1 --store c/store --wait 600");
+    assert_eq!(upgrade(&shell, "--wait 600")["runs"], runs(&[], 0));
+    assert_eq!(relay.wait(), Some(0));
+}
+
+#[test]
+fn a_delta_that_cannot_be_read_is_missed_though_its_header_is_lost() {
+    let shell = old_fixture(SPREAD);
+    forget(&shell, "[al]*", 5..=5);
+    sh(&shell, "rm c/*/data/archive/*.headers");
+    let file = "c/relay-1/data/archive/000000000005.batch";
+    let program = env!("CARGO_BIN_EXE_rootbook");
+    let failing = format!("strace -f -o calls -P {file} -e inject=pread64:error=EIO {program}");
+    let said = sh(&shell, &format!("! {failing} upgrade -c c 2>&1"));
+    assert!(said.contains("5.batch") && said.contains("--accept-loss"), "{said}");
+    assert_eq!(upgrade(&shell, "")["runs"], runs(&[], 0));
+}
+
 /// No machine has a whole pin, and only one has the later deltas.
 #[test]
 fn machines_send_their_own_disks_to_a_bucket_and_wait_for_each_other() {
