@@ -20,9 +20,12 @@ use crate::config::Config;
 use crate::folder::{self, Folder};
 use crate::heads::Heads;
 use crate::past::Way;
+use crate::upgrade::has_archive;
 
 const NO_HISTORY: &str = "this auditor has kept no history, only its newest totals. To keep it from \
     now on, set `history_days` under [settings] in its node.toml, and restart it";
+const NOT_MOVED: &str = "this auditor's history is still in an earlier release's files. Start the \
+    auditor with this release, which moves them first, or ask with the earlier program";
 /// For a running auditor to save the totals of a batch that it has just accepted.
 const SAVING_PATIENCE: Duration = Duration::from_secs(3);
 const SAVING_PAUSE: Duration = Duration::from_millis(50);
@@ -63,10 +66,11 @@ impl OpenAuditor {
             return Ok(Past::new(self.transport.clone(), trust));
         }
         let path = self.folder.data().join(HISTORY_FOLDER);
-        ensure!(is_there(&path)?, NO_HISTORY);
+        let why_none = if has_archive(&self.folder.data())? { NOT_MOVED } else { NO_HISTORY };
+        ensure!(is_there(&path)?, why_none);
         let objects = Arc::new(rootbook_objects::Folder::at(path, Arc::new(Threads::new(1)?)));
         match Past::offline(History::new(objects, self.trust.ledger), trust).await {
-            Err(HistoryError::Unfounded) => bail!(NO_HISTORY),
+            Err(HistoryError::Unfounded) => bail!(why_none),
             opened => opened.context("cannot read the auditor's own history"),
         }
     }

@@ -53,7 +53,7 @@ pub(super) fn has_old_files(data: &Path) -> Result<bool> {
         || !files_in(&data.join(PINS))?.is_empty())
 }
 
-pub(super) fn has_archive(data: &Path) -> Result<bool> {
+pub(crate) fn has_archive(data: &Path) -> Result<bool> {
     Ok(!files_in(&data.join(ARCHIVE))?.is_empty())
 }
 

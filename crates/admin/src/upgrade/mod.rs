@@ -37,7 +37,7 @@ use tokio::task::JoinSet;
 
 pub(crate) use fill::{Filled, if_founded};
 pub use flags::{UpgradeFlags, Upgraded};
-pub(crate) use gate::{admit, mark_moved};
+pub(crate) use gate::{admit, has_archive, mark_moved};
 pub use losses::Accepts;
 pub use machine::upgrade_nodes;
 pub(crate) use own_history::move_own_history;

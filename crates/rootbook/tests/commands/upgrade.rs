@@ -259,6 +259,7 @@ fn a_kill_at_any_point_is_made_up_for_by_the_next_run() {
 #[test]
 fn a_new_auditor_opens_its_old_history_whole() {
     let shell = old_fixture(SPREAD);
+    shell.run("pins --auditor c/auditor-1 --offline").fails_with("in an earlier release's files");
     let auditor = shell.start("node c/auditor-1");
     eventually("it has moved its files", || !shell.path("c/auditor-1/data/archive").exists());
     auditor.stop(Signal::KILL);
