@@ -3,7 +3,7 @@
 use crate::upgrade::if_founded;
 use anyhow::{Context, Result, bail};
 use futures::future::try_join;
-use rootbook_archive::{Copier, History};
+use rootbook_archive::{Copier, History, HistoryError};
 use rootbook_client::status::status;
 use rootbook_io::reached;
 use rootbook_ledger::{AnchorError, Content, Generation, Past, Slot};
@@ -79,7 +79,8 @@ impl Cluster {
 
         // A refusal up to here leaves the old anchor in use.
         let store = self.checked_store(&base, places.clone()).await?;
-        self.bring_history(&old, &places, store.history()?, said).await?;
+        let was_moved = last.as_ref().is_some_and(|last| last.content == Content::Closing);
+        self.bring_history(&old, &places, store.history()?, said, was_moved).await?;
         let marker = match last {
             Some(last) => Some(self.hand_over(&old, last, &places).await?),
             None => None,
@@ -97,6 +98,7 @@ impl Cluster {
         next: &Places,
         history: History,
         said: OldAnchor,
+        was_moved: bool,
     ) -> Result<()> {
         let is_lost = said != OldAnchor::Readable;
         let from = old.places().store;
@@ -108,7 +110,10 @@ impl Cluster {
             match found.await {
                 Ok(Some(source)) => {
                     let copied = Copier::new(source.patient(), history.patient()).pass().await;
-                    copied.with_context(|| format!("cannot copy the history in `{from}`"))?;
+                    // The ledger has gone on there, and this folder was put back.
+                    if !(was_moved && matches!(copied, Err(HistoryError::Behind(_)))) {
+                        copied.with_context(|| format!("cannot copy the history in `{from}`"))?;
+                    }
                 }
                 Err(error) if !is_lost => {
                     return Err(error.context(format!("cannot read `{from}`")));
