@@ -8,6 +8,7 @@ use rayon::prelude::*;
 use rootbook_archive::{History, HistoryError, Owner, Verified};
 use rootbook_follower::auditor::{HISTORY_FOLDER, TOTALS_FILE, check_headers};
 use rootbook_io::{Disk, Inline, ReadOnlyDisk};
+use rootbook_objects::StoreErrorKind;
 use rootbook_protocol::{BatchNumber, LedgerId, Opening, SignedHeader};
 use rootbook_replica::{ACCEPTED_FILE, AcceptedHeaders, Holder};
 use rootbook_rpc::Role;
@@ -26,13 +27,16 @@ pub struct Damage {
     pub problem: String,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Default, Serialize)]
 pub struct Checked {
     pub nodes: Vec<String>,
     /// The last batch of the store's history, if that was read.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stored: Option<BatchNumber>,
     pub damage: Vec<Damage>,
+    /// Why a history could not be read, which says nothing of its state.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unread: Vec<String>,
 }
 
 /// Reads every stored byte of one node, or of each node in a cluster folder. It mends nothing.
@@ -60,41 +64,45 @@ pub async fn check(path: &Path, data: Option<&Path>) -> Result<Checked> {
     }
     let found: Vec<_> = folders.par_iter().map(check_node).collect::<Result<_>>()?;
     let (nodes, damage): (Vec<_>, Vec<_>) = found.into_iter().unzip();
-    let mut damage = Vec::from_iter(damage.into_iter().flatten().chain(of_anchor));
+    let damage = Vec::from_iter(damage.into_iter().flatten().chain(of_anchor));
+    let mut checked = Checked { damage, ..Checked::default() };
     for (folder, node) in folders.iter().zip(&nodes) {
-        damage.extend(check_own_history(folder, node).await?);
+        check_own_history(folder, node, &mut checked).await?;
     }
-    let mut stored = None;
     if has_history {
-        let of_store = check_store(path).await?;
-        damage.extend(of_store.damage);
-        stored = of_store.stored;
+        read_store(path, &mut checked).await?;
     }
-    Ok(Checked { nodes, stored, damage })
+    Ok(Checked { nodes, ..checked })
 }
 
 /// Reads all of the history in a cluster's store, which may be in use. A bucket needs its keys.
 pub async fn check_store(path: &Path) -> Result<Checked> {
+    let mut checked = Checked::default();
+    read_store(path, &mut checked).await.map(|()| checked)
+}
+
+async fn read_store(path: &Path, checked: &mut Checked) -> Result<()> {
     let cluster = Cluster::open(path)?;
     let keyring = cluster.trust()?.keyring();
     let folder = cluster.own_history_folder()?.unwrap_or(DEFAULT_FOLDER.into());
     let is_signed = |signed: &SignedHeader| keyring.check(signed).is_ok();
-    let (stored, damage) = verify(&cluster.history()?, &is_signed, DEFAULT_FOLDER, folder).await;
-    Ok(Checked { nodes: Vec::new(), stored, damage })
+    checked.stored = verify(&cluster.history()?, &is_signed, DEFAULT_FOLDER, folder, checked).await;
+    Ok(())
 }
 
 /// An open auditor's. It wrote only headers that it had accepted, so none is judged again.
-async fn check_own_history(folder: &Folder, node: &str) -> Result<Vec<Damage>> {
+async fn check_own_history(folder: &Folder, node: &str, checked: &mut Checked) -> Result<()> {
     let path = folder.data().join(HISTORY_FOLDER);
     if !files::is_there(&path)? {
-        return Ok(Vec::new());
+        return Ok(());
     }
     let objects = rootbook_objects::Folder::at(path.clone(), Arc::new(Inline));
     let history = History::new(Arc::new(objects), folder.trust()?.ledger);
     if let Err(HistoryError::Unfounded) = history.current().await {
-        return Ok(Vec::new());
+        return Ok(());
     }
-    Ok(verify(&history, &|_: &SignedHeader| true, node, path).await.1)
+    verify(&history, &|_: &SignedHeader| true, node, path, checked).await;
+    Ok(())
 }
 
 /// Gives the history's last batch too, if it could be read that far.
@@ -103,7 +111,8 @@ async fn verify(
     owner: &dyn Owner,
     node: &str,
     folder: PathBuf,
-) -> (Option<BatchNumber>, Vec<Damage>) {
+    checked: &mut Checked,
+) -> Option<BatchNumber> {
     let spot = |file, error: HistoryError| Damage {
         node: node.to_owned(),
         file,
@@ -114,10 +123,15 @@ async fn verify(
         Ok(Verified { through, faults, .. }) => {
             let spots =
                 faults.into_iter().map(|it| spot(folder.join(it.name.to_string()), it.error));
-            (Some(through), spots.collect())
+            checked.damage.extend(spots);
+            return Some(through);
         }
-        Err(error) => (None, vec![spot(folder, error)]),
+        Err(HistoryError::Unknown(error)) if error.kind != StoreErrorKind::Damaged => {
+            checked.unread.push(error.to_string())
+        }
+        Err(error) => checked.damage.push(spot(folder, error)),
     }
+    None
 }
 
 fn check_node(folder: &Folder) -> Result<(String, Vec<Damage>)> {

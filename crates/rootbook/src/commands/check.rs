@@ -11,6 +11,12 @@ use super::threads::on_this_thread;
 use crate::output::{Output, counted};
 use crate::paths::DataFlag;
 
+const NODE_ADVICE: &str = "A node repairs itself from its peers when it runs. It does not repair an \
+    auditor's older headers in data/headers/, which it does without, nor another ledger's files, nor \
+    the anchor. ";
+const STORE_ADVICE: &str = "Ledger nodes mend an object in the store if others have the same \
+    history. Put any other back from a backup.";
+
 #[derive(Args)]
 pub struct Check {
     /// A node's folder, or a cluster folder for all of its nodes
@@ -31,7 +37,7 @@ impl Check {
             on_this_thread(rootbook_admin::check(&self.path, self.data.path()))?
         };
         let spot = |Damage { file, offset, problem, .. }: &Damage| {
-            format!("{} at byte {offset}: {problem}\n", file.display())
+            format!("{} at byte {offset}: {problem}", file.display())
         };
         let nodes = counted(checked.nodes.len() as u64, "node", "nodes");
         let nodes = match (self.store, checked.stored) {
@@ -40,16 +46,18 @@ impl Check {
             (false, Some(_)) => format!("{nodes} and the store"),
             (false, None) => nodes,
         };
-        if checked.damage.is_empty() {
+        if checked.damage.is_empty() && checked.unread.is_empty() {
             return output.print(&checked, format_args!("No damage in {nodes}."));
         }
-        let spots: String = checked.damage.iter().map(spot).collect();
-        let count = counted(checked.damage.len() as u64, "damaged spot", "damaged spots");
-        let advice = "A node repairs itself from its peers when it runs. It does not repair an \
-            auditor's older headers in data/headers/, which it does without, nor another \
-            ledger's files, nor the anchor. Ledger nodes mend an object in the store if others have \
-            the same history.";
-        output.print(&checked, format_args!("{spots}{count} in {nodes}. {advice}"))?;
+        let mut lines = Vec::from_iter(checked.damage.iter().map(spot));
+        if !lines.is_empty() {
+            let count = counted(lines.len() as u64, "damaged spot", "damaged spots");
+            let of_nodes = if self.store { "" } else { NODE_ADVICE };
+            lines.push(format!("{count} in {nodes}. {of_nodes}{STORE_ADVICE}"));
+        }
+        lines
+            .extend(checked.unread.iter().map(|why| format!("The history was not checked: {why}")));
+        output.print(&checked, lines.join("\n"))?;
         Ok(ExitCode::FAILURE)
     }
 }

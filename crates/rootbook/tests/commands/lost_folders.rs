@@ -109,3 +109,12 @@ fn a_follower_stops_once_a_folder_is_removed_and_then_rejoins() {
         shell.wait_for_node(name, "ready", Some(BatchNumber(id)));
     }
 }
+
+#[test]
+fn check_takes_a_store_that_cannot_be_read_for_neither_sound_nor_damaged() {
+    let shell = Shell::with_cluster("--ledgers 1 --relays 0 --provers 0 --auditors 0");
+    fs::rename(shell.path("c/store"), shell.path("unmounted")).unwrap();
+    let answer = shell.run("check c --store --json").json(1);
+    assert_eq!(answer["damage"], serde_json::json!([]));
+    assert!(answer["unread"][0].to_string().contains("cannot be reached"), "{answer}");
+}
