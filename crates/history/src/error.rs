@@ -61,6 +61,11 @@ impl PastError {
         }
     }
 
+    /// Whether it settles that nobody can prove the batch now.
+    pub fn is_verdict(&self) -> bool {
+        matches!(self, Self::NotYet { .. } | Self::Expired { .. } | Self::InGap { .. })
+    }
+
     /// For a batch that `policy` does not keep.
     pub(crate) fn gone(batch: BatchNumber, policy: &Policy) -> Self {
         let floor = policy.floor();

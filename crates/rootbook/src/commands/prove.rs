@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args};
 use rootbook_admin::{Cluster, read_trust};
 use rootbook_client::prove::{ProofClient, ProofServer, ProveError, ProvenJointly};
+use rootbook_history::PastError;
 use rootbook_io::Tcp;
 use rootbook_protocol::{Account, Asset, Credential, ReceiptError};
 use serde_json::Value;
@@ -93,7 +94,12 @@ impl Prove {
                             let asker = self.own.asker(self.cluster.as_deref()).await?;
                             self.when.prove(asker, (None, &trust), &credential, &self.assets).await
                         };
-                        from_store.await.context(error)?
+                        from_store.await.map_err(|failure| {
+                            match failure.downcast_ref().is_some_and(PastError::is_verdict) {
+                                true => failure,
+                                false => failure.context(error),
+                            }
+                        })?
                     }
                     proven => proven.inspect_err(|error| {
                         if let ProveError::Invalid { error: ReceiptError::Trust(error), .. } = error

@@ -69,6 +69,12 @@ fn a_pin_outlasts_the_retention_and_its_end_costs_no_other_batch() {
     }
     // It once blamed the auditors for the cosignatures that went with the batch.
     shell.run("prove -c c 1001 BTC --id 49").fails_with("no longer kept");
+    for (batch, verdict) in
+        [(49, "is no longer kept: the history starts at batch 50"), (151, "has not been published")]
+    {
+        let refused = shell.run(&format!("prove -c c 1001 BTC --batch {batch}"));
+        refused.fails_with(&format!("error: batch {batch} {verdict}\n"));
+    }
     assert!(!shell.path("49.csv").exists());
     assert_eq!(shell.run("outcome -c c --id 49 --json").json(0)["batch"], 49);
     shell.run("unpin -c c --batch 8").fails_with("nobody ordered");
