@@ -6,7 +6,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use rootbook_archive::Cosigned;
 use rootbook_feed::calls::cosignatures_of;
 use rootbook_io::Retry;
 use rootbook_protocol::{Attested, BatchNumber, Cosignature, Header, PROVABLE_ROOTS};
@@ -27,6 +26,8 @@ struct Gathered {
     cosignatures: Vec<Cosignature>,
     /// Who may have more.
     silent: BTreeSet<String>,
+    /// Why the store may have more.
+    doubt: Option<PastError>,
 }
 
 impl Gathered {
@@ -38,13 +39,19 @@ impl Gathered {
         }
     }
 
-    /// A shortfall is no verdict while somebody has not answered.
+    /// Until then a shortfall is no verdict.
+    fn is_all(&self) -> bool {
+        self.silent.is_empty() && self.doubt.is_none()
+    }
+
     fn qualify(&self, shortfall: TrustError) -> String {
-        if self.silent.is_empty() {
+        if self.is_all() {
             return format!("it has {shortfall}");
         }
         let names = Vec::from_iter(self.silent.iter().map(String::as_str)).join(", ");
-        format!("the nodes that answered have {shortfall}, and there is no answer from {names}")
+        let silence = (!names.is_empty()).then(|| format!("there is no answer from {names}"));
+        let causes = silence.into_iter().chain(self.doubt.as_ref().map(PastError::to_string));
+        format!("what could be read has {shortfall}, and {}", Vec::from_iter(causes).join(", and "))
     }
 }
 
@@ -56,7 +63,7 @@ impl Past {
         let found = self.await_cosignatures(header.header, |held| cosigners(held).is_ok());
         let (found, handovers) = join(found, self.handovers(&header.header)).await;
         if let Err(shortfall) = cosigners(&found.cosignatures) {
-            let verdict = match found.silent.is_empty() {
+            let verdict = match found.is_all() {
                 true => "has no receipt that the trust file accepts",
                 false => "cannot be given a receipt now",
             };
@@ -135,7 +142,8 @@ impl Past {
     /// Asks the relays, then the ledger nodes, then the store, until they are `enough`.
     async fn gather(&self, header: Header, enough: impl Fn(&[Cosignature]) -> bool) -> Gathered {
         let batch = header.batch;
-        let mut found = Gathered { header, cosignatures: Vec::new(), silent: BTreeSet::new() };
+        let mut found =
+            Gathered { header, cosignatures: Vec::new(), silent: BTreeSet::new(), doubt: None };
         if let Source::Nodes { transport, .. } = &self.source {
             for servers in [Role::Relay, Role::Ledger].map(|role| transport.peers(role)) {
                 let answers = join_all(servers.iter().map(|it| cosignatures_of(it, batch))).await;
@@ -150,14 +158,14 @@ impl Past {
                 }
             }
         }
-        let stored = match self.recently_kept().await {
-            Ok(kept) => Some(kept.store.cosignatures(batch).await),
-            Err(_) => None,
-        };
-        if !matches!(stored, Some(Cosigned { doubt: None, .. })) {
-            found.silent.insert("the store".into());
+        match self.recently_kept().await {
+            Ok(kept) => {
+                let stored = kept.store.cosignatures(batch).await;
+                found.doubt = stored.doubt.map(PastError::from);
+                found.add(stored.found);
+            }
+            Err(failure) => found.doubt = Some(failure),
         }
-        found.add(stored.unwrap_or_default().found);
         found
     }
 }
