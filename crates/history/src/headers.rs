@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
-use rootbook_archive::Document;
+use rootbook_archive::{Document, HistoryError};
 use rootbook_client::status::{furthest, status};
 use rootbook_feed::{FeedError, MAX_HEADERS};
 use rootbook_protocol::{BatchNumber, Encoded, Header, Keyring, SignedHeader};
@@ -57,7 +57,10 @@ impl Past {
     pub(crate) async fn newest_of_ledger(&self) -> Result<Header, PastError> {
         let batch = match &self.source {
             Source::Nodes { transport, .. } => newest(transport, PATIENCE).await,
-            &Source::StoreAlone { last } => return Err(PastError::BeyondHistory { last }),
+            Source::StoreAlone { last } => {
+                let last = self.header(*last).await?.header.batch;
+                return Err(PastError::BeyondHistory { last });
+            }
         };
         let batch = batch.map_err(|unknown| {
             PastError::Unavailable(format!("{unknown}. An earlier one can be named with --batch"))
@@ -65,11 +68,29 @@ impl Past {
         Ok(self.header(batch).await?.header)
     }
 
-    /// The last batch of the first feed server that answers. Others may be further.
+    /// The last batch of the first feed server that answers, or offline the last whose header can be
+    /// read. Others may be further.
     pub async fn head(&self) -> Result<Header, PastError> {
-        let Source::Nodes { feed, .. } = &self.source else { return self.newest().await };
+        let feed = match &self.source {
+            Source::Nodes { feed, .. } => feed,
+            &Source::StoreAlone { last } => {
+                return Ok(self.header(self.last_undamaged(last).await?.batch).await?.header);
+            }
+        };
         let head = feed.head().await.map_err(|error| PastError::of(BatchNumber::GENESIS, error))?;
         Ok(*head.header())
+    }
+
+    /// Unchecked. Damage to the newest objects must not hide the batches before them.
+    async fn last_undamaged(&self, mut last: BatchNumber) -> Result<Header, PastError> {
+        let kept = self.recently_kept().await?;
+        let run = kept.policy.newest_run();
+        loop {
+            match kept.store.claimed_front(run, last).await {
+                Err(HistoryError::Damaged { .. }) if last > run.base => last = last - 1,
+                front => return Ok(*front?.header()),
+            }
+        }
     }
 
     /// The last batch that any node in reach holds. The ledger may be further.
@@ -115,11 +136,10 @@ impl Past {
     ) -> Result<SignedHeader, PastError> {
         let kept = self.recently_kept().await?;
         let (next, run) = kept.policy.first_kept_from(batch);
-        if next > batch {
-            let mut group = kept.claimed_headers(batch).await?.into_iter();
-            if let Some(signed) = group.find(|it| (batch..next).contains(&it.header.batch)) {
-                return Ok(signed);
-            }
+        if next > batch
+            && let Some(signed) = self.first_in_group(&kept, batch..next).await?
+        {
+            return Ok(signed);
         }
         Ok(kept.store.claimed_front(run, next).await?.published.signed)
     }
@@ -140,7 +160,7 @@ impl Past {
     async fn find_handovers(&self, last: BatchNumber) -> Result<Vec<SignedHeader>, PastError> {
         let oldest = self.first_stored_from(BatchNumber::GENESIS).await?.header;
         let mut found = Vec::new();
-        let mut later = self.first_stored_from(last).await?.header;
+        let mut later = self.last_undamaged(last).await?;
         while later.key_id != oldest.key_id {
             let is_earlier = |header: &Header| header.key_id != later.key_id;
             let last = last_where(later.batch, |from| self.first_stored_from(from), is_earlier);

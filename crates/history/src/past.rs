@@ -1,14 +1,16 @@
 //! The way to the store, and opening one batch in it.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rootbook_archive::{History, HistoryError, Kept, PastBatch};
+use rootbook_archive::{History, HistoryError, Kept, Name, PastBatch};
 use rootbook_feed::{ClientSettings, FeedClient, LiveTrust, ServedStore, Sources};
 use rootbook_io::{Host, NoDisk, Retry};
 use rootbook_protocol::{BatchNumber, Header, ProofAnswer, SignedHeader, Tag};
 use rootbook_rpc::Transport;
-use tokio::sync::OnceCell;
+use tokio::sync::{Mutex, OnceCell};
 
 use crate::error::PastError;
 
@@ -22,9 +24,13 @@ pub struct Past {
     pub(crate) trust: LiveTrust,
     pub(crate) source: Source,
     /// As the store has them, once they have been searched for.
-    pub(crate) stored_handovers: Arc<OnceCell<Vec<SignedHeader>>>,
+    pub(crate) stored_handovers: StoredHeaders,
+    /// Those that searches have looked into, by their first batch. One may take hundreds of reads.
+    groups: Arc<Mutex<BTreeMap<BatchNumber, StoredHeaders>>>,
     history: History,
 }
+
+type StoredHeaders = Arc<OnceCell<Vec<SignedHeader>>>;
 
 #[derive(Clone)]
 pub(crate) enum Source {
@@ -45,14 +51,20 @@ impl Past {
         let store = Arc::new(ServedStore::new(transport.clone()));
         let history = History::new(store.clone(), trust.borrow().ledger);
         let source = Source::Nodes { transport, feed, store };
-        Self { trust, source, stored_handovers: Arc::default(), history }
+        Self { trust, source, stored_handovers: Arc::default(), groups: Arc::default(), history }
     }
 
     /// Reads the exchange's store or an auditor's own, as far as it reaches now, with no node.
     pub async fn offline(history: History, trust: LiveTrust) -> Result<Self, HistoryError> {
         let last = history.current().await?.last_batch().await?;
         let source = Source::StoreAlone { last };
-        Ok(Self { trust, source, stored_handovers: Arc::default(), history })
+        Ok(Self {
+            trust,
+            source,
+            stored_handovers: Arc::default(),
+            groups: Arc::default(),
+            history,
+        })
     }
 
     /// With every command that took effect before the call.
@@ -75,6 +87,18 @@ impl Past {
             }
         }
         Ok(self.history.current().await?)
+    }
+
+    /// The first of `batches` whose header is stored in the group where they start. Unchecked.
+    pub(crate) async fn first_in_group(
+        &self,
+        kept: &Kept,
+        batches: Range<BatchNumber>,
+    ) -> Result<Option<SignedHeader>, HistoryError> {
+        let first = batches.start.round_down(Name::HEADER_BATCHES);
+        let group = self.groups.lock().await.entry(first).or_default().clone();
+        let group = group.get_or_try_init(|| kept.claimed_headers(first)).await?;
+        Ok(group.iter().find(|signed| batches.contains(&signed.header.batch)).copied())
     }
 
     /// What a proof server would answer for `tags`, which are not empty.

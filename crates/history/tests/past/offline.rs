@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use rootbook_archive::{History, Level, Policy, Prefix, Run};
+use rootbook_archive::{Document, History, Level, Name, Policy, Prefix, Run};
 use rootbook_history::{Past, PastError};
 use rootbook_model::{LEDGER, LEDGER_SEEDS, Model, SECRET, Stamp, Write, trust};
 use rootbook_objects::{Faults, MemoryStore};
-use rootbook_protocol::{BatchId, BatchNumber, Trust};
+use rootbook_protocol::{BatchId, BatchNumber, Digest, Trust};
 use tokio::sync::watch;
 
 use crate::ledger::Ledger;
@@ -144,4 +144,50 @@ async fn expiry_a_gap_and_a_silent_store_each_have_their_own_answer() {
     for answer in ask(800).await {
         assert!(answer.unwrap_err().to_string().contains("the store cannot be reached"));
     }
+}
+
+/// Each step of the search for a change of key once gathered the whole group again.
+#[tokio::test]
+async fn a_change_of_key_below_the_floor_costs_one_reading_of_its_group() {
+    let mut ledger = ledger();
+    let (memory, past) = stored(&mut ledger, &[(1000, None)]).await;
+    let headers = Vec::from_iter(ledger.batches.values().map(|it| it.0.sign().signed));
+    ledger.open(memory.objects()).put_headers(&headers[..=1000]).await.unwrap();
+    let requests = memory.requests();
+    let attested = past.attested(BatchNumber(1200), &first_trust()).await.unwrap();
+    assert_eq!(Vec::from_iter(attested.handovers.iter().map(|it| it.header.batch.0)), HANDOVERS);
+    assert!(memory.requests() - requests < 500, "{}", memory.requests() - requests);
+}
+
+/// Every search began at the newest header, so damage there once hid the whole history.
+#[tokio::test]
+async fn a_damaged_newest_batch_costs_only_the_answers_that_need_it() {
+    let mut ledger = ledger();
+    let objects = stored(&mut ledger, &[(0, None)]).await.0.objects();
+    let name = Name::Batch(BatchNumber(LAST)).to_string();
+    objects.remove(&name).await.unwrap();
+    let _created = objects.create(&name, "damaged".into()).await.unwrap();
+    let trust = watch::channel(Arc::new(first_trust())).1;
+    let past = Past::offline(History::new(objects, LEDGER), trust).await.unwrap();
+    for batch in [5, 950, LAST - 2] {
+        let header = *ledger.header(BatchNumber(batch));
+        assert_eq!(past.with_id(header.id).await.unwrap(), header);
+        assert_eq!(past.before(closed_ms(batch) + 1, u64::MAX).await.unwrap(), (header, true));
+        past.attested(header.batch, &first_trust()).await.unwrap();
+    }
+    let by_time = past.before(closed_ms(LAST), u64::MAX).await.map(|found| found.0);
+    for answer in [past.newest().await, past.with_id(BatchId(2 * LAST)).await, by_time] {
+        assert!(answer.unwrap_err().to_string().contains(&name));
+    }
+}
+
+/// It was once reported as no answer from the store, which sent operators to look at the network.
+#[tokio::test]
+async fn a_damaged_pack_of_cosignatures_is_named() {
+    let (memory, past) = stored(&mut ledger(), &[(0, None)]).await;
+    let pack = Name::Document(Document::Cosignatures, BatchNumber(1408), Digest::of(b"sound"));
+    let _created = memory.objects().create(&pack.to_string(), "damaged".into()).await.unwrap();
+    let refusal = past.attested(BatchNumber(1410), &trust()).await.unwrap_err().to_string();
+    assert!(refusal.contains("cannot be given a receipt now"), "{refusal}");
+    assert!(refusal.contains(&format!("no sound copy of {pack}")), "{refusal}");
 }
