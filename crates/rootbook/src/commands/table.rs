@@ -217,7 +217,7 @@ pub enum Operate {
     /// Move the anchor, or replace one that is lost
     #[command(subcommand)]
     Anchor(anchor::Anchor),
-    /// Move a cluster of an earlier release to a store, with its history. It is safe to repeat
+    /// Move an earlier release's cluster and its history to a store. It is safe to repeat
     Upgrade(upgrade::Upgrade),
     /// Give a folder from 0.3.0 a separate key for each job
     SplitKeys(split_keys::SplitKeys),
