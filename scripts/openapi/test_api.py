@@ -30,6 +30,9 @@ def test_nodes_that_are_alone_say_to_ask_elsewhere(unstarted: Cluster) -> None:
     call(public, "getProof", {"tags": [TAG]}).expect(503)
     call(public, "getCheck", {"tags": [TAG]}).expect(503)
     call(public, "getRoot", batch="latest").expect(503)
+    away = (unstarted.path / "store").rename(unstarted.path / "away")
+    call(public, "getPins").expect(503)
+    away.rename(unstarted.path / "store")
     unstarted.start("ledger-1")
     eventually(lambda: call(ledger, "getStatus").expect(200))
     call(ledger, "getHealth").expect(200)
@@ -155,6 +158,9 @@ def test_a_proof_server_refuses_what_it_cannot_answer(cluster: Cluster, leader: 
     call(public, "getRoot", batch=1000).expect(404)
     for id in range(10, 120):
         assert submit(leader, id, [])["outcome"] == "saved"
+    call(public, "getProof", {"tags": [TAG], "batch": 0}).expect(200)
+    rootbook("pin", "-c", cluster.path, "--batch", 0)
+    rootbook("retention", "-c", cluster.path, "--keep", "1s")
     eventually(lambda: call(public, "getRoot", batch=1).finish()[0] == 410)
     call(public, "getProof", {"tags": [TAG], "batch": 1}).expect(410)
     call(public, "getCheck", {"tags": [TAG], "batch": 1}).expect(410)
@@ -162,7 +168,7 @@ def test_a_proof_server_refuses_what_it_cannot_answer(cluster: Cluster, leader: 
 
 def test_a_proof_server_has_the_page_and_proves_its_pins(cluster: Cluster) -> None:
     assert "<html" in call(cluster.public, "getPage").expect(200)
-    eventually(lambda: call(cluster.public, "getPins").expect(200)["pins"])
+    rootbook("pin", "-c", cluster.path, "--batch", 0)
     [genesis, *_] = call(cluster.public, "getPins").expect(200)["pins"]
     answer = call(cluster.public, "getProof", {"tags": [TAG], "batch": 0}).expect(200)
     assert answer["root"] == genesis["root"]

@@ -43,7 +43,7 @@ pub use patience::Failures;
 pub use rootbook_io::Damage;
 pub use seen::{SEEN, seen_header};
 pub use served_store::{ServedStore, StoreRoutes};
-pub use server::{FeedServer, Pieces};
+pub use server::{FeedServer, Pieces, piece_of};
 pub use settings::{
     ArchiveSettings, ClientSettings, CosignatureStoreSettings, ServerSettings, Settings,
 };

@@ -186,6 +186,12 @@ routes! {
     /// Delivers evidence against the ledger
     PostEvidence: POST "/v1/evidence" => AUDITORS | PROVER;
 
+    /// The batches that are held, or that a replay is best begun from
+    Pins: GET "/v1/pins" => OPEN_AUDITOR | EXCHANGE;
+    /// A kept batch's header, slice table, assets and cosignatures
+    Pin: GET "/v1/pins/{batch}" => OPEN_AUDITOR | EXCHANGE;
+    /// One slice of a kept batch
+    PinSlice: GET "/v1/pins/{batch}/{slice}" => OPEN_AUDITOR | EXCHANGE;
     /// A connection for the parts of proofs that another proof server holds
     Shares: GET "/v1/shares" => PROVER;
 

@@ -22,6 +22,7 @@ use rootbook_protocol::Form;
 use rootbook_rpc::Refusal;
 
 pub use handle::FeedServer;
+pub use stored_pieces::piece_of;
 
 use crate::Chunks;
 

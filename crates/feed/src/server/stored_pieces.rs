@@ -2,12 +2,13 @@
 //! ledger is down, and one that must replay a batch which the ledger's own pieces have passed.
 
 use std::io;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::ready;
 use futures::{StreamExt, stream};
 use rootbook_archive::{HistoryError, Kept, PastBatch, Prefix};
-use rootbook_io::{Lane, drive};
+use rootbook_io::{Lane, Workers, drive};
 use rootbook_protocol::{BatchNumber, Encoded, Form, Record, SliceHead};
 use rootbook_rpc::Refusal;
 
@@ -29,6 +30,10 @@ pub async fn stored_piece(
     let opening = async move { open_nearest(&history.current().await?, near).await };
     let batch =
         drive(workers.clone(), Lane::History, opening).await.map_err(Refusal::unavailable)?;
+    Ok(piece_of(workers, batch, form, slice))
+}
+
+pub fn piece_of(workers: Arc<dyn Workers>, batch: PastBatch, form: Form, slice: usize) -> Chunks {
     let front = batch.front();
     let count = front.published.table[slice].subtree.count;
     let blinder = (form == Form::Open).then_some(front.slices[slice].blinder);
@@ -39,7 +44,7 @@ pub async fn stored_piece(
     let make =
         move |prefix| drive(workers.clone(), Lane::History, chunk(batch.clone(), prefix, form));
     let chunks = stream::iter(whole.at(depth)).then(make);
-    Ok(stream::once(ready(Ok(head.encode().into()))).chain(chunks).boxed())
+    stream::once(ready(Ok(head.encode().into()))).chain(chunks).boxed()
 }
 
 /// The first kept batch from `near` on, or the store's last if it ends before that.

@@ -1,8 +1,8 @@
-//! The members' port: status, and other servers' shares of a proof.
+//! The members' port: status, whole past batches, and other servers' shares of a proof.
 
 use std::sync::Arc;
 
-use rootbook_rpc::{Refusal, Request, Response, Route, Transport, reply};
+use rootbook_rpc::{Refusal, Request, Response, Route, Transport, parse, reply};
 
 use crate::prover::routing::serve_shares;
 use crate::prover::server::Prover;
@@ -16,6 +16,14 @@ pub async fn handle(
     match Route::find(request.method(), uri.path())? {
         (Route::Status, _) => Ok(reply::json(&prover.status(transport.name()).await)),
         (Route::Shares, _) => serve_shares(prover, request),
+        (Route::Pins, _) => Ok(reply::json(&prover.past.snapshots().await?)),
+        (Route::Pin, [batch, ..]) => {
+            Ok(reply::bytes(prover.past.front(parse(batch, "the batch")?).await?))
+        }
+        (Route::PinSlice, [batch, slice, ..]) => {
+            let chunks = prover.past.slice(parse(batch, "the batch")?, parse(slice, "the slice")?);
+            Ok(reply::stream(chunks.await?))
+        }
         _ => Err(Refusal::no_route()),
     }
 }

@@ -159,3 +159,32 @@ fn auditors_of_the_release_follow_and_cosign_and_its_users_verify() {
 fn auditors_of_the_release_follow_a_split_ledger() {
     Mixed::running("--ledger-ranges 2").assert_followed();
 }
+
+#[test]
+fn an_auditor_of_the_release_states_the_totals_of_batches_that_only_the_store_has() {
+    let mixed = Mixed::running("");
+    let (site, shell) = (&mixed.site, &mixed.site.shell);
+    site.wait_until_audited();
+    mixed.assert_followed();
+    let (held, later) = (site.saved(), site.saved() + 2);
+    site.wait_until_stored();
+    shell.run(&format!("pin -c c --batch {held}")).succeeds();
+    for name in LEDGERS {
+        shell.configure(
+            name,
+            "[settings.replica.store]\nretained_versions = 4\nfold_cycle_batches = 4",
+        );
+        mixed.restart(name);
+    }
+    site.pay(40);
+    site.wait_until_audited();
+    for batch in [held, later] {
+        let asked = format!("totals --auditor outside/regulator --batch {batch}");
+        run(shell, &format!("{asked} --out {batch}.json")).succeeds();
+        run(shell, &format!("verify {batch}.json --trust c/trust.json")).succeeds();
+    }
+    let rebuild = "rebuild --auditor outside/regulator --batch 1 --json";
+    assert_eq!(run(shell, rebuild).json(0)["root"], shell.run(rebuild).json(0)["root"]);
+    let listed = run(shell, "pins --auditor outside/regulator --json").json(0);
+    assert_eq!(listed["pins"][1]["batch"], held);
+}

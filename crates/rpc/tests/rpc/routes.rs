@@ -68,6 +68,9 @@ const USUAL: &str = "
     L-R---E-- GET /v1/evidence/name
     ----OB--- GET /v1/contradiction
     ---POB--- POST /v1/evidence
+    ----O-E-- GET /v1/pins
+    ----O-E-- GET /v1/pins/7
+    ----O-E-- GET /v1/pins/7/0
     ---P----- GET /v1/shares
     L-------- GET /v1/results
     ------E-- GET /v1/standby

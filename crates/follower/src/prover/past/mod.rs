@@ -9,6 +9,7 @@ mod cosignatures;
 mod headers;
 mod holds;
 mod lately;
+mod snapshots;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,6 +35,8 @@ const COMPLAINT_PAUSE: Duration = Duration::from_secs(60);
 const HEADERS_KEPT: usize = 16_384;
 /// Each may remember up to 64 MiB.
 const OPEN_BATCHES: usize = 4;
+/// Each takes about 20 MB while it is sent.
+const SLICES_AT_ONCE: usize = 64;
 const COSIGNED_BATCHES_KEPT: usize = 256;
 
 #[derive(Clone)]
@@ -52,6 +55,7 @@ pub struct Past {
     trust: LiveTrust,
     settings: PastSettings,
     queue: Gate,
+    slices: Arc<Gate>,
     turns: Arc<Semaphore>,
     /// Where a batch has no cell hashes, a whole slice stands in for a cell.
     large_cells: Semaphore,
@@ -85,6 +89,7 @@ impl Past {
             trust,
             settings: settings.past,
             queue: Gate::new(settings.pinned_requests_at_once, "requests about past batches"),
+            slices: Arc::new(Gate::new(SLICES_AT_ONCE, "slices of past batches")),
             turns: Arc::new(Semaphore::new(settings.past.at_once.get().into())),
             large_cells: Semaphore::new(1),
             policy_asked: Mutex::default(),
