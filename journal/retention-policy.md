@@ -58,7 +58,7 @@ Objects are named by their first batch, so a floor inside a span is a problem.
 Chosen: a run has an *origin* beside its base, and spans are named from that. In a large block that is made, the origin stays, and the block goes once the floor has passed all of it. In the stretch that is not merged,
 the origin follows to the multiple of 64 below the floor. Small spans so never change their names.
 
-Two costs remain. Changes below the floor stay in a cut block, though nothing serves them: up to 63 batches, or a large block's. And the cut small block cannot be mended, since its first batches are gone. If it is damaged, merging waits until it is put back or the floor passes it.
+One cost remains. Changes below the floor stay in a cut block, though nothing serves them: up to 63 batches, or a large block's. The cut small block's batches keep their own objects too, [or it could not be mended](bugs/cut-block-cannot-be-mended.md).
 
 ## The keeper
 

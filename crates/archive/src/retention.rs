@@ -241,7 +241,9 @@ impl Policy {
             Command::Regain { ref backup, last } => self.regain(backup, last)?,
         }
         let replaced = self.newest_aged(OWN_OBJECTS_MS).unwrap_or_default().min(self.merged);
-        self.own_objects_floor = self.own_objects_floor.max(replaced).max(self.floor());
+        // A small block that the floor cuts must be whole to be merged, so it must stay mendable.
+        let passed = self.floor().min(self.merged);
+        self.own_objects_floor = self.own_objects_floor.max(replaced).max(passed);
         Ok(())
     }
 

@@ -92,7 +92,7 @@ async fn keepers_that_race_and_are_killed_on_a_faulty_store_lose_nothing_that_is
 
 #[tokio::test(start_paused = true)]
 async fn a_short_keep_takes_effect_in_seconds_after_a_grace_and_then_nothing_is_written() {
-    let ledger = short_ledger();
+    let ledger = Arc::new(Ledger::new(1, 1, 20, BatchNumber::GENESIS, BatchNumber(164)));
     let (memory, tended) = filled(&ledger, LONG_MS).await;
     let _keeper = tended.start(memory.objects(), 0, NO_SCRUB);
     sleep(100 * SECOND).await;
@@ -106,7 +106,7 @@ async fn a_short_keep_takes_effect_in_seconds_after_a_grace_and_then_nothing_is_
     }
     sleep(2 * SECOND).await;
     ledger.check(&reader.store, ledger.run, 10).await.unwrap();
-    tended.until_swept_to(BatchNumber(50)).await;
+    tended.until_swept_to(BatchNumber(64)).await;
     assert!(asked.elapsed() < 15 * SECOND);
     assert_eq!(tended.names("recent/batches/").await.len(), 100);
     tended.check_all().await;

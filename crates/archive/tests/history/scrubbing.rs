@@ -113,3 +113,19 @@ async fn a_scrub_keeps_to_its_rate() {
     sleep(10 * SECOND).await;
     assert!((500..700).contains(&(memory.requests() - before)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_small_span_that_the_floor_cuts_is_mended_too() {
+    for folder in ["recent/small-blocks/", "kept/fronts/"] {
+        let (memory, tended) = packed(BatchNumber::GENESIS, BatchNumber(170)).await;
+        tended.change(Command::Keep { ms: 0 }).await;
+        let _keeper = tended.start(memory.objects(), 0, QUICK_SCRUB);
+        tended.until_swept_to(BatchNumber(70)).await;
+        spoil(
+            &memory,
+            &tended.names(folder).await.into_iter().rfind(|it| it.contains("/065")).unwrap(),
+        );
+        sleep(60 * SECOND).await;
+        tended.check_all().await;
+    }
+}

@@ -42,44 +42,44 @@ fn a_pin_outlasts_the_retention_and_its_end_costs_no_other_batch() {
     names.iter().for_each(|node| shell.wait_for_node(node, "ready", None));
     let retention = |flags| shell.run(&format!("retention -c c --json {flags}")).json(0);
     assert_eq!(retention(""), json!({ "keep_ms": 2557 * 86_400_000_u64, "from": 0 }));
-    stream(&shell, 1..=150);
+    stream(&shell, 1..=170);
     let pin = |flags| shell.run(&format!("pin -c c --json {flags}")).json(0);
     let promised = pin("--batch 7 --keep 7years");
     assert_eq!((&promised["batch"], &promised["cosigners"]), (&json!(7), &json!(1)));
     assert_eq!(pin("--id 7 --keep 1s"), promised);
     pin("--batch 8");
-    shell.run("pin -c c --batch 151").fails_with("has not been published");
+    shell.run("pin -c c --batch 171").fails_with("has not been published");
     for node in [ledger, prover] {
         node.stop(Signal::KILL);
     }
 
     assert_eq!(shell.run("retention -c c --keep 6m").code, Some(64));
     assert_eq!(retention("--keep 2s")["keep_ms"], 2000);
-    eventually("the floor rises", || retention("")["from"] == 50);
-    pin("--batch 50 --keep 1s");
+    eventually("the floor rises", || retention("")["from"] == 70);
+    pin("--batch 70 --keep 1s");
     assert!(shell.run("unpin -c c --batch 8").succeeds().contains("goes for good"));
     eventually("what is not kept goes", || {
-        let has_delta = is_stored(&shell, Name::Batch(BatchNumber(50)));
+        let has_delta = is_stored(&shell, Name::Batch(BatchNumber(64)));
         !has_delta && !has_snapshot(&shell, 0) && !has_snapshot(&shell, 8)
     });
     eventually("the short pin ends", || pinned(&shell, "-c c") == json!([7]));
-    [7, 50, 51, 150].into_iter().for_each(|batch| assert_proves(&shell, batch));
-    for gone in ["rebuild -c c --batch 49 --out 49.csv", "pin -c c --batch 8"] {
+    [7, 70, 71, 170].into_iter().for_each(|batch| assert_proves(&shell, batch));
+    for gone in ["rebuild -c c --batch 69 --out 69.csv", "pin -c c --batch 8"] {
         shell.run(gone).fails_with("no longer kept");
     }
     // It once blamed the auditors for the cosignatures that went with the batch.
-    shell.run("prove -c c 1001 BTC --id 49").fails_with("no longer kept");
+    shell.run("prove -c c 1001 BTC --id 69").fails_with("no longer kept");
     for (batch, verdict) in
-        [(49, "is no longer kept: the history starts at batch 50"), (151, "has not been published")]
+        [(69, "is no longer kept: the history starts at batch 70"), (171, "has not been published")]
     {
         let refused = shell.run(&format!("prove -c c 1001 BTC --batch {batch}"));
         refused.fails_with(&format!("error: batch {batch} {verdict}\n"));
     }
-    assert!(!shell.path("49.csv").exists());
-    assert_eq!(shell.run("outcome -c c --id 49 --json").json(0)["batch"], 49);
+    assert!(!shell.path("69.csv").exists());
+    assert_eq!(shell.run("outcome -c c --id 69 --json").json(0)["batch"], 69);
     shell.run("unpin -c c --batch 8").fails_with("nobody ordered");
     let listed = shell.run("pins --auditor c/auditor-1 --json").json(0);
-    assert_eq!(listed["rebuildable"], json!([[50, 150]]));
+    assert_eq!(listed["rebuildable"], json!([[70, 170]]));
     assert_eq!(listed["pins"][0]["until_ms"], promised["until_ms"]);
     assert_eq!(listed["missing"], json!([]));
     fs::remove_dir_all(shell.path("c/store/kept/snapshots/000000/000/007")).unwrap();
