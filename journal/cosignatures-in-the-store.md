@@ -30,4 +30,4 @@ The others were weighed on paper, and not built.
 - At full load, up to 45 s of cosignatures are only on feed servers' disks. If all of those are lost, the auditors sign them again.
 - A ledger with a batch every few seconds gets a pack for each, so a look-up reads up to 64 small objects at once.
 - An auditor of 0.3.0 resends only its last 100 after a refusal. So it leaves a gap if the store is away until its share of every outbox is full: nearly five hours with 30 auditors at full load.
-- A pack that is lost whole looks like none until its auditors have signed again.
+- A pack that is lost whole [is missed only if an early coverage tells of it](bugs/lost-cosignatures-pass-for-none.md).

@@ -6,10 +6,11 @@
 //!
 //! They come late, so a group may have several packs, and readers take the union.
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use rootbook_protocol::{BatchNumber, Cosignature, Digest, Encoded};
 
+use crate::coverage::Cosigner;
 use crate::error::HistoryError;
 use crate::names::{Document, Name};
 use crate::store::HistoryStore;
@@ -63,19 +64,29 @@ impl HistoryStore {
 
     /// Only the policy says whether `batch` is kept at all.
     pub async fn cosignatures(&self, batch: BatchNumber) -> Cosigned {
-        self.cosignatures_where(batch, |one| one.batch == batch).await
+        let mut cosigned = self.cosignatures_around(batch).await;
+        cosigned.found.retain(|one| one.batch == batch);
+        cosigned
     }
 
-    /// Those of all 64 batches in the group of `batch`, in order.
+    /// Those of its whole group, in doubt also if one of `batch` was stored once and is not found.
+    pub async fn cosignatures_around(&self, batch: BatchNumber) -> Cosigned {
+        let (mut group, expected) =
+            join(self.cosignatures_of_group(batch), self.early_cosigners(batch)).await;
+        let is_found = |cosigner: &Cosigner| {
+            group.found.iter().any(|one| one.batch == batch && Cosigner::of(one) == *cosigner)
+        };
+        let loss = match expected {
+            Ok(expected) if expected.iter().all(is_found) => None,
+            Ok(_) => Some(HistoryError::LostCosignatures(batch)),
+            Err(failure) => Some(failure),
+        };
+        group.doubt = group.doubt.or(loss);
+        group
+    }
+
+    /// Those of all 64 batches in the group of `batch`, in order. A lost pack raises no doubt.
     pub async fn cosignatures_of_group(&self, batch: BatchNumber) -> Cosigned {
-        self.cosignatures_where(batch, |_| true).await
-    }
-
-    async fn cosignatures_where(
-        &self,
-        batch: BatchNumber,
-        is_wanted: impl Fn(&Cosignature) -> bool,
-    ) -> Cosigned {
         let names = match self.document_names(Document::Cosignatures, Some(batch)).await {
             Ok(names) => names,
             Err(failure) => return Cosigned { found: Vec::new(), doubt: Some(failure) },
@@ -84,11 +95,11 @@ impl HistoryStore {
         let mut all = Cosigned::default();
         for (name, pack) in names.into_iter().zip(packs) {
             match pack {
-                Ok(sound) => all.found.extend(sound.into_iter().filter(&is_wanted)),
+                Ok(sound) => all.found.extend(sound),
                 Err(failure) => {
                     if matches!(failure, HistoryError::Damaged { .. }) {
                         let remains = self.remains_of_pack(name).await.into_iter();
-                        all.found.extend(remains.filter(|one| is_wanted(one) && one.is_signed()));
+                        all.found.extend(remains.filter(Cosignature::is_signed));
                     }
                     all.doubt.get_or_insert(failure);
                 }

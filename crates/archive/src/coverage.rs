@@ -1,7 +1,8 @@
 //! Which batches the packs hold each auditor's cosignature of, as runs of batches in a row.
 //!
 //! A copy is stored now and then, so that nobody reads years of packs to find an auditor's gaps. It
-//! only decides which cosignatures are asked for again, and can be made anew from the packs.
+//! decides which cosignatures are asked for again, and can be made anew from the packs. An old one is
+//! also the only sign of a pack that is lost.
 //!
 //! ```text
 //! an object = "RBCV" ‖ version (1 byte) ‖ u64 known from ‖ runs
@@ -11,8 +12,10 @@
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
+use futures::future::join_all;
 use rootbook_protocol::{BatchNumber, Cosignature, DecodeError, Digest, Form, PublicKey};
 use rootbook_protocol::{Reader, SliceRange};
+use serde::{Deserialize, Serialize};
 
 use crate::checksum::ensure;
 use crate::error::HistoryError;
@@ -22,9 +25,11 @@ use crate::store::HistoryStore;
 const PREAMBLE: &[u8] = b"RBCV\x01";
 /// An auditor has one for each key range and each time that it joined.
 const RUNS_PER_AUDITOR: usize = 4096;
+/// The first after a batch may have been made just before its pack.
+const ASKED_ABOUT_A_BATCH: usize = 2;
 
 /// Who cosigns, and what part of a batch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cosigner {
     pub auditor: PublicKey,
     pub form: Form,
@@ -38,6 +43,9 @@ impl Cosigner {
     }
 }
 
+/// Batches in a row.
+pub type CosignedRun = (Cosigner, RangeInclusive<BatchNumber>);
+
 /// Each run's last batch, by its first.
 type Runs = BTreeMap<(Form, SliceRange, BatchNumber), BatchNumber>;
 
@@ -46,6 +54,16 @@ pub struct Coverage {
     /// Earlier packs have not all been read, so no gap is known among them.
     pub known_from: BatchNumber,
     auditors: BTreeMap<PublicKey, Runs>,
+}
+
+impl FromIterator<CosignedRun> for Coverage {
+    fn from_iter<I: IntoIterator<Item = CosignedRun>>(runs: I) -> Self {
+        let mut coverage = Self::default();
+        for (cosigner, batches) in runs {
+            coverage.insert_run(cosigner, *batches.start(), *batches.end());
+        }
+        coverage
+    }
 }
 
 impl Coverage {
@@ -119,6 +137,14 @@ impl Coverage {
         gaps
     }
 
+    /// What this has and `other` is known to lack.
+    pub fn beyond(&self, other: &Self) -> impl Iterator<Item = CosignedRun> {
+        self.all_runs().flat_map(|(cosigner, first, last)| {
+            let gaps = other.gaps(cosigner, first..=last, std::iter::empty());
+            gaps.into_iter().map(move |batches| (cosigner, batches))
+        })
+    }
+
     /// The first and last batch of each run that starts at or before `batch`.
     fn runs(
         &self,
@@ -175,6 +201,28 @@ impl HistoryStore {
         coverage: &Coverage,
     ) -> Result<(), HistoryError> {
         self.put_document(Document::Coverage, newest, coverage.encode().into()).await
+    }
+
+    /// Whose cosignatures of `batch` the packs had soon after it.
+    pub(crate) async fn early_cosigners(
+        &self,
+        batch: BatchNumber,
+    ) -> Result<Vec<Cosigner>, HistoryError> {
+        let before = Name::Document(Document::Coverage, batch, Digest::ZERO);
+        let after = before.to_string();
+        let listed = self.objects.list(before.folder(), Some(&after), ASKED_ABOUT_A_BATCH).await?;
+        let names = Vec::from_iter(listed.iter().filter_map(|text| Name::parse(text)));
+        let mut cosigners = Vec::new();
+        for read in join_all(names.into_iter().map(|name| self.document(name))).await {
+            let coverage = match read {
+                Err(failure) if failure.is_of_one_object() => continue,
+                read => Coverage::decode(&read?).unwrap_or_default(),
+            };
+            let runs =
+                coverage.all_runs().filter(|&(_, first, last)| first <= batch && batch <= last);
+            cosigners.extend(runs.map(|(cosigner, ..)| cosigner));
+        }
+        Ok(cosigners)
     }
 
     /// The newest that is sound, with its batch. The search goes back from about `newest`.

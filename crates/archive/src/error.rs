@@ -1,7 +1,7 @@
 //! Why history could not be written or read.
 
 use rootbook_objects::StoreError;
-use rootbook_protocol::SignedHeader;
+use rootbook_protocol::{BatchNumber, SignedHeader};
 
 use crate::names::Name;
 
@@ -21,6 +21,9 @@ pub enum HistoryError {
     /// It is not written yet, or was merged or lost since.
     #[error("the store lacks {0}")]
     Missing(Name),
+    /// A pack is named by its bytes, so a lost one's name is not known.
+    #[error("the store has lost cosignatures of batch {0}")]
+    LostCosignatures(BatchNumber),
     /// Writing it again mends it.
     #[error("the store has no sound copy of {name}: {problem}")]
     Damaged { name: Name, problem: String },

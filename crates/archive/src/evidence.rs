@@ -5,7 +5,7 @@
 //! ```
 
 use bytes::Bytes;
-use rootbook_protocol::{BatchNumber, Encoded, Evidence};
+use rootbook_protocol::{BatchNumber, Digest, Encoded, Evidence};
 
 use crate::error::HistoryError;
 use crate::names::{Document, Name};
@@ -44,9 +44,10 @@ impl EvidenceFile {
 
 impl HistoryStore {
     /// The same file makes the same object, whoever writes it and whenever.
-    pub async fn put_evidence(&self, file: &EvidenceFile) -> Result<(), HistoryError> {
+    pub async fn put_evidence(&self, file: &EvidenceFile) -> Result<Name, HistoryError> {
         let bytes = [PREAMBLE, file.name.as_bytes(), b"\n", &file.encoded].concat();
-        self.put_document(Document::Evidence, file.accused_batch(), bytes.into()).await
+        let name = Name::Document(Document::Evidence, file.accused_batch(), Digest::of(&bytes));
+        self.put(name, bytes.into()).await.map(|_copy| name)
     }
 
     /// `name` is one of the [names](Self::document_names) of [`Document::Evidence`].

@@ -58,7 +58,7 @@ enum Writing {
 
 impl Kept {
     /// False if the history was [forgotten](History::forget) between the two.
-    pub(crate) fn is_of_one_chain_with(&self, other: &Self) -> bool {
+    pub fn is_of_one_chain_with(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.store, &other.store)
     }
 }
@@ -131,6 +131,8 @@ impl History {
     }
 
     /// Asks the store. The answer has every command that took effect before the call.
+    ///
+    /// The call that finds the store put back fails, and [forgets](Self::forget).
     pub async fn current(&self) -> Result<Kept, HistoryError> {
         let known = self.last_known();
         let found = self.newest_from(known.as_ref().map_or(0, |it| it.edition)).await;
@@ -142,8 +144,10 @@ impl History {
                 found
             }
             (Ok(_), Some(known)) => {
-                let lost = HistoryError::Missing(Name::Policy(known.edition));
-                self.newest_listed_after(known.edition).await?.ok_or(lost)?
+                self.newest_listed_after(known.edition).await?.ok_or_else(|| {
+                    self.known.lock().take_if(|now| now.is_of_one_chain_with(&known));
+                    HistoryError::Missing(Name::Policy(known.edition))
+                })?
             }
             (Ok(found), None) => self.newest_listed_after(found.number).await?.unwrap_or(found),
             (Err(HistoryError::Unfounded), known) => self

@@ -58,7 +58,7 @@ pub use batches::BatchObject;
 pub use cells::{MAX_DEPTH as MAX_CELL_DEPTH, cell_depth};
 pub use copying::{Copied, Copier};
 pub use cosignatures::{Cosigned, cosignature_pack_name};
-pub use coverage::{Cosigner, Coverage};
+pub use coverage::{CosignedRun, Cosigner, Coverage};
 pub use error::HistoryError;
 pub use evidence::EvidenceFile;
 pub use front::{Front, SliceNote};

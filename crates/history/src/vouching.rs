@@ -92,15 +92,16 @@ impl Past {
                 false => self.gather(header.header, is_enough).await,
             };
             if let Err(shortfall) = vouchers(&found.cosignatures) {
-                first_shortfall.get_or_insert(found.qualify(shortfall));
+                let silent = found.silent.clone();
+                first_shortfall.get_or_insert((found, shortfall)).0.silent.extend(silent);
                 continue;
             }
             let handovers = self.handovers(&header.header).await?;
             let attested = Attested { header, handovers, cosignatures: found.cosignatures };
             return Ok((self.links(batch, anchor).await?, attested));
         }
-        let cause = first_shortfall.expect("the batch itself was tried");
-        Err(PastError::NotVouched { batch, cause })
+        let (found, shortfall) = first_shortfall.expect("the batch itself was tried");
+        Err(PastError::NotVouched { batch, cause: found.qualify(shortfall) })
     }
 
     /// `batch`, some later ones at doubling distances, and those that outlast the batches around them.

@@ -1,7 +1,7 @@
 //! What a feed server reads from the store's packs: to answer for old batches, to empty its outbox,
 //! and to tell each auditor its gaps.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -19,6 +19,8 @@ use super::outbox::group_of;
 use super::window::PER_AUDITOR_AND_BATCH;
 
 pub(super) const GROUPS_AT_ONCE: usize = 8;
+/// Older groups that one refresh reads again: nine hours of batches.
+const MOST_DISPUTED: usize = 1024;
 const TICK: Duration = Duration::from_millis(500);
 const FIRST_REFRESH: Duration = Duration::from_secs(5);
 pub(super) const REFRESH: Duration = Duration::from_secs(600);
@@ -73,7 +75,8 @@ impl CosignatureStore {
                 None => beside.history.current().await?,
             };
             // The whole group, so that auditors are asked for whatever it has lost.
-            let packed = self.read_group(&kept, group_of(batch)).await?;
+            let read = kept.store.cosignatures_around(batch).await;
+            let packed = self.take_in(group_of(batch), read).await?;
             // A sweep may have come in between.
             Ok::<_, HistoryError>((packed, beside.history.current().await?))
         };
@@ -195,10 +198,13 @@ impl CosignatureStore {
         let stored = kept.store.coverage(newest).await?;
         let mut from = newest.saturating_sub(PROVABLE_ROOTS);
         let mut known_from = group_of(from);
+        let mut disputed = BTreeSet::new();
         if let Some((batch, coverage)) = &stored {
             from = from.min(batch.saturating_sub(PROVABLE_ROOTS));
             known_from = known_from.min(coverage.known_from);
             let packed = &mut self.0.held.lock().packed;
+            // Those were packed late, or else the store has lost them.
+            disputed.extend(packed.beyond(coverage).flat_map(|(_, batches)| groups(batches)));
             // Until the packs since have been read, they would pass for a gap.
             let before = packed.known_from;
             packed.merge(coverage);
@@ -212,7 +218,9 @@ impl CosignatureStore {
             let _only_sound_ones_are_kept = self.add_within(None, None, provable).await;
             Ok::<_, HistoryError>(())
         };
-        let reads = stream::iter(groups(from..=newest)).map(read);
+        let mut firsts = groups(from..=newest);
+        firsts.extend(disputed.range(..group_of(from)).rev().take(MOST_DISPUTED));
+        let reads = stream::iter(firsts).map(read);
         reads.buffer_unordered(GROUPS_AT_ONCE).try_collect::<()>().await?;
         self.0.held.lock().packed.known_from = known_from;
         Ok((newest, stored))
@@ -224,7 +232,14 @@ impl CosignatureStore {
         kept: &Kept,
         first: BatchNumber,
     ) -> Result<Packed, HistoryError> {
-        let Cosigned { found, doubt } = kept.store.cosignatures_of_group(first).await;
+        self.take_in(first, kept.store.cosignatures_of_group(first).await).await
+    }
+
+    async fn take_in(
+        &self,
+        first: BatchNumber,
+        Cosigned { found, doubt }: Cosigned,
+    ) -> Result<Packed, HistoryError> {
         if let Some(silence @ HistoryError::Unknown(_)) = doubt {
             return Err(silence);
         }

@@ -4,13 +4,13 @@
 //! The node in charge asks every second. The others ask now and then for what is overdue, in case
 //! that one cannot reach a feed server or the store. Two at once only cost a second pack.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join, join_all};
-use rootbook_archive::{EvidenceFile, HistoryError};
+use rootbook_archive::{EvidenceFile, HistoryError, Name};
 use rootbook_io::{Lane, reached};
 use rootbook_protocol::{Encoded, Evidence};
 use rootbook_rpc::{CallError, Peer, Refusal, Role};
@@ -24,6 +24,8 @@ use crate::evidence_files::{self, is_damaged, member_of};
 
 const PERIOD: Duration = Duration::from_secs(1);
 const STAND_IN_PERIOD: Duration = Duration::from_secs(30);
+/// For evidence that is stored, in case the store is put back.
+const LOOK_AGAIN: Duration = Duration::from_secs(60);
 const WARNING_PAUSE: Duration = Duration::from_secs(600);
 /// Nothing shows that evidence came from the member whom it names, so a relay may not fill the store
 /// with it. An honest one passes a feed server's limit only after an operator has removed files.
@@ -50,7 +52,8 @@ struct Source<'a> {
 /// One source's evidence that has been dealt with.
 #[derive(Default)]
 struct Taken {
-    names: BTreeSet<String>,
+    /// Each with its object, unless it was unsound.
+    names: BTreeMap<String, Option<Name>>,
     /// By member. Strangers count together, under `None`.
     counts: BTreeMap<Option<String>, usize>,
 }
@@ -100,8 +103,13 @@ impl Source<'_> {
         let evidence = async {
             let mut warned = None;
             let mut taken = Taken::default();
+            let mut looked_at = Instant::now();
             loop {
                 self.next_turn().await;
+                if looked_at.elapsed() >= LOOK_AGAIN {
+                    log("evidence", self.retake_lost_evidence(&mut taken).await, &mut warned);
+                    looked_at = Instant::now();
+                }
                 log("evidence", self.take_evidence(&mut taken).await, &mut warned);
             }
         };
@@ -145,13 +153,13 @@ impl Source<'_> {
             let is_known =
                 roster.named(member).is_some() || trust.auditors.iter().any(|it| it.name == member);
             let count = taken.counts.entry(is_known.then(|| member.to_owned())).or_default();
-            if taken.names.contains(&name) || *count == EVIDENCE_PER_SOURCE_AND_MEMBER {
+            if taken.names.contains_key(&name) || *count == EVIDENCE_PER_SOURCE_AND_MEMBER {
                 continue;
             }
             match self.take_file(&name).await {
-                Ok(()) => {
+                Ok(object) => {
                     *count += 1;
-                    taken.names.insert(name);
+                    taken.names.insert(name, object);
                 }
                 Err(failure) => outcome = Err(failure),
             }
@@ -163,9 +171,22 @@ impl Source<'_> {
         outcome
     }
 
-    async fn take_file(&self, name: &str) -> Result<(), Failure> {
+    async fn retake_lost_evidence(&self, taken: &mut Taken) -> Result<(), Failure> {
+        let history = &self.server.0.cosignatures.beside().history;
+        let mut outcome = Ok(());
+        for (name, object) in &mut taken.names {
+            if let Some(stored) = *object
+                && !history.current().await?.store.has(stored).await?
+            {
+                outcome = outcome.and(self.take_file(name).await.map(|new| *object = new));
+            }
+        }
+        outcome
+    }
+
+    async fn take_file(&self, name: &str) -> Result<Option<Name>, Failure> {
         if !evidence_files::is_plain(name) {
-            return Ok(());
+            return Ok(None);
         }
         let inbox = &self.server.0.inbox;
         let kept = self.server.0.cosignatures.beside().history.current().await?;
@@ -179,11 +200,10 @@ impl Source<'_> {
                 !is_damaged(&file.name, &file.encoded) && Evidence::decode(&file.encoded).is_ok();
             is_sound.then_some(file)
         };
-        if let Some(file) = inbox.workers.run(Lane::Background, check).await {
-            kept.store.put_evidence(&file).await?;
-            reached!("evidence: written to the store");
-        }
-        Ok(())
+        let Some(file) = inbox.workers.run(Lane::Background, check).await else { return Ok(None) };
+        let object = kept.store.put_evidence(&file).await?;
+        reached!("evidence: written to the store");
+        Ok(Some(object))
     }
 }
 

@@ -4,15 +4,17 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rootbook_archive::{Coverage, History, Kept as Founded, Policy, Run};
+use rootbook_archive::{Command, Coverage, History, Kept as Founded, Policy, Run};
 use rootbook_feed::calls::{
     Cosigner, cosignatures_of, post_cosignatures, post_evidence, uncosigned,
 };
 use rootbook_feed::{Beside, CosignatureStore, FeedServer, relay};
-use rootbook_io::{Host, MemoryDisk, Metrics};
+use rootbook_io::{Disk, Host, MemoryDisk, Metrics};
 use rootbook_objects::{Faults, MemoryStore, Reach, StoreErrorKind};
-use rootbook_protocol::{BatchId, BatchNumber, Cosignature, Encoded, Evidence, Form, Header};
-use rootbook_rpc::{CallError, StatusCode};
+use rootbook_protocol::{
+    BatchId, BatchNumber, Cosignature, Digest, Encoded, Evidence, Form, Header,
+};
+use rootbook_rpc::{CallError, NodeStatus, State, StatusCode};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -79,6 +81,15 @@ impl Site {
 
     fn packs(&self) -> Vec<String> {
         self.stored("kept/cosignatures/")
+    }
+
+    fn put_back(&self, earlier: &MemoryStore) {
+        self.store.empty();
+        earlier.contents().into_iter().for_each(|(name, bytes)| self.store.overwrite(&name, bytes));
+    }
+
+    fn fork(&self) -> Evidence {
+        Evidence::Fork(Box::new([1, 2].map(|it| self.chain.signed(BatchNumber(it)))))
     }
 
     fn set_reach(&self, reach: Reach) {
@@ -366,7 +377,7 @@ async fn the_coverage_of_ten_million_batches_is_found_in_two_requests() {
 #[tokio::test(start_paused = true)]
 async fn evidence_is_stored_once_and_outlasts_a_relays_damage_and_its_disk() {
     let mut site = Site::new(BatchNumber(5)).await;
-    let evidence = Evidence::Fork(Box::new([1, 2].map(|it| site.chain.signed(BatchNumber(it)))));
+    let evidence = site.fork();
     post_evidence(&site.cluster.peer("auditor-1", "relay-1"), &evidence).await.unwrap();
     site.collect_for_a_while().await;
     site.collect_for_a_while().await;
@@ -388,6 +399,103 @@ async fn evidence_is_stored_once_and_outlasts_a_relays_damage_and_its_disk() {
     let relay = site.cluster.peer("ledger-1", "relay-1");
     assert!(is_unavailable(relay.get("/v1/evidence").send().await));
     assert!(is_unavailable(relay.get(&format!("/v1/evidence/{name}")).send().await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_evidence_that_is_not_stored_is_not_served_and_a_repost_mends_it() {
+    let site = Site::new(BatchNumber(5)).await;
+    let evidence = site.fork();
+    let file = format!("evidence/auditor-1.{:.16}.evidence", Digest::of(&evidence.encode()));
+    let auditor = site.cluster.peer("auditor-1", "relay-1");
+    let operator = site.cluster.peer("exchange-1", "relay-1");
+    let served = async || operator.get(&format!("/v1/{file}")).bytes(4096).await;
+    post_evidence(&auditor, &evidence).await.unwrap();
+    site.disk.flip_bit(&file, 8 * 200);
+    site.collect_for_a_while().await;
+    assert!(served().await.is_err() && site.stored("forever/evidence/").is_empty());
+    post_evidence(&auditor, &evidence).await.unwrap();
+    assert_eq!(served().await.unwrap(), evidence.encode());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relays_own_damaged_evidence_still_halts_it_and_is_served_from_the_store() {
+    for is_stored in [false, true] {
+        let mut site = Site::new(BatchNumber(5)).await;
+        let encoded = site.fork().encode();
+        let name = format!("relay-1.{:.16}.evidence", Digest::of(&encoded));
+        site.disk.folder("evidence").unwrap().replace(&name, &encoded).unwrap();
+        if is_stored {
+            site.collect_for_a_while().await;
+        }
+        site.restart_with(|disk| disk.flip_bit(&format!("evidence/{name}"), 8 * 200)).await;
+        site.restart_after_a_power_cut().await;
+        let status = site.cluster.peer("exchange-1", "relay-1").get("/v1/status");
+        assert_eq!(status.json::<NodeStatus>().await.unwrap().state, State::Halted);
+        let asked = site.cluster.peer("auditor-1", "relay-1").get("/v1/contradiction");
+        assert_eq!(asked.bytes(4096).await.ok(), is_stored.then(|| encoded.into()));
+    }
+}
+
+/// It once answered 503, and emptied no outbox, until the editions had regained their number.
+#[tokio::test(start_paused = true)]
+async fn a_relay_goes_on_with_a_store_that_is_put_back_to_an_earlier_policy() {
+    let site = Site::new(BatchNumber(200)).await;
+    let earlier = site.store.copy();
+    let history = History::new(site.store.objects(), LEDGER);
+    history.change(&Command::Keep { ms: 5 }).await.unwrap().unwrap();
+    site.post(batches(0..=200)).await.unwrap();
+    site.assert_keeps(batches(0..=0)).await;
+    site.put_back(&earlier);
+    site.collect_for_a_while().await;
+    assert_eq!(site.longest_wait(), 0.0);
+    site.assert_keeps(batches(0..=200)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn those_that_a_store_loses_by_being_put_back_are_asked_for_again() {
+    let site = Site::new(BatchNumber(200)).await;
+    let earlier = site.store.copy();
+    site.post(batches(0..=200)).await.unwrap();
+    site.collect_for_a_while().await;
+    // So that a ledger node writes a new coverage before the relay next looks.
+    pass_seconds(150).await;
+    site.put_back(&earlier);
+    site.collect_for_a_while().await;
+    pass_seconds(700).await;
+    assert_eq!(site.gaps().await, [batches(0..=200)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn evidence_that_a_store_loses_by_being_put_back_is_written_again() {
+    let site = Site::new(BatchNumber(5)).await;
+    let earlier = site.store.copy();
+    let _leader = site.collect(1, true).await;
+    post_evidence(&site.cluster.peer("auditor-1", "relay-1"), &site.fork()).await.unwrap();
+    for _ in 0..2 {
+        pass_seconds(70).await;
+        assert_eq!(site.stored("forever/evidence/").len(), 1);
+        site.put_back(&earlier);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pack_that_is_lost_whole_is_not_taken_for_none() {
+    let mut site = Site::new(BatchNumber(200)).await;
+    site.post(batches(5..=200)).await.unwrap();
+    site.collect_for_a_while().await;
+    site.store.lose(&site.packs()[0]);
+    site.lose_the_disk().await;
+    let relay = site.cluster.peer("prover-1", "relay-1");
+    assert!(is_unavailable(cosignatures_of(&relay, BatchNumber(5)).await));
+    assert_eq!(cosignatures_of(&relay, BatchNumber(4)).await.unwrap(), []);
+    let is_in_doubt =
+        async |batch| site.founded.store.cosignatures(BatchNumber(batch)).await.doubt.is_some();
+    assert_eq!([is_in_doubt(4).await, is_in_doubt(5).await], [false, true]);
+
+    site.post(batches(5..=63)).await.unwrap();
+    site.collect_for_a_while().await;
+    assert!(!is_in_doubt(5).await);
+    site.assert_keeps(batches(5..=200)).await;
 }
 
 /// The relay once could not start.

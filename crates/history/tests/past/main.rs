@@ -6,3 +6,4 @@ mod ledger;
 mod offline;
 mod round_trips;
 mod served;
+mod vouching;

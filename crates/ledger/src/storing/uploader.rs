@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesOrdered;
+use parking_lot::Mutex;
 use rootbook_archive::{BatchObject, History, HistoryError, Kept, Name};
 use rootbook_feed::FeedError;
 use rootbook_io::{Counter, Histogram, Lane, reached};
@@ -35,7 +36,7 @@ const SURVEYED_BATCHES: usize = 128;
 pub(super) enum Failure {
     #[error(transparent)]
     Store(#[from] HistoryError),
-    #[error("the store has lost batches that it had, so it was emptied or put back")]
+    #[error("the store has lost objects that it had, so it was emptied or put back")]
     PutBack,
     #[error("the store lacks batch {0}, and no ledger node can give it: {1}")]
     NoDelta(BatchNumber, Box<FeedError>),
@@ -46,6 +47,8 @@ struct Uploader<'a> {
     history: History,
     /// Each batch up to this one was sound in the store when this node looked.
     seen: watch::Sender<BatchNumber>,
+    /// From the last survey. Any task may be the one that finds an edition lost.
+    surveyed: Mutex<Option<Kept>>,
     written: Counter,
     write_times: Histogram,
 }
@@ -56,6 +59,7 @@ pub async fn run(node: &Node, history: &History) -> Infallible {
         node,
         history: history.clone(),
         seen: watch::Sender::new(BatchNumber::GENESIS),
+        surveyed: Mutex::default(),
         written: metrics.counter("store_written_batches", "Batches that this node has uploaded"),
         write_times: metrics.histogram("store_write_seconds", "What a batch's upload took"),
     };
@@ -80,6 +84,7 @@ pub async fn run(node: &Node, history: &History) -> Infallible {
                 losses.inc_by(node.stored.batch().is_some().into());
                 node.stored.set(None);
                 uploader.seen.send_replace(BatchNumber::GENESIS);
+                uploader.surveyed.lock().take();
                 history.forget();
             }
             Failure::Store(_) | Failure::NoDelta(..) => {}
@@ -128,6 +133,10 @@ impl Uploader<'_> {
     /// With the newest of this node's batches that is in a block.
     async fn packed(&self) -> Result<(Kept, BatchNumber), Failure> {
         let kept = self.history.current().await?;
+        let before = self.surveyed.lock().replace(kept.clone());
+        if before.is_some_and(|before| !before.is_of_one_chain_with(&kept)) {
+            return Err(Failure::PutBack);
+        }
         let packed = kept.last_packed().await?.min(self.node.history.newest());
         Ok((kept, packed))
     }

@@ -11,7 +11,7 @@ use rootbook_archive::{History, Policy, Run};
 use rootbook_client::submit::api::{Answer, Ticket, TicketQuery};
 use rootbook_client::submit::request::{Attempt, Request};
 use rootbook_client::submit::{Batch, Outcome, Rows, Submitter, SubmitterSettings};
-use rootbook_io::{Clock, Disk, Host, MemoryDisk};
+use rootbook_io::{Clock, Disk, Host, MemoryDisk, Metrics};
 use rootbook_ledger::{Anchor, AnchorId, Generation, Genesis, Keys, Past, Settings, Status};
 use rootbook_objects::{AsFolder, MemoryStore, Slots};
 use rootbook_protocol::{
@@ -59,6 +59,8 @@ pub struct Machine {
     /// Where its history is, if not beside the anchor.
     pub history_apart: Option<MemoryStore>,
     pub settings: Settings,
+    /// Of its last start.
+    pub metrics: Metrics,
     /// In place of the cluster's.
     pub clock: Option<Arc<dyn Clock>>,
     /// None if the node is not split.
@@ -154,6 +156,7 @@ impl Cluster {
             store: store.handle(),
             history_apart: None,
             settings: small_settings(),
+            metrics: Metrics::default(),
             clock: None,
             running: None,
         };
@@ -335,6 +338,7 @@ impl Cluster {
         let workers = Arc::new(SlowWorkers { hashing_time, paging_time, disk_time });
         let clock = machine.clock.clone().unwrap_or(Arc::new(StoppedClock));
         let host = Host { network, workers, clock, ..Host::inline(disk) };
+        machine.metrics = host.metrics.clone();
         let trust = watch::channel(Arc::new(self.trust.clone())).1;
         let (keys, mut settings) = (machine.keys.clone(), machine.settings.clone());
         settings.workers = machine.workers.iter().map(|worker| worker.name.clone()).collect();

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use rootbook_archive::{History, Kept, Name};
+use rootbook_archive::{Command, History, Kept, Name};
 use rootbook_client::submit::Outcome;
+use rootbook_io::Metrics;
 use rootbook_objects::{Faults, MemoryStore, Reach, StoreErrorKind};
 use rootbook_protocol::{BatchId, BatchNumber, Header, Published, SigningKey};
-use rootbook_rpc::{State, StatusCode};
+use rootbook_rpc::{Route, State, StatusCode};
 use tokio::time::{Instant, sleep};
 
 use crate::books::{changes, traffic};
@@ -222,6 +223,24 @@ async fn a_store_that_is_put_back_is_filled_again_from_the_cache() {
         sleep(3 * SECOND).await;
         expect_all_stored(&cluster, &store).await;
     }
+}
+
+/// A pin may have gone with it, so the alert must fire, whichever task finds it out.
+#[tokio::test(start_paused = true)]
+async fn the_loss_of_an_edition_alone_is_counted() {
+    let (mut cluster, store) = start(Cluster::found(1)).await;
+    cluster.trade(5).await;
+    let hold = Command::Hold { batch: BatchNumber(1), term: None };
+    let ask = async || {
+        cluster.peer(0).post_json(Route::Retention.path(), &(0, &hold)).send().await.map(drop)
+    };
+    ask().await.unwrap();
+    ["", ".1"].iter().for_each(|copy| store.lose(&format!("{}{copy}", Name::Policy(1))));
+    ask().await.unwrap_err();
+    sleep(70 * SECOND).await;
+    let metrics = Metrics::encode(&[&cluster.machines[0].metrics]);
+    assert!(metrics.contains("rootbook_store_losses_total 1\n"), "{metrics}");
+    ask().await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
