@@ -106,12 +106,16 @@ pub(crate) async fn unstored_cosignatures(
 }
 
 /// Unlike the whole list, it needs no answer from the store.
-pub(crate) async fn evidence_on_disk(server: &Peer) -> Result<Vec<String>, CallError> {
+pub async fn evidence_on_disk(server: &Peer) -> Result<Vec<String>, CallError> {
     server
         .get(&format!("{}?stored=false", Route::EvidenceNames.path()))
         .timeout(TIMEOUT)
         .json()
         .await
+}
+
+pub async fn evidence_on_disk_or_stored(server: &Peer) -> Result<Vec<String>, CallError> {
+    server.get(Route::EvidenceNames.path()).timeout(TIMEOUT).json().await
 }
 
 pub(crate) async fn evidence(server: &Peer, name: &str) -> Result<Bytes, CallError> {

@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use rootbook_archive::CosignedRun;
 use rootbook_io::{Host, Lane};
 use rootbook_rpc::{CallError, Peer, Refusal, Response, Route, reply};
 use serde::{Deserialize, Serialize};
+
+use crate::FeedServer;
 
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Close to two minutes of the full load.
@@ -18,6 +21,8 @@ pub struct Standby {
     pub has_room: bool,
     /// From a ledger node: the other ledger nodes that do not answer it.
     pub unheard: Vec<String>,
+    /// The cosignatures that it keeps until it has seen them in the store.
+    pub unstored: Vec<CosignedRun>,
 }
 
 impl Standby {
@@ -25,7 +30,11 @@ impl Standby {
         server.get(Route::Standby.path()).timeout(2 * PEER_TIMEOUT).json().await
     }
 
-    pub async fn answer(host: &Host, peers: Vec<Peer>) -> Result<Response, Refusal> {
+    pub async fn answer(
+        host: &Host,
+        server: &FeedServer,
+        peers: Vec<Peer>,
+    ) -> Result<Response, Refusal> {
         let if_unheard = |peer: Peer| async move {
             let answer = peer.get(Route::Status.path()).timeout(PEER_TIMEOUT).send().await;
             answer.is_err().then(|| peer.name().to_owned())
@@ -38,6 +47,7 @@ impl Standby {
             )
         };
         let has_room = host.workers.run(Lane::Disk, measure).await.map_err(Refusal::unavailable)?;
-        Ok(reply::json(&Self { has_room, unheard: unheard.collect() }))
+        let unstored = server.unstored_cosignatures().await;
+        Ok(reply::json(&Self { has_room, unheard: unheard.collect(), unstored }))
     }
 }

@@ -127,7 +127,9 @@ impl Routes {
                 let index = read_json(request, MAX_JSON_BYTES).await?;
                 Ok(fence_dating::tell(node, index).await)
             }
-            Route::Standby => Standby::answer(&node.host, node.transport.peers(Role::Ledger)).await,
+            Route::Standby => {
+                Standby::answer(&node.host, &self.feed, node.transport.peers(Role::Ledger)).await
+            }
             Route::Clock => Ok(reply::json(&node.host.clock.unix_ms())),
             Route::Blinder => serve_blinder(node, first, second),
             Route::Seal => {

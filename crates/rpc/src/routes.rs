@@ -197,7 +197,7 @@ routes! {
 
     /// A stream of the header hashes that a ledger node computes
     Results: GET "/v1/results" => LEDGER;
-    /// Whether a feed server has room for more batches, and whom a ledger node cannot reach
+    /// Whether a feed server has room for more batches, which cosignatures await the store, and whom a ledger node cannot reach
     Standby: GET "/v1/standby" => EXCHANGE;
     /// A ledger node's wall clock
     Clock: GET "/v1/clock" => LEDGER;

@@ -1,21 +1,20 @@
 //! Whether the cluster can do without one node, as during an upgrade.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use rootbook_client::status::{SILENT_AFTER, status, status_within};
 use rootbook_feed::Standby;
-use rootbook_feed::calls::deltas_of;
 use rootbook_ledger::LACKS_SIGNING_KEY;
-use rootbook_protocol::{BatchNumber, Slicing, Trust};
+use rootbook_protocol::{Slicing, Trust};
 use rootbook_rpc::newest::{PATIENCE, newest};
 use rootbook_rpc::{CallError, Member, NodeStatus, Role, Roster, State, StatusCode, Transport};
 use tokio::time::{Instant, sleep};
 
 use crate::Cluster;
 use crate::members::auditors::set_requirement;
+use crate::members::unstored::require_unstored_copied;
 
 const REPORT_PAUSE: Duration = Duration::from_millis(200);
 
@@ -35,7 +34,7 @@ pub(crate) enum Absence {
 
 impl Cluster {
     /// `Ok(Err(reason))` if stopping `name` now would hold up roots, cosignatures or proofs, or if
-    /// it may have the only copy of a batch that is not stored.
+    /// it may have the only copy of something that is not stored.
     pub async fn can_stop(&self, name: &str) -> Result<Result<()>> {
         self.can_spare(name, Absence::Brief).await
     }
@@ -107,9 +106,7 @@ impl Cluster {
         };
         let unready: Vec<_> = unready.iter().map(|member| member.name.as_str()).collect();
         let result = match caught_up.and_then(|()| check()).and_then(|()| Ok(newest.map(drop)?)) {
-            Ok(()) if node.role == Role::Ledger => {
-                require_unstored_copied(&transport, name, &ready).await
-            }
+            Ok(()) if is_feed_server => require_unstored_copied(&transport, node, &ready).await,
             verdict => verdict,
         };
         Ok(result.map_err(|reason| match unready.is_empty() {
@@ -185,36 +182,6 @@ fn require_room(standbys: &[(&str, Result<Standby, CallError>)], needed: usize) 
     Ok(())
 }
 
-/// It asks what the `others` have, and not what `leaving` has, whose disk may be failing.
-async fn require_unstored_copied(
-    transport: &Transport,
-    leaving: &str,
-    others: &[&Member],
-) -> Result<()> {
-    // In this order, since a cache drops more as more is stored.
-    let lists = others.iter().map(async |it| deltas_of(&transport.peer(&it.name)).await);
-    let lists = join_all(lists).await;
-    let found = status(transport).await;
-    let stored = found
-        .stored
-        .context("history could be lost: no ledger node can tell which batches the store has")?;
-    let runs = Vec::from_iter(lists.into_iter().flatten().flatten());
-    // Any later batch is in the others' logs.
-    let newest = runs.iter().map(|run| run.end - 1).max().or(found.batch);
-    let first = first_outside(runs, stored + 1);
-    ensure!(
-        Some(first) > newest,
-        "history could be lost: batch {first} is not stored yet, and only {leaving} may have it"
-    );
-    Ok(())
-}
-
-/// The first batch from `from` on that none of `runs` has.
-fn first_outside(mut runs: Vec<Range<BatchNumber>>, from: BatchNumber) -> BatchNumber {
-    runs.sort_by_key(|run| run.start);
-    runs.iter().fold(from, |next, run| if run.contains(&next) { run.end } else { next })
-}
-
 #[cfg(test)]
 mod tests {
     use rootbook_rpc::Refusal;
@@ -224,7 +191,8 @@ mod tests {
     #[test]
     fn a_relay_that_is_full_or_cannot_tell_is_no_spare() {
         let verdict = |answer| require_room(&[("relay-2", answer)], 1);
-        let with_room = |has_room| verdict(Ok(Standby { has_room, unheard: Vec::new() }));
+        let with_room =
+            |has_room| verdict(Ok(Standby { has_room, unheard: Vec::new(), unstored: Vec::new() }));
         with_room(true).unwrap();
         assert!(with_room(false).unwrap_err().to_string().contains("relay-2 is nearly full"));
         verdict(Err(Refusal::unavailable("its disk fails").into())).unwrap_err();

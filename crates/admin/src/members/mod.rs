@@ -12,4 +12,5 @@ pub(crate) mod provers;
 pub(crate) mod rosters;
 pub(crate) mod seats;
 pub(crate) mod unlisted;
+mod unstored;
 pub(crate) mod workers;

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rootbook_archive::History;
+use rootbook_archive::{CosignedRun, Cosigner, Coverage, History};
 use rootbook_io::{Disk, Host, Lane, Metrics, Turns, Workers};
 use rootbook_protocol::{BatchNumber, Cosignature, Header, PublicKey, Trust};
 use rootbook_rpc::Transport;
@@ -255,6 +255,20 @@ impl CosignatureStore {
     /// Those that a ledger node should pack now, of the batches up to `last`.
     pub(crate) fn offer(&self, last: BatchNumber, due: Due) -> Vec<Cosignature> {
         self.0.held.lock().outbox.offer(last, due)
+    }
+
+    /// Without those of batches that it has not seen, which may never come.
+    pub(crate) async fn unstored(&self) -> Vec<CosignedRun> {
+        let head = self.0.beside.as_ref().and_then(Beside::head);
+        let shared = self.0.clone();
+        let join = move || {
+            let run = |one: &Cosignature| {
+                (Some(one.batch) <= head).then(|| (Cosigner::of(one), one.batch..=one.batch))
+            };
+            let each = Vec::from_iter(shared.held.lock().outbox.all().filter_map(run));
+            Coverage::from_iter(each).beyond(&Coverage::default()).collect()
+        };
+        self.0.workers.run(Lane::Background, join).await
     }
 
     /// Waits, with no time-out of its own, until [`Self::cosignatures`] are `enough`.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rootbook_archive::CosignedRun;
 use rootbook_io::Host;
 use rootbook_protocol::{Encoded, Evidence};
 use rootbook_rpc::Refusal;
@@ -93,5 +94,9 @@ impl FeedServer {
     pub(crate) async fn has_evidence_from(&self, name: &str) -> Result<bool, Refusal> {
         let names = self.0.inbox.evidence_names().await?;
         Ok(names.iter().any(|kept| member_of(kept) == name))
+    }
+
+    pub(crate) async fn unstored_cosignatures(&self) -> Vec<CosignedRun> {
+        self.0.cosignatures.unstored().await
     }
 }

@@ -3,11 +3,13 @@
 use std::fs;
 use std::path::PathBuf;
 
+use rootbook_admin::Cluster;
 use rootbook_archive::Name;
 use rootbook_io::OsDisk;
-use rootbook_protocol::{BatchNumber, Slicing};
+use rootbook_protocol::{BatchNumber, Digest, Encoded, Evidence, Slicing};
 use rootbook_replica::oldest_segment;
 use rustix::process::Signal;
+use tokio::runtime::Runtime;
 
 use crate::shell::{Shell, eventually};
 use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
@@ -45,6 +47,76 @@ fn block_in_the_store(site: &Site, batch: u64) -> PathBuf {
 fn wait_until_stored(site: &Site, batch: u64) {
     let stored = || site.shell.run("status -c c --json").json(0)["stored"].clone();
     eventually("it is stored", || stored() == batch);
+}
+
+#[test]
+fn the_ledger_is_restored_and_an_old_batch_pinned_after_every_feed_server_was_replaced() {
+    let site = forgetful_site();
+    site.pay(1);
+    site.shell.run("backup -c c b").succeeds();
+    site.pay(20);
+    site.assert_sound();
+    site.stop("auditor-1", Signal::TERM);
+    for name in RELAYS.iter().chain(&LEDGERS) {
+        replace(&site, name);
+    }
+    site.shell.run("can-stop -c c relay-1 --wait 60").succeeds();
+    site.wait_until_level();
+    assert_eq!(site.shell.run("pin -c c --batch 5 --json").json(0)["cosigners"], 1);
+    assert_eq!(site.shell.run("prove -c c kim BTC --batch 5").json(0)["balance"], "5");
+
+    site.start("auditor-1");
+    site.wait_until_level();
+    site.lose_ledger("lost");
+    assert_eq!(site.shell.run("restore -c c b --json").json(0)["batch"], site.saved());
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.assert_sound();
+}
+
+#[test]
+fn the_last_relay_with_cosignatures_that_are_not_stored_is_no_spare() {
+    let site = forgetful_site();
+    let packs = site.shell.path("c/store/kept/cosignatures");
+    eventually("those of genesis are stored", || {
+        site.shell.run("prove -c c kim BTC --batch 0 --offline").code == Some(0)
+    });
+    site.rename("c/store/kept/cosignatures", "packs");
+    fs::write(&packs, "").unwrap();
+    site.pay(3);
+    site.assert_sound();
+    site.stop("auditor-1", Signal::TERM);
+    site.stop("relay-1", Signal::TERM);
+    fs::remove_dir_all(site.shell.path("c/relay-1/data")).unwrap();
+    site.start("relay-1");
+    site.wait_until_level();
+    eventually("it is refused", || {
+        let refusal = site.shell.run("can-stop -c c relay-2 --json").json(1);
+        refusal["reason"].to_string().contains("is not stored yet, and only relay-2 has it")
+    });
+
+    fs::remove_file(&packs).unwrap();
+    replace(&site, "relay-2");
+    assert_eq!(site.shell.run("prove -c c kim BTC --batch 2 --offline").json(0)["balance"], "2");
+}
+
+#[test]
+fn a_relay_with_evidence_that_is_not_stored_is_no_spare() {
+    let site = forgetful_site();
+    site.pay(1);
+    wait_until_stored(&site, 1);
+    site.shell.write("c/store/forever/evidence", "");
+    let encoded = Runtime::new().unwrap().block_on(async {
+        let history = Cluster::open(&site.shell.path("c")).unwrap().history().unwrap();
+        let first = history.current().await.unwrap().claimed_header(BatchNumber(1)).await;
+        Evidence::Fork(Box::new([first.unwrap().unwrap(); 2])).encode()
+    });
+    let name = format!("auditor-1.{:.16}.evidence", Digest::of(&encoded));
+    site.shell.write(&format!("c/relay-1/data/evidence/{name}"), encoded);
+    eventually("it is refused", || {
+        site.shell.run("can-stop -c c relay-1 --json").json(1)["reason"].to_string().contains(&name)
+    });
+    fs::remove_file(site.shell.path("c/store/forever/evidence")).unwrap();
+    site.shell.run("can-stop -c c relay-1 --wait 60").succeeds();
 }
 
 #[test]
