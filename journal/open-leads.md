@@ -25,3 +25,15 @@ Six leads that could lose data or answer wrongly were followed up after `2124f31
 - A moved anchor knows only its predecessor's newest batch, so two anchored batches that nobody signed could block a restore after a move. Only read.
 - `restore --last-saved-id` does not remark on an anchor that has later batches.
 - Two of the simulator's excuses last too long: `misconfigured` is never cleared, and an unused `may_be_unanchored` covers later headers.
+
+## Around the store
+
+These were read in the code, and not run.
+
+- A backup copies the policy and sweeps by it, so a mistaken `retention --keep` reaches a backup that follows within seconds. Only a bucket's lock or versions would undo it.
+- A roster or trust file that a store loses by being put back is written again only when a ledger node restarts, and then only the one in force.
+- A hold on a batch that later falls into a gap has no snapshot. It would get 503 and stop the floor there, until it is unpinned.
+- A held batch that only a later batch's cosignatures vouch for loses them when the floor passes that one.
+- If a store is put back between a keeper's last check and its proposal, and another task has noticed first, the policy could say that a block is merged which the store lacks.
+- A ledger node answers 410 for an old header that it has yet to copy from the store, as after a restore.
+- `/v1/store` gives evidence to open auditors, proof servers and workers, which `/v1/evidence` refuses. It has no amount that they could not read anyway, but it names who found it.
