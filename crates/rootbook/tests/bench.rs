@@ -10,6 +10,7 @@ use std::process::{Command, Output, Stdio};
 use std::time::Duration;
 
 use rootbook_admin::{Cluster, Supervisor};
+use rootbook_protocol::BatchNumber;
 use serde_json::Value;
 
 const ROOTBOOK: &str = env!("CARGO_BIN_EXE_rootbook");
@@ -246,8 +247,8 @@ async fn a_generator_of_proofs_alone_catches_a_short_window_while_another_server
     let config = folder.join("c/prover-1/node.toml");
     let short = fs::read_to_string(&config).unwrap()
         + "\n[settings.replica.store]\nretained_versions = 2\n";
-    let restart_until_refused = |nodes: &mut Supervisor, settings: &str, refusal: &str| {
-        fs::write(&config, settings).unwrap();
+    fs::write(&config, short).unwrap();
+    let restart_until_refused = |nodes: &mut Supervisor, refusal: &str| {
         nodes.kill("prover-1").unwrap();
         nodes.restart("prover-1").unwrap();
         let is_refused = |_| {
@@ -258,17 +259,21 @@ async fn a_generator_of_proofs_alone_catches_a_short_window_while_another_server
         assert!((0..300).any(is_refused), "prover-1 never said {refusal:?}");
     };
 
-    // It calls a batch too old only while its last round of questions about pins was answered by all.
-    let no_next_round = format!("{short}[settings.pins]\nsync_ms = 600000\n");
-    restart_until_refused(&mut nodes, &no_next_round, "not pinned");
+    // While it cannot read the store its refusals are true, and count as failures.
+    let [lasting, aside] = ["c/store/forever", "aside"].map(|name| folder.join(name));
     nodes.kill("prover-2").unwrap();
-    let run = report(bench(&format!("{LIGHT_LOAD} --proofs-only")), 1);
-    assert!(run["wrong_answers"].to_string().contains("in the window"), "{run}");
-
-    // By default the next round soon comes. Its refusals are then true, and count as failures.
-    restart_until_refused(&mut nodes, &short, "cannot tell whether");
+    fs::rename(&lasting, &aside).unwrap();
+    restart_until_refused(&mut nodes, "cannot be read now");
     let run = report(bench(&format!("{LIGHT_LOAD} --proofs-only --servers prover-1")), 0);
     assert!(run["failed_proofs"].as_u64() > Some(0) && run["expired_proofs"] == 0, "{run}");
+    fs::rename(&aside, &lasting).unwrap();
+
+    // It calls a batch too old only if the store's policy does not keep it.
+    let gap = rootbook_archive::Command::NewRun { last: BatchNumber(0), base: BatchNumber(1000) };
+    cluster.history().unwrap().change(&gap).await.unwrap().unwrap();
+    restart_until_refused(&mut nodes, "no longer kept");
+    let run = report(bench(&format!("{LIGHT_LOAD} --proofs-only")), 1);
+    assert!(run["wrong_answers"].to_string().contains("in the window"), "{run}");
 }
 
 #[test]

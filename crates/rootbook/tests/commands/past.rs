@@ -6,7 +6,9 @@ use std::fs;
 use std::os::unix::fs::{FileTypeExt, symlink};
 use std::time::{Duration, Instant};
 
-use rootbook_protocol::{BatchId, BatchNumber};
+use rootbook_io::OsDisk;
+use rootbook_protocol::{BatchId, BatchNumber, Slicing};
+use rootbook_replica::oldest_segment;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -199,6 +201,7 @@ fn users_cannot_take_the_files_that_a_server_needs() {
     let idle: Vec<_> = (0..FILES).map(connect).collect();
     submit(&shell, 2..=8);
     shell.wait_for_node("prover-1", "ready", Some(BatchNumber(8)));
+    eventually("it writes new files", || has_folded_past(&shell, "prover-1", BatchNumber(1)));
     drop(idle);
     eventually("it takes users again", || shell.run("prove -c c 1001 BTC").code == Some(0));
     assert_proves(&shell, BatchNumber(8), "prover-1");
@@ -312,4 +315,17 @@ fn while_the_store_is_away_a_recent_batch_is_proved_and_no_batch_is_called_gone(
     shell.run("totals -c c --id 1").fails_with("the store cannot be reached");
     fs::rename(&away, &marker).unwrap();
     shell.run("totals -c c --id 1").succeeds();
+}
+
+#[test]
+fn an_auditors_segments_catch_up_while_the_ledger_is_idle() {
+    let shell = cluster(0, "--auditors 1");
+    let _nodes = ["ledger-1", "auditor-1"].map(|node| start(&shell, node));
+    submit(&shell, 1..=5);
+    eventually("it needs no old delta", || has_folded_past(&shell, "auditor-1", BatchNumber(3)));
+}
+
+fn has_folded_past(shell: &Shell, node: &str, batch: BatchNumber) -> bool {
+    let data = OsDisk::shared(&shell.path(&format!("c/{node}/data"))).unwrap();
+    oldest_segment(&data, Slicing::new(2).unwrap()).is_ok_and(|oldest| oldest > batch)
 }

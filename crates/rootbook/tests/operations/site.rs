@@ -126,7 +126,9 @@ impl Site {
 
     /// An anchor that goes back with the disks leaves it to the witnesses to notice.
     pub fn put_store_back(&self) {
-        fs::remove_dir_all(self.shell.path("c/store")).unwrap();
+        // In one step, since running nodes write to it.
+        let aside = tempfile::tempdir_in(self.shell.path("")).unwrap();
+        fs::rename(self.shell.path("c/store"), aside.path().join("store")).unwrap();
         self.rename("old-store", "c/store");
     }
 
