@@ -6,6 +6,7 @@ use rootbook_io::{Disk, ReadOnlyDisk};
 use rootbook_ledger::Past;
 use rootbook_protocol::{BatchNumber, PROVABLE_ROOTS};
 use rootbook_rpc::Role;
+use std::collections::BTreeSet;
 use tokio::time::Instant;
 
 use super::fill::if_founded;
@@ -22,6 +23,15 @@ use crate::{Cluster, files};
 
 fn or_without(name: &str) -> impl Fn(anyhow::Error) -> anyhow::Error {
     move |error| anyhow::anyhow!("{error:#}. To go on without its history, add --without {name}")
+}
+
+fn have_every_batch(sources: &[&Source], newest: BatchNumber) -> bool {
+    let has_genesis =
+        |slice| sources.iter().any(|it| it.pins.slices.contains(&(BatchNumber::GENESIS, slice)));
+    let slicing = sources.iter().find_map(|source| source.slicing());
+    let deltas = sources.iter().flat_map(|source| source.batches()).filter(|&batch| batch > 0);
+    slicing.is_some_and(|slicing| slicing.all().slices().all(has_genesis))
+        && newest == BTreeSet::from_iter(deltas).len() as u64
 }
 
 impl Cluster {
@@ -254,7 +264,7 @@ impl Cluster {
     }
 
     /// The servers whose disks are surely these. An empty `data/` may be a volume that is not mounted,
-    /// or stand for one that `node --data` names.
+    /// or stand for one that `node --data` names, which matters only if it could fill a gap.
     fn needing_no_note(&self, own: &[&Source]) -> Result<Vec<String>> {
         let newest = own.iter().map(|source| source.newest()).max().unwrap_or_default();
         // As when a trial ran here before the folders were copied out. A crash costs an archive fewer.
@@ -262,7 +272,7 @@ impl Cluster {
             self.seen()?.is_some_and(|it| it.header.batch > newest + PROVABLE_ROOTS);
         if is_left_behind || !self.has_run_from(own)? {
             Ok(Vec::new())
-        } else if own.iter().any(|source| source.has_run()) {
+        } else if own.iter().any(|source| source.has_run()) && !have_every_batch(own, newest) {
             Ok(own.iter().map(|source| source.name.clone()).collect())
         } else {
             self.local_nodes()

@@ -321,6 +321,13 @@ fn an_empty_data_folder_is_not_taken_for_the_servers_disk() {
     assert_proves(&shell, [1, 9]);
 }
 
+#[test]
+fn a_wiped_server_is_no_obstacle_if_the_others_have_every_batch() {
+    let shell = old_fixture("0.3.0");
+    sh(&shell, "rm -r c/relay-1/data/*");
+    assert_eq!(upgrade(&shell, "")["runs"], runs(&[], 0));
+}
+
 /// Leaves the servers in `c` as they were at batch 20, and their real folders in `far`.
 fn with_old_copies() -> Shell {
     let shell = old_fixture(SPREAD);
