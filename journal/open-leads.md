@@ -24,7 +24,6 @@ Six leads that could lose data or answer wrongly were followed up after `2124f31
 - A node that `anchor found --lost` gave a new anchor could rejoin peers that still run on the old one, and release their seals without a slot. Only read, not run.
 - A moved anchor knows only its predecessor's newest batch, so two anchored batches that nobody signed could block a restore after a move. Only read.
 - `restore --last-saved-id` does not remark on an anchor that has later batches.
-- Two of the simulator's excuses last too long: `misconfigured` is never cleared, and an unused `may_be_unanchored` covers later headers.
 
 ## Around the store
 

@@ -14,10 +14,10 @@ use rootbook_client::submit::{self, CloseTime, Dated, Outcome, SubmitterSettings
 use rootbook_exchange::{Exchange, OpenBatch};
 use rootbook_io::Clock;
 use rootbook_protocol::SignedHeader;
-use rootbook_workload::{Batch, Slot};
+use rootbook_workload::{Batch, Kind, Slot};
 use tokio::time::sleep;
 
-use crate::books::{self, draw_batch};
+use crate::books::{self, SLOTS, draw_batch};
 use crate::clock::now;
 use crate::process::{EXCHANGE, Process};
 use crate::site::Site;
@@ -25,6 +25,11 @@ use crate::world::World;
 
 pub const FOR_EVER: Duration = Duration::from_secs(3600);
 const PATIENCES: [Duration; 3] = [Duration::from_millis(15), Duration::from_millis(400), FOR_EVER];
+
+/// A lull aims at this many batches.
+const RUSHED: u64 = 130;
+/// More would only slow the run down.
+const MOST_RUSHED: u64 = 260;
 
 pub fn seen_path(process: &Process) -> PathBuf {
     Site::of(&process.name).cluster().join(EXCHANGE).join("seen")
@@ -42,9 +47,17 @@ pub async fn run(world: &World, process: &Process) -> Result<()> {
         if !goes_on() {
             return Ok(());
         }
-        let session = Session::open(world, process, PATIENCES[random.random_range(0..3)])?;
+        let patience = PATIENCES[random.random_range(0..3)];
+        let patience = if now() < world.shape.lull { FOR_EVER } else { patience };
+        let session = Session::open(world, process, patience)?;
         // A command, or a server that lives for a while.
         for _ in (0..[1, 1, 3, 8][random.random_range(0..4)]).take_while(|_| goes_on()) {
+            if world.shape.tends_history {
+                session.rush(&asker, &mut random).await;
+            }
+            if now() < world.shape.lull && world.observer.lock().head() < RUSHED {
+                continue;
+            }
             match random.random_bool(0.5) {
                 true => session.burst(&asker, &mut random).await,
                 false => session.stream(&asker, &mut random).await,
@@ -185,6 +198,22 @@ impl<'a> Session<'a> {
         };
         let read = outcomes.for_each_concurrent(None, |noted| async { drop(noted.await) });
         join3(write, read, interfere).await;
+        asker.settle().await;
+    }
+
+    /// Sends many small batches that no books can refuse, unless the run is ahead of its time.
+    async fn rush(&self, asker: &Self, random: &mut SmallRng) {
+        let due = MOST_RUSHED as f64 * now().div_duration_f64(self.world.shape.storm).min(1.0);
+        if self.world.observer.lock().head() >= RUSHED.max(due as u64) {
+            return;
+        }
+        let (mut previous, last_used) = self.world.observer.lock().last_ids();
+        let send = |id| {
+            let rows = vec![(random.random_range(0..SLOTS), random.random_range(1..1000))];
+            let after = std::mem::replace(&mut previous, id);
+            self.submit(id, Some(after), Batch { kind: Kind::Changes, rows }).1
+        };
+        join_all(Vec::from_iter((last_used + 1..).take(12).map(send))).await;
         asker.settle().await;
     }
 

@@ -3,6 +3,7 @@
 
 mod absentees;
 mod books;
+mod chronicle;
 mod clock;
 mod errands;
 mod exchange;
@@ -12,11 +13,14 @@ mod forks;
 mod links;
 mod machine;
 mod notebook;
+mod object_names;
 mod observer;
 mod operator;
+mod past;
 mod platform;
 mod points;
 mod process;
+mod proofs;
 mod run;
 mod scenarios;
 mod script;
@@ -30,6 +34,7 @@ mod supervisor;
 mod users;
 mod volumes;
 mod world;
+mod wounds;
 
 use std::num::NonZero;
 use std::path::PathBuf;

@@ -11,8 +11,7 @@ pub enum Chore {
     BackUp,
     LoseLedger,
     ReplaceDisks(Role),
-    Pin,
-    Unpin,
+    Tend(Tending),
     ChangeSigningKey,
     ChangeCertificates,
     AddProver,
@@ -23,6 +22,15 @@ pub enum Chore {
     ReplaceAnchor,
     AddFeedServer(Role),
     RemoveFeedServer(Role),
+}
+
+/// The chores that no disaster forbids.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Tending {
+    Pin,
+    Unpin,
+    ChangeRetention,
+    ReadPast,
 }
 
 #[derive(Default)]
@@ -37,10 +45,6 @@ pub struct Notebook {
     pub has_halted_trading: bool,
     /// There from the loss of the ledger until its restore.
     pub remedies: Option<Remedies>,
-    /// Granted for ever, and not unpinned since.
-    pub pinned: BTreeSet<u64>,
-    /// Batches for which a proof server has had enough cosignatures.
-    pub cosigned: BTreeSet<u64>,
     /// A revocation that was begun must be finished.
     pub revoking: Option<String>,
     /// A ledger node that has yet to be restarted onto its new workers.

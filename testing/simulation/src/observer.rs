@@ -36,6 +36,8 @@ pub struct Observer {
     pub second_header: Option<SignedHeader>,
     /// The first cosignature for each header, and when it was sent.
     pub cosigned: BTreeMap<HeaderHash, (Cosignature, Duration)>,
+    /// The batches that each auditor was heard to cosign.
+    pub cosigned_by: BTreeMap<PublicKey, BTreeSet<u64>>,
     /// The newest batch that each auditor has cosigned since its disk was last put back.
     pub cosigners: BTreeMap<String, u64>,
     /// The same, on a disk that has not been emptied or damaged since either.
@@ -61,15 +63,16 @@ pub struct Observer {
     pub wiped: BTreeSet<String>,
     /// Those, and nodes whose disk was ever rolled back.
     pub replaced: BTreeSet<String>,
-    /// Nodes whose `node.toml` was ever put back, perhaps to name an earlier anchor.
-    pub misconfigured: BTreeSet<String>,
+    /// Until when a node ran on a `node.toml` that was put back, perhaps to name an earlier anchor.
+    pub misconfigured: BTreeMap<String, Duration>,
     pub losses: Vec<Loss>,
     /// When the anchor first went back, or was given up.
     pub anchor_lost_at: Option<Duration>,
     /// Headers that have yet to be looked for in the anchor.
     pub newly_signed: Vec<Header>,
-    /// How many more may be missing there, since they were sealed for an anchor that is lost.
-    pub may_be_unanchored: u64,
+    /// For each that may be missing there, since it was sealed for an anchor that is lost, the latest
+    /// time that its header can have.
+    pub may_be_unanchored: Vec<u64>,
     pub went_on_without_absentees: bool,
     /// Nodes that a fault may have robbed of something that they had stored.
     pub harmed: BTreeSet<String>,
@@ -231,6 +234,7 @@ impl Observer {
         let lost_head_at =
             |at: Time| lost.iter().rfind(|(_, it)| micros(it.1) <= at).map(|it| *it.0);
         self.vouched.values_mut().for_each(|batch| *batch = newest.min(*batch));
+        self.cosigned_by.values_mut().for_each(|batches| batches.retain(|&it| it <= newest));
         self.cosigned.retain(|_, (cosignature, _)| cosignature.batch <= newest);
         self.statuses.iter_mut().for_each(|status| forget_roots_after(status, newest));
         self.restores.push((micros(now()), newest));
@@ -392,6 +396,7 @@ impl Observer {
                     continue;
                 }
                 let batch = cosignature.batch.0;
+                self.cosigned_by.entry(cosignature.auditor).or_default().insert(batch);
                 raise(&mut self.cosigners, batch);
                 match self.second_header {
                     None => raise(&mut self.vouched, batch),
@@ -475,7 +480,7 @@ fn spoil(
 /// Every encoding starts with these bytes.
 const MAGIC: &[u8] = b"RB";
 
-fn find<T: Encoded>(bytes: &[u8]) -> impl Iterator<Item = T> {
+pub fn find<T: Encoded>(bytes: &[u8]) -> impl Iterator<Item = T> {
     let read = |start| T::read(&mut Reader::new(&bytes[start..])).ok();
     memchr::memmem::find_iter(bytes, MAGIC).filter_map(read)
 }

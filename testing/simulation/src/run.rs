@@ -30,6 +30,8 @@ use crate::users::Users;
 use crate::world::World;
 use crate::{forks, points};
 
+/// Sooner than a sweep can take what was written since.
+const CHRONICLE_MS: u128 = 200;
 const OWED: &str = "requests that were owed an answer";
 /// The record ends with a second header. The run goes on until every auditor can have been sent it.
 const AFTER_A_FORK: Duration = Duration::from_secs(7);
@@ -99,6 +101,9 @@ impl Run {
         note_contradictions(world);
         let is_over = sim.step().map_err(|error| anyhow!("{error}"));
         BETWEEN_TICKS.set(sim.elapsed());
+        if now().as_millis().is_multiple_of(CHRONICLE_MS) {
+            drop(world.chronicle());
+        }
         require_anchored(world)?;
         is_over
     }
@@ -154,14 +159,16 @@ fn require_anchored(world: &World) -> Result<()> {
     let observer = &mut *world.observer.lock();
     for header in observer.newly_signed.drain(..) {
         if !world.store.has_ever_held(header.hash()) {
-            ensure!(observer.may_be_unanchored > 0, "batch {} was signed unanchored", header.batch);
-            observer.may_be_unanchored -= 1;
+            let is_excused =
+                observer.may_be_unanchored.pop().is_some_and(|ms| header.time_ms <= ms);
+            ensure!(is_excused, "batch {} was signed unanchored", header.batch);
         }
     }
     Ok(())
 }
 
 fn tally(world: &World, faults: &Faults, report: &Report) -> Tally {
+    let policy = world.chronicle().policy.clone();
     let observer = world.observer.lock();
     let abandoned = observer.submits.iter().filter(|it| it.closed_at.is_none()).count() as u64;
     let Notebook { chores_done, restores, anchors_founded, .. } = *world.notebook.lock();
@@ -174,6 +181,8 @@ fn tally(world: &World, faults: &Faults, report: &Report) -> Tally {
         ("chores", chores_done),
         ("restores", restores),
         ("anchors founded", anchors_founded),
+        ("batches past retention", policy.floor()),
+        ("of them pinned", policy.holds.range(..policy.floor()).count() as u64),
         ("batches left open", abandoned),
         ("runs went on without the absent", observer.went_on_without_absentees.into()),
         ("runs lost most ledger disks", observer.has_lost_most().into()),

@@ -48,6 +48,10 @@ pub struct Shape {
     pub is_spooled: bool,
     /// Faults start, and batches are sent, for this long.
     pub storm: Duration,
+    /// Its first part has no faults, only many batches.
+    pub lull: Duration,
+    /// Whether the operator changes the retention, and the store is scrubbed every few seconds.
+    pub tends_history: bool,
     pub store: StoreKind,
     /// The most that a request to the store takes, while no fault slows it.
     pub store_round_trip: Duration,
@@ -72,6 +76,7 @@ pub struct Shape {
     pub log_kept_entries: u64,
     pub archive_bytes: u64,
     pub cache_bytes: u64,
+    pub max_unstored_bytes: u64,
     /// At the default, every batch here waits for the seal before it. At 2, nearly none does.
     pub backlog_rows: u32,
 }
@@ -90,6 +95,9 @@ impl Shape {
                 StoreKind::Bucket => &[4, 4, 30, 100],
             })),
             has_absentees,
+            lull: Duration::ZERO,
+            tends_history: false,
+            max_unstored_bytes: AMPLE_BYTES,
             is_operated,
             is_scripted: false,
             may_lose_most: theme == Theme::Disaster,
@@ -124,7 +132,25 @@ impl Shape {
     pub fn in_mode(self, random: &mut SmallRng, mode: Mode) -> Self {
         let shape = if mode.ranges { self.split_by_range(random) } else { self };
         let shape = if mode.workers { shape.split_ledger(random) } else { shape };
-        if mode.members { shape.with_changing_members() } else { shape }
+        let shape = if mode.members { shape.with_changing_members() } else { shape };
+        if mode.history { shape.with_long_history(random) } else { shape }
+    }
+
+    /// The time when this share of the faults' time has passed.
+    pub fn amid_faults(&self, share: f64) -> Duration {
+        self.lull + (self.storm - self.lull).mul_f64(share)
+    }
+
+    /// The floor stays 100 batches behind the head.
+    fn with_long_history(self, random: &mut SmallRng) -> Self {
+        Self {
+            tends_history: true,
+            lull: Duration::from_secs(10),
+            storm: Duration::from_secs(34),
+            store_round_trip: self.store_round_trip.min(Duration::from_millis(30)),
+            max_unstored_bytes: if random.random_bool(0.2) { 20_000 } else { AMPLE_BYTES },
+            ..self
+        }
     }
 
     /// A scenario names nodes, so their counts are fixed. The seed still draws most settings.
@@ -264,6 +290,7 @@ impl Shape {
     fn ledger(&self) -> rootbook_ledger::Settings {
         let mut settings = rootbook_ledger::Settings {
             checkpoint_ms: 300,
+            max_unstored_bytes: self.max_unstored_bytes,
             step_rows: 2,
             backlog_rows: self.backlog_rows,
             log_kept_entries: self.log_kept_entries,
@@ -271,6 +298,10 @@ impl Shape {
             feed: self.feed(),
             ..Default::default()
         };
+        if self.tends_history {
+            settings.keeper.scrub_pause_ms = 4000;
+            settings.keeper.scrub_bytes_per_s = 32 << 20;
+        }
         settings.consensus.file_bytes = 8192;
         settings.consensus.cache_bytes = self.cache_bytes;
         settings.consensus.message_bytes = 2000;
@@ -290,12 +321,19 @@ pub struct Mode {
     /// Have the operator add and remove ledger nodes and relays, under every theme
     #[arg(long)]
     pub members: bool,
+    /// Run for long enough that history is packed, pinned, mended and let go
+    #[arg(long)]
+    pub history: bool,
 }
 
 impl Mode {
     pub fn flags(self) -> impl Iterator<Item = String> {
-        let flags =
-            [("--ranges", self.ranges), ("--workers", self.workers), ("--members", self.members)];
+        let flags = [
+            ("--ranges", self.ranges),
+            ("--workers", self.workers),
+            ("--members", self.members),
+            ("--history", self.history),
+        ];
         flags.into_iter().filter(|(_, is_set)| *is_set).map(|(flag, _)| flag.to_owned())
     }
 }

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rootbook_archive::Name;
 use rootbook_io::Entropy;
 use rootbook_objects::{Faults, MemoryStore, slot_name};
 use rootbook_protocol::HeaderHash;
 
 use crate::clock::now;
+use crate::object_names::{BATCHES, first_copy, is_of_history};
+use crate::wounds::Wounds;
 
 /// `init` refuses a folder for ledger nodes on several hosts, so a folder has this name too.
 pub const URL: &str = "s3://simulated/ledger";
@@ -48,15 +49,19 @@ pub struct StoreImage(BTreeMap<String, MemoryStore>);
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Scope {
     All,
-    /// None of the anchor's.
+    Anchor,
     History,
+    Folder(&'static str),
 }
 
 /// Requests meet these faults for a while. Where several apply, the latest counts.
+#[derive(Debug)]
 pub struct Trouble {
     pub machines: BTreeSet<String>,
     pub scope: Scope,
     pub faults: Faults,
+    /// The first write of a batch fails, and lands damaged.
+    pub garbles: bool,
     pub until: Duration,
 }
 
@@ -70,12 +75,24 @@ pub struct Store {
     former: Mutex<Vec<MemoryStore>>,
     troubles: Mutex<Vec<Trouble>>,
     backups: Mutex<StoreImage>,
+    wounds: Mutex<Wounds>,
     has_lost_history: AtomicBool,
 }
 
-/// For an object's name, or a folder's.
-pub fn is_of_history(name: &str) -> bool {
-    Name::TOP_FOLDERS.iter().any(|folder| name.starts_with(folder))
+impl Trouble {
+    pub fn new(machines: BTreeSet<String>, scope: Scope, faults: Faults, until: Duration) -> Self {
+        Self { machines, scope, faults, garbles: false, until }
+    }
+
+    fn strikes(&self, name: &str, machine: &str) -> bool {
+        let is_in_scope = match self.scope {
+            Scope::All => true,
+            Scope::Anchor => !is_of_history(name),
+            Scope::History => is_of_history(name),
+            Scope::Folder(folder) => name.starts_with(folder),
+        };
+        is_in_scope && now() < self.until && self.machines.contains(machine)
+    }
 }
 
 impl StoreImage {
@@ -93,11 +110,13 @@ impl Store {
             former: Mutex::default(),
             troubles: Mutex::default(),
             backups: Mutex::default(),
+            wounds: Mutex::default(),
             has_lost_history: AtomicBool::new(false),
         }
     }
 
     pub fn begin(&self, trouble: Trouble) {
+        tracing::warn!("{trouble:?}");
         self.troubles.lock().push(trouble);
     }
 
@@ -111,18 +130,41 @@ impl Store {
     }
 
     pub fn image(&self) -> StoreImage {
-        self.places.lock().copy()
+        let image = self.places.lock().copy();
+        self.wounds.lock().undo_in(&image.0[URL]);
+        image
+    }
+
+    /// `act` is also given the place that has the history.
+    pub fn with_wounds<T>(&self, act: impl FnOnce(&mut Wounds, &MemoryStore) -> T) -> T {
+        act(&mut self.wounds.lock(), &self.places.lock().0[URL])
+    }
+
+    pub fn sound_history(&self) -> BTreeMap<String, Bytes> {
+        self.with_wounds(|wounds, place| wounds.sound_in(place))
+    }
+
+    pub fn former_histories(&self) -> Vec<BTreeMap<String, Bytes>> {
+        self.former.lock().iter().map(|place| self.wounds.lock().sound_in(place)).collect()
+    }
+
+    pub fn note_history_lost(&self) {
+        self.has_lost_history.store(true, Relaxed);
     }
 
     pub fn roll_back(&self, image: &StoreImage) {
-        self.has_lost_history.store(true, Relaxed);
+        self.note_history_lost();
+        self.wounds.lock().forget();
         let replaced = std::mem::replace(&mut *self.places.lock(), image.copy());
         self.former.lock().extend(replaced.0.into_values());
     }
 
     /// Strikes the anchor of every generation.
     pub fn harm(&self, harm: Harm) {
-        self.has_lost_history.fetch_or(matches!(harm, Harm::Emptied), Relaxed);
+        if matches!(harm, Harm::Emptied) {
+            self.note_history_lost();
+            self.wounds.lock().forget();
+        }
         for place in self.places.lock().0.values_mut() {
             // A write that is under way lands in the original.
             self.former.lock().extend([place.copy(), place.clone()]);
@@ -153,11 +195,18 @@ impl Store {
         places.lock().0.entry(url.to_owned()).or_insert_with(empty).clone()
     }
 
+    pub fn garbles(&self, name: &str, machine: &str) -> bool {
+        let troubles = self.troubles.lock();
+        let trouble = troubles.iter().rfind(|it| it.strikes(name, machine));
+        trouble.is_some_and(|it| it.garbles)
+            && name.starts_with(BATCHES)
+            && first_copy(name) == name
+            && !self.places.lock().0[URL].contents().contains_key(name)
+    }
+
     pub fn faults_of(&self, name: &str, machine: &str) -> Faults {
         let troubles = self.troubles.lock();
-        let mut fitting =
-            troubles.iter().filter(|it| it.scope == Scope::All || is_of_history(name));
-        let trouble = fitting.rfind(|it| now() < it.until && it.machines.contains(machine));
+        let trouble = troubles.iter().rfind(|it| it.strikes(name, machine));
         let mut faults = trouble.map(|it| it.faults.clone()).unwrap_or_default();
         faults.delay += self.round_trip / 2;
         faults.jitter += self.round_trip / 2;

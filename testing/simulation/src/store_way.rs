@@ -4,13 +4,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rootbook_io::Entropy;
 use rootbook_objects::{
     AsFolder, Creation, LinkedSlots, Location, MemoryStore, Objects, Service, Slots, StoreError,
     async_trait,
 };
 
 use crate::machine::Machine;
-use crate::store::{BACKUPS, StoreKind};
+use crate::store::{BACKUPS, StoreKind, URL};
 
 /// A process that is paused or dead sends and hears nothing.
 pub struct Way {
@@ -38,6 +39,7 @@ impl Way {
     ) -> F::Output {
         let Self { machine, url } = self;
         machine.until_it_runs().await;
+        tracing::debug!("{} asks {url} about {name}", machine.name);
         let handle = machine.store.place(url, machine).handle();
         // `init` runs before the simulation does, where a delay would be a real one.
         if turmoil::sim_elapsed().is_some() && !url.starts_with(BACKUPS) {
@@ -52,6 +54,14 @@ impl Way {
 #[async_trait]
 impl Objects for Way {
     async fn create(&self, name: &str, bytes: Bytes) -> Result<Creation, StoreError> {
+        let store = &self.machine.store;
+        if self.url == URL && store.garbles(name, &self.machine.name) {
+            let bytes =
+                store.with_wounds(|wounds, _| wounds.garble(&bytes, self.machine.next_u64()));
+            let _unheard =
+                self.request(name, |place| async move { place.create(name, bytes).await }).await;
+            return Err(StoreError::unreachable("a request timed out"));
+        }
         self.request(name, |place| async move { place.create(name, bytes).await }).await
     }
 

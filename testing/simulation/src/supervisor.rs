@@ -13,7 +13,7 @@ use turmoil::Sim;
 use crate::clock::now;
 use crate::process::{EXCHANGE, Life, OPERATOR, Process, Stage};
 use crate::world::World;
-use crate::{exchange, operator, spool};
+use crate::{exchange, folders, operator, spool};
 
 const MOST_RESTART_MS: u64 = 300;
 
@@ -37,7 +37,17 @@ impl Process {
             drop(life);
             self.machine.boot();
             self.machine.observer.lock().note_start(&self.name);
+            self.note_if_configured(world);
             sim.bounce(&*self.name);
+        }
+    }
+
+    fn note_if_configured(&self, world: &World) {
+        let path = self.folder().join("node.toml");
+        if let Some(until) = world.observer.lock().misconfigured.get_mut(&self.name)
+            && world.tampered.proper(&path) == folders::read(&path)
+        {
+            *until = now().min(*until);
         }
     }
 

@@ -7,26 +7,25 @@ use anyhow::{Context, Result, ensure};
 use futures::future::{FutureExt, join_all};
 use rand::Rng;
 use rand::rngs::SmallRng;
-use rootbook_checker::record::{
-    Archive, Ask, Attested, Calm, Event, Members, Reply, Setup, Status,
-};
-use rootbook_checker::spec::{SIGNED_HEADER_BYTES, tag_of};
-use rootbook_client::prove::{FetchError, ProofServer};
+use rootbook_checker::Rule;
+use rootbook_checker::record::{Archive, Attested, Calm, Event, Members, Status};
+use rootbook_checker::spec::SIGNED_HEADER_BYTES;
+use rootbook_client::prove::ProofServer;
 use rootbook_client::status::status;
 use rootbook_client::submit::Outcome;
-use rootbook_protocol::{BatchNumber, Encoded, ProofRequest, Tag};
+use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{NodeStatus, Peer, Role, State};
-use rootbook_workload::Slot;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
-use crate::absentees;
 use crate::books::{SLOTS, credit};
 use crate::clock::{CALM, now};
 use crate::exchange::{FOR_EVER, Session};
 use crate::observer::{micros, since};
 use crate::process::{OPERATOR, Process, Stage, USERS};
+use crate::proofs::prove;
 use crate::world::World;
+use crate::{absentees, past};
 
 /// From then, a new batch must be saved within this. A partition here ruins connections without
 /// closing them, and each costs a time-out of two or three seconds.
@@ -35,10 +34,18 @@ const HEALING: Duration = Duration::from_secs(10);
 const RECOVERY: Duration = Duration::from_secs(55);
 /// A call that is under way then is given this much longer.
 const LAST_CALL: Duration = Duration::from_secs(5);
+/// From then, the history must be whole within this. A ledger node surveys the store every 30 s.
+const MENDING: Duration = Duration::from_secs(75);
 
 pub struct Users {
     world: Arc<World>,
     pub process: Process,
+}
+
+enum Recovery {
+    Whole,
+    /// The checker says whether more was owed.
+    Partial,
 }
 
 impl Users {
@@ -51,29 +58,38 @@ impl Users {
         let users = servers
             .iter()
             .map(|(name, server)| self.user(name, server, self.process.machine.random()));
+        let historians = servers.iter().map(|(name, server)| self.historian(name, server));
         let storm_end = self.storm_end().shared();
         let background = async {
-            futures::join!(join_all(users), self.monitor(), self.show_headers(), async {
-                self.dismiss_the_emptied(storm_end.clone().await).await
-            })
+            futures::join!(
+                join_all(users),
+                join_all(historians),
+                self.monitor(),
+                self.show_headers(),
+                async { self.dismiss_the_emptied(storm_end.clone().await).await }
+            )
         };
         let last_checks = async {
             let storm = storm_end.clone().await;
             let limit = storm + RECOVERY + LAST_CALL - now();
             (storm, timeout(limit, self.recover(storm)).await)
         };
-        tokio::select! {
-            biased;
-            (storm, finished) = last_checks => match finished {
-                Ok(result) => result?,
-                Err(_) => {
-                    self.note_calm(storm, now());
-                    self.status().await?;
-                }
-            },
-            _ = background => unreachable!("users and the monitor never stop"),
-        }
+        let recovery = tokio::select! {
+                    biased;
+                    (storm, finished) = last_checks => match finished {
+                        Ok(result) => result?,
+                        Err(_) => {
+                            self.note_calm(storm, now());
+                            self.status().await?;
+        Recovery::Partial
+                        }
+                    },
+                    _ = background => unreachable!("users and the monitor never stop"),
+                };
         self.note(Event::Ended(micros(now())));
+        if let Recovery::Whole = recovery {
+            self.wait_for_history().await;
+        }
         Ok(())
     }
 
@@ -105,8 +121,15 @@ impl Users {
         // That halt is right, and ends with the restart on the mended file.
         for node in found.iter_mut().filter(|node| node.state == State::Halted) {
             let blames_its_file = node.detail.as_ref().is_some_and(|it| it.contains("node.toml"));
-            if blames_its_file && self.world.observer.lock().misconfigured.contains(&node.name) {
+            let until = self.world.observer.lock().misconfigured.get(&node.name).copied();
+            if blames_its_file && Some(asked_at) <= until {
                 node.state = State::Down;
+            }
+        }
+        for (name, stored) in found.iter().filter_map(|node| Some((&node.name, node.stored?))) {
+            let heard = self.world.chronicle().hear_stored(&self.world.store, stored.0);
+            if let Err(untrue) = heard {
+                self.world.observer.lock().fail(Rule::HistoryLost, format!("{name}: {untrue}"));
             }
         }
         let nodes = serde_json::from_value(serde_json::to_value(&found)?)?;
@@ -187,6 +210,17 @@ impl Users {
         }
     }
 
+    /// Asks about any batch that there has been.
+    async fn historian(&self, name: &str, server: &ProofServer) {
+        let mut random = self.process.machine.random();
+        loop {
+            sleep(Duration::from_millis(random.random_range(0..1000))).await;
+            let batch = random.random_range(0..=self.world.observer.lock().head());
+            let slots = vec![random.random_range(0..SLOTS)];
+            let _may_be_refused = prove(&self.world, name, server, Some(batch), slots).await;
+        }
+    }
+
     /// Only a ledger node has cause to halt, and only once most of their disks have been lost.
     async fn monitor(&self) {
         loop {
@@ -207,7 +241,7 @@ impl Users {
     }
 
     /// Once the faults are over, saves one more batch, and asks for everything until all is given.
-    async fn recover(&self, storm: Duration) -> Result<()> {
+    async fn recover(&self, storm: Duration) -> Result<Recovery> {
         let mut calm = storm + CALM;
         sleep(calm - now()).await;
         let is_done = |it: &Arc<Process>| it.life.lock().stage == Stage::Done;
@@ -215,7 +249,7 @@ impl Users {
             let goes_on = self.goes_on().await && !self.has_halted_node();
             let is_being_restored = self.world.notebook.lock().remedies.is_some();
             if !goes_on && !is_being_restored && self.world.observer.lock().stands_still() {
-                return Ok(());
+                return Ok(Recovery::Partial);
             }
             self.world.observer.lock().has_gone_on = true;
             calm = now();
@@ -241,15 +275,37 @@ impl Users {
         };
         sleep(Duration::from_millis(50)).await;
         let last = session()?.submit(id, None, credit(1)).1.await;
-        let Outcome::Saved { batch: head, .. } = last else { return Ok(()) };
+        let Outcome::Saved { batch: head, .. } = last else { return Ok(Recovery::Partial) };
         while let Err(lacking) = self.ask_for_everything(head).await {
             tracing::warn!("not yet whole: {lacking:#}");
             if now() > storm + RECOVERY {
-                break;
+                return Ok(Recovery::Partial);
             }
             sleep(Duration::from_millis(500)).await;
         }
-        Ok(())
+        Ok(Recovery::Whole)
+    }
+
+    async fn wait_for_history(&self) {
+        let mut lacking = "it gives no answer".to_owned();
+        let ask = async {
+            while let Err(error) = self.ask_for_history().await {
+                lacking = format!("{error:#}");
+                tracing::warn!("the history is not yet whole: {lacking}");
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        if timeout(MENDING, ask).await.is_err() {
+            self.world.observer.lock().fail(Rule::HistoryLost, lacking);
+        }
+    }
+
+    pub async fn ask_for_history(&self) -> Result<()> {
+        let head = Some(BatchNumber(self.world.observer.lock().head()));
+        for node in self.status().await?.iter().filter(|node| node.role == Role::Ledger) {
+            ensure!(node.stored == head, "{} has stored only {:?}", node.name, node.stored);
+        }
+        past::require_whole(&self.world, &self.process).await
     }
 
     /// A ledger that has lost most disks may wait for ever. The exchange keeps offering it batches.
@@ -309,29 +365,4 @@ impl Users {
         }
         Ok(())
     }
-}
-
-/// Gives whether the answer was stale.
-pub async fn prove(
-    world: &World,
-    name: &str,
-    server: &ProofServer,
-    batch: Option<u64>,
-    slots: Vec<Slot>,
-) -> Result<bool, FetchError> {
-    let (asked_at, Setup { books, secret, .. }) = (now(), &world.setup);
-    let tags = slots.iter().map(|&slot| Tag(tag_of(books, secret, slot))).collect();
-    let answer = server.fetch(&ProofRequest { batch: batch.map(BatchNumber), tags }).await;
-    let reply = match &answer {
-        Ok(answer) => Reply::Raw(answer.encode()),
-        Err(FetchError::TooOld(words)) => Reply::Refused(410, words.clone()),
-        Err(FetchError::NotYet(words)) => Reply::Refused(404, words.clone()),
-        Err(FetchError::Unavailable(words)) => Reply::Refused(503, words.clone()),
-        Err(FetchError::Failed(error)) => {
-            error.status().map_or(Reply::Silence, |it| Reply::Refused(it.into(), error.to_string()))
-        }
-    };
-    let (prover, span) = (name.to_owned(), since(asked_at));
-    world.observer.lock().asks.push(Ask { prover, slots, batch, catch_up: false, span, reply });
-    Ok(answer?.stale)
 }

@@ -7,15 +7,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rootbook_books::{Dump, Loading};
+use rootbook_checker::Rule;
 use rootbook_checker::record::{Event, Members, NEVER, Setup};
 use rootbook_exchange::spool::Name;
 use rootbook_rpc::Role;
 
 use crate::books::{Genesis, draw_books};
+use crate::chronicle::Chronicle;
 use crate::clock::EPOCH_MS;
 use crate::errands::Errands;
 use crate::folders::Tampered;
@@ -40,6 +42,7 @@ pub struct World {
     /// No fault strikes these, and no chore or last check knows of them.
     pub old_site: Mutex<Vec<Arc<Process>>>,
     pub store: Arc<Store>,
+    chronicle: Mutex<Chronicle>,
     volumes: Arc<Volumes>,
     random: Mutex<SmallRng>,
 }
@@ -70,6 +73,7 @@ impl World {
             processes,
             old_site: Mutex::default(),
             store: Arc::new(Store::new(shape.store, shape.store_round_trip)),
+            chronicle: Mutex::default(),
             volumes,
             random,
         };
@@ -127,6 +131,18 @@ impl World {
             self.store.clone(),
         );
         Process { name: name.to_owned(), role, machine, life: Mutex::default() }
+    }
+
+    /// Up to date with the store.
+    pub fn chronicle(&self) -> MutexGuard<'_, Chronicle> {
+        let mut chronicle = self.chronicle.lock();
+        let mut observer = self.observer.lock();
+        if let Err(broken) = chronicle.catch_up(&self.store, &observer)
+            && !observer.has_failed
+        {
+            observer.fail(Rule::HistoryLost, broken.to_string());
+        }
+        chronicle
     }
 
     pub fn processes(&self) -> Vec<Arc<Process>> {

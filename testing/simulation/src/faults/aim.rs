@@ -11,8 +11,8 @@ use super::state::{Aim, Faults, Trap};
 use crate::clock::now;
 use crate::process::{Process, Stage};
 
-const AIMED: [Fault; 7] =
-    [Kill, PowerCut, PowerCutMidWrite, Pause, Partition, DiskError, TroubleStore];
+const AIMED: [Fault; 8] =
+    [Kill, PowerCut, PowerCutMidWrite, Pause, Partition, DiskError, TroubleStore, TroubleHistory];
 /// Or a point that is passed for every batch would leave no time for anything else.
 const MOST_STRIKES_AT_A_POINT: u64 = 3;
 
@@ -37,7 +37,9 @@ impl Faults {
             process.kill_and_hold();
             self.trap = Trap::Sprung { victim: process.name.clone() };
         }
-        let is_open = strikes < MOST_STRIKES_AT_A_POINT && now() < self.world.shape.storm;
+        let shape = &self.world.shape;
+        let is_open =
+            strikes < MOST_STRIKES_AT_A_POINT && (shape.lull..shape.storm).contains(&now());
         if let Some(fault) = self.aim.fault_at(point).filter(|_| is_open)
             && let Some(process) = self.current_process()
             && self.random.random_bool(0.3)

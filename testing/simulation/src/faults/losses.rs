@@ -175,7 +175,11 @@ impl Faults {
             let path = process.folder().join(name);
             self.world.tampered.tamper(&path, contents);
             if name == "node.toml" {
-                self.world.observer.lock().misconfigured.insert(process.name.clone());
+                self.world
+                    .observer
+                    .lock()
+                    .misconfigured
+                    .insert(process.name.clone(), Duration::MAX);
             }
             path
         };

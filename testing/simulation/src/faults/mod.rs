@@ -36,7 +36,7 @@ const TIME_OUT: Duration = Duration::from_secs(3);
 
 use Fault::*;
 
-const FAULTS: [Fault; 23] = [
+const FAULTS: [Fault; 26] = [
     Kill,
     CleanStop,
     PowerCut,
@@ -61,6 +61,9 @@ const FAULTS: [Fault; 23] = [
     TroubleStore,
     TroubleStore,
     TroubleStore,
+    TroubleHistory,
+    TroubleHistory,
+    WoundObject,
 ];
 
 impl Faults {
@@ -76,10 +79,14 @@ impl Faults {
                 .filter(|kind| is_against_runbook(**kind))
                 .for_each(|kind| *kind = Kill);
         }
+        if world.shape.tends_history {
+            kinds.extend([TroubleHistory, TroubleHistory, WoundObject, WoundObject, ClockJump]);
+        }
         // With many faults around a disaster, nobody who holds a lost header would be in reach.
         let gaps_ms = if may_lose_most { [1000, 3000, 8000] } else { [150, 400, 1000] };
-        let mean_gap_ms = gaps_ms[random.random_range(0..3)];
-        let disaster_at = world.shape.storm.mul_f64(random.random_range(0.4..0.95));
+        // The floor rises only while a keeper runs for some seconds on end.
+        let mean_gap_ms = gaps_ms[random.random_range(usize::from(world.shape.tends_history)..3)];
+        let disaster_at = world.shape.amid_faults(random.random_range(0.4..0.95));
         let mut extra = Vec::from_iter(may_lose_most.then_some((disaster_at, Disaster)));
         // Each of these stops the ledger for seconds, so they are not left to the gaps.
         let cold_starts = match world.shape.store {
@@ -88,20 +95,21 @@ impl Faults {
             StoreKind::Folder => 0,
         };
         for _ in 0..cold_starts {
-            let at = world.shape.storm.mul_f64(random.random_range(0.15..0.9));
+            let at = world.shape.amid_faults(random.random_range(0.15..0.9));
             // So that there is a result which is committed and not anchored.
             let before = at.saturating_sub(Duration::from_millis(random.random_range(0..500)));
             extra.extend([(before, TroubleStore), (at, ColdStart)]);
         }
         if random.random_bool(0.12) {
-            extra.push((world.shape.storm.mul_f64(random.random_range(0.1..0.9)), HarmStore));
+            extra.push((world.shape.amid_faults(random.random_range(0.1..0.9)), HarmStore));
         }
+        let lull = world.shape.lull;
         Self {
             world,
             kinds,
             mean_gap_ms,
             extra,
-            next_at: Duration::from_millis(random.random_range(0..mean_gap_ms.max(1500))),
+            next_at: lull + Duration::from_millis(random.random_range(0..mean_gap_ms.max(1500))),
             aim: Aim { salt: random.random(), one_in: [6, 20, 1000][random.random_range(0..3)] },
             random,
             planned: BTreeMap::new(),
@@ -273,6 +281,8 @@ impl Faults {
             ShowHeader => self.world.observer.lock().to_show.push(node.name.clone()),
             Disaster => self.strike_many(until),
             TroubleStore => self.trouble_store(node, until),
+            TroubleHistory => self.trouble_history(node, until),
+            WoundObject => self.wound_object(until),
             HarmStore => {
                 let harm = self.some_harm();
                 self.harm_store(harm);

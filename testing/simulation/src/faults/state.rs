@@ -43,6 +43,10 @@ pub enum Fault {
     Disaster,
     /// The store is away, slow or refuses writes, or its writes fail and may land all the same.
     TroubleStore,
+    /// The same while the anchor answers. Or it is full, refuses deletes, lists late or garbles.
+    TroubleHistory,
+    /// One object of the history is damaged or lost.
+    WoundObject,
     /// The anchor is damaged, shortened, emptied or copied.
     HarmStore,
     /// The power fails everywhere, and some stay away from the start that follows.

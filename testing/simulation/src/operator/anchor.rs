@@ -1,15 +1,18 @@
 //! `anchor found`, which replaces an anchor that is sound, or one that has come to harm.
 
+use std::fs;
+
 use anyhow::{Context, Result};
 use futures::future::join_all;
-use rootbook_admin::{OldAnchor, StoreFlags, UpgradeFlags, upgrade_nodes};
+use rootbook_admin::{Anchoring, OldAnchor, StoreFlags, UpgradeFlags, upgrade_nodes};
+use rootbook_io::Clock;
 use rootbook_rpc::Role;
 use tokio::time::timeout;
 
 use super::shell::Operator;
 
 /// No more seals wait for the anchor at once.
-const MOST_WAITING: u64 = 2;
+const MOST_WAITING: usize = 2;
 
 impl Operator<'_> {
     pub(super) fn is_new_anchor_due(&self) -> bool {
@@ -37,7 +40,7 @@ impl Operator<'_> {
             Err(refusal) if harms > 0 && format!("{refusal:#}").contains("--lost") => {
                 self.give_up_anchor(OldAnchor::Lost).await?;
             }
-            founded => _ = founded?,
+            founded => self.copy_out(&founded?)?,
         }
         if self.world.store.has_lost_history() {
             self.refill_store().await?;
@@ -51,8 +54,27 @@ impl Operator<'_> {
 
     pub(super) async fn give_up_anchor(&self, said: OldAnchor) -> Result<()> {
         self.world.observer.lock().note_anchor_lost();
-        self.world.observer.lock().may_be_unanchored = MOST_WAITING;
-        self.cluster.found_next_anchor(&StoreFlags::default(), said).await.map(drop)
+        self.world.observer.lock().may_be_unanchored =
+            vec![self.shell.machine.unix_ms(); MOST_WAITING];
+        // It commits a gap for what is damaged just then, unless a disk here has that.
+        if !self.world.store.with_wounds(|wounds, place| wounds.unmended(place)).is_empty() {
+            self.world.store.note_history_lost();
+        }
+        self.copy_out(&self.cluster.found_next_anchor(&StoreFlags::default(), said).await?)
+    }
+
+    /// The command leaves out a node that a roster which was put back does not list.
+    fn copy_out(&self, founded: &Anchoring) -> Result<()> {
+        let roster = self.cluster.roster()?;
+        for node in self.world.nodes() {
+            if node.role == Role::Ledger && roster.named(&node.name).is_none() {
+                let path = node.folder().join("node.toml");
+                let mut config: toml::Table = fs::read_to_string(&path)?.parse()?;
+                config.insert("store".into(), toml::Value::try_from(&founded.section)?);
+                fs::write(path, config.to_string())?;
+            }
+        }
+        Ok(())
     }
 
     /// Each server has a machine of its own, so it must first send what its disk has.

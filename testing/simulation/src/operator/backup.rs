@@ -7,6 +7,7 @@ use rootbook_checker::Rule;
 use rootbook_objects::Location;
 
 use super::shell::{Operator, PATIENCE};
+use crate::object_names::{BLOCKS, block_of, name_in};
 use crate::store::BACKUPS;
 
 impl Operator<'_> {
@@ -49,15 +50,28 @@ impl Operator<'_> {
         self.cluster.backing_up(&place, Way::ThroughNodes).await?.finish(depth, PATIENCE).await
     }
 
+    /// A backup goes on without an object that the store lacks just then, if others have the same.
+    fn was_passed_over(&self, complaint: &str) -> bool {
+        let is_named = |name: &String| {
+            block_of(name).is_some_and(|block| {
+                complaint.contains(name) || complaint.contains(&name_in(BLOCKS, block))
+            })
+        };
+        complaint.contains("--mend")
+            && self.world.store.with_wounds(|wounds, _| wounds.ever.iter().any(is_named))
+    }
+
     async fn verify_backup(&self) -> Result<()> {
         let Some(promised) = self.notebook().backed_up else { return Ok(()) };
         let trust = self.cluster.trust()?;
         let found = verify_backup(self.cluster.platform(), &self.backup_place(), Some(trust)).await;
-        self.require(
-            Rule::WrongBackup,
-            found.as_ref().is_ok_and(|found| found.batch >= promised),
-            || format!("the backup of batch {promised} is no longer whole: {found:?}"),
-        );
+        let is_whole = match &found {
+            Ok(found) => found.batch >= promised,
+            Err(error) => self.was_passed_over(&format!("{error:#}")),
+        };
+        self.require(Rule::WrongBackup, is_whole, || {
+            format!("the backup of batch {promised} is no longer whole: {found:?}")
+        });
         Ok(())
     }
 }

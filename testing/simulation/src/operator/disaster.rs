@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
+use rootbook_io::DiskImage;
 use rootbook_rpc::Role;
 use tokio::time::sleep;
 
@@ -62,7 +63,7 @@ impl Operator<'_> {
         exchange.kill_and_hold();
 
         self.world.read_ledger_disks();
-        let survivors = *[0, 1, 1, 1, ledgers.len() - 1].choose(&mut self.random).expect("some");
+        let survivors = *[0, 0, 1, 1, 1, ledgers.len() - 1].choose(&mut self.random).expect("some");
         // The first to fail was switched off, and may have been spared what befell the rest.
         ledgers[usize::from(aims_at_seal || self.random.random_bool(0.7))..]
             .shuffle(&mut self.random);
@@ -70,8 +71,22 @@ impl Operator<'_> {
             tracing::warn!("the disk of {} is lost", node.name);
             fs::remove_dir_all(node.data()).expect("the scratch folder is in order");
         }
+        if survivors == 0 && self.random.random_bool(0.5) {
+            self.lose_other_disks();
+        }
         self.notebook().remedies = Some(Default::default());
         Ok(())
+    }
+
+    /// Then only the store is left of the exchange's servers.
+    fn lose_other_disks(&mut self) {
+        for node in [self.nodes(Role::Relay), self.nodes(Role::Prover)].concat() {
+            tracing::warn!("the disk of {} is lost", node.name);
+            node.kill(now());
+            node.disk(|disk| *disk = disk.restore(DiskImage::default()));
+            self.world.observer.lock().wiped.insert(node.name.clone());
+            self.world.observer.lock().note_replaced(&node.name);
+        }
     }
 
     /// The same failure cuts the power of the `others`, which are started again with `--absent`. Their

@@ -5,9 +5,9 @@ mod anchor;
 mod backup;
 mod commands;
 mod disaster;
+mod history;
 mod keys;
 mod members;
-mod pins;
 mod restore;
 mod shell;
 mod watch;
@@ -24,6 +24,7 @@ use tokio::time::{sleep, timeout};
 pub use self::shell::Operator;
 use crate::clock::{CALM, now};
 use crate::notebook::Chore::{self, *};
+use crate::notebook::Tending;
 use crate::process::Process;
 use crate::world::World;
 
@@ -36,8 +37,8 @@ const CHORES: [Chore; 16] = [
     ReplaceDisks(Role::Relay),
     ReplaceDisks(Role::Relay),
     ReplaceDisks(Role::Ledger),
-    Pin,
-    Unpin,
+    Tend(Tending::Pin),
+    Tend(Tending::Unpin),
     ChangeSigningKey,
     ChangeCertificates,
     AddProver,
@@ -79,7 +80,7 @@ impl Operator<'_> {
                 continue;
             } else if now() >= self.world.shape.storm {
                 return if self.world.shape.is_operated {
-                    self.check_the_rest().await
+                    self.back_up_at_last().await
                 } else {
                     self.catch_up().await
                 };
@@ -95,6 +96,11 @@ impl Operator<'_> {
     }
 
     fn next_chore(&mut self) -> Chore {
+        if self.world.shape.tends_history
+            && (now() < self.world.shape.lull || self.random.random_bool(0.6))
+        {
+            return Tend(self.some_tending());
+        }
         let chores = &mut self.world.notebook.lock().chores;
         if chores.is_empty() && !self.world.shape.is_operated {
             chores.extend(CHANGES_OF_MEMBERS);
@@ -112,8 +118,7 @@ impl Operator<'_> {
             BackUp => self.back_up().await,
             LoseLedger => self.lose_ledger().await,
             ReplaceDisks(role) => self.replace_disks(role).await,
-            Pin => self.pin().await,
-            Unpin => self.unpin().await,
+            Tend(chore) => self.tend(chore).await,
             ChangeSigningKey => self.change_signing_key().await,
             ChangeCertificates => self.change_certificates().await,
             AddProver => self.add_prover(),
@@ -130,11 +135,9 @@ impl Operator<'_> {
         }
     }
 
-    async fn check_the_rest(&mut self) -> Result<()> {
+    async fn back_up_at_last(&mut self) -> Result<()> {
         sleep((self.world.shape.storm + CALM).saturating_sub(now())).await;
         let backed_up = self.back_up().await;
-        self.in_the_end(backed_up.context("no backup can be taken"))?;
-        let checked = self.check_pins().await;
-        self.in_the_end(checked)
+        self.in_the_end(backed_up.context("no backup can be taken"))
     }
 }

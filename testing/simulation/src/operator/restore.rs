@@ -156,7 +156,8 @@ impl Operator<'_> {
             }
         } else if let Some(first) = number_after("no relay gives the delta of batch ") {
             let last = number_after("knows of batch ").context("it names no last batch")?;
-            remedies.lost = (first > self.last_relayed().await?).then_some(first..=last);
+            let at_hand = self.last_relayed().await?.max(self.last_stored());
+            remedies.lost = (first > at_hand).then_some(first..=last);
             let anchor = self.cluster.anchor()?;
             let saved = anchor.saved_after(BatchNumber(first - 1), &anchor.last(0).await?).await?;
             remedies.anchored_ids = saved.iter().map(|it| (it.batch.0, it.id.0)).collect();
@@ -165,6 +166,10 @@ impl Operator<'_> {
             remedies.lost = None;
         }
         Ok(())
+    }
+
+    fn last_stored(&self) -> u64 {
+        if self.world.store.has_lost_history() { 0 } else { self.world.chronicle().told_stored }
     }
 
     /// A relay that has dropped nothing gives what the store lacks. The exchange must have the rows

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use rootbook_rpc::Role;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::shell::Operator;
 use crate::clock::{CALM, now};
@@ -17,10 +17,11 @@ impl Operator<'_> {
     pub(super) async fn keep_watch(&mut self) -> Result<()> {
         let watcher = Operator::new(self.world, self.shell)?;
         let mut keeper = Operator::new(self.world, self.shell)?;
+        let mut tender = Operator::new(self.world, self.shell)?;
         tokio::select! {
             biased;
             () = watcher.until_needed() => {}
-            _may_fail = join(self.change_signing_key_once(), keeper.back_up_once()) => {}
+            _may_fail = join3(self.change_signing_key_once(), keeper.back_up_once(), tender.keep_tending()) => {}
         }
         loop {
             self.replace_anchor_if_due().await?;
@@ -37,6 +38,15 @@ impl Operator<'_> {
     async fn until_needed(&self) {
         while now() < self.world.shape.storm && !self.is_new_anchor_due() {
             sleep(Duration::from_millis(50)).await;
+        }
+    }
+
+    async fn keep_tending(&mut self) {
+        while self.world.shape.tends_history {
+            self.pause(0..1000).await;
+            let chore = self.some_tending();
+            tracing::warn!("CHORE {chore:?}");
+            let _may_fail = timeout(self.until_interrupted(), self.tend(chore)).await;
         }
     }
 

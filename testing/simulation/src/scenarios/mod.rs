@@ -17,8 +17,10 @@ mod answers;
 mod cold_starts;
 mod forks;
 mod outages;
+mod retention;
 mod rollbacks;
 mod runbook;
+mod storing;
 
 pub fn all() -> impl Iterator<Item = &'static Scenario> {
     [
@@ -27,8 +29,10 @@ pub fn all() -> impl Iterator<Item = &'static Scenario> {
         cold_starts::ALL,
         forks::ALL,
         outages::ALL,
+        retention::ALL,
         rollbacks::ALL,
         runbook::ALL,
+        storing::ALL,
     ]
     .into_iter()
     .flatten()

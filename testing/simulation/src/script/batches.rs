@@ -16,6 +16,7 @@ use crate::exchange::{FOR_EVER, Session};
 use crate::observer::answer_of;
 use crate::process::Stage;
 
+const AT_ONCE: u64 = 16;
 const BEYOND_ANY_BALANCE: i128 = 1 << 120;
 
 /// What the exchange is expected to be told.
@@ -73,6 +74,15 @@ impl Script {
             let sent = ids.map(|id| session.submit(id, Some(id - 1), credit(id.into())).1);
             join_all(sent).await.pop().context("there are no ids")
         })
+    }
+
+    #[track_caller]
+    pub fn submit_all(&mut self, ids: RangeInclusive<u64>) -> Result<()> {
+        for first in ids.clone().step_by(AT_ONCE as usize) {
+            let calls = self.pipeline(first..=(first + AT_ONCE - 1).min(*ids.end()))?;
+            self.answer(calls, Told::Saved)?;
+        }
+        Ok(())
     }
 
     #[track_caller]

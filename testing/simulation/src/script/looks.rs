@@ -10,8 +10,8 @@ use super::time::LONGEST;
 use super::{Miss, Script};
 use crate::books::SLOTS;
 use crate::process::USERS;
+use crate::proofs::prove;
 use crate::site::Site;
-use crate::users::prove;
 
 /// What a proof server is expected to answer. The checker verifies the proofs at the end.
 #[derive(Clone, Copy, Debug, PartialEq)]

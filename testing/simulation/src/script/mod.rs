@@ -6,6 +6,7 @@
 mod batches;
 mod commands;
 mod disks;
+mod history;
 mod links;
 mod looks;
 mod memory;

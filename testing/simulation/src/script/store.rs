@@ -50,11 +50,26 @@ impl Script {
         self.trouble(who, Scope::History, faults)
     }
 
+    /// Only requests for objects in that folder fail.
+    #[track_caller]
+    pub fn cut_folder(&mut self, who: &str, folder: &'static str) -> Result<()> {
+        self.trouble(who, Scope::Folder(folder), Faults { fails: 1.0, ..Faults::default() })
+    }
+
+    /// The first write of each batch fails, and leaves a damaged object.
+    #[track_caller]
+    pub fn garble_batches(&mut self, who: &str) -> Result<()> {
+        let machines = self.hosts(who)?.into_iter().collect();
+        let trouble = Trouble::new(machines, Scope::History, Faults::default(), Duration::MAX);
+        self.world.store.begin(Trouble { garbles: true, ..trouble });
+        Ok(())
+    }
+
     #[track_caller]
     fn trouble(&mut self, who: &str, scope: Scope, faults: Faults) -> Result<()> {
         let machines = self.hosts(who)?.into_iter().collect();
         self.world.observer.lock().note_fault("store", &[], now() + STORE_TIME_OUT);
-        self.world.store.begin(Trouble { machines, scope, faults, until: Duration::MAX });
+        self.world.store.begin(Trouble::new(machines, scope, faults, Duration::MAX));
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! Letting simulated time pass.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -23,6 +24,15 @@ impl Script {
         let end = now() + time;
         while now() < end {
             self.tick()?;
+        }
+        Ok(())
+    }
+
+    /// Their wall clocks are this many hours ahead from now on.
+    #[track_caller]
+    pub fn set_clocks(&mut self, who: &str, hours: i64) -> Result<()> {
+        for process in self.processes(who)? {
+            process.machine.clock_error_ms.store(hours * 3_600_000, Relaxed);
         }
         Ok(())
     }

@@ -1,0 +1,131 @@
+//! What the store has held and let go of, and what it was told to keep.
+//!
+//! It goes by the store's bytes and the simulation's own time, and asks the product nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use rootbook_protocol::PublicKey;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+
+use crate::clock::now;
+use crate::object_names::{BATCHES, POLICY, number_of};
+use crate::observer::Observer;
+use crate::store::Store;
+
+#[derive(Default)]
+pub struct Chronicle {
+    /// The newest that the store has now.
+    pub policy: Policy,
+    /// Of the last one that the operator was granted, and those asked for since.
+    pub shortest_keep: Option<Duration>,
+    /// Those that were granted, and that nobody has asked to release since, with their ends.
+    pub holds: BTreeMap<u64, Duration>,
+    /// The batches that some edition has not kept.
+    pub let_go: BTreeSet<u64>,
+    /// The auditors that the floor has passed, which may then skip batches.
+    pub overtaken: BTreeSet<PublicKey>,
+    /// The furthest that a node has called stored.
+    pub told_stored: u64,
+    /// The batches that have had a sound object.
+    stored: BTreeSet<u64>,
+    editions: BTreeMap<Bytes, Policy>,
+}
+
+#[derive(Deserialize)]
+struct Edition {
+    policy: Policy,
+}
+
+#[derive(Clone, Default, Deserialize)]
+pub struct Policy {
+    runs: Vec<Run>,
+    pub holds: BTreeMap<u64, IgnoredAny>,
+}
+
+#[derive(Clone, Deserialize)]
+struct Run {
+    base: u64,
+    last: Option<u64>,
+}
+
+impl Policy {
+    pub fn floor(&self) -> u64 {
+        self.runs.first().map_or(0, |run| run.base)
+    }
+
+    pub fn keeps(&self, batch: u64) -> bool {
+        let has_it = |run: &Run| (run.base..=run.last.unwrap_or(u64::MAX)).contains(&batch);
+        self.runs.iter().any(has_it) || self.holds.contains_key(&batch)
+    }
+}
+
+impl Chronicle {
+    /// Fails if the store has let go of a batch that it had to keep.
+    pub fn catch_up(&mut self, store: &Store, observer: &Observer) -> Result<()> {
+        let objects = store.sound_history();
+        self.note_batches(&objects);
+        if store.has_lost_history() {
+            self.holds.clear();
+        }
+        for (_, bytes) in objects.into_iter().filter(|(name, _)| name.starts_with(POLICY)) {
+            if let Some(judged) = self.editions.get(&bytes) {
+                self.policy = judged.clone();
+                continue;
+            }
+            let policy =
+                Edition::deserialize(&mut serde_json::Deserializer::from_slice(&bytes))?.policy;
+            self.editions.insert(bytes, policy.clone());
+            let before = std::mem::replace(&mut self.policy, policy);
+            let floor = self.policy.floor();
+            let behind =
+                observer.cosigned_by.iter().filter(|(_, signed)| signed.last() < Some(&floor));
+            self.overtaken.extend(behind.map(|(key, _)| key));
+            for batch in (0..=observer.head()).rev().filter(|&batch| !self.policy.keeps(batch)) {
+                if self.let_go.insert(batch) && batch >= before.floor() && !store.has_lost_history()
+                {
+                    self.require_aged(batch, observer)?;
+                }
+            }
+        }
+        self.holds.retain(|_, until| now() < *until);
+        let dropped = self.holds.keys().find(|batch| self.let_go.contains(batch));
+        ensure!(dropped.is_none(), "the store has let go of pinned batch {dropped:?}");
+        Ok(())
+    }
+
+    fn require_aged(&self, batch: u64, observer: &Observer) -> Result<()> {
+        ensure!(batch < self.policy.floor(), "the history has a gap at batch {batch}");
+        let signed_at = observer.headers.range(..=batch).next_back().map(|(_, (_, at))| *at);
+        let age = now() - signed_at.unwrap_or_default();
+        let keep = self.shortest_keep.unwrap_or(Duration::MAX);
+        ensure!(age >= keep, "batch {batch} went after {age:?}, though the keep is {keep:?}");
+        Ok(())
+    }
+
+    fn note_batches(&mut self, objects: &BTreeMap<String, Bytes>) {
+        let names = objects.keys().filter(|name| name.starts_with(BATCHES));
+        self.stored.extend(names.filter_map(|name| number_of(name)));
+    }
+
+    /// Fails unless the store has had every batch up to `told`.
+    pub fn hear_stored(&mut self, store: &Store, told: u64) -> Result<()> {
+        // A history that was filled again begins with a snapshot.
+        let bases = self.editions.values().filter_map(|policy| Some(policy.runs.last()?.base));
+        let first = bases.max().unwrap_or(0).max(self.told_stored) + 1;
+        for batch in first..=told {
+            if !self.stored.contains(&batch) {
+                store.former_histories().iter().for_each(|objects| self.note_batches(objects));
+            }
+            ensure!(
+                self.stored.contains(&batch),
+                "batch {told} is called stored, but the store has never had batch {batch}"
+            );
+        }
+        self.told_stored = self.told_stored.max(told);
+        Ok(())
+    }
+}
