@@ -136,7 +136,7 @@ impl Kept {
         self.store.put_headers(&headers).await.map(|()| Vec::new())
     }
 
-    /// Puts the headers from the floor to `last` where they outlast their fronts.
+    /// Puts the headers from the floor to `last` where they outlast their fronts, or fails.
     pub(crate) async fn save_headers_through(
         &self,
         owner: &dyn Owner,
@@ -153,6 +153,15 @@ impl Kept {
                     found => found?,
                 };
                 loose.retain(|signed| (next..=last).contains(&signed.header.batch));
+                let mut wanted = next.through(last.min(first + (Name::HEADER_BATCHES - 1)));
+                let is_lost =
+                    |batch: &_| loose.binary_search_by_key(batch, |it| it.header.batch).is_err();
+                if let Some(span) =
+                    wanted.find(is_lost).and_then(|it| run.span_of(Level::Small, it))
+                {
+                    let whole = unless_missing(self.store.whole_group(first).await)?;
+                    whole.ok_or(HistoryError::Missing(Name::Fronts(span.first)))?;
+                }
                 owner.accept_all(&loose).await?;
                 self.store.put_headers(&loose).await?;
                 next = first + Name::HEADER_BATCHES;

@@ -10,7 +10,9 @@ use rand::seq::IndexedRandom;
 use rootbook_admin::Way;
 use rootbook_checker::record::{Ask, Reply};
 use rootbook_history::{Past, PastError};
-use rootbook_protocol::{Auditor, BatchNumber, Cosignature, Encoded, PublicKey, Trust};
+use rootbook_protocol::{
+    Auditor, BatchNumber, Cosignature, Encoded, PublicKey, SignedHeader, Trust,
+};
 
 use crate::books::SLOTS;
 use crate::clock::now;
@@ -29,6 +31,7 @@ pub async fn require_whole(world: &World, asker: &Process) -> Result<()> {
     let head = world.observer.lock().head();
     let policy = world.chronicle().policy.clone();
     require_mended(world, policy.floor())?;
+    require_headers(world, head)?;
     let kept = Vec::from_iter((0..=head).filter(|&batch| policy.keeps(batch)));
     let owed = require_cosignatures(world, &cluster.trust()?, &kept)?;
 
@@ -56,7 +59,7 @@ pub async fn require_whole(world: &World, asker: &Process) -> Result<()> {
         }
         Ok(())
     };
-    try_join_all(some.into_iter().map(|batch| ask(batch))).await.map(drop)
+    try_join_all(some.into_iter().map(ask)).await.map(drop)
 }
 
 /// As the commands `rebuild` and `prove` would.
@@ -93,6 +96,15 @@ fn require_mended(world: &World, floor: u64) -> Result<()> {
         let first = if name.starts_with(BATCHES) { number_of(&name) } else { block_of(&name) };
         ensure!(first.is_some_and(|first| first <= floor), "{name} is not mended");
     }
+    Ok(())
+}
+
+fn require_headers(world: &World, head: u64) -> Result<()> {
+    let objects = world.store.sound_history();
+    let headers = objects.values().flat_map(|bytes| find::<SignedHeader>(bytes));
+    let stored = BTreeSet::from_iter(headers.map(|signed| signed.header.batch.0));
+    let lost = (0..=head).find(|batch| !stored.contains(batch));
+    ensure!(lost.is_none() || world.store.has_lost_history(), "the store lacks header {lost:?}");
     Ok(())
 }
 

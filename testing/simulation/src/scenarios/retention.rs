@@ -6,14 +6,16 @@ use anyhow::Result;
 use rootbook_objects::{Faults, StoreErrorKind};
 
 use super::storing::small_caches;
-use crate::object_names::{BATCHES, LOOSE_HEADERS, SNAPSHOTS, name_in};
+use crate::object_names::{BATCHES, BLOCKS, FRONTS, LOOSE_HEADERS, SNAPSHOTS, name_in};
 use crate::script::Proof::{Fresh, TooOld};
 use crate::script::Told::Saved;
 use crate::script::{Scenario, Script};
+use crate::wounds::Wound::Lost;
 
 pub const ALL: &[Scenario] = &[
     scenario!(a_pin_outlasts_the_retention),
     scenario!(a_pin_races_the_floor),
+    scenario!(the_floor_waits_for_lost_headers),
     scenario!(no_clock_or_pause_shortens_the_retention),
     scenario!(a_late_write_undoes_no_later_pin),
     scenario!(a_late_write_undoes_no_later_retention),
@@ -51,6 +53,18 @@ fn a_pin_races_the_floor(s: &mut Script) -> Result<()> {
     s.pin(5, None)?;
     s.mend_store("ledgers")?;
     s.within(50, |s| s.store_lacks(&name_in(SNAPSHOTS, 0)))
+}
+
+fn the_floor_waits_for_lost_headers(s: &mut Script) -> Result<()> {
+    s.submit_all(1..=170)?;
+    s.within(15, |s| s.store_has(&format!("{}/manifest", name_in(BLOCKS, 65))))?;
+    s.within(10, |s| s.stored_at("ledgers", 170))?;
+    let names = [name_in(FRONTS, 1), name_in(BATCHES, 9)];
+    names.iter().try_for_each(|name| s.wound(name, Lost))?;
+    s.keep_for(1)?;
+    s.throughout(15, |s| s.floor_is(0))?;
+    names.iter().for_each(|name| s.put_back(name));
+    s.within(40, |s| s.floor_is(70))
 }
 
 fn no_clock_or_pause_shortens_the_retention(s: &mut Script) -> Result<()> {
