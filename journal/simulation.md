@@ -256,3 +256,30 @@ And taking out only the keeper's test of the epoch changed nothing in its scenar
 
 The witnesses now decide alone in only about two of five runs that lose most disks, so the planted bugs `1-halted-is-none` and `1-unknown-key` may need more seeds than they are given. The first was later caught at seed 1523. The search for the second was stopped after about twenty minutes of a busy machine, with nothing found.
 A search for the first was stopped after some minutes without a catch, and the second was not tried.
+
+## The history in the store
+
+A model that wrote none of the store's code gave it faults and checks.
+
+| Choice | Options | Why |
+|---|---|---|
+| The judge | The product's `verify` and `Policy`, or the store's bytes | The bytes. The policy is read as plain JSON, and ages go by the simulation's own time. |
+| Reaching the floor | Smaller blocks in tests, or longer runs | Longer runs, since the bounds are part of the stored format. A usual seed has about 13 batches. One with `--history` has about 220, and costs 15 s of a core at `opt-level` 1. |
+| Damage that nothing can mend | Excuse the rest of the run, or put the object back | Put it back. Meanwhile only "unknown" may be answered, and afterwards every check holds in full. |
+
+| Found by | Bug |
+|---|---|
+| Reading, and then two scenarios | [A late write undid a confirmed pin or retention.](bugs/late-write-undoes-a-confirmed-pin.md) |
+| Reading, and then a scenario | [A damaged batch was not written again from the caches.](bugs/damaged-batch-is-not-written-again.md) |
+| Seed 1060 with `--history` | [The floor rose past headers that it had not saved.](bugs/floor-passes-lost-headers.md) |
+| Seed 46, and 2 and 11 with `--history` | [A restore read one batch at a time.](bugs/restore-reads-one-batch-at-a-time.md) |
+| Seeds 28 and 167 | A proof server never read a store again once it had been put back. A reader had found that too. |
+
+Three of the first checks asked for more than is promised:
+
+- An auditor that the floor has passed may skip kept batches too.
+- An auditor's cosignature from before its enrolment is not stored.
+- A backup goes on without a batch's own object if a block has the same, and `--verify` then asks for `--mend`.
+
+Two planted bugs were missed at first. Cosignatures that an outbox had dropped came back from its file after the scenario's power cut, which now comes before the drop.
+And fifty batches were saved before any call to a silent store had timed out, so that scenario now waits.
