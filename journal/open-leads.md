@@ -35,4 +35,3 @@ These were read in the code, and not run.
 - A held batch that only a later batch's cosignatures vouch for loses them when the floor passes that one.
 - If a store is put back between a keeper's last check and its proposal, and another task has noticed first, the policy could say that a block is merged which the store lacks.
 - A ledger node answers 410 for an old header that it has yet to copy from the store, as after a restore.
-- `/v1/store` gives evidence to open auditors, proof servers and workers, which `/v1/evidence` refuses. It has no amount that they could not read anyway, but it names who found it.

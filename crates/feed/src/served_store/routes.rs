@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, Either};
 use futures::{FutureExt, stream};
 use parking_lot::Mutex;
-use rootbook_archive::{History, Name};
+use rootbook_archive::{Document, History, Name};
 use rootbook_objects::check_name;
 use rootbook_rpc::{Caller, Refusal, Request, Response, Role, Route, query, reply};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -72,6 +72,11 @@ impl StoreRoutes {
     ) -> Result<Response, Refusal> {
         let name = query::<String>(request.uri(), "name")?.filter(|it| Name::parse(it).is_some());
         let name = name.ok_or_else(|| Refusal::bad_request("name is not one of the history's"))?;
+        let is_evidence =
+            matches!(Name::parse(&name), Some(Name::Document(Document::Evidence, ..)));
+        if is_evidence && !matches!(caller.role, Role::Exchange | Role::Ledger | Role::Relay) {
+            return Err(Refusal::forbidden("evidence names who found it, so it is the exchange's"));
+        }
         let from = query::<u64>(request.uri(), "from")?.unwrap_or(0);
         let count = query(request.uri(), "count")?.unwrap_or(MOST_BYTES);
         if count > MOST_BYTES {

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use rootbook_archive::{History, Name, Policy, Run};
+use rootbook_archive::{Document, History, Name, Policy, Run};
 use rootbook_feed::{ServedStore, StoreRoutes};
 use rootbook_io::Pipes;
 use rootbook_model::LEDGER;
 use rootbook_objects::{Faults, MemoryStore, Objects};
-use rootbook_protocol::{BatchNumber, Slicing};
+use rootbook_protocol::{BatchNumber, Digest, Slicing};
 use rootbook_rpc::{Member, Refusal, Role, Roster, Transport};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -103,6 +103,10 @@ async fn it_reads_and_lists_as_the_store_does_but_shows_only_the_history_and_onl
     assert_eq!(served.list("recent/", Some(&name(998)), 2).await.unwrap(), [name(999), name(1000)]);
     assert!(served.list("anchor/", None, 5).await.is_err());
     assert!(served.create(&name(0), Bytes::new()).await.is_err());
+
+    let evidence = Name::Document(Document::Evidence, BatchNumber(1), Digest::ZERO).to_string();
+    assert!(served.read(&evidence).await.unwrap_err().message.contains("403"));
+    assert_eq!(ServedStore::new(world.transport("exchange")).read(&evidence).await, Ok(None));
 
     let blind = ServedStore::new(world.transport("blind"));
     assert!(blind.read(&name(1)).await.unwrap_err().message.contains("403"));

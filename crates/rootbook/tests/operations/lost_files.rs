@@ -34,7 +34,7 @@ fn heads_that_have_all_lost_a_delta_that_their_workers_need_get_it_from_a_relay(
 }
 
 #[test]
-fn check_names_a_relays_lost_deltas_and_a_ledger_nodes_lost_log() {
+fn check_names_a_ledger_nodes_lost_log_and_a_relays_lost_deltas_cost_nothing() {
     let site = Site::running(SMALL);
     pay_and_file(&site, &["ledger-1", "relay-1"]);
     site.wait_until_audited();
@@ -48,10 +48,8 @@ fn check_names_a_relays_lost_deltas_and_a_ledger_nodes_lost_log() {
         moves().for_each(|(file, away)| site.rename(&away, file));
     };
     site.stop("relay-1", Signal::TERM);
-    for lost in [3..=3, 0..=6] {
-        let files = Vec::from_iter(lost.map(|batch| delta("relay-1", batch)));
-        assert_missed("relay-1", &files, &files[0]);
-    }
+    site.rename(&delta("relay-1", 3), "lost");
+    shell.run("check c/relay-1").succeeds();
 
     let (log, checkpoint) = ("c/ledger-1/data/raft", "c/ledger-1/data/raft/checkpoint");
     let earlier = fs::read(shell.path(checkpoint)).unwrap();
