@@ -23,7 +23,7 @@ def outage(stage: Stage, part: Part, trouble: Trouble, seconds: float) -> None:
     place = stage.folder / part
     is_away = not stage.gate or trouble in ("refusing", "silent")
     if stage.gate:
-        stage.gate.troubles[part] = trouble
+        stage.gate.begin(part, trouble)
     else:
         place.rename(place.with_suffix(".away"))
     time.sleep(MARGIN_SECONDS)
@@ -31,7 +31,7 @@ def outage(stage: Stage, part: Part, trouble: Trouble, seconds: float) -> None:
         time.sleep(seconds)
     time.sleep(MARGIN_SECONDS)
     if stage.gate:
-        del stage.gate.troubles[part]
+        stage.gate.end(part)
     else:
         place.with_suffix(".away").rename(place)
 

@@ -1,40 +1,47 @@
-"""One S3 endpoint on loopback, in front of the store's server and the anchor's. Each part fails to order."""
+"""A proxy between nginx and the S3 servers, in which the store and the anchor fail to order."""
 
 import asyncio
 import random
 import re
 import threading
+from contextlib import closing, suppress
+from pathlib import Path
 from typing import Literal
 
 Part = Literal["store", "anchor"]
 Trouble = Literal["refusing", "silent", "slow", "full", "flaky"]
-Stream = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
 SLOW_SECONDS = 1.0
 
 
 class Gate:
-    def __init__(self, port: int, servers: dict[Part, int]) -> None:
+    def __init__(self, folder: Path, port: int, servers: dict[Part, int]) -> None:
+        self.folder = folder
         self.servers = servers
         self.troubles: dict[Part, Trouble] = {}
+        # asyncio itself holds a task only weakly.
+        self.tasks: set[object] = set()
         threading.Thread(target=asyncio.run, args=(self.serve(port),), daemon=True).start()
 
+    def begin(self, part: Part, trouble: Trouble) -> None:
+        self.troubles[part] = trouble
+        (self.folder / f"{part}.trouble").touch()
+
+    def end(self, part: Part) -> None:
+        (self.folder / f"{part}.trouble").unlink()
+        del self.troubles[part]
+
     async def serve(self, port: int) -> None:
-        server = await asyncio.start_server(self.converse, "127.0.0.1", port, backlog=4096)
+        server = await asyncio.start_server(self.take, "127.0.0.1", port, backlog=4096)
         await server.serve_forever()
 
-    async def converse(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        upstreams: dict[Part, Stream] = {}
-        try:
-            while True:
-                writer.write(await self.answer(await read_message(reader), upstreams))
-                await writer.drain()
-        except (OSError, EOFError):
-            writer.close()
-            for _, upstream in upstreams.values():
-                upstream.close()
+    async def take(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self.tasks.add(asyncio.current_task())
+        with closing(writer), suppress(OSError, EOFError):
+            writer.write(await self.answer(await read_request(reader)))
+        self.tasks.remove(asyncio.current_task())
 
-    async def answer(self, request: bytes, upstreams: dict[Part, Stream]) -> bytes:
+    async def answer(self, request: bytes) -> bytes:
         method, path, _ = request.split(b" ", 2)
         part: Part = "anchor" if b"anchor" in path else "store"
         # What was held up lands late, though its sender has long given up.
@@ -47,30 +54,19 @@ class Gate:
             return refusal(507, "XMinioStorageFull")
         if trouble == "slow":
             await asyncio.sleep(SLOW_SECONDS)
-        if part not in upstreams:
-            upstreams[part] = await asyncio.open_connection("127.0.0.1", self.servers[part])
-        reader, writer = upstreams[part]
-        writer.write(request)
-        reply = await read_message(reader, has_body=method != b"HEAD")
-        # MinIO hangs up after it refuses a write, without saying so.
-        if method == b"PUT" and not reply.startswith(b"HTTP/1.1 200"):
-            upstreams.pop(part)[1].close()
+        reader, writer = await asyncio.open_connection("127.0.0.1", self.servers[part])
+        with closing(writer):
+            writer.write(request.replace(b"\r\n", b"\r\nconnection: close\r\n", 1))
+            reply = await reader.read()
         if trouble == "flaky" and random.random() < 0.3:
             return refusal(500, "InternalError")
         return reply
 
 
-async def read_message(reader: asyncio.StreamReader, has_body: bool = True) -> bytes:
-    message = await reader.readuntil(b"\r\n\r\n")
-    length = re.search(rb"\r\ncontent-length: *(\d+)", message, re.IGNORECASE)
-    if has_body and length:
-        return message + await reader.readexactly(int(length[1]))
-    has_chunks = has_body and b"transfer-encoding: chunked" in message.lower()
-    while has_chunks:
-        size = await reader.readuntil(b"\r\n")
-        message += size + await reader.readexactly(int(size, 16) + 2)
-        has_chunks = int(size, 16) > 0
-    return message
+async def read_request(reader: asyncio.StreamReader) -> bytes:
+    head = await reader.readuntil(b"\r\n\r\n")
+    length = re.search(rb"\r\ncontent-length: *(\d+)", head, re.IGNORECASE)
+    return head + await reader.readexactly(int(length[1]) if length else 0)
 
 
 def refusal(status: int, code: str) -> bytes:

@@ -9,6 +9,7 @@ import urllib.request
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from string import Template
 from typing import Any
 
 from gate import Gate, Part
@@ -49,7 +50,7 @@ class Stage:
         port: int = options.base_port
         anchor_port = port + (2 if options.store == "two-servers" else 1)
         self.servers: dict[Part, int] = {"store": port + 1, "anchor": anchor_port}
-        self.gate = None if options.store == "folder" else Gate(port, self.servers)
+        self.gate = None if options.store == "folder" else Gate(self.folder, port + 3, self.servers)
         inherited = {name: value for name, value in os.environ.items() if name[:4] != "AWS_"}
         self.variables = inherited | {
             "AWS_ENDPOINT": f"http://127.0.0.1:{port}",
@@ -76,6 +77,7 @@ class Stage:
 
     def found(self) -> None:
         if self.gate:
+            self.start_nginx()
             self.start_s3("store")
         if self.options.store == "two-servers":
             self.start_s3("anchor")
@@ -84,6 +86,7 @@ class Stage:
         flags = [f"--{role}s={count}" for role, count in ROLES.items()]
         flags += [f"--genesis={books}", f"--base-port={self.options.base_port + 10}"]
         flags += ["--compute-threads=2", *([] if self.options.older else self.places())]
+        flags += [f"--slice-bits={self.options.slice_bits}"]
         subprocess.run([self.program, "init", self.cluster, *flags], env=self.variables, check=True)
         if not self.options.older:
             self.shrink_caches()
@@ -95,6 +98,14 @@ class Stage:
             for node in nodes(role):
                 with (self.cluster / node / "node.toml").open("a") as file:
                     file.write(f"\n{settings}")
+
+    def start_nginx(self) -> None:
+        port = self.options.base_port
+        names = {part.upper(): server for part, server in self.servers.items()}
+        template = Template(Path(__file__).with_name("nginx.conf").read_text())
+        settings = template.safe_substitute(names, PORT=port, GATE=port + 3, FOLDER=self.folder)
+        (self.folder / "nginx.conf").write_text(settings)
+        self.spawn("nginx", ["nginx", "-e", "stderr", "-p", self.folder, "-c", "nginx.conf"])
 
     def start_s3(self, part: Part) -> None:
         data = self.folder / f"s3-{part}"

@@ -176,6 +176,12 @@ impl Record {
         self.anchor_lost_at.is_none_or(|lost_at| lost_at > to) || self.kept_its_disks(from, to)
     }
 
+    /// A restore fences every earlier ticket, and replaces the exchange's key.
+    pub fn was_restored_during(&self, span: Span) -> bool {
+        let mut restores = self.commands.iter().filter(|it| it.purpose == Purpose::Restore);
+        restores.any(|it| it.span.began < span.ended && it.span.ended > span.began)
+    }
+
     pub fn kept_its_disks(&self, from: Time, to: Time) -> bool {
         !self.disk_losses.iter().any(|at| (from..=to).contains(at))
     }

@@ -9,7 +9,7 @@ use rootbook_workload::Batch;
 use super::polls;
 use crate::facts::Facts;
 use crate::findings::{Findings, Rule};
-use crate::record::{Answer, Fault, NEVER, Purpose, Question, Reason, Span, Submit, Time, Way};
+use crate::record::{Answer, Fault, NEVER, Question, Reason, Span, Submit, Time, Way};
 use crate::replay::Calls;
 use crate::spec::Header;
 
@@ -292,16 +292,17 @@ impl Id<'_> {
     fn may_be_fenced(&self, submit: &Submit) -> bool {
         let Span { began, ended } = submit.span;
         let mut questions = self.calls.questions.iter().filter(|it| it.span.began < ended);
-        if questions.clone().any(|it| it.span.ended > began) {
+        let record = self.facts.record;
+        if questions.clone().any(|it| it.span.ended > began)
+            || record.was_restored_during(submit.span)
+        {
             return true;
         }
         let was_asked = questions.next().is_some();
         let mut earlier = self.calls.submits.iter().filter(|it| it.span.began < began);
         if submit.way == Way::BareFile {
-            // No restore can know every rejection, so it fences all files that have no ticket.
-            let mut commands = self.facts.record.commands.iter();
-            let is_restored =
-                commands.any(|it| it.purpose == Purpose::Restore && it.span.began < ended);
+            // Its ticket is older than any restore.
+            let is_restored = record.was_restored_during(Span { began: 0, ended });
             return was_asked
                 || is_restored
                 || earlier.any(|it| it.is_faulty || it.answer.is_rejected());

@@ -64,8 +64,8 @@ fn check_command(command: &Command, facts: &Facts, findings: &mut Findings) {
         return;
     }
     let may_fail = match purpose {
-        // It waits out any outage, so only our kill may end it.
-        Purpose::Drain { .. } => exit.is_none(),
+        // It waits out any outage, so only our kill or a restore may end it.
+        Purpose::Drain { .. } => exit.is_none() || facts.record.was_restored_during(*span),
         Purpose::Prove(_) | Purpose::Pin(_) => true,
         Purpose::ProveAt(_, batch) => !facts.must_prove(*batch, *span),
         _ => span.began < facts.record.calm_at(),
@@ -104,6 +104,9 @@ fn check_output(command: &Command, json: &Value, facts: &Facts) -> Result<()> {
             let Command { exit: ended, output, .. } = command;
             let reached = check_stream(output, after, facts)?;
             ensure!(reached <= last_id, "id {reached} was unclosed, or came after a stop");
+            if *ended == Some(2) && facts.record.was_restored_during(command.span) {
+                return Ok(());
+            }
             ensure!(*ended == exit, "exit {ended:?}: {output}");
             ensure!(exit.is_none() || reached == last_id, "it ended on id {reached}: {output}");
         }

@@ -48,6 +48,7 @@ impl Clients {
         let past = cluster.past_by(Way::ThroughNodes).await?;
         let affordable = MOST_ENTRIES_REBUILT / self.recorder.setup.books.entries.max(1);
         let count = affordable.min(MOST_BATCHES_REBUILT).min(self.head() + 1);
+        eprintln!("rebuilding {count} batches from the store");
         let batches = (0..count).map(|place| self.head() - place * (self.head() + 1) / count);
         let rebuild = async |batch| loop {
             let began = self.recorder.now();
