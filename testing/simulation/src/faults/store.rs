@@ -44,6 +44,8 @@ impl Faults {
 
     /// What a scrub can mend is left to it. Anything else is put back after a while.
     pub(super) fn wound_object(&mut self, until: Duration) {
+        // It must see that the object was sound first.
+        drop(self.world.chronicle());
         let store = self.world.store.clone();
         let objects = store.sound_history();
         let kinds = BTreeSet::from_iter(objects.keys().map(|name| kind_of(name)));
