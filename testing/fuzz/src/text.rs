@@ -141,11 +141,10 @@ pub const CONFIGURATION: Target = Target {
     seeds: || {
         let node = |role: &str| {
             let nonce = "07".repeat(32);
+            let store = format!("[store]\nurl = \"store\"\ngeneration = 1\nnonce = \"{nonce}\"\n");
             let section = match role {
-                "prover" => "[public]\nlisten = \"127.0.0.1:1\"\n".to_owned(),
-                "ledger" => {
-                    format!("[store]\nurl = \"store\"\ngeneration = 1\nnonce = \"{nonce}\"\n")
-                }
+                "prover" => store + "[public]\nlisten = \"127.0.0.1:1\"\n",
+                "ledger" | "relay" => store,
                 _ => String::new(),
             };
             let text = format!("name = \"a\"\nrole = \"{role}\"\nhost = \"a\"\n{section}");

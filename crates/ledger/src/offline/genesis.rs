@@ -57,8 +57,7 @@ impl Genesis {
 ///
 /// The folder depends on the arguments alone, and serves for any of the voters.
 pub fn found(data: &Arc<dyn Disk>, genesis: Genesis, key: &SigningKey) -> io::Result<Published> {
-    let published = genesis.sign(key);
-    let Genesis { id, assets, max_rows, voters, .. } = genesis;
+    let Genesis { id, max_rows, .. } = genesis;
     if !(1..=MAX_ROWS).contains(&max_rows) {
         let message = format!("the most rows in a batch must be from 1 to {MAX_ROWS}");
         return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
@@ -69,10 +68,11 @@ pub fn found(data: &Arc<dyn Disk>, genesis: Genesis, key: &SigningKey) -> io::Re
             format!("the genesis id must leave room for later ids: use at most {highest_id}");
         return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
     }
-    Archive::found(&**data, published.clone(), assets)?;
+    let published = genesis.sign(key);
+    Archive::found(&**data, published.clone(), genesis.assets)?;
     let state = State::at(published.header(), max_rows);
     // Last, since a folder with no log never starts a cluster.
-    rootbook_raft::bootstrap(data, &voters, &state.encode())?;
+    rootbook_raft::bootstrap(data, &genesis.voters, &state.encode())?;
     Ok(published)
 }
 
