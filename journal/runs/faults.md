@@ -120,6 +120,57 @@ Its disks were in memory, and its archives and memory settings were small. It le
 
 An earlier run of that size, of `8c68ba16`, had no wrong answer or loss in 249 faults. But five of its six recoveries missed their limits of 150 to 180 s, at a load average of 86 to 383.
 
+## With history in the store
+
+A model that wrote none of the product recorded these with [`storms/run`](../../testing/outside/README.md#storms-on-one-machine), while the store was still being finished.
+**No root, proof or receipt was wrong, no saved or kept batch was lost, and no second header was signed.** One run broke a limit on time, and one was cut short.
+
+Besides the five promises, it checked these. The tests falsify a real record for each rule, and the rule objects.
+
+| Promise | Rule |
+|---|---|
+| Nothing is decided while the anchor is away. | `UnanchoredResult` |
+| With every machine put back, the history does not fork, and no old root is called fresh. | `SecondHeader`, `RejectedBatchApplied`, `OldAnswerCalledFresh` |
+| The store has all that `stored` says. | `FalseStored` |
+| Every kept batch rebuilds, and gives a cosigned receipt. | `WrongRebuild`, `HistoryLost`, `WrongReceipt` |
+| A hold outlasts the retention. | `PinnedBatchCalledTooOld`, `HistoryLost` |
+| Nothing younger than the retention goes, and a kept batch never gets 410. | `KeptBatchCalledGone` |
+| No auditor skips a kept batch. | `AuditorSkipped` |
+| A slow, full or absent store delays no root. Neither it nor the anchor stops proofs. | `StoreDelayedRoot`, `OutageStoppedProofs` |
+| Damage that other objects can mend is mended. | `StoreNotMended` |
+| `restore -c DIR` needs only the store and the last files. It and `upgrade` keep history and holds. | `WrongRestore`, and all of the above |
+
+Each run had 5 ledger nodes, 2 relays, 2 proof servers and 4 auditors, with 30,000 entries and caches of 1 MiB. For 420 s it offered 500 changes every 400 ms, half of them by Zipf's law, and 500 requests for proofs a second.
+The limits were fixed beforehand, for a load average of 50: 5 s for a pause under a lone fault of the store or anchor, and 180 s to recover.
+The 32-core machine was at 96 to 449 instead, with syncs of up to 0.5 s, so all runs but the first had their disks in memory. No time here is a measure of the product.
+
+Every run lost every server's disk and was restored. Those with no upgrade also put every machine back to one snapshot, but for the store and the recorder's memory. Upgrades were from `2124f31e`, whose auditors ran on.
+
+| Store | With | Build, seed, slices | Faults | Batches | Proofs | Rebuilt and proved | Violations |
+|---|---|---|--:|--:|--:|---|---|
+| Folders | Upgrade; keep 45 s | debug, 2, 64 | 51 | 870 | 135,729 | all 102 kept | 0 |
+| Two MinIOs | | debug, 1, 64 | 89 | 347 | 138,762 | all 348 | **1**, and 1 false alarm |
+| One MinIO | Keep 45 s | debug, 3, 64 | 64 | 286 | 122,005 | all 102 kept | 1 false alarm |
+| Folders | Keep 45 s | release, 4, 64 | 145 | 1,413 | 161,151 | all 102 kept | 1 false alarm |
+| Two MinIOs | | release, 1, 64 | 92 | 1,044 | 145,076 | 498 of 1,045 | None until it was stopped, for want of time |
+| One MinIO | Upgrade | release, 5, 4 | 76 | 1,544 | 142,477 | all 1,545 | 0 |
+| One MinIO | Keep 45 s | release, 6, 4 | 103 | 1,070 | 129,528 | all 102 kept | 1 false alarm |
+| Folders | Upgrade; keep 45 s | debug, 2, 4 | 133 | 2,317 | 197,806 | all 102 kept | 0 |
+
+The release build was of `016d5d13`. The debug builds were of `c490dff3` in the first run, `02946fc2` in the last, and otherwise `a0d4b9ab`. No log had a panic or the bucket's secret key.
+
+- **The violation** was a pause of 5.06 s in roots while the store was full. One proxy in Python then carried all calls to both servers. The logs show the anchor's calls timing out, and roots had paused as long before any fault, so the proxy is the likely cause.
+  From the fourth run on, nginx carries all that is not in trouble. With the same seed, on the release build, that pause was 0.7 s. The longest under any lone fault of the store in those five runs was 1.7 s.
+- **The false alarms** were two things that a restore does on purpose, and that the checker had never met. It fences a submit whose ticket is older, and it ends a running `stream`, whose key it replaces.
+  The checker now allows those only for a call that spans a restore, and the same records were checked again.
+- **One more run has no verdict.** A single dropped connection on a read of the anchor ended `restore` after 60 s of work. It waited out a failing store, but not a failing anchor.
+- **Both proof servers were out for over 135 s** in the first run. They had restarted, and replayed about 600 batches that no cache had, at 4 a second. That also put its restore after the end of the load.
+- **Rebuilding from MinIO was slow with 64 slices:** about half a batch a second with its receipt, against about five with 4 slices.
+
+`torture` ran five times with the store's faults, on folders of 5,000 entries with seeds 11 to 15. It had no violation in 113 faults and 2,114 batches. All 18 objects that it lost or damaged were mended.
+
+Not reached: medium and large blocks, a full queue, a store that is put back, an anchor that is emptied or copied, a locked bucket, and auditors of 0.3.0.
+
 ## Changing the members
 
 Going from three ledger nodes to five and back three times, and replacing three relays, made none of 680 roots late: the worst came 61 ms after its close. A new ledger node voted after 15 to 44 s, and
