@@ -62,6 +62,7 @@ These notes record each design decision: the problem, what was tried, and what f
 
 - [The history's layout in a store](store-layout.md)
 - [Putting each batch in the store](uploading.md)
+- [Genesis in the store, and what submitters keep](genesis-and-submitters.md)
 - [Cosignatures in the store](cosignatures-in-the-store.md)
 - [A feed server's deltas are a cache](delta-cache.md)
 - [The one rule that deletes](retention-policy.md)
