@@ -81,6 +81,14 @@ impl HistoryError {
     }
 }
 
+/// Fails if the store's answer shows neither.
+pub fn is_sound<T>(read: Result<T, HistoryError>) -> Result<bool, HistoryError> {
+    match read {
+        Err(failure) if failure.is_fault() => Ok(false),
+        read => read.map(|_| true),
+    }
+}
+
 pub(crate) fn unless_missing<T>(found: Result<T, HistoryError>) -> Result<Option<T>, HistoryError> {
     match found {
         Err(HistoryError::Missing(_)) => Ok(None),

@@ -67,10 +67,8 @@ impl HistoryStore {
         self.put_unless(Name::Headers(first), bytes.into(), object).await.map(drop)
     }
 
-    pub(crate) async fn whole_group(
-        &self,
-        first: BatchNumber,
-    ) -> Result<Vec<SignedHeader>, HistoryError> {
+    /// The caller must decide whether to trust them.
+    pub async fn whole_group(&self, first: BatchNumber) -> Result<Vec<SignedHeader>, HistoryError> {
         self.get(Name::Headers(first), 0, |stored| async move {
             decode(&stored.whole().await?, first).map_err(|error| stored.damaged(error))
         })

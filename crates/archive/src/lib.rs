@@ -59,7 +59,7 @@ pub use cells::{MAX_DEPTH as MAX_CELL_DEPTH, cell_depth};
 pub use copying::{Copied, Copier};
 pub use cosignatures::{Cosigned, cosignature_pack_name};
 pub use coverage::{CosignedRun, Cosigner, Coverage};
-pub use error::HistoryError;
+pub use error::{HistoryError, is_sound};
 pub use evidence::EvidenceFile;
 pub use front::{Front, SliceNote};
 pub use history::{History, Kept};

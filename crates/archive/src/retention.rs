@@ -219,6 +219,21 @@ impl Policy {
         self.bare_deltas.iter().any(|batches| batches.contains(&batch))
     }
 
+    pub fn has_delta(&self, batch: BatchNumber) -> bool {
+        self.has_bare_delta(batch) || self.run_of(batch).is_some_and(|run| batch > run.base)
+    }
+
+    /// The batches whose snapshots nothing else could give again.
+    pub fn bases(&self) -> BTreeSet<BatchNumber> {
+        self.runs.iter().map(|run| run.base).chain(self.lone_holds()).collect()
+    }
+
+    /// Those that are in no run.
+    pub(crate) fn lone_holds(&self) -> Vec<BatchNumber> {
+        let is_lone = |&batch: &BatchNumber| !self.runs.iter().any(|run| run.contains(batch));
+        self.holds.keys().copied().filter(is_lone).collect()
+    }
+
     /// An edition may have come through a relay, and its digest is no signature.
     pub(crate) fn is_well_formed(&self) -> bool {
         are_in_order(&self.runs) && self.runs[0].origin <= self.merged

@@ -11,7 +11,7 @@ use rootbook_protocol::{
 
 use crate::cells::{MAX_DEPTH, cell_depth, join};
 use crate::changes::in_order;
-use crate::error::{HistoryError, require};
+use crate::error::{HistoryError, is_sound, require};
 use crate::front::{Front, SliceNote};
 use crate::layers::{Manifest, Top};
 use crate::names::{Layer, Life, Name};
@@ -186,6 +186,15 @@ impl HistoryStore {
         require(has_front && join(&parts).root() == header.post_root, || {
             format!("the snapshot of batch {}", header.batch)
         })
+    }
+
+    /// Reads the whole lasting snapshot, against the header that it claims.
+    pub async fn has_sound_snapshot(&self, batch: BatchNumber) -> Result<bool, HistoryError> {
+        let read = async {
+            let top = self.claimed_top(batch).await?;
+            self.check_snapshot(Life::Lasting, top.front.header()).await
+        };
+        is_sound(read.await)
     }
 
     /// The table and blinders of any batch of the run.

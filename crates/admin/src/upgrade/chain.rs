@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
-use rootbook_archive::Name;
+use rootbook_archive::{HistoryError, Name};
 use rootbook_feed::ReadError;
 use rootbook_protocol::{BatchNumber, Keyring, SignedHeader};
 
@@ -36,7 +36,7 @@ pub fn vet(keyring: &mut Keyring, headers: &[SignedHeader]) -> [Vec<SignedHeader
 impl Work {
     /// Every header of the group that starts at `first`. It writes nothing.
     pub async fn chain(&self, first: BatchNumber) -> Result<Headers> {
-        let mut claims = vec![(STORE, self.kept.claimed_headers(first).await?)];
+        let mut claims = vec![(STORE, self.stored_headers(first).await?)];
         claims.extend(self.sources.iter().map(|it| (&*it.name, self.claimed_by(it, first))));
 
         let mut chain = BTreeMap::<BatchNumber, (SignedHeader, &str)>::new();
@@ -62,6 +62,14 @@ impl Work {
             }
         }
         Ok(chain.into_iter().map(|(batch, (signed, _))| (batch, signed)).collect())
+    }
+
+    /// None of a damaged group, so that it is sent again.
+    pub async fn stored_headers(&self, first: BatchNumber) -> Result<Vec<SignedHeader>> {
+        match self.kept.claimed_headers(first).await {
+            Err(HistoryError::Damaged { name: Name::Headers(_), .. }) => Ok(Vec::new()),
+            headers => Ok(headers?),
+        }
     }
 
     /// In order. A batch is there twice if its pin has another header than the archive.

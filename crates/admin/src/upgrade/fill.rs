@@ -16,12 +16,11 @@ use super::losses::{Accepts, Loss, Lost};
 use super::notes::Notes;
 use super::old_pins::{FOR_EVER_MS, ends_ms};
 use super::pieces::Piece;
+use super::read_back::sound_ones;
 use super::runs::SEND_ALL_FIRST;
 use super::source::Source;
-use super::work::{Filling, Whose, Work};
-use super::{chain, side_by_side, staging};
-
-const READS_AT_ONCE: usize = 32;
+use super::work::{Filling, KnownBy, Whose, Work};
+use super::{chain, staging};
 
 pub struct Filled {
     pub kept: Kept,
@@ -53,7 +52,7 @@ pub(crate) async fn if_founded(history: &History) -> Result<Option<Kept>, Histor
 impl Filling {
     /// Founds the store's history, or gives one that is founded what it lacks.
     pub async fn fill(&self, sources: Vec<Source>) -> Result<Filled> {
-        self.fill_past(sources, None).await
+        self.fill_past(sources, None, KnownBy::Reading).await
     }
 
     /// The same, for a store whose newest run may have a hole anywhere after `sound`.
@@ -61,10 +60,15 @@ impl Filling {
         &self,
         sources: Vec<Source>,
         sound: Option<BatchNumber>,
+        known_by: KnownBy,
     ) -> Result<Filled> {
         let objects = self.history.objects();
-        let work = self.begin(sources, Notes::gather(&**objects).await?, sound).await?;
+        let work = self.begin(sources, Notes::gather(&**objects).await?, sound, known_by).await?;
         let work = work.context(NoBatch)?;
+        if known_by == KnownBy::Reading {
+            // Packing a block again reads it.
+            work.packed.lock().clear();
+        }
         let deltas_before = work.deltas.lock().len();
         work.send().await?;
         let deltas_sent = work.deltas.lock().len() - deltas_before;
@@ -80,7 +84,8 @@ impl Filling {
     /// `stopped` names those whose nodes will add nothing.
     pub(super) async fn hand_over(&self, sources: Vec<Source>, stopped: &[String]) -> Result<()> {
         let mut notes = Notes::default();
-        if let Some(work) = self.begin(sources, Notes::default(), None).await? {
+        let known_by = if stopped.is_empty() { KnownBy::Name } else { KnownBy::Reading };
+        if let Some(work) = self.begin(sources, Notes::default(), None, known_by).await? {
             work.send().await?;
             work.stage().await?;
             notes = work.notes.lock().clone();
@@ -100,7 +105,9 @@ impl Filling {
     pub(super) async fn work_ahead(&self, sources: Vec<Source>) -> Result<()> {
         let objects = self.history.objects();
         let notes = Notes::gather(&**objects).await?;
-        let Some(work) = self.begin(sources, notes, None).await? else { return Ok(()) };
+        let Some(work) = self.begin(sources, notes, None, KnownBy::Name).await? else {
+            return Ok(());
+        };
         work.send().await?;
         let staged = staging::staged_pieces(objects).await?;
         work.pieces.lock().extend(staged);
@@ -113,6 +120,7 @@ impl Filling {
         sources: Vec<Source>,
         mut notes: Notes,
         sound: Option<BatchNumber>,
+        known_by: KnownBy,
     ) -> Result<Option<Arc<Work>>> {
         let founded = if_founded(&self.history).await?;
         let known = founded.as_ref().map(|kept| kept.store.slicing()).or(notes.slicing);
@@ -139,21 +147,28 @@ impl Filling {
         let unsettled = settled + 1..=end;
         let mut deltas = listing::batches(objects, Name::Batch, unsettled.clone()).await?;
         if is_founded {
-            deltas = sound_ones(&kept, deltas).await?;
+            deltas = sound_ones(&kept, &deltas).await?;
         }
-        Ok(Some(Arc::new(Work {
+        let work = Work {
             filling: self.clone(),
             sources,
             is_founded,
+            known_by,
             settled,
             keyring: Mutex::new(self.keyring(&kept).await?),
             notes: Mutex::new(notes),
             pieces: Mutex::new(pieces),
             deltas: Mutex::new(deltas),
+            harmed: Mutex::default(),
             packed: Mutex::new(listing::batches(objects, small_block, unsettled).await?),
+            snapshots: Mutex::default(),
             asset_counts: Default::default(),
             kept,
-        })))
+        };
+        if known_by == KnownBy::Reading {
+            work.read_back_deltas().await?;
+        }
+        Ok(Some(Arc::new(work)))
     }
 
     /// The trust file's, after the changes of key that an earlier run has stored.
@@ -168,21 +183,6 @@ impl Filling {
         chain::vet(&mut keyring, &handovers);
         Ok(keyring)
     }
-}
-
-async fn sound_ones(kept: &Kept, listed: BTreeSet<BatchNumber>) -> Result<BTreeSet<BatchNumber>> {
-    let mut jobs = Vec::new();
-    for batch in listed {
-        let store = kept.store.clone();
-        jobs.push(async move {
-            match store.claimed_batch(batch, 0..store.slicing().count()).await {
-                Ok(_) => Ok(Some(batch)),
-                Err(HistoryError::Missing(_) | HistoryError::Damaged { .. }) => Ok(None),
-                Err(error) => Err(error.into()),
-            }
-        });
-    }
-    Ok(side_by_side(READS_AT_ONCE, jobs).await?.into_iter().flatten().collect())
 }
 
 impl Notes {
@@ -232,6 +232,9 @@ impl Work {
     }
 
     async fn extend(self: &Arc<Self>) -> Result<Filled> {
+        if self.known_by == KnownBy::Reading {
+            self.read_back_layers().await?;
+        }
         let mut newest = self.settled;
         while self.deltas.lock().contains(&(newest + 1)) {
             newest += 1;
@@ -305,14 +308,13 @@ impl Work {
         let is_missed = |batch| {
             policy.run_of(batch).is_none() && ends.get(&batch).is_none_or(|&ms| ms > now_ms)
         };
-        let has_delta = |batch| {
-            policy.has_bare_delta(batch)
-                || policy.run_of(batch).is_some_and(|run| batch > run.base || batch == 0)
-        };
+        let has_delta =
+            |batch| policy.has_delta(batch) || (batch == 0 && policy.run_of(batch).is_some());
         let mut losses = Vec::new();
         let mut headers = (None, Vec::new());
         for loss in notes.losses {
             let stands = match loss.of {
+                Lost::Delta(batch) if self.harmed.lock().contains(&batch) => true,
                 Lost::Delta(batch) if batch <= self.settled => !has_delta(batch),
                 Lost::Delta(batch) => !self.deltas.lock().contains(&batch),
                 Lost::Header(batch) => {

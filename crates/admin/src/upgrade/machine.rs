@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use super::fill::if_founded;
 use super::notes::Notes;
+use super::work::KnownBy;
 use super::{Filling, Source, UpgradeFlags, Upgraded, Whose, gate, settings};
 use crate::config::Config;
 use crate::folder::{CONFIG, Folder};
@@ -164,7 +165,9 @@ async fn move_stopped(
     let moving = Vec::from_iter(servers.iter().filter(|it| done.moved.contains(&it.name)));
     if !moving.is_empty() {
         let sources = moving.iter().map(|server| server.source()).collect::<Result<_>>()?;
-        let filled = filling.fill(sources).await?;
+        // This has just read its deltas back, and the command that founded the store read the rest.
+        let known_by = if done.kept.is_none() { KnownBy::Name } else { KnownBy::Reading };
+        let filled = filling.fill_past(sources, None, known_by).await?;
         done.kept = Some(filled.kept);
         done.losses = filled.losses;
     }

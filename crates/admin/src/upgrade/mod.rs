@@ -7,7 +7,7 @@
 //! | Subject | Modules |
 //! |---|---|
 //! | Reading a disk | `source`, `old_pins`, `pieces`, `checksum`, `chain` |
-//! | Filling a store | `fill`, `work`, `send`, `staging`, `notes`, `runs`, `listing`, `losses` |
+//! | Filling a store | `fill`, `work`, `send`, `read_back`, `staging`, `notes`, `runs`, `listing`, `losses` |
 //! | Old data and settings | `gate`, `settings` |
 //! | The commands | `flags`, `cluster`, `machine`, `refill`, `own_history` |
 
@@ -24,6 +24,7 @@ mod notes;
 mod old_pins;
 mod own_history;
 mod pieces;
+mod read_back;
 mod refill;
 mod runs;
 mod send;

@@ -8,6 +8,7 @@ use rootbook_rpc::Role;
 use super::fill::if_founded;
 use super::notes::Notes;
 use super::send::SPANS_AT_ONCE;
+use super::work::KnownBy;
 use super::{Accepts, Source, side_by_side};
 use crate::Cluster;
 
@@ -35,7 +36,7 @@ impl Cluster {
             return self.file_papers(&filling.fill(sources).await?).await.map(|()| true);
         };
         let sound = last_in_sound_blocks(&kept).await?;
-        let filled = filling.fill_past(sources, Some(sound)).await?;
+        let filled = filling.fill_past(sources, Some(sound), KnownBy::Name).await?;
         Ok(filled.kept.edition > kept.edition || filled.deltas_sent > 0)
     }
 }

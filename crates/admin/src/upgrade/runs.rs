@@ -18,7 +18,7 @@ use super::listing::stretches;
 use super::pieces::{Piece, Place, SoundPiece, loss_of};
 use super::send::SPANS_AT_ONCE;
 use super::side_by_side;
-use super::work::{Whose, Work};
+use super::work::{KnownBy, Whose, Work};
 
 const SLICES_AT_ONCE: usize = 16;
 /// Each holds up to a million entries.
@@ -94,7 +94,18 @@ impl Work {
     }
 
     async fn has_snapshot(&self, batch: BatchNumber) -> Result<bool> {
-        Ok(self.kept.store.has(Name::Manifest(Layer::Snapshot(Life::Lasting, batch))).await?)
+        if self.snapshots.lock().contains(&batch) {
+            return Ok(true);
+        }
+        let store = &self.kept.store;
+        let is_there = match self.known_by {
+            KnownBy::Name => {
+                store.has(Name::Manifest(Layer::Snapshot(Life::Lasting, batch))).await?
+            }
+            KnownBy::Reading => store.has_sound_snapshot(batch).await?,
+        };
+        self.snapshots.lock().extend(is_there.then_some(batch));
+        Ok(is_there)
     }
 
     /// The latest first, and among equals those on this machine.
@@ -132,7 +143,7 @@ impl Work {
     }
 
     /// Of the last of `batches`, from pieces of any of them. False if some slice has no sound one.
-    async fn snapshot(self: Arc<Self>, batches: RangeInclusive<BatchNumber>) -> Result<bool> {
+    pub async fn snapshot(self: Arc<Self>, batches: RangeInclusive<BatchNumber>) -> Result<bool> {
         let batch = *batches.end();
         if self.has_snapshot(batch).await? {
             return Ok(true);
@@ -153,7 +164,12 @@ impl Work {
         let parts = stream::iter(writes).buffer_unordered(PARTS_AT_ONCE).try_collect().await?;
         let origins = Vec::from_iter(pieces.iter().map(|sound| &*sound.piece.origin)).join(", ");
         let finished = snapshot.finish(parts).await;
-        finished.with_context(|| format!("cannot make a snapshot of {origins}")).map(|()| true)
+        finished.with_context(|| format!("cannot make a snapshot of {origins}"))?;
+        ensure!(
+            self.has_snapshot(batch).await?,
+            "the store has harmed the new snapshot of batch {batch}"
+        );
+        Ok(true)
     }
 
     /// One for each slice, in order.

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::Result;
-use rootbook_archive::{Document, Level, Name, Run, Span, cosignature_pack_name};
+use rootbook_archive::{Document, Level, Name, Run, Span, cosignature_pack_name, is_sound};
 use rootbook_feed::Batch;
 use rootbook_protocol::{AssetList, BatchNumber, Cosignature, Digest, Header, Published};
 
 use super::chain::Headers;
 use super::losses::{Loss, Lost};
 use super::source::Source;
-use super::work::Work;
+use super::work::{KnownBy, Work};
 use super::{listing, side_by_side};
 
 /// Packing one holds up to a million changes.
@@ -26,7 +26,7 @@ fn group_of(batch: BatchNumber) -> BatchNumber {
 impl Work {
     /// Nothing is written until all the headers are known to agree.
     pub async fn send(self: &Arc<Self>) -> Result<()> {
-        let whole = listing::header_groups(&**self.objects()).await?;
+        let whole = self.whole_groups().await?;
         let groups = self.groups_to_read(&whole);
         for &first in &groups {
             self.chain(first).await?;
@@ -53,6 +53,21 @@ impl Work {
         Ok(())
     }
 
+    async fn whole_groups(&self) -> Result<BTreeSet<BatchNumber>> {
+        let listed = listing::header_groups(&**self.objects()).await?;
+        if self.known_by == KnownBy::Name {
+            return Ok(listed);
+        }
+        let mut jobs = Vec::new();
+        for first in listed {
+            let store = self.kept.store.clone();
+            jobs.push(
+                async move { Ok(is_sound(store.whole_group(first).await)?.then_some(first)) },
+            );
+        }
+        Ok(side_by_side(PACKS_AT_ONCE, jobs).await?.into_iter().flatten().collect())
+    }
+
     /// Two histories never join again, so one that the store has `whole` needs comparing only at a
     /// disk's end.
     fn groups_to_read(&self, whole: &BTreeSet<BatchNumber>) -> BTreeSet<BatchNumber> {
@@ -72,11 +87,12 @@ impl Work {
     }
 
     fn lacks(&self, batch: BatchNumber) -> bool {
-        batch > self.settled && !self.deltas.lock().contains(&batch)
+        let is_harmed = self.harmed.lock().contains(&batch);
+        is_harmed || (batch > self.settled && !self.deltas.lock().contains(&batch))
     }
 
     async fn send_headers(&self, first: BatchNumber, chain: &Headers) -> Result<()> {
-        if self.kept.claimed_headers(first).await?.len() == chain.len() {
+        if self.stored_headers(first).await?.len() == chain.len() {
             return Ok(());
         }
         let headers = Vec::from_iter(chain.values().copied());
@@ -145,6 +161,7 @@ impl Work {
             self.send_assets(&header, &batch.assets).await?;
             self.kept.store.put_batch(&batch.published, &batch.slices).await?;
             self.deltas.lock().insert(header.batch);
+            self.harmed.lock().remove(&header.batch);
         }
         Ok(())
     }
@@ -196,7 +213,11 @@ impl Work {
                     let filed = work.unless_unread(source.cosignatures(Some(first)));
                     group.extend(filed.unwrap_or_default());
                 }
-                if !stored.contains(&cosignature_pack_name(first, &group).to_string()) {
+                let name = cosignature_pack_name(first, &group);
+                let is_stored = stored.contains(&name.to_string())
+                    && (work.known_by == KnownBy::Name
+                        || is_sound(work.kept.store.document(name).await)?);
+                if !is_stored {
                     work.kept.store.put_cosignatures(&group).await?;
                 }
                 Ok(())

@@ -34,6 +34,14 @@ pub enum Whose {
     Auditors,
 }
 
+/// How a filling knows that the store has an object already.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum KnownBy {
+    Name,
+    /// As it must before a disk is cleared.
+    Reading,
+}
+
 /// What the steps of one filling share.
 pub(super) struct Work {
     pub filling: Filling,
@@ -41,15 +49,20 @@ pub(super) struct Work {
     /// Until the store is founded, its policy keeps no batch.
     pub kept: Kept,
     pub is_founded: bool,
-    /// No delta up to this is written or looked for.
+    pub known_by: KnownBy,
+    /// No delta up to this is written or looked for, unless it is `harmed`.
     pub settled: BatchNumber,
     pub keyring: Mutex<Keyring>,
     pub notes: Mutex<Notes>,
     pub pieces: Mutex<Vec<Piece>>,
     /// The later batches that have an object.
     pub deltas: Mutex<BTreeSet<BatchNumber>>,
+    /// Those whose object was not read back sound, and has not been sent again.
+    pub harmed: Mutex<BTreeSet<BatchNumber>>,
     /// The first batch of each small block.
     pub packed: Mutex<BTreeSet<BatchNumber>>,
+    /// Those that have been found, so that none is read twice.
+    pub snapshots: Mutex<BTreeSet<BatchNumber>>,
     /// The lengths of the asset lists that have been sent.
     pub asset_counts: tokio::sync::Mutex<BTreeSet<u32>>,
 }

@@ -444,3 +444,62 @@ fn machines_send_their_own_disks_to_a_bucket_and_wait_for_each_other() {
         assert_goes_on(&shell, 151);
     }
 }
+
+/// One of each kind that a repeat could pass over by its name.
+fn harm_what_was_sent(shell: &Shell) {
+    let pack = sh(shell, "find c/store/kept/cosignatures -type f | sort | head -1");
+    damage(shell, pack.trim_end());
+    damage(shell, "c/store/recent/batches/000000/000/012");
+    damage(shell, "c/store/kept/fronts/000000/000/065");
+    sh(shell, "rm c/store/recent/small-blocks/000000/000/065/part-000000");
+    sh(shell, "echo rubbish > c/store/kept/snapshots/000000/000/010/part-000000");
+}
+
+#[test]
+fn what_was_sent_ahead_is_read_back_and_mended() {
+    let shell = old_fixture(SPREAD);
+    forget(&shell, "*", 1..=10);
+    upgrade(&shell, "--ahead");
+    harm_what_was_sent(&shell);
+    assert_eq!(upgrade(&shell, "")["runs"], runs(&[[0, 0]], 10));
+    verified(&shell);
+    assert_proves(&shell, [10, 12, 70, 150]);
+}
+
+#[test]
+fn what_another_machine_sent_ahead_is_read_back_and_mended() {
+    let shell = old_fixture(SPREAD);
+    forget(&shell, "*", 1..=10);
+    sh(&shell, "mkdir far; cp -a c/[lpr]*-? far; rm -r c/*/data");
+    let far = format!("upgrade --node {} --store c/store", sh(&shell, "echo -n far/*"));
+    upgrade(&shell, "--ahead");
+    shell.run(&format!("{far} --ahead")).succeeds();
+    upgrade(&shell, "--ahead");
+    harm_what_was_sent(&shell);
+    let far = shell.start(&format!("{far} --wait 600"));
+    assert_eq!(upgrade(&shell, "--wait 600")["runs"], runs(&[[0, 0]], 10));
+    assert_eq!(far.wait(), Some(0));
+    verified(&shell);
+}
+
+#[test]
+fn a_disk_that_a_killed_run_left_is_cleared_only_once_the_store_is_read_back() {
+    let shell = old_fixture(SPREAD);
+    forget(&shell, "*", 1..=10);
+    sh(&shell, "cp -a c before");
+    upgrade(&shell, "");
+    let put_back = |nodes| {
+        let each = "rm -r ../c/$it; cp -a $it ../c/$it";
+        sh(&shell, &format!("cd before; for it in {nodes}/data; do {each}; done"))
+    };
+    harm_what_was_sent(&shell);
+    // It has only half of the pin.
+    put_back("prover-1");
+    shell.run("upgrade -c c").fails_with("snapshot of batch 10");
+    assert!(shell.path("c/prover-1/data/pins/10.front").exists());
+
+    put_back("[lpr]*");
+    upgrade(&shell, "");
+    verified(&shell);
+    assert_proves(&shell, [10, 12, 70, 150]);
+}
