@@ -272,10 +272,7 @@ impl Pass<'_> {
 
     /// The snapshots that nothing else could give again.
     async fn bases(&self, need: Need) -> Result<(), HistoryError> {
-        let policy = &self.source.policy;
-        let held = policy.holds().map(|(batch, _)| batch).filter(|&batch| batch < policy.floor());
-        let bases: Vec<_> = policy.runs().iter().map(|run| run.base).chain(held).collect();
-        for batch in bases {
+        for batch in self.source.policy.bases() {
             self.offer_if_lacking(Name::Manifest(Layer::Snapshot(Life::Lasting, batch)), need)
                 .await?;
         }

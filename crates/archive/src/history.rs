@@ -15,7 +15,7 @@ use rootbook_protocol::{Digest, LedgerId, Slicing};
 use serde::{Deserialize, Serialize};
 
 use crate::error::HistoryError;
-use crate::names::{COPIES, Name};
+use crate::names::{COPIES, Layer, Life, Name};
 use crate::retention::{Command, Policy, Refusal};
 use crate::store::{HistoryStore, any_copy};
 
@@ -191,6 +191,23 @@ impl History {
             if let Some(answer) = self.write_after(&kept, command, writing).await? {
                 return Ok(answer);
             }
+        }
+    }
+
+    /// Ends each hold in a gap that has no snapshot. Its batch is gone, and the floor could never pass it.
+    pub async fn release_lost_holds(&self) -> Result<Kept, HistoryError> {
+        'editions: loop {
+            let kept = self.current().await?;
+            for batch in kept.policy.lone_holds() {
+                let snapshot = Name::Manifest(Layer::Snapshot(Life::Lasting, batch));
+                if batch > kept.policy.floor() && !kept.store.has(snapshot).await? {
+                    if self.change_after(&kept, &Command::Release(batch)).await?.is_some() {
+                        tracing::warn!("batch {batch} is lost in a gap, so its pin is ended");
+                    }
+                    continue 'editions;
+                }
+            }
+            return Ok(kept);
         }
     }
 

@@ -104,8 +104,7 @@ impl History {
 impl Kept {
     pub(crate) fn chapters(&self, through: BatchNumber) -> Vec<Chapter> {
         let policy = &self.policy;
-        let passed = policy.holds().take_while(|&(batch, _)| batch < policy.floor());
-        let held = passed.filter_map(|(batch, _)| policy.run_of(batch));
+        let held = policy.lone_holds().into_iter().filter_map(|batch| policy.run_of(batch));
         let mut chapters = Vec::new();
         let mut papers_from = BatchNumber::GENESIS;
         for run in held.chain(policy.runs()) {

@@ -259,10 +259,10 @@ impl Work {
         commands.extend((ms > policy.keep_ms()).then_some(Command::Keep { ms }));
         let losses = self.judge_losses(&policy, now_ms).await?;
 
-        let mut kept = self.kept.clone();
         for command in commands {
-            kept = self.filling.history.change(&command).await??;
+            self.filling.history.change(&command).await??;
         }
+        let kept = self.filling.history.release_lost_holds().await?;
         Ok(Filled { kept, newest, losses, deltas_sent: 0 })
     }
 

@@ -177,7 +177,11 @@ impl Keeper {
     }
 
     async fn raise_floor(&self, kept: &Kept, to: BatchNumber) -> Result<(), HistoryError> {
-        let snapshots = kept.policy.snapshots_for_floor(to);
+        let mut snapshots = kept.policy.snapshots_for_floor(to);
+        if kept.policy.lone_holds().iter().any(|batch| snapshots.contains(batch)) {
+            let policy = self.history.release_lost_holds().await?.policy;
+            snapshots.retain(|&batch| policy.run_of(batch).is_some());
+        }
         for &batch in &snapshots {
             self.secure_snapshot(kept, batch).await?;
         }

@@ -55,7 +55,7 @@ impl Policy {
         for (&batch, &hold) in &backup.holds {
             if next.run_of(batch).is_some() {
                 next.hold(batch, hold.term())?;
-            } else if batch < backup.floor() {
+            } else if backup.run_of(batch).is_some_and(|run| run.base == batch) {
                 // It has a snapshot of its own.
                 next.holds.insert(batch, hold);
             }

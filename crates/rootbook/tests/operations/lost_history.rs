@@ -86,6 +86,7 @@ fn a_backup_gives_its_holds_and_older_batches_to_a_store_that_the_disks_have_ref
 fn a_hole_that_no_disk_can_fill_becomes_a_gap_until_a_backup_fills_it() {
     let site = with_small_caches();
     site.pay(70);
+    site.shell.run("pin -c c --batch 2").succeeds();
     pay_until_forgotten(&site, &LEDGERS, 2);
     back_up(&site);
     let block = site.shell.path("c/store/recent/small-blocks/000000/000/001");
@@ -103,7 +104,11 @@ fn a_hole_that_no_disk_can_fill_becomes_a_gap_until_a_backup_fills_it() {
         let policy = Runtime::new().unwrap().block_on(history.current()).unwrap().policy;
         policy.merged() == policy.newest_run().base
     });
+    // Nothing could make its snapshot, so the floor would never pass it.
+    let pinned = || site.shell.run("pins -c c --json").json(0)["pins"][0]["batch"].clone();
+    assert_eq!(pinned(), json!(null));
 
     site.shell.run("backup -c c b").fails_with("b is left as it is");
     assert_restore_brings_back_every_batch(&site);
+    assert_eq!(pinned(), 2);
 }
