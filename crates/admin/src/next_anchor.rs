@@ -105,6 +105,9 @@ impl Cluster {
         if from != next.store {
             let found = async {
                 let source = self.history_of(old)?;
+                if is_lost {
+                    source.mend_policy(None).await?;
+                }
                 anyhow::Ok(if_founded(&source).await?.map(|_| source))
             };
             match found.await {

@@ -75,6 +75,20 @@ impl HistoryStore {
         .await
     }
 
+    /// Whether it would outlast the batch's front.
+    pub(crate) async fn has_lasting_header(
+        &self,
+        batch: BatchNumber,
+    ) -> Result<bool, HistoryError> {
+        let first = batch.round_down(Name::HEADER_BATCHES);
+        if self.has(Name::Headers(first)).await? {
+            return Ok(true);
+        }
+        let loose = self.documents(Document::Headers, Some(first)).await?;
+        let mut headers = loose.iter().flat_map(|it| SignedHeader::decode_joined(it)).flatten();
+        Ok(headers.any(|signed| signed.header.batch == batch))
+    }
+
     /// Those of a small span that have been written.
     async fn headers_in_fronts(&self, span: Span) -> Result<Vec<SignedHeader>, HistoryError> {
         let failure = match self.packed_fronts(span, span.first, span.last).await {

@@ -6,6 +6,8 @@
 //! An edition is a line of JSON and a line with its SHA-256. Nothing else could make it again, so it
 //! is written twice.
 
+mod mending;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -20,6 +22,7 @@ use crate::retention::{Command, Policy, Refusal};
 use crate::store::{HistoryStore, any_copy};
 
 const VERSION: u32 = 1;
+const LATER_RELEASE: &str = "a later release wrote it";
 const LISTED_AT_ONCE: usize = 1000;
 
 /// Cheap to clone. Making one asks the store nothing.
@@ -77,7 +80,7 @@ impl Edition {
         let edition = serde_json::from_str::<Self>(line).ok();
         edition
             .filter(|it| it.version == VERSION && it.policy.is_well_formed())
-            .ok_or("a later release wrote it")
+            .ok_or(LATER_RELEASE)
     }
 }
 

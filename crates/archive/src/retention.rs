@@ -183,6 +183,8 @@ fn are_in_order(runs: &[Run]) -> bool {
 impl Policy {
     /// Seven years, whichever leap days they have.
     pub const DEFAULT_KEEP_MS: u64 = (7 * 365 + 2) * DAY_MS;
+    /// A thousand years. With this, holds do not run out either.
+    pub const KEEP_ALL_MS: u64 = 365_250 * DAY_MS;
     /// Every edition lists them. This is one a day for 27 years.
     pub const MOST_HOLDS: usize = 10_000;
     pub(crate) const LONGEST_TICK_MS: u64 = 2 * HOUR_MS;
@@ -298,7 +300,10 @@ impl Policy {
         } else if passed_ms > 0 {
             self.running_ms = running_ms;
             self.marks.add(stored, running_ms);
-            self.holds.retain(|_, hold| hold.after(passed_ms).map(|rest| *hold = rest).is_some());
+            if self.keep_ms != Self::KEEP_ALL_MS {
+                self.holds
+                    .retain(|_, hold| hold.after(passed_ms).map(|rest| *hold = rest).is_some());
+            }
         }
         Ok(())
     }

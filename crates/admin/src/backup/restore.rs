@@ -143,6 +143,11 @@ impl Restore<'_> {
         let anchor = cluster.anchor()?;
         let last = last_slot(&anchor).await?;
         let backup = restoring.read_backup(cluster).await?;
+        let copy = match &backup {
+            Some(Held::Copy(copy)) => Some(copy.patient()),
+            _ => None,
+        };
+        cluster.history()?.patient().mend_policy(copy.as_ref()).await?;
         let disks = self.old_disks(backup.as_ref()).await?;
         work.make()?;
         discard(&work.copy().path)?;
@@ -183,9 +188,9 @@ impl Restore<'_> {
         };
         chain.write_batches(&base.last_written).await?;
         reached!("restore: about to write the nodes' folders");
-        let backup_batch = match &backup {
-            Some(Held::Copy(copy)) => copy.current().await?.last_batch().await?,
-            _ => stored,
+        let backup_batch = match &copy {
+            Some(copy) => copy.current().await?.last_batch().await?,
+            None => stored,
         };
         let other_disk = backup.as_ref().and_then(Held::as_disk).map(|(_, folder)| folder);
         new.install(chain, Start { base, marker, reach, other_disk }, &keys).await?;

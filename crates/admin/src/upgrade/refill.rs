@@ -14,8 +14,9 @@ use crate::Cluster;
 
 impl Cluster {
     /// Commits a gap for what no disk has, and says whether the store lacked anything. With no ledger
-    /// node's disk it does nothing, which leaves the store to a restore. The ledger nodes are stopped.
+    /// node's disk it fills nothing, which leaves the store to a restore. The ledger nodes are stopped.
     pub(crate) async fn refill(&self, history: History) -> Result<bool> {
+        let was_damaged = history.mend_policy(None).await?;
         let mut has_ledger = Notes::gather(&**history.objects()).await?.slicing.is_some();
         let mut sources = Vec::new();
         for server in self.servers_here(&[])? {
@@ -24,7 +25,7 @@ impl Cluster {
             sources.push(source);
         }
         if !has_ledger {
-            return Ok(false);
+            return Ok(was_damaged);
         }
         let filling = self.filling(history, Accepts::Damage)?;
         let Some(kept) = if_founded(&filling.history).await? else {
@@ -37,7 +38,7 @@ impl Cluster {
         };
         let sound = last_in_sound_blocks(&kept).await?;
         let filled = filling.fill_past(sources, Some(sound), KnownBy::Name).await?;
-        Ok(filled.kept.edition > kept.edition || filled.deltas_sent > 0)
+        Ok(was_damaged || filled.kept.edition > kept.edition || filled.deltas_sent > 0)
     }
 }
 

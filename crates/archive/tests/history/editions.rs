@@ -6,7 +6,7 @@ use futures::future::join_all;
 use rootbook_archive::{Command, History, HistoryError, Name, Policy, Refusal, Run};
 use rootbook_model::LEDGER;
 use rootbook_objects::{Faults, MemoryStore};
-use rootbook_protocol::{BatchNumber, LedgerId, Slicing};
+use rootbook_protocol::{BatchNumber, Digest, LedgerId, Slicing};
 
 fn open(memory: &MemoryStore) -> History {
     History::new(memory.objects(), LEDGER)
@@ -99,4 +99,30 @@ async fn a_command_that_arrives_again_late_undoes_no_later_one() {
         history.change(&later).await.unwrap().unwrap();
         assert_eq!(send().await, Err(Refusal::Overtaken));
     }
+}
+
+#[tokio::test]
+async fn a_damaged_newest_edition_comes_back_from_a_backup_of_the_same_chain() {
+    for (first_in_backup, expected) in [(1, &[1, 2][..]), (7, &[1])] {
+        let ((memory, history), (_other, backup)) = (founded(0).await, founded(1).await);
+        for (own, copied) in [(1, first_in_backup), (2, 2)] {
+            history.change(&hold(own)).await.unwrap().unwrap();
+            backup.change(&hold(copied)).await.unwrap().unwrap();
+        }
+        copies(2).iter().for_each(|name| memory.overwrite(name, "rubbish".into()));
+        for was_damaged in [true, false] {
+            assert_eq!(open(&memory).mend_policy(Some(&backup)).await, Ok(was_damaged));
+        }
+        assert_eq!(held(&open(&memory)).await.unwrap(), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_later_releases_edition_gets_no_stand_in() {
+    let (memory, _) = founded(0).await;
+    let [first, second] = copies(1);
+    memory.overwrite(&first, format!("{{}}\n{}\n", Digest::of(b"{}")).into());
+    memory.overwrite(&second, "rubbish".into());
+    let refusal = open(&memory).mend_policy(None).await.unwrap_err();
+    assert!(refusal.to_string().contains("a later release"));
 }

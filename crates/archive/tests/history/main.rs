@@ -10,4 +10,5 @@ mod papers;
 mod reading;
 mod retention;
 mod scrubbing;
+mod stand_ins;
 mod tended;

@@ -3,6 +3,7 @@
 use std::fs;
 
 use rootbook_admin::Cluster;
+use rootbook_archive::{Name, Policy};
 use rustix::process::Signal;
 use serde_json::json;
 use tokio::runtime::Runtime;
@@ -111,4 +112,36 @@ fn a_hole_that_no_disk_can_fill_becomes_a_gap_until_a_backup_fills_it() {
     site.shell.run("backup -c c b").fails_with("b is left as it is");
     assert_restore_brings_back_every_batch(&site);
     assert_eq!(pinned(), 2);
+}
+
+#[test]
+fn a_damaged_newest_edition_costs_at_most_its_own_command() {
+    for way_on in ["restore -c c b", "restore -c c", "anchor found -c c --lost"] {
+        let site = Site::running(SMALL);
+        let shell = &site.shell;
+        let kept = || {
+            let history = Cluster::open(&shell.path("c")).unwrap().history().unwrap();
+            Runtime::new().unwrap().block_on(history.current()).unwrap()
+        };
+        site.pay(3);
+        shell.run("pin -c c --batch 1").succeeds();
+        shell.run("pin -c c --batch 2").succeeds();
+        site.wait_until_level();
+        site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+        shell.run("backup -c c b --offline").succeeds();
+        let newest = Name::Policy(kept().edition);
+        let is_copied = way_on.ends_with(" b") && shell.path(&format!("b/{newest}")).exists();
+        for copy in ["", ".1"] {
+            shell.write(&format!("c/store/{newest}{copy}"), "damaged");
+        }
+
+        shell.run(way_on).succeeds();
+        let policy = kept().policy;
+        assert_eq!(policy.holds().next().unwrap().0, 1);
+        let keep_ms = if is_copied { Policy::DEFAULT_KEEP_MS } else { Policy::KEEP_ALL_MS };
+        assert_eq!(policy.keep_ms(), keep_ms);
+        site.nodes().iter().for_each(|name| site.start(name));
+        assert_stores_the_next(&site);
+        shell.run("check c --store").succeeds();
+    }
 }
