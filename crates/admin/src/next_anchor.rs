@@ -134,7 +134,7 @@ impl Cluster {
     /// Gives the marker that closes the `old` anchor, whose last slot was `last`.
     async fn hand_over(&self, old: &StoreSection, last: Slot, next: &Places) -> Result<Slot> {
         let store = self.store_at(&old.base(self.path()), old.places())?;
-        let marker = store.anchor(old.anchor_id())?.close(last.number).await?;
+        let marker = store.anchor(old.anchor_id())?.patient().close(last.number).await?;
         store.name_successor(old.anchor_id().generation, next).await?;
         Ok(marker)
     }

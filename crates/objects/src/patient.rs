@@ -10,13 +10,14 @@ use tokio::time::{Instant, sleep};
 
 use crate::error::{StoreError, StoreErrorKind};
 use crate::objects::{Creation, Objects};
+use crate::slots::{Claim, Place, Slots};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 const PAUSE: Duration = Duration::from_millis(500);
 
-/// Repeats each call for up to two minutes while the store cannot be reached. So a create may find
+/// Repeats each call for up to two minutes while the store cannot be reached. So a write may find
 /// its name taken by its own earlier try.
-pub struct Patient(pub Arc<dyn Objects>);
+pub struct Patient<T: ?Sized>(pub Arc<T>);
 
 async fn repeat<T, F>(call: impl Fn() -> F) -> Result<T, StoreError>
 where
@@ -36,7 +37,7 @@ where
 }
 
 #[async_trait]
-impl Objects for Patient {
+impl Objects for Patient<dyn Objects> {
     async fn create(&self, name: &str, bytes: Bytes) -> Result<Creation, StoreError> {
         repeat(|| self.0.create(name, bytes.clone())).await
     }
@@ -60,5 +61,32 @@ impl Objects for Patient {
 
     async fn remove(&self, name: &str) -> Result<(), StoreError> {
         repeat(|| self.0.remove(name)).await
+    }
+}
+
+#[async_trait]
+impl Slots for Patient<dyn Slots> {
+    async fn claim(&self, slot: u64, bytes: Bytes) -> Result<Claim, StoreError> {
+        repeat(|| self.0.claim(slot, bytes.clone())).await
+    }
+
+    async fn read(&self, slot: u64) -> Result<Option<Bytes>, StoreError> {
+        repeat(|| self.0.read(slot)).await
+    }
+
+    async fn last(&self, at_least: u64) -> Result<Option<u64>, StoreError> {
+        repeat(|| self.0.last(at_least)).await
+    }
+
+    async fn listed_past_gap(&self, gap: u64) -> Result<Option<u64>, StoreError> {
+        repeat(|| self.0.listed_past_gap(gap)).await
+    }
+
+    async fn place(&self) -> Result<Place, StoreError> {
+        repeat(|| self.0.place()).await
+    }
+
+    fn is_outside(&self) -> bool {
+        self.0.is_outside()
     }
 }

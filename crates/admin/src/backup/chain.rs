@@ -85,7 +85,7 @@ impl Chain {
         let mut layers = vec![(scratch, Gives::All), (store.objects().clone(), Gives::All)];
         let mut copy = None;
         if let Some(Held::Copy(backup)) = backup {
-            copy = Some(backup.patient());
+            let backup = copy.insert(backup.patient());
             let is_later = has_later_policy(backup, &store).await?;
             let gives = if is_later { Gives::All } else { Gives::NoPolicy };
             layers.push((backup.objects().clone(), gives));

@@ -142,6 +142,8 @@ impl Restore<'_> {
         self.refuse_if_needless(is_resumed).await?;
         let anchor = cluster.anchor()?;
         let last = last_slot(&anchor).await?;
+        // Only now, so that a wrong endpoint is refused at once.
+        let anchor = anchor.patient();
         let backup = restoring.read_backup(cluster).await?;
         let copy = match &backup {
             Some(Held::Copy(copy)) => Some(copy.patient()),

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rootbook_archive::History;
 use rootbook_io::{Workers, reached};
 use rootbook_ledger::{Anchor, AnchorId, Generation, Past};
-use rootbook_objects::{Access, Location, Objects, Purpose};
+use rootbook_objects::{Access, Location, Objects, Patient, Purpose};
 use rootbook_protocol::{Digest, LedgerId};
 
 use super::section::FIRST;
@@ -71,7 +71,7 @@ impl Store {
         self.found_anchor(FIRST, past).await
     }
 
-    /// Follows [`Self::check`]. A repeat gives the same anchor.
+    /// Follows [`Self::check`], perhaps by hours, so it waits out an outage. A repeat gives the same anchor.
     pub async fn found_anchor(
         &self,
         generation: Generation,
@@ -83,7 +83,7 @@ impl Store {
         let place = self.places.of_anchor(generation)?;
         let found = async {
             place.make(&self.access).await?;
-            let slots = self.platform.slots(&place, &self.access)?;
+            let slots = Arc::new(Patient(self.platform.slots(&place, &self.access)?));
             let id = AnchorId { generation, nonce: Digest(self.platform.random()) };
             anyhow::Ok(Anchor::found(slots, self.ledger, id, past).await?)
         };
@@ -95,7 +95,8 @@ impl Store {
     /// Fails unless `next` is the one place where the ledger goes on from its closed anchor of that
     /// generation. A cluster folder that was put back could otherwise found a rival.
     pub async fn name_successor(&self, closed: Generation, next: &Places) -> Result<()> {
-        let objects = self.platform.objects(&self.places.of_anchor(closed)?, &self.access)?;
+        let objects =
+            Patient(self.platform.objects(&self.places.of_anchor(closed)?, &self.access)?);
         let own = format!("{}\n{}\n", next.store, next.anchor.as_ref().unwrap_or(&next.store));
         let _taken_by_an_earlier_run = objects.create(SUCCESSOR, own.clone().into()).await?;
         let named = objects.read(SUCCESSOR).await?.unwrap_or_default();
@@ -122,9 +123,9 @@ impl Store {
     }
 
     async fn claim(&self, place: &Location) -> Result<()> {
-        let objects = self.platform.objects(place, &self.access)?;
+        let objects = Patient(self.platform.objects(place, &self.access)?);
         let _taken_by_a_repeat = objects.create(OWNER, self.owner_line().into()).await?;
-        self.require_no_other_owner(&*objects).await
+        self.require_no_other_owner(&objects).await
     }
 
     async fn require_no_other_owner(&self, objects: &dyn Objects) -> Result<()> {

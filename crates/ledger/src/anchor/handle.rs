@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
-use rootbook_objects::{Claim, Place, Slots, StoreError, StoreErrorKind};
+use rootbook_objects::{Claim, Patient, Place, Slots, StoreError, StoreErrorKind};
 use rootbook_protocol::{BatchNumber, Digest, LedgerId, sha256};
 use rootbook_raft::Term;
 
@@ -93,6 +93,12 @@ impl Anchor {
         let place = anchor.find_place().await?;
         anchor.claim(reserved.placed(place)).await?;
         Ok(anchor)
+    }
+
+    /// The same anchor, through a store that is [waited for](Patient).
+    #[must_use]
+    pub fn patient(self) -> Self {
+        Self { slots: Arc::new(Patient(self.slots)), ..self }
     }
 
     pub fn id(&self) -> AnchorId {

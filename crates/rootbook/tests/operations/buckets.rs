@@ -3,10 +3,12 @@
 use std::fs;
 use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 
-use rootbook_admin::{Plan, Platform, StoreFlags, init_on};
+use rootbook_admin::{Cluster, Plan, Platform, Restoring, StoreFlags, init_on};
 use rootbook_books::{Dump, Input, Loading};
 use rootbook_objects::{Access, Faults, Location, MemoryStore, Objects, S3Server, Slots};
+use tokio::runtime::Runtime;
 
 use crate::shell::{Shell, own_ports};
 use crate::site::{SMALL, Site, THIS_BUILD};
@@ -62,6 +64,51 @@ fn init_refuses_a_store_that_ignores_conditions() {
     let refusal = format!("{:#}", made.unwrap_err());
     assert!(refusal.contains("conditional writes"), "{refusal}");
     assert!(!shell.path("c").exists());
+}
+
+/// Its anchor drops a third of all calls, from the first use of the history on.
+struct Dropping {
+    history: MemoryStore,
+    anchor: MemoryStore,
+}
+
+impl Platform for Dropping {
+    fn slots(&self, _: &Location, _: &Access) -> anyhow::Result<Arc<dyn Slots>> {
+        Ok(self.anchor.slots())
+    }
+
+    fn objects(&self, _: &Location, _: &Access) -> anyhow::Result<Arc<dyn Objects>> {
+        self.anchor.set_faults(Faults { fails: 0.33, fails_but_lands: 0.5, ..Faults::default() });
+        Ok(self.history.objects())
+    }
+}
+
+#[test]
+fn init_and_restore_outlast_dropped_calls_to_the_anchor() {
+    let platform = Arc::new(Dropping { history: MemoryStore::new(1), anchor: MemoryStore::new(2) });
+    let shell = Shell::new();
+    let places = StoreFlags { store: Some("s3://dropping".parse().unwrap()), anchor: None };
+    let plan = Plan { places, base_port: Some(own_ports()), ..Plan::default() };
+    let dump = Dump::File(Input::open(&shell.path("books.csv")).unwrap());
+    init_on(platform.clone(), &shell.path("c"), &plan, dump, Loading::default()).unwrap();
+
+    platform.anchor.set_faults(Faults::default());
+    let cluster = Cluster::open(&shell.path("c")).unwrap().on(platform);
+    let roster = cluster.roster().unwrap();
+    let nodes = roster.members().iter().filter(|it| it.address.is_some() || it.role.is_auditor());
+    let restoring = Restoring {
+        backup: None,
+        segments_by: Default::default(),
+        absent: nodes.map(|node| node.name.clone()).collect(),
+        headers: Vec::new(),
+        lost_batches: Vec::new(),
+        accepts_damaged_log: false,
+        last_saved_id: None,
+        last_saved_root: None,
+        patience: Duration::from_secs(60),
+    };
+    let restored = Runtime::new().unwrap().block_on(cluster.restore(restoring)).unwrap();
+    assert_eq!(restored.backup_batch, 0);
 }
 
 #[test]
