@@ -254,3 +254,23 @@ async fn a_hold_below_a_backups_floor_is_taken_back_too() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_store_that_has_dropped_its_batches_own_objects_names_what_it_cannot_take_back() {
+    let ledger = Ledger::around_the_bound(7, 1, 30);
+    let backup = young(&ledger).await;
+    let base = ledger.run.base + 5;
+    let store = founded_again(&ledger, base).await;
+    let history = history(&store);
+    for hours in 1..=9 * 24 {
+        let tick = Command::Tick { running_ms: hours * 3_600_000, stored: BOUND + 100 };
+        history.change(&tick).await.unwrap().unwrap();
+    }
+    assert_eq!(copier(&backup, &store).regain().await, Ok(Ok(vec![ledger.run.base..=base - 1])));
+    let kept = history.current().await.unwrap();
+    Sweeper::default().sweep(&kept.store, &kept.policy).await.unwrap();
+    assert_eq!(kept.policy.runs(), [Run::new(base, None)]);
+    for batch in base.through(ledger.last()) {
+        ledger.check_batch(&kept.store, kept.policy.newest_run(), batch).await.unwrap();
+    }
+}
