@@ -275,11 +275,12 @@ A model that wrote none of the store's code gave it faults and checks.
 | Seed 46, and 2 and 11 with `--history` | [A restore read one batch at a time.](bugs/restore-reads-one-batch-at-a-time.md) |
 | Seeds 28 and 167 | A proof server never read a store again once it had been put back. A reader had found that too. |
 
-Three of the first checks asked for more than is promised:
+Four of the first checks asked for more than is promised:
 
 - An auditor that the floor has passed may skip kept batches too.
 - An auditor's cosignature from before its enrolment is not stored.
 - A backup goes on without a batch's own object if a block has the same, and `--verify` then asks for `--mend`.
+- An old batch was given the 3 s of one bare call. With tags in 16 slices and requests of up to 100 ms it takes longer, and `prove` waits for that.
 
 Two planted bugs were missed at first. Cosignatures that an outbox had dropped came back from its file after the scenario's power cut, which now comes before the drop.
 And fifty batches were saved before any call to a silent store had timed out, so that scenario now waits.

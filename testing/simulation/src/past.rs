@@ -24,6 +24,8 @@ use crate::world::World;
 
 /// Besides the holds and the floor.
 const ASKED_OF_NODES: usize = 2;
+/// What `rootbook prove` allows a server that is alive. The caller's own limit comes first.
+const LONGEST_PROOF: Duration = Duration::from_secs(600);
 
 /// Fails at the first thing that is not given yet.
 pub async fn require_whole(world: &World, asker: &Process) -> Result<()> {
@@ -45,6 +47,7 @@ pub async fn require_whole(world: &World, asker: &Process) -> Result<()> {
     let ask = async |batch: u64| {
         rebuild(world, &through_nodes, batch).await?;
         for (name, server) in &servers {
+            let server = &server.clone().with_timeout(LONGEST_PROOF);
             let lacks = || format!("{name} gives no receipt at batch {batch}");
             prove(world, name, server, Some(batch), (0..SLOTS).collect())
                 .await
