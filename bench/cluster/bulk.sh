@@ -8,7 +8,7 @@
 
 found --max-rows 500000 --ledgers 1 --provers 1 --relays 0 --auditors 0
 for node in ledger-1 prover-1; do
-    echo "memory_mib = ${MEMORY_MIB:-32000}" >>"$cluster/$node/node.toml"
+    printf '[settings.replica.store]\nmemory_mib = %s\n' "${MEMORY_MIB:-32000}" >>"$cluster/$node/node.toml"
 done
 start ledger-1 0-7
 start prover-1 8-15
