@@ -121,6 +121,7 @@ These notes record each design decision: the problem, what was tried, and what f
 
 - [Performance](runs/cluster.md)
 - [Engine performance](runs/engine.md)
+- [Runs of the store](runs/store.md)
 - [Interface times](runs/interface-times.md)
 - [Runs under faults](runs/faults.md)
 - [What the fixes after dcf91ee cost](cost-of-the-fixes.md)

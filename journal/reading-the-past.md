@@ -39,7 +39,7 @@ A command makes 64 requests at once, so a recent batch with 290 requests takes t
 | A snapshot's chunks are merged in order and hashed in vector lanes | A hash table and a sort of every entry, and a second hashing of the cell for the walk |
 | No pool of threads | A header's check no longer waits for a thread of low priority. The small ledger at 30 ms went from 350, 400 and 450 ms to 310, 320 and 340 |
 
-The first five were not timed apart. With the middle four, `cargo run -p rootbook-archive --example one_cell` gives this for one cell of the full ledger, in one run each:
+The first five were not timed apart. With the middle four, an example that [`full_day`](runs/store.md) has replaced gave this for one cell of the full ledger, in one run each:
 
 | Batch | Before | Now |
 |---|--:|--:|

@@ -31,7 +31,7 @@ Everything in `recent/` also goes below the floor. [The policy](retention-policy
 
 ## Bytes
 
-`cargo run -p rootbook-archive --example one_cell` builds one 4,096th of the full ledger for 163,839 batches, with the benchmark's amounts and evenly drawn entries.
+An example, since replaced by [a day of a whole slice](runs/store.md), built one 4,096th of the full ledger for 163,839 batches, with the benchmark's amounts and evenly drawn entries.
 
 | | Bytes a change | From |
 |---|--:|---|
