@@ -84,6 +84,11 @@ One ledger node is restored from it, and runs with a relay and a proof server. T
 | The newest edition | The 3rd, of 413 bytes | The 1,466th, of 2,972 |
 | MiB of memory: ledger node; relay; proof server | 95; 54; 68 at worst | 115; 82; 82 |
 
+A second run had its folder in memory. It took 1.53 s to restore and 0.70 for the backup, and the rest was alike. There a sweep with nothing to remove took 41 ms, against 9 to 15 at 10,000 batches.
+
+**Cutting the retention to a second did not finish.** At 10,000 batches the floor rose in 1 or 2 s, and all was swept in 7. At ten million it had not risen when each run's time ended, the second after about three minutes.
+The likely cause, from the code: the keeper holds each group of headers against the node's own, oldest first, while a node that was just restored is still fetching them, newest first.
+
 `restore` writes at most 131,072 headers, and a backup looks back at most 64 large blocks, so both have stopped growing by this age.
 
 **One thing does fill.** Ledger nodes and relays keep every header on their own disks, at 365 bytes each: 3.7 GB here, and 161 GB after seven years at two batches a second.
@@ -106,5 +111,8 @@ and it leaves out the page cache.
 That restore starts from a fresh snapshot. Just before the next one it must also read 32,768 batches' blocks, as an interim snapshot does. From that row above, times 64, this is 75 GB and 950 s of CPU:
 two minutes on 8 cores, and ten at 1 Gbit/s. While a large block is being made, the newest snapshot is up to 25,000 batches older still, which makes 120 GB. So 15 minutes need about 2 Gbit/s.
 
-A run of 150 million entries with `SNAPSHOT=1 MEMORY_MIB=900` failed before its snapshot. With so little memory the proof server fell 45 s behind the full load, and the generator gave up.
-The ten million batches were being written to the same disk. At 30 million entries, with 500 MiB and full batches, the ledger node peaked at 1,142 MiB: the keeper does not size itself to that setting.
+With `SNAPSHOT=1 MEMORY_MIB=500 CHANGES=1000` and 80 million entries, which take 3,816 MiB, genesis peaked at 693 MiB. The keeper then made and checked a snapshot in 158 s, while its ledger node peaked at 440 MiB.
+That run's time ended before its restore did.
+
+An earlier run of 150 million entries with `SNAPSHOT=1 MEMORY_MIB=900` failed before its snapshot. With so little memory the proof server fell 45 s behind the full load, and the generator gave up.
+The ten million batches were being written to the same disk. At 30 million entries, with 500 MiB and full batches, the ledger node peaked at 1,142 MiB. The keeper does not size itself to that setting.
