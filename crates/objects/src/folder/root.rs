@@ -36,7 +36,7 @@ impl Folder {
 
     /// Whether [`Self::make`] was ever called there. Blocks.
     pub fn is_at(path: &Path) -> io::Result<bool> {
-        path.join(MARKER).try_exists()
+        rootbook_io::is_there(&path.join(MARKER))
     }
 
     /// Makes the folder a store, if it is not one already. Only founding a store may call this.
