@@ -38,3 +38,18 @@ These were read in the code, and not run.
 
 One was seen in the simulator, at seed 1009 with `--history`, at `4ec07c77`. The store was emptied, and one old edition of the policy was then written to it again, most likely by a scrub that had just read it.
 With a policy and no snapshot at its floor, the store cannot be refilled: `anchor found --lost` or `upgrade --node --ahead` fails with `the store lacks kept/snapshots/...`, at every try. Removing `forever/policy/` should help, but was not tried.
+
+## Behind the changed checks
+
+A model [read these](readings/changed-checks.md), and ran none. In the product:
+
+- The queue for the store is limited only in bytes (`why_full`), and each delta in it takes an inode. With small batches and the store away or slow, it can take the inodes that the log needs. Roots would then stop before `max_unstored_bytes`, against promise 6.
+- `backup` succeeds without a redundant object that the store lacks just then, and warns only of a damaged one. `backup --verify` then says that the copy "cannot be used", though it has every batch's changes.
+
+In the checks:
+
+- The simulator's `was_passed_over` matches only the first fault that `--verify` names, against any object ever wounded. It then forgives the other faults too, and nothing checks the newest root or the promised batch. It could match each fault, and call `check_newest`.
+- An auditor stays in the simulator's `overtaken` for good. It should owe every batch from where it last started afresh.
+- The checker's `was_restored_during` counts a restore that was refused, and excuses any exit of `spool drain`, even a panic. For `stream` it excuses only exit 2.
+- Nothing cuts the power under a backup to a folder, between its new objects, its policy and its sweep.
+- Three scenarios wait for the object of the floor's own batch, 30 or 70, to go. Since `89c7757d` the block that the floor cuts keeps those, so they should time out: `a_pin_outlasts_the_retention`, `an_auditor_that_the_floor_has_passed_starts_afresh` and `the_store_alone_restores_the_ledger`.
