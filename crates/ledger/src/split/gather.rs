@@ -75,7 +75,7 @@ pub async fn gather(
                 }
                 idle.push(level);
                 if let Some(oldest) = node.workers.oldest_segment(goal.header.batch) {
-                    node.history.archive.set_floor(oldest);
+                    node.history.keep_for_restart(oldest);
                 }
             }
             _ = node.views.when(|view| view.newest.header.batch > batch) => {}
