@@ -39,6 +39,11 @@ impl Gathered {
         }
     }
 
+    fn share_doubts_of(&mut self, later: Self) {
+        self.silent.extend(later.silent);
+        self.doubt = self.doubt.take().or(later.doubt);
+    }
+
     /// Until then a shortfall is no verdict.
     fn is_all(&self) -> bool {
         self.silent.is_empty() && self.doubt.is_none()
@@ -92,8 +97,10 @@ impl Past {
                 false => self.gather(header.header, is_enough).await,
             };
             if let Err(shortfall) = vouchers(&found.cosignatures) {
-                let silent = found.silent.clone();
-                first_shortfall.get_or_insert((found, shortfall)).0.silent.extend(silent);
+                match &mut first_shortfall {
+                    None => first_shortfall = Some((found, shortfall)),
+                    Some((first, _)) => first.share_doubts_of(found),
+                }
                 continue;
             }
             let handovers = self.handovers(&header.header).await?;

@@ -73,5 +73,8 @@ async fn a_later_batch_whose_cosignatures_cannot_be_read_leaves_no_verdict() {
     let packs = store.document_names(Document::Cosignatures, None).await.unwrap();
     memory.overwrite(&packs[0].to_string(), "rubbish".into());
     let refusal = past.vouched(HELD).await.unwrap_err().to_string();
-    assert!(refusal.contains("no answer from the store"), "{refusal}");
+    assert!(
+        refusal.contains("what could be read") && refusal.contains("no sound copy"),
+        "{refusal}"
+    );
 }
