@@ -300,9 +300,9 @@ fn the_next_keys_are_not_in_use_until_their_files_are_durably_gone() {
 
 #[test]
 fn a_public_certificate_whose_key_could_not_be_written_is_issued_again() {
-    let shell = Shell::with_cluster(&format!("{SMALL} --hosts 127.1"));
-    // This name leads to loopback, but is not known as that, so the server gets HTTPS.
-    shell.run(&format!("prover add -c c --at 127.1:{}", own_ports())).succeeds();
+    let shell = Shell::with_cluster(SMALL);
+    // This address leads to loopback, but is not known as that, so the server gets HTTPS.
+    shell.run(&format!("prover add -c c --at 0.0.0.0:{}", own_ports())).succeeds();
     shell.run("certificates add -c c --authority").succeeds();
     let key = shell.path("c/prover-2/public-key.pem");
     fs::remove_file(&key).and_then(|()| fs::create_dir(&key)).unwrap();

@@ -35,7 +35,8 @@ fn a_pin_outlasts_the_retention(s: &mut Script) -> Result<()> {
     s.wait(5)?;
     s.trouble_history("all", Faults { lands_late: 0.02, ..Faults::default() })?;
     s.within(20, |s| s.unpin(9))?;
-    s.within(50, |s| s.store_lacks(&name_in(BATCHES, 70)))?;
+    // The small span that the floor cuts keeps its batches, which its block is mended from.
+    s.within(50, |s| s.store_lacks(&name_in(BATCHES, 64)))?;
     s.within(50, |s| s.store_lacks(&name_in(SNAPSHOTS, 9)))?;
     s.prove("provers", Some(9), TooOld)?;
     s.kill("provers")?;
@@ -116,9 +117,9 @@ fn an_auditor_that_the_floor_has_passed_starts_afresh(s: &mut Script) -> Result<
     s.submit(1, Saved)?;
     s.within(10, |s| s.ready_at("nodes", 1))?;
     s.stop("auditors")?;
-    s.submit_all(2..=130)?;
+    s.submit_all(2..=170)?;
     s.keep_for(1)?;
-    s.within(40, |s| s.store_lacks(&name_in(BATCHES, 30)))?;
+    s.within(40, |s| s.store_lacks(&name_in(BATCHES, 64)))?;
     s.start("auditors")?;
     s.within(50, |s| s.history_is_whole())
 }

@@ -161,17 +161,17 @@ fn what_cannot_be_mended_is_unknown(s: &mut Script) -> Result<()> {
 
 fn the_store_alone_restores_the_ledger(s: &mut Script) -> Result<()> {
     s.within(10, |s| s.ready_at("nodes", 0))?;
-    s.submit_all(1..=130)?;
+    s.submit_all(1..=170)?;
     s.pin(5, None)?;
     s.keep_for(1)?;
-    s.within(40, |s| s.store_lacks(&name_in(BATCHES, 30)))?;
+    s.within(40, |s| s.store_lacks(&name_in(BATCHES, 64)))?;
     s.within(30, |s| s.history_is_whole())?;
     s.wipe("all")?;
     s.start("all -ledgers")?;
-    s.within(50, |s| s.restore(Remedies::default(), 130))?;
+    s.within(50, |s| s.restore(Remedies::default(), 170))?;
     s.start("ledgers")?;
-    s.saved_within(20, 131)?;
-    s.outcome(130, Saved)?;
+    s.saved_within(20, 171)?;
+    s.outcome(170, Saved)?;
     s.within(30, |s| s.prove("provers", Some(5), Fresh))
 }
 
