@@ -50,6 +50,5 @@ In the checks:
 
 - The simulator's `was_passed_over` matches only the first fault that `--verify` names, against any object ever wounded. It then forgives the other faults too, and nothing checks the newest root or the promised batch. It could match each fault, and call `check_newest`.
 - An auditor stays in the simulator's `overtaken` for good. It should owe every batch from where it last started afresh.
-- The checker's `was_restored_during` counts a restore that was refused, and excuses any exit of `spool drain`, even a panic. For `stream` it excuses only exit 2.
+- The checker's `was_restored_during` counts a restore that was refused.
 - Nothing cuts the power under a backup to a folder, between its new objects, its policy and its sweep.
-- Three scenarios wait for the object of the floor's own batch, 30 or 70, to go. Since `89c7757d` the block that the floor cuts keeps those, so they should time out: `a_pin_outlasts_the_retention`, `an_auditor_that_the_floor_has_passed_starts_afresh` and `the_store_alone_restores_the_ledger`.

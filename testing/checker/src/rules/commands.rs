@@ -65,7 +65,9 @@ fn check_command(command: &Command, facts: &Facts, findings: &mut Findings) {
     }
     let may_fail = match purpose {
         // It waits out any outage, so only our kill or a restore may end it.
-        Purpose::Drain { .. } => exit.is_none() || facts.record.was_restored_during(*span),
+        Purpose::Drain { .. } => {
+            exit.is_none_or(|code| code <= 2 && facts.record.was_restored_during(*span))
+        }
         Purpose::Prove(_) | Purpose::Pin(_) => true,
         Purpose::ProveAt(_, batch) => !facts.must_prove(*batch, *span),
         _ => span.began < facts.record.calm_at(),
