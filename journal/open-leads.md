@@ -35,9 +35,7 @@ These were read in the code, and not run.
 - A held batch that only a later batch's cosignatures vouch for loses them when the floor passes that one.
 - If a store is put back between a keeper's last check and its proposal, and another task has noticed first, the policy could say that a block is merged which the store lacks.
 - A ledger node answers 410 for an old header that it has yet to copy from the store, as after a restore.
-
-One was seen in the simulator, at seed 1009 with `--history`, at `4ec07c77`. The store was emptied, and one old edition of the policy was then written to it again, most likely by a scrub that had just read it.
-With a policy and no snapshot at its floor, the store cannot be refilled: `anchor found --lost` or `upgrade --node --ahead` fails with `the store lacks kept/snapshots/...`, at every try. Removing `forever/policy/` should help, but was not tried.
+- A store that is emptied just before an edition is written has a policy and no snapshot at its floor, and cannot be refilled. Removing `forever/policy/` should help.
 
 ## Behind the changed checks
 

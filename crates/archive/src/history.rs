@@ -269,7 +269,10 @@ impl History {
                 None => free.push(name),
             }
         }
-        if let Some(name) = free.first().filter(|_| sound < 2) {
+        if let Some(name) = free.first().filter(|_| sound < 2)
+            // Or the name is free because the store was emptied or put back meanwhile.
+            && self.edition(number).await?.encode() == bytes
+        {
             let _or_by_another_scrub = self.objects.create(name, bytes).await?;
         }
         Ok(())

@@ -129,3 +129,21 @@ async fn the_small_span_that_the_floor_cuts_is_mended_too() {
         tended.check_all().await;
     }
 }
+
+/// An edition with nothing that it governs would keep the disks from refilling the store.
+#[tokio::test(start_paused = true)]
+async fn a_store_that_is_emptied_during_a_scrub_gets_no_edition_back() {
+    let (memory, tended) = packed(BatchNumber::GENESIS, BatchNumber(3)).await;
+    let sound = memory.contents();
+    // Some 60 requests a second, so one of these moments is between any two of a pass.
+    let settings = KeeperSettings { scrub_pause_ms: 1000, ..KeeperSettings::default() };
+    for moment in 0..400 {
+        sound.iter().for_each(|(name, bytes)| memory.overwrite(name, bytes.clone()));
+        let _keeper = tended.start(memory.objects(), 0, settings);
+        sleep(SECOND + moment * SECOND / 70).await;
+        memory.empty();
+        sleep(SECOND).await;
+        let editions = tended.names(Name::Policy(0).folder()).await;
+        assert!(editions.is_empty(), "{editions:?} at moment {moment}");
+    }
+}
