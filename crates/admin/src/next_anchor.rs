@@ -1,17 +1,25 @@
 //! Replaces a ledger's anchor, to move it with the history or because either is lost.
 
-use crate::upgrade::if_founded;
+use std::time::Duration;
+
 use anyhow::{Context, Result, bail};
 use futures::future::try_join;
 use rootbook_archive::{Copier, History, HistoryError};
 use rootbook_client::status::status;
 use rootbook_io::reached;
-use rootbook_ledger::{AnchorError, Content, Generation, Past, Slot};
+use rootbook_ledger::{AnchorError, Content, Generation, Past, Slot, Tip};
+use rootbook_objects::{StoreError, StoreErrorKind};
 use rootbook_protocol::BatchNumber;
 use rootbook_rpc::Role;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Cluster;
 use crate::store::{Anchoring, Places, StoreFlags, StoreSection};
+use crate::upgrade::if_founded;
+
+/// Short, since a place that is gone for good costs all of it, while the ledger is stopped.
+const SILENCE_BEFORE_LOSS: Duration = Duration::from_secs(15);
+const PAUSE: Duration = Duration::from_millis(500);
 
 /// What the operator says of the anchor that is replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +28,15 @@ pub enum OldAnchor {
     Lost,
     /// Lost, since it lacks this slot, of which the cluster folder may know nothing.
     Lacking(u64),
+}
+
+/// What the anchor that is replaced turned out to be.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Seen {
+    /// It was closed before, and is not said to be lost.
+    Moved,
+    Answering,
+    Silent,
 }
 
 impl Cluster {
@@ -42,7 +59,9 @@ impl Cluster {
         };
         let base = old.base(self.path());
         let places = flags.places(&base, Some(old.places()))?;
-        let last = self.last_slot(&old, tip).await?.and_then(|last| reaching(last, followed));
+        let last = self.awaited_last_slot(&old, tip, said).await?;
+        let last = last.and_then(|last| reaching(last, followed));
+        let is_silent = matches!(&last, Err(AnchorError::Store(error)) if shows_nothing(error));
         let is_open = last.as_ref().is_ok_and(|last| last.content != Content::Closing);
         if is_open && places == old.places() && !self.names_everywhere(&old)? {
             // A killed run founded that one.
@@ -79,8 +98,12 @@ impl Cluster {
 
         // A refusal up to here leaves the old anchor in use.
         let store = self.checked_store(&base, places.clone()).await?;
-        let was_moved = last.as_ref().is_some_and(|last| last.content == Content::Closing);
-        self.bring_history(&old, &places, store.history()?, said, was_moved).await?;
+        let seen = match &last {
+            Some(last) if last.content == Content::Closing => Seen::Moved,
+            _ if is_silent => Seen::Silent,
+            _ => Seen::Answering,
+        };
+        self.bring_history(&old, &places, store.history()?, said, seen).await?;
         let marker = match last {
             Some(last) => Some(self.hand_over(&old, last, &places).await?),
             None => None,
@@ -91,6 +114,26 @@ impl Cluster {
         self.name_everywhere(store.found_anchor(generation, past).await?.based_at(&base)?)
     }
 
+    /// An anchor that is said to be lost is given time to show that it is not.
+    async fn awaited_last_slot(
+        &self,
+        old: &StoreSection,
+        tip: Option<Tip>,
+        said: OldAnchor,
+    ) -> Result<Result<Slot, AnchorError>> {
+        let start = Instant::now();
+        loop {
+            match self.last_slot(old, tip).await? {
+                Err(AnchorError::Store(StoreError {
+                    kind: StoreErrorKind::Unreachable, ..
+                })) if said != OldAnchor::Readable && start.elapsed() < SILENCE_BEFORE_LOSS => {
+                    sleep(PAUSE).await;
+                }
+                last => return Ok(last),
+            }
+        }
+    }
+
     /// Copies the history if the store is another, and refills it if the old one may have lost some.
     async fn bring_history(
         &self,
@@ -98,7 +141,7 @@ impl Cluster {
         next: &Places,
         history: History,
         said: OldAnchor,
-        was_moved: bool,
+        seen: Seen,
     ) -> Result<()> {
         let is_lost = said != OldAnchor::Readable;
         let from = old.places().store;
@@ -106,6 +149,8 @@ impl Cluster {
             let found = async {
                 let source = self.history_of(old)?;
                 if is_lost {
+                    let patient = source.patient();
+                    let _asked_again_below = timeout(SILENCE_BEFORE_LOSS, patient.current()).await;
                     source.mend_policy(None).await?;
                 }
                 anyhow::Ok(if_founded(&source).await?.map(|_| source))
@@ -114,12 +159,18 @@ impl Cluster {
                 Ok(Some(source)) => {
                     let copied = Copier::new(source.patient(), history.patient()).pass().await;
                     // The ledger has gone on there, and this folder was put back.
-                    if !(was_moved && matches!(copied, Err(HistoryError::Behind(_)))) {
+                    if !(seen == Seen::Moved && matches!(copied, Err(HistoryError::Behind(_)))) {
                         copied.with_context(|| format!("cannot copy the history in `{from}`"))?;
                     }
                 }
                 Err(error) if !is_lost => {
                     return Err(error.context(format!("cannot read `{from}`")));
+                }
+                // The operator's word covers a silent store only if the anchor went with it.
+                Err(error) if seen != Seen::Silent && !shows_loss(&error) => {
+                    bail!(
+                        "cannot read `{from}`, which may still have the history: {error:#}. Mend that, or if it is gone for good, put an empty folder or bucket in its place, and first run this without --store"
+                    );
                 }
                 Err(error) => tracing::warn!("going on without the history in `{from}`: {error:#}"),
                 Ok(None) => {}
@@ -145,6 +196,17 @@ impl Cluster {
         let nodes = status(&self.transport()?).await.nodes.into_iter();
         let own = nodes.filter(|node| matches!(node.role, Role::Relay | Role::Prover));
         Ok(own.filter_map(|node| node.batch).max().unwrap_or(BatchNumber::GENESIS))
+    }
+}
+
+fn shows_nothing(error: &StoreError) -> bool {
+    error.kind != StoreErrorKind::Damaged
+}
+
+fn shows_loss(error: &anyhow::Error) -> bool {
+    match error.downcast_ref() {
+        Some(HistoryError::Unknown(error)) => !shows_nothing(error),
+        answer => answer.is_some(),
     }
 }
 

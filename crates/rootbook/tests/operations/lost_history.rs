@@ -1,6 +1,7 @@
 //! A ledger whose disks survive goes on after its store has lost history.
 
-use std::fs;
+use std::time::Duration;
+use std::{fs, thread};
 
 use rootbook_admin::Cluster;
 use rootbook_archive::{Name, Policy};
@@ -34,6 +35,32 @@ fn a_store_that_is_gone_is_filled_from_the_disks() {
     assert_eq!(said["runs"], json!([{"from": 0, "to": null}]));
     start_ledger(&site);
     assert_stores_the_next(&site);
+}
+
+#[test]
+fn a_short_outage_is_not_taken_for_a_loss() {
+    let shell = Shell::with_cluster(SMALL);
+    let [store, away] = ["c/store", "away"].map(|name| shell.path(name));
+    fs::rename(&store, &away).unwrap();
+    let outage = thread::spawn(move || {
+        thread::sleep(Duration::from_secs(3));
+        fs::rename(away, store).unwrap();
+    });
+    let answer = shell.run("anchor found -c c --lost --store next");
+    outage.join().unwrap();
+    answer.fails_with("the anchor is not lost");
+}
+
+#[test]
+fn a_silent_store_is_given_up_only_with_an_anchor_that_is_silent_too() {
+    let shell = Shell::with_cluster(&format!("{SMALL} --store first --anchor apart"));
+    fs::remove_dir_all(shell.path("apart/anchor")).unwrap();
+    fs::rename(shell.path("first"), shell.path("away")).unwrap();
+    let command = "anchor found -c c --lost --store next --json";
+    shell.run(command).fails_with("may still have the history");
+
+    fs::remove_dir_all(shell.path("apart")).unwrap();
+    assert_eq!(shell.run(command).json(0)["generation"], 2);
 }
 
 fn with_small_caches() -> Site {
