@@ -116,3 +116,9 @@ That run's time ended before its restore did.
 
 An earlier run of 150 million entries with `SNAPSHOT=1 MEMORY_MIB=900` failed before its snapshot. With so little memory the proof server fell 45 s behind the full load, and the generator gave up.
 The ten million batches were being written to the same disk. At 30 million entries, with 500 MiB and full batches, the ledger node peaked at 1,142 MiB. The keeper does not size itself to that setting.
+
+## Through a large block on real processes
+
+One run, by hand: six nodes on a folder, 20,000 entries in 4 slices, and 134,000 streamed batches of two rows. The keeper made medium blocks, snapshots and one large block.
+At ten batches on and around their bounds, `reconcile` agreed with a separate model of the books, and `prove` gave its balance with a cosignature.
+Batch 70,001 was then pinned, and a retention of 2 s raised the floor to 133,900. The pin still gave its receipt, also after every node's data was deleted and `restore` had run.
