@@ -16,7 +16,7 @@ Seven years at 50,000 changes twice a second are 442 million batches, and 1.1 PB
 | `recent/snapshots/N/` | A layer: every entry, each 32,768 batches | Likewise |
 | `kept/blocks/N/` | A large block: 131,072 batches, or 18 hours | Below the floor |
 | `kept/snapshots/N/` | Every entry, at each run's start, the floor, each large block's end and each hold that the floor has passed | Below the floor, unless held |
-| `kept/fronts/N` | Headers, tables, blinders and counts of 64 batches | Below the floor |
+| `kept/fronts/N` | Headers, tables, blinders and counts of 64 batches | With their large block |
 | `kept/cells/N` | Their hashes at about depth 12 | Below the floor |
 | `kept/cosignatures/N/DIGEST` | A pack for 64 batches. Readers take the union | Below the floor, unless held |
 | `forever/headers/N`, `forever/assets/COUNT` | 2,048 signed headers; an asset list | Never |

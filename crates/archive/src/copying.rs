@@ -508,7 +508,9 @@ impl Pass<'_> {
     /// The floor may lie inside it.
     fn small_span(&self, first: BatchNumber) -> Option<Span> {
         let batch = first.max(self.source.policy.floor() + 1);
-        let span = self.source.policy.run_of(batch)?.span_of(Level::Small, batch);
+        // The floor may cut it, and its earlier fronts are kept too.
+        let large = self.source.policy.run_of(batch)?.span_of(Level::Large, batch)?;
+        let span = Run::new(large.first - 1, Some(large.last)).span_of(Level::Small, first);
         span.filter(|span| span.first == first)
     }
 

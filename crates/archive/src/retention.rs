@@ -432,7 +432,9 @@ impl Policy {
                 Layer::Snapshot(Life::Interim, _) => self.merged.max(floor) + 1,
                 Layer::Snapshot(Life::Lasting, _) => floor,
             },
-            Name::Fronts(_) | Name::Cells(_) => first_of(Level::Small),
+            // A large block that the floor cuts is still checked whole, against all of its fronts.
+            Name::Fronts(_) => first_of(Level::Large),
+            Name::Cells(_) => first_of(Level::Small),
             Name::Document(Document::Cosignatures | Document::Coverage, ..) => {
                 floor.round_down(Name::COSIGNED_BATCHES)
             }

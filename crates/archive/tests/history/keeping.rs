@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use rootbook_archive::{Command, Life, Policy, Refusal, Term};
+use rootbook_archive::{Command, Copier, History, Life, Policy, Refusal, Term};
 use rootbook_io::Inline;
 use rootbook_objects::{
     Creation, Faults, Folder, MemoryStore, Objects, S3Server, StoreError, StoreErrorKind,
@@ -88,6 +88,22 @@ async fn keepers_that_race_and_are_killed_on_a_faulty_store_lose_nothing_that_is
         tended.check_all().await;
         assert!(tended.headers().await.iter().eq(ledger.batches.keys()), "seed {seed}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_block_that_the_floor_cuts_is_still_checked_and_copied() {
+    let ledger = Arc::new(Ledger::new(1, 1, 12, BOUND - 300, BOUND + 10));
+    let (memory, tended) = filled(&ledger, LONG_MS).await;
+    let _keeper = tended.start(memory.objects(), 0, NO_SCRUB);
+    sleep(100 * SECOND).await;
+    assert_eq!(tended.kept().await.policy.merged(), BOUND);
+    tended.change(Command::Keep { ms: 5000 }).await;
+    tended.until_swept_to(BOUND - 90).await;
+    tended.check_all().await;
+
+    let copy = History::new(MemoryStore::new(1).objects(), tended.history.ledger());
+    Copier::new(tended.history.clone(), copy.clone()).pass().await.unwrap();
+    assert_eq!(copy.verify(&tended).await.unwrap().faults, []);
 }
 
 #[tokio::test(start_paused = true)]
