@@ -7,6 +7,7 @@
 //! Damage in the source that no other object makes up for fails a pass only after it has copied the rest.
 
 mod regaining;
+mod sparing;
 
 use std::collections::HashSet;
 use std::ops::{Range, RangeInclusive};
@@ -43,6 +44,15 @@ pub struct Copier {
     to: History,
     /// How far blocks reached at the last pass.
     packed: Option<BatchNumber>,
+    retention: CopyRetention,
+}
+
+/// What a copy goes by, once its source has a shorter retention.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CopyRetention {
+    Sources,
+    /// It removes nothing more, so that [`Copier::regain`] can undo a mistake.
+    Own,
 }
 
 pub struct Copied {
@@ -51,11 +61,17 @@ pub struct Copied {
     pub objects: u64,
     /// Damage in the source that no batch's entries or changes depend on.
     pub passed_over: Vec<HistoryError>,
+    /// The copy removes nothing, since the source's retention is or was shorter than its own.
+    pub is_spared: bool,
 }
 
 impl Copier {
     pub fn new(from: History, to: History) -> Self {
-        Self { from, to, packed: None }
+        Self { from, to, packed: None, retention: CopyRetention::Sources }
+    }
+
+    pub fn keep_by(&mut self, retention: CopyRetention) {
+        self.retention = retention;
     }
 
     /// Has the next pass find what was made late, such as snapshots and cosignatures.
@@ -130,13 +146,20 @@ impl Copier {
             let _or_by_a_killed_pass =
                 pass.to.objects.create(&format!("{OWED}{name}"), note).await?;
         }
+        let is_spared = match (&copy, self.retention) {
+            (Some(copy), CopyRetention::Own) => {
+                sparing::spare(&self.to, copy, &source.policy).await?
+            }
+            _ => false,
+        };
         // The newest goes first, since those before it may rely on what the source has swept.
         let first_new = copy.map_or(0, |copy| copy.edition + 1);
         pass.editions(source.edition.max(first_new)..source.edition + 1).await?;
         pass.editions(first_new..source.edition).await?;
         let Progress { objects, passed_over, .. } = pass.progress.into_inner();
         let copy = self.to.current().await?;
-        if self.packed.is_none() || copy.edition >= first_new {
+        if !is_spared && (self.packed.is_none() || copy.edition >= first_new) {
+            sparing::stop_sparing(&self.to).await?;
             Sweeper::default().sweep(&copy.store, &copy.policy).await?;
         }
         if let Some(first) = lost.first() {
@@ -144,7 +167,12 @@ impl Copier {
             return Err(HistoryError::CopiedAllBut { count: lost.len(), first });
         }
         self.packed = Some(packed);
-        Ok(Copied { newest: copy.claimed_published(newest).await?, objects, passed_over })
+        Ok(Copied {
+            newest: copy.claimed_published(newest).await?,
+            objects,
+            passed_over,
+            is_spared,
+        })
     }
 }
 
@@ -261,7 +289,7 @@ impl Pass<'_> {
         packed: BatchNumber,
     ) -> Result<(), HistoryError> {
         for run in self.source.policy.runs() {
-            let end = run.last.unwrap_or(packed);
+            let end = run.last.unwrap_or(packed).min(packed);
             for large in run.spans(Level::Large, run.base.max(since) + 1..=end) {
                 self.changes(large, large.first.max(since + 1)..=large.last.min(end)).await?;
             }

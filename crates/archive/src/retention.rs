@@ -365,6 +365,11 @@ impl Policy {
         Some(run.last.map_or(aged, |last| last.min(aged))).filter(|&due| due > self.floor())
     }
 
+    /// Where the floor would rise to at once under `keep_ms`, if that is further than it is due to.
+    pub fn floor_under(&self, keep_ms: u64) -> Option<BatchNumber> {
+        Self { keep_ms, ..self.clone() }.due_floor().filter(|&to| Some(to) > self.due_floor())
+    }
+
     /// The floor's own, and one for each hold that it would pass.
     pub fn snapshots_for_floor(&self, to: BatchNumber) -> BTreeSet<BatchNumber> {
         let passed = self.holds.range(self.floor()..to.max(self.floor()));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::FutureExt;
 use futures::future::select_ok;
-use rootbook_archive::{Copier, Fault, History, HistoryError, Kept};
+use rootbook_archive::{Copier, CopyRetention, Fault, History, HistoryError, Kept};
 use rootbook_feed::{FeedClient, ServedStore, Sources};
 use rootbook_io::{Host, NoDisk, Retry};
 use rootbook_objects::Location;
@@ -41,6 +41,7 @@ pub struct BackingUp<'a> {
     nodes: Option<(Transport, AbortOnDropHandle<()>)>,
     copy: History,
     copier: Copier,
+    is_spared: bool,
 }
 
 impl Cluster {
@@ -71,12 +72,18 @@ impl Cluster {
                 old.data().display()
             );
         }
-        let copier = Copier::new(source, copy.clone());
-        Ok(BackingUp { cluster: self, place, nodes, copy, copier })
+        let mut copier = Copier::new(source, copy.clone());
+        copier.keep_by(CopyRetention::Own);
+        Ok(BackingUp { cluster: self, place, nodes, copy, copier, is_spared: false })
     }
 }
 
 impl BackingUp<'_> {
+    /// Has the backup take on the store's retention, even if that is shorter than its own.
+    pub fn drop_older(&mut self) {
+        self.copier.keep_by(CopyRetention::Sources);
+    }
+
     /// Copies what the store has by now, and reads none of it back.
     pub async fn copy_more(&mut self) -> Result<Arc<Published>> {
         let place = self.place;
@@ -89,6 +96,12 @@ impl BackingUp<'_> {
         for damage in &copied.passed_over {
             tracing::warn!("the backup goes on without an object, since {damage}");
         }
+        if copied.is_spared && !self.is_spared {
+            tracing::warn!(
+                "the store's retention was shortened, so {place} removes nothing. If that was meant, run `backup --drop-older` once. If not, set it back: `restore` from this backup returns what has gone"
+            );
+        }
+        self.is_spared = copied.is_spared;
         Ok(Arc::new(copied.newest))
     }
 

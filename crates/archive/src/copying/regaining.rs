@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use rootbook_protocol::BatchNumber;
 
+use super::sparing::Holdings;
 use super::{Copier, Need};
 use crate::error::{HistoryError, unless_missing};
 use crate::history::Kept;
@@ -12,18 +13,21 @@ use crate::retention::{Command, Refusal};
 use crate::spans::{Level, Run, Span};
 
 impl Copier {
-    /// For a store of the same headers that was founded again, was put back, or has recorded a gap.
-    /// Nothing may sweep it meanwhile. Gives the batches that it could not take back.
+    /// For a store of the same headers that was founded again, was put back, has recorded a gap, or has
+    /// had too short a retention. Nothing may sweep it meanwhile.
+    /// Gives the batches that it could not take back.
     pub async fn regain(
         &self,
     ) -> Result<Result<Vec<RangeInclusive<BatchNumber>>, Refusal>, HistoryError> {
-        let backup = self.from.current().await?;
+        let Holdings { kept: backup, packed, last, has_own_retention } =
+            Holdings::of(&self.from).await?;
         let store = self.to.current().await?;
-        let last = backup.last_batch().await?;
         let mut gaps = backup.policy.batches_not_in(&store.policy, last);
         gaps.retain(|gap| *gap.start() > store.policy.floor());
         let then = unless_missing(self.to.policy_of(backup.edition).await)?;
-        if gaps.is_empty() && then.as_ref() == Some(&*backup.policy) {
+        let went_early = has_own_retention
+            || backup.policy.has_young_batches_lost_to(&store.policy, store.policy.keep_ms());
+        if gaps.is_empty() && !went_early && then.as_ref() == Some(&*backup.policy) {
             // It lacks only what it has let go.
             return Ok(Ok(Vec::new()));
         }
@@ -37,10 +41,12 @@ impl Copier {
         if let Some(runs) = store.policy.runs_after(&backup.policy, last) {
             let was_packed = store.last_packed().await?;
             store.remove_blocks_that_grow_in(&runs).await?;
-            let packed = backup.last_packed().await?;
             pass.bare_deltas().await?;
             pass.packed(BatchNumber::GENESIS, BatchNumber::GENESIS, packed).await?;
-            pass.own_objects(packed + 1..=last, Need::Required).await?;
+            for run in backup.policy.runs() {
+                let unpacked = packed.max(run.base) + 1..=run.last.unwrap_or(last);
+                pass.own_objects(unpacked, Need::Required).await?;
+            }
             store.pack_lacking(&runs, packed + 1..=was_packed).await?;
         }
         pass.listed(BatchNumber::GENESIS).await?;

@@ -8,6 +8,18 @@ use super::{Policy, Refusal};
 use crate::spans::Run;
 
 impl Policy {
+    /// Its newest batch that is known to be `keep_ms` old by the time of `later`, or else its floor.
+    pub(crate) fn aged(&self, keep_ms: u64, later: &Self) -> BatchNumber {
+        let by_ms = later.running_ms.checked_sub(keep_ms);
+        by_ms.and_then(|ms| self.marks.newest_by(ms)).unwrap_or(self.floor())
+    }
+
+    /// Whether it has batches that are below the floor of `later`, and not yet `keep_ms` old.
+    pub(crate) fn has_young_batches_lost_to(&self, later: &Self, keep_ms: u64) -> bool {
+        later.running_ms.saturating_sub(self.running_ms) < keep_ms
+            && self.aged(keep_ms, later) < later.floor()
+    }
+
     /// The batches of its runs, up to `last`, that are in no run of `other`.
     pub(crate) fn batches_not_in(
         &self,
@@ -38,7 +50,9 @@ impl Policy {
         let mut runs = backup.runs();
         let joined = self.runs.iter().find(|run| run.contains(last));
         runs.last_mut()?.last = joined.map_or(Some(last), |run| run.last);
-        runs.extend(self.runs.iter().filter(|run| run.base > last));
+        // Only the first run's blocks may start before its base.
+        let later = self.runs.iter().filter(|run| run.base > last);
+        runs.extend(later.map(|run| Run::new(run.base, run.last)));
         Some(runs)
     }
 

@@ -10,5 +10,6 @@ mod papers;
 mod reading;
 mod retention;
 mod scrubbing;
+mod sparing;
 mod stand_ins;
 mod tended;

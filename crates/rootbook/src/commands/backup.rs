@@ -66,6 +66,9 @@ pub struct Backup {
     /// Also check every byte of the backup, and copy again what is damaged
     #[arg(long, conflicts_with_all = ["verify", "follow"])]
     mend: bool,
+    /// After a shorter `retention --keep`, remove for good what the store no longer keeps
+    #[arg(long, conflicts_with_all = ["verify", "follow"])]
+    drop_older: bool,
     /// Read the store itself, which needs its keys, and ask no node
     #[arg(long, conflicts_with = "verify")]
     offline: bool,
@@ -87,6 +90,9 @@ impl Backup {
         let cluster = Cluster::open(cluster)?;
         let way = if self.offline { Way::Offline } else { Way::ThroughNodes };
         let mut backing_up = cluster.backing_up(&self.place, way).await?;
+        if self.drop_older {
+            backing_up.drop_older();
+        }
         if !self.follow {
             let depth = if self.mend { Depth::Everything } else { Depth::Newest };
             return self.print(backing_up.finish(depth, self.patience.get()).await?, output);

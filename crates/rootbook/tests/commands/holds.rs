@@ -86,6 +86,47 @@ fn a_pin_outlasts_the_retention_and_its_end_costs_no_other_batch() {
     assert_eq!(shell.run("pins -c c --json").json(0)["missing"], json!([7]));
 }
 
+/// One mistyped period once swept the store, and then its backup.
+#[test]
+fn a_mistaken_retention_loses_nothing_that_a_backup_has() {
+    let shell =
+        Shell::with_cluster("--ledgers 1 --relays 0 --provers 1 --auditors 1 --slice-bits 2");
+    let up = shell.up();
+    let retention = || shell.run("retention -c c --json").json(0);
+    let meant = retention();
+    stream(&shell, 1..=100);
+    shell.run("backup -c c b").succeeds();
+    stream(&shell, 101..=170);
+    shell.run("retention -c c --keep 2s").succeeds();
+    eventually("the first batches go", || retention()["from"] == 70 && !has_snapshot(&shell, 0));
+    shell.run("backup -c c b").succeeds();
+    up.stop(Signal::TERM);
+
+    shell.run("restore -c c b").succeeds();
+    let _up = shell.up();
+    assert_eq!(retention(), meant);
+    [1, 69, 70, 170].into_iter().for_each(|batch| assert_proves(&shell, batch));
+
+    let history = Cluster::open(&shell.path("c")).unwrap().history().unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        for hours in [1, 2] {
+            let tick = Command::Tick { running_ms: hours * 3_600_000, stored: BatchNumber(170) };
+            history.change(&tick).await.unwrap().unwrap();
+        }
+    });
+    shell.run("retention -c c --keep 2s").fails_with("batches 0 to 69 would go at once");
+    assert_eq!(retention(), meant);
+    shell.run("retention -c c --keep 90days").succeeds();
+    shell.run("backup -c c next").succeeds();
+    shell.run("retention -c c --keep 2s --drop-older").succeeds();
+    eventually("the floor rises", || retention()["from"] == 70);
+    let first = shell.path(&format!("next/{}", Name::Batch(BatchNumber(1))));
+    for (flag, is_kept) in [("", true), ("--drop-older", false)] {
+        shell.run(&format!("backup -c c next {flag}")).succeeds();
+        assert_eq!(first.exists(), is_kept);
+    }
+}
+
 #[test]
 fn only_a_stored_batch_is_pinned_and_the_pin_needs_no_node_after_that() {
     let shell = Shell::with_cluster("--ledgers 1 --relays 0 --provers 1 --auditors 1");

@@ -17,6 +17,8 @@ use crate::commands::ClusterFlag;
 use crate::output::{Output, harmless, time, with_causes};
 
 const ROWS_AT_ONCE: usize = 16;
+/// A ledger that has run for less is being tried out or set up, and takes any retention at its word.
+const TRIAL_MS: u64 = 3_600_000;
 
 async fn change(cluster: &Cluster, command: Command) -> Result<Policy> {
     // The reasons come from other machines.
@@ -34,6 +36,9 @@ pub struct Retention {
     /// Keep every batch this long, such as 90days or 7years. What is older and not pinned goes for good
     #[arg(long, value_name = "PERIOD", value_parser = calendar::parse_retention)]
     keep: Option<Span>,
+    /// Go on even though batches that are kept now would go at once
+    #[arg(long, requires = "keep")]
+    drop_older: bool,
 }
 
 impl Retention {
@@ -42,6 +47,9 @@ impl Retention {
         let policy = match self.keep {
             Some(period) => {
                 let ms = calendar::longest_ms(period).context("--keep: that is too long")?;
+                if !self.drop_older {
+                    require_nothing_goes(&policy_of(&cluster).await?, ms)?;
+                }
                 change(&cluster, Command::Keep { ms }).await?
             }
             None => policy_of(&cluster).await?,
@@ -50,6 +58,19 @@ impl Retention {
         let period = calendar::period(policy.keep_ms());
         let text = format!("Every batch is kept for {period}. The history starts at batch {from}.");
         output.print(json!({ "keep_ms": policy.keep_ms(), "from": from }), text)
+    }
+}
+
+fn require_nothing_goes(policy: &Policy, keep_ms: u64) -> Result<()> {
+    match policy.floor_under(keep_ms) {
+        Some(floor) if policy.running_ms() >= TRIAL_MS => bail!(
+            "nothing is changed: with {} in place of {}, batches {} to {} would go at once and for good. If you mean that, add --drop-older",
+            calendar::period(keep_ms),
+            calendar::period(policy.keep_ms()),
+            policy.floor(),
+            floor - 1
+        ),
+        _ => Ok(()),
     }
 }
 
