@@ -142,6 +142,22 @@ impl AssetList {
     pub fn digest(&self) -> Digest {
         Digest::of(&self.encode())
     }
+
+    /// That of the list of these names, in this order.
+    pub fn digest_of(names: &[Asset]) -> Digest {
+        let mut bytes = Vec::new();
+        write_names(names.len() as u32, names.iter(), &mut bytes);
+        Digest::of(&bytes)
+    }
+}
+
+fn write_names<'a>(count: u32, names: impl Iterator<Item = &'a Asset>, out: &mut Vec<u8>) {
+    out.extend(preamble(KIND));
+    out.extend(count.to_be_bytes());
+    for name in names {
+        out.push(name.as_bytes().len() as u8);
+        out.extend(name.as_bytes());
+    }
 }
 
 impl PartialEq for AssetList {
@@ -154,12 +170,7 @@ impl Eq for AssetList {}
 
 impl Encoded for AssetList {
     fn write(&self, out: &mut Vec<u8>) {
-        out.extend(preamble(KIND));
-        out.extend(self.count().to_be_bytes());
-        for name in self.iter() {
-            out.push(name.as_bytes().len() as u8);
-            out.extend(name.as_bytes());
-        }
+        write_names(self.count(), self.iter(), out);
     }
 
     fn read(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {

@@ -4,7 +4,7 @@
 
 use crate::codec::{preamble, require, text_as_hex};
 use crate::{Account, DecodeError, Digest, Encoded, KeyId, Keyring, LedgerId, ProofKey, Reader};
-use crate::{Secret, Signature, SigningKey};
+use crate::{Asset, Secret, Signature, SigningKey, Tag};
 
 const CERTIFICATE_KIND: u8 = b'K';
 const CREDENTIAL_KIND: u8 = b'U';
@@ -24,11 +24,8 @@ impl Certificate {
     /// file withdraws them.
     #[must_use]
     pub fn is_signed(&self, keyring: &Keyring) -> bool {
-        let message = self.message();
         self.ledger == keyring.ledger()
-            && keyring
-                .with_id(self.key_id)
-                .any(|known| known.certifies && known.key.verifies(&message, &self.signature))
+            && keyring.has_certified(self.key_id, &self.message(), &self.signature)
     }
 
     /// Whether it is under a key that the trust file marks as stolen.
@@ -94,6 +91,10 @@ impl Credential {
 
     pub fn account(&self) -> &Account {
         &self.certificate.account
+    }
+
+    pub fn tag(&self, asset: &Asset) -> Tag {
+        self.proof_key.nonce(asset).tag(self.account(), asset)
     }
 }
 

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::answer::verify_balances;
 use crate::numbers::BatchNumber;
 use crate::{Account, Amount, Asset, Attested, Certificate, Cosignature, Credential, Nonce, Proof};
-use crate::{Hash, Keyring, Statement, Tag, Trust};
+use crate::{AssetList, Hash, Keyring, Statement, Tag, Trust, Trusted};
 use crate::{ProofAnswer, ProofError, ProofKey, Receipt, ReceiptError, Root, SignedHeader};
 
 /// Claims, as they are saved in JSON. Only [`Self::verify`] turns them into facts.
@@ -74,16 +74,32 @@ impl JointReceipt {
 
     /// One statement for each entry, in their order. There is at least one.
     pub fn verify(&self, trust: &Trust) -> Result<Vec<Statement>, ReceiptError> {
-        if self.version != Receipt::VERSION {
-            return Err(ReceiptError::Version(self.version));
-        }
-        let trusted = trust.check(&Attested {
+        self.check_version()?;
+        self.verify_under(&trust.check(&self.attested())?)
+    }
+
+    pub fn attested(&self) -> Attested {
+        Attested {
             header: self.header,
             handovers: self.handovers.clone(),
             cosignatures: self.cosignatures.clone(),
-        })?;
-        let (header, cosigners) = (trusted.header, trusted.cosigners);
-        if (self.batch, self.root) != (header.batch, header.post_root) {
+        }
+    }
+
+    /// Whether its entries are its header's whole asset list, so that it leaves no balance out.
+    pub fn has_all_assets(&self) -> bool {
+        let assets = Vec::from_iter(self.entries.iter().map(|claim| claim.asset));
+        AssetList::digest_of(&assets) == self.header.header.assets
+    }
+
+    fn check_version(&self) -> Result<(), ReceiptError> {
+        (self.version == Receipt::VERSION).then_some(()).ok_or(ReceiptError::Version(self.version))
+    }
+
+    pub(crate) fn verify_under(&self, trusted: &Trusted) -> Result<Vec<Statement>, ReceiptError> {
+        self.check_version()?;
+        let Trusted { header, cosigners, .. } = *trusted;
+        if (self.batch, self.root, self.header.header) != (header.batch, header.post_root, header) {
             return Err(ReceiptError::OtherHeader);
         }
         self.check_absences(&trusted.keyring)?;

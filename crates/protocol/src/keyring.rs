@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::numbers::BatchNumber;
-use crate::{Header, KeyId, LedgerId, PublicKey, SignedHeader, TrustError};
+use crate::{Header, KeyId, LedgerId, PublicKey, Signature, SignedHeader, TrustError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -128,6 +128,11 @@ impl Keyring {
         };
         let is_signed = self.with_id(header.key_id).any(signed_it);
         is_signed.then_some(header).ok_or(TrustError::Unsigned { batch: header.batch })
+    }
+
+    /// Whether a key with this id that is not stolen signed `message`, which nothing dates.
+    pub(crate) fn has_certified(&self, id: KeyId, message: &[u8], signature: &Signature) -> bool {
+        self.with_id(id).any(|known| known.certifies && known.key.verifies(message, signature))
     }
 
     pub(crate) fn ledger(&self) -> LedgerId {

@@ -9,15 +9,18 @@
 //! | What the ledger signs | `numbers`, `keys`, `slicing`, `header` |
 //! | Whose signatures count | `keyring`, `cosignature`, `requirement`, `trust` |
 //! | What a user checks | `answer`, `certificate`, `receipt`, `joint_receipt` |
+//! | An account over a period | `changes`, `list_signature`, `account_statement` |
 //! | What an auditor replays | `assets`, `delta`, `totals`, `published`, `frame` |
 //! | What it shows when the ledger is wrong | `witness`, `dispute`, `evidence` |
 //! | What the exchange shows the public | `liabilities` |
 #![forbid(unsafe_code)]
 
+mod account_statement;
 mod amount;
 mod answer;
 mod assets;
 mod certificate;
+mod changes;
 mod codec;
 mod cosignature;
 mod delta;
@@ -30,6 +33,7 @@ mod joint_receipt;
 mod keyring;
 mod keys;
 mod liabilities;
+mod list_signature;
 mod numbers;
 mod proof;
 mod published;
@@ -43,10 +47,12 @@ mod trust;
 mod trust_error;
 mod witness;
 
+pub use account_statement::{AccountStatement, Balance, StatementError, Vouched};
 pub use amount::{Amount, AmountError};
 pub use answer::{AnswerError, AttestedAnswer, Holding, ProofAnswer, ProofRequest};
 pub use assets::{AssetIndex, AssetList, AssetListError};
 pub use certificate::{Certificate, Credential};
+pub use changes::{Change, ChangeList, ListError, Period};
 pub use codec::{DecodeError, Digest, Encoded, Reader, sha256};
 pub use cosignature::Cosignature;
 pub use delta::{BlindRecord, Form, OpenRecord, Record, SliceHead};
@@ -61,6 +67,7 @@ pub use keyring::{Keyring, LedgerKey};
 pub use keys::{KeyId, PublicKey, Signature, SigningKey};
 pub use liabilities::{Endorsement, Liabilities, OpenedSlice, Opening, Owed};
 pub use liabilities::{TotalsError, TotalsStatement};
+pub use list_signature::{ListSignature, Mandate, Signer};
 pub use numbers::{BatchId, BatchNumber};
 pub use proof::{PathProof, Proof, ProofError};
 pub use published::{Published, SliceSummary, TopTree};
