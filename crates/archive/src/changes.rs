@@ -53,7 +53,7 @@ pub fn in_order(mut versions: Vec<Version>) -> Vec<Version> {
 }
 
 impl HistoryStore {
-    /// Every change of these entries in `batches`, by batch, as for an account's statement.
+    /// Every change of these entries in `batches`, by batch and all in memory.
     ///
     /// Blocks were checked against the signed headers when they were made, and here only against
     /// their checksums. To convince somebody else, [prove](Self::prove) the balances too.
@@ -63,9 +63,7 @@ impl HistoryStore {
         batches: RangeInclusive<BatchNumber>,
         tags: &[Tag],
     ) -> Result<Vec<Version>, HistoryError> {
-        let prefixes: Vec<_> =
-            tags.iter().map(|tag| Prefix::of(&tag.path(), Prefix::MAX_DEPTH)).collect();
-        let mut versions = self.gather(run, batches, &prefixes).await?;
+        let mut versions = self.gather(run, batches, &Prefix::of_tags(tags)).await?;
         versions.retain(|version| tags.contains(&version.record.tag));
         versions.sort_by_key(|version| version.batch);
         Ok(versions)
@@ -115,7 +113,7 @@ impl HistoryStore {
         Ok(in_order(versions.into_inner()))
     }
 
-    /// Gives `sink` every change in `batches` under `prefixes`.
+    /// Gives `sink` every change in `batches` under `prefixes`, which are of one depth and in order.
     pub(crate) async fn read_changes(
         &self,
         run: Run,
@@ -186,10 +184,8 @@ impl HistoryStore {
             .unwrap_or_default();
         let (_, slices) =
             self.claimed_batch(batch, slices.start as usize..slices.end as usize).await?;
-        let is_wanted = |record: &OpenRecord| {
-            let path = record.tag.path();
-            wanted.prefixes.iter().any(|prefix| prefix.contains(&path))
-        };
+        let is_wanted =
+            |record: &OpenRecord| Prefix::any_contains(wanted.prefixes, &record.tag.path());
         for bytes in slices {
             let (_, records) = decode_slice(&bytes)
                 .map_err(|error| HistoryError::damaged(Name::Batch(batch), error))?;

@@ -586,9 +586,12 @@ impl Pass<'_> {
 }
 
 fn check_part(part: Part, bytes: &[u8]) -> Result<(), DecodeError> {
-    let index = part.index_of(part.prefix);
+    let index = part.index_of(&[part.prefix]);
     let mut reader = Reader::new(bytes);
     reader.take(index.start as usize)?;
-    let places = part.places(part.prefix, reader.take((index.end - index.start) as usize)?)?;
-    places.iter().try_for_each(|place| part.decode(place, part.prefix, &mut reader).map(drop))
+    let places = part.places(&[part.prefix], reader.take((index.end - index.start) as usize)?)?;
+    places.iter().try_for_each(|place| {
+        let chunk = reader.take((place.bytes.end - place.bytes.start) as usize)?;
+        part.decode(place, &[part.prefix], chunk).map(drop)
+    })
 }

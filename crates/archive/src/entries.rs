@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use rootbook_hash::{Hashable, Lanes};
-use rootbook_protocol::{BatchNumber, OpenRecord, Path, Record, Tag};
+use rootbook_protocol::{Amount, BatchNumber, OpenRecord, Path, Record, Tag};
 
 use crate::error::HistoryError;
 use crate::layers::Manifest;
@@ -29,7 +29,20 @@ impl HistoryStore {
         batch: BatchNumber,
         prefix: Prefix,
     ) -> Result<Vec<OpenRecord>, HistoryError> {
-        self.entries_under(run, batch, Some(prefix)).await
+        self.entries_under(run, batch, &[prefix]).await
+    }
+
+    /// Each tag's balance after `batch`, on the word of checksums. It reads a chunk for each, where a
+    /// proof reads a cell.
+    pub async fn claimed_balances(
+        &self,
+        run: Run,
+        batch: BatchNumber,
+        tags: &[Tag],
+    ) -> Result<Vec<Amount>, HistoryError> {
+        let records = self.entries_under(run, batch, &Prefix::of_tags(tags)).await?;
+        let held = HashMap::from_iter(records.iter().map(|record| (record.tag, record.amount)));
+        Ok(tags.iter().map(|tag| held.get(tag).copied().unwrap_or_default()).collect())
     }
 
     /// Reads every manifest and front that the batch's entries rest on, but no entry.
@@ -42,7 +55,7 @@ impl HistoryStore {
         let levels = [Level::Large, Level::Medium, Level::Small].into_iter();
         let spans = levels.filter_map(|level| run.span_of(level, batch));
         let ahead = join_all(Vec::from_iter(spans.map(|span| self.manifest(Layer::of(span)))));
-        join(self.entries_under(run, batch, None), ahead).await.0.map(drop)
+        join(self.entries_under(run, batch, &[]), ahead).await.0.map(drop)
     }
 
     /// Starts from the newest sound snapshot at or before `batch`.
@@ -50,7 +63,7 @@ impl HistoryStore {
         &self,
         run: Run,
         batch: BatchNumber,
-        prefix: Option<Prefix>,
+        prefixes: &[Prefix],
     ) -> Result<Vec<OpenRecord>, HistoryError> {
         let mut failure = HistoryError::Missing(Name::Batch(batch));
         for candidates in snapshots_before(run, batch).chunks(SNAPSHOTS_AT_ONCE) {
@@ -58,8 +71,8 @@ impl HistoryStore {
             for (&layer, manifest) in candidates.iter().zip(manifests) {
                 let read = async {
                     let manifest = manifest?;
-                    let chunks = self.chunks(layer, &manifest, prefix.as_slice());
-                    let since = self.net_changes(run, layer.batch() + 1..=batch, prefix.as_slice());
+                    let chunks = self.chunks(layer, &manifest, prefixes);
+                    let since = self.net_changes(run, layer.batch() + 1..=batch, prefixes);
                     let (chunks, changes) = join(chunks, since).await;
                     Ok::<_, HistoryError>((chunks?, changes))
                 };

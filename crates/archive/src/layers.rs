@@ -19,6 +19,8 @@ use crate::store::{HistoryStore, Stored};
 use crate::versions::Version;
 
 const PREAMBLE: [u8; 4] = *b"RBm\x01";
+/// Between two wanted chunks, this much costs a fast network as long as one more request does.
+const MOST_UNWANTED_BYTES: u64 = 64 << 10;
 
 /// Takes versions in any order, and may be given one twice, as when a spare copy is read.
 pub type Sink<'a> = &'a (dyn Fn(&[Version]) + Sync);
@@ -74,20 +76,29 @@ impl Encoded for Manifest {
     }
 }
 
+/// One read of the index, and one for each stretch of wanted chunks.
 async fn read_part(
     stored: Stored<'_>,
     part: Part,
-    wanted: Prefix,
+    wanted: &[Prefix],
     sink: Sink<'_>,
 ) -> Result<(), HistoryError> {
     let index = stored.range(part.index_of(wanted)).await?;
     let places = part.places(wanted, &index).map_err(|error| stored.damaged(error))?;
-    let bytes = stored.range(places[0].bytes.start..places[places.len() - 1].bytes.end).await?;
-    let mut chunks = Reader::new(&bytes);
-    for place in &places {
-        sink(&part.decode(place, wanted, &mut chunks).map_err(|error| stored.damaged(error))?);
+    let mut reads = Vec::new();
+    for near in places.chunk_by(|one, next| next.bytes.start - one.bytes.end <= MOST_UNWANTED_BYTES)
+    {
+        reads.push(async move {
+            let start = near[0].bytes.start;
+            let bytes = stored.range(start..near[near.len() - 1].bytes.end).await?;
+            for place in near {
+                let chunk = bytes.get((place.bytes.start - start) as usize..).unwrap_or_default();
+                sink(&part.decode(place, wanted, chunk).map_err(|error| stored.damaged(error))?);
+            }
+            Ok(())
+        });
     }
-    Ok(())
+    try_join_all(reads).await.map(drop)
 }
 
 impl HistoryStore {
@@ -123,7 +134,7 @@ impl HistoryStore {
         .await
     }
 
-    /// Gives `sink` all that the layer has under `wanted`.
+    /// Gives `sink` all that the layer has under `wanted`, which are of one depth and in order.
     pub(crate) async fn read_layer(
         &self,
         layer: Layer,
@@ -131,13 +142,16 @@ impl HistoryStore {
         wanted: &[Prefix],
         sink: Sink<'_>,
     ) -> Result<(), HistoryError> {
-        let mut reads = Vec::new();
+        let depth = manifest.shape.part_depth;
+        let mut pieces = Vec::new();
         for &wanted in wanted {
-            for prefix in wanted.at(manifest.shape.part_depth) {
-                let part = self.part(layer, manifest.shape, prefix);
-                let read = move |stored| read_part(stored, part, wanted.narrower(prefix), sink);
-                reads.push(self.get(part.name(), manifest.copies[prefix.number() as usize], read));
-            }
+            pieces.extend(wanted.at(depth).map(|part| wanted.narrower(part)));
+        }
+        let mut reads = Vec::new();
+        for wanted in pieces.chunk_by(|one, next| one.first_at(depth) == next.first_at(depth)) {
+            let part = self.part(layer, manifest.shape, wanted[0].first_at(depth));
+            let read = move |stored| read_part(stored, part, wanted, sink);
+            reads.push(self.get(part.name(), manifest.copies[part.prefix.number() as usize], read));
         }
         try_join_all(reads).await.map(drop)
     }

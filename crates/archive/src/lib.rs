@@ -16,6 +16,7 @@
 //! | Their bytes | `checksum`, `front`, `versions`, `part` |
 //! | Writing and reading each kind | `store`, `batches`, `layers`, `cells`, `headers`, `documents`, `cosignatures`, `coverage`, `evidence` |
 //! | The past | `changes`, `snapshots`, `packing`, `unpacking`, `entries`, `remembered`, `past_batch`, `proving` |
+//! | Statements | `listed_changes`, `dates` |
 //! | What may go | `marks`, `retention`, `sweep` |
 //! | Tending a store | `owner`, `verifying`, `keeper` |
 
@@ -26,6 +27,7 @@ mod checksum;
 mod copying;
 mod cosignatures;
 mod coverage;
+mod dates;
 mod documents;
 mod entries;
 mod error;
@@ -35,6 +37,7 @@ mod headers;
 mod history;
 mod keeper;
 mod layers;
+mod listed_changes;
 mod marks;
 mod names;
 mod owner;
@@ -64,6 +67,7 @@ pub use evidence::EvidenceFile;
 pub use front::{Front, SliceNote};
 pub use history::{History, Kept};
 pub use keeper::{Keeper, KeeperSettings};
+pub use listed_changes::Lines;
 pub use names::{COPIES, Document, Layer, Life, Name};
 pub use owner::Owner;
 pub use past_batch::{Cell, PastBatch};

@@ -15,7 +15,7 @@ use rootbook_protocol::{DecodeError, LedgerId, Reader};
 use crate::checksum::ensure;
 use crate::names::{Layer, Name};
 use crate::prefix::Prefix;
-use crate::versions::{self, Version, is_one_entry};
+use crate::versions::{self, Version};
 
 const PREAMBLE: [u8; 4] = *b"RBl\x01";
 const PLACE_BYTES: u64 = 12;
@@ -75,7 +75,7 @@ impl Part {
     /// `versions` are under the part's prefix, in order of path and then of batch.
     pub fn encode(self, mut versions: &[Version]) -> Bytes {
         let offset = |out: &[u8]| u32::try_from(out.len()).expect("a part is far below 4 GiB");
-        let mut out = vec![0; self.index_of(self.prefix).end as usize];
+        let mut out = vec![0; self.index_of(&[self.prefix]).end as usize];
         let mut index = PREAMBLE.to_vec();
         for chunk in self.prefix.at(self.chunk_depth) {
             let count =
@@ -91,45 +91,56 @@ impl Part {
         out.into()
     }
 
-    /// The bytes that say where `wanted` is, which is inside the part.
-    pub fn index_of(self, wanted: Prefix) -> Range<u64> {
+    /// From the first chunk that `wanted` touch to the last. They are inside the part, and in order.
+    fn chunks_across(self, wanted: &[Prefix]) -> Range<u64> {
+        let chunks = |prefix: Prefix| prefix.numbers_at(self.chunk_depth);
+        chunks(wanted[0]).start..chunks(wanted[wanted.len() - 1]).end
+    }
+
+    /// The bytes that say where `wanted` are.
+    pub fn index_of(self, wanted: &[Prefix]) -> Range<u64> {
         let first = self.prefix.numbers_at(self.chunk_depth).start;
         let offset = |chunk| PREAMBLE.len() as u64 + (chunk - first) * PLACE_BYTES;
-        let chunks = wanted.numbers_at(self.chunk_depth);
+        let chunks = self.chunks_across(wanted);
         offset(chunks.start)..offset(chunks.end)
     }
 
-    /// At least one, and each starts where the one before ends.
-    pub fn places(self, wanted: Prefix, index: &[u8]) -> Result<Vec<Place>, DecodeError> {
+    /// Of each chunk that `wanted` touch. None starts before the one before it ends.
+    pub fn places(self, mut wanted: &[Prefix], index: &[u8]) -> Result<Vec<Place>, DecodeError> {
         let mut reader = Reader::new(index);
-        let mut places = Vec::<Place>::new();
-        for chunk in wanted.at(self.chunk_depth) {
+        let mut places = Vec::new();
+        let mut end = None;
+        for number in self.chunks_across(wanted) {
             let bytes = u64::from(reader.u32()?)..u64::from(reader.u32()?);
-            let adjoins = places.last().is_none_or(|before| before.bytes.end == bytes.start);
+            let checksum = reader.u32()?;
+            let adjoins = end.replace(bytes.end).is_none_or(|end| end == bytes.start);
             ensure(adjoins && bytes.start <= bytes.end, "its index is out of order")?;
-            places.push(Place { chunk, bytes, checksum: reader.u32()? });
+            while wanted[0].numbers_at(self.chunk_depth).end <= number {
+                wanted = &wanted[1..];
+            }
+            if wanted[0].numbers_at(self.chunk_depth).contains(&number) {
+                places.push(Place {
+                    chunk: Prefix::new(self.chunk_depth, number),
+                    bytes,
+                    checksum,
+                });
+            }
         }
         Ok(places)
     }
 
-    /// Reads the next chunk, and gives what it has under `wanted`.
+    /// What the chunk at the start of `bytes` has under `wanted`.
     pub fn decode(
         self,
         place: &Place,
-        wanted: Prefix,
-        chunks: &mut Reader<'_>,
+        wanted: &[Prefix],
+        bytes: &[u8],
     ) -> Result<Vec<Version>, DecodeError> {
-        let bytes = chunks.take((place.bytes.end - place.bytes.start) as usize)?;
+        let bytes = Reader::new(bytes).take((place.bytes.end - place.bytes.start) as usize)?;
         ensure(self.checksum(place.chunk, bytes) == place.checksum, "a chunk fails its checksum")?;
-        let versions = versions::decode(bytes, self.layer.batch())?;
-        if wanted.depth() <= self.chunk_depth {
-            return Ok(versions);
-        }
-        let entries = versions.chunk_by(is_one_entry);
-        Ok(entries
-            .filter(|entry| wanted.contains(&entry[0].record.tag.path()))
-            .flatten()
-            .copied()
-            .collect())
+        let is_all_wanted = wanted[0].depth() <= self.chunk_depth;
+        versions::decode(bytes, self.layer.batch(), |tag| {
+            is_all_wanted || Prefix::any_contains(wanted, &tag.path())
+        })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use rootbook_protocol::Path;
+use rootbook_protocol::{Path, Tag};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Prefix {
@@ -23,6 +23,26 @@ impl Prefix {
     pub fn of(path: &Path, depth: usize) -> Self {
         let leading = u64::from_be_bytes(*path.0.first_chunk().expect("a path has 32 bytes"));
         Self::new(depth, leading.unbounded_shr(64 - depth as u32))
+    }
+
+    /// The narrowest that hold these entries, in order and each once.
+    pub(crate) fn of_tags(tags: &[Tag]) -> Vec<Self> {
+        let mut all = Vec::from_iter(tags.iter().map(|tag| Self::of(&tag.path(), Self::MAX_DEPTH)));
+        all.sort_unstable_by_key(|prefix| prefix.number);
+        all.dedup();
+        all
+    }
+
+    /// `all` are of one depth, and in order.
+    pub(crate) fn any_contains(all: &[Self], path: &Path) -> bool {
+        all.first().is_some_and(|first| {
+            all.binary_search_by_key(&Self::of(path, first.depth).number, |it| it.number).is_ok()
+        })
+    }
+
+    /// Its ancestor at `depth`, or its first descendant.
+    pub(crate) fn first_at(self, depth: usize) -> Self {
+        Self::new(depth, self.numbers_at(depth).start)
     }
 
     pub fn depth(self) -> usize {

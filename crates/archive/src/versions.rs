@@ -42,20 +42,35 @@ pub fn encode(versions: &[Version], first: BatchNumber, out: &mut Vec<u8>) {
     }
 }
 
-pub fn decode(bytes: &[u8], first: BatchNumber) -> Result<Vec<Version>, DecodeError> {
+pub fn decode(
+    bytes: &[u8],
+    first: BatchNumber,
+    is_wanted: impl Fn(&Tag) -> bool,
+) -> Result<Vec<Version>, DecodeError> {
     let mut reader = Reader::new(bytes);
     let mut versions = Vec::new();
     while !reader.rest().is_empty() {
         let tag = Tag(reader.array()?);
         let asset = reader.u16()?;
+        let count = read_varint(&mut reader)?;
+        if !is_wanted(&tag) {
+            (0..count).try_for_each(|_| skip_version(&mut reader))?;
+            continue;
+        }
         let mut batch = first;
-        for _ in 0..read_varint(&mut reader)? {
+        for _ in 0..count {
             batch = batch.saturating_add(read_varint(&mut reader)?);
             let record = OpenRecord { tag, asset, amount: read_amount(&mut reader)? };
             versions.push(Version { batch, record });
         }
     }
     Ok(versions)
+}
+
+fn skip_version(reader: &mut Reader<'_>) -> Result<(), DecodeError> {
+    while reader.u8()? >= 0x80 {}
+    let shape = reader.u8()?;
+    reader.take((shape % LENGTHS).into()).map(drop)
 }
 
 fn write_varint(mut number: u64, out: &mut Vec<u8>) {
@@ -122,11 +137,11 @@ mod tests {
         let versions: Vec<_> = powers.flat_map(near).zip(0..).map(version).collect();
         let mut bytes = Vec::new();
         encode(&versions, BatchNumber(7), &mut bytes);
-        assert_eq!(decode(&bytes, BatchNumber(7)).as_ref(), Ok(&versions));
+        assert_eq!(decode(&bytes, BatchNumber(7), |_| true).as_ref(), Ok(&versions));
         for place in (0..bytes.len()).filter(|&place| bytes[place] != 0xff) {
             let mut damaged = bytes.clone();
             damaged[place] = 0xff;
-            assert_ne!(decode(&damaged, BatchNumber(7)).as_ref(), Ok(&versions));
+            assert_ne!(decode(&damaged, BatchNumber(7), |_| true).as_ref(), Ok(&versions));
         }
     }
 
@@ -145,7 +160,8 @@ mod tests {
         let mut chunk = Vec::new();
         encode(&Vec::from_iter((0..396).map(version)), BatchNumber(0), &mut chunk);
         let began = std::time::Instant::now();
-        let count = |_| decode(std::hint::black_box(&chunk), BatchNumber(0)).unwrap().len();
+        let count =
+            |_| decode(std::hint::black_box(&chunk), BatchNumber(0), |_| true).unwrap().len();
         let decoded: usize = (0..100_000).map(count).sum();
         assert_eq!(decoded, 39_600_000);
         println!("{:.0} million a second", decoded as f64 / 1e6 / began.elapsed().as_secs_f64());
