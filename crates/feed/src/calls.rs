@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub use rootbook_archive::Cosigner;
-use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Evidence, Root, SignedHeader};
+use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Evidence, Mandate, Root, SignedHeader};
 use rootbook_rpc::{Call, CallError, Peer, Route, State};
 use serde::{Deserialize, Serialize};
 
@@ -140,6 +140,12 @@ pub async fn newest_seen(
 ) -> Result<Option<SignedHeader>, CallError> {
     let seen = relay.get(Route::Seen.path()).timeout(timeout).bytes(SignedHeader::BYTES).await?;
     Ok(SignedHeader::decode_joined(&seen).map_err(malformed)?.pop())
+}
+
+/// A ledger node's mandate for the caller's own key, up to that node's newest batch. It is not checked.
+pub async fn mandate(ledger_node: &Peer) -> Result<Mandate, CallError> {
+    let call = ledger_node.get(Route::Mandate.path()).timeout(TIMEOUT);
+    Mandate::decode(&call.bytes(Mandate::BYTES).await?).map_err(malformed)
 }
 
 async fn deliver(call: Call, timeout: Duration) -> Result<(), CallError> {

@@ -22,6 +22,7 @@ mod anchor;
 mod commit;
 mod halt;
 mod leader;
+mod mandate;
 mod node;
 mod offline;
 mod rollback;

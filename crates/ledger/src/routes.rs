@@ -15,6 +15,7 @@ use rootbook_submit::api::MIN_TERM_HEADER;
 use crate::commit::reports;
 use crate::leader::passing::{self, Passing};
 use crate::leader::{fence_dating, files, requests};
+use crate::mandate;
 use crate::node::Node;
 use crate::rollback;
 use crate::split::serve_blinder;
@@ -132,6 +133,7 @@ impl Routes {
             }
             Route::Clock => Ok(reply::json(&node.host.clock.unix_ms())),
             Route::Blinder => serve_blinder(node, first, second),
+            Route::Mandate => mandate::grant(node, &caller),
             Route::Seal => {
                 let edition = requests::header(&request, EDITION_HEADER, |it| it.parse().ok())?;
                 newest_seal(node, uri.path_and_query().map(|it| it.as_str()), edition).await

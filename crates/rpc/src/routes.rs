@@ -93,6 +93,8 @@ macro_rules! routes {
 routes! {
     /// The newest sealed batch that a ledger node knows of
     Seal: GET "/v1/seal" => FEED_READERS;
+    /// A ledger node's mandate for the caller's key to sign statements
+    Mandate: GET "/v1/mandate" => PROVER;
 
     /// A ticket to submit with, from the leader
     Ticket: POST "/v1/ticket" => EXCHANGE;

@@ -22,6 +22,7 @@ const CALLERS: [(&str, Role); 9] = [
 /// A letter where the caller is let through, and a dash where it gets 403.
 const USUAL: &str = "
     LWRPOBE-K GET /v1/seal?among=a,b
+    ---P----- GET /v1/mandate
     ------E-- POST /v1/ticket
     ------E-- POST /v1/batches
     ------E-- POST /v1/submit
