@@ -16,11 +16,13 @@ import {
   verifyProof,
   verifyReceipt,
   verifySignature,
+  verifyStatement,
 } from "../verifier/index.js";
 import { asBytes, asList, asObject, asString, formatJson, isAbsent, parseJson } from "../verifier/json.js";
 import { proofKeyOf } from "../verifier/noble.js";
 import { decode } from "../verifier/reader.js";
 import { demand, Refusal } from "../verifier/refusal.js";
+import { statementSummary } from "../verifier/summary.js";
 import { asForm } from "../verifier/trust.js";
 
 type Request = Record<string, unknown>;
@@ -68,6 +70,12 @@ function proof(request: Request): object {
   return { values: values.map((value) => value && toHex(value)) };
 }
 
+function accountStatement(request: Request): object {
+  const trust = parseTrust(asObject(request.trust, "trust"));
+  const openingTrust = parseTrust(asObject(request.opening_trust ?? request.trust, "opening_trust"));
+  return statementSummary(verifyStatement(trust, asObject(request.statement, "statement"), openingTrust));
+}
+
 /** One session of the line protocol in conformance/README.md. */
 export class Conformance {
   private started: { auditor: Auditor; identity: Identity } | null = null;
@@ -97,6 +105,8 @@ export class Conformance {
         return verifyReceipt(parseTrust(asObject(request.trust, "trust")), asObject(request.receipt, "receipt"));
       case "joint-receipt":
         return verifyJointReceipt(parseTrust(asObject(request.trust, "trust")), asObject(request.receipt, "receipt"));
+      case "account-statement":
+        return accountStatement(request);
       case "start":
         return this.start(request);
       case "batch":

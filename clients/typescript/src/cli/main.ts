@@ -1,16 +1,17 @@
 #!/usr/bin/env node
 import { X509Certificate } from "node:crypto";
-import { readFileSync } from "node:fs";
+import { createReadStream, readFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { createInterface } from "node:readline";
-import { buffer } from "node:stream/consumers";
 import { parseArgs } from "node:util";
 import { Identity, runAuditor } from "../auditor/index.js";
 import { parseTrust, Refusal } from "../verifier/index.js";
 import { decodeText, formatJson } from "../verifier/json.js";
 import { run } from "../verifier/noble.js";
 import { verifyReceipt } from "../verifier/receipt.js";
-import { summary } from "../verifier/summary.js";
+import { StatementReader } from "../verifier/statement-stream.js";
+import { checkStatement } from "../verifier/statement.js";
+import { statementSummary, summary } from "../verifier/summary.js";
 import { asForm, type Trust } from "../verifier/trust.js";
 import { Conformance } from "./conform.js";
 import { logTo } from "./log.js";
@@ -18,8 +19,9 @@ import { watched } from "./watched.js";
 
 const LAST_WORDS_MS = 2_000;
 const USAGE = `Usage:
-  rootbook-ts verify --trust FILE RECEIPT
-      Check a receipt or a joint receipt (- for standard input). Exits 0 if it holds, 1 if not, 2 for any other error.
+  rootbook-ts verify --trust FILE [--opening-trust FILE] RECEIPT
+      Check a receipt, a joint receipt or an account's statement (- for standard input).
+      Exits 0 if it holds, 1 if not, 2 for any other error.
   rootbook-ts audit --relay HOST:PORT [--relay ...] --ca FILE --trust FILE --key FILE --form open|blind --data DIR
       Audit a live cluster until interrupted. The key is Ed25519, as PKCS#8 PEM.
   rootbook-ts conform
@@ -55,12 +57,22 @@ function rosterBeside(authorities: string): Buffer | null {
 }
 
 async function verify(args: string[]): Promise<void> {
-  const { values, positionals } = parseArgs({ args, options: { trust: STRING }, allowPositionals: true });
+  const options = { trust: STRING, "opening-trust": STRING };
+  const { values, positionals } = parseArgs({ args, options, allowPositionals: true });
   if (positionals.length > 1) throw new Error("verify takes one receipt");
   const trust = readTrust(readOption(values.trust, "--trust"));
-  const receipt = positionals[0] === "-" ? await buffer(process.stdin) : readOption(positionals[0], "RECEIPT");
+  const earlier = values["opening-trust"];
+  const openingTrust = earlier === undefined ? trust : readTrust(readFileSync(earlier));
+  const input = positionals[0] === "-" ? process.stdin : createReadStream(required(positionals[0], "RECEIPT"));
   try {
-    console.log(formatJson(summary(run(verifyReceipt(trust, decodeText(receipt))))));
+    const reader = new StatementReader();
+    for await (const piece of input) reader.feed(piece as Buffer);
+    const { fields, list, linesDigest } = reader.end();
+    const verified =
+      "changes" in fields
+        ? statementSummary(run(checkStatement(trust, fields, list, linesDigest, openingTrust)))
+        : summary(run(verifyReceipt(trust, fields)));
+    console.log(formatJson(verified));
   } catch (error) {
     if (!(error instanceof Refusal)) throw error;
     console.error(`refused: ${error.message}`);

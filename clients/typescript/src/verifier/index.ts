@@ -5,6 +5,7 @@ import * as proof from "./proof.js";
 import * as receipt from "./receipt.js";
 import { demand } from "./refusal.js";
 import * as signature from "./signature.js";
+import * as statement from "./statement.js";
 import { jointSummary, summary, type VerifiedJointReceipt, type VerifiedReceipt } from "./summary.js";
 import type { Trust } from "./trust.js";
 
@@ -12,6 +13,7 @@ export type { Attested } from "./attested.js";
 export { fromHex, toHex } from "./bytes.js";
 export type { Entry } from "./entry.js";
 export { Refusal, type RefusalKind } from "./refusal.js";
+export type { VerifiedStatement } from "./statement.js";
 export type { Holding, VerifiedJointReceipt, VerifiedReceipt } from "./summary.js";
 export { parseTrust, type Trust } from "./trust.js";
 
@@ -25,6 +27,11 @@ export function verifyReceipt(trust: Trust, json: unknown): VerifiedReceipt {
 /** As `verifyReceipt`, for a joint receipt. An ordinary receipt gives one entry. */
 export function verifyJointReceipt(trust: Trust, json: unknown): VerifiedJointReceipt {
   return jointSummary(run(receipt.verifyReceipt(trust, json)));
+}
+
+/** Checks an account's statement. `openingTrust` is for an opening receipt from before a change of keys. */
+export function verifyStatement(trust: Trust, json: unknown, openingTrust?: Trust): statement.VerifiedStatement {
+  return run(statement.verifyStatement(trust, json, openingTrust));
 }
 
 /** Checks the `header`, `handovers` and `cosignatures` fields of a JSON object. */

@@ -46,11 +46,12 @@ export function parseJson(text: string): unknown {
   }
 }
 
-/** One line of JSON for an object, with the bigints among its own fields as exact numbers. */
-export function formatJson(fields: object): string {
-  const members = Object.entries(fields).map(
-    ([name, value]) => `${JSON.stringify(name)}:${typeof value === "bigint" ? value : JSON.stringify(value)}`,
-  );
+/** One line of JSON, with bigints as exact numbers. */
+export function formatJson(value: unknown): string {
+  if (typeof value === "bigint") return value.toString();
+  if (Array.isArray(value)) return `[${value.map(formatJson).join(",")}]`;
+  if (typeof value !== "object" || value === null) return JSON.stringify(value);
+  const members = Object.entries(value).map(([name, member]) => `${JSON.stringify(name)}:${formatJson(member)}`);
   return `{${members.join(",")}}`;
 }
 

@@ -6,6 +6,8 @@ import { keyIdOf, verifySignature } from "./signature.js";
 import type { Steps } from "./steps.js";
 import { coversBatch, type Trust, type LedgerKey } from "./trust.js";
 
+type Signed = Pick<Certificate, "ledger" | "keyId" | "message" | "signature">;
+
 /** The ledger's trusted keys. Immutable, so that a refused input cannot leave a key behind. */
 export class LedgerKeys {
   private constructor(
@@ -53,14 +55,19 @@ export class LedgerKeys {
     return yield* this.isSignedBy(keys, header);
   }
 
-  *trustsCertificate(certificate: Certificate): Steps<boolean> {
+  find(key: Uint8Array): LedgerKey | undefined {
+    return this.keys.find((known) => equal(known.key, key));
+  }
+
+  /** A mandate is trusted as a certificate is. */
+  *trustsCertificate(certificate: Signed): Steps<boolean> {
     const keys = (yield* this.keysWithId(certificate.keyId)).filter(({ certifies }) => certifies);
     return yield* this.isSignedBy(keys, certificate);
   }
 
   /** A key that is already there keeps its limits. */
   private withKey(key: Uint8Array): LedgerKeys {
-    if (this.keys.some((known) => equal(known.key, key))) return this;
+    if (this.find(key)) return this;
     return new LedgerKeys(this.ledger, [...this.keys, { key, lastBatch: null, certifies: true }]);
   }
 
@@ -70,7 +77,7 @@ export class LedgerKeys {
     return found;
   }
 
-  private *isSignedBy(keys: LedgerKey[], signed: Header | Certificate): Steps<boolean> {
+  private *isSignedBy(keys: LedgerKey[], signed: Signed): Steps<boolean> {
     if (!equal(signed.ledger, this.ledger)) return false;
     for (const { key } of keys) if (yield* verifySignature(key, signed.message, signed.signature)) return true;
     return false;

@@ -1,7 +1,7 @@
 import { formatAmount, parseAmount } from "./amount.js";
 import { verifyAttestedHeader, type Attested } from "./attested.js";
 import { equal } from "./bytes.js";
-import { readCertificate } from "./certificate.js";
+import { readCertificate, type Credential } from "./certificate.js";
 import { nonceOf, parseAsset, tagOf, valueOf } from "./commitment.js";
 import { asBoolean, asBytes, asList, asObject, asString, asU64, isAbsent, parseJson } from "./json.js";
 import type { LedgerKeys } from "./keyring.js";
@@ -47,12 +47,18 @@ function* readClaim(account: string, fields: Record<string, unknown>) {
 }
 
 /** Without the ledger's word that this is the account's key, any made-up key would show an absence. */
-function* certifiedProofKey(keyring: LedgerKeys, account: string, fields: Record<string, unknown>): Steps<Uint8Array> {
-  const proofKey = asBytes(fields.proof_key, "proof_key", 32);
-  const certificate = decode(asBytes(fields.certificate, "certificate"), readCertificate);
+export function* certifiedProofKey(
+  keyring: LedgerKeys,
+  account: string,
+  { proofKey, certificate }: Pick<Credential, "proofKey" | "certificate">,
+  claims: readonly Pick<ProvenEntry, "asset" | "nonce">[],
+): Steps<Uint8Array> {
   demand(yield* keyring.trustsCertificate(certificate), "the certificate is not trusted", "uncertified");
   demand(certificate.account === account, "the certificate is for another account", "false");
   demand(equal(certificate.proofKeyHash, yield* hash(proofKey)), "the certificate is for another proof key", "false");
+  for (const { nonce, asset } of claims) {
+    demand(equal(nonce, yield* nonceOf(proofKey, asset)), "a nonce is not that of the proof key and asset", "false");
+  }
   return proofKey;
 }
 
@@ -78,10 +84,9 @@ export function* verifyReceipt(trust: Trust, receipt: unknown): Steps<Proven> {
   demand(equal(asBytes(fields.root, "root"), header.postRoot), "the root is not the header's", "false");
 
   if (hasAbsence) {
-    const proofKey = yield* certifiedProofKey(keyring, account, fields);
-    for (const { nonce, asset } of claims) {
-      demand(equal(nonce, yield* nonceOf(proofKey, asset)), "a nonce is not that of the proof key and asset", "false");
-    }
+    const proofKey = asBytes(fields.proof_key, "proof_key", 32);
+    const certificate = decode(asBytes(fields.certificate, "certificate"), readCertificate);
+    yield* certifiedProofKey(keyring, account, { proofKey, certificate }, claims);
   } else {
     demand(isAbsent(fields.proof_key) && isAbsent(fields.certificate), "only an absence reveals the proof key");
   }
