@@ -8,4 +8,4 @@
 
 **Fix:** Any address with a `#` is a link.
 
-**Test:** `clients/typescript/tests/page.test.ts`, "a link that is cut just after its # does not show the account before it".
+**Test:** `clients/typescript/tests/page-links.test.ts`, "a link that is cut just after its # does not show the account before it".

@@ -8,4 +8,4 @@
 
 **Fix:** The proof server redirects such a path to the page, which calls the link damaged and says that its key was sent.
 
-**Test:** `clients/typescript/tests/page.test.ts`, "a link whose # was escaped is called damaged, and leaves the address bar".
+**Test:** `clients/typescript/tests/page-links.test.ts`, "a link whose # was escaped is called damaged, and leaves the address bar".

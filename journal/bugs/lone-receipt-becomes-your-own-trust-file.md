@@ -8,6 +8,6 @@
 
 **Fix:** Only "Choose your own trust file" makes a file the user's own. Any other is named in a warning.
 
-**Test:** `clients/typescript/tests/page.test.ts`, "a trust file that is given alone as a receipt is kept…".
+**Test:** `clients/typescript/tests/page-trust.test.ts`, "a trust file that is given alone as a receipt is kept…".
 
 **Cost:** A trust file that the user drops on the page gives an amber verdict.

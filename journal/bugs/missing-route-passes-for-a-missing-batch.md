@@ -7,4 +7,4 @@
 **Fix.** After a 404, both ask for the batch's root. If that is there, they try again, and then name the cause.
 The page's call for the trust file now shares those tries. It had none, so one 502 or 503 from a balancer failed the check.
 
-**Test.** "A server that knows no checks is told from one that lacks the batch", in `crates/client/tests/prove.rs` and in `page.test.ts`, and the one before it there.
+**Test.** "A server that knows no checks is told from one that lacks the batch", in `crates/client/tests/prove.rs` and in `page-servers.test.ts`, and the one before it there.

@@ -8,4 +8,4 @@
 
 **Fix:** It warns that the server is stale, and that the proof holds for the batch all the same.
 
-**Test:** `clients/typescript/tests/page.test.ts`, "with the ledger down the answer is stale…".
+**Test:** `clients/typescript/tests/page-outages.test.ts`, "with the ledger down the answer is stale…".

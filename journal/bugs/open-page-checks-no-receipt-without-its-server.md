@@ -8,4 +8,4 @@
 
 **Fix:** If the server is silent and is needed for nothing else, the page uses the file that it gave earlier. It says so, and the verdict is amber.
 
-**Test:** `clients/typescript/tests/page.test.ts`, "an open tab whose server is gone…".
+**Test:** `clients/typescript/tests/page-servers.test.ts`, "an open tab whose server is gone…".

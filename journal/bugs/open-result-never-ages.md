@@ -8,4 +8,4 @@
 
 **Fix:** A fresh result looks at the clock each second, and turns to a warning when its batch is ten minutes old.
 
-**Test:** `clients/typescript/tests/page.test.ts`, "a result that is left open is doubted once it is old".
+**Test:** `clients/typescript/tests/page-results.test.ts`, "a result that is left open is doubted once it is old".

@@ -8,6 +8,6 @@
 
 **Fix:** It fetches it for each check, unless the user has chosen their own.
 
-**Test:** `clients/typescript/tests/page.test.ts`, "an open tab takes up the exchange's new trust file".
+**Test:** `clients/typescript/tests/page-trust.test.ts`, "an open tab takes up the exchange's new trust file".
 
 **Cost:** One more request for each check.

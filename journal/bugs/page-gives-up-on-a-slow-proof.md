@@ -8,6 +8,6 @@
 
 **Fix:** As `prove` does, the page waits up to ten minutes for a proof while `/healthz` answers.
 
-**Test:** `clients/typescript/tests/page.test.ts`, "a slow proof is awaited for as long as the server is alive".
+**Test:** `clients/typescript/tests/page-servers.test.ts`, "a slow proof is awaited for as long as the server is alive".
 
 **Cost:** A server that goes silent is reported after 40 s, not 20.

@@ -8,4 +8,4 @@
 
 **Fix:** A space at either end, or beside another, is spelled out.
 
-**Test:** `clients/typescript/tests/page.test.ts`, "spaces that could not be seen in an account are spelled out".
+**Test:** `clients/typescript/tests/page-results.test.ts`, "spaces that could not be seen in an account are spelled out".

@@ -8,6 +8,6 @@
 
 **Fix:** Such a file counts only in a saved page that has none, or only one that came with receipts. The verdict says so and is not green. Otherwise the page says that it was not used.
 
-**Test:** `clients/typescript/tests/page.test.ts`, "a trust file among the receipts replaces none that is in use…".
+**Test:** `clients/typescript/tests/page-trust.test.ts`, "a trust file among the receipts replaces none that is in use…".
 
 **Cost:** On a served page, a trust file must be given to its own button.

@@ -8,4 +8,4 @@
 
 **Fix:** The first stays. A later one counts only for the receipts that it came with, and only if the first finds them signed by its ledger. Comparing ids is not enough, since anybody can copy one.
 
-**Test:** `clients/typescript/tests/page.test.ts`, "another ledger's receipt is called that…" and "a later receipt is checked…".
+**Test:** `clients/typescript/tests/page-trust.test.ts`, "another ledger's receipt is called that…" and "a later receipt is checked…".

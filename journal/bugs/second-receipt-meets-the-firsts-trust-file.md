@@ -8,4 +8,4 @@
 
 **Fix:** One that came with receipts gives way to the next. One that was chosen or given alone still stays.
 
-**Test:** `clients/typescript/tests/page.test.ts`, "a later receipt is checked…".
+**Test:** `clients/typescript/tests/page-trust.test.ts`, "a later receipt is checked…".

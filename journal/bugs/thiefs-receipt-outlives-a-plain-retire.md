@@ -12,4 +12,4 @@ We concluded that only a new field could help, and overlooked leaving the key ou
 
 **Fix** The published file [no longer lists a retired signing key](../trust-files.md), and older receipts have a file of their own.
 
-**Test** `crates/rootbook/tests/operations/two_histories.rs`, with today's verifier and 0.3.0's, and "a retired key passes no receipt" in `clients/typescript/tests/page.test.ts`.
+**Test** `crates/rootbook/tests/operations/two_histories.rs`, with today's verifier and 0.3.0's, and "a retired key passes no receipt" in `clients/typescript/tests/page-trust.test.ts`.
