@@ -10,7 +10,7 @@
 //!
 //! | Subject | Modules |
 //! |---|---|
-//! | The way in | `history`, `reach` |
+//! | The way in | `history`, `reach`, `search` |
 //! | A second store | `copying` |
 //! | Where things are | `spans`, `prefix`, `names` |
 //! | Their bytes | `checksum`, `front`, `versions`, `part` |
@@ -49,6 +49,7 @@ mod proving;
 mod reach;
 mod remembered;
 mod retention;
+mod search;
 mod snapshots;
 mod spans;
 mod store;
@@ -74,6 +75,7 @@ pub use past_batch::{Cell, PastBatch};
 pub use prefix::Prefix;
 pub use proving::Proven;
 pub use retention::{Command, Policy, Refusal, Term};
+pub use search::last_where;
 pub use snapshots::{Snapshot, WrittenPart};
 pub use spans::{Level, Run, SNAPSHOT_BATCHES, Span};
 pub use store::HistoryStore;

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use rootbook_client::prove::{FetchError, ProofClient, ProofServer, ProveError, Proven};
+use rootbook_client::prove::{
+    FetchError, MomentError, ProofClient, ProofServer, ProveError, Proven,
+};
 use rootbook_io::Tcp;
 use rootbook_protocol::{BatchId, BatchNumber, *};
 use rootbook_rpc::{Exposure, Limits, PublicServer, Refusal, Request, query, read_body, reply};
@@ -13,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 const LEDGER: LedgerId = LedgerId([1; 32]);
 const SECRET: Secret = Secret([2; 32]);
 const BATCH: BatchNumber = BatchNumber(7);
+const NEXT_MS: u64 = 500;
 
 fn key(seed: u8) -> SigningKey {
     SigningKey::from_seed([seed; 32])
@@ -55,6 +58,8 @@ struct Mock {
     is_early: bool,
     /// How long each proof takes.
     delay: Duration,
+    /// Changes the header after its own, and says how many auditors cosign that.
+    forge_successor: fn(&mut Header) -> u8,
 }
 
 const HONEST: Mock = Mock {
@@ -67,6 +72,7 @@ const HONEST: Mock = Mock {
     cosigners: 3,
     is_early: false,
     delay: Duration::ZERO,
+    forge_successor: |_| 3,
 };
 
 /// One address, whose calls go to each of `mocks` in turn.
@@ -114,6 +120,10 @@ impl Mock {
                 std::cmp::Ordering::Greater => Err(Refusal::not_found("not here yet")),
             };
         }
+        if request.uri().path().starts_with("/v1/moments/") {
+            let next = Box::new(self.successor(&attested.header.header));
+            return Ok(serde_json::to_vec(&Moment::Settled { next }).unwrap());
+        }
         if !self.has_checks {
             return Err(Refusal::no_route());
         }
@@ -124,6 +134,24 @@ impl Mock {
         let proof = Proof::join(&[(asked.path(), walk)]);
         let answer = ProofAnswer { batch: self.batch, root, stale: self.stale, balances, proof };
         Ok(AttestedAnswer { answer, attested }.encode())
+    }
+
+    /// It gives this for any time.
+    fn successor(self, header: &Header) -> Attested {
+        let mut next = Header {
+            batch: header.batch + 1,
+            id: BatchId(header.id.0 + 1),
+            time_ms: NEXT_MS,
+            previous: header.hash(),
+            pre_root: header.post_root,
+            ..*header
+        };
+        let cosigners = (self.forge_successor)(&mut next);
+        let cosign = |seed| {
+            Cosignature::new(&next, form_of(seed), next.slicing.all(), BatchNumber(0), &key(seed))
+        };
+        let cosignatures = (1..=cosigners).map(cosign).collect();
+        Attested { header: next.sign(&key(0)), handovers: Vec::new(), cosignatures }
     }
 
     fn attested(self, post_root: Root, cosigners: u8) -> Attested {
@@ -282,4 +310,27 @@ async fn a_server_that_knows_no_checks_is_told_from_one_that_lacks_the_batch() {
         let error = prove(client.with_patience(Duration::ZERO), "BTC", batch).await.unwrap_err();
         assert!(error.to_string().contains(words), "{error}");
     }
+}
+
+#[tokio::test]
+async fn a_batch_passes_for_a_time_only_if_its_cosigned_successor_closed_then_or_later() {
+    let credential = Credential::issue(LEDGER, &SECRET, account(), &key(0));
+    let prove_at = async |mock: Mock, time_ms| {
+        let client = ProofClient::new(vec![mock.start().await], trust());
+        let assets = ["BTC".parse().unwrap()];
+        client.prove_all_at(&credential, &assets, time_ms).await
+    };
+    for time_ms in [1, NEXT_MS] {
+        assert_eq!(prove_at(HONEST, time_ms).await.unwrap().0.receipt.batch, BATCH);
+    }
+    let unlink = |next: &mut Header| {
+        next.previous = HeaderHash::ZERO;
+        3
+    };
+    let of_a_fork = Mock { forge_successor: unlink, ..HONEST };
+    for (mock, time_ms) in [(HONEST, 0), (HONEST, NEXT_MS + 1), (of_a_fork, 1)] {
+        assert!(matches!(prove_at(mock, time_ms).await, Err(MomentError::OtherBatch)));
+    }
+    let uncosigned = prove_at(Mock { forge_successor: |_| 1, ..HONEST }, 1).await;
+    assert!(matches!(uncosigned, Err(MomentError::Prove(ProveError::NotCosigned { .. }))));
 }

@@ -2,8 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use futures::future::try_join_all;
-use rootbook_archive::{Document, HistoryError};
+use rootbook_archive::{Document, HistoryError, last_where};
 use rootbook_client::status::{furthest, status};
 use rootbook_feed::{FeedError, MAX_HEADERS};
 use rootbook_protocol::{BatchNumber, Encoded, Header, Keyring, SignedHeader};
@@ -11,38 +10,6 @@ use rootbook_rpc::newest::{PATIENCE, newest};
 
 use crate::error::PastError;
 use crate::past::{Past, Source};
-
-/// A search asks about this many batches in each round trip.
-const PROBES: u64 = 7;
-
-/// The last header before batch `end` that `holds`, which is true up to some batch only. `first_from`
-/// gives the first header that there is from a batch on.
-pub(crate) async fn last_where<F>(
-    mut end: BatchNumber,
-    first_from: impl Fn(BatchNumber) -> F,
-    holds: impl Fn(&Header) -> bool,
-) -> Result<Option<SignedHeader>, PastError>
-where
-    F: Future<Output = Result<SignedHeader, PastError>>,
-{
-    let mut first = BatchNumber::GENESIS;
-    let mut last_found = None;
-    while first < end {
-        let place = |probe| first + (end - first) * probe / (PROBES + 1);
-        let mut places = Vec::from_iter((1..=PROBES).map(place));
-        places.dedup();
-        let found = try_join_all(places.iter().copied().map(&first_from)).await?;
-        for (place, signed) in places.into_iter().zip(found) {
-            if signed.header.batch >= end || !holds(&signed.header) {
-                end = place;
-                break;
-            }
-            first = signed.header.batch + 1;
-            last_found = Some(signed);
-        }
-    }
-    Ok(last_found)
-}
 
 impl Past {
     /// The ledger's newest batch, or offline the last that the store has.

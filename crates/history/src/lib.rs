@@ -13,3 +13,4 @@ mod vouching;
 pub use error::PastError;
 pub use past::Past;
 pub use rebuild::{Entry, Rebuild, Sink};
+pub use search::require_possible_time;

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
+use rootbook_archive::last_where;
 use rootbook_protocol::{BatchId, BatchNumber, Header, SignedHeader};
 use tokio::time::{Instant, sleep};
 
 use crate::error::PastError;
-use crate::headers::last_where;
 use crate::past::{Past, Source};
 
 /// Time enough for a batch that has closed to be published, even across a change of leader.
@@ -14,6 +14,14 @@ const PUBLISHING: Duration = Duration::from_secs(2);
 const BACKLOG_PATIENCE: Duration = Duration::from_secs(60);
 /// How far a header's time may be ahead of the caller's clock.
 const MOST_SKEW_MS: u64 = 60_000;
+
+/// Only the next header's time shows that it came too late, so that must be a possible one.
+pub fn require_possible_time(next: &Header, now_ms: u64) -> Result<(), PastError> {
+    if next.time_ms.saturating_sub(now_ms) > MOST_SKEW_MS {
+        return Err(PastError::Misdated { batch: next.batch });
+    }
+    Ok(())
+}
 
 impl Past {
     /// The batch that the exchange gave this id.
@@ -57,10 +65,7 @@ impl Past {
         let next = self.first_that_fails(found, is_before).await?;
         let found =
             found.ok_or_else(|| PastError::NoSuchBatch("closed before that time".into()))?;
-        // Only the next header's time shows that it came too late, so that must be a possible one.
-        if next.time_ms.saturating_sub(now_ms) > MOST_SKEW_MS {
-            return Err(PastError::Misdated { batch: next.batch });
-        }
+        require_possible_time(&next, now_ms)?;
         Ok((found, true))
     }
 

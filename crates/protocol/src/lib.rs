@@ -8,7 +8,7 @@
 //! | From a balance to the root | `codec`, `amount`, `entry`, `tree`, `proof` |
 //! | What the ledger signs | `numbers`, `keys`, `slicing`, `header` |
 //! | Whose signatures count | `keyring`, `cosignature`, `requirement`, `trust` |
-//! | What a user checks | `answer`, `certificate`, `receipt`, `joint_receipt` |
+//! | What a user checks | `answer`, `certificate`, `receipt`, `joint_receipt`, `moment` |
 //! | An account over a period | `changes`, `list_signature`, `account_statement` |
 //! | What an auditor replays | `assets`, `delta`, `totals`, `published`, `frame` |
 //! | What it shows when the ledger is wrong | `witness`, `dispute`, `evidence` |
@@ -34,6 +34,7 @@ mod keyring;
 mod keys;
 mod liabilities;
 mod list_signature;
+mod moment;
 mod numbers;
 mod proof;
 mod published;
@@ -68,6 +69,7 @@ pub use keys::{KeyId, PublicKey, Signature, SigningKey};
 pub use liabilities::{Endorsement, Liabilities, OpenedSlice, Opening, Owed};
 pub use liabilities::{TotalsError, TotalsStatement};
 pub use list_signature::{ListSignature, Mandate, Signer};
+pub use moment::{Dated, Moment};
 pub use numbers::{BatchId, BatchNumber};
 pub use proof::{PathProof, Proof, ProofError};
 pub use published::{Published, SliceSummary, TopTree};

@@ -1,6 +1,7 @@
 //! Fetches a proof and its cosignatures, and hands over a receipt only once it verifies.
 
 mod address;
+mod moment;
 mod server;
 
 use std::time::Duration;
@@ -14,6 +15,7 @@ use rootbook_rpc::CallError;
 use tokio::time::Instant;
 
 pub use address::{is_loopback, require_private};
+pub use moment::MomentError;
 pub use server::{FetchError, ProofServer};
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(5);

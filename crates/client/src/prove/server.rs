@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rootbook_io::Network;
 use rootbook_protocol::{
-    Attested, AttestedAnswer, BatchNumber, Encoded, ProofAnswer, ProofRequest,
+    Attested, AttestedAnswer, BatchNumber, Encoded, Moment, ProofAnswer, ProofRequest,
 };
 use rootbook_rpc::{Call, CallError, Peer, StatusCode, header, reply};
 
@@ -18,6 +18,8 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(3);
 const LONGEST_PROOF: Duration = Duration::from_secs(600);
 const NO_CHECKS: &str =
     "it has no POST /v1/checks, so it is older than this program, or not a proof server";
+const NO_MOMENTS: &str =
+    "it has no GET /v1/moments, so it is older than this program, or not a proof server";
 
 /// One proof server. Cheap to clone; clones share kept-alive connections, one for each call at once.
 #[derive(Clone)]
@@ -136,6 +138,25 @@ impl ProofServer {
         cosigners: usize,
         wait: Duration,
     ) -> Result<AttestedAnswer, FetchError> {
+        let patient = self.clone().with_timeout(LONGEST_PROOF);
+        self.while_alive(patient.fetch_attested(request, cosigners, wait)).await
+    }
+
+    /// Which batch was in force at a time. The server waits up to `wait` for the cosignatures that
+    /// its own trust file demands.
+    pub async fn moment(&self, time_ms: u64, wait: Duration) -> Result<Moment, FetchError> {
+        let path = format!("/v1/moments/{time_ms}?wait_ms={}", wait.as_millis());
+        let call = async { Ok(self.peer.get(&path).timeout(LONGEST_PROOF).json().await?) };
+        match self.while_alive(call).await {
+            Err(FetchError::NotYet(_)) => Err(FetchError::Unavailable(NO_MOMENTS.into())),
+            answer => answer,
+        }
+    }
+
+    async fn while_alive<T>(
+        &self,
+        call: impl Future<Output = Result<T, FetchError>>,
+    ) -> Result<T, FetchError> {
         let silence = async {
             loop {
                 match self.peer.get("/healthz").timeout(self.timeout).send_unchecked().await {
@@ -144,10 +165,9 @@ impl ProofServer {
                 }
             }
         };
-        let patient = self.clone().with_timeout(LONGEST_PROOF);
         tokio::select! {
             biased;
-            answer = patient.fetch_attested(request, cosigners, wait) => answer,
+            answer = call => answer,
             error = silence => Err(error.into()),
         }
     }

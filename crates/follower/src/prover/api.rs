@@ -10,14 +10,15 @@ use rootbook_rpc::header::{self, HeaderName, HeaderValue};
 use rootbook_rpc::{Method, Refusal, Request, Response, StatusCode};
 use rootbook_rpc::{declared_bytes, parse, query, read_body, reply};
 use serde::Serialize;
+use serde_json::json;
 use tokio::time::{Instant, timeout_at};
 
 use crate::prover::attesting::{Age, Wait, Wanted, attest};
 use crate::prover::freshness::{ALLOWED_LAG, Freshness};
 use crate::prover::gate::OwnedPass;
-use crate::prover::page;
 use crate::prover::routing::{self, Leeway};
 use crate::prover::server::{Prover, catching_up};
+use crate::prover::{moments, page};
 
 /// Room for the most tags as indented JSON.
 const BODY_LIMIT_BYTES: usize = 128 * 1024;
@@ -46,6 +47,12 @@ pub async fn handle(prover: &Prover, request: Request) -> Result<Response, Refus
         (&Method::OPTIONS, _) => readiness(prover).map(|()| reply::empty()),
         (&Method::GET, path) if let Some(batch) = path.strip_prefix("/v1/roots/") => {
             Box::pin(root(prover, batch, &request)).await
+        }
+        (&Method::GET, path) if let Some(time_ms) = path.strip_prefix("/v1/moments/") => {
+            Box::pin(moments::answer(prover, time_ms, &request)).await
+        }
+        (&Method::GET, path) if let Some(count) = path.strip_prefix("/v1/assets/") => {
+            assets(prover, count, &request)
         }
         _ => Err(Refusal::no_route()),
     };
@@ -238,6 +245,19 @@ async fn header_by(
         }
         found => found,
     }
+}
+
+/// The asset list as it was when it had `count` names. A long one is a large answer.
+fn assets(prover: &Prover, count: &str, request: &Request) -> Result<Response, Refusal> {
+    prover.require_caught_up()?;
+    let _pass = prover.large_past_requests.enter_owned()?;
+    let list = prover.newest()?.assets().prefix(parse(count, "the count")?);
+    let list = list.ok_or_else(|| Refusal::not_found("this server knows fewer assets"))?;
+    let (content_type, bytes) = match Format::named_by(request, header::ACCEPT) {
+        Format::Binary => (reply::BINARY, list.encode()),
+        Format::Json => (reply::JSON, json!({ "assets": list.names() }).to_string().into_bytes()),
+    };
+    Ok(reply::typed(content_type, Bytes::from_owner(Counted { bytes, _pass })))
 }
 
 async fn holds(prover: &Prover) -> Result<Response, Refusal> {

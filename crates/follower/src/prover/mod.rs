@@ -22,6 +22,7 @@ mod gate;
 mod handovers;
 mod members;
 mod meters;
+mod moments;
 mod page;
 mod past;
 mod proving;

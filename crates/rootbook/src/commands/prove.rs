@@ -14,7 +14,7 @@ use rootbook_protocol::{Account, Asset, Credential, ReceiptError};
 use serde_json::Value;
 
 use super::earlier_trust::mention_earlier_trust;
-use super::past::{AuditorFlags, BatchFlags};
+use super::past::{AuditorFlags, BatchFlags, prove_at};
 use super::verify::in_words;
 use crate::input::read_text;
 use crate::output::{Output, note};
@@ -109,10 +109,13 @@ impl Prove {
                     })?,
                 }
             }
+            Some(client) if let Some(at) = self.when.at.filter(|_| self.names_a_server()) => {
+                prove_at(client, &credential, &self.assets, at).await?
+            }
             _ => {
                 ensure!(
                     client.is_none() || self.cluster.is_some(),
-                    "--at and --id search the history, which takes -c DIR"
+                    "--id searches the history, which takes -c DIR"
                 );
                 let asker = self.own.asker(self.cluster.as_deref()).await?;
                 self.when.prove(asker, (client.as_ref(), &trust), &credential, &self.assets).await?
@@ -143,8 +146,12 @@ impl Prove {
     }
 
     /// Whoever names a proof server wants that server's answer.
+    fn names_a_server(&self) -> bool {
+        !self.url.is_empty() || self.from.is_some()
+    }
+
     fn may_read_the_store(&self) -> bool {
-        self.when.batch.is_some() && self.url.is_empty() && self.from.is_none()
+        self.when.batch.is_some() && !self.names_a_server()
     }
 
     fn cluster(&self) -> Result<Cluster> {

@@ -9,6 +9,7 @@ mod cosignatures;
 mod headers;
 mod holds;
 mod lately;
+mod moments;
 mod snapshots;
 
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 use self::lately::Lately;
+pub use self::moments::Place;
 use crate::prover::gate::Gate;
 use crate::prover::settings::{PastSettings, Settings};
 
@@ -38,6 +40,8 @@ const OPEN_BATCHES: usize = 4;
 /// Each takes about 20 MB while it is sent.
 const SLICES_AT_ONCE: usize = 64;
 const COSIGNED_BATCHES_KEPT: usize = 256;
+/// A crowd asks about the same few, such as midnights.
+const MOMENTS_KEPT: usize = 256;
 
 #[derive(Clone)]
 pub struct Cosigned {
@@ -68,6 +72,8 @@ pub struct Past {
     /// By batch, and by the depth and number of their prefix.
     cells: Lately<(BatchNumber, usize, u64), Arc<Cell>>,
     cosignatures: Lately<BatchNumber, (Instant, Cosigned)>,
+    /// The first header from each time on.
+    moments: Lately<u64, SignedHeader>,
     rebuilt_cells: Counter,
 }
 
@@ -99,6 +105,7 @@ impl Past {
             batches: Lately::new(OPEN_BATCHES),
             cells: Lately::new(settings.past.cache_mib.saturating_mul(1 << 20)),
             cosignatures: Lately::new(COSIGNED_BATCHES_KEPT),
+            moments: Lately::new(MOMENTS_KEPT),
             rebuilt_cells: host.metrics.counter("rebuilt_cells", help),
         })
     }

@@ -50,6 +50,11 @@ pub fn balance(number: u64, batch: BatchNumber) -> Amount {
     })
 }
 
+/// Batches close in pairs, so that some times have two and most have none.
+pub fn time_ms(batch: u64) -> u64 {
+    10 + batch / 2 * 10
+}
+
 /// Gives each made-up address a free port on loopback.
 #[derive(Default)]
 pub struct FreePorts(Mutex<BTreeMap<String, u16>>);
@@ -301,7 +306,7 @@ fn batch(before: Option<&Header>, signing_key: u8, next_key: u8) -> Batch {
         ledger: LEDGER,
         batch: number,
         id: BatchId(number.0),
-        time_ms: number.0,
+        time_ms: time_ms(number.0),
         previous: before.map_or(HeaderHash::ZERO, Header::hash),
         pre_root: before.map_or(Root::ZERO, |before| before.post_root),
         post_root: TopTree::new(slicing(), table.iter().map(|summary| summary.subtree)).root(),

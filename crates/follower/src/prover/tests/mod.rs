@@ -4,6 +4,7 @@ mod checks;
 mod crowds;
 mod halting;
 mod ledger;
+mod moments;
 mod overload;
 mod past;
 mod ranges;
@@ -178,6 +179,16 @@ async fn json_and_binary_give_one_proof_for_up_to_a_thousand_tags() {
 }
 
 #[tokio::test]
+async fn the_asset_list_is_the_one_that_headers_bind() {
+    let ledger = Ledger::start().await;
+    let Running { raw, .. } = Running::start(&ledger, patient()).await;
+    let bytes = raw.get("/v1/assets/1").header(header::ACCEPT, "application/octet-stream");
+    assert_eq!(Digest::of(&bytes.bytes(1024).await.unwrap()), ledger.headers[0].assets);
+    assert_eq!(raw.get("/v1/assets/1").json::<Value>().await.unwrap(), json!({"assets": ["BTC"]}));
+    assert_eq!(raw.get("/v1/assets/2").bytes(0).await.unwrap_err().status().unwrap(), 404);
+}
+
+#[tokio::test]
 async fn bad_requests_are_refused() {
     let ledger = Ledger::start().await;
     let Running { raw, .. } = Running::start(&ledger, patient()).await;
@@ -190,6 +201,7 @@ async fn bad_requests_are_refused() {
         (json(json!(request(None, 0..3000))), 413),
         (raw.post("/v1/proofs", "RBQ1"), 400),
         (raw.get("/v1/roots/-1"), 400),
+        (raw.get("/v1/moments/noon"), 400),
         (raw.get("/v1/roots/0?wait_ms=soon"), 400),
         (raw.get("/v1/proofs"), 404),
         (raw.get("/v1/status"), 404),

@@ -1,6 +1,7 @@
 //! Questions about past batches, and the arguments that they share.
 
 mod calendar;
+mod moment;
 mod pins;
 mod rebuild;
 mod receipt;
@@ -18,10 +19,10 @@ use rootbook_protocol::{BatchId, BatchNumber, Header, Trust};
 
 pub use self::calendar::ClosedAtFlag;
 use self::calendar::{unix_ms, unix_ms_rounded_up};
+pub use self::moment::prove_at;
 pub use self::pins::{Pin, Pins, Retention, Unpin};
 pub use self::rebuild::Rebuild;
 pub use self::totals::{Totals, verify_statement};
-use crate::not_known::NotKnown;
 use crate::output::time;
 
 #[derive(Args)]
@@ -122,7 +123,7 @@ pub struct BatchFlags {
     id: Option<BatchId>,
     /// The last batch that closed before this time, such as 2027-01-01T00:00:00Z
     #[arg(long, value_name = "TIME", value_parser = calendar::parse_time)]
-    at: Option<Timestamp>,
+    pub at: Option<Timestamp>,
 }
 
 impl BatchFlags {
@@ -135,18 +136,10 @@ impl BatchFlags {
             (Some(batch), ..) => past.header(batch).await?.header,
             (_, Some(id), _) => past.with_id(id).await?,
             (.., Some(at)) => {
-                let now = Timestamp::now();
-                ensure!(*at <= now, "--at: {at} is still to come");
-                let (found, is_final) = past.before(unix_ms_rounded_up(*at), unix_ms(now)).await?;
-                let batch = found.batch;
-                ensure!(
-                    is_final,
-                    NotKnown(format!(
-                        "no batch has closed at or after {at} yet, so one that is still in a spool \
-                         may belong before it. Ask again after the next batch, or name the newest \
-                         with --batch {batch}"
-                    ))
-                );
+                moment::require_past(*at)?;
+                let now_ms = unix_ms(Timestamp::now());
+                let (found, is_final) = past.before(unix_ms_rounded_up(*at), now_ms).await?;
+                ensure!(is_final, moment::unsettled(*at, found.batch));
                 found
             }
             _ => past.newest().await?,
