@@ -1,6 +1,6 @@
 # `anchor found --lost` takes an outage for a loss
 
-**Status:** fixed, unless the anchor is silent for over 15 s
+**Status:** fixed
 
 **Found by** a model that read the code.
 
@@ -8,7 +8,9 @@
 
 **Cause** Any error counted as the loss that the operator had spoken of.
 
-**Fix** An anchor that cannot be reached is asked for 15 s. An old store that cannot be read is left behind only if the anchor cannot be read either, and otherwise the command refuses.
-A place that is gone looks like a long outage, so there the operator's word stands.
+**Fix** A place that is silent or denies access is given up only if the operator names it with `--gone`. The anchor and the store are judged apart, and before anything is written.
+A folder that is missing from the cluster folder itself needs no name, since that is an answer.
 
-**Test** `a_short_outage_is_not_taken_for_a_loss` and `a_silent_store_is_given_up_only_with_an_anchor_that_is_silent_too` in `crates/rootbook/tests/operations/lost_history.rs`.
+**What failed** The first fix asked for 15 s, and then let `--lost` stand for both places. An outage can last longer, and wrong keys were not waited for at all.
+
+**Test** `a_short_outage_is_not_taken_for_a_loss` and `a_place_that_cannot_be_read_is_given_up_only_by_name` in `crates/rootbook/tests/operations/lost_history.rs`.

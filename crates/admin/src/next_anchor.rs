@@ -1,24 +1,25 @@
 //! Replaces a ledger's anchor, to move it with the history or because either is lost.
 
+use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join;
 use rootbook_archive::{Copier, History, HistoryError};
 use rootbook_client::status::status;
 use rootbook_io::reached;
 use rootbook_ledger::{AnchorError, Content, Generation, Past, Slot, Tip};
-use rootbook_objects::{StoreError, StoreErrorKind};
+use rootbook_objects::{Location, StoreError, StoreErrorKind};
 use rootbook_protocol::BatchNumber;
 use rootbook_rpc::Role;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Cluster;
-use crate::store::{Anchoring, Places, StoreFlags, StoreSection};
+use crate::store::{Anchoring, Places, StoreFlags, StoreSection, seen_from};
 use crate::upgrade::if_founded;
+use crate::{Cluster, files};
 
-/// Short, since a place that is gone for good costs all of it, while the ledger is stopped.
-const SILENCE_BEFORE_LOSS: Duration = Duration::from_secs(15);
+/// How long a place that is said to be lost may take to show that it is not. Silence proves nothing.
+const TIME_TO_ANSWER: Duration = Duration::from_secs(15);
 const PAUSE: Duration = Duration::from_millis(500);
 
 /// What the operator says of the anchor that is replaced.
@@ -30,21 +31,23 @@ pub enum OldAnchor {
     Lacking(u64),
 }
 
-/// What the anchor that is replaced turned out to be.
+/// What the store that the cluster folder names turned out to be.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Seen {
-    /// It was closed before, and is not said to be lost.
-    Moved,
-    Answering,
-    Silent,
+enum OldStore {
+    InReach,
+    /// Its anchor was closed before, and is not said to be lost.
+    Left,
+    Gone,
 }
 
 impl Cluster {
-    /// After a kill or a failure, call it again.
+    /// After a kill or a failure, call it again. A place that cannot be read is given up only if the
+    /// operator has named it in `gone`.
     pub async fn found_next_anchor(
         &self,
         flags: &StoreFlags,
         said: OldAnchor,
+        gone: &[Location],
     ) -> Result<Anchoring> {
         let _alone = self.lock()?;
         // One that is only out of reach can release nothing without the old anchor.
@@ -61,19 +64,30 @@ impl Cluster {
         let places = flags.places(&base, Some(old.places()))?;
         let last = self.awaited_last_slot(&old, tip, said).await?;
         let last = last.and_then(|last| reaching(last, followed));
-        let is_silent = matches!(&last, Err(AnchorError::Store(error)) if shows_nothing(error));
+        let mut old_store = OldStore::InReach;
+        if said != OldAnchor::Readable {
+            if let Err(AnchorError::Store(error)) = &last
+                && shows_nothing(error)
+            {
+                let Places { store, anchor } = old.places();
+                require_gone(&anchor.unwrap_or(store), "the anchor", error, &base, gone)?;
+            }
+            old_store = self.awaited_store(&old, gone).await?;
+        }
         let is_open = last.as_ref().is_ok_and(|last| last.content != Content::Closing);
         if is_open && places == old.places() && !self.names_everywhere(&old)? {
             // A killed run founded that one.
             return self.name_everywhere(old);
         }
-        if is_open
-            && places == old.places()
-            && said == OldAnchor::Lost
-            && self.refill(self.history_of(&old)?).await?
-        {
-            // Only history was lost, so the anchor stays.
-            return self.name_everywhere(old);
+        if is_open && places == old.places() && said == OldAnchor::Lost {
+            if old_store == OldStore::Gone {
+                self.checked_store(&base, places.clone()).await?.claim_places().await?;
+            }
+            if self.refill(self.history_of(&old)?).await? {
+                // Only history was lost, so the anchor stays.
+                return self.name_everywhere(old);
+            }
+            self.require_whole_history().await.context("the anchor is not lost")?;
         }
         let last = match said {
             OldAnchor::Lacking(slot) if last.is_ok() => self.anchor_of(&old)?.last(slot).await,
@@ -98,12 +112,10 @@ impl Cluster {
 
         // A refusal up to here leaves the old anchor in use.
         let store = self.checked_store(&base, places.clone()).await?;
-        let seen = match &last {
-            Some(last) if last.content == Content::Closing => Seen::Moved,
-            _ if is_silent => Seen::Silent,
-            _ => Seen::Answering,
-        };
-        self.bring_history(&old, &places, store.history()?, said, seen).await?;
+        if last.as_ref().is_some_and(|last| last.content == Content::Closing) {
+            old_store = OldStore::Left;
+        }
+        self.bring_history(&old, &places, store.history()?, said, old_store).await?;
         let marker = match last {
             Some(last) => Some(self.hand_over(&old, last, &places).await?),
             None => None,
@@ -126,11 +138,29 @@ impl Cluster {
             match self.last_slot(old, tip).await? {
                 Err(AnchorError::Store(StoreError {
                     kind: StoreErrorKind::Unreachable, ..
-                })) if said != OldAnchor::Readable && start.elapsed() < SILENCE_BEFORE_LOSS => {
+                })) if said != OldAnchor::Readable && start.elapsed() < TIME_TO_ANSWER => {
                     sleep(PAUSE).await;
                 }
                 last => return Ok(last),
             }
+        }
+    }
+
+    /// Likewise for the store. It comes before any write, which would make a new store in place of a
+    /// volume that is not mounted.
+    async fn awaited_store(&self, old: &StoreSection, gone: &[Location]) -> Result<OldStore> {
+        let Places { store, anchor } = old.places();
+        let history = self.history_of(old)?;
+        if anchor.is_some() {
+            let _asked_again_below = timeout(TIME_TO_ANSWER, history.patient().current()).await;
+        }
+        match history.current().await {
+            Err(HistoryError::Unknown(error)) if shows_nothing(&error) => {
+                require_gone(&store, "the history", &error, &old.base(self.path()), gone)?;
+                tracing::warn!("going on without the history in `{store}`: {error}");
+                Ok(OldStore::Gone)
+            }
+            _ => Ok(OldStore::InReach),
         }
     }
 
@@ -141,16 +171,14 @@ impl Cluster {
         next: &Places,
         history: History,
         said: OldAnchor,
-        seen: Seen,
+        old_store: OldStore,
     ) -> Result<()> {
         let is_lost = said != OldAnchor::Readable;
         let from = old.places().store;
-        if from != next.store {
+        if from != next.store && old_store != OldStore::Gone {
             let found = async {
                 let source = self.history_of(old)?;
                 if is_lost {
-                    let patient = source.patient();
-                    let _asked_again_below = timeout(SILENCE_BEFORE_LOSS, patient.current()).await;
                     source.mend_policy(None).await?;
                 }
                 anyhow::Ok(if_founded(&source).await?.map(|_| source))
@@ -159,18 +187,14 @@ impl Cluster {
                 Ok(Some(source)) => {
                     let copied = Copier::new(source.patient(), history.patient()).pass().await;
                     // The ledger has gone on there, and this folder was put back.
-                    if !(seen == Seen::Moved && matches!(copied, Err(HistoryError::Behind(_)))) {
+                    if !(old_store == OldStore::Left
+                        && matches!(copied, Err(HistoryError::Behind(_))))
+                    {
                         copied.with_context(|| format!("cannot copy the history in `{from}`"))?;
                     }
                 }
-                Err(error) if !is_lost => {
+                Err(error) if !is_lost || !shows_loss(&error) => {
                     return Err(error.context(format!("cannot read `{from}`")));
-                }
-                // The operator's word covers a silent store only if the anchor went with it.
-                Err(error) if seen != Seen::Silent && !shows_loss(&error) => {
-                    bail!(
-                        "cannot read `{from}`, which may still have the history: {error:#}. Mend that, or if it is gone for good, put an empty folder or bucket in its place, and first run this without --store"
-                    );
                 }
                 Err(error) => tracing::warn!("going on without the history in `{from}`: {error:#}"),
                 Ok(None) => {}
@@ -197,6 +221,26 @@ impl Cluster {
         let own = nodes.filter(|node| matches!(node.role, Role::Relay | Role::Prover));
         Ok(own.filter_map(|node| node.batch).max().unwrap_or(BatchNumber::GENESIS))
     }
+}
+
+/// For a place that has given only `error`, and may still have `what`.
+fn require_gone(
+    place: &Location,
+    what: &str,
+    error: &StoreError,
+    base: &Path,
+    gone: &[Location],
+) -> Result<()> {
+    let is_named = gone.iter().any(|named| seen_from(base, named).is_ok_and(|it| it == *place));
+    // The cluster folder is in reach, and a volume that is not mounted would leave a name in it.
+    let is_removed = matches!(place, Location::Folder(path) if path.parent() == Some(Path::new(""))
+        && files::is_there(&base.join(path)).is_ok_and(|is_there| !is_there));
+    let place = place.under(base);
+    ensure!(
+        is_named || is_removed,
+        "cannot read `{place}`, which may still have {what}: {error}\nMend that, or if it is gone for good, add `--gone {place}`"
+    );
+    Ok(())
 }
 
 fn shows_nothing(error: &StoreError) -> bool {

@@ -43,7 +43,7 @@ impl StoreFlags {
 }
 
 /// A folder inside the cluster's moves with it, and any other stays where it is.
-fn seen_from(cluster: &Path, location: &Location) -> Result<Location> {
+pub(crate) fn seen_from(cluster: &Path, location: &Location) -> Result<Location> {
     let Location::Folder(path) = location else { return Ok(location.clone()) };
     let path = absolute(path)?;
     let inside = path.strip_prefix(absolute(cluster)?).ok();

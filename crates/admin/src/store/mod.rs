@@ -6,6 +6,7 @@ mod named;
 mod opened;
 mod section;
 
+pub(crate) use flags::seen_from;
 pub use flags::{Discreet, StoreFlags};
 pub(crate) use machines::{BUCKET_ADVICE, require_reach, store_hosts, store_users, uses_store};
 pub use named::Anchoring;

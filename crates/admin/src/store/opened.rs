@@ -77,9 +77,7 @@ impl Store {
         generation: Generation,
         past: Past<'_>,
     ) -> Result<StoreSection> {
-        for place in self.places.all() {
-            self.claim(place).await.with_context(|| cannot_use(place))?;
-        }
+        self.claim_places().await?;
         let place = self.places.of_anchor(generation)?;
         let found = async {
             place.make(&self.access).await?;
@@ -119,6 +117,13 @@ impl Store {
             objects.read(OWNER).await?.is_some(),
             "`{place}` is not this ledger's store. First run `rootbook upgrade -c DIR --ahead --store URL`, where the cluster folder is"
         );
+        Ok(())
+    }
+
+    pub async fn claim_places(&self) -> Result<()> {
+        for place in self.places.all() {
+            self.claim(place).await.with_context(|| cannot_use(place))?;
+        }
         Ok(())
     }
 

@@ -17,6 +17,7 @@ use super::notes::Notes;
 use super::old_pins::{FOR_EVER_MS, ends_ms};
 use super::pieces::Piece;
 use super::read_back::sound_ones;
+use super::refill::footing;
 use super::runs::SEND_ALL_FIRST;
 use super::source::Source;
 use super::work::{Filling, KnownBy, Whose, Work};
@@ -165,7 +166,7 @@ impl Filling {
             asset_counts: Default::default(),
             kept,
         };
-        if known_by == KnownBy::Reading {
+        if known_by == KnownBy::Reading || sound.is_some() {
             work.read_back_deltas().await?;
         }
         Ok(Some(Arc::new(work)))
@@ -251,6 +252,9 @@ impl Work {
             newest = run.last.unwrap_or(run.base);
         }
         self.require_newest_in(Some(newest))?;
+        if commands.is_empty() && self.known_by == KnownBy::Reading {
+            commands.extend(self.new_footing(newest).await?);
+        }
         let mut policy = Policy::clone(&self.kept.policy);
         commands.iter().try_for_each(|command| policy.apply(command))?;
         let now_ms = self.now_ms(newest).await?;
@@ -264,6 +268,19 @@ impl Work {
         }
         let kept = self.filling.history.release_lost_holds().await?;
         Ok(Filled { kept, newest, losses, deltas_sent: 0 })
+    }
+
+    /// If the snapshot that all later batches rest on is damaged, this writes it again, or else
+    /// writes a later one and gives the command that starts a run there. No delta is given up.
+    async fn new_footing(self: &Arc<Self>, newest: BatchNumber) -> Result<Option<Command>> {
+        if self.filling.accepts == Accepts::Nothing {
+            return Ok(None);
+        }
+        let footing = footing(&self.kept.policy);
+        let listed = listing::batches(self.objects(), Name::Batch, footing + 1..=newest).await?;
+        self.deltas.lock().extend(listed);
+        let base = self.earliest_base(&(footing..=newest)).await?;
+        Ok(base.filter(|&base| base > footing).map(|base| Command::NewRun { last: base - 1, base }))
     }
 
     /// `reached` is where the last run ends.

@@ -5,7 +5,7 @@ use rootbook_feed::ReadError;
 use rootbook_protocol::BatchNumber;
 use serde::{Deserialize, Serialize};
 
-const SHOWN: usize = 20;
+pub(super) const SHOWN: usize = 20;
 
 /// Which losses do not stop the work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

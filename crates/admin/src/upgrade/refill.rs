@@ -1,11 +1,12 @@
 //! Filling a store that has lost history from the nodes' caches, so that the ledger can go on.
 
-use anyhow::{Result, ensure};
-use rootbook_archive::{History, HistoryError, Kept, Layer, Level, Name, Run, Span};
-use rootbook_protocol::BatchNumber;
+use anyhow::{Context, Result, ensure};
+use rootbook_archive::{History, HistoryError, Kept, Layer, Level, Life, Name, Policy, Run, Span};
+use rootbook_protocol::{BatchNumber, SignedHeader};
 use rootbook_rpc::Role;
 
 use super::fill::if_founded;
+use super::losses::SHOWN;
 use super::notes::Notes;
 use super::send::SPANS_AT_ONCE;
 use super::work::KnownBy;
@@ -37,15 +38,57 @@ impl Cluster {
             return self.file_papers(&filling.fill(sources).await?).await.map(|()| true);
         };
         let sound = last_in_sound_blocks(&kept).await?;
-        let filled = filling.fill_past(sources, Some(sound), KnownBy::Name).await?;
-        Ok(was_damaged || filled.kept.edition > kept.edition || filled.deltas_sent > 0)
+        let has_footing = kept.store.has_sound_snapshot(footing(&kept.policy)).await?;
+        let known_by = if has_footing { KnownBy::Name } else { KnownBy::Reading };
+        let filled = filling.fill_past(sources, Some(sound), known_by).await?;
+        let is_changed = filled.kept.edition > kept.edition || filled.deltas_sent > 0;
+        Ok(was_damaged || !has_footing || is_changed)
+    }
+
+    /// Reads the whole store, which may be in use, and names each hole.
+    ///
+    /// No gap is committed for an old one. That would give up a whole large block for one damaged
+    /// part, and the other parts still prove their accounts.
+    pub async fn require_whole_history(&self) -> Result<()> {
+        let history = self.history()?;
+        if if_founded(&history).await?.is_none() {
+            return Ok(());
+        }
+        let keyring = self.trust()?.keyring();
+        let is_signed = |signed: &SignedHeader| keyring.check(signed).is_ok();
+        let read = history.verify(&is_signed).await;
+        let faults = read.context("not all history was read: run `rootbook check --store`")?.faults;
+        let policy = history.current().await?.policy;
+        let holes = Vec::from_iter(faults.iter().filter(|it| is_hole(it.name, &policy)));
+        ensure!(
+            holes.is_empty(),
+            "some kept batches may not be whole, since {} of the store's objects are lost or damaged:{}\nCopy them from a backup. `rootbook check --store` lists them all",
+            holes.len(),
+            String::from_iter(holes.iter().take(SHOWN).map(|hole| format!("\n  {}", hole.error)))
+        );
+        Ok(())
+    }
+}
+
+/// The batch of the last snapshot that the policy relies on. All later batches rest on it.
+pub(super) fn footing(policy: &Policy) -> BatchNumber {
+    policy.newest_run().base.max(policy.merged())
+}
+
+/// Whether batches are lost with it. A keeper makes the others again, or they only save time.
+fn is_hole(name: Name, policy: &Policy) -> bool {
+    match name {
+        Name::Manifest(Layer::Snapshot(Life::Lasting, _) | Layer::Block(Level::Large, _))
+        | Name::Assets(_) => true,
+        Name::Fronts(batch) | Name::Batch(batch) => batch <= policy.merged(),
+        _ => false,
     }
 }
 
 async fn last_in_sound_blocks(kept: &Kept) -> Result<BatchNumber> {
     let run = kept.policy.newest_run();
     let packed = kept.last_packed().await?;
-    let spans = run.spans(Level::Small, run.base.max(kept.policy.merged()) + 1..=packed);
+    let spans = run.spans(Level::Small, footing(&kept.policy) + 1..=packed);
     let jobs = spans.into_iter().map(|span| if_harmed(kept.clone(), run, span)).collect();
     let harmed = side_by_side(SPANS_AT_ONCE, jobs).await?.into_iter().flatten();
     Ok(harmed.min().map_or(packed, |first| first - 1))

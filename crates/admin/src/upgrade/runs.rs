@@ -47,7 +47,7 @@ impl Work {
         Ok(runs)
     }
 
-    async fn earliest_base(
+    pub async fn earliest_base(
         self: &Arc<Self>,
         reach: &RangeInclusive<BatchNumber>,
     ) -> Result<Option<BatchNumber>> {

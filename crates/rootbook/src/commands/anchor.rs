@@ -3,10 +3,11 @@
 use std::path::Path;
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use rootbook_admin::{Anchoring, OldAnchor, StoreFlags};
+use rootbook_admin::{Anchoring, Discreet, OldAnchor, StoreFlags};
 use rootbook_archive::{Kept, Run};
+use rootbook_objects::Location;
 use rootbook_protocol::BatchNumber;
 use serde_json::{Map, Value, json};
 
@@ -31,18 +32,21 @@ pub struct Found {
     /// The slot that a ledger node or `restore` has found missing. A shortened anchor looks sound
     #[arg(long, value_name = "SLOT", requires = "lost")]
     lacks: Option<u64>,
+    /// The old store or anchor, if it is silent or denies access and will never be read again
+    #[arg(long, value_name = "URL", requires = "lost", value_parser = Discreet)]
+    gone: Vec<Location>,
 }
 
 impl Anchor {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
-        let Self::Found(Found { cluster, places, lost, lacks }) = self;
+        let Self::Found(Found { cluster, places, lost, lacks, gone }) = self;
         let old = match lacks {
             Some(slot) => OldAnchor::Lacking(slot),
             None if lost => OldAnchor::Lost,
             None => OldAnchor::Readable,
         };
         let opened = cluster.open()?;
-        let anchoring = opened.found_next_anchor(&places, old).await?;
+        let anchoring = opened.found_next_anchor(&places, old, &gone).await?;
         let mut report = Report::default();
         report.add_history(opened.kept().await?.as_ref());
         report.add_anchor(&cluster.path, &anchoring)?;
@@ -65,7 +69,12 @@ impl Anchor {
             (true, None) => "Start the ledger nodes.",
             (true, Some(_)) => "Start the ledger nodes, and restart the relays and proof servers.",
         };
-        report.print(last_step, output)
+        let code = report.print(last_step, output)?;
+        if lost {
+            // Last, so that no ledger stays stopped while years of history are read.
+            opened.require_whole_history().await.context("the ledger can go on")?;
+        }
+        Ok(code)
     }
 }
 

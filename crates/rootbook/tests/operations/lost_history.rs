@@ -52,15 +52,29 @@ fn a_short_outage_is_not_taken_for_a_loss() {
 }
 
 #[test]
-fn a_silent_store_is_given_up_only_with_an_anchor_that_is_silent_too() {
+fn a_place_that_cannot_be_read_is_given_up_only_by_name() {
     let shell = Shell::with_cluster(&format!("{SMALL} --store first --anchor apart"));
-    fs::remove_dir_all(shell.path("apart/anchor")).unwrap();
-    fs::rename(shell.path("first"), shell.path("away")).unwrap();
-    let command = "anchor found -c c --lost --store next --json";
-    shell.run(command).fails_with("may still have the history");
+    for place in ["first", "apart"] {
+        fs::rename(shell.path(place), shell.path(&format!("{place}-away"))).unwrap();
+        // Like wrong keys, this fails at once, where silence is waited for.
+        shell.write(place, "not a folder");
+    }
+    let command = "anchor found -c c --lost --store next";
+    shell.run(command).fails_with("may still have the anchor");
+    shell.run(&format!("{command} --gone first")).fails_with("may still have the anchor");
+    shell.run(&format!("{command} --gone apart")).fails_with("may still have the history");
+    assert!(!shell.path("next").exists());
+    let said = shell.run(&format!("{command} --gone apart --gone first --json")).json(0);
+    assert_eq!(said["generation"], 2);
+}
 
-    fs::remove_dir_all(shell.path("apart")).unwrap();
-    assert_eq!(shell.run(command).json(0)["generation"], 2);
+#[test]
+fn no_store_is_made_in_place_of_a_volume_that_is_not_mounted() {
+    let shell = Shell::with_cluster(SMALL);
+    fs::rename(shell.path("c/store"), shell.path("away")).unwrap();
+    fs::create_dir(shell.path("c/store")).unwrap();
+    shell.run("anchor found -c c --lost").fails_with("--gone c/store");
+    assert_eq!(fs::read_dir(shell.path("c/store")).unwrap().count(), 0);
 }
 
 fn with_small_caches() -> Site {
@@ -127,11 +141,7 @@ fn a_hole_that_no_disk_can_fill_becomes_a_gap_until_a_backup_fills_it() {
     assert_eq!((&said["runs"][0], &said["generation"]), (&json!({"from": 0, "to": 1}), &json!(1)));
     site.nodes().iter().for_each(|name| site.start(name));
     assert_stores_the_next(&site);
-    let history = Cluster::open(&site.shell.path("c")).unwrap().history().unwrap();
-    eventually("the keeper gets past the gap", || {
-        let policy = Runtime::new().unwrap().block_on(history.current()).unwrap().policy;
-        policy.merged() == policy.newest_run().base
-    });
+    wait_until_merged_past_the_gap(&site);
     // Nothing could make its snapshot, so the floor would never pass it.
     let pinned = || site.shell.run("pins -c c --json").json(0)["pins"][0]["batch"].clone();
     assert_eq!(pinned(), json!(null));
@@ -139,6 +149,45 @@ fn a_hole_that_no_disk_can_fill_becomes_a_gap_until_a_backup_fills_it() {
     site.shell.run("backup -c c b").fails_with("b is left as it is");
     assert_restore_brings_back_every_batch(&site);
     assert_eq!(pinned(), 2);
+}
+
+#[test]
+fn a_lost_snapshot_is_replaced_from_the_disks() {
+    let site = with_small_caches();
+    pay_until_forgotten(&site, &LEDGERS, 2);
+    site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    site.shell.write("c/store/kept/snapshots/000000/000/000/part-000000", "damaged");
+
+    site.shell.run("anchor found -c c --lost").fails_with("kept/snapshots/000000/000/000");
+    site.nodes().iter().for_each(|name| site.start(name));
+    assert_stores_the_next(&site);
+}
+
+#[test]
+fn a_hole_in_a_large_block_is_named() {
+    let site = with_small_caches();
+    let shell = &site.shell;
+    let stop = || site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    pay_until_forgotten(&site, &LEDGERS, 3);
+    stop();
+    // A gap ends a large block early.
+    fs::remove_file(shell.path("c/store/recent/batches/000000/000/003")).unwrap();
+    shell.run("anchor found -c c --lost").succeeds();
+    site.nodes().iter().for_each(|name| site.start(name));
+    assert_stores_the_next(&site);
+    wait_until_merged_past_the_gap(&site);
+    stop();
+
+    shell.write("c/store/kept/blocks/000000/000/001/part-000000", "damaged");
+    shell.run("anchor found -c c --lost").fails_with("kept/blocks/000000/000/001");
+}
+
+fn wait_until_merged_past_the_gap(site: &Site) {
+    let history = Cluster::open(&site.shell.path("c")).unwrap().history().unwrap();
+    eventually("the keeper gets past the gap", || {
+        let policy = Runtime::new().unwrap().block_on(history.current()).unwrap().policy;
+        policy.merged() == policy.newest_run().base
+    });
 }
 
 #[test]

@@ -36,7 +36,7 @@ impl Operator<'_> {
     /// `--lost` is given only if the command asks for it, and the anchor did come to harm.
     pub async fn found_anchor(&mut self) -> Result<()> {
         let harms = self.notebook().harms_to_anchor;
-        match self.cluster.found_next_anchor(&StoreFlags::default(), OldAnchor::Readable).await {
+        match self.cluster.found_next_anchor(&StoreFlags::default(), OldAnchor::Readable, &[]).await {
             Err(refusal) if harms > 0 && format!("{refusal:#}").contains("--lost") => {
                 self.give_up_anchor(OldAnchor::Lost).await?;
             }
@@ -60,7 +60,7 @@ impl Operator<'_> {
         if !self.world.store.with_wounds(|wounds, place| wounds.unmended(place)).is_empty() {
             self.world.store.note_history_lost();
         }
-        self.copy_out(&self.cluster.found_next_anchor(&StoreFlags::default(), said).await?)
+        self.copy_out(&self.cluster.found_next_anchor(&StoreFlags::default(), said, &[]).await?)
     }
 
     /// The command leaves out a node that a roster which was put back does not list.
@@ -83,7 +83,7 @@ impl Operator<'_> {
         let servers = [self.nodes(Role::Ledger), self.nodes(Role::Worker)].concat();
         let folders = Vec::from_iter(servers.iter().map(|server| server.folder()));
         upgrade_nodes(self.cluster.platform(), &folders, None, &ahead).await?;
-        match self.cluster.found_next_anchor(&StoreFlags::default(), OldAnchor::Lost).await {
+        match self.cluster.found_next_anchor(&StoreFlags::default(), OldAnchor::Lost, &[]).await {
             Err(refusal) if refusal.to_string().contains("is not lost") => Ok(()),
             refilled => refilled.map(drop),
         }
