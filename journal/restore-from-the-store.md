@@ -28,12 +28,10 @@ way, by reading its disk. `restore` does that when all of these hold:
 - Every server's address is this machine's, and refuses connections.
 - The follower's own folder is here, with its key. Other firms' auditors must still answer or be named.
 
-A header on such a disk counts as a witness's, and a relay's deltas are used. A disk with no data has nothing to say, and the new nodes are told not to wait for it either.
-With an anchor that replaces a lost one, nothing shows how old a backup is, so such disks must be named.
+A header on such a disk counts as a witness's, and a relay's deltas are used. A disk with no data must be named with `--absent`, unless [`exchange/seen` vouches for the store](bugs/emptied-followers-let-an-old-store-fork.md).
+The new nodes are then told not to wait for it either. With an anchor that replaces a lost one, nothing shows how old a backup is, so such disks must always be named.
 
-**It assumes** that each of those followers kept its data in `DIR/NAME/data`, and did not run from a copy of its folder or with `--data`. It also assumes that the store did not go back
-*while* every disk and `exchange/seen` were lost or went back too. If the store went back and the later headers are only elsewhere, such as in users' receipts, the history forks.
-`--absent` gave no more protection there, since the operator could not know either. `--headers` takes a receipt.
+**It assumes** that each of those followers kept its data in `DIR/NAME/data`, and did not run from a copy of its folder or with `--data`.
 
 ## A backup is a copy of the store
 

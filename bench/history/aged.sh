@@ -63,7 +63,7 @@ genesis_s=$(($(date +%s) - batches / 2 - 60))
 timed "history" "$long_life" "$c" "$batches"
 cat "$folder/out"
 rm -r "$c/ledger-1/data"
-timed "restore" "$rootbook" restore -c "$c"
+timed "restore" "$rootbook" restore -c "$c" --absent relay-1,prover-1
 timed "first start of all" start ledger-1 relay-1 prover-1
 timed "100 batches" submit 100
 timed "status" "$rootbook" status -c "$c"

@@ -25,6 +25,7 @@ use super::Backup;
 use super::anchored::{AnchoredBatches, last_slot};
 use super::chain::Chain;
 use super::install::{NewLedger, Start};
+use super::machine::seen_vouches_for;
 use super::old_disks::{OldLogs, salvage_archive};
 use super::place::{Held, Place};
 use super::redo::Redo;
@@ -370,10 +371,13 @@ impl Restore<'_> {
             }
             Round::Trial => "Start what is down",
         };
+        // That takes an anchor that has followed the ledger, and a sign that it has not gone back.
+        let excuses_emptied = !anchored.is_new
+            && seen_vouches_for(self.cluster, anchored.newest().unwrap_or(newest).max(newest))?;
         loop {
             let mut witnesses = self.gather(newest).await?;
-            if anchored.is_new {
-                // Only an anchor that has followed the ledger can make up for them.
+            let is_worth_waiting = !witnesses.awaited.is_nobody();
+            if !excuses_emptied {
                 witnesses.awaited.0.append(&mut witnesses.emptied.0);
             }
             if anchored.is_all
@@ -389,7 +393,7 @@ impl Restore<'_> {
             }
             reached!("restore: waits for witnesses");
             ensure!(
-                retry.again().await,
+                is_worth_waiting && retry.again().await,
                 "{}. Any of them may have held a later header. {advice}, and run this again. Name those that are gone for good with --absent. A revoked auditor is one, since it cannot answer. If none of them has a later header, add --absent {}{}",
                 witnesses.awaited,
                 Vec::from_iter(witnesses.awaited.0.keys().cloned()).join(","),

@@ -37,6 +37,10 @@ impl ClusterFolder {
         SeenKeeper::new(self.clone()).newest()
     }
 
+    pub fn seen_path(&self) -> PathBuf {
+        self.folder(EXCHANGE).file(SEEN)
+    }
+
     /// Keeps `signed` for [`Self::seen`], unless that is as new.
     pub fn keep_seen(&self, signed: SignedHeader) -> Result<()> {
         SeenKeeper::new(self.clone()).keep(signed)

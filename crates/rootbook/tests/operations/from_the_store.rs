@@ -112,15 +112,56 @@ fn on_a_stopped_machine_each_followers_disk_shows_that_the_store_went_back() {
     site.put_store_back();
     fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
     followers.iter().for_each(|name| site.rename(&format!("c/{name}/data"), name));
+    let restore = format!("restore -c c --absent {}", followers.join(","));
     for name in &followers[1..] {
         site.rename(name, &format!("c/{name}/data"));
-        site.shell.run("restore -c c").fails_with(&format!("{name} knows of batch 2"));
+        site.shell.run(&restore).fails_with(&format!("{name} knows of batch 2"));
         site.rename(&format!("c/{name}/data"), name);
     }
     site.rename("relay-1", "c/relay-1/data");
-    assert_eq!(site.shell.run("restore -c c --json").json(0)["batch"], 2);
+    assert_eq!(site.shell.run("restore -c c --absent auditor-1 --json").json(0)["batch"], 2);
+    site.rename("auditor-1", "c/auditor-1/data");
     site.nodes().iter().for_each(|name| site.start(name));
     site.assert_sound();
+}
+
+/// Each of these once restored to batch 6 unasked, and batch 7 then got a second header.
+#[test]
+fn emptied_disks_must_be_named_unless_seen_shows_that_the_store_is_current() {
+    let site = Site::running(SMALL);
+    let shell = &site.shell;
+    site.pay(1);
+    let early_seen = shell.read("c/exchange/seen");
+    stream(&site, 2..=6);
+    site.wait_until_level();
+    site.wait_until_stored();
+    site.stop("prover-1", Signal::TERM);
+    site.snapshot_store();
+    tool(&site, "cp", &["-a", "c/exchange", "old-exchange"]);
+    site.pay(1);
+    site.wait_until_level();
+    wipe(&site, &["ledger-1", "ledger-2", "ledger-3", "relay-1", "auditor-1"]);
+    site.put_store_back();
+    let asks_for = |names: &str| {
+        shell.run("restore -c c --timeout 1").fails_with(&format!("add --absent {names}"));
+    };
+
+    // A follower that had stopped early is level with the old store.
+    fs::remove_file(shell.path("c/exchange/seen")).unwrap();
+    asks_for("auditor-1");
+    fs::remove_dir_all(shell.path("c/prover-1/data")).unwrap();
+    asks_for("auditor-1,prover-1,relay-1");
+
+    // The exchange went on from another copy of its folder.
+    shell.write("c/exchange/seen", early_seen);
+    asks_for("auditor-1");
+
+    // Its folder was put back with the store.
+    for flag in ["-a", "-R"] {
+        fs::remove_dir_all(shell.path("c/exchange")).unwrap();
+        tool(&site, "cp", &[flag, "old-exchange", "c/exchange"]);
+        asks_for("auditor-1");
+    }
 }
 
 /// The new anchor knows of no batch, so nothing shows how old the backup is.
