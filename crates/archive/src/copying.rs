@@ -395,7 +395,7 @@ impl Pass<'_> {
     async fn listed(&self, since: BatchNumber) -> Result<(), HistoryError> {
         let samples = Name::in_each_folder(since.round_down(Name::HEADER_BATCHES));
         for sample in samples.chain([Name::Assets(0)]).collect::<Vec<_>>() {
-            let mut after = match sample {
+            let mut after = match sample.subject() {
                 Name::Cells(_)
                 | Name::Headers(_)
                 | Name::Document(Document::Cosignatures | Document::Coverage, ..) => {
@@ -518,7 +518,12 @@ impl Pass<'_> {
             Name::Headers(first) => {
                 self.to.put_headers(&self.source.claimed_headers(first).await?).await?;
             }
-            Name::Document(..) => _ = self.to.put(name, from.document(name).await?).await?,
+            Name::Document(..) => self.to.put_traced(name, from.document(name).await?).await?,
+            Name::Trace(traced) => {
+                // Its subject may be newer than the listing of those. If it is lost, the copy must know.
+                Box::pin(self.offer_if_lacking(traced.subject(), Need::Optional)).await?;
+                from.copy_trace(traced, &self.to).await?;
+            }
             Name::Policy(number) => self.history.copy_edition(number, &self.to).await?,
             Name::Assets(_) => {
                 _ = self.bytes(name, 0, |it| AssetList::decode(it).map(drop)).await?

@@ -2,7 +2,7 @@
 //!
 //! A copy is stored now and then, so that nobody reads years of packs to find an auditor's gaps. It
 //! decides which cosignatures are asked for again, and can be made anew from the packs. An old one is
-//! also the only sign of a pack that is lost.
+//! also the only sign of a pack that was lost before it had a trace.
 //!
 //! ```text
 //! an object = "RBCV" ‖ version (1 byte) ‖ u64 known from ‖ runs
@@ -67,6 +67,10 @@ impl FromIterator<CosignedRun> for Coverage {
 }
 
 impl Coverage {
+    pub(crate) fn of(cosignatures: &[Cosignature]) -> Self {
+        cosignatures.iter().map(|one| (Cosigner::of(one), one.batch..=one.batch)).collect()
+    }
+
     pub fn unknown() -> Self {
         Self { known_from: BatchNumber::MAX, auditors: BTreeMap::new() }
     }
@@ -167,7 +171,7 @@ impl Coverage {
         })
     }
 
-    fn encode(&self) -> Vec<u8> {
+    pub(crate) fn encode(&self) -> Vec<u8> {
         let mut out = [PREAMBLE, &self.known_from.to_be_bytes()].concat();
         for (Cosigner { auditor, form, slices }, first, last) in self.all_runs() {
             out.extend(auditor.0);
@@ -177,7 +181,7 @@ impl Coverage {
         out
     }
 
-    fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(bytes);
         ensure(reader.take(PREAMBLE.len())? == PREAMBLE, "a later release wrote it")?;
         let mut coverage = Self { known_from: BatchNumber(reader.u64()?), ..Self::default() };

@@ -5,7 +5,7 @@ use futures::future::try_join_all;
 use rootbook_protocol::{BatchNumber, Digest};
 
 use crate::error::HistoryError;
-use crate::names::{Document, Name};
+use crate::names::{Document, Name, Traced};
 use crate::store::HistoryStore;
 
 fn name(kind: Document, batch: BatchNumber, digest: Digest) -> Name {
@@ -20,7 +20,12 @@ impl HistoryStore {
         batch: BatchNumber,
         bytes: Bytes,
     ) -> Result<(), HistoryError> {
-        self.put(name(kind, batch, Digest::of(&bytes)), bytes).await.map(drop)
+        self.put_traced(name(kind, batch, Digest::of(&bytes)), bytes).await
+    }
+
+    pub(crate) async fn put_traced(&self, name: Name, bytes: Bytes) -> Result<(), HistoryError> {
+        self.put(name, bytes.clone()).await?;
+        self.put_trace(name, bytes).await
     }
 
     /// Keeps a roster or trust file that was in force at `batch`. It adds nothing if the store
@@ -42,20 +47,27 @@ impl HistoryStore {
     }
 
     /// Those filed with `batch`, or with `None` all of the kind, oldest first. A listing may lag, so
-    /// a new one may be left out.
+    /// a new one may be left out. One that is lost is named, if it has left a trace.
     pub async fn document_names(
         &self,
         kind: Document,
         batch: Option<BatchNumber>,
     ) -> Result<Vec<Name>, HistoryError> {
         let sample = name(kind, batch.unwrap_or_default(), Digest::ZERO);
-        let whole = sample.to_string();
-        let folder = match batch {
-            Some(_) => whole.trim_end_matches(|letter| letter != '/'),
-            None => sample.folder(),
+        let list = |sample: Name| async move {
+            let whole = sample.to_string();
+            let folder = match batch {
+                Some(_) => whole.trim_end_matches(|letter| letter != '/'),
+                None => sample.folder(),
+            };
+            self.objects.list(folder, None, usize::MAX).await
         };
-        let listed = self.objects.list(folder, None, usize::MAX).await?;
-        let mut names: Vec<_> = listed.iter().filter_map(|text| Name::parse(text)).collect();
+        let mut listings = vec![list(sample)];
+        listings.extend(Traced::of(sample).map(Name::Trace).map(list));
+        let listed = try_join_all(listings).await?.concat();
+        let mut names =
+            Vec::from_iter(listed.iter().filter_map(|it| Some(Name::parse(it)?.subject())));
+        names.sort_by_cached_key(Name::to_string);
         names.dedup();
         Ok(names)
     }
@@ -70,7 +82,19 @@ impl HistoryStore {
         try_join_all(names.into_iter().map(|name| self.document(name))).await
     }
 
+    /// From its trace if need be, and if that is a copy.
     pub async fn document(&self, name: Name) -> Result<Bytes, HistoryError> {
+        let copied = Traced::of(name).filter(|traced| traced.digest_of_copy().is_some());
+        match (self.document_itself(name).await, copied) {
+            (Err(failure), Some(traced)) if failure.is_of_one_object() => {
+                let copy = self.trace(traced).await;
+                copy.map_err(|second| if second.is_of_one_object() { failure } else { second })
+            }
+            (read, _) => read,
+        }
+    }
+
+    pub(crate) async fn document_itself(&self, name: Name) -> Result<Bytes, HistoryError> {
         self.get(name, 0, |stored| async move {
             let bytes = stored.whole().await?;
             let is_named =

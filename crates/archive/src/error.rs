@@ -21,7 +21,7 @@ pub enum HistoryError {
     /// It is not written yet, or was merged or lost since.
     #[error("the store lacks {0}")]
     Missing(Name),
-    /// A pack is named by its bytes, so a lost one's name is not known.
+    /// A pack is lost, and no other has what it had of this batch.
     #[error("the store has lost cosignatures of batch {0}")]
     LostCosignatures(BatchNumber),
     /// Writing it again mends it.

@@ -47,7 +47,7 @@ impl HistoryStore {
     pub async fn put_evidence(&self, file: &EvidenceFile) -> Result<Name, HistoryError> {
         let bytes = [PREAMBLE, file.name.as_bytes(), b"\n", &file.encoded].concat();
         let name = Name::Document(Document::Evidence, file.accused_batch(), Digest::of(&bytes));
-        self.put(name, bytes.into()).await.map(|_copy| name)
+        self.put_traced(name, bytes.into()).await.map(|()| name)
     }
 
     /// `name` is one of the [names](Self::document_names) of [`Document::Evidence`].

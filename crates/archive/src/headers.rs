@@ -9,6 +9,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use rootbook_protocol::{BatchNumber, DecodeError, Encoded, Reader, SignedHeader};
 
@@ -64,7 +65,9 @@ impl HistoryStore {
                 found.into_iter().zip(headers).find(|(theirs, ours)| theirs.header != ours.header);
             other.map_or(Ok(()), |(theirs, _)| Err(HistoryError::OtherHeader(Box::new(theirs))))
         };
-        self.put_unless(Name::Headers(first), bytes.into(), object).await.map(drop)
+        let bytes = Bytes::from(bytes);
+        self.put_unless(Name::Headers(first), bytes.clone(), object).await?;
+        self.put_trace(Name::Headers(first), bytes).await
     }
 
     /// The caller must decide whether to trust them.

@@ -14,7 +14,7 @@
 //! | A second store | `copying` |
 //! | Where things are | `spans`, `prefix`, `names` |
 //! | Their bytes | `checksum`, `front`, `versions`, `part` |
-//! | Writing and reading each kind | `store`, `batches`, `layers`, `cells`, `headers`, `documents`, `cosignatures`, `coverage`, `evidence` |
+//! | Writing and reading each kind | `store`, `batches`, `layers`, `cells`, `headers`, `documents`, `cosignatures`, `coverage`, `evidence`, `traces` |
 //! | The past | `changes`, `snapshots`, `packing`, `unpacking`, `entries`, `remembered`, `past_batch`, `proving` |
 //! | Statements | `listed_changes`, `dates` |
 //! | What may go | `marks`, `retention`, `sweep` |
@@ -54,6 +54,7 @@ mod snapshots;
 mod spans;
 mod store;
 mod sweep;
+mod traces;
 mod unpacking;
 mod verifying;
 mod versions;
@@ -69,7 +70,7 @@ pub use front::{Front, SliceNote};
 pub use history::{History, Kept};
 pub use keeper::{Keeper, KeeperSettings};
 pub use listed_changes::Lines;
-pub use names::{COPIES, Document, Layer, Life, Name};
+pub use names::{COPIES, Document, Layer, Life, Name, Traced};
 pub use owner::Owner;
 pub use past_batch::{Cell, PastBatch};
 pub use prefix::Prefix;

@@ -31,6 +31,36 @@ pub enum Name {
     Policy(u64),
     /// Named by the digest of its bytes, since writers may differ. Readers take the union.
     Document(Document, BatchNumber, Digest),
+    /// Shows that its subject was stored.
+    Trace(Traced),
+}
+
+/// What has a [trace](Name::Trace).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Traced {
+    Headers(BatchNumber),
+    Document(Document, BatchNumber, Digest),
+}
+
+impl Traced {
+    /// For a subject or its trace.
+    pub(crate) fn of(name: Name) -> Option<Self> {
+        match name {
+            // It can be made anew from the packs.
+            Name::Document(Document::Coverage, ..) => None,
+            Name::Document(kind, batch, digest) => Some(Self::Document(kind, batch, digest)),
+            Name::Headers(first) => Some(Self::Headers(first)),
+            Name::Trace(traced) => Some(traced),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn subject(self) -> Name {
+        match self {
+            Self::Headers(first) => Name::Headers(first),
+            Self::Document(kind, batch, digest) => Name::Document(kind, batch, digest),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,12 +137,29 @@ impl Name {
             Self::Document(Document::Trust, ..) => "forever/trust/",
             Self::Document(Document::EarlierTrust, ..) => "forever/earlier-trust/",
             Self::Document(Document::Coverage, ..) => "kept/cosigned/",
+            Self::Trace(Traced::Headers(_)) => "forever/traces-of-headers/",
+            Self::Trace(Traced::Document(kind, ..)) => match kind {
+                Document::Cosignatures => "kept/traces-of-cosignatures/",
+                Document::Coverage => "kept/traces-of-cosigned/",
+                Document::Headers => "forever/traces-of-loose-headers/",
+                Document::Evidence => "forever/traces-of-evidence/",
+                Document::Roster => "forever/traces-of-rosters/",
+                Document::Trust => "forever/traces-of-trust/",
+                Document::EarlierTrust => "forever/traces-of-earlier-trust/",
+            },
         }
+    }
+
+    /// What it is the trace of, or else itself.
+    #[must_use]
+    pub fn subject(self) -> Self {
+        Traced::of(self).map_or(self, Traced::subject)
     }
 
     pub fn batch(self) -> Option<BatchNumber> {
         match self {
             Self::Assets(_) | Self::Policy(_) => None,
+            Self::Trace(traced) => traced.subject().batch(),
             Self::Manifest(layer) | Self::Part(layer, _) => Some(layer.batch()),
             Self::Batch(batch)
             | Self::Fronts(batch)
@@ -129,10 +176,12 @@ impl Name {
             [Level::Small, Level::Medium, Level::Large].map(|level| Layer::Block(level, batch));
         let snapshots = [Life::Interim, Life::Lasting].map(|life| Layer::Snapshot(life, batch));
         let documents = [Cosignatures, Evidence, Headers, Roster, Trust, EarlierTrust, Coverage];
-        [Self::Batch(batch), Self::Fronts(batch), Self::Cells(batch), Self::Headers(batch)]
-            .into_iter()
-            .chain(blocks.into_iter().chain(snapshots).map(Self::Manifest))
-            .chain(documents.map(|kind| Self::Document(kind, batch, Digest::ZERO)))
+        let subjects =
+            [Self::Batch(batch), Self::Fronts(batch), Self::Cells(batch), Self::Headers(batch)]
+                .into_iter()
+                .chain(blocks.into_iter().chain(snapshots).map(Self::Manifest))
+                .chain(documents.map(|kind| Self::Document(kind, batch, Digest::ZERO)));
+        subjects.clone().chain(subjects.filter_map(Traced::of).map(Self::Trace))
     }
 
     pub(crate) fn of_copy(self, copy: u8) -> String {
@@ -163,6 +212,9 @@ impl Name {
             (Self::Document(kind, ..), Some(digest)) => {
                 Self::Document(kind, batch, digest.parse().ok()?)
             }
+            (Self::Trace(Traced::Document(kind, ..)), Some(digest)) => {
+                Self::Trace(Traced::Document(kind, batch, digest.parse().ok()?))
+            }
             _ => return None,
         })
     }
@@ -184,7 +236,7 @@ impl fmt::Display for Name {
                 number % 1000
             )?;
         }
-        match self {
+        match self.subject() {
             Self::Manifest(_) => formatter.write_str("/manifest"),
             Self::Part(_, part) => write!(formatter, "/part-{part:06}"),
             Self::Assets(count) => write!(formatter, "{count:05}"),
@@ -193,6 +245,7 @@ impl fmt::Display for Name {
             | Self::Fronts(_)
             | Self::Cells(_)
             | Self::Headers(_)
+            | Self::Trace(_)
             | Self::Policy(_) => Ok(()),
         }
     }
@@ -227,6 +280,13 @@ mod tests {
             "forever/trust/000441/004/005/DIGEST",
             "forever/earlier-trust/000441/004/005/DIGEST",
             "kept/cosigned/000441/004/005/DIGEST",
+            "forever/traces-of-headers/000441/004/005",
+            "kept/traces-of-cosignatures/000441/004/005/DIGEST",
+            "forever/traces-of-evidence/000441/004/005/DIGEST",
+            "forever/traces-of-loose-headers/000441/004/005/DIGEST",
+            "forever/traces-of-rosters/000441/004/005/DIGEST",
+            "forever/traces-of-trust/000441/004/005/DIGEST",
+            "forever/traces-of-earlier-trust/000441/004/005/DIGEST",
             "kept/blocks/000441/004/005/part-008191",
             "forever/assets/00200",
             "forever/policy/000000/061/320",

@@ -431,6 +431,7 @@ impl Policy {
         let first_of = |level: Level| floor.round_down(level.batches()).max(origin) + 1;
         match name {
             Name::Batch(_) => self.own_objects_floor + 1,
+            Name::Trace(traced) => self.kept_from(traced.subject()),
             Name::Manifest(layer) | Name::Part(layer, _) => match layer {
                 Layer::Block(Level::Small | Level::Medium, _) => self.merged + 1,
                 Layer::Block(Level::Large, _) => first_of(Level::Large),
@@ -455,7 +456,7 @@ impl Policy {
     }
 
     pub fn keeps(&self, name: Name) -> bool {
-        let is_held = match name {
+        let is_held = match name.subject() {
             Name::Batch(batch) => self.has_bare_delta(batch),
             Name::Manifest(Layer::Snapshot(Life::Lasting, batch))
             | Name::Part(Layer::Snapshot(Life::Lasting, batch), _) => {

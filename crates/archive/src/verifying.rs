@@ -4,13 +4,13 @@ use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use rootbook_protocol::{BatchNumber, Header};
+use rootbook_protocol::{BatchNumber, Digest, Header};
 
 use crate::cells::join;
-use crate::error::{HistoryError, unless_missing};
+use crate::error::{HistoryError, is_sound, unless_missing};
 use crate::front::{Front, check_chain};
 use crate::history::{History, Kept};
-use crate::names::{Layer, Life, Name};
+use crate::names::{Document, Layer, Life, Name, Traced};
 use crate::owner::Owner;
 use crate::spans::{Level, Run, SNAPSHOT_BATCHES, Span};
 
@@ -42,8 +42,10 @@ pub(crate) enum Chapter {
     Base(BatchNumber),
     /// Those of the large span that ends at this batch.
     Deltas(BatchNumber),
-    /// Documents and groups of headers, which only a listing finds.
+    /// Headers and cosignatures.
     Papers(Range<BatchNumber>),
+    /// Rosters, trust files and evidence, which are few.
+    Files,
     Editions {
         first: u64,
     },
@@ -59,6 +61,7 @@ enum Item<'a> {
     Snapshot(Run, Life, BatchNumber),
     Headers(BatchNumber),
     Document(Name),
+    Trace(Traced),
     Edition(u64),
 }
 
@@ -82,6 +85,7 @@ impl Item<'_> {
             Self::Snapshot(_, life, batch) => Name::Manifest(Layer::Snapshot(life, batch)),
             Self::Headers(first) => Name::Headers(first),
             Self::Document(name) => name,
+            Self::Trace(traced) => Name::Trace(traced),
             Self::Edition(number) => Name::Policy(number),
         }
     }
@@ -105,7 +109,7 @@ impl Kept {
     pub(crate) fn chapters(&self, through: BatchNumber) -> Vec<Chapter> {
         let policy = &self.policy;
         let held = policy.lone_holds().into_iter().filter_map(|batch| policy.run_of(batch));
-        let mut chapters = Vec::new();
+        let mut chapters = vec![Chapter::Files];
         let mut papers_from = BatchNumber::GENESIS;
         for run in held.chain(policy.runs()) {
             chapters.push(Chapter::Base(run.base));
@@ -135,7 +139,19 @@ impl Pass<'_> {
                 let Some(span) = run.span_of(Level::Large, last) else { return Ok(()) };
                 self.read_deltas(run, span).await
             }
-            Chapter::Papers(ref batches) => self.read_papers(batches).await,
+            Chapter::Papers(ref batches) => {
+                let kinds = [Document::Headers, Document::Cosignatures, Document::Coverage];
+                let samples = kinds.map(|kind| Name::Document(kind, batches.start, Digest::ZERO));
+                self.read_listed(&samples, batches).await?;
+                self.read_listed(&[Name::Headers(batches.start)], batches).await
+            }
+            Chapter::Files => {
+                use Document::{EarlierTrust, Evidence, Roster, Trust};
+                let all = BatchNumber::GENESIS..BatchNumber(u64::MAX);
+                let kinds = [Roster, Trust, EarlierTrust, Evidence];
+                let samples = kinds.map(|kind| Name::Document(kind, all.start, Digest::ZERO));
+                self.read_listed(&samples, &all).await
+            }
             Chapter::Editions { first } => {
                 let numbers = (first..=self.kept.edition).take(CHAPTER_EDITIONS as usize);
                 self.visit_all(numbers.map(Item::Edition).collect()).await
@@ -209,32 +225,51 @@ impl Pass<'_> {
         self.visit_all(items).await
     }
 
-    async fn read_papers(&self, batches: &Range<BatchNumber>) -> Result<(), HistoryError> {
-        let is_paper = |name: &Name| matches!(name, Name::Headers(_) | Name::Document(..));
-        let samples: Vec<_> = Name::in_each_folder(batches.start).filter(is_paper).collect();
-        for sample in samples {
-            // Without its last letter it sorts just before the batch's names.
-            let mut after = sample.to_string();
-            after.pop();
-            loop {
-                let objects = &self.kept.store.objects;
-                let mut page = objects.list(sample.folder(), Some(&after), PAGE_NAMES).await?;
-                let mut names: Vec<_> = page.iter().filter_map(|text| Name::parse(text)).collect();
-                let reached = names.last().and_then(|name| name.batch());
-                names.dedup();
-                names.retain(|name| name.batch().is_some_and(|batch| batches.contains(&batch)));
-                let item = |name| match name {
-                    Name::Headers(first) => Item::Headers(first),
-                    _ => Item::Document(name),
-                };
-                self.visit_all(names.into_iter().map(item).collect()).await?;
-                if page.len() < PAGE_NAMES || reached >= Some(batches.end) {
-                    break;
-                }
-                after = page.pop().expect("the page is full");
+    /// Reads what the folders of `samples` and of their traces list for `batches`.
+    async fn read_listed(
+        &self,
+        samples: &[Name],
+        batches: &Range<BatchNumber>,
+    ) -> Result<(), HistoryError> {
+        for &sample in samples {
+            let mut names = self.list(sample, batches).await?;
+            if let Some(traced) = Traced::of(sample) {
+                names.extend(self.list(Name::Trace(traced), batches).await?);
             }
+            names.sort_by_cached_key(Name::to_string);
+            names.dedup();
+            let item = |&name| match name {
+                Name::Headers(first) => Item::Headers(first),
+                _ => Item::Document(name),
+            };
+            self.visit_all(names.iter().map(item).collect()).await?;
+            let traces = Vec::from_iter(names.into_iter().filter_map(Traced::of).map(Item::Trace));
+            self.visit_all(traces).await?;
         }
         Ok(())
+    }
+
+    /// For a folder of traces, it gives their subjects.
+    async fn list(
+        &self,
+        sample: Name,
+        batches: &Range<BatchNumber>,
+    ) -> Result<Vec<Name>, HistoryError> {
+        // Without its last letter it sorts just before the batch's names.
+        let mut after = sample.to_string();
+        after.pop();
+        let mut names = Vec::new();
+        loop {
+            let objects = &self.kept.store.objects;
+            let mut page = objects.list(sample.folder(), Some(&after), PAGE_NAMES).await?;
+            names.extend(page.iter().filter_map(|text| Some(Name::parse(text)?.subject())));
+            let reached = names.last().and_then(|name| name.batch());
+            if page.len() < PAGE_NAMES || reached >= Some(batches.end) {
+                names.retain(|name| name.batch().is_some_and(|batch| batches.contains(&batch)));
+                return Ok(names);
+            }
+            after = page.pop().expect("the page is full");
+        }
     }
 
     async fn visit_all(&self, items: Vec<Item<'_>>) -> Result<(), HistoryError> {
@@ -340,7 +375,17 @@ impl Pass<'_> {
                 store.check_snapshot(life, &owner.header(kept, run, batch).await?).await
             }
             Item::Headers(first) => owner.accept_all(&store.whole_group(first).await?).await,
-            Item::Document(name) => store.document(name).await.map(drop),
+            Item::Document(name @ Name::Document(Document::Cosignatures, ..)) => {
+                store.check_pack(name).await
+            }
+            Item::Document(name) => store.document_itself(name).await.map(drop),
+            Item::Trace(traced) => {
+                match (unless_missing(store.trace(traced).await)?, self.mender) {
+                    // A fault of its subject has been reported as that.
+                    (None, Some(mender)) => is_sound(mender.store.retrace(traced).await).map(drop),
+                    _ => Ok(()),
+                }
+            }
             // One copy alone is no fault: its writer may have stopped between the two.
             Item::Edition(number) => {
                 self.history.check_edition(number, self.mender.is_some()).await
@@ -370,8 +415,10 @@ impl Pass<'_> {
                 store.derive_snapshot(run, life, &self.owner.header(kept, run, batch).await?).await
             }
             Item::Headers(first) => kept.join_headers(self.owner, first).await.map(drop),
+            Item::Document(name) => store.put_traced(name, store.document(name).await?).await,
+            Item::Trace(traced) => store.retrace(traced).await,
             // Nothing else in the store has what these have.
-            Item::Assets(_) | Item::Cells(..) | Item::Document(_) | Item::Edition(_) => Ok(()),
+            Item::Assets(_) | Item::Cells(..) | Item::Edition(_) => Ok(()),
         }
     }
 }

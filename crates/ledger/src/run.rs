@@ -178,7 +178,7 @@ async fn store_until_halted(node: Arc<Node>, feed: FeedServer, store: History) {
         biased;
         () = node.until_halted() => feed.end_streams(),
         never = uploader::run(&node, &store) => match never {},
-        never = tending::run(node.clone(), store.clone()) => match never {},
+        never = tending::run(node.clone(), feed.clone(), store.clone()) => match never {},
         never = queue::fetch_missing(&node) => match never {},
         never = queue::give_way(&node) => match never {},
         never = queue::watch(&node) => match never {},

@@ -90,8 +90,10 @@ impl Scrub<'_> {
     fn plan(&self) -> Option<Vec<Chapter>> {
         let keeper = self.keeper;
         let mut chapters = keeper.history.last_known()?.chapters(keeper.owner.stored()?);
-        let start = keeper.host.entropy.next_u64() % chapters.len() as u64;
-        chapters.rotate_left(start as usize);
+        // The files stay first, so that those of an earlier release soon have traces.
+        let rest = &mut chapters[1..];
+        let start = keeper.host.entropy.next_u64() % rest.len() as u64;
+        rest.rotate_left(start as usize);
         Some(chapters)
     }
 

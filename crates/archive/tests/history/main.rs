@@ -13,3 +13,4 @@ mod scrubbing;
 mod sparing;
 mod stand_ins;
 mod tended;
+mod traces;

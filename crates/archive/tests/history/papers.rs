@@ -15,7 +15,7 @@ fn open() -> (MemoryStore, HistoryStore) {
     (memory.clone(), HistoryStore::new(memory.objects(), LEDGER, Slicing::new(0).unwrap()))
 }
 
-fn cosignatures(batches: usize, auditor: u8) -> Vec<Cosignature> {
+pub fn cosignatures(batches: usize, auditor: u8) -> Vec<Cosignature> {
     let mut model = Model::new(0);
     let key = SigningKey::from_seed([auditor; 32]);
     let slices = SliceRange::new(0, 0).unwrap();
@@ -31,7 +31,7 @@ async fn a_reader_gets_the_union_of_packs_and_damage_costs_only_what_it_touches(
     store.put_cosignatures(&early).await.unwrap();
     let first_packs = memory.contents();
     store.put_cosignatures(&Vec::from_iter(early.iter().rev().copied())).await.unwrap();
-    assert_eq!((first_packs.len(), memory.contents().len()), (3, 3));
+    assert_eq!((first_packs.len(), memory.contents().len()), (6, 6), "with traces");
     store.put_cosignatures(&[late[64], late[100], early[100]]).await.unwrap();
     let read = async |batch| store.cosignatures(BatchNumber(batch)).await;
     let both = read(100).await;

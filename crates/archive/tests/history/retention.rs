@@ -221,7 +221,7 @@ async fn a_sweep_of_ten_million_batches_lists_little_and_spares_strangers_and_lo
     assert_eq!(sweeper.sweep(&store, &policy).await, Ok(Swept { removed: 2049, locked: 0 }));
     let requests = memory.requests();
     assert_eq!(sweeper.sweep(&store, &policy).await, Ok(Swept::default()));
-    assert_eq!(memory.requests() - requests, 10);
+    assert_eq!(memory.requests() - requests, 11);
     assert!(memory.contents().keys().take(3).eq([
         others[0],
         others[1],

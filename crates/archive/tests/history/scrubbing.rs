@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use crate::ledger::{BOUND, Ledger};
 use crate::tended::{QUICK_SCRUB, SECOND, Tended};
 
-async fn packed(base: BatchNumber, last: BatchNumber) -> (MemoryStore, Tended) {
+pub async fn packed(base: BatchNumber, last: BatchNumber) -> (MemoryStore, Tended) {
     let memory = MemoryStore::new(0);
     let ledger = Arc::new(Ledger::new(1, 1, 12, base, last));
     let tended = Tended::found(&ledger, memory.objects(), Policy::DEFAULT_KEEP_MS).await;
@@ -20,7 +20,7 @@ async fn packed(base: BatchNumber, last: BatchNumber) -> (MemoryStore, Tended) {
     (memory, tended)
 }
 
-async fn faults(tended: &Tended) -> Vec<Name> {
+pub async fn faults(tended: &Tended) -> Vec<Name> {
     tended.history.verify(tended).await.unwrap().faults.iter().map(|fault| fault.name).collect()
 }
 
@@ -70,13 +70,20 @@ async fn each_object_that_others_can_give_again_is_reported_and_then_mended() {
 async fn what_cannot_be_mended_is_counted_until_it_is_put_back() {
     let (memory, tended) = packed(BatchNumber::GENESIS, BatchNumber(70)).await;
     let store = tended.kept().await.store;
-    store.put_document(Document::Roster, BatchNumber(3), Bytes::from("members")).await.unwrap();
+    store
+        .put_document(Document::Cosignatures, BatchNumber(3), Bytes::from("signed"))
+        .await
+        .unwrap();
     tended.ledger.put_cells(&store, 3).await;
     let keeper = tended.start(memory.objects(), 0, QUICK_SCRUB);
     let sound = memory.contents();
-    for folder in
-        ["forever/assets/", "forever/rosters/", "kept/cells/", "kept/snapshots/", "recent/batches/"]
-    {
+    for folder in [
+        "forever/assets/",
+        "kept/cosignatures/",
+        "kept/cells/",
+        "kept/snapshots/",
+        "recent/batches/",
+    ] {
         let name = tended.names(folder).await.pop().unwrap();
         spoil(&memory, &name);
         sleep(50 * SECOND).await;

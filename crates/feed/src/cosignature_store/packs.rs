@@ -61,6 +61,23 @@ pub(super) fn groups(batches: RangeInclusive<BatchNumber>) -> Vec<BatchNumber> {
 }
 
 impl CosignatureStore {
+    /// Puts back in the outbox those of a group that it still has, and the store has lost.
+    fn offer_again(&self, kept: &Kept, first: BatchNumber, packed: &Packed) {
+        let belongs = self.belonging(kept);
+        let head = self.beside().head();
+        let held = &mut *self.0.held.lock();
+        let batches = first.through(first.saturating_add(Name::COSIGNED_BATCHES - 1));
+        for one in batches.flat_map(|batch| held.window.of_batch(batch)) {
+            if Some(one.batch) <= head
+                && packed.wants(one)
+                && belongs(one)
+                && held.outbox.wants(one)
+            {
+                held.outbox.add(*one);
+            }
+        }
+    }
+
     /// All that it and the store have for a batch of any age, under whatever header and key.
     pub(crate) async fn of_batch(&self, batch: BatchNumber) -> Result<Vec<Cosignature>, Refusal> {
         // Memory first, since a cosignature leaves it only once it is in the store.
@@ -86,6 +103,7 @@ impl CosignatureStore {
         if !is_kept(&kept, batch) {
             return Err(Refusal::gone(format!("batch {batch} is no longer kept")));
         }
+        self.offer_again(&kept, group_of(batch), &packed);
         all.extend(packed.all().filter(|one| one.batch == batch));
         all.sort_unstable_by_key(|one| (one.auditor, one.signature.0));
         all.dedup();

@@ -72,8 +72,10 @@ impl StoreRoutes {
     ) -> Result<Response, Refusal> {
         let name = query::<String>(request.uri(), "name")?.filter(|it| Name::parse(it).is_some());
         let name = name.ok_or_else(|| Refusal::bad_request("name is not one of the history's"))?;
-        let is_evidence =
-            matches!(Name::parse(&name), Some(Name::Document(Document::Evidence, ..)));
+        let is_evidence = matches!(
+            Name::parse(&name).map(Name::subject),
+            Some(Name::Document(Document::Evidence, ..))
+        );
         if is_evidence && !matches!(caller.role, Role::Exchange | Role::Ledger | Role::Relay) {
             return Err(Refusal::forbidden("evidence names who found it, so it is the exchange's"));
         }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::future::{join, join_all};
 use rootbook_archive::{EvidenceFile, HistoryError, Name};
 use rootbook_io::{Lane, reached};
-use rootbook_protocol::{Encoded, Evidence};
+use rootbook_protocol::{BatchNumber, Encoded, Evidence};
 use rootbook_rpc::{CallError, Peer, Refusal, Role};
 use tokio::time::{Instant, sleep};
 
@@ -88,6 +88,15 @@ impl FeedServer {
             never = collecting => never,
             never = self.0.cosignatures.keep_coverage(is_in_charge) => never,
         }
+    }
+
+    /// For when the store has lost cosignatures of the group of `batch`. A feed server that is asked for
+    /// them finds that out. It then offers again those that it has, and asks auditors for the rest.
+    pub async fn collect_again(&self, batch: BatchNumber) {
+        let own = &self.0.cosignatures;
+        let peers = [Role::Relay, Role::Ledger].map(|role| own.beside().transport.peers(role));
+        let asked = peers.iter().flatten().map(|peer| calls::cosignatures_of(peer, batch));
+        let _the_next_scrub_asks_again = join(join_all(asked), own.of_batch(batch)).await;
     }
 }
 

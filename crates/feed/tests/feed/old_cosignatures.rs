@@ -54,6 +54,13 @@ impl Site {
 
     /// What the ledger node of this number does, until the result is dropped.
     async fn collect(&self, number: u8, is_in_charge: bool) -> AbortOnDropHandle<()> {
+        let server = self.ledger_node(number).await;
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            match server.collect(|| is_in_charge).await {}
+        }))
+    }
+
+    async fn ledger_node(&self, number: u8) -> FeedServer {
         let host = Host::inline(MemoryDisk::new());
         let archive = self.ledger.kept.archive.clone();
         let beside = Beside {
@@ -64,10 +71,7 @@ impl Site {
         let trust = self.cluster.trust.subscribe();
         let own = CosignatureStore::open_beside(beside, &host, trust, Default::default()).await;
         let pieces = Arc::new(NamedPieces(String::new()));
-        let server = FeedServer::new(&host, archive, own.unwrap(), pieces, Default::default());
-        AbortOnDropHandle::new(tokio::spawn(async move {
-            match server.collect(|| is_in_charge).await {}
-        }))
+        FeedServer::new(&host, archive, own.unwrap(), pieces, Default::default())
     }
 
     async fn collect_for_a_while(&self) {
@@ -496,6 +500,20 @@ async fn a_pack_that_is_lost_whole_is_not_taken_for_none() {
     site.collect_for_a_while().await;
     assert!(!is_in_doubt(5).await);
     site.assert_keeps(batches(5..=200)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_lost_pack_had_comes_back_from_a_relay_or_is_asked_of_its_auditor() {
+    let site = Site::new(BatchNumber(200)).await;
+    site.post(batches(0..=200)).await.unwrap();
+    site.collect_for_a_while().await;
+    site.store.lose(site.packs().last().unwrap());
+    assert_eq!(site.gaps().await, []);
+    site.ledger_node(1).await.collect_again(BatchNumber(192)).await;
+    site.collect_for_a_while().await;
+    let stored = site.founded.store.cosignatures(BatchNumber(200)).await;
+    assert_eq!(stored.found, [site.cosign(BatchNumber(200))]);
+    assert_eq!(*site.gaps().await[0].start(), 192);
 }
 
 /// The relay once could not start.

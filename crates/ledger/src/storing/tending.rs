@@ -4,7 +4,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rootbook_archive::{Command, History, Keeper, Name, Owner};
+use rootbook_archive::{Command, Document, History, Keeper, Name, Owner};
+use rootbook_feed::FeedServer;
 use rootbook_objects::async_trait;
 use rootbook_protocol::{BatchNumber, SignedHeader};
 use rootbook_rpc::{Refusal, Response, StatusCode, reply};
@@ -15,9 +16,23 @@ use crate::node::Node;
 
 const STORING_PATIENCE: Duration = Duration::from_secs(2);
 
+type Failure = Box<dyn std::error::Error + Send + Sync>;
+
 struct Tender {
     node: Arc<Node>,
+    feed: FeedServer,
     history: History,
+}
+
+impl Tender {
+    async fn write_headers_again(&self, first: BatchNumber) -> Result<(), Failure> {
+        let count = Name::HEADER_BATCHES as usize;
+        let headers = self.node.history.archive.headers(first, count).await?;
+        if headers.len() < count {
+            return Err("this node lacks some of those headers too".into());
+        }
+        Ok(self.history.current().await?.store.put_headers(&headers).await?)
+    }
 }
 
 #[async_trait]
@@ -31,8 +46,17 @@ impl Owner for Tender {
     }
 
     async fn fetch_again(&self, name: Name) {
-        let Name::Batch(batch) = name else { return };
-        match uploader::write_again(&self.node, &self.history, batch).await {
+        let written = match name {
+            Name::Batch(batch) => {
+                uploader::write_again(&self.node, &self.history, batch).await.map_err(Failure::from)
+            }
+            Name::Headers(first) => self.write_headers_again(first).await,
+            Name::Document(Document::Cosignatures, first, _) => {
+                return self.feed.collect_again(first).await;
+            }
+            _ => return,
+        };
+        match written {
             Ok(()) => tracing::warn!("{name} has been written again from a cache"),
             Err(failure) => tracing::warn!("cannot write {name} again: {failure}"),
         }
@@ -43,8 +67,8 @@ impl Owner for Tender {
     }
 }
 
-pub async fn run(node: Arc<Node>, history: History) -> Infallible {
-    let owner = Arc::new(Tender { node: node.clone(), history: history.clone() });
+pub async fn run(node: Arc<Node>, feed: FeedServer, history: History) -> Infallible {
+    let owner = Arc::new(Tender { node: node.clone(), feed, history: history.clone() });
     Keeper::new(&node.host, history, owner, node.settings.keeper).run().await
 }
 

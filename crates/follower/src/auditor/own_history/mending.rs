@@ -46,6 +46,7 @@ impl OwnHistory {
             | Name::Part(..)
             | Name::Cells(_)
             | Name::Assets(_)
+            | Name::Trace(_)
             | Name::Document(..) => {
                 Copier::new(self.theirs.clone(), self.own.clone()).mend(name).await?;
             }
