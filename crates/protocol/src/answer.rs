@@ -159,7 +159,7 @@ impl Encoded for ProofAnswer {
 }
 
 /// An answer with the attested header of its batch: all that a receipt needs of a server.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AttestedAnswer {
     #[serde(flatten)]
     pub answer: ProofAnswer,

@@ -206,7 +206,15 @@ fn a_whole_check_brings_the_cosignatures_and_a_bare_server_is_asked_as_often() {
     });
     // The proof of one entry among 3,000 is under 1,000 bytes, and that of eight is over.
     assert!(checks > 0 && bytes > checks * 1500, "{checks} {bytes}");
-    assert!(bare_checks > 0 && bare_bytes == bare_checks * 2 * 9000, "{bare_checks} {bare_bytes}");
+    assert!(bare_checks > 0 && bare_bytes == bare_checks * 9000, "{bare_checks} {bare_bytes}");
+
+    // With no TLS here, each connection has one round trip fewer.
+    for (users, trips) in [("", 2..=2), ("--two-calls", 3..=3), ("--page --linger 5", 5..=6)] {
+        let run = report(rootbook(folder, format!("{bench} --distance-ms 50 {users}").trim()), 0);
+        let each = run["round_trips"].as_u64().unwrap() / run["proofs"].as_u64().unwrap();
+        assert!(trips.contains(&each), "{users}: {each}");
+        assert!(run["served_p50_ms"].as_f64().unwrap() >= 50.0 * each as f64);
+    }
 }
 
 #[tokio::test]

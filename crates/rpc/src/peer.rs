@@ -105,10 +105,14 @@ impl Peer {
         Self { pool: Arc::default(), ..self.clone() }
     }
 
-    /// A bare stream to a public server, after a full handshake if it has TLS.
-    pub async fn dial_as_newcomer(&self) -> io::Result<Box<dyn Stream>> {
+    /// A bare stream to a public server, after a full handshake if it has TLS. All of it passes
+    /// `through` what is made of the socket.
+    pub async fn dial_as_newcomer(
+        &self,
+        through: impl FnOnce(Box<dyn Stream>) -> Box<dyn Stream>,
+    ) -> io::Result<Box<dyn Stream>> {
         match &self.target {
-            Target::Public(site) => site.dial().await,
+            Target::Public(site) => site.dial(through).await,
             Target::Member(_) => Err(io::Error::other("a member is no public server")),
         }
     }
@@ -128,7 +132,7 @@ impl Peer {
                 transport.note_reached(&member);
                 (stream, transport.revoked(&member).boxed())
             }
-            Target::Public(site) => (site.dial().await?, pending().boxed()),
+            Target::Public(site) => (site.dial(|socket| socket).await?, pending().boxed()),
         };
         let (sender, driver) =
             http1::handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
@@ -147,8 +151,11 @@ impl Peer {
 }
 
 impl Site {
-    async fn dial(&self) -> io::Result<Box<dyn Stream>> {
-        let stream = self.network.connect(&self.address).await?;
+    async fn dial(
+        &self,
+        through: impl FnOnce(Box<dyn Stream>) -> Box<dyn Stream>,
+    ) -> io::Result<Box<dyn Stream>> {
+        let stream = through(self.network.connect(&self.address).await?);
         match &self.tls {
             Some((connector, name)) => Ok(Box::new(connector.connect(name.clone(), stream).await?)),
             None => Ok(stream),

@@ -30,6 +30,8 @@ pub struct Percentiles {
     pub proof_p50_ms: Option<f64>,
     pub proof_p99_ms: Option<f64>,
     pub proof_max_ms: Option<f64>,
+    /// Without the requests that got no answer.
+    pub served_p50_ms: Option<f64>,
 }
 
 impl Percentiles {
@@ -47,6 +49,7 @@ impl Percentiles {
             proof_p50_ms: tally.proof.percentile_ms(50.0),
             proof_p99_ms: tally.proof.percentile_ms(99.0),
             proof_max_ms: tally.proof.percentile_ms(100.0),
+            served_p50_ms: tally.served.percentile_ms(50.0),
         }
     }
 }
@@ -230,6 +233,18 @@ impl fmt::Display for Report {
         let checked = if self.is_bare { "unchecked" } else { "checked" };
         writeln!(out, "Proofs    {proofs} {checked}, {absent} of absence, {old} at a chosen root")?;
         writeln!(out, "          {} a second", HumanCount(self.proofs_a_second))?;
+        if counts.round_trips > 0 {
+            let trips = counts.round_trips as f64 / counts.proofs as f64;
+            let median = milliseconds(self.times.served_p50_ms);
+            writeln!(out, "          {trips:.1} round trips each; p50 of those served {median}")?;
+        }
+        if counts.slow_users > 0 {
+            writeln!(
+                out,
+                "          {} of {} slow users served",
+                counts.slow_users_served, counts.slow_users
+            )?;
+        }
         let grew = if backlog.backlog_grew { "growing" } else { "not growing" };
         writeln!(
             out,

@@ -63,7 +63,12 @@ pub struct Counts {
     pub proofs: u64,
     /// The bodies of all the answers that they took.
     pub answer_bytes: u64,
-    /// Those that showed an entry to be absent.
+    /// The round trips of all the whole checks among them, with TCP's and TLS's.
+    pub round_trips: u64,
+    /// Users on slow phones, and how many of those had their answer.
+    pub slow_users: u64,
+    pub slow_users_served: u64,
+    /// Proofs that showed an entry to be absent.
     pub absent_proofs: u64,
     /// Those that were asked for by batch number, from anywhere in the window.
     pub old_root_proofs: u64,
@@ -98,6 +103,8 @@ pub struct Tally {
     pub audited: Times,
     /// From a proof's scheduled time to its checked answer.
     pub proof: Times,
+    /// The same, but only of those that were answered.
+    pub served: Times,
     pub wrong_answers: Vec<String>,
     pub troubles: Vec<String>,
 }
@@ -132,6 +139,7 @@ impl AddAssign<&Self> for Tally {
         self.cosigned += &other.cosigned;
         self.audited += &other.audited;
         self.proof += &other.proof;
+        self.served += &other.served;
         other.wrong_answers.iter().for_each(|what| keep(&mut self.wrong_answers, what.clone()));
         other.troubles.iter().for_each(|what| keep(&mut self.troubles, what.clone()));
     }

@@ -4,14 +4,20 @@
 //! measure itself. This writes a request and reads its answer, in one task and one buffer.
 
 use std::io::Write;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use rootbook_io::Stream;
 use rootbook_rpc::{CallError, Peer, Refusal, StatusCode, reply};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
+
+use super::distance::{Distance, Far};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
+/// A far user waits for as many round trips on top.
+const MOST_ROUND_TRIPS: u32 = 10;
 const READ_BYTES: usize = 4096;
 const MOST_HEADERS: usize = 32;
 const ANSWER_LIMIT_BYTES: usize = 16 << 20;
@@ -22,6 +28,10 @@ pub struct Connection {
     buffer: Vec<u8>,
     /// Of the bodies since [`Self::take_answer_bytes`].
     answer_bytes: u64,
+    round_trips: Arc<AtomicU64>,
+    is_browser: bool,
+    /// Of the next connection. With none, its round trips are not counted either.
+    pub distance: Option<Distance>,
 }
 
 struct Head {
@@ -31,29 +41,48 @@ struct Head {
 }
 
 impl Connection {
-    pub fn new(peer: Peer) -> Self {
-        Self { peer, stream: None, buffer: Vec::new(), answer_bytes: 0 }
+    /// A browser asks in JSON and takes gzip. Others ask for the binary form.
+    pub fn new(peer: Peer, is_browser: bool) -> Self {
+        Self {
+            peer,
+            stream: None,
+            buffer: Vec::new(),
+            answer_bytes: 0,
+            round_trips: Arc::default(),
+            is_browser,
+            distance: None,
+        }
     }
 
-    /// The next call has a new connection, with a full handshake if the server has TLS.
-    pub fn hang_up(&mut self) {
-        self.stream = None;
+    /// The next call has a new connection, with a full handshake if the server has TLS. This one stays
+    /// open for `linger`, unless the server closes it.
+    pub fn hang_up_after(&mut self, linger: Duration) {
+        self.buffer = Vec::new();
+        if let Some(mut stream) = self.stream.take().filter(|_| !linger.is_zero()) {
+            tokio::spawn(timeout(linger, async move { stream.read_u8().await }));
+        }
+    }
+
+    pub fn take_round_trips(&mut self) -> u64 {
+        // A connection that lingers keeps the old count.
+        self.distance.map_or(0, |_| std::mem::take(&mut self.round_trips).load(Ordering::Relaxed))
     }
 
     pub fn take_answer_bytes(&mut self) -> u64 {
         std::mem::take(&mut self.answer_bytes)
     }
 
-    /// A POST if there is a `body`, and otherwise a GET. Both ask for the binary form.
+    /// A POST if there is a `body`, and otherwise a GET.
     pub async fn call(&mut self, path: &str, body: &[u8]) -> Result<&[u8], CallError> {
-        let called = timeout(TIMEOUT, async {
+        let far = self.distance.unwrap_or_default().round_trip * MOST_ROUND_TRIPS;
+        let called = timeout(TIMEOUT + far, async {
             // The server may have closed a connection that lay idle.
             if let Some(stream) = self.stream.take()
                 && let Ok(head) = self.exchange(stream, path, body).await
             {
                 return Ok(head);
             }
-            let stream = Box::pin(self.peer.dial_as_newcomer()).await;
+            let stream = Box::pin(self.dial()).await;
             self.exchange(stream.map_err(CallError::Unreachable)?, path, body).await
         });
         let head = called.await.map_err(|_| CallError::TimedOut)??;
@@ -63,6 +92,19 @@ impl Connection {
         }
         self.answer_bytes += body.len() as u64;
         Ok(body)
+    }
+
+    async fn dial(&mut self) -> std::io::Result<Box<dyn Stream>> {
+        let Some(distance) = self.distance else {
+            return self.peer.dial_as_newcomer(|socket| socket).await;
+        };
+        // TCP's own handshake.
+        self.round_trips.fetch_add(1, Ordering::Relaxed);
+        if !distance.round_trip.is_zero() {
+            sleep(distance.round_trip).await;
+        }
+        let round_trips = self.round_trips.clone();
+        self.peer.dial_as_newcomer(|socket| Box::new(Far::new(socket, distance, round_trips))).await
     }
 
     /// Keeps `stream` only once the whole answer is in the buffer.
@@ -76,11 +118,14 @@ impl Connection {
         let ((host, base), buffer) = (self.peer.location(), &mut self.buffer);
         let (method, form) =
             if body.is_empty() { ("GET", "accept") } else { ("POST", "content-type") };
+        let (kind, coding) = match self.is_browser {
+            true => (reply::JSON, "accept-encoding: gzip\r\n"),
+            false => (reply::BINARY, ""),
+        };
         buffer.clear();
         write!(
             buffer,
-            "{method} {base}{path} HTTP/1.1\r\nhost: {host}\r\n{form}: {}\r\ncontent-length: {}\r\n\r\n",
-            reply::BINARY,
+            "{method} {base}{path} HTTP/1.1\r\nhost: {host}\r\n{form}: {kind}\r\n{coding}content-length: {}\r\n\r\n",
             body.len()
         )
         .map_err(broken)?;

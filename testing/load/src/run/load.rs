@@ -62,7 +62,7 @@ pub struct Load {
     #[arg(value_parser = percent())]
     pub strangers: u8,
     /// The most requests under way at each proof server. More wait, and their wait is timed
-    /// [default: 10 ms of proofs, and at least 256]
+    /// [default: 10 ms of proofs, or 5 s with --distance-ms, and at least 256]
     #[arg(long, value_name = "N")]
     #[arg(value_parser = value_parser!(u32).range(1..=100_000))]
     pub connections: Option<u32>,
@@ -73,6 +73,22 @@ pub struct Load {
     /// and as many cosignatures as the trust file demands
     #[arg(long)]
     pub whole_checks: bool,
+    /// Make each whole check as the page does: load it and the trust file, and ask in JSON
+    #[arg(long, requires = "whole_checks", conflicts_with = "bare")]
+    pub page: bool,
+    /// Ask for the proof and then for its root, as clients of 0.3.0 do. Its page has two connections
+    #[arg(long, requires = "whole_checks")]
+    pub two_calls: bool,
+    /// How long users stay connected after their check, as browsers do
+    #[arg(long, value_name = "SECONDS", default_value_t = 0, requires = "whole_checks")]
+    pub linger: u16,
+    /// Users' round trip, which the generator plays with TCP's slow start. They then try only once
+    #[arg(long, value_name = "MS", default_value_t = 0, requires = "whole_checks")]
+    pub distance_ms: u16,
+    /// The share of those users who have 400 ms and 400 kbit/s instead
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, requires = "distance_ms")]
+    #[arg(value_parser = percent())]
+    pub slow_users: u8,
     /// Send the requests to `bench bare` instead, and count its answers as proofs, unchecked
     #[arg(long, value_name = "URL", requires = "proofs_only")]
     pub bare: Option<String>,
@@ -129,6 +145,11 @@ impl Load {
         connections: None,
         new_connections: false,
         whole_checks: false,
+        page: false,
+        two_calls: false,
+        linger: 0,
+        distance_ms: 0,
+        slow_users: 0,
         bare: None,
         surge: 1,
         proofs_only: false,
@@ -168,7 +189,17 @@ impl Load {
     }
 
     pub(crate) fn connections(&self) -> u32 {
-        self.connections.unwrap_or((self.peak_proof_rate() / 100).max(256))
+        let rate = self.peak_proof_rate();
+        let usual = if self.has_far_users() { rate.saturating_mul(5) } else { rate / 100 };
+        self.connections.unwrap_or(usual.clamp(256, 100_000))
+    }
+
+    pub(crate) fn has_far_users(&self) -> bool {
+        self.distance_ms > 0
+    }
+
+    pub(crate) fn linger(&self) -> Duration {
+        Duration::from_secs(self.linger.into())
     }
 
     pub(crate) fn keeps_connections(&self) -> bool {

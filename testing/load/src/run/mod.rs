@@ -6,12 +6,14 @@
 mod batches;
 mod connection;
 mod cosigning;
+mod distance;
 mod final_checks;
 mod load;
 mod proofs;
 mod proofs_only;
 mod sender;
 mod shared;
+mod whole_check;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -92,7 +94,8 @@ impl Run {
         };
         oracle.observe_root(head.batch, head.root, "the ledger").map_err(anyhow::Error::msg)?;
 
-        let connecting = LEAD_A_CONNECTION * load.connections() * servers.len() as u32;
+        let opened = if load.keeps_connections() { load.connections() } else { 0 };
+        let connecting = LEAD_A_CONNECTION * opened * servers.len() as u32;
         let making = LEAD * (1 + load.backlog) * (1 + load.traffic.changes / 100_000);
         let first_rows = if load.streamed { load.interval() } else { Duration::ZERO };
         let schedule = Schedule::new(&load, head.batch, making + connecting + first_rows)?;

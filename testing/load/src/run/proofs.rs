@@ -12,9 +12,9 @@ use std::{io, iter, thread};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use rootbook_checker::spec::{MOST_LAG, Position};
+use rootbook_checker::spec::MOST_LAG;
 use rootbook_client::prove::{FetchError, ProofServer};
-use rootbook_protocol::{Attested, BatchNumber, Encoded};
+use rootbook_protocol::BatchNumber;
 use rootbook_rpc::CallError;
 use rootbook_workload::{Purpose, Random, SLOTS_AN_ACCOUNT, Slot};
 use tokio::sync::{Semaphore, mpsc};
@@ -22,12 +22,13 @@ use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{sleep, sleep_until, timeout_at};
 
 use super::connection::Connection;
+use super::distance::Distance;
 use super::shared::{PROOF_PATIENCE, Shared, oldest_provable};
+use super::whole_check::WholeCheck;
 use crate::oracle::{Checked, Failure};
 use crate::tally::Tally;
 
 const TRY_TIMEOUT: Duration = Duration::from_secs(2);
-const COSIGNING_WAIT_MS: u64 = 1_000;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// How long a server that failed is passed over while another is left to try.
 const AVOIDED: Duration = Duration::from_millis(250);
@@ -130,6 +131,14 @@ struct Question {
     slots: Vec<Slot>,
     batch: Option<BatchNumber>,
     first_pool: usize,
+    distance: Option<Distance>,
+}
+
+/// What the last try of a question took.
+#[derive(Default)]
+struct Cost {
+    answer_bytes: u64,
+    round_trips: u64,
 }
 
 enum Ending {
@@ -150,7 +159,9 @@ impl Users {
         let pool = |server: &ProofServer| Pool {
             server: server.dedicated().with_timeout(TRY_TIMEOUT),
             idle: RefCell::new(
-                (0..connections).map(|_| Connection::new(server.peer().clone())).collect(),
+                (0..connections)
+                    .map(|_| Connection::new(server.peer().clone(), shared.load.page))
+                    .collect(),
             ),
             connections: Semaphore::new(connections),
             avoided_until: Cell::new(Instant::now()),
@@ -223,12 +234,20 @@ impl Users {
 
     async fn request(&self, number: u64, first_pool: usize, due: Instant) {
         let question = self.question(number, first_pool, due);
-        let (ending, answer_bytes) = self.ask(&question, due + PROOF_PATIENCE).await;
+        let (ending, cost) = self.ask(&question, due + PROOF_PATIENCE).await;
+        let is_slow = question.distance == Some(Distance::SLOW_PHONE);
+        let time = due.elapsed();
         let mut tally = self.tally.lock();
-        tally.proof.record(due.elapsed());
-        tally.counts.answer_bytes += answer_bytes;
+        // A user who is turned away at once must not make a percentile better.
+        let is_unanswered = matches!(ending, Ending::Unanswered);
+        tally.proof.record(if is_unanswered { time.max(PROOF_PATIENCE) } else { time });
+        tally.counts.answer_bytes += cost.answer_bytes;
+        tally.counts.slow_users += u64::from(is_slow);
         match ending {
             Ending::Answered(checked) => {
+                tally.served.record(time);
+                tally.counts.round_trips += cost.round_trips;
+                tally.counts.slow_users_served += u64::from(is_slow);
                 tally.counts.proofs += 1;
                 tally.counts.absent_proofs += u64::from(checked.has_absent_entry);
                 tally.counts.old_root_proofs += u64::from(question.batch.is_some());
@@ -252,9 +271,10 @@ impl Users {
         let batch = random.chance(load.old_roots).then(|| {
             let pool = &self.pools[first_pool];
             let newest = pool.newest.get().max(self.shared.published().saturating_sub(MOST_LAG));
+            let travel = if load.has_far_users() { PROOF_PATIENCE } else { Duration::ZERO };
             let expected = match load.proofs_only {
-                true => newest + 1 + MOST_LAG,
-                false => schedule.closed_by(now + WINDOW_MARGIN),
+                true => newest + 1 + MOST_LAG + travel.div_duration_f64(schedule.interval) as u64,
+                false => schedule.closed_by(now + WINDOW_MARGIN + travel),
             };
             let oldest = oldest_provable(expected).min(newest);
             oldest + random.below(newest - oldest + 1)
@@ -262,21 +282,29 @@ impl Users {
         let first = slot - slot % SLOTS_AN_ACCOUNT;
         let slots =
             if load.whole_checks { first..=first + (SLOTS_AN_ACCOUNT - 1) } else { slot..=slot };
-        Question { slots: slots.collect(), batch, first_pool }
+        let distance = load.whole_checks.then(|| match random.chance(load.slow_users) {
+            true => Distance::SLOW_PHONE,
+            false => Distance {
+                round_trip: Duration::from_millis(load.distance_ms.into()),
+                a_byte: Duration::ZERO,
+            },
+        });
+        Question { slots: slots.collect(), batch, first_pool, distance }
     }
 
-    /// Tries the servers in turn until one settles the question, and gives the size of its answers.
+    /// Tries the servers in turn until one settles the question.
     ///
     /// No try starts after `deadline`, which bounds a backlog. But none is cut short by it: under
     /// overload every try starts just in time, and all would be thrown away with their connections.
-    async fn ask(&self, question: &Question, deadline: Instant) -> (Ending, u64) {
+    async fn ask(&self, question: &Question, deadline: Instant) -> (Ending, Cost) {
+        let load = &self.shared.load;
         let mut tries = 0;
         loop {
             let pool = &self.pools[(question.first_pool + tries) % self.pools.len()];
             let permit = pool.connections.acquire().await.expect("it is never closed");
             let now = Instant::now();
             if now > deadline {
-                return (Ending::Unanswered, 0);
+                return (Ending::Unanswered, Cost::default());
             }
             tries += 1;
             if tries < self.pools.len() && pool.avoided_until.get() > now {
@@ -284,15 +312,20 @@ impl Users {
             }
             let mut connection =
                 pool.idle.borrow_mut().pop_front().expect("the permit stands for one");
+            connection.distance = question.distance;
             let tried = self.try_once(pool, &mut connection, question).await;
             let answer_bytes = connection.take_answer_bytes();
-            if !self.shared.load.keeps_connections() {
-                connection.hang_up();
+            let cost = Cost { answer_bytes, round_trips: connection.take_round_trips() };
+            if !load.keeps_connections() {
+                connection.hang_up_after(load.linger());
             }
             pool.idle.borrow_mut().push_back(connection);
             match tried {
-                Ok(ending) => return (ending, answer_bytes),
+                Ok(ending) => return (ending, cost),
                 Err(failure) => self.count(pool, &failure),
+            }
+            if load.has_far_users() {
+                return (Ending::Unanswered, Cost::default());
             }
             drop(permit);
             pool.avoided_until.set(Instant::now() + AVOIDED);
@@ -352,19 +385,12 @@ impl Users {
     ) -> Result<Checked, Failure> {
         let Shared { oracle, load, .. } = &*self.shared;
         let asked = oracle.ask(question.batch, &question.slots);
-        // As `rootbook prove` and the user's page do.
-        let path = if load.whole_checks { "/v1/proofs?catch_up=true" } else { "/v1/proofs" };
-        let answer = connection.call(path, &asked.request()).await.map_err(FetchError::from)?;
-        if !load.whole_checks {
-            return oracle.check(&pool.server, &asked, answer).await;
+        if load.whole_checks {
+            let check = WholeCheck { load, oracle, server: &pool.server, connection };
+            return Box::pin(check.make(&asked)).await;
         }
-        // The next call reuses the connection's buffer.
-        let answer = answer.to_vec();
-        let position = Position::of_answer(&answer).map_err(|error| {
-            Failure::Wrong(format!("{}: a bad proof: {error}", pool.server.url()))
-        })?;
-        Box::pin(self.fetch_cosignatures(connection, BatchNumber(position.batch))).await?;
-        oracle.check(&pool.server, &asked, &answer).await
+        let answer = connection.call("/v1/proofs", &asked.request()).await;
+        oracle.check(&pool.server, &asked, answer.map_err(FetchError::from)?).await
     }
 
     /// With key ranges, a refusal may come from another server than was asked, which is a batch ahead.
@@ -375,28 +401,6 @@ impl Users {
         newest.max_by_key(|batch| batch.as_ref().ok().copied()).expect("one was just asked")
     }
 
-    async fn fetch_cosignatures(
-        &self,
-        connection: &mut Connection,
-        batch: BatchNumber,
-    ) -> Result<(), Failure> {
-        let oracle = &self.shared.oracle;
-        let mut wanted = oracle.trust.require.iter().map(|it| it.at_least).max().unwrap_or(0);
-        loop {
-            let path = format!("/v1/roots/{batch}?cosigners={wanted}&wait_ms={COSIGNING_WAIT_MS}");
-            let attested: Attested = decoded(connection.call(&path, &[]).await)?;
-            if oracle.is_cosigned(batch, &attested).map_err(Failure::Wrong)? {
-                return Ok(());
-            }
-            let held = oracle.trust.cosigners(&attested.header.header, &attested.cosignatures);
-            if held < wanted {
-                return Err(FetchError::NotYet(format!("batch {batch} is not cosigned")).into());
-            }
-            // Enough in number, but not of the kinds that the trust file demands.
-            wanted = held + 1;
-        }
-    }
-
     /// The same calls to a bare server.
     async fn mimic(
         &self,
@@ -405,7 +409,7 @@ impl Users {
     ) -> Result<(), CallError> {
         let asked = self.shared.oracle.ask(question.batch, &question.slots);
         connection.call("/v1/proofs", &asked.request()).await?;
-        if self.shared.load.whole_checks {
+        if self.shared.load.two_calls {
             connection.call("/v1/roots/latest", &[]).await?;
         }
         Ok(())
@@ -419,8 +423,4 @@ impl Users {
         }
         tally.trouble(format!("{}: {failure}", pool.server.url()));
     }
-}
-
-fn decoded<T: Encoded>(body: Result<&[u8], CallError>) -> Result<T, FetchError> {
-    Ok(T::decode(body?).map_err(|error| CallError::Malformed(error.to_string()))?)
 }
