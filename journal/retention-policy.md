@@ -70,7 +70,7 @@ A runtime of their own would own the connections that they open, and an upload t
 
 - **A sweep** goes by an edition that it has known for a sixteenth of the keep, between 3 seconds and 10 minutes. In each folder it stops at a page of locked objects, and tries one more page from where the last sweep stopped.
 - **A scrub** reads 8 MiB a second, counting 128 KiB for each request, and a quarter of that for each rank. Seven years at full load so take over a year. Each pass starts at a random place. A saved position was not chosen, as it would be the keeper's only state.
-- **A full store** takes no edition. A reserve that the keeper frees was not built, since queued uploads would take the room at once. The operator removes `recent/medium-blocks` and `recent/snapshots`, which only make reads quicker.
+- **A full folder** draws on a reserve of 4 MiB, for editions, headers and small snapshots. It frees only what the next write needs, since queued uploads take any room at once. In a full bucket, the operator removes `recent/medium-blocks` and `recent/snapshots`, which only make reads quicker.
   If a new snapshot does not fit, the floor rises to the end of a large block, which has one.
 
 ## What the tests found

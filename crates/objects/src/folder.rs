@@ -5,6 +5,7 @@
 
 mod objects;
 mod record;
+mod reserve;
 mod root;
 mod segment;
 mod slots;

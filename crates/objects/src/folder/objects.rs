@@ -9,6 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use rootbook_io::Disk;
 
+use super::reserve;
 use super::root::{Folder, if_there};
 use crate::error::StoreError;
 use crate::objects::{Creation, Objects, check_name, check_prefix, within};
@@ -19,10 +20,15 @@ impl Objects for Folder {
         check_name(name)?;
         let name = name.to_owned();
         let mark = self.random();
+        let may_use_reserve = self.is_on_a_real_disk() && reserve::is_for(&name, bytes.len());
         self.run(move |root| {
             let (parents, file) = split(&name);
-            let folder = parents.iter().try_fold(root, |folder, part| folder.folder(part))?;
-            create(&*folder, file, mark, &bytes)
+            let write = || {
+                let folder =
+                    parents.iter().try_fold(root.clone(), |folder, part| folder.folder(part))?;
+                create(&*folder, file, mark, &bytes)
+            };
+            if may_use_reserve { reserve::spend_on(&*root, bytes.len(), write) } else { write() }
         })
         .await
     }

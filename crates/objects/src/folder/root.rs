@@ -53,6 +53,10 @@ impl Folder {
         made.await.map_err(|error| self.explain(&error))
     }
 
+    pub(super) fn is_on_a_real_disk(&self) -> bool {
+        matches!(self.root, Root::Path(_))
+    }
+
     pub(super) fn random(&self) -> u64 {
         self.entropy.next_u64()
     }

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use rootbook_protocol::{BatchId, BatchNumber};
 
+use crate::past_proofs::stream;
 use crate::shell::{Shell, eventually};
 
 const ALONE: &str = "--ledgers 1 --provers 0 --relays 0 --auditors 0 --slice-bits 2";
@@ -29,6 +30,26 @@ fn a_ledger_on_a_small_disk_goes_on_and_can_rebuild_what_it_has_dropped() {
         !Path::new(&file).exists()
     });
     assert_eq!(shell.run("rebuild -c c --id 2 --json").json(0)["root"], second["root"]);
+}
+
+/// It once refused the very command that would make room in it.
+#[test]
+fn a_full_store_takes_a_shorter_retention_and_so_has_room_again() {
+    let shell = Shell::with_cluster(ALONE);
+    let node = shell.start_on_small_disk("node c/ledger-1", "c/store", 16 << 20);
+    shell.wait_for_node("ledger-1", "ready", None);
+    let store = format!("/proc/{}/root{}", node.id(), shell.path("c/store").display());
+    let store = Path::new(&store);
+    stream(&shell, 1..=260);
+    eventually("it is packed", || {
+        store.join("recent/small-blocks/000000/000/193/manifest").exists()
+    });
+    std::fs::write(store.join("Other"), vec![0; 16 << 20]).unwrap_err();
+
+    shell.run("retention -c c --keep 2s").succeeds();
+    eventually("the first batches go", || !store.join("recent/batches/000000/000/128").exists());
+    stream(&shell, 261..=261);
+    eventually("it is stored", || shell.run("status -c c --json").json(0)["stored"] == 261);
 }
 
 /// Two notes in `data/` once guarded the retention in `node.toml`, and damage to both stopped a node.
