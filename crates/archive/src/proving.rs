@@ -88,11 +88,17 @@ impl PastBatch {
     pub async fn answer(&self, tags: &[Tag]) -> Result<ProofAnswer, HistoryError> {
         let paths = Vec::from_iter(tags.iter().map(Tag::path));
         let proven = self.prove(&paths).await?;
-        let balance = |one: &Proven| one.record.map_or(Amount::ZERO, |record| record.amount);
+        Ok(self.answer_from(paths.into_iter().zip(proven).collect()))
+    }
+
+    /// The same, for paths that [`Self::prove`] has walked.
+    pub fn answer_from(&self, proven: Vec<(Path, Proven)>) -> ProofAnswer {
+        let balance =
+            |(_, one): &(_, Proven)| one.record.map_or(Amount::ZERO, |record| record.amount);
         let balances = proven.iter().map(balance).collect();
-        let walks = Vec::from_iter(paths.into_iter().zip(proven.into_iter().map(|one| one.walk)));
+        let walks = Vec::from_iter(proven.into_iter().map(|(path, one)| (path, one.walk)));
         let Header { batch, post_root: root, .. } = *self.front().header();
-        Ok(ProofAnswer { batch, root, stale: false, balances, proof: Proof::join(&walks) })
+        ProofAnswer { batch, root, stale: false, balances, proof: Proof::join(&walks) }
     }
 
     /// One for each path. Each cell is read once, and its memory does not grow with the ledger.

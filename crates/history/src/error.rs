@@ -4,7 +4,7 @@ use std::io;
 
 use rootbook_archive::{HistoryError, Policy};
 use rootbook_feed::FeedError;
-use rootbook_protocol::BatchNumber;
+use rootbook_protocol::{BatchNumber, StatementError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum PastError {
@@ -40,6 +40,12 @@ pub enum PastError {
     /// Keep what the auditors report, and stop believing the ledger.
     #[error("the ledger has signed a contradiction")]
     Contradicted,
+    /// The store is wrong, or the key or a trust file is not the one for this period.
+    #[error("the statement would not hold: {0}")]
+    Unsound(#[from] StatementError),
+    /// Keep the statement: whoever signed it gave their word for something false.
+    #[error("the statement is not true to this history: {0}")]
+    Disputed(String),
     /// The caller's own [`Sink`](crate::Sink) failed.
     #[error(transparent)]
     Sink(#[from] io::Error),

@@ -5,11 +5,15 @@ use std::collections::BTreeMap;
 use rootbook_archive::{Document, HistoryError, last_where};
 use rootbook_client::status::{furthest, status};
 use rootbook_feed::{FeedError, MAX_HEADERS};
-use rootbook_protocol::{BatchNumber, Encoded, Header, Keyring, SignedHeader};
+use rootbook_protocol::{BatchNumber, Encoded, Header, Keyring, SignedHeader, TrustError};
 use rootbook_rpc::newest::{PATIENCE, newest};
 
 use crate::error::PastError;
 use crate::past::{Past, Source};
+
+fn unsound(cause: TrustError) -> PastError {
+    PastError::Unavailable(format!("the store's header is not sound: {cause}"))
+}
 
 impl Past {
     /// The ledger's newest batch, or offline the last that the store has.
@@ -88,12 +92,15 @@ impl Past {
         }
         let keyring = self.trust.borrow().keyring();
         if keyring.check(&signed).is_err() {
-            let check = |keyring: Keyring| keyring.check(&signed).map(drop);
-            keyring.after(&self.handovers(&signed.header).await?).and_then(check).map_err(
-                |cause| PastError::Unavailable(format!("the store's header is not sound: {cause}")),
-            )?;
+            self.keyring_at(&signed.header).await?.check(&signed).map_err(unsound)?;
         }
         Ok(signed)
+    }
+
+    /// With every key that has signed up to `header`.
+    pub(crate) async fn keyring_at(&self, header: &Header) -> Result<Keyring, PastError> {
+        let keyring = self.trust.borrow().keyring();
+        keyring.after(&self.handovers(header).await?).map_err(unsound)
     }
 
     /// Unchecked. An auditor's own history has no header of a batch that it never kept.

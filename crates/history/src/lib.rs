@@ -8,9 +8,11 @@ mod headers;
 mod past;
 mod rebuild;
 mod search;
+mod statement;
 mod vouching;
 
 pub use error::PastError;
 pub use past::Past;
 pub use rebuild::{Entry, Rebuild, Sink};
 pub use search::require_possible_time;
+pub use statement::{Heading, StatementOrder, StatementSink};

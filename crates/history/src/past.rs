@@ -8,7 +8,7 @@ use std::time::Duration;
 use rootbook_archive::{History, HistoryError, Kept, Name, PastBatch};
 use rootbook_feed::{ClientSettings, FeedClient, LiveTrust, ServedStore, Sources};
 use rootbook_io::{Host, NoDisk, Retry};
-use rootbook_protocol::{BatchNumber, Header, ProofAnswer, SignedHeader, Tag};
+use rootbook_protocol::{Asset, BatchNumber, Header, ProofAnswer, SignedHeader, Tag};
 use rootbook_rpc::Transport;
 use tokio::sync::{Mutex, OnceCell};
 
@@ -107,6 +107,10 @@ impl Past {
             Ok(answer) => Ok(answer),
             Err(failure) => Err(self.explain(header.batch, failure).await),
         }
+    }
+
+    pub async fn assets(&self, header: &Header) -> Result<Vec<Asset>, PastError> {
+        Ok(self.open(header).await?.assets().names())
     }
 
     /// Waits a while for a batch that is on its way to the store.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::numbers::BatchNumber;
 use crate::{Account, Amount, Asset, AssetList, ChangeList, Claim, Credential, JointReceipt};
 use crate::{Keyring, ListError, ListSignature, Period, ReceiptError, Signer, Tag, Trust, Trusted};
 
@@ -63,6 +64,22 @@ pub struct Vouched {
     pub cosigners: usize,
     /// At least one.
     pub signers: BTreeSet<Signer>,
+}
+
+#[derive(Serialize)]
+struct Summary<'a> {
+    account: &'a Account,
+    from_batch: BatchNumber,
+    to_batch: BatchNumber,
+    from_ms: Option<u64>,
+    to_ms: Option<u64>,
+    assets: &'a [Asset],
+    all_assets: bool,
+    opening: &'a [Balance],
+    change_count: u64,
+    closing: &'a [Balance],
+    cosigners: usize,
+    signers: &'a BTreeSet<Signer>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -139,6 +156,24 @@ impl AccountStatement {
             cosigners: opening.cosigners.min(closing.cosigners),
             signers,
         })
+    }
+
+    /// What every verifier prints of a statement that holds.
+    pub fn summary<'a>(&'a self, vouched: &'a Vouched) -> impl Serialize + 'a {
+        Summary {
+            account: &self.account,
+            from_batch: vouched.period.opening.batch,
+            to_batch: vouched.period.closing.batch,
+            from_ms: self.from_ms,
+            to_ms: self.to_ms,
+            assets: &self.assets,
+            all_assets: vouched.all_assets,
+            opening: &self.opening,
+            change_count: self.changes.count(),
+            closing: &self.closing,
+            cosigners: vouched.cosigners,
+            signers: &vouched.signers,
+        }
     }
 
     /// Sees that the lines lead from one receipt to the other, and gives the opening claims.

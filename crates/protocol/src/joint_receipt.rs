@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::answer::verify_balances;
 use crate::numbers::BatchNumber;
 use crate::{Account, Amount, Asset, Attested, Certificate, Cosignature, Credential, Nonce, Proof};
-use crate::{AssetList, Hash, Keyring, Statement, Tag, Trust, Trusted};
+use crate::{AssetList, Hash, Keyring, Path, PathProof, Statement, Tag, Trust, Trusted};
 use crate::{ProofAnswer, ProofError, ProofKey, Receipt, ReceiptError, Root, SignedHeader};
 
 /// Claims, as they are saved in JSON. Only [`Self::verify`] turns them into facts.
@@ -145,10 +145,38 @@ impl JointReceipt {
     /// For each entry, the very receipt that asking for it alone would have given. So one balance
     /// can be shown without the others.
     pub fn separate(&self) -> Result<Vec<Receipt>, ProofError> {
-        let paths: Vec<_> = self.entries.iter().map(|claim| self.tag(claim).path()).collect();
-        let walks = self.proof.split(&self.root, &paths)?;
+        let walks = self.walks()?;
         let single = |(&claim, walk)| self.single(claim, Proof::join(&[walk]));
         Ok(self.entries.iter().zip(walks).map(single).collect())
+    }
+
+    /// The very receipt that asking for the picked entries would have given, if there are any.
+    /// `parts` are for `credential` and one batch.
+    pub fn picked_from(
+        parts: &[Self],
+        credential: &Credential,
+        is_picked: impl Fn(&Claim) -> bool,
+    ) -> Result<Option<Self>, ProofError> {
+        let mut picked = Vec::new();
+        for part in parts {
+            let all = part.entries.iter().zip(part.walks()?);
+            picked.extend(all.filter(|(claim, _)| is_picked(claim)));
+        }
+        let Some(first) = parts.first().filter(|_| !picked.is_empty()) else { return Ok(None) };
+        let assets = Vec::from_iter(picked.iter().map(|(claim, _)| claim.asset));
+        let answer = ProofAnswer {
+            batch: first.batch,
+            root: first.root,
+            stale: first.stale,
+            balances: picked.iter().map(|(claim, _)| claim.balance.unwrap_or_default()).collect(),
+            proof: Proof::join(&Vec::from_iter(picked.into_iter().map(|(_, walk)| walk))),
+        };
+        Ok(Some(Self::new(credential, &assets, answer, first.attested())))
+    }
+
+    fn walks(&self) -> Result<Vec<(Path, PathProof)>, ProofError> {
+        let paths: Vec<_> = self.entries.iter().map(|claim| self.tag(claim).path()).collect();
+        self.proof.split(&self.root, &paths)
     }
 
     pub(crate) fn single(&self, claim: Claim, proof: Proof) -> Receipt {

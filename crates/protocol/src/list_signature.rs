@@ -1,5 +1,7 @@
 //! Somebody's word that a statement has every change, which no proof can show.
 
+use serde::{Serialize, Serializer};
+
 use crate::codec::{preamble, text_as_hex};
 use crate::numbers::BatchNumber;
 use crate::{DecodeError, Digest, Encoded, Form, KeyId, Keyring, LedgerId, PublicKey, Reader};
@@ -85,6 +87,17 @@ pub enum Signer {
     Delegate(PublicKey),
     /// An open one, by name.
     Auditor(String),
+}
+
+impl Serialize for Signer {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        let (kind, name) = match self {
+            Self::Exchange => ("exchange", "exchange".to_owned()),
+            Self::Delegate(key) => ("delegate", key.to_hex()),
+            Self::Auditor(name) => ("auditor", name.clone()),
+        };
+        out.collect_map([("kind", kind), ("name", &name)])
+    }
 }
 
 impl ListSignature {

@@ -9,19 +9,20 @@ use rootbook_books::{Ending, Source};
 use rootbook_protocol::{Encoded, SignedHeader};
 
 /// Room for a statement of totals with two days of headers.
-const MOST_TEXT_MIB: u64 = 256;
+pub const MOST_TEXT_MIB: u64 = 256;
 pub const MOST_HEADERS_MIB: u64 = 64;
 
 pub fn name_of(path: &Path) -> String {
     if path == Path::new("-") { "standard input".to_owned() } else { path.display().to_string() }
 }
 
-/// The whole of a file, or of standard input for `-`.
+/// A file, or standard input for `-`.
+pub fn open(path: &Path) -> io::Result<Box<dyn Read>> {
+    Ok(if path == Path::new("-") { Box::new(io::stdin()) } else { Box::new(File::open(path)?) })
+}
+
 pub fn read_whole(path: &Path, most_mib: u64) -> Result<Vec<u8>> {
-    match path == Path::new("-") {
-        true => read_all(Ok(io::stdin()), path, most_mib),
-        false => read_all(File::open(path), path, most_mib),
-    }
+    read_all(open(path), path, most_mib)
 }
 
 /// The same for rows, which unlike signed bytes may be cut short and still make sense.
@@ -42,7 +43,11 @@ fn read_all(opened: io::Result<impl Read>, path: &Path, most_mib: u64) -> Result
 }
 
 pub fn read_text(path: &Path) -> Result<String> {
-    let text = String::from_utf8(read_whole(path, MOST_TEXT_MIB)?);
+    text_of(open(path), path)
+}
+
+pub fn text_of(opened: io::Result<impl Read>, path: &Path) -> Result<String> {
+    let text = String::from_utf8(read_all(opened, path, MOST_TEXT_MIB)?);
     let text = text.with_context(|| format!("{} is not UTF-8 text", name_of(path)))?;
     Ok(text.trim_start_matches('\u{feff}').to_owned())
 }

@@ -10,6 +10,7 @@ mod not_known;
 mod output;
 mod paths;
 mod privacy;
+mod saved_file;
 mod tools;
 
 use std::process::ExitCode;

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use rootbook_io::Retry;
 use rootbook_protocol::{
-    Asset, AttestedAnswer, BatchNumber, Credential, JointReceipt, ProofAnswer, ProofRequest,
-    Receipt, ReceiptError, Statement, Trust, TrustError,
+    Asset, AttestedAnswer, BatchNumber, Credential, Header, JointReceipt, ProofAnswer,
+    ProofRequest, Receipt, ReceiptError, Statement, Trust, TrustError,
 };
 use rootbook_rpc::CallError;
 use tokio::time::Instant;
@@ -227,6 +227,20 @@ impl ProofClient {
                 return stale.ok_or(failure.unwrap_or(ProveError::NoServers));
             }
         }
+    }
+
+    /// All that the ledger had under a trusted header, in the ledger's order.
+    pub async fn assets(&self, header: &Header) -> Result<Vec<Asset>, ProveError> {
+        let mut failure = ProveError::NoServers;
+        for server in &self.servers {
+            let error = match server.assets(header.asset_count).await {
+                Ok(list) if list.digest() == header.assets => return Ok(list.names()),
+                Ok(_) => CallError::Malformed("its asset list is not the signed one".into()).into(),
+                Err(error) => error,
+            };
+            failure = ProveError::Fetch { url: server.url().into(), error };
+        }
+        Err(failure)
     }
 
     /// One server's turn. `kept` holds its answer afterwards only if cosignatures are still due.

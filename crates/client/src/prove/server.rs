@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rootbook_io::Network;
 use rootbook_protocol::{
-    Attested, AttestedAnswer, BatchNumber, Encoded, Moment, ProofAnswer, ProofRequest,
+    AssetList, Attested, AttestedAnswer, BatchNumber, Encoded, Moment, ProofAnswer, ProofRequest,
 };
 use rootbook_rpc::{Call, CallError, Peer, StatusCode, header, reply};
 
@@ -184,6 +184,12 @@ impl ProofServer {
         let path = format!("/v1/roots/{batch}?{}", wait_query(cosigners, wait));
         let call = self.peer.get(&path).header(header::ACCEPT, reply::BINARY);
         decoded(call.timeout(self.timeout + wait)).await
+    }
+
+    /// The asset list as it was with `count` names.
+    pub async fn assets(&self, count: u32) -> Result<AssetList, FetchError> {
+        let call = self.peer.get(&format!("/v1/assets/{count}"));
+        decoded(call.header(header::ACCEPT, reply::BINARY).timeout(self.timeout)).await
     }
 
     /// Succeeds once the server answers proofs.

@@ -10,7 +10,9 @@ use rootbook_admin::{Cluster, read_trust};
 use rootbook_client::prove::{ProofClient, ProofServer, ProveError, ProvenJointly};
 use rootbook_history::PastError;
 use rootbook_io::Tcp;
-use rootbook_protocol::{Account, Asset, Credential, ReceiptError};
+use rootbook_protocol::{
+    Account, Asset, Claim, Credential, Header, JointReceipt, ProofRequest, ReceiptError, Trust,
+};
 use serde_json::Value;
 
 use super::earlier_trust::mention_earlier_trust;
@@ -30,8 +32,15 @@ pub struct Prove {
     #[arg(allow_negative_numbers = true)]
     account: Account,
     /// Several get one proof under one root, in a joint receipt
-    #[arg(value_name = "ASSET", required = true)]
+    #[arg(value_name = "ASSET", required_unless_present = "all")]
     assets: Vec<Asset>,
+    /// Check every asset that the ledger has, and print a joint receipt for those that the account holds
+    #[arg(long, conflicts_with = "assets")]
+    all: bool,
+    /// Keep the others in the receipt too, which then shows anybody that nothing is left out. It
+    /// reveals the proof key and the ledger's asset list
+    #[arg(long, requires = "all", conflicts_with = "assets")]
+    absences: bool,
     /// Print an ordinary receipt for each asset instead, one a line
     #[arg(long)]
     separate: bool,
@@ -86,40 +95,10 @@ impl Prove {
             true => None,
             false => Some(ProofClient::new(self.servers()?, trust.clone())),
         };
-        let ProvenJointly { receipt, statements } = match &client {
-            Some(client) if !self.when.needs_a_search() => {
-                match client.prove_all(&credential, &self.assets, self.when.batch).await {
-                    Err(error) if error.is_for_want_of_a_server() && self.may_read_the_store() => {
-                        let from_store = async {
-                            let asker = self.own.asker(self.cluster.as_deref()).await?;
-                            self.when.prove(asker, (None, &trust), &credential, &self.assets).await
-                        };
-                        from_store.await.map_err(|failure| {
-                            match failure.downcast_ref().is_some_and(PastError::is_verdict) {
-                                true => failure,
-                                false => failure.context(error),
-                            }
-                        })?
-                    }
-                    proven => proven.inspect_err(|error| {
-                        if let ProveError::Invalid { error: ReceiptError::Trust(error), .. } = error
-                        {
-                            mention_earlier_trust(error);
-                        }
-                    })?,
-                }
-            }
-            Some(client) if let Some(at) = self.when.at.filter(|_| self.names_a_server()) => {
-                prove_at(client, &credential, &self.assets, at).await?
-            }
-            _ => {
-                ensure!(
-                    client.is_none() || self.cluster.is_some(),
-                    "--id searches the history, which takes -c DIR"
-                );
-                let asker = self.own.asker(self.cluster.as_deref()).await?;
-                self.when.prove(asker, (client.as_ref(), &trust), &credential, &self.assets).await?
-            }
+        let asking = Asking { flags: &self, client, trust, credential };
+        let ProvenJointly { receipt, statements } = match self.all {
+            true => asking.prove_everything().await?,
+            false => asking.prove(&self.assets, &self.when).await?,
         };
         let code = if self.separate {
             let lines = receipt
@@ -136,6 +115,9 @@ impl Prove {
         };
         if !output.json && console::user_attended_stderr() {
             note(in_words(&statements, &receipt));
+            if self.all && !receipt.has_all_assets() {
+                note("Every other asset of the ledger was proved absent.");
+            }
         }
         Ok(code)
     }
@@ -148,10 +130,6 @@ impl Prove {
     /// Whoever names a proof server wants that server's answer.
     fn names_a_server(&self) -> bool {
         !self.url.is_empty() || self.from.is_some()
-    }
-
-    fn may_read_the_store(&self) -> bool {
-        self.when.batch.is_some() && !self.names_a_server()
     }
 
     fn cluster(&self) -> Result<Cluster> {
@@ -173,8 +151,94 @@ impl Prove {
     }
 }
 
+/// One account's way to receipts.
+struct Asking<'a> {
+    flags: &'a Prove,
+    client: Option<ProofClient>,
+    trust: Trust,
+    credential: Credential,
+}
+
+impl Asking<'_> {
+    async fn prove(&self, assets: &[Asset], when: &BatchFlags) -> Result<ProvenJointly> {
+        let Self { flags, client, trust, credential } = self;
+        Ok(match client {
+            Some(client) if !when.needs_a_search() => {
+                match client.prove_all(credential, assets, when.batch).await {
+                    Err(error)
+                        if error.is_for_want_of_a_server()
+                            && when.batch.is_some()
+                            && !flags.names_a_server() =>
+                    {
+                        let from_store = async {
+                            let asker = flags.own.asker(flags.cluster.as_deref()).await?;
+                            when.prove(asker, (None, trust), credential, assets).await
+                        };
+                        from_store.await.map_err(|failure| {
+                            match failure.downcast_ref().is_some_and(PastError::is_verdict) {
+                                true => failure,
+                                false => failure.context(error),
+                            }
+                        })?
+                    }
+                    proven => proven.inspect_err(|error| {
+                        if let ProveError::Invalid { error: ReceiptError::Trust(error), .. } = error
+                        {
+                            mention_earlier_trust(error);
+                        }
+                    })?,
+                }
+            }
+            Some(client) if let Some(at) = when.at.filter(|_| flags.names_a_server()) => {
+                prove_at(client, credential, assets, at).await?
+            }
+            _ => {
+                ensure!(
+                    client.is_none() || flags.cluster.is_some(),
+                    "--id searches the history, which takes -c DIR"
+                );
+                let asker = flags.own.asker(flags.cluster.as_deref()).await?;
+                when.prove(asker, (client.as_ref(), trust), credential, assets).await?
+            }
+        })
+    }
+
+    /// Proves a balance or an absence for each asset in the signed list, so nobody's word is taken.
+    async fn prove_everything(&self) -> Result<ProvenJointly> {
+        // Any asset will do to find the batch, whose header names the list.
+        let found = self.prove(&["A".parse()?], &self.flags.when).await?.receipt;
+        let when = BatchFlags::naming(found.batch);
+        let mut parts = Vec::new();
+        for assets in self.asset_list(&found.header.header).await?.chunks(ProofRequest::MAX_TAGS) {
+            parts.push(self.prove(assets, &when).await?.receipt);
+        }
+        ensure!(
+            parts.iter().all(|part| part.header.header == found.header.header),
+            PastError::Contradicted
+        );
+        let holds_any = parts.iter().flat_map(|part| &part.entries).any(|it| it.balance.is_some());
+        let is_shown = |claim: &Claim| claim.balance.is_some() || self.flags.absences || !holds_any;
+        let stale = found.stale;
+        let receipt = JointReceipt::picked_from(&parts, &self.credential, is_shown)?;
+        let receipt = JointReceipt { stale, ..receipt.unwrap_or(found) };
+        let statements = receipt.verify(&self.trust).context("the receipt would not hold")?;
+        Ok(ProvenJointly { receipt, statements })
+    }
+
+    async fn asset_list(&self, header: &Header) -> Result<Vec<Asset>> {
+        if let Some(client) = &self.client {
+            match client.assets(header).await {
+                Err(_) if !self.flags.names_a_server() => {}
+                list => return Ok(list?),
+            }
+        }
+        let asker = self.flags.own.asker(self.flags.cluster.as_deref()).await?;
+        Ok(asker.past.assets(header).await?)
+    }
+}
+
 /// No error repeats `given`, which may be a key with one digit wrong.
-fn read_credential(given: &str) -> Result<Credential> {
+pub(super) fn read_credential(given: &str) -> Result<Credential> {
     let path = Path::new(given);
     // Asking for a file with a key's long name is an error.
     let text = if given == "-" || path.symlink_metadata().is_ok() {

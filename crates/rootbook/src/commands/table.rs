@@ -136,7 +136,7 @@ impl Exchange {
 pub enum User {
     /// Fetch and check a proof, and print its receipt
     Prove(Box<prove::Prove>),
-    /// Check a receipt, or a statement of totals, offline
+    /// Check a receipt or a statement offline
     Verify(verify::Verify),
 }
 
@@ -164,6 +164,8 @@ pub enum Audit {
     Rebuild(past::Rebuild),
     /// Say what is owed in each asset at a batch. It can write a statement that anyone can verify
     Totals(past::Totals),
+    /// List every change to an account over a period, in a statement that anyone can verify
+    Statement(Box<past::Statement>),
 }
 
 impl Audit {
@@ -174,6 +176,7 @@ impl Audit {
             Self::Pins(pins) => on_this_thread(pins.run(output)),
             Self::Rebuild(rebuild) => on_every_core(rebuild.run(output)),
             Self::Totals(totals) => on_every_core(totals.run(output)),
+            Self::Statement(statement) => on_every_core(statement.run(output)),
         }
     }
 }

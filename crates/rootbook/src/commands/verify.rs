@@ -1,9 +1,9 @@
-//! `verify`: checks a receipt, a joint receipt or a statement of totals, offline.
+//! `verify`: checks a receipt, a joint receipt, or a statement of totals or of an account, offline.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use rootbook_admin::read_trust;
 use rootbook_protocol::{JointReceipt, Receipt, ReceiptError, Statement, Strict};
@@ -12,23 +12,36 @@ use serde::de::IgnoredAny;
 use serde_json::json;
 
 use super::earlier_trust::mention_earlier_trust;
-use super::past::verify_statement;
-use crate::input::{name_of, read_text};
+use super::past::{verify_account_statement, verify_statement};
+use crate::input::name_of;
 use crate::output::{Output, counted, harmless, time};
+use crate::saved_file::SavedFile;
 
 #[derive(Args)]
 pub struct Verify {
-    /// What `rootbook prove` printed, or `rootbook totals` wrote; - for standard input
+    /// What `rootbook prove` or `rootbook statement` printed, or `rootbook totals` wrote; - for standard input
     receipt: PathBuf,
     /// The keys that you believe, and how many auditors you ask for
     #[arg(long, value_name = "FILE")]
     trust: PathBuf,
+    /// An earlier trust file, for a statement that opens before a change of keys or auditors
+    #[arg(long, value_name = "FILE")]
+    opening_trust: Option<PathBuf>,
 }
 
 impl Verify {
     pub fn run(self, output: Output) -> Result<ExitCode> {
         let (trust, name) = (read_trust(&self.trust)?, name_of(&self.receipt));
-        let (text, is_not_one) = (read_text(&self.receipt)?, || format!("{name} is not a receipt"));
+        let text = match SavedFile::read(&self.receipt)? {
+            SavedFile::AccountStatement(statement) => {
+                let earlier = self.opening_trust.as_deref().map(read_trust).transpose()?;
+                let trusts = (&trust, earlier.as_ref().unwrap_or(&trust));
+                return verify_account_statement(&statement, &name, trusts, output);
+            }
+            SavedFile::Other(text) => text,
+        };
+        ensure!(!text.starts_with("account,"), "{name} is CSV, and only the JSON form verifies");
+        let is_not_one = || format!("{name} is not a receipt");
         let Strict::<Kind>(kind) = serde_json::from_str(&text).with_context(is_not_one)?;
         if kind.totals.is_some() {
             return verify_statement(&text, &name, &trust, output);
@@ -94,6 +107,9 @@ pub(super) fn in_words(statements: &[Statement], receipt: &JointReceipt) -> Stri
         header.post_root,
         counted(*cosigners as u64, "auditor", "auditors"),
     );
+    if receipt.has_all_assets() {
+        text += "\nThat is every asset that the ledger had.";
+    }
     if receipt.stale {
         text += "\nThe server said that it was stale, so there may have been newer batches.";
     }

@@ -118,6 +118,10 @@ pub struct Listing {
 }
 
 impl ListingFlags {
+    pub fn to(out: PathBuf) -> Self {
+        Self { out: Some(out), format: None }
+    }
+
     /// Refuses an `--out` that is this input, which may be the only dump of its batch.
     pub fn spare(&self, input: &Path) -> Result<()> {
         let (read, name) = match input == Path::new("-") {

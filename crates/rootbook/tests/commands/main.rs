@@ -36,6 +36,7 @@ mod slow_clock;
 mod small_disks;
 mod spool;
 mod spool_faults;
+mod statements;
 mod stream;
 mod unread_output;
 mod upgrade;

@@ -5,6 +5,7 @@ mod moment;
 mod pins;
 mod rebuild;
 mod receipt;
+mod statement;
 mod totals;
 
 use std::path::{Path, PathBuf};
@@ -18,10 +19,10 @@ use rootbook_history::{Past, PastError, Rebuild as Rebuilding};
 use rootbook_protocol::{BatchId, BatchNumber, Header, Trust};
 
 pub use self::calendar::ClosedAtFlag;
-use self::calendar::{unix_ms, unix_ms_rounded_up};
 pub use self::moment::prove_at;
 pub use self::pins::{Pin, Pins, Retention, Unpin};
 pub use self::rebuild::Rebuild;
+pub use self::statement::{Statement, verify_account_statement};
 pub use self::totals::{Totals, verify_statement};
 use crate::output::time;
 
@@ -51,7 +52,7 @@ pub struct AuditorFlags {
 
 /// Who asks about the past, and its way there.
 pub struct Asker {
-    past: Past,
+    pub past: Past,
     trust: Trust,
     identity: Identity,
 }
@@ -127,6 +128,10 @@ pub struct BatchFlags {
 }
 
 impl BatchFlags {
+    pub fn naming(batch: BatchNumber) -> Self {
+        Self { batch: Some(batch), id: None, at: None }
+    }
+
     pub fn needs_a_search(&self) -> bool {
         self.id.is_some() || self.at.is_some()
     }
@@ -135,13 +140,7 @@ impl BatchFlags {
         Ok(match (self.batch, self.id, &self.at) {
             (Some(batch), ..) => past.header(batch).await?.header,
             (_, Some(id), _) => past.with_id(id).await?,
-            (.., Some(at)) => {
-                moment::require_past(*at)?;
-                let now_ms = unix_ms(Timestamp::now());
-                let (found, is_final) = past.before(unix_ms_rounded_up(*at), now_ms).await?;
-                ensure!(is_final, moment::unsettled(*at, found.batch));
-                found
-            }
+            (.., Some(at)) => moment::AT.last_before(past, *at).await?,
             _ => past.newest().await?,
         })
     }

@@ -1,0 +1,299 @@
+//! Making accounts' statements. Those that are made together share every read.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use futures::TryStreamExt;
+use futures::future::{try_join, try_join3};
+use rootbook_archive::{HistoryError, Kept, PastBatch, Proven, Run};
+use rootbook_protocol::{Account, AccountStatement, Amount, Asset, Attested, Balance, Change};
+use rootbook_protocol::{
+    ChangeList, Credential, Header, JointReceipt, ListSignature, Path, Period,
+};
+use rootbook_protocol::{ReceiptError, SigningKey, StatementError, Tag, Trust, Trusted, Vouched};
+
+use crate::error::PastError;
+use crate::past::Past;
+
+pub struct StatementOrder<'a> {
+    pub period: Period,
+    /// With none, all that the ledger had.
+    pub assets: &'a [Asset],
+    /// The exchange's certifying key, or an open auditor's.
+    pub key: &'a SigningKey,
+    /// Each statement must hold under these two.
+    pub trust: &'a Trust,
+    pub opening_trust: &'a Trust,
+}
+
+/// What is known of a statement before its lines.
+pub struct Heading<'a> {
+    pub account: &'a Account,
+    pub period: &'a Period,
+    pub assets: &'a [Asset],
+    pub opening: &'a [Balance],
+}
+
+/// Takes one statement in three steps. Nothing that it is given is known to be right until the last.
+pub trait StatementSink {
+    fn open(&mut self, heading: &Heading) -> io::Result<()>;
+    fn push(&mut self, changes: &[Change]) -> io::Result<()>;
+    fn close(&mut self, statement: &AccountStatement) -> io::Result<()>;
+}
+
+/// One end of a period.
+struct End {
+    batch: PastBatch,
+    attested: Attested,
+    trusted: Trusted,
+    proven: BTreeMap<Path, Proven>,
+}
+
+impl End {
+    async fn prove(&mut self, mut paths: Vec<Path>) -> Result<(), HistoryError> {
+        paths.retain(|path| !self.proven.contains_key(path));
+        let proven = self.batch.prove(&paths).await?;
+        self.proven.extend(paths.into_iter().zip(proven));
+        Ok(())
+    }
+
+    fn receipt(&mut self, credential: &Credential, assets: &[Asset]) -> JointReceipt {
+        let paths = assets.iter().map(|asset| credential.tag(asset).path());
+        let take = |path| self.proven.remove_entry(&path).expect("each asset has been proved");
+        let answer = self.batch.answer_from(paths.map(take).collect());
+        JointReceipt::new(credential, assets, answer, self.attested.clone())
+    }
+}
+
+/// One account's statement, while it is made.
+struct Draft<'a> {
+    credential: &'a Credential,
+    /// These two have one for each asset.
+    tags: &'a [Tag],
+    balances: &'a [Amount],
+    list: ChangeList,
+}
+
+impl Draft<'_> {
+    /// A past proof reads a whole cell, so of all the ledger's assets only those in use get one.
+    fn used(&self, assets: &[Asset]) -> Vec<Asset> {
+        let is_used =
+            |(asset, balance): &(&Asset, &Amount)| !balance.is_zero() || self.list.names(asset);
+        let used = Vec::from_iter(assets.iter().zip(self.balances).filter(is_used).map(|it| *it.0));
+        if used.is_empty() { vec![assets[0]] } else { used }
+    }
+
+    fn sign(
+        self,
+        order: &StatementOrder,
+        assets: &[Asset],
+        [opening_receipt, closing_receipt]: [JointReceipt; 2],
+    ) -> AccountStatement {
+        let scope = self.tags.iter().copied().zip(self.balances.iter().copied());
+        let subject = order.period.subject(scope, &self.list);
+        let is_all_proved = opening_receipt.entries.len() == assets.len();
+        AccountStatement {
+            version: AccountStatement::VERSION,
+            account: self.credential.account().clone(),
+            from_ms: order.period.from_ms,
+            to_ms: order.period.to_ms,
+            assets: assets.to_vec(),
+            opening: Balance::claimed_by(&opening_receipt),
+            changes: self.list,
+            closing: Balance::claimed_by(&closing_receipt),
+            opening_receipt,
+            closing_receipt,
+            credential: (!is_all_proved).then(|| self.credential.clone()),
+            signatures: vec![ListSignature::new(subject, order.key, None)],
+        }
+    }
+}
+
+impl Past {
+    /// One for each of these distinct accounts, each to its own sink.
+    pub async fn statements(
+        &self,
+        order: &StatementOrder<'_>,
+        credentials: &[Credential],
+        sinks: &mut [impl StatementSink],
+    ) -> Result<(), PastError> {
+        assert_eq!(credentials.len(), sinks.len());
+        let period = &order.period;
+        let (kept, run) = self.run_through(period).await?;
+        let (mut opening, mut closing) = try_join(
+            self.end(&period.opening, order.opening_trust, StatementError::Opening),
+            self.end(&period.closing, order.trust, StatementError::Closing),
+        )
+        .await?;
+        let assets = match order.assets {
+            [] => closing.batch.assets().names(),
+            named => Vec::from_iter(BTreeSet::from_iter(named.iter().copied())),
+        };
+        if assets.is_empty() {
+            return Err(PastError::NoSuchBatch("of that period has any asset: name one".into()));
+        }
+        let tags = credentials.iter().flat_map(|one| assets.iter().map(|asset| one.tag(asset)));
+        let tags = Vec::from_iter(tags);
+        let balances = kept.store.claimed_balances(run, period.opening.batch, &tags).await;
+        let balances = self.explained(period, balances).await?;
+
+        let mut drafts = Vec::new();
+        let shares = tags.chunks(assets.len()).zip(balances.chunks(assets.len()));
+        for ((credential, sink), (tags, balances)) in
+            credentials.iter().zip(&mut *sinks).zip(shares)
+        {
+            let opening = &Balance::listed(assets.iter().copied().zip(balances.iter().copied()));
+            sink.open(&Heading {
+                account: credential.account(),
+                period,
+                assets: &assets,
+                opening,
+            })?;
+            drafts.push(Draft { credential, tags, balances, list: ChangeList::default() });
+        }
+        let mut prove = async |paths: Vec<Path>| {
+            let proven = try_join(opening.prove(paths.clone()), closing.prove(paths)).await;
+            self.explained(period, proven).await
+        };
+        let listing = self.list(period, &tags, assets.len(), |account, changes| {
+            extend(&mut drafts[account].list, &mut sinks[account], changes)
+        });
+        // Proofs mostly hash and the list mostly waits, so those that are sure to be needed go meanwhile.
+        let is_needed =
+            |(_, balance): &(_, &Amount)| !order.assets.is_empty() || !balance.is_zero();
+        let needed = tags.iter().zip(&balances).filter(is_needed).map(|(tag, _)| tag.path());
+        try_join(prove(needed.collect()), listing).await?;
+        let proved_of = |draft: &Draft| match order.assets {
+            [] => draft.used(&assets),
+            _ => assets.clone(),
+        };
+        let mut paths = Vec::new();
+        for draft in &drafts {
+            paths.extend(proved_of(draft).iter().map(|asset| draft.credential.tag(asset).path()));
+        }
+        prove(paths).await?;
+
+        for (draft, sink) in drafts.into_iter().zip(sinks) {
+            let proved = proved_of(&draft);
+            let receipts =
+                [&mut opening, &mut closing].map(|end| end.receipt(draft.credential, &proved));
+            let statement = draft.sign(order, &assets, receipts);
+            // This also holds what the blocks gave against the proofs.
+            statement.verify_between(&opening.trusted, &closing.trusted, order.trust)?;
+            sink.close(&statement)?;
+        }
+        Ok(())
+    }
+
+    /// Adds `key`'s signature to a statement that has verified, if this history gives the very same.
+    pub async fn countersign(
+        &self,
+        mut statement: AccountStatement,
+        Vouched { period, scope, .. }: &Vouched,
+        key: &SigningKey,
+        sink: &mut impl StatementSink,
+    ) -> Result<(), PastError> {
+        let (kept, run) = self.run_through(period).await?;
+        let tags = Vec::from_iter(scope.iter().map(|(tag, _)| *tag));
+        let balances = kept.store.claimed_balances(run, period.opening.batch, &tags);
+        let (balances, (), ()) = try_join3(
+            async { self.explained(period, balances.await).await },
+            self.require_end(&period.opening, period.from_ms),
+            self.require_end(&period.closing, period.to_ms),
+        )
+        .await?;
+        let AccountStatement { account, assets, opening, .. } = &statement;
+        sink.open(&Heading { account, period, assets, opening })?;
+        let mut list = ChangeList::default();
+        self.list(period, &tags, tags.len(), |_, changes| extend(&mut list, sink, changes)).await?;
+        let subject = period.subject(tags.into_iter().zip(balances), &list);
+        if subject != period.subject(scope.iter().copied(), &statement.changes) {
+            return Err(PastError::Disputed(format!(
+                "it lists {} changes, which are not the {} that this history has",
+                statement.changes.count(),
+                list.count()
+            )));
+        }
+        statement.signatures.retain(|earlier| earlier.key != key.public());
+        statement.signatures.push(ListSignature::new(subject, key, None));
+        Ok(sink.close(&statement)?)
+    }
+
+    async fn require_end(&self, header: &Header, moment_ms: Option<u64>) -> Result<(), PastError> {
+        let batch = header.batch;
+        if self.header(batch).await?.header != *header {
+            return Err(PastError::Contradicted);
+        }
+        match moment_ms {
+            Some(moment_ms) if self.header(batch + 1).await?.header.time_ms < moment_ms => {
+                Err(PastError::Disputed(format!("batch {batch} is not the last before its moment")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The run that has every batch of `period`.
+    async fn run_through(&self, period: &Period) -> Result<(Kept, Run), PastError> {
+        let kept = self.recently_kept().await?;
+        let gone = |batch| PastError::gone(batch, &kept.policy);
+        let run = kept.policy.run_of(period.opening.batch);
+        let run = run.ok_or_else(|| gone(period.opening.batch))?;
+        match run.last {
+            Some(last) if last < period.closing.batch => Err(gone(last + 1)),
+            _ => Ok((kept, run)),
+        }
+    }
+
+    async fn end(
+        &self,
+        header: &Header,
+        trust: &Trust,
+        blame: fn(ReceiptError) -> StatementError,
+    ) -> Result<End, PastError> {
+        let (batch, attested) =
+            try_join(self.open(header), self.attested(header.batch, trust)).await?;
+        let trusted = trust.check(&attested).map_err(|error| blame(error.into()))?;
+        Ok(End { batch, attested, trusted, proven: BTreeMap::new() })
+    }
+
+    /// Gives `take` each account's changes in order, some at a time. Each has `each` of the tags.
+    async fn list(
+        &self,
+        period: &Period,
+        tags: &[Tag],
+        each: usize,
+        mut take: impl FnMut(usize, &[Change]) -> Result<(), PastError>,
+    ) -> Result<(), PastError> {
+        let (kept, run) = self.run_through(period).await?;
+        let keyring = self.keyring_at(&period.closing).await?;
+        let mut rounds = kept.listed_changes(run, period, tags, &keyring);
+        while let Some(lines) = self.explained(period, rounds.try_next().await).await? {
+            let mut by_account = vec![Vec::new(); tags.len() / each];
+            lines.into_iter().for_each(|(place, change)| by_account[place / each].push(change));
+            for (account, changes) in by_account.iter().enumerate() {
+                take(account, changes)?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn explained<T>(
+        &self,
+        period: &Period,
+        read: Result<T, HistoryError>,
+    ) -> Result<T, PastError> {
+        match read {
+            Ok(found) => Ok(found),
+            Err(failure) => Err(self.explain(period.opening.batch, failure).await),
+        }
+    }
+}
+
+fn extend(
+    list: &mut ChangeList,
+    sink: &mut impl StatementSink,
+    changes: &[Change],
+) -> Result<(), PastError> {
+    changes.iter().try_for_each(|change| list.push(change)).map_err(StatementError::from)?;
+    Ok(sink.push(changes)?)
+}
