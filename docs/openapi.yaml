@@ -112,6 +112,7 @@ paths:
           schema: {type: string, enum: [point, comma]}
         - $ref: "#/components/parameters/Seen"
         - $ref: "#/components/parameters/Time"
+        - $ref: "#/components/parameters/RoundTrips"
       requestBody:
         required: true
         description: A batch file of `docs/exchange.md`. Its first bytes tell which format it is in.
@@ -157,7 +158,7 @@ paths:
         The status line comes once the close is in the log, and the body once it is decided. So 200 does
         not mean saved: only the body does. A refusal may come while the body is still being sent.
       security: [exchange: []]
-      parameters: [$ref: "#/components/parameters/Seen"]
+      parameters: [$ref: "#/components/parameters/Seen", $ref: "#/components/parameters/RoundTrips"]
       requestBody:
         required: true
         description: The frames of `clients/README.md`.
@@ -192,7 +193,7 @@ paths:
         nothing about earlier ones. With 200 comes the header `rootbook-next-ticket`, which lets the next
         upload start before its ticket is known, as `clients/README.md` says.
       security: [exchange: []]
-      parameters: [$ref: "#/components/parameters/Seen", $ref: "#/components/parameters/Time", $ref: "#/components/parameters/AfterRows"]
+      parameters: [$ref: "#/components/parameters/Seen", $ref: "#/components/parameters/Time", $ref: "#/components/parameters/AfterRows", $ref: "#/components/parameters/RoundTrips"]
       requestBody:
         required: true
         description: The request of `clients/README.md`.
@@ -575,6 +576,11 @@ components:
       in: header
       description: When you closed the batch, in milliseconds since 1970. By default, when it arrives.
       schema: {type: integer, minimum: 0}
+    RoundTrips:
+      name: rootbook-round-trips
+      in: header
+      description: Your round trip to each ledger node in microseconds, such as `ledger-1=300,ledger-2=12400`. The lead moves to where your roots come soonest.
+      schema: {type: string}
     AfterRows:
       name: rootbook-after-rows
       in: header

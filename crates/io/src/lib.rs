@@ -8,6 +8,7 @@ mod descriptors;
 mod disk;
 mod driving;
 mod knowledge;
+mod least;
 #[allow(unsafe_code)]
 mod linux;
 #[allow(unsafe_code)]
@@ -47,6 +48,7 @@ pub use damage::Damage;
 pub use disk::{Disk, File};
 pub use driving::drive;
 pub use knowledge::{Knowledge, is_there};
+pub use least::LeastTime;
 pub use linux::{close_sockets_first_at_death, writer_of};
 #[cfg(feature = "in-memory")]
 pub use memory_disk::{Aftermath, DiskFault, DiskImage, MemoryDisk};

@@ -82,6 +82,9 @@ impl Routes {
             node.witnesses.wait_until_vouched().await?;
             rollback::examine_later_than_the_log(node).await
         };
+        if let Route::SubmitFrames | Route::Submit | Route::SubmitFile | Route::PassedFile = route {
+            requests::note_round_trips(node, &request)?;
+        }
         match route {
             Route::Ticket => {
                 let min_term =

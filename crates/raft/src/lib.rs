@@ -47,7 +47,7 @@ use tracing::Instrument;
 
 pub use self::anchor::Anchor;
 pub use self::events::Events;
-pub use self::health::DiskWait;
+pub use self::health::{DiskWait, SubmitterRoundTrips};
 use self::log::{Manifest, State};
 pub use self::log::{
     StoredLog, bootstrap, bootstrap_at, check, check_files, has_log_files, read_checkpoint,
@@ -157,6 +157,22 @@ impl Consensus {
     /// A leader that is much slower than a follower hands over.
     pub fn note_work(&self, work: Work) {
         self.node.costs.note_work(work);
+    }
+
+    /// Says that a submit has come. A leader hands over to a follower from which roots would come
+    /// sooner.
+    pub fn note_submit(&self, round_trips: SubmitterRoundTrips) {
+        self.node.distances.note_submitter(round_trips);
+    }
+
+    /// `None` while it is unknown. Only for a node that was started with an anchor.
+    pub fn set_anchor_round_trip(&self, round_trip: Option<Duration>) {
+        *self.node.distances.anchor.lock() = round_trip;
+    }
+
+    /// Says that a root is out, so that a hand-over now would hold up nothing.
+    pub fn note_root(&self) {
+        self.node.distances.root_published.notify_waiters();
     }
 
     /// `None` until recovery is over, and while not voting.

@@ -15,7 +15,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::adapter::{self, Data, Raft};
 use crate::health::lives::Lives;
-use crate::health::{Costs, DiskWaits, Links};
+use crate::health::{Costs, DiskWaits, Distances, Links};
 use crate::log::{Kind, Log};
 use crate::rpc::messages::{Readiness, VoterStatus};
 use crate::rpc::spares::Spares;
@@ -36,6 +36,7 @@ pub struct Node {
     pub links: Arc<Links>,
     pub spares: Arc<Spares>,
     pub costs: Costs,
+    pub distances: Distances,
     pub lives: Lives,
     /// What this node tells the other voters.
     pub voter_status: watch::Sender<VoterStatus>,
@@ -78,6 +79,7 @@ impl Node {
             links: Arc::new(Links::new(&settings, &host.metrics)),
             spares: Arc::default(),
             costs: Costs::new(),
+            distances: Distances::new(anchor.is_some()),
             lives: Lives::default(),
             voter_status: watch::Sender::default(),
             settings,
@@ -211,6 +213,9 @@ impl Node {
             let before = status.clone();
             if !matches!(status.phase, Phase::Halted { .. }) {
                 change(status);
+            }
+            if before.leading && !status.leading {
+                self.distances.note_lead_lost();
             }
             if let (true, Phase::Joining { waiting_for }) = (*status != before, &status.phase) {
                 tracing::info!("waiting for {waiting_for}");

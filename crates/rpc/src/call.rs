@@ -287,6 +287,13 @@ impl Drop for Reply {
 }
 
 impl Peer {
+    /// Times a call that costs a member nothing. The first on a connection includes dialling.
+    pub async fn round_trip(&self) -> Result<Duration, CallError> {
+        let began = Instant::now();
+        self.get(Route::Health.path()).bytes(REFUSAL_LIMIT_BYTES).await?;
+        Ok(began.elapsed())
+    }
+
     /// What it gives is not checked.
     pub async fn later_roster(
         &self,

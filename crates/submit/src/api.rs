@@ -1,5 +1,7 @@
 //! The HTTP headers and JSON bodies of the ledger's API, as `clients/README.md` gives them.
 
+use std::collections::BTreeMap;
+use std::fmt;
 use std::time::Duration;
 
 use rootbook_protocol::{BatchId, BatchNumber, PublicKey, Root, SignedHeader};
@@ -23,6 +25,29 @@ pub const SEEN_HEADER: &str = "rootbook-seen";
 pub const TIME_HEADER: &str = "rootbook-time";
 /// An HTTP header on a submit: the digest of the rows of the batch that it must follow, in hex.
 pub const AFTER_ROWS_HEADER: &str = "rootbook-after-rows";
+/// An HTTP header on a submit, with its sender's [`RoundTrips`].
+pub const ROUND_TRIPS_HEADER: &str = "rootbook-round-trips";
+
+/// From a submitter to ledger nodes. As text it is in microseconds: `ledger-1=300,ledger-2=12400`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RoundTrips(pub BTreeMap<String, Duration>);
+
+impl RoundTrips {
+    pub fn parse(text: &str) -> Option<Self> {
+        let entry = |entry: &str| {
+            let (name, microseconds) = entry.trim().split_once('=')?;
+            Some((name.to_owned(), Duration::from_micros(microseconds.parse().ok()?)))
+        };
+        text.split_terminator(',').map(entry).collect::<Option<_>>().map(Self)
+    }
+}
+
+impl fmt::Display for RoundTrips {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let entries = self.0.iter().map(|(name, time)| format!("{name}={}", time.as_micros()));
+        formatter.write_str(&Vec::from_iter(entries).join(","))
+    }
+}
 
 /// Whether a close time is later than any difference between working clocks explains.
 pub fn is_in_future(closed_ms: u64, now_ms: u64) -> bool {

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rootbook_protocol::{BatchId, SignedHeader};
@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::api::{LONGEST_WAIT, MIN_TERM_HEADER, SEEN_HEADER, Ticket, TicketQuery};
+use super::round_trips::RoundTripMeter;
 use super::{HeaderKeeper, SubmitterSettings};
 
 /// Each round of asking waits this share of the outage so far, so a long one draws few calls.
@@ -54,14 +55,15 @@ pub(super) struct LeaderFinder {
     /// Shown to the ledger before it can save anything, so that one which has lost its history halts.
     newest_header: Mutex<Option<SignedHeader>>,
     pub keeper: OnceLock<Arc<dyn HeaderKeeper>>,
+    pub round_trips: RoundTripMeter,
     /// The newest failure, for the caller who gives up.
     trouble: Mutex<Option<String>>,
 }
 
 impl LeaderFinder {
     pub fn new(transport: Transport, settings: SubmitterSettings) -> Self {
-        let (known, newest_header, keeper, trouble) = Default::default();
-        Self { transport, settings, known, newest_header, keeper, trouble }
+        let (known, newest_header, keeper, round_trips, trouble) = Default::default();
+        Self { transport, settings, known, newest_header, keeper, round_trips, trouble }
     }
 
     /// A leader, with a ticket for `id` that it issued during this call. Tries for ever.
@@ -121,12 +123,16 @@ impl LeaderFinder {
     }
 
     /// Keeps calls waiting at every node but the leader, which that node answers the moment it leads.
-    /// The next requests to it then find their connections open. It never ends.
+    /// The next requests to it then find their connections open. It also measures how far each is, and
+    /// never ends.
     pub async fn watch(&self) {
         let mut roster = self.transport.watch_roster();
         loop {
             let peers = self.transport.peers(Role::Ledger);
-            let waiting = join_all(peers.iter().map(|peer| self.keep_waiting_at(peer)));
+            self.round_trips.forget();
+            let attend =
+                |peer| join(self.keep_waiting_at(peer), self.round_trips.keep_measuring(peer));
+            let waiting = join_all(peers.iter().map(attend));
             tokio::select! {
                 biased;
                 _ = roster.changed() => {}

@@ -13,6 +13,7 @@ mod outbox;
 mod outcome;
 mod overtime;
 mod pipeline;
+mod round_trips;
 mod settings;
 mod shared;
 mod sleep;

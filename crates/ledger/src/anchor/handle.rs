@@ -208,7 +208,7 @@ impl Anchor {
         Ok([first, second].into_iter().chain(later.into_iter().map_while(|slot| slot)).collect())
     }
 
-    async fn require(&self, number: u64) -> Result<Slot, AnchorError> {
+    pub(super) async fn require(&self, number: u64) -> Result<Slot, AnchorError> {
         self.read(number).await?.ok_or(AnchorError::Missing(number))
     }
 

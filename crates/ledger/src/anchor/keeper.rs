@@ -1,11 +1,11 @@
-//! A node's two tasks at the anchor: getting its results in, and watching for what it lacks.
+//! A node's tasks at the anchor: getting its results in, watching for what it lacks, and timing it.
 
 use std::convert::Infallible;
 use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rootbook_io::{Retry, reached};
+use rootbook_io::{LeastTime, Retry, reached};
 use rootbook_rpc::Refusal;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -20,12 +20,28 @@ const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// This only finds trouble sooner. Nothing is released on the strength of it.
 const WATCH_EVERY: Duration = Duration::from_secs(2);
+const MEASURE_EVERY: Duration = Duration::from_millis(4300);
 
 pub async fn keep(node: &Node) -> Infallible {
     tokio::select! {
         biased;
         never = advance(node) => never,
         never = watch(node) => never,
+        never = measure(node), if node.anchor.is_outside() => never,
+    }
+}
+
+/// Tells the log how far away the anchor is, which bears on who should lead.
+async fn measure(node: &Node) -> Infallible {
+    let mut times = LeastTime::default();
+    loop {
+        match timeout(WATCH_EVERY, node.anchor.round_trip()).await {
+            Ok(Some(took)) => times.note(took),
+            Ok(None) | Err(_) => times = LeastTime::default(),
+        }
+        node.log.set_anchor_round_trip(times.settled());
+        let is_settling = times.so_far() != times.settled();
+        sleep(if is_settling { LONGEST_PAUSE } else { MEASURE_EVERY }).await;
     }
 }
 

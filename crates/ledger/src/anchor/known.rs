@@ -161,6 +161,13 @@ impl KnownAnchor {
         Ok(())
     }
 
+    /// Times one read. A follower has no write to time, and a read must go as far.
+    pub(super) async fn round_trip(&self) -> Option<Duration> {
+        let began = Instant::now();
+        self.anchor.require(FOUNDING_SLOT).await.ok()?;
+        Some(began.elapsed())
+    }
+
     pub(super) async fn last(&self) -> Result<Arc<Slot>, AnchorError> {
         let newest = self.slots.borrow().keys().next_back().copied().unwrap_or_default();
         let recalled = self.recalled_slot.load(Ordering::Relaxed);

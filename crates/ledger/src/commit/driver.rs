@@ -351,6 +351,7 @@ impl Driver {
         let batch = Batch::whole(published.clone(), staged.assets, staged.open);
         self.node.history.archive.append(Batch { inserts: staged.inserts, ..batch }).await?;
         reached!("batch: its header is signed");
+        self.node.log.note_root();
         self.newest = signed;
         self.unshown.push(published);
         Ok(())

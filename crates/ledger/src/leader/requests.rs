@@ -8,8 +8,8 @@ use rootbook_protocol::Digest;
 use rootbook_raft::Term;
 use rootbook_rpc::{self as rpc, BodyReader, Refusal, Response, Route, StatusCode, reply};
 use rootbook_submit::api::{
-    AFTER_ROWS_HEADER, Answer, KeyChange, OutcomeQuery, StopNotice, TIME_HEADER, Ticket,
-    TicketQuery,
+    AFTER_ROWS_HEADER, Answer, KeyChange, OutcomeQuery, ROUND_TRIPS_HEADER, RoundTrips, StopNotice,
+    TIME_HEADER, Ticket, TicketQuery,
 };
 use rootbook_submit::frames::{Close, Frame, FrameReader, Open};
 use rootbook_submit::request::{Request, RequestReader};
@@ -156,6 +156,13 @@ pub fn header<T>(
     let unreadable = || Refusal::bad_request(format!("cannot read the header {name}"));
     let value = call.headers().get(name);
     value.map(|value| value.to_str().ok().and_then(parse).ok_or_else(unreadable)).transpose()
+}
+
+/// Tells the log where this submit comes from, if it says.
+pub fn note_round_trips(node: &Node, submit: &rpc::Request) -> Result<(), Refusal> {
+    let round_trips = header(submit, ROUND_TRIPS_HEADER, RoundTrips::parse)?;
+    node.log.note_submit(round_trips.unwrap_or_default().0);
+    Ok(())
 }
 
 /// Many languages give their clock with a fraction.

@@ -1,10 +1,10 @@
 //! What this node hears of each other voter: whether it is there, how far, and its part in elections.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_io::{Gauge, Labelled, Metrics};
+use rootbook_io::{Gauge, Labelled, LeastTime, Metrics};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -29,7 +29,7 @@ pub struct Links {
 pub(super) struct Link {
     /// `None` without a connection.
     pub(super) report: Option<Report>,
-    pub(super) round_trips: VecDeque<Duration>,
+    pub(super) round_trips: LeastTime,
     /// How long a ping has waited. It is counted in this node's own ticks, so a stall of this node
     /// adds only one, and is not blamed on the other.
     pub(super) silence: Duration,
@@ -48,7 +48,7 @@ impl Link {
     }
 
     pub(super) fn round_trip(&self) -> Duration {
-        self.round_trips.iter().min().copied().unwrap_or_default()
+        self.round_trips.so_far().unwrap_or_default()
     }
 
     /// Noise that has done no harm adds at most a third: it is mostly on one link, which deposes
@@ -105,6 +105,10 @@ impl Links {
         self.links.lock().get(&voter).is_some_and(|link| link.report.is_some())
     }
 
+    pub fn round_trip_to(&self, voter: u64) -> Option<Duration> {
+        self.links.lock().get(&voter)?.round_trips.settled()
+    }
+
     /// To the farthest voter.
     pub fn longest_round_trip(&self) -> Duration {
         self.links.lock().values().map(Link::round_trip).max().unwrap_or_default()
@@ -158,7 +162,9 @@ mod tests {
         link.report = Some(Report { answers_ping: true, status, cost });
         sleep(SETTLING * 2).await;
         let mut after = |round_trip_ms: u32, silence_ms: u32, own_term| {
-            (link.round_trips, link.silence) = ([round_trip_ms * MS].into(), silence_ms * MS);
+            link.round_trips = LeastTime::default();
+            link.round_trips.note(round_trip_ms * MS);
+            link.silence = silence_ms * MS;
             link.end_silence(&settings, Term(own_term));
             link.timeout(&settings).as_millis()
         };

@@ -3,6 +3,7 @@
 
 mod costs;
 pub mod disk_waits;
+mod distances;
 mod links;
 pub mod lives;
 pub mod pings;
@@ -10,4 +11,5 @@ mod recent;
 
 pub use self::costs::Costs;
 pub use self::disk_waits::{DiskWait, DiskWaits};
+pub use self::distances::{Distances, SubmitterRoundTrips};
 pub use self::links::Links;

@@ -26,8 +26,6 @@ use crate::rpc::{ask, frame};
 
 /// Only the leader's silence is urgent. Other voters are pinged once in this many heartbeats.
 const QUIET_HEARTBEATS: u32 = 12;
-/// The round trip is the least of this many, since a stall lengthens some and says nothing of it.
-const ROUND_TRIPS_KEPT: usize = 4;
 /// Well within the time for which an idle connection is kept.
 const WARM_EVERY: Duration = Duration::from_secs(5);
 
@@ -118,9 +116,8 @@ async fn ping(node: &Node, id: u64, peer: &Peer) -> io::Result<Infallible> {
             let own_term = node.voter_status.borrow().term;
             let sent = report.answers_ping.then(|| unanswered.lock().pop_front()).flatten();
             links.update(id, |link| {
-                link.round_trips.extend(sent.map(|sent| sent.elapsed()));
-                if link.round_trips.len() > ROUND_TRIPS_KEPT {
-                    link.round_trips.pop_front();
+                if let Some(sent) = sent {
+                    link.round_trips.note(sent.elapsed());
                 }
                 link.end_silence(settings, own_term);
                 link.report = Some(report);

@@ -31,6 +31,7 @@ routes! {
     "may-lead": MayLead => bool,
     "how-ready": HowReady => Readiness,
     "how-slow": HowSlow => Slowness,
+    "how-far": HowFar => Option<Duration>,
     "hand-over": HandOver => (),
     "barrier": Barrier => LogId,
     "roll": AskLog => LogSummary,
@@ -154,6 +155,11 @@ pub struct Slowness {
     pub of_late: Duration,
     pub may_lead: bool,
 }
+
+/// Asks what a root would spend on its way to a majority and to the anchor, if that voter led. One
+/// that does not know, or should not be given the lead for being near, answers `None`.
+#[derive(Serialize, Deserialize)]
+pub struct HowFar;
 
 #[derive(Serialize, Deserialize)]
 pub struct HandOver {

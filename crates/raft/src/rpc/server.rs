@@ -16,14 +16,14 @@ use tokio_util::sync::CancellationToken;
 
 use super::frame;
 use super::messages::{
-    Append, Appended, AskLog, Ballot, Barrier, Fetch, HandOver, HowReady, HowSlow, LogSummary,
-    MayLead, PING_ROUTE, Question, REPLICATE_ROUTE, RequestVote, Snapshot, Vote, Vouch,
+    Append, Appended, AskLog, Ballot, Barrier, Fetch, HandOver, HowFar, HowReady, HowSlow,
+    LogSummary, MayLead, PING_ROUTE, Question, REPLICATE_ROUTE, RequestVote, Snapshot, Vote, Vouch,
 };
 use crate::adapter::convert;
 use crate::health::{lives, pings};
 use crate::log::Logged;
 use crate::node::Node;
-use crate::transfer::slow_disk;
+use crate::transfer::{far_leader, slow_disk};
 use crate::{Checkpoint, LogId, NewestFlagged, recovery};
 
 const MAX_QUESTION_BYTES: usize = Checkpoint::MAX_STATE_BYTES + (64 << 10);
@@ -67,6 +67,9 @@ impl Node {
             MayLead::ROUTE => answer(body, |MayLead| async { Ok(self.may_lead()) }).await,
             HowReady::ROUTE => answer(body, |HowReady| async { Ok(self.readiness()) }).await,
             HowSlow::ROUTE => answer(body, |HowSlow| slow_disk::slowness(self)).await,
+            HowFar::ROUTE => {
+                answer(body, |HowFar| async { Ok(far_leader::offer(self).await) }).await
+            }
             Barrier::ROUTE => answer(body, |Barrier| self.read_index()).await,
             Vouch::ROUTE => answer(body, |Vouch| self.vouch_for(&caller.name)).await,
             AskLog::ROUTE => {

@@ -1,5 +1,6 @@
-//! Leadership transfer: a leader that stops, leaves or is slow hands over to a follower, the *target*.
+//! Leadership transfer: a leader that stops, leaves, is slow or is far away hands over to a follower, the *target*.
 
+pub mod far_leader;
 pub mod slow_disk;
 pub mod slow_leader;
 

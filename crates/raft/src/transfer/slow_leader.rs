@@ -15,7 +15,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 const PERSISTENCE: Duration = Duration::from_secs(10);
 
 /// In its link or in its processor. What has not been measured on both sides shows nothing.
-fn is_much_slower(one: Cost, other: Cost) -> bool {
+pub(super) fn is_much_slower(one: Cost, other: Cost) -> bool {
     let round_trips = one.round_trip.zip(other.round_trip);
     round_trips.is_some_and(|(one, other)| one > other * MARGIN + LEAST_GAIN)
         || one.work.zip(other.work).is_some_and(|(one, other)| {

@@ -21,6 +21,7 @@ mod retention;
 mod rollbacks;
 mod runbook;
 mod storing;
+mod three_sites;
 
 pub fn all() -> impl Iterator<Item = &'static Scenario> {
     [
@@ -33,6 +34,7 @@ pub fn all() -> impl Iterator<Item = &'static Scenario> {
         rollbacks::ALL,
         runbook::ALL,
         storing::ALL,
+        three_sites::ALL,
     ]
     .into_iter()
     .flatten()

@@ -8,6 +8,7 @@ use futures::channel::oneshot::{self, Receiver, Sender};
 use futures::future::join_all;
 use rootbook_client::submit::Outcome;
 use rootbook_workload::Batch;
+use tokio::time::{interval, timeout};
 
 use super::time::LONGEST;
 use super::{Miss, Script, note_line};
@@ -17,6 +18,7 @@ use crate::observer::answer_of;
 use crate::process::Stage;
 
 const AT_ONCE: u64 = 16;
+const BETWEEN_CLOSES: Duration = Duration::from_millis(500);
 const BEYOND_ANY_BALANCE: i128 = 1 << 120;
 
 /// What the exchange is expected to be told.
@@ -83,6 +85,24 @@ impl Script {
             self.answer(calls, Told::Saved)?;
         }
         Ok(())
+    }
+
+    /// Begins one program that closes two batches a second. Each must be saved within `limit`.
+    #[track_caller]
+    pub fn pace(&mut self, ids: RangeInclusive<u64>, limit: Duration) -> Result<Call> {
+        self.call(FOR_EVER, async move |session| {
+            let mut closes = interval(BETWEEN_CLOSES);
+            closes.tick().await;
+            let mut last = None;
+            for id in ids {
+                let (place, open) = session.stall(id, &credit(id.into()));
+                closes.tick().await;
+                let outcome = timeout(limit, session.close(place, open)).await;
+                ensure!(matches!(outcome, Ok(Outcome::Saved { .. })), "id {id}: {outcome:?}");
+                last = outcome.ok();
+            }
+            last.context("there are no ids")
+        })
     }
 
     #[track_caller]

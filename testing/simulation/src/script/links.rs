@@ -1,6 +1,7 @@
-//! Cuts and pauses, which last until the scenario ends them.
+//! Distances, cuts and pauses, which last until the scenario ends them.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use anyhow::Result;
 
@@ -27,6 +28,14 @@ impl Script {
         let mut outside = self.run.faults.lock().hosts();
         outside.retain(|host| !inside.contains(host));
         self.part(&inside, &outside)
+    }
+
+    #[track_caller]
+    pub fn set_round_trip(&mut self, one_side: &str, other_side: &str, ms: u64) -> Result<()> {
+        for (one, other) in pairs(&self.hosts(one_side)?, &self.hosts(other_side)?) {
+            self.run.sim.set_link_latency(one, other, Duration::from_millis(ms) / 2);
+        }
+        Ok(())
     }
 
     /// Ends every cut.

@@ -1,0 +1,93 @@
+//! How far this node is from the parties to a root that are not voters, and whether it should rest.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+/// A submitter that has been silent for longer may be anywhere.
+const SUBMITTER_MEMORY: Duration = Duration::from_secs(300);
+const FIRST_REST: Duration = Duration::from_secs(30);
+const LONGEST_REST: Duration = Duration::from_secs(1920);
+/// A node that has lost no lead for this long starts again at [`FIRST_REST`].
+const REST_MEMORY: Duration = Duration::from_secs(3600);
+
+/// By voter's name. One that is missing has not been measured.
+pub type SubmitterRoundTrips = BTreeMap<String, Duration>;
+
+pub struct Distances {
+    /// `None` while it is unknown.
+    pub anchor: Mutex<Option<Duration>>,
+    /// Fires once a root is out, which leaves the most time before the next.
+    pub root_published: Notify,
+    submitter: Mutex<Option<(Instant, SubmitterRoundTrips)>>,
+    rest: Mutex<Option<Rest>>,
+}
+
+#[derive(Clone, Copy)]
+struct Rest {
+    began: Instant,
+    length: Duration,
+}
+
+impl Distances {
+    pub fn new(has_anchor: bool) -> Self {
+        Self {
+            anchor: Mutex::new((!has_anchor).then_some(Duration::ZERO)),
+            root_published: Notify::new(),
+            submitter: Mutex::default(),
+            rest: Mutex::default(),
+        }
+    }
+
+    pub fn note_submitter(&self, round_trips: SubmitterRoundTrips) {
+        *self.submitter.lock() = Some((Instant::now(), round_trips));
+    }
+
+    /// `None` if nobody submits.
+    pub fn submitter(&self) -> Option<SubmitterRoundTrips> {
+        let (told_at, round_trips) = self.submitter.lock().clone()?;
+        (told_at.elapsed() < SUBMITTER_MEMORY).then_some(round_trips)
+    }
+
+    /// Whatever cost this node the lead may do so again. So it is not drawn back for being near until
+    /// it has rested, and twice as long each time.
+    pub fn note_lead_lost(&self) {
+        let mut rest = self.rest.lock();
+        let last = rest.filter(|last| last.began.elapsed() < REST_MEMORY);
+        let length = last.map_or(FIRST_REST, |last| LONGEST_REST.min(2 * last.length));
+        *rest = Some(Rest { began: Instant::now(), length });
+        *self.submitter.lock() = None;
+    }
+
+    pub fn is_resting(&self) -> bool {
+        self.rest.lock().is_some_and(|rest| rest.began.elapsed() < rest.length)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn each_lost_lead_doubles_the_rest_until_an_hour_passes_without_one() {
+        let distances = Distances::new(false);
+        let rest_after = async |calm| {
+            sleep(calm).await;
+            distances.note_lead_lost();
+            let began = Instant::now();
+            while distances.is_resting() {
+                sleep(Duration::from_secs(1)).await;
+            }
+            began.elapsed().as_secs()
+        };
+        for seconds in [30, 60, 120, 240, 480, 960, 1920, 1920] {
+            assert_eq!(rest_after(Duration::from_secs(10)).await, seconds);
+        }
+        assert_eq!(rest_after(REST_MEMORY).await, 30);
+    }
+}
