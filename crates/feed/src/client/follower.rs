@@ -53,7 +53,11 @@ impl FeedClient {
         let main = state.clone();
         let task = tokio::spawn(async move {
             let error = match subscription.client.remember(&after) {
-                Ok(()) => catch_up::run(&subscription, &main).await,
+                Ok(()) => tokio::select! {
+                    biased;
+                    error = catch_up::run(&subscription, &main) => error,
+                    never = subscription.client.measure_sources() => match never {},
+                },
                 Err(evidence) => FeedError::Contradiction(evidence),
             };
             main.progress.lock().source = None;

@@ -1,18 +1,27 @@
 //! The client's shared state, and the order in which it tries its sources.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rootbook_io::{Host, Workers};
 use rootbook_protocol::{AssetList, BatchNumber, KeyId, PublicKey, SignedHeader};
 use rootbook_rpc::{Call, CallError, Peer, Role, StatusCode, Transport};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
+use super::nearness::Nearness;
 use super::{FeedError, Miss, Sources};
 use crate::calls::CACHED_ONLY;
 use crate::{ClientSettings, Failures, LiveTrust};
+
+const PAUSE_A_SOURCE: Duration = Duration::from_millis(230);
+/// The longest is within the time for which an idle connection is kept.
+const MEASURING_PAUSES: RangeInclusive<Duration> =
+    Duration::from_millis(1130)..=Duration::from_secs(10);
 
 /// Cheap to clone. Each request tries every source once, the best first.
 #[derive(Clone)]
@@ -25,6 +34,7 @@ pub(super) struct Shared {
     pub(super) settings: ClientSettings,
     /// The ledger node that was last known to lead, if anything is finding that out.
     pub(super) leader: Mutex<Option<String>>,
+    nearness: Mutex<Nearness>,
     pub(super) failed: Mutex<BTreeMap<String, Shunned>>,
     /// The sources that were silent when the others last said that a batch is gone.
     unheard: Mutex<Failures<String>>,
@@ -60,9 +70,19 @@ impl FeedClient {
         settings: ClientSettings,
     ) -> Self {
         let (workers, failed, seen) = (host.workers.clone(), Mutex::default(), Mutex::default());
-        let (assets, leader, unheard) = Default::default();
-        let shared =
-            Shared { transport, workers, trust, settings, leader, failed, unheard, seen, assets };
+        let (assets, leader, nearness, unheard) = Default::default();
+        let shared = Shared {
+            transport,
+            workers,
+            trust,
+            settings,
+            leader,
+            nearness,
+            failed,
+            unheard,
+            seen,
+            assets,
+        };
         Self(Arc::new(shared), sources)
     }
 
@@ -125,8 +145,30 @@ impl FeedClient {
     }
 
     pub(super) fn tiers(&self) -> Vec<Vec<String>> {
-        let Shared { transport, leader, .. } = &*self.0;
-        self.1.tiers(&transport.roster(), transport.name(), leader.lock().as_deref())
+        let Shared { transport, leader, nearness, .. } = &*self.0;
+        self.1.tiers(
+            &transport.roster(),
+            transport.name(),
+            leader.lock().as_deref(),
+            &nearness.lock(),
+        )
+    }
+
+    /// Keeps timing a round trip to each source.
+    pub(super) async fn measure_sources(&self) -> Infallible {
+        let measure = async |source: String| {
+            let took = timeout(self.stall(), self.0.transport.peer(&source).round_trip()).await;
+            Some((source, took.ok()?.ok()?))
+        };
+        loop {
+            let sources = self.tiers().concat();
+            let pause = PAUSE_A_SOURCE * sources.len() as u32;
+            if sources.len() > 1 {
+                let answered = join_all(sources.into_iter().map(measure)).await;
+                self.0.nearness.lock().note(answered.into_iter().flatten().collect());
+            }
+            sleep(pause.clamp(*MEASURING_PAUSES.start(), *MEASURING_PAUSES.end())).await;
+        }
     }
 
     /// Every source, the best first. Those that failed of late come last, the latest very last.

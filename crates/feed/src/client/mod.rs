@@ -7,7 +7,8 @@
 //! those that are silent.
 //!
 //! `fetch` makes single requests. A `follower` runs one or more streams (`reading`, `hedge`,
-//! `catch_up`), which `merger` joins, while `probe` decides when to change source.
+//! `catch_up`), which `merger` joins, while `probe` decides when to change source. It
+//! prefers one that `nearness` finds near.
 
 mod catch_up;
 mod fetch;
@@ -16,6 +17,7 @@ mod handle;
 mod headers;
 mod hedge;
 mod merger;
+mod nearness;
 mod probe;
 mod reading;
 mod sources;

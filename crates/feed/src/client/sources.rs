@@ -3,6 +3,8 @@
 use rootbook_protocol::sha256;
 use rootbook_rpc::{Member, Role, Roster};
 
+use super::nearness::Nearness;
+
 /// How many relays read the ledger nodes. All others read a relay, so the ledger sends no more
 /// however many there are.
 const LEDGER_FED: usize = 4;
@@ -24,12 +26,13 @@ pub enum Sources {
 }
 
 impl Sources {
-    /// The sources' names in tiers, each in the order that `follower` prefers.
+    /// The sources' names in tiers, each in the order that `follower` prefers: near ones first.
     pub(super) fn tiers(
         self,
         roster: &Roster,
         follower: &str,
         leader: Option<&str>,
+        nearness: &Nearness,
     ) -> Vec<Vec<String>> {
         // Places in the roster deal followers out evenly, which hashing their names would not. Each
         // role is dealt apart, or one relay could get all the open auditors that a quorum needs.
@@ -52,13 +55,16 @@ impl Sources {
         let leader = leader.filter(|_| self == Self::Upstream);
         let in_order = |tier: Vec<&Member>| {
             let names = tier.into_iter().map(|it| it.name.clone()).filter(|name| name != follower);
-            let (last, mut names): (Vec<_>, Vec<_>) = names.partition(|it| Some(&**it) == leader);
-            let of_head = names.iter().position(|name| Some(&**name) == head);
-            if let Some(home) = of_head.or(place.checked_rem(names.len())) {
-                names.swap(0, home);
-                // The followers of a source that dies must not all move to the same next one.
-                names[1..].sort_by_cached_key(|it| sha256(&[follower.as_bytes(), it.as_bytes()]));
-            }
+            let (last, names): (Vec<_>, Vec<_>) = names.partition(|it| Some(&**it) == leader);
+            let (near, far) = nearness.split(names);
+            let mut names = [&near[..], &far[..]].concat();
+            let of_head = names.iter().find(|name| Some(name.as_str()) == head);
+            let home = of_head.or_else(|| near.get(place.checked_rem(near.len())?)).cloned();
+            // The followers of a source that dies must not all move to the same next one.
+            let lot = |name: &String| sha256(&[follower.as_bytes(), name.as_bytes()]);
+            names.sort_by_cached_key(|name| {
+                (Some(name) != home.as_ref(), far.contains(name), lot(name))
+            });
             [names, last].concat()
         };
         tiers.into_iter().map(in_order).filter(|tier| !tier.is_empty()).collect()
@@ -83,6 +89,7 @@ fn level_above(place: usize) -> std::ops::Range<usize> {
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
+    use std::time::Duration;
 
     use super::*;
 
@@ -107,8 +114,9 @@ mod tests {
         let roster = roster(4);
         let mut followers = BTreeMap::<String, Vec<String>>::new();
         for number in 1..=100 {
-            let order =
-                Sources::FeedServers.tiers(&roster, &format!("auditor-{number}"), None).concat();
+            let order = Sources::FeedServers
+                .tiers(&roster, &format!("auditor-{number}"), None, &Nearness::default())
+                .concat();
             followers.entry(order[0].clone()).or_default().push(order[1].clone());
         }
         assert_eq!(Vec::from_iter(followers.keys()), ["relay-1", "relay-2", "relay-3", "relay-4"]);
@@ -126,7 +134,9 @@ mod tests {
         let mut fed = BTreeMap::<String, usize>::new();
         for number in 1..=40 {
             let relay = format!("relay-{number}");
-            let order = Sources::Upstream.tiers(&roster, &relay, Some("ledger-2")).concat();
+            let order = Sources::Upstream
+                .tiers(&roster, &relay, Some("ledger-2"), &Nearness::default())
+                .concat();
             assert_eq!(order.last().unwrap(), "ledger-2");
             assert_eq!(order[0].starts_with("ledger"), Sources::is_ledger_fed(&roster, &relay));
             // So no relays can end up waiting for each other.
@@ -138,9 +148,36 @@ mod tests {
         assert!(fed.values().all(|&count| count <= 2), "{fed:?}");
     }
 
+    /// The last digits of the relays that an auditor tries, after some rounds of these round trips.
+    fn order_at(nearness: &mut Nearness, round_trips_ms: &[(u8, u64)], auditor: u8) -> String {
+        let time = |&(relay, ms): &(u8, u64)| (format!("relay-{relay}"), Duration::from_millis(ms));
+        (0..4).for_each(|_| nearness.note(round_trips_ms.iter().map(time).collect()));
+        let order =
+            Sources::FeedServers.tiers(&roster(4), &format!("auditor-{auditor}"), None, nearness);
+        order.concat().concat().replace("relay-", "")
+    }
+
+    #[test]
+    fn followers_share_the_near_sources_and_a_busy_one_stays_near() {
+        let mut nearness = Nearness::default();
+        let calm = [(1, 12), (2, 0), (3, 20), (4, 1)];
+        assert!(order_at(&mut nearness, &calm, 1).starts_with("24"));
+        assert!(order_at(&mut nearness, &calm, 2).starts_with("42"));
+        let busy = [(1, 12), (2, 40), (3, 20), (4, 1)];
+        assert!(order_at(&mut nearness, &busy, 1).starts_with("24"));
+    }
+
+    #[test]
+    fn from_far_away_every_site_is_as_near() {
+        let far = [(1, 100), (2, 112), (3, 120), (4, 100)];
+        let first = |auditor| order_at(&mut Nearness::default(), &far, auditor).remove(0);
+        assert_eq!(String::from_iter((1..=4).map(first)), "1234");
+    }
+
     #[test]
     fn a_node_is_never_its_own_source() {
-        let mut order = Sources::Ledgers.tiers(&roster(4), "ledger-2", None).concat();
+        let mut order =
+            Sources::Ledgers.tiers(&roster(4), "ledger-2", None, &Nearness::default()).concat();
         order.sort();
         assert_eq!(order, ["ledger-1", "ledger-3"]);
     }
