@@ -34,6 +34,9 @@ pub fn found(folder: &Path, books: &Books, plan: &Plan, loading: Loading) -> Res
     let plan = Plan { secret: Some(Secret(books.secret())), ..plan.clone() };
     let founded = init_with(folder, &plan, Dump::Generated(&OpeningDump(*books)), loading)?;
     Recipe::new(*books).write(folder)?;
+    for warning in Cluster::open(folder)?.layout_warnings() {
+        eprintln!("{warning}");
+    }
     Ok(founded)
 }
 

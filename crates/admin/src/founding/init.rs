@@ -75,6 +75,7 @@ pub fn init_on(
     {
         vitals::assign_port(&Folder::at(draft.path().join(&placement.name)), port)?;
     }
+    Cluster::open(draft.path())?.set_sites(&plan.sites()?)?;
     let loading = Loading { scratch: draft.path().to_owned(), ..loading };
     let (Commitment { root, entries }, snapshot) = founding.write_genesis(dump, &loading)?;
     // Only now, so that a fault in the dump leaves the store free for the next try.

@@ -11,6 +11,7 @@ use rootbook_rpc::{Part, Role};
 
 use crate::addresses::{LOOPBACK, check_host};
 use crate::founding::placement::Placement;
+use crate::sites::file::Sites;
 use crate::store::StoreFlags;
 use crate::summary::Summary;
 
@@ -50,7 +51,8 @@ pub struct Plan {
     /// Give each node in turn a port on loopback from this one on, for metrics and health checks
     #[arg(long, value_name = "P", value_parser = value_parser!(u16).range(1..))]
     pub monitor_port: Option<u16>,
-    /// Machines that nodes are dealt to in turn, each as HOST or, for one role only, as ROLE=HOST
+    /// Machines that nodes are dealt to in turn, each as HOST or, for one role only, as ROLE=HOST.
+    /// HOST@SITE also says which site it is in
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     pub hosts: Vec<String>,
     #[command(flatten)]
@@ -82,6 +84,25 @@ pub struct Plan {
     /// Of the books, if it is known already. With `no_data` they are then not read.
     #[arg(skip)]
     pub summary: Option<Summary>,
+}
+
+/// `[ROLE=]HOST[@SITE]`.
+struct HostEntry<'a> {
+    kind: Option<&'a str>,
+    host: &'a str,
+    /// `HOST@SITE`, if it names a site.
+    with_site: Option<&'a str>,
+}
+
+impl<'a> HostEntry<'a> {
+    fn split(entry: &'a str) -> Self {
+        let (kind, rest) =
+            entry.split_once('=').map_or((None, entry), |(kind, rest)| (Some(kind), rest));
+        match rest.split_once('@') {
+            Some((host, _)) => Self { kind, host, with_site: Some(rest) },
+            None => Self { kind, host: rest, with_site: None },
+        }
+    }
 }
 
 impl Default for Plan {
@@ -237,20 +258,24 @@ impl Plan {
             "--auditors times --auditor-ranges must be at most 2000"
         );
         ensure!(self.slice_bits <= 8, "--slice-bits must be 0 to 8");
-        for entry in &self.hosts {
-            let (kind, host) = entry.split_once('=').unwrap_or((KINDS[0], entry));
+        for HostEntry { kind, host, .. } in self.host_entries() {
+            let kind = kind.unwrap_or(KINDS[0]);
             ensure!(KINDS.contains(&kind), "--hosts: {kind:?} is not one of {}", KINDS.join(", "));
             check_host(host).context("--hosts")?;
         }
-        Ok(())
+        self.sites().map(drop)
+    }
+
+    pub(crate) fn sites(&self) -> Result<Sites> {
+        Sites::parse(self.host_entries().filter_map(|entry| entry.with_site)).context("--hosts")
+    }
+
+    fn host_entries(&self) -> impl Iterator<Item = HostEntry<'_>> {
+        self.hosts.iter().map(|entry| HostEntry::split(entry))
     }
 
     fn hosts_for(&self, kind: Option<&str>) -> Vec<&str> {
-        let entries = self.hosts.iter().map(|entry| match entry.split_once('=') {
-            Some((kind, host)) => (Some(kind), host),
-            None => (None, entry.as_str()),
-        });
-        entries.filter(|entry| entry.0 == kind).map(|entry| entry.1).collect()
+        self.host_entries().filter(|entry| entry.kind == kind).map(|entry| entry.host).collect()
     }
 
     fn first_port(&self) -> Result<u16> {
@@ -371,7 +396,7 @@ mod tests {
 
     #[test]
     fn unusable_hosts_are_refused() {
-        for hosts in ["ledger=a", "judge=a", "a:7000", "a,,b"] {
+        for hosts in ["ledger=a", "judge=a", "a:7000", "a,,b", "a@", "@x", "a@X", "a@x,relay=a@y"] {
             assert!(placements(hosts).is_err(), "{hosts}");
         }
     }

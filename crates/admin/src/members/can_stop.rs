@@ -1,36 +1,23 @@
-//! Whether the cluster can do without one node, as during an upgrade.
+//! Whether the cluster can do without one node or one site, as during an upgrade.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use rootbook_client::status::{SILENT_AFTER, status, status_within};
 use rootbook_feed::Standby;
 use rootbook_ledger::LACKS_SIGNING_KEY;
-use rootbook_protocol::{Slicing, Trust};
 use rootbook_rpc::newest::{PATIENCE, newest};
 use rootbook_rpc::{CallError, Member, NodeStatus, Role, Roster, State, StatusCode, Transport};
 use tokio::time::{Instant, sleep};
 
 use crate::Cluster;
-use crate::members::auditors::set_requirement;
 use crate::members::unstored::require_unstored_copied;
+use crate::services::{Absence, Demands, with_heads_for_workers};
+use crate::sites::file::Site;
 
 const REPORT_PAUSE: Duration = Duration::from_millis(200);
-
-/// Whether these auditors alone meet the trust file.
-pub(crate) fn can_cosign(mut trust: Trust, running: &[&Member], slicing: Slicing) -> Result<bool> {
-    trust.auditors.retain(|auditor| running.iter().any(|one| one.key == auditor.key.0));
-    let roster = Roster::new(running.iter().copied().cloned().collect())?;
-    Ok(set_requirement(&mut trust, None, &roster, slicing).is_ok())
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Absence {
-    Brief,
-    /// The others are then all there are.
-    ForGood,
-}
 
 impl Cluster {
     /// `Ok(Err(reason))` if stopping `name` now would hold up roots, cosignatures or proofs, or if
@@ -39,81 +26,109 @@ impl Cluster {
         self.can_spare(name, Absence::Brief).await
     }
 
+    /// [`Self::can_stop`], for all the nodes of a site at once.
+    pub async fn can_stop_site(&self, site: &Site) -> Result<Result<()>> {
+        let caught_up = self.catch_up().await;
+        let transport = self.transport()?;
+        let roster = transport.roster();
+        let sites = self.sites()?;
+        ensure!(sites.in_use(&roster).contains(site), "no node is in a site named {site}");
+        if let Err(unknown) = sites.require_all_placed(&roster) {
+            return Ok(Err(unknown));
+        }
+        self.can_spare_all(&transport, caught_up, &sites.at_stake(site, &roster), Absence::Brief)
+            .await
+    }
+
     pub(crate) async fn can_spare(&self, name: &str, absence: Absence) -> Result<Result<()>> {
-        // Whom the others need is by their roster, which may be later than this folder's.
-        let (asked_at, caught_up) = (Instant::now(), self.catch_up().await);
-        let (transport, trust, slicing) = (self.transport()?, self.trust()?, self.slicing()?);
+        let caught_up = self.catch_up().await;
+        let transport = self.transport()?;
         let roster = transport.roster();
         let node = roster.named(name).filter(|member| member.role != Role::Exchange);
         let node = node.with_context(|| format!("there is no node named {name}"))?;
-        // A ledger node that lacks one worker gives no results, just as if it had stopped.
-        let node = node.head().and_then(|head| roster.named(head)).unwrap_or(node);
-        let name = node.name.as_str();
+        self.can_spare_all(&transport, caught_up, &[node], absence).await
+    }
+
+    /// Whom the others need is by their roster, so this folder must have `caught_up` with that.
+    async fn can_spare_all(
+        &self,
+        transport: &Transport,
+        caught_up: Result<()>,
+        leaving: &[&Member],
+        absence: Absence,
+    ) -> Result<Result<()>> {
+        let asked_at = Instant::now();
+        let roster = transport.roster();
+        let demands = Demands::of(self, &roster, absence)?;
+        let leaving = with_heads_for_workers(&roster, leaving);
         // States are judged by the furthest node in reach, which may itself be cut off.
-        let newest = newest(&transport, PATIENCE).await;
-        let states = match node.role.is_auditor() {
-            true => states_reported_since(&transport, name, asked_at).await,
-            false => status(&transport).await.nodes,
+        let newest = newest(transport, PATIENCE).await;
+        let states = match leaving.iter().any(|node| node.role.is_auditor()) {
+            true => states_reported_since(transport, &leaving, asked_at).await,
+            false => status(transport).await.nodes,
         };
 
-        let is_alike = |member: &&Member| member.role.kind() == node.role.kind();
-        let state_of = |name: &str| states.iter().find(|one| one.name == name);
-        let lacks_key = |name: &str| {
-            state_of(name).is_some_and(|one| one.detail.as_deref() == Some(LACKS_SIGNING_KEY))
+        let state_of = |node: &Member| states.iter().find(|one| one.name == node.name);
+        let lacks_key = |node: &&Member| {
+            state_of(node).is_some_and(|one| one.detail.as_deref() == Some(LACKS_SIGNING_KEY))
         };
         // A ledger node without the signing key still votes, so it can stand in for another such.
+        let none_can_sign = of_kind(&leaving, Role::Ledger).iter().all(lacks_key);
         let is_ready = |member: &&Member| {
-            state_of(&member.name).is_some_and(|one| one.state == State::Ready)
-                || absence == Absence::Brief && lacks_key(name) && lacks_key(&member.name)
+            state_of(member).is_some_and(|one| one.state == State::Ready)
+                || absence == Absence::Brief && none_can_sign && lacks_key(member)
         };
-        let others = roster.members().iter().filter(is_alike).filter(|member| member.name != name);
+        let stands_in =
+            |it: &&Member| !leaving.contains(it) && !of_kind(&leaving, it.role).is_empty();
+        let others = roster.members().iter().filter(stands_in);
         let (ready, unready): (Vec<_>, Vec<_>) = others.partition(is_ready);
-        let is_feed_server = matches!(node.role, Role::Ledger | Role::Relay);
-        let ask = async |it: &&Member| Standby::of(&transport.peer(&it.name)).await;
-        let feed_servers = if is_feed_server { &ready[..] } else { &[] };
-        let answers = join_all(feed_servers.iter().map(ask)).await;
-        let standbys = Vec::from_iter(feed_servers.iter().map(|it| it.name.as_str()).zip(answers));
-        let broken_links = Vec::from_iter(standbys.iter().flat_map(|(one, answer)| {
-            answer.iter().flat_map(|it| &it.unheard).map(|other| [one.to_string(), other.clone()])
-        }));
-        let check = || match node.role {
-            Role::Ledger => {
-                // That many also let the node rejoin: both others of three, or three of five.
-                let gone = usize::from(absence == Absence::ForGood);
-                let majority = (roster.with_role(Role::Ledger).count() - gone) / 2 + 1;
-                ensure!(ready.len() >= majority, "roots need {majority} other ledger nodes");
-                let can_sign = ready.iter().any(|it| !lacks_key(&it.name));
-                ensure!(can_sign, "roots need a ledger node that has the signing key");
-                require_in_touch(&ready, &broken_links, majority)?;
-                require_room(&standbys, majority)
+        let check = async {
+            caught_up?;
+            for role in BTreeSet::from_iter(leaving.iter().map(|node| node.role)) {
+                let ready = of_kind(&ready, role);
+                demands.require_enough(role, &ready)?;
+                if role == Role::Ledger {
+                    let can_sign = !ready.iter().all(lacks_key);
+                    ensure!(can_sign, "roots need a ledger node that has the signing key");
+                    let standbys = standbys(transport, &ready).await;
+                    require_in_touch(&ready, &broken_links(&standbys), demands.majority)?;
+                    require_room(&standbys, demands.majority)?;
+                } else if role == Role::Relay {
+                    require_room(&standbys(transport, &ready).await, 1)?;
+                }
             }
-            Role::Relay => {
-                ensure!(!ready.is_empty(), "auditors need another relay");
-                require_room(&standbys, 1)
+            newest?;
+            for node in leaving.iter().filter(|it| matches!(it.role, Role::Ledger | Role::Relay)) {
+                require_unstored_copied(transport, node, &of_kind(&ready, node.role)).await?;
             }
-            Role::Prover => match slicing.gap(ready.iter().map(|member| member.slices())) {
-                Some(gap) => bail!("no other proof server is ready for slices {gap}"),
-                None => Ok(()),
-            },
-            _ => {
-                ensure!(
-                    can_cosign(trust, &ready, slicing)?,
-                    "the other auditors that are ready do not meet the trust file, so new \
-                     receipts would wait for this one"
-                );
-                Ok(())
-            }
+            Ok(())
         };
         let unready: Vec<_> = unready.iter().map(|member| member.name.as_str()).collect();
-        let result = match caught_up.and_then(|()| check()).and_then(|()| Ok(newest.map(drop)?)) {
-            Ok(()) if is_feed_server => require_unstored_copied(&transport, node, &ready).await,
-            verdict => verdict,
-        };
-        Ok(result.map_err(|reason| match unready.is_empty() {
+        Ok(check.await.map_err(|reason| match unready.is_empty() {
             true => reason,
             false => anyhow::anyhow!("{reason}; not ready: {}", unready.join(", ")),
         }))
     }
+}
+
+fn of_kind<'a>(nodes: &[&'a Member], role: Role) -> Vec<&'a Member> {
+    nodes.iter().copied().filter(|node| node.role.kind() == role.kind()).collect()
+}
+
+async fn standbys<'a>(
+    transport: &Transport,
+    feed_servers: &[&'a Member],
+) -> Vec<(&'a str, Result<Standby, CallError>)> {
+    let names = Vec::from_iter(feed_servers.iter().map(|it| it.name.as_str()));
+    let peers = Vec::from_iter(names.iter().map(|name| transport.peer(name)));
+    let answers = join_all(peers.iter().map(Standby::of)).await;
+    names.into_iter().zip(answers).collect()
+}
+
+fn broken_links(standbys: &[(&str, Result<Standby, CallError>)]) -> Vec<[String; 2]> {
+    Vec::from_iter(standbys.iter().flat_map(|(one, answer)| {
+        answer.iter().flat_map(|it| &it.unheard).map(|other| [one.to_string(), other.clone()])
+    }))
 }
 
 /// Whether `head` is held up by a worker that is down.
@@ -127,11 +142,13 @@ pub(crate) fn lacks_a_worker(roster: &Roster, head: &str, states: &[NodeStatus])
 /// An auditor says nothing when it stops, so only a report made since `asked_at` shows that it runs.
 async fn states_reported_since(
     transport: &Transport,
-    leaving: &str,
+    leaving: &[&Member],
     asked_at: Instant,
 ) -> Vec<NodeStatus> {
     let ready = |states: &[NodeStatus]| {
-        let stays = |it: &&NodeStatus| it.role.is_auditor() && it.name != leaving;
+        let stays = |it: &&NodeStatus| {
+            it.role.is_auditor() && leaving.iter().all(|node| node.name != it.name)
+        };
         states.iter().filter(stays).filter(|it| it.state == State::Ready).count()
     };
     let (expected, began) = (ready(&status(transport).await.nodes), Instant::now());

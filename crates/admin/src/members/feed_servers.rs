@@ -14,7 +14,8 @@ use rootbook_rpc::{Role, Route, StatusCode};
 
 use crate::Cluster;
 use crate::cluster::EXCHANGE;
-use crate::members::can_stop::{Absence, lacks_a_worker};
+use crate::members::can_stop::lacks_a_worker;
+use crate::services::Absence;
 
 const ANSWER_PATIENCE: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);

@@ -6,11 +6,11 @@ use anyhow::{Result, bail};
 use rootbook_protocol::{Auditor, BatchNumber, PublicKey, Trust};
 use rootbook_rpc::Roster;
 
-use super::auditors::general_requirement;
 use crate::Cluster;
 use crate::cluster::EXCHANGE;
 use crate::cluster::ISSUER;
 use crate::folder::{ROSTER, TRUST};
+use crate::requirements::general_requirement;
 
 impl Cluster {
     /// The members' copies and the one in the roster, by file. One that cannot be read is in force

@@ -14,8 +14,8 @@ use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::sync::CancellationToken;
 
-use crate::members::can_stop::can_cosign;
 use crate::monitor::{Survey, metrics};
+use crate::services::can_cosign;
 
 const SURVEY_PERIOD: Duration = Duration::from_secs(1);
 const NODE_TIMEOUT: Duration = Duration::from_secs(3);

@@ -14,7 +14,7 @@ use serde_json::json;
 use super::NotationFlag;
 use super::past::ClosedAtFlag;
 use crate::input::in_file;
-use crate::output::{Output, counted};
+use crate::output::{Output, counted, note};
 use crate::paths::DataFlag;
 
 #[derive(Args)]
@@ -79,8 +79,12 @@ impl Init {
             if urls.is_empty() { "no servers".to_owned() } else { urls.join(" ") },
             places.store.under(&self.path),
         );
-        output
-            .print(json!({ "batch": batch, "root": root, "entries": entries, "urls": urls }), text)
+        let warnings = cluster.layout_warnings();
+        warnings.iter().for_each(note);
+        let fields = json!({
+            "batch": batch, "root": root, "entries": entries, "urls": urls, "warnings": warnings,
+        });
+        output.print(fields, text)
     }
 }
 

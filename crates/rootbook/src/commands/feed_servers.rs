@@ -9,7 +9,7 @@ use clap::{Args, Subcommand};
 use rootbook_admin::Cluster;
 use serde_json::json;
 
-use super::ClusterFlag;
+use super::{ClusterFlag, SiteFlag};
 use crate::output::Output;
 
 #[derive(Subcommand)]
@@ -28,6 +28,8 @@ pub struct Add {
     /// Its address
     #[arg(long, value_name = "HOST:PORT")]
     at: String,
+    #[command(flatten)]
+    site: SiteFlag,
 }
 
 #[derive(Args)]
@@ -56,7 +58,8 @@ impl Add {
         add: impl FnOnce(&Cluster, &str) -> Result<(String, PathBuf)>,
         output: Output,
     ) -> Result<ExitCode> {
-        let (name, folder) = self.cluster.admit(async |it| add(it, &self.at)).await?;
+        let add = async |it: &Cluster| self.site.place(it, &self.at, || add(it, &self.at));
+        let (name, folder) = self.cluster.admit(add).await?;
         let (roster, folder) = (self.cluster.open()?.roster()?, folder.display().to_string());
         let workers = Vec::from_iter(roster.workers_of(&name).map(|worker| &worker.name));
         let mut text = format!("Added {name}. On its machine, run: rootbook node {folder}\n");

@@ -22,6 +22,7 @@ mod prover;
 mod reconcile;
 mod run;
 mod signing_key;
+mod sites;
 mod split;
 mod split_keys;
 mod spool;
@@ -37,7 +38,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
-use rootbook_admin::{Cluster, Needs};
+use rootbook_admin::{Cluster, Needs, Site};
 use rootbook_books::{DecimalMark, Input};
 
 pub use self::run::Node;
@@ -74,7 +75,9 @@ impl ClusterFlag {
         change: impl AsyncFnOnce(&Cluster) -> Result<T>,
     ) -> Result<T> {
         let cluster = self.open()?;
+        let warned = cluster.layout_warnings();
         let (changed, unreached) = cluster.change_if(needs, change).await?;
+        cluster.layout_warnings().iter().filter(|it| !warned.contains(it)).for_each(note);
         if !unreached.is_empty() {
             note(format_args!(
                 "The roster has not reached {}. A node fetches it once it runs, but one of 0.3.0 \
@@ -84,6 +87,19 @@ impl ClusterFlag {
             ));
         }
         Ok(changed)
+    }
+}
+
+#[derive(Args)]
+struct SiteFlag {
+    /// The site that its machine is in, unless that is known already
+    #[arg(long, value_name = "SITE")]
+    site: Option<Site>,
+}
+
+impl SiteFlag {
+    fn place<T>(&self, cluster: &Cluster, at: &str, put: impl FnOnce() -> Result<T>) -> Result<T> {
+        cluster.in_site(self.site.as_ref(), at, put)
     }
 }
 

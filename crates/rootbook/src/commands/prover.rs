@@ -7,7 +7,7 @@ use clap::{Args, Subcommand};
 use rootbook_protocol::SliceRange;
 use serde_json::json;
 
-use super::ClusterFlag;
+use super::{ClusterFlag, SiteFlag};
 use crate::output::Output;
 
 #[derive(Subcommand)]
@@ -25,6 +25,8 @@ pub struct Add {
     /// Its port for members. Users get the next one
     #[arg(long, value_name = "HOST:PORT")]
     at: String,
+    #[command(flatten)]
+    site: SiteFlag,
     /// Hold only this key range, such as 0-15 [default: every slice]
     #[arg(long, value_name = "A-B")]
     slices: Option<SliceRange>,
@@ -44,9 +46,12 @@ pub struct Remove {
 impl Prover {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         match self {
-            Self::Add(Add { cluster, at, slices, behind_proxy }) => {
-                let (name, folder) =
-                    cluster.admit(async |it| it.add_prover(&at, slices, behind_proxy)).await?;
+            Self::Add(Add { cluster, at, site, slices, behind_proxy }) => {
+                let (name, folder) = cluster
+                    .admit(async |it| {
+                        site.place(it, &at, || it.add_prover(&at, slices, behind_proxy))
+                    })
+                    .await?;
                 let folder = folder.display().to_string();
                 let text = format!("Added {name}. On its machine, run: rootbook node {folder}");
                 output.print(json!({ "name": name, "folder": folder }), text)

@@ -11,7 +11,7 @@ use rootbook_admin::{Cluster, Needs, Platform, Supervisor, stop_signal};
 use rootbook_rpc::Role;
 use serde_json::json;
 
-use super::ClusterFlag;
+use super::{ClusterFlag, SiteFlag};
 use crate::allocator;
 use crate::logging::LogFlag;
 use crate::output::{Output, counted, note};
@@ -126,16 +126,18 @@ pub struct Move {
     /// Its new address
     #[arg(long, value_name = "HOST:PORT")]
     to: String,
+    #[command(flatten)]
+    site: SiteFlag,
 }
 
 impl Move {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
-        let Self { cluster, name, to } = &self;
+        let Self { cluster, name, to, site } = &self;
         let needs = match cluster.open()?.roster()?.named(name).map(|member| member.role) {
             Some(Role::Ledger) => Needs::AnyServer,
             _ => Needs::MostOnceStarted,
         };
-        cluster.change_if(needs, async |it| it.move_node(name, to)).await?;
+        cluster.change_if(needs, async |it| site.place(it, to, || it.move_node(name, to))).await?;
         let text = format!(
             "{name} is now at {to}, with a new key.\nCopy {} there, with or without its data/, \
              and start it. The old node stops once it is told. Wipe what is left of it.",

@@ -6,14 +6,16 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Args;
 use console::{Term, style, truncate_str};
+use rootbook_admin::SiteStatus;
 use rootbook_admin::monitor::Survey;
 use rootbook_client::status::{ClusterStatus, auditors};
 use rootbook_protocol::Slicing;
 use rootbook_rpc::{NodeStatus, Role, State};
+use serde::Serialize;
 use tokio::time::sleep;
 
 use super::ClusterFlag;
-use crate::output::{Output, harmless};
+use crate::output::{Output, harmless, note};
 
 const ROOT_DIGITS: usize = 16;
 const WATCH_PERIOD: Duration = Duration::from_secs(1);
@@ -27,6 +29,14 @@ pub struct Status {
     watch: bool,
 }
 
+#[derive(Serialize)]
+struct Fields<'a> {
+    #[serde(flatten)]
+    status: &'a ClusterStatus,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    sites: Vec<SiteStatus>,
+}
+
 impl Status {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let cluster = self.cluster.open()?;
@@ -36,8 +46,17 @@ impl Status {
         loop {
             let (survey, next) = (Survey::take(&transport), sleep(WATCH_PERIOD));
             let survey = survey.await;
-            let text = table(&survey, slicing);
-            let code = output.print(&survey.status, if redraws { screen(&text) } else { text })?;
+            let status = &survey.status;
+            let is_ready = |name: &str| {
+                status.nodes.iter().any(|it| it.name == name && it.state == State::Ready)
+            };
+            let sites = cluster.site_statuses(is_ready).unwrap_or_else(|error| {
+                note(format_args!("Sites are unknown: {error:#}."));
+                Vec::new()
+            });
+            let text = table(&survey, &sites, slicing);
+            let code = output
+                .print(Fields { status, sites }, if redraws { screen(&text) } else { text })?;
             if !self.watch {
                 return Ok(code);
             }
@@ -59,7 +78,7 @@ fn screen(text: &str) -> String {
     format!("{HOME}{}{rest}{CLEAR_BELOW}", lines.collect::<String>())
 }
 
-fn table(survey: &Survey, slicing: Slicing) -> String {
+fn table(survey: &Survey, sites: &[SiteStatus], slicing: Slicing) -> String {
     let status = &survey.status;
     let head = match status {
         ClusterStatus { batch: Some(batch), root: Some(root), id: Some(id), .. } => {
@@ -78,12 +97,13 @@ fn table(survey: &Survey, slicing: Slicing) -> String {
     let mut lines = vec![
         head,
         format!(
-            "{ready} of {} nodes ready, {leader}{}{}{}{}\n",
+            "{ready} of {} nodes ready, {leader}{}{}{}{}{}\n",
             status.nodes.len(),
             pace(survey),
             stored(status),
             troubled(&status.nodes),
-            coverage(&status.nodes, slicing)
+            coverage(&status.nodes, slicing),
+            String::from_iter(sites.iter().map(site_line))
         ),
         style(columns).bold().to_string(),
     ];
@@ -91,6 +111,14 @@ fn table(survey: &Survey, slicing: Slicing) -> String {
         status.nodes.iter().map(|node| row(node, survey.latencies_ms.get(&node.name), width)),
     );
     lines.join("\n")
+}
+
+fn site_line(site: &SiteStatus) -> String {
+    let verdict = match site.loss() {
+        Some(loss) => style(format!("no {loss} without it")).yellow().to_string(),
+        None => "the others can do without it".to_owned(),
+    };
+    format!("\nsite {}: {} of {} nodes ready, {verdict}", site.name, site.ready, site.nodes.len())
 }
 
 fn pace(survey: &Survey) -> String {

@@ -13,8 +13,8 @@ use super::{
     issue, ledger, monitor, past,
 };
 use super::{
-    prove, prover, reconcile, run, signing_key, split_keys, spool, status, stream, submit, upgrade,
-    verify,
+    prove, prover, reconcile, run, signing_key, sites, split_keys, spool, status, stream, submit,
+    upgrade, verify,
 };
 use crate::help::Group;
 use crate::output::Output;
@@ -190,8 +190,10 @@ pub enum Operate {
     Genesis(books::Genesis),
     /// Serve a live status page, and all nodes' metrics for Prometheus
     Monitor(monitor::Monitor),
-    /// Say whether the cluster can do without a node just now. Exits 0 if so
+    /// Say whether the cluster can do without a node, or a site, just now. Exits 0 if so
     CanStop(can_stop::CanStop),
+    /// Show or set which site each machine is in
+    Sites(sites::Sites),
     /// Let a restarted ledger go on without witnesses that are gone
     Dismiss(dismiss::Dismiss),
     /// Look for damage in a stopped node's data
@@ -233,6 +235,7 @@ impl Operate {
             Self::Genesis(genesis) => on_this_thread(genesis.run(output)),
             Self::Monitor(monitor) => on_this_thread(monitor.run(output)),
             Self::CanStop(question) => on_this_thread(question.run(output)),
+            Self::Sites(sites) => sites.run(output),
             Self::Dismiss(names) => on_this_thread(names.run(output)),
             Self::Check(check) => check.run(output),
             Self::Backup(backup) => on_every_core(backup.run(output)),

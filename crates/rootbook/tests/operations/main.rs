@@ -32,6 +32,7 @@ mod rotation;
 mod seen;
 mod shut_out;
 mod site;
+mod sites;
 mod slow_reader;
 mod stores;
 mod two_histories;
