@@ -12,7 +12,23 @@ faults=(
   forgetting_under_other_settings
   forgetting_in_steps
   the_files_for_a_restore
+  a_ledger_that_is_slow_to_answer
 )
+
+a_ledger_that_is_slow_to_answer() {
+  go_live
+  fails_with 'not a cluster folder' ./follow nowhere
+  fails_with 'not a cluster folder' ./mend nowhere
+  for script in mend follow; do
+    close
+    end_jobs
+    wait
+    "./$script" c >"$script.log" 2>&1 &
+    await "grep -qs 'waiting for the ledger' $script.log"
+    rootbook up c >up.log 2>&1 &
+    await '(($(saved) == $(newest)))'
+  done
+}
 
 # A saved id that is sent again is refused unless it has the very same rows.
 the_files_for_a_restore() {
