@@ -26,6 +26,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Leads that were not followed up](open-leads.md)
 - [One rule for a cold start](cold-start.md)
 - [The anchor](anchor.md)
+- [The anchor in etcd](anchor-in-etcd.md)
 - [Changing the members](members.md)
 - [Splitting a ledger node](split-ledger.md)
 - [Files that a restart would not find](lost-files.md)
@@ -124,6 +125,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Runs of the store](runs/store.md)
 - [Interface times](runs/interface-times.md)
 - [Runs under faults](runs/faults.md)
+- [At full size, with the store](runs/full-size.md)
 - [What the fixes after dcf91ee cost](cost-of-the-fixes.md)
 - [The baseline](baseline.md)
 - [The load generator](load-generator.md)

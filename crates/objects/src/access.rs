@@ -8,9 +8,10 @@ use rootbook_io::{Entropy, SystemEntropy, Workers};
 use crate::bucket::{Bucket, Variables};
 use crate::conditions::{Purpose, Removal, check_conditions};
 use crate::error::StoreError;
+use crate::etcd::{Etcd, EtcdSlots};
 use crate::folder::{Folder, FolderSlots};
 use crate::linked::LinkedSlots;
-use crate::location::Location;
+use crate::location::{EtcdUrl, Location};
 use crate::objects::Objects;
 use crate::slots::Slots;
 
@@ -45,12 +46,20 @@ impl Access {
     }
 }
 
+impl EtcdUrl {
+    /// Does not touch the cluster, and so fails only for wrong variables.
+    pub fn open(&self, access: &Access) -> Result<Etcd, StoreError> {
+        Etcd::open(self, &access.variables)
+    }
+}
+
 impl Location {
     /// Does not touch the store, and so fails only for wrong variables.
     pub fn objects(&self, access: &Access) -> Result<Arc<dyn Objects>, StoreError> {
         Ok(match self {
             Self::Folder(path) => Arc::new(access.folder(path)),
             Self::Bucket(url) => Arc::new(Bucket::open(url, &access.variables)?),
+            Self::Etcd(url) => Arc::new(url.open(access)?),
         })
     }
 
@@ -62,6 +71,7 @@ impl Location {
                 let bucket = Bucket::open(url, &access.variables)?;
                 Arc::new(LinkedSlots::new(Arc::new(bucket), Arc::new(SystemEntropy)))
             }
+            Self::Etcd(url) => Arc::new(EtcdSlots::new(url.open(access)?)),
         })
     }
 
@@ -69,7 +79,7 @@ impl Location {
     pub async fn make(&self, access: &Access) -> Result<(), StoreError> {
         match self {
             Self::Folder(path) => access.folder(path).make().await,
-            Self::Bucket(_) => Ok(()),
+            Self::Bucket(_) | Self::Etcd(_) => Ok(()),
         }
     }
 

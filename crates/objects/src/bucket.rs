@@ -13,6 +13,7 @@ use object_store::path::Path;
 use object_store::{GetOptions, ObjectStoreExt, PutMode};
 use tokio::time::{Instant, sleep, timeout};
 
+pub use self::failure::with_first_cause;
 use self::failure::{Action, Failure, keys};
 use self::settings::Client;
 pub use self::settings::Variables;

@@ -9,6 +9,7 @@ mod as_folder;
 mod bucket;
 mod conditions;
 mod error;
+mod etcd;
 mod folder;
 mod linked;
 mod location;
@@ -27,9 +28,10 @@ pub use as_folder::AsFolder;
 pub use async_trait::async_trait;
 pub use conditions::{Purpose, Removal, check_conditions};
 pub use error::{StoreError, StoreErrorKind};
+pub use etcd::{Etcd, EtcdSlots};
 pub use folder::{Folder, FolderSlots};
 pub use linked::{LinkedSlots, Service, slot_name};
-pub use location::{BucketUrl, Location, LocationError, Provider};
+pub use location::{BucketUrl, EtcdUrl, Location, LocationError, Provider};
 #[cfg(feature = "in-memory")]
 pub use memory::{Faults, MemoryStore, Reach};
 pub use objects::{Creation, Objects, check_name};
@@ -37,4 +39,4 @@ pub use patient::Patient;
 pub use search::Search;
 pub use slots::{Claim, MAX_SLOT_BYTES, Place, Slots};
 #[cfg(feature = "test-server")]
-pub use test_server::S3Server;
+pub use test_server::{EtcdCluster, S3Server};

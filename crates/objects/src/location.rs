@@ -14,6 +14,16 @@ const MAX_URL_BYTES: usize = 500;
 pub enum Location {
     Folder(PathBuf),
     Bucket(BucketUrl),
+    /// Only for the anchor.
+    Etcd(EtcdUrl),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EtcdUrl {
+    /// Each is `HOST:PORT`.
+    pub(crate) members: Vec<String>,
+    /// Ends in `/`.
+    pub(crate) prefix: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,7 +46,10 @@ pub enum Provider {
 pub enum LocationError {
     #[error("a store is s3://BUCKET/PREFIX, gs://BUCKET/PREFIX, az://CONTAINER/PREFIX or a folder")]
     UnknownForm,
-    #[error("etcd is not supported as an anchor. Name a bucket or a folder")]
+    #[error(
+        "an anchor in etcd is etcd://HOST:PORT,HOST:PORT/PREFIX, with a prefix of letters, digits \
+         and - _ . = /. A password goes in ETCDCTL_USER, and TLS needs ETCDCTL_CACERT"
+    )]
     Etcd,
     #[error(
         "a store's URL cannot hold keys, a port or options. Give those in variables, such as \
@@ -65,12 +78,12 @@ impl Location {
     pub fn under(&self, base: &Path) -> Self {
         match self {
             Self::Folder(path) => Self::Folder(base.join(path)),
-            Self::Bucket(_) => self.clone(),
+            Self::Bucket(_) | Self::Etcd(_) => self.clone(),
         }
     }
 
     pub fn is_outside(&self) -> bool {
-        matches!(self, Self::Bucket(_))
+        !matches!(self, Self::Folder(_))
     }
 }
 
@@ -85,7 +98,7 @@ impl FromStr for Location {
             _ => return Ok(Self::Folder(text.into())),
         };
         if scheme == "etcd" {
-            return Err(LocationError::Etcd);
+            return EtcdUrl::parse(rest).map(Self::Etcd).ok_or(LocationError::Etcd);
         }
         let providers = [Provider::Amazon, Provider::Google, Provider::Azure];
         let provider = providers.into_iter().find(|provider| provider.scheme() == scheme);
@@ -105,6 +118,23 @@ impl FromStr for Location {
     }
 }
 
+impl EtcdUrl {
+    fn parse(after_scheme: &str) -> Option<Self> {
+        let (members, prefix) = after_scheme.strip_prefix("//")?.split_once('/')?;
+        let prefix = prefix.trim_end_matches('/');
+        let is_sound = after_scheme.len() <= MAX_URL_BYTES
+            && members.split(',').all(is_member)
+            && prefix.split('/').all(is_part);
+        let members = members.split(',').map(str::to_owned).collect();
+        is_sound.then(|| Self { members, prefix: format!("{prefix}/") })
+    }
+}
+
+fn is_member(text: &str) -> bool {
+    let address = text.parse::<http::uri::Authority>();
+    !text.contains('@') && address.is_ok_and(|it| !it.host().is_empty() && it.port().is_some())
+}
+
 fn is_part(part: &str) -> bool {
     !matches!(part, "" | "." | "..")
         && part.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.=".contains(&byte))
@@ -117,11 +147,18 @@ impl fmt::Display for BucketUrl {
     }
 }
 
+impl fmt::Display for EtcdUrl {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "etcd://{}/{}", self.members.join(","), self.prefix.trim_end_matches('/'))
+    }
+}
+
 impl fmt::Display for Location {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Folder(path) => path.display().fmt(formatter),
             Self::Bucket(url) => url.fmt(formatter),
+            Self::Etcd(url) => url.fmt(formatter),
         }
     }
 }
@@ -152,6 +189,7 @@ mod tests {
             ("S3://books/", "s3://books", true),
             ("gs://my_books/env=Prod/a.b//", "gs://my_books/env=Prod/a.b", true),
             ("az://books/one", "az://books/one", true),
+            ("ETCD://a:2379,[::1]:2379/a/b/", "etcd://a:2379,[::1]:2379/a/b", true),
             ("store", "store", false),
             ("/mnt/a:b/my store", "/mnt/a:b/my store", false),
         ] {
@@ -170,7 +208,10 @@ mod tests {
             ("s3:books", UnknownForm),
             (" s3://books", UnknownForm),
             ("https://books.example/a", UnknownForm),
-            ("etcd://a:2379,b:2379/books", Etcd),
+            ("etcd://a:2379,b/books", Etcd),
+            ("etcd://a:2379,b:2379", Etcd),
+            ("etcd://root:secret@a:2379/books", Etcd),
+            ("etcd://http://a:2379/books", Etcd),
             ("s3://key:se/cret@books/a", Credentials),
             ("az://books/a?sig=secret", Credentials),
             ("s3://minio:9000/books", Credentials),

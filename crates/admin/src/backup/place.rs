@@ -42,7 +42,7 @@ impl<'a> Place<'a> {
     fn folder(&self) -> Option<Folder> {
         match self.location {
             Location::Folder(path) => Some(Folder::at(path.clone())),
-            Location::Bucket(_) => None,
+            Location::Bucket(_) | Location::Etcd(_) => None,
         }
     }
 

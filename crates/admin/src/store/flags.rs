@@ -19,7 +19,8 @@ pub struct StoreFlags {
     /// variables such as AWS_ACCESS_KEY_ID [default: the one in use, or else DIR/store]
     #[arg(long, value_name = "URL", value_parser = Discreet)]
     pub store: Option<Location>,
-    /// A quicker place for the anchor alone [default: with the store]
+    /// A quicker place for the anchor alone: another bucket, or etcd://HOST:PORT,HOST:PORT/PREFIX
+    /// [default: with the store]
     #[arg(long, value_name = "URL", value_parser = Discreet)]
     pub anchor: Option<Location>,
 }
@@ -78,7 +79,12 @@ impl TypedValueParser for Discreet {
             Some(text) if text.starts_with('~') => {
                 Err("no shell has expanded the ~, so give the whole path".to_owned())
             }
-            Some(text) => text.parse::<Location>().map_err(|error| error.to_string()),
+            Some(text) => match text.parse::<Location>() {
+                Ok(Location::Etcd(_)) if flag.and_then(Arg::get_long) != Some("anchor") => {
+                    Err("etcd is too small for history, so only --anchor can name it".to_owned())
+                }
+                parsed => parsed.map_err(|error| error.to_string()),
+            },
         };
         parsed.map_err(|problem| {
             let flag =

@@ -40,7 +40,7 @@ impl Places {
         Ok(match self.anchor.as_ref().unwrap_or(&self.store) {
             first if generation == FIRST => first.clone(),
             Location::Folder(path) => Location::Folder(path.join(own)),
-            Location::Bucket(url) => format!("{url}/{own}").parse()?,
+            url => format!("{url}/{own}").parse()?,
         })
     }
 }

@@ -44,6 +44,10 @@ impl Variables {
         Self(variables)
     }
 
+    pub fn get(&self, name: &str) -> Option<&str> {
+        self.0.get(name).map(String::as_str)
+    }
+
     fn of(&self, provider: Provider) -> impl Iterator<Item = (&String, &String)> {
         self.0.iter().filter(move |(name, _)| {
             name.starts_with(provider.variable_prefix())

@@ -3,6 +3,7 @@
 mod bucket;
 mod conditions;
 mod contract;
+mod etcd;
 mod folder;
 mod memory;
 mod services;

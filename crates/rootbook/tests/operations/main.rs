@@ -12,6 +12,7 @@ mod buckets;
 mod can_stop;
 mod catching_up;
 mod dates;
+mod etcd;
 mod from_the_store;
 mod gateway;
 mod harmed_anchors;

@@ -1,0 +1,187 @@
+//! A real etcd of three members.
+
+use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rootbook_io::Inline;
+use rootbook_objects::StoreErrorKind::{Damaged, Denied, Full, Misconfigured, Unreachable};
+use rootbook_objects::{
+    Access, Claim, EtcdCluster, EtcdSlots, Location, Patient, Purpose, Removal, Slots,
+};
+
+use crate::contract::{self, noise, text};
+
+fn access(variables: &[(&str, &str)]) -> Access {
+    let variables = variables.iter().map(|&(name, value)| (name.to_owned(), value.to_owned()));
+    Access::with_variables("", Arc::new(Inline), variables)
+}
+
+fn anchor(location: &Location) -> Arc<dyn Slots> {
+    location.slots(&access(&[])).unwrap()
+}
+
+/// An election can come at any time on a busy machine.
+fn patient(location: &Location) -> Arc<dyn Slots> {
+    Arc::new(Patient(anchor(location)))
+}
+
+async fn fill(anchor: &dyn Slots, slots: std::ops::Range<u64>) {
+    for slot in slots {
+        let claim = anchor.claim(slot, text(slot)).await.unwrap();
+        assert!([Claim::Won, Claim::Held(text(slot))].contains(&claim), "{claim:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn it_keeps_the_contract() {
+    let etcd = EtcdCluster::start();
+    let location = etcd.location("Some/books");
+    assert_eq!(location.check_conditions(&access(&[]), Purpose::Anchor).await, Ok(Removal::Done));
+    contract::objects(|| etcd.location("Some/book").objects(&access(&[])).unwrap()).await;
+    contract::slots(|| anchor(&location)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn racers_agree_while_each_member_in_turn_is_paused_and_killed() {
+    let mut etcd = EtcdCluster::start();
+    let location = etcd.location("books");
+    for (member, first) in (0..3).zip((0..).step_by(20)) {
+        let id = etcd.process_id(member).to_string();
+        assert!(Command::new("kill").args(["-STOP", &id]).status().unwrap().success());
+        contract::race(|| patient(&location), first..first + 10).await;
+        etcd.kill_member(member);
+        contract::race(|| patient(&location), first + 10..first + 20).await;
+        etcd.start_member(member);
+    }
+
+    // A member that is left alone may lack a slot, so it must not answer.
+    (0..2).for_each(|member| etcd.kill_member(member));
+    assert_eq!(anchor(&location).read(60).await.unwrap_err().kind, Unreachable);
+    etcd.start_member(0);
+    assert_eq!(patient(&location).last(0).await, Ok(Some(59)));
+}
+
+#[tokio::test]
+async fn old_slots_are_dropped_and_compacted_but_never_free_again() {
+    let etcd = EtcdCluster::start();
+    let Location::Etcd(url) = etcd.location("books") else { unreachable!() };
+    let anchor = EtcdSlots::keeping(10, url.open(&access(&[])).unwrap());
+    fill(&anchor, 0..50).await;
+    while etcd.control("get --prefix --keys-only books/slots/").split_whitespace().count() > 12 {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    for kept in [0, 1, 40, 49] {
+        assert_eq!(anchor.read(kept).await, Ok(Some(text(kept))));
+    }
+    for dropped in [2, 39] {
+        assert!(anchor.read(dropped).await.unwrap_err().message.contains("no longer keeps"));
+        assert!(anchor.claim(dropped, text("late")).await.is_err());
+    }
+    assert_eq!(anchor.last(0).await, Ok(Some(49)));
+    let early = Command::new("etcdctl")
+        .args(["--endpoints", &etcd.addresses()[0], "get", "books/last", "--rev=5"])
+        .output();
+    assert!(String::from_utf8_lossy(&early.unwrap().stderr).contains("compacted"));
+}
+
+#[tokio::test]
+async fn an_anchor_that_was_shortened_changed_or_made_again_is_not_taken_for_sound() {
+    let etcd = EtcdCluster::start();
+    let anchor = patient(&etcd.location("books"));
+    fill(&*anchor, 0..5).await;
+    let place = anchor.place().await.unwrap();
+
+    etcd.control(&format!("del books/slots/{:020}", 4));
+    assert_eq!(anchor.read(4).await.unwrap_err().kind, Damaged);
+    assert_eq!(anchor.claim(4, text("again")).await.unwrap_err().kind, Damaged);
+    etcd.control(&format!("put books/slots/{:020} RBETCD01-and-then-some-other-bytes", 3));
+    assert_eq!(anchor.read(3).await.unwrap_err().kind, Damaged);
+    etcd.control("put books/last 1");
+    assert_eq!(anchor.claim(2, text("again")).await.unwrap_err().kind, Damaged);
+
+    etcd.control("del --prefix books/");
+    assert_eq!(anchor.claim(5, text(5)).await, Ok(Claim::NoPredecessor));
+    assert_eq!(anchor.place().await.unwrap_err().kind, Damaged);
+    fill(&*anchor, 0..5).await;
+    assert_ne!(anchor.place().await.unwrap(), place);
+}
+
+#[tokio::test]
+async fn members_of_two_clusters_are_not_taken_for_one() {
+    let (mut first, mut second) = (EtcdCluster::start(), EtcdCluster::start());
+    let both = format!("etcd://{},{}/books", first.addresses()[0], second.addresses()[0]);
+    let anchor = patient(&both.parse().unwrap());
+    second.kill_member(0);
+    fill(&*anchor, 0..2).await;
+    first.kill_member(0);
+    second.start_member(0);
+    assert_eq!(anchor.last(0).await.unwrap_err().kind, Misconfigured);
+}
+
+#[tokio::test]
+async fn a_full_etcd_says_so() {
+    let etcd = EtcdCluster::start_with(&["--quota-backend-bytes=500000".into()], &[]);
+    let full = patient(&etcd.location("books")).claim(0, noise(1, 900_000)).await.unwrap_err();
+    assert!(full.kind == Full && full.message.contains("disarm"), "{full}");
+}
+
+#[tokio::test]
+async fn a_user_needs_its_password_and_the_prefix_and_outlasts_its_token() {
+    let etcd = EtcdCluster::start_with(&["--bcrypt-cost=4".into()], &[]);
+    for words in [
+        "user add root:madeuproot",
+        "user add ledger:madeupword",
+        "role add books",
+        "role grant-permission books --prefix readwrite books/",
+        "user grant-role ledger books",
+        "auth enable",
+    ] {
+        etcd.control(words);
+    }
+    let open = |prefix, user| {
+        Patient(etcd.location(prefix).slots(&access(&[("ETCDCTL_USER", user)])).unwrap())
+    };
+    for (prefix, user) in [("books", ""), ("books", "ledger:madeup"), ("b", "ledger:madeupword")] {
+        let refusal = open(prefix, user).claim(0, text(0)).await.unwrap_err();
+        assert!(refusal.kind == Denied && refusal.message.contains("ETCDCTL_USER"), "{refusal}");
+        assert!(!refusal.message.contains("madeup"), "{refusal}");
+    }
+    let anchor = open("books", "ledger:madeupword");
+    fill(&anchor, 0..2).await;
+    etcd.control("--user root:madeuproot auth disable");
+    etcd.control("auth enable");
+    fill(&anchor, 2..4).await;
+}
+
+#[tokio::test]
+async fn over_tls_each_side_checks_the_other() {
+    let folder = tempfile::tempdir().unwrap();
+    let [certificate, key, stranger] =
+        ["certificate", "key", "stranger"].map(|it| folder.path().join(it).display().to_string());
+    let made = || rcgen::generate_simple_self_signed([EtcdCluster::host()]).unwrap();
+    let own = made();
+    std::fs::write(&certificate, own.cert.pem()).unwrap();
+    std::fs::write(&key, own.signing_key.serialize_pem()).unwrap();
+    std::fs::write(&stranger, made().cert.pem()).unwrap();
+    let flags = |names: [&str; 3]| {
+        let files = [&certificate, &certificate, &key];
+        Vec::from_iter(names.iter().zip(files).map(|(name, file)| format!("--{name}={file}")))
+    };
+    let etcd = EtcdCluster::start_with(
+        &flags(["trusted-ca-file", "cert-file", "key-file"]),
+        &flags(["cacert", "cert", "key"]),
+    );
+    let mut variables =
+        [("ETCDCTL_CACERT", &*certificate), ("ETCDCTL_CERT", &certificate), ("ETCDCTL_KEY", &key)];
+    let open = |variables: &[_]| etcd.location("books").slots(&access(variables));
+    fill(&Patient(open(&variables).unwrap()), 0..2).await;
+
+    for (given, named) in [(0, "ETCDCTL_CACERT"), (1, "ETCDCTL_CERT")] {
+        let refusal = open(&variables[..given]).unwrap().last(0).await.unwrap_err();
+        assert!(refusal.message.contains(named), "{refusal}");
+    }
+    assert!(open(&variables[1..]).is_err(), "it would have sent in the clear");
+    variables[0].1 = &stranger;
+    assert!(open(&variables).unwrap().last(0).await.is_err());
+}
