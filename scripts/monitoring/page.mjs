@@ -1,10 +1,12 @@
 // The status page in Chromium, at the size of a phone and of a desk, as a cluster goes wrong.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { request } from "node:https";
 import { createRequire } from "node:module";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { BASE_PORT, MONITOR, ROOTBOOK, exchange, halt, init, kill, rootbook, run, start, survey, until } from "./cluster.mjs";
 
@@ -51,6 +53,32 @@ exchange.file = null;
 await shows("#verdict", "Ready, but no batch arrives");
 assert.equal(await page.getAttribute("#verdict", "class"), "slow");
 await look("idle");
+
+// A backlog comes far faster than auditors report. One that has all that the last survey had is keeping up.
+const surveys = [];
+const record = async (route) => {
+  surveys.push(await survey());
+  await route.fulfill({ json: surveys.at(-1) });
+};
+await page.route("**/status.json", record);
+const lastId = Number((await survey()).id);
+const stream = spawn(ROOTBOOK, `stream -c c --after ${lastId}`.split(" "), { stdio: ["pipe", "ignore", "inherit"] });
+const exit = once(stream, "exit");
+for (let id = lastId + 1; surveys.length < 6; id += 1) {
+  stream.stdin.write(`{"open":${id}}\n{"close":${id},"rows":0}\n`);
+  await sleep(20);
+}
+stream.stdin.end();
+await look("backlog");
+assert.deepEqual(await exit, [0, null]);
+await page.unrouteAll({ behavior: "wait" });
+for (const [place, later] of surveys.slice(1).entries()) {
+  const earlier = surveys[place];
+  const keepsUp = (node) => node.batch >= earlier.batch && later.time_ms - earlier.time_ms < 2000;
+  const auditors = later.nodes.filter((node) => node.role === "auditor");
+  assert.deepEqual(auditors.filter((node) => keepsUp(node) && node.state === "stale"), []);
+}
+await shows("#verdict", "Ready, but no batch arrives");
 
 // Four of the six must cosign, and no batch is waiting to show that they cannot.
 const stopped = ["auditor-4", "auditor-5", "auditor-6"];

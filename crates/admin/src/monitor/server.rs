@@ -73,9 +73,15 @@ impl Routes {
     async fn keep_surveying(&self) {
         let mut ticks = interval(SURVEY_PERIOD);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        // The newest batch two periods ago.
+        let mut due = None;
         loop {
             ticks.tick().await;
-            self.survey.send_replace(Arc::new(Survey::take(&self.transport).await));
+            let mut survey = Survey::take(&self.transport).await;
+            if let Some(due) = due {
+                survey.excuse_auditors_with(due);
+            }
+            due = self.survey.send_replace(Arc::new(survey)).status.batch;
         }
     }
 

@@ -8,7 +8,7 @@ use rootbook_client::status::{ClusterStatus, status};
 use rootbook_feed::recent::{Recent, RecentRoot};
 use rootbook_io::{Clock, SystemClock};
 use rootbook_protocol::{BatchNumber, Slicing};
-use rootbook_rpc::{NodeStatus, Role, Roster, Route, Transport};
+use rootbook_rpc::{NodeStatus, Role, Roster, Route, State, Transport};
 use serde::Serialize;
 
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -50,6 +50,17 @@ impl Survey {
             roots.first().and_then(|root| root.age_ms).into_iter().chain(closed_ago_ms).min();
         let slicing = feed_servers.iter().find_map(|feed_server| feed_server.slice_bits);
         Self { status, time_ms, root_age_ms, roots, latencies_ms, slicing }
+    }
+
+    /// Auditors report twice a second, and a backlog comes at hundreds of batches a second. So one
+    /// that has what is `due` is keeping up, however many batches have come since.
+    pub(super) fn excuse_auditors_with(&mut self, due: BatchNumber) {
+        for node in self.status.nodes.iter_mut().filter(|node| node.role.is_auditor()) {
+            if node.state == State::Stale && node.batch >= Some(due) {
+                node.state = State::Ready;
+                node.detail = None;
+            }
+        }
     }
 
     pub fn batches_behind(&self, node: &NodeStatus) -> Option<u64> {
