@@ -23,6 +23,14 @@ def test_keys_and_links_are_the_commands(running: Cluster, account: str) -> None
     assert Issuer(folder, url).link(account, *assets, batch=0) == dated
 
 
+def test_a_link_names_the_same_other_servers_as_the_commands(tmp_path: Path) -> None:
+    folder, books = tmp_path / "c", tmp_path / "books.csv"
+    books.write_text("account,asset,balance\n1001,BTC,1\n")
+    rootbook("init", folder, "--genesis", books, "--provers", 4, "--auditors", 0)
+    link = Issuer(folder).link("1001", "BTC")
+    assert link == rootbook("link", "-c", folder, "1001", "BTC") and link.count("&also=") == 2
+
+
 def test_a_running_issuer_takes_up_a_new_signing_key(running: Cluster) -> None:
     running.revive()
     folder, issuer = running.folder, Issuer(running.folder)

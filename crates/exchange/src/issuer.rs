@@ -37,6 +37,17 @@ impl Issuer {
     /// The key is in the fragment, which a browser never sends. It fails unless the address is
     /// HTTPS or on loopback, since anyone on the way could swap the page for one that takes the key.
     pub fn link(&self, server_url: &str, account: &Account, assets: &[Asset]) -> Result<String> {
+        self.link_among(server_url, &[], account, assets)
+    }
+
+    /// Like [`Self::link`]. A page that is open or saved turns to `others` if that server is down.
+    pub fn link_among(
+        &self,
+        server_url: &str,
+        others: &[String],
+        account: &Account,
+        assets: &[Asset],
+    ) -> Result<String> {
         require_private(server_url)?;
         let mut link = format!("{}/#account=", server_url.trim_end_matches('/'));
         link.extend(form_urlencoded::byte_serialize(account.as_bytes()));
@@ -45,6 +56,11 @@ impl Issuer {
             let names = Vec::from_iter(assets.iter().map(Asset::as_str)).join(",");
             let check = hex::encode(&Digest::of(names.as_bytes()).0[..4]);
             link.extend(["&assets=", &names, "&check=", &check]);
+        }
+        for other in others {
+            require_private(other)?;
+            link.push_str("&also=");
+            link.extend(form_urlencoded::byte_serialize(other.trim_end_matches('/').as_bytes()));
         }
         // Last, since a key that is cut or has a full stop added is no key. An asset is another asset.
         link.extend(["&key=", &self.key(account).to_string()]);

@@ -20,6 +20,8 @@ use crate::output::{Output, counted};
 
 /// The most that one proof covers.
 const MOST_ASSETS: usize = rootbook_protocol::ProofRequest::MAX_TAGS;
+/// Each makes every link longer.
+const OTHER_SERVERS: usize = 2;
 const ACCOUNTS_IN_TASK: usize = 64;
 const SORTING_BYTES: usize = 128 << 20;
 
@@ -66,33 +68,36 @@ pub struct Link {
     /// Assets for every link
     #[arg(long, value_name = "ASSET,...", value_delimiter = ',')]
     assets: Vec<Asset>,
-    /// Where users reach a proof server [default: the first one's address]
+    /// Where users reach a proof server. Give several to fall back on [default: the first three]
     #[arg(long, value_parser = server_url)]
-    url: Option<String>,
+    url: Vec<String>,
     #[command(flatten)]
     listing: ListingFlags,
 }
 
 impl Link {
+    fn roster_urls(&self) -> Result<Vec<String>> {
+        let servers = self.cluster.open()?.proof_urls().context("give --url")?;
+        let mut urls = servers.into_iter().map(|(_, url)| url);
+        let first = urls.next();
+        let others = urls.filter(|url| require_private(url).is_ok()).take(OTHER_SERVERS);
+        Ok(first.into_iter().chain(others).collect())
+    }
+
     pub fn run(self, output: Output) -> Result<ExitCode> {
         let issuer = Issuer::open(&self.cluster.path)?;
-        let url = match self.url {
-            Some(url) => url,
-            None => {
-                let urls = self.cluster.open()?.proof_urls().context("give --url")?;
-                let first = urls.into_iter().next();
-                first.context("the cluster has no proof server, so give --url")?.1
-            }
-        };
+        let urls = if self.url.is_empty() { self.roster_urls()? } else { self.url };
         // Before a list is begun, and to name the flag.
-        require_private(&url).context("--url")?;
+        urls.iter().try_for_each(|url| require_private(url)).context("--url")?;
+        let (url, others) =
+            urls.split_first().context("the cluster has no proof server, so give --url")?;
         let issue = |holder: &Holder| {
             let mut assets = Vec::new();
             for asset in holder.assets.iter().chain(&self.assets) {
                 assets.extend((!assets.contains(asset)).then_some(*asset));
                 ensure!(assets.len() <= MOST_ASSETS, "a link names at most {MOST_ASSETS} assets");
             }
-            issuer.link(&url, &holder.account, &assets)
+            issuer.link_among(url, others, &holder.account, &assets)
         };
         let issuing = Issuing { column: "link", issue: &issue, output };
         match (self.account, &self.accounts) {

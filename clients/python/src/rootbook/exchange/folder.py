@@ -41,9 +41,9 @@ class Folder:
         own = self._own_addresses()
         return [Node(name, own.get(name, address)) for name, address in listed.items()]
 
-    def public_url(self) -> str | None:
+    def public_urls(self) -> list[str]:
         urls = (member.get("public_url") for member in self._members("prover"))
-        return next((text(url) for url in urls if url is not None), None)
+        return [text(url) for url in urls if url is not None]
 
     def tls(self) -> ssl.SSLContext:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)

@@ -21,6 +21,7 @@ from ..wire import digest, preamble
 from .folder import Folder
 
 _MAX_ASSETS = 1000
+_OTHER_SERVERS = 2
 _URL = re.compile(r"https?://[^/#?\s][^#?\s]*")
 
 
@@ -37,13 +38,15 @@ class Issuer:
     """Needs no server, and threads may share it. Keep what it gives out of logs.
 
     `cluster` is a cluster folder, or a copy of its `issuer/`, which can neither sign a header nor
-    submit. `url` is where users reach a proof server, and by default the first in the roster.
+    submit. `url` is where users reach a proof server, and by default the roster's first three.
     """
 
     def __init__(self, cluster: str | os.PathLike[str], url: str | None = None) -> None:
         self._path = Path(cluster).absolute()
         self._trust_path = self._path / "trust.json"
-        self._url = url or _first_proof_server(self._path)
+        urls = [url] if url else _proof_servers(self._path)
+        self._url = next(iter(urls), None)
+        self._others = list(filter(_is_private, urls[1:]))[:_OTHER_SERVERS]
         require(
             self._url is None or _URL.fullmatch(self._url),
             "give an address such as https://proofs.example, with no # or ?",
@@ -72,12 +75,11 @@ class Issuer:
             "give the Issuer an https url",
         )
         key, names = self.key(account), ",".join(_distinct(assets))
-        # Browsers' form encoding differs from Python's in these two characters.
-        encoded = quote_plus(account, safe="*").replace("~", "%7E")
         return (
-            f"{self._url.rstrip('/')}/#account={encoded}"
+            f"{self._url.rstrip('/')}/#account={_form_encoded(account)}"
             + (f"&assets={names}&check={digest(names.encode())[:4].hex()}" if names else "")
             + ("" if batch is None else f"&batch={u64(batch)}")
+            + "".join(f"&also={_form_encoded(other.rstrip('/'))}" for other in self._others)
             # Last, since a key that is cut or has a full stop added is no key.
             + f"&key={key}"
         )
@@ -102,11 +104,16 @@ class Issuer:
         raise Refused(f"{self._path} has no signing key that trust.json lets certify")
 
 
-def _first_proof_server(cluster: Path) -> str | None:
+def _form_encoded(text: str) -> str:
+    # Browsers' form encoding differs from Python's in these two characters.
+    return quote_plus(text, safe="*").replace("~", "%7E")
+
+
+def _proof_servers(cluster: Path) -> list[str]:
     try:
-        return Folder(cluster).public_url()
+        return Folder(cluster).public_urls()
     except FileNotFoundError:
-        return None
+        return []
 
 
 def _newest_first(folder: Path, prefix: str) -> list[Path]:
