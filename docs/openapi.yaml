@@ -489,6 +489,83 @@ paths:
         "410": {$ref: "#/components/responses/TooOld"}
         "503": {$ref: "#/components/responses/AskAnother"}
 
+  /v1/moments/{time_ms}:
+    get:
+      operationId: getMoment
+      tags: [proofs]
+      summary: Which batch was in force at a time
+      description: |
+        That is the last batch that closed before the time. A settled answer has the header after it, which shows it to be the last.
+        A stale server answers 503 for a time after its newest batch.
+      parameters:
+        - {name: time_ms, in: path, required: true, schema: {$ref: "#/components/schemas/Time"}}
+        - name: cosigners
+          in: query
+          description: As for `/v1/checks`.
+          schema: {type: integer, minimum: 0}
+        - name: wait_ms
+          in: query
+          description: As for `/v1/checks`.
+          schema: {type: integer, minimum: 0, default: 5000}
+      responses:
+        "200":
+          description: The next header, or why the time has no batch.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Moment"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "503": {$ref: "#/components/responses/AskAnother"}
+
+  /v1/changes:
+    post:
+      operationId: getChanges
+      tags: [proofs]
+      summary: A signed list of one account's changes in a period
+      description: |
+        With a check at each end, it makes a statement. The server signs under a ledger node's mandate, so it answers 503 while it reaches none.
+        It answers 413 for over 256 tags, over 50,000 changes, or if the tags times the period's blocks of 131,072 batches are over 8,192.
+        A time that is not settled gets 404, and a period that is not kept whole gets 410.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/ChangesRequest"}
+      responses:
+        "200":
+          description: Every change after `from_batch`, up to and with `to_batch`.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Changes"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "404": {$ref: "#/components/responses/NotYet"}
+        "408": {$ref: "#/components/responses/TooSlow"}
+        "410": {$ref: "#/components/responses/TooOld"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "503": {$ref: "#/components/responses/AskAnother"}
+
+  /v1/assets/{count}:
+    get:
+      operationId: getAssets
+      tags: [proofs]
+      summary: The asset list, as it was when it had this many names
+      description: "A header gives the count, and the list's digest. The answer is JSON, unless `Accept` is exactly `application/octet-stream`."
+      parameters:
+        - {name: count, in: path, required: true, schema: {$ref: "#/components/schemas/Count"}}
+      responses:
+        "200":
+          description: The names, in the ledger's order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [assets]
+                properties:
+                  assets: {type: array, items: {type: string}}
+            application/octet-stream: {}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "404": {$ref: "#/components/responses/NotYet"}
+        "503": {$ref: "#/components/responses/AskAnother"}
+
   /v1/pins:
     get:
       operationId: getPins
@@ -864,6 +941,57 @@ components:
           description: The headers that changed the ledger's key, oldest first.
           items: {$ref: "#/components/schemas/SignedHeader"}
         cosignatures: {type: array, items: {$ref: "#/components/schemas/Hex"}}
+    Dated:
+      type: object
+      required: [batch, time_ms]
+      properties:
+        batch: {$ref: "#/components/schemas/BatchNumber"}
+        time_ms: {$ref: "#/components/schemas/Time"}
+    Moment:
+      type: object
+      description: It has `next` if settled, `newest` if unsettled, `genesis` if before that, and otherwise `next_kept`.
+      required: [state]
+      properties:
+        state: {type: string, enum: [settled, unsettled, before_genesis, expired, in_gap]}
+        next: {$ref: "#/components/schemas/Attested"}
+        newest: {$ref: "#/components/schemas/Dated"}
+        genesis: {$ref: "#/components/schemas/Dated"}
+        next_kept: {$ref: "#/components/schemas/Dated"}
+    ChangesRequest:
+      type: object
+      description: Name each end by a time or by a batch. With no second end, it is the newest batch that is stored.
+      required: [tags]
+      properties:
+        tags: {type: array, minItems: 1, uniqueItems: true, items: {$ref: "#/components/schemas/Bytes32"}}
+        from_ms: {$ref: "#/components/schemas/Time"}
+        from_batch: {$ref: "#/components/schemas/BatchNumber"}
+        to_ms: {$ref: "#/components/schemas/Time"}
+        to_batch: {$ref: "#/components/schemas/BatchNumber"}
+    Changes:
+      type: object
+      required: [from_batch, to_batch, from_ms, to_ms, balances, changes, signature]
+      properties:
+        from_batch: {$ref: "#/components/schemas/BatchNumber"}
+        to_batch: {$ref: "#/components/schemas/BatchNumber"}
+        from_ms: {type: [integer, "null"], description: As it was asked for.}
+        to_ms: {type: [integer, "null"], description: As it was asked for.}
+        balances:
+          type: array
+          description: Each tag's balance at `from_batch`.
+          items: {$ref: "#/components/schemas/Amount"}
+        changes:
+          type: array
+          description: By batch and then by asset, each with the new balance.
+          items:
+            type: object
+            required: [batch, id, time_ms, asset, balance]
+            properties:
+              batch: {$ref: "#/components/schemas/BatchNumber"}
+              id: {$ref: "#/components/schemas/Id"}
+              time_ms: {$ref: "#/components/schemas/Time"}
+              asset: {type: string}
+              balance: {$ref: "#/components/schemas/Amount"}
+        signature: {$ref: "#/components/schemas/Hex"}
     AttestedAnswer:
       type: object
       description: The fields of `ProofAnswer` and of `Attested`.

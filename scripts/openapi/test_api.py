@@ -30,6 +30,9 @@ def test_nodes_that_are_alone_say_to_ask_elsewhere(unstarted: Cluster) -> None:
     call(public, "getProof", {"tags": [TAG]}).expect(503)
     call(public, "getCheck", {"tags": [TAG]}).expect(503)
     call(public, "getRoot", batch="latest").expect(503)
+    call(public, "getMoment", time_ms=1).expect(503)
+    call(public, "getChanges", {"tags": [TAG], "from_batch": 0}).expect(503)
+    call(public, "getAssets", count=1).expect(503)
     away = (unstarted.path / "store").rename(unstarted.path / "away")
     call(public, "getPins").expect(503)
     away.rename(unstarted.path / "store")
@@ -110,7 +113,7 @@ def test_stalled_bodies_fill_the_queue_and_then_time_out(cluster: Cluster, leade
         return call(server, name, start, {"Content-Length": "100"}, **parameters)
 
     slow = [stall(leader, name) for name in EXCHANGE_CALLS]
-    slow += [stall(cluster.public, name) for name in ("getProof", "getCheck")]
+    slow += [stall(cluster.public, name) for name in ("getProof", "getCheck", "getChanges")]
     slow += [stall(leader, "sendBatch", b"O"), stall(leader, "putFile", id=9, after=5)]
     crowd = [stall(leader, "submit") for _ in range(40)]
     eventually(lambda: call(leader, "getOutcome", {"id": 5}).finish()[0] == 429)
@@ -146,9 +149,25 @@ def test_proofs_and_roots_come_in_both_forms(cluster: Cluster) -> None:
     assert call(public, "getTrust").expect(200) == trust
 
 
+def test_a_proof_server_tells_of_times_changes_and_assets(cluster: Cluster) -> None:
+    public = cluster.public
+    began = call(public, "getMoment", time_ms=0).expect(200)["genesis"]["time_ms"]
+    settled = call(public, "getMoment", time_ms=began + 1).expect(200)
+    assert settled["next"]["header"] == call(public, "getRoot", batch=1).expect(200)["header"]
+    eventually(lambda: call(public, "getMoment", time_ms=2**62).expect(200)["newest"])
+    call(public, "getMoment", time_ms="noon").expect(400)
+    listed = call(public, "getChanges", {"tags": [TAG], "from_ms": began + 1}).expect(200)
+    assert (listed["from_batch"], listed["balances"], listed["changes"]) == (0, ["0.5"], [])
+    unsettled = {"tags": [TAG], "from_ms": 2**62}
+    eventually(lambda: call(public, "getChanges", unsettled).finish()[0] == 404)
+    assert call(public, "getAssets", count=1).expect(200) == {"assets": ["BTC"]}
+    call(public, "getAssets", count="all").expect(400)
+    call(public, "getAssets", count=1000).expect(404)
+
+
 def test_a_proof_server_refuses_what_it_cannot_answer(cluster: Cluster, leader: Server) -> None:
     public = cluster.public
-    for name in ("getProof", "getCheck"):
+    for name in ("getProof", "getCheck", "getChanges"):
         call(public, name, b'{"tags": []}', {"Content-Type": JSON}).expect(400)
         call(public, name, b"", {"Content-Length": str(1 << 20)}).expect(413)
     call(public, "getProof", {"tags": [TAG], "batch": 1000}).expect(404)
@@ -164,6 +183,7 @@ def test_a_proof_server_refuses_what_it_cannot_answer(cluster: Cluster, leader: 
     eventually(lambda: call(public, "getRoot", batch=1).finish()[0] == 410)
     call(public, "getProof", {"tags": [TAG], "batch": 1}).expect(410)
     call(public, "getCheck", {"tags": [TAG], "batch": 1}).expect(410)
+    call(public, "getChanges", {"tags": [TAG], "from_batch": 0}).expect(410)
 
 
 def test_a_proof_server_has_the_page_and_proves_its_pins(cluster: Cluster) -> None:

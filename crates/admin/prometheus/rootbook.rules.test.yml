@@ -311,3 +311,35 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical, instance: ledger-2 }
             exp_annotations: { summary: ledger-2 found damage in the store that it cannot mend }
+
+  - name: a total beyond a limit is told at once, and one at its limit or with none is not
+    interval: 5s
+    input_series:
+      - { series: 'rootbook_asset_owed{instance="auditor-1",asset="BTC"}', values: 99 100 1000100 1000100 }
+      - { series: 'rootbook_asset_reserves{instance="auditor-1",asset="BTC"}', values: 100 100 100 NaN }
+      - { series: 'rootbook_asset_jump{instance="auditor-1",asset="BTC"}', values: 0 0.05 10000 0 }
+      - { series: 'rootbook_asset_jump_limit{instance="auditor-1",asset="BTC"}', values: 0.05x3 }
+      - { series: 'rootbook_asset_owed{instance="auditor-1",asset="ETH"}', values: 0 0 500 500 }
+      - { series: 'rootbook_asset_jump{instance="auditor-1",asset="ETH"}', values: 0 0 Inf Inf }
+      - { series: 'rootbook_reserves_unreadable{instance="auditor-1"}', values: 0 1 0 1x10 }
+    alert_rule_test:
+      - { eval_time: 5s, alertname: RootbookTotalOverReserves }
+      - { eval_time: 5s, alertname: RootbookTotalJumped }
+      - { eval_time: 5s, alertname: RootbookReservesUnreadable }
+      - eval_time: 10s
+        alertname: RootbookTotalOverReserves
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: auditor-1, asset: BTC }
+            exp_annotations: { summary: More BTC is owed than the reserves hold }
+      - eval_time: 10s
+        alertname: RootbookTotalJumped
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: auditor-1, asset: BTC }
+            exp_annotations: { summary: One batch changed the total of BTC by more than its limit }
+      - { eval_time: 15s, alertname: RootbookTotalOverReserves }
+      - { eval_time: 15s, alertname: RootbookTotalJumped }
+      - eval_time: 50s
+        alertname: RootbookReservesUnreadable
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: auditor-1 }
+            exp_annotations: { summary: auditor-1 cannot read its reserves.csv }

@@ -223,3 +223,25 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The certificate on the users' port of {{ $labels.instance }} expires within 14 days"
+
+  # From each open auditor that has a `reserves.csv` in its folder.
+  - name: rootbook-totals
+    rules:
+      - alert: RootbookTotalOverReserves
+        expr: rootbook_asset_owed > rootbook_asset_reserves
+        labels: { severity: critical }
+        annotations:
+          summary: "More {{ $labels.asset }} is owed than the reserves hold"
+
+      - alert: RootbookTotalJumped
+        expr: rootbook_asset_jump > rootbook_asset_jump_limit
+        labels: { severity: critical }
+        annotations:
+          summary: "One batch changed the total of {{ $labels.asset }} by more than its limit"
+
+      - alert: RootbookReservesUnreadable
+        expr: rootbook_reserves_unreadable == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot read its reserves.csv"

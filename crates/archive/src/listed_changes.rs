@@ -23,7 +23,7 @@ use crate::store::HistoryStore;
 use crate::versions::{Version, is_one_entry};
 
 /// A round is made long enough to find about this many changes.
-const AIMED_CHANGES: u64 = 1 << 18;
+const AIMED_CHANGES: usize = 1 << 18;
 /// For each tag, a round has room for three times what a large block has at full load.
 const ROOM_PER_TAG: usize = 64;
 const MOST_GROWTH: u64 = 8;
@@ -64,6 +64,7 @@ impl Earliest {
 }
 
 struct Search {
+    aimed: usize,
     store: Arc<HistoryStore>,
     run: Run,
     closing: Header,
@@ -84,7 +85,20 @@ impl Kept {
         tags: &[Tag],
         keyring: &Keyring,
     ) -> BoxStream<'static, Result<Lines, HistoryError>> {
+        self.listed_changes_by(AIMED_CHANGES, run, period, tags, keyring)
+    }
+
+    /// The same in rounds of about `aimed` changes, for a caller that may stop early.
+    pub fn listed_changes_by(
+        &self,
+        aimed: usize,
+        run: Run,
+        period: &Period,
+        tags: &[Tag],
+        keyring: &Keyring,
+    ) -> BoxStream<'static, Result<Lines, HistoryError>> {
         let search = Arc::new(Search {
+            aimed,
             store: self.store.clone(),
             run,
             closing: period.closing,
@@ -118,7 +132,8 @@ impl Search {
         let reach = if last < tried {
             last - done
         } else {
-            let fitting = (last - done).saturating_mul(AIMED_CHANGES) / found.len().max(1) as u64;
+            let fitting =
+                (last - done).saturating_mul(self.aimed as u64) / found.len().max(1) as u64;
             fitting.clamp(reach.min(BLOCK_BATCHES), reach.saturating_mul(MOST_GROWTH))
         };
         Ok(Some((self.lines(found).await?, (last, reach))))
@@ -129,7 +144,7 @@ impl Search {
         self: &Arc<Self>,
         batches: RangeInclusive<BatchNumber>,
     ) -> Result<(Vec<Found>, BatchNumber), HistoryError> {
-        let room = (2 * AIMED_CHANGES as usize).max(ROOM_PER_TAG * self.places.len());
+        let room = (2 * self.aimed).max(ROOM_PER_TAG * self.places.len());
         let earliest = Earliest { found: Vec::new(), last: *batches.end(), room };
         let earliest = Arc::new(Mutex::new(earliest));
         let each = TAGS_PER_TASK.max(self.prefixes.len().div_ceil(MOST_TASKS));

@@ -2,3 +2,6 @@
 
 pub mod auditor;
 pub mod prover;
+mod recent_totals;
+
+pub use recent_totals::Sums;

@@ -34,6 +34,19 @@ impl Total {
         let (low, borrow) = self.low.overflowing_sub(other.low);
         Self { high: self.high.wrapping_sub(other.high).wrapping_sub(borrow.into()), low }
     }
+
+    /// In whole coins, to about 15 digits. It is for metrics, and never for the books.
+    pub fn rounded(self) -> f64 {
+        self.to_string().parse().expect("it is a decimal")
+    }
+
+    /// The change since `before`, up or down, as a share of that. From nothing it is infinite.
+    pub fn jump_from(self, before: Self) -> f64 {
+        if self == before {
+            return 0.0;
+        }
+        self.max(before).minus(self.min(before)).rounded() / before.rounded()
+    }
 }
 
 impl From<Amount> for Total {

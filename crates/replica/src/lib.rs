@@ -43,7 +43,8 @@ pub use check::{Holder, check, check_complete};
 pub use comparison::{AcceptedHeaders, Comparison};
 pub use follower::accepted_log::{ended_stretches, newest_accepted};
 pub use follower::{
-    ACCEPTED_FILE, Accepted, EVIDENCE_FILE, Follower, NewestTotals, Phase, Progress, accepted_sums,
+    ACCEPTED_FILE, Accepted, BatchTotals, EVIDENCE_FILE, Follower, NewestTotals, Phase, Progress,
+    accepted_sums,
 };
 pub use genesis::{FollowerSlice, GenesisSlice};
 pub use pieces::{Blinders, Pieces};

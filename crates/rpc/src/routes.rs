@@ -194,6 +194,8 @@ routes! {
     Pin: GET "/v1/pins/{batch}" => OPEN_AUDITOR | EXCHANGE;
     /// One slice of a kept batch
     PinSlice: GET "/v1/pins/{batch}/{slice}" => OPEN_AUDITOR | EXCHANGE;
+    /// Each asset's sum over a proof server's slices, at its latest batches
+    Totals: GET "/v1/totals" => EXCHANGE;
     /// A connection for the parts of proofs that another proof server holds
     Shares: GET "/v1/shares" => PROVER;
 

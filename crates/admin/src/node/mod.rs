@@ -6,6 +6,7 @@ pub(crate) mod first_relay;
 mod memory;
 pub(crate) mod process;
 pub(crate) mod reload;
+mod reserves;
 pub(crate) mod roles;
 pub(crate) mod run;
 pub(crate) mod settings;

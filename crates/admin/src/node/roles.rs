@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rootbook_feed::{LiveTrust, relay};
 use rootbook_follower::auditor::Identity;
 use rootbook_io::Host;
-use rootbook_protocol::{PROVABLE_ROOTS, SigningKey};
+use rootbook_protocol::{Form, PROVABLE_ROOTS, SigningKey};
 use rootbook_rpc::{Exposure, Role, Transport};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -21,6 +21,7 @@ use crate::folder::{self, Folder};
 use crate::founding::genesis;
 use crate::identity::form_of;
 use crate::node::editions;
+use crate::node::reserves;
 use crate::node::settings::from_settings;
 use crate::store::{Store, StoreSection, holder_of};
 use crate::upgrade;
@@ -214,8 +215,15 @@ impl Prepared {
             }
             Self::Prover(exposure, section, settings) => {
                 let history = history(&section)?;
+                let key = SigningKey::from_seed(folder.key(folder::KEY)?.seed());
                 rootbook_follower::prover::run(
-                    host, transport, history, trust, exposure, settings, shutdown,
+                    host,
+                    (transport, key),
+                    history,
+                    trust,
+                    exposure,
+                    settings,
+                    shutdown,
                 )
                 .await?
             }
@@ -225,6 +233,10 @@ impl Prepared {
             }
             Self::Auditor(identity, settings) => {
                 upgrade::move_own_history(platform, folder, &host).await?;
+                if identity.form == Form::Open {
+                    let path = folder.file(reserves::RESERVES);
+                    tokio::spawn(reserves::show(platform.clone(), path, host.metrics.clone()));
+                }
                 rootbook_follower::auditor::run(
                     host, transport, trust, identity, settings, shutdown,
                 )

@@ -5,10 +5,12 @@
 
 mod backlog;
 mod header_ring;
+mod live_totals;
 mod outbox;
 mod own_history;
 mod settings;
 mod totals_file;
+mod totals_log;
 mod uploader;
 
 use std::collections::VecDeque;
@@ -29,6 +31,7 @@ use outbox::{MOST_UNSENT, Outbox};
 pub use own_history::HISTORY_FOLDER;
 pub use settings::Settings;
 pub use totals_file::TOTALS_FILE;
+pub use totals_log::TotalsLogReader;
 
 pub struct Identity {
     pub key: SigningKey,
@@ -52,10 +55,11 @@ pub async fn run(
         Form::Open => {
             let auditor = Auditor::<OpenRecord>::new(host.clone(), transport, trust, key, settings);
             let totals = totals_file::keep(&host, auditor.follower.totals());
+            let live = live_totals::keep(&host, auditor.follower.accepted_totals());
             let headers = auditor.keep_headers();
             let history =
                 shutdown.run_until_cancelled(Box::pin(own_history::keep(auditor.outbox.clone())));
-            tokio::join!(auditor.run(shutdown.clone()), headers, totals, history);
+            tokio::join!(auditor.run(shutdown.clone()), headers, totals, live, history);
         }
         Form::Blind => {
             let auditor = Auditor::<BlindRecord>::new(host, transport, trust, key, settings);

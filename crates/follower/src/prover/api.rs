@@ -2,7 +2,6 @@
 
 use std::sync::atomic::Ordering;
 
-use bytes::Bytes;
 use rootbook_protocol::{
     AttestedAnswer, BatchNumber, Encoded, ProofAnswer, ProofRequest, SignedHeader, Strict, Tag,
 };
@@ -32,6 +31,7 @@ pub async fn handle(prover: &Prover, request: Request) -> Result<Response, Refus
     let answer = match (request.method(), request.uri().path()) {
         (&Method::POST, "/v1/checks") => checks(prover, request).await,
         (&Method::POST, "/v1/proofs") => proofs(prover, request).await,
+        (&Method::POST, "/v1/changes") => Box::pin(prover.lister.answer(prover, request)).await,
         (&Method::GET, "/") => Ok(page::response()),
         (&Method::GET, path) if path.starts_with("/%23") => Ok(page::for_escaped_link(path)),
         (&Method::GET, "/v1/pins") => Box::pin(holds(prover)).await,
@@ -250,14 +250,14 @@ async fn header_by(
 /// The asset list as it was when it had `count` names. A long one is a large answer.
 fn assets(prover: &Prover, count: &str, request: &Request) -> Result<Response, Refusal> {
     prover.require_caught_up()?;
-    let _pass = prover.large_past_requests.enter_owned()?;
+    let pass = prover.large_past_requests.enter_owned()?;
     let list = prover.newest()?.assets().prefix(parse(count, "the count")?);
     let list = list.ok_or_else(|| Refusal::not_found("this server knows fewer assets"))?;
     let (content_type, bytes) = match Format::named_by(request, header::ACCEPT) {
         Format::Binary => (reply::BINARY, list.encode()),
         Format::Json => (reply::JSON, json!({ "assets": list.names() }).to_string().into_bytes()),
     };
-    Ok(reply::typed(content_type, Bytes::from_owner(Counted { bytes, _pass })))
+    Ok(reply::typed(content_type, pass.holding(bytes)))
 }
 
 async fn holds(prover: &Prover) -> Result<Response, Refusal> {
@@ -296,7 +296,6 @@ impl Format {
         Ok(request)
     }
 
-    /// `pass` is given back when the last byte has left, so unread answers count as under way.
     fn reply(self, value: &(impl Encoded + Serialize), pass: Option<OwnedPass>) -> Response {
         let (content_type, bytes) = match self {
             Self::Binary => (reply::BINARY, value.encode()),
@@ -305,20 +304,9 @@ impl Format {
             }
         };
         match pass {
-            Some(_pass) => reply::typed(content_type, Bytes::from_owner(Counted { bytes, _pass })),
+            Some(pass) => reply::typed(content_type, pass.holding(bytes)),
             None => reply::typed(content_type, bytes),
         }
-    }
-}
-
-struct Counted {
-    bytes: Vec<u8>,
-    _pass: OwnedPass,
-}
-
-impl AsRef<[u8]> for Counted {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
     }
 }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rootbook_rpc::{Refusal, User};
 
@@ -33,6 +34,24 @@ pub struct Pass<G: Deref<Target = Gate>> {
 }
 
 pub type OwnedPass = Pass<Arc<Gate>>;
+
+impl OwnedPass {
+    /// The place is given back when the last byte has left, so unread answers count as under way.
+    pub fn holding(self, bytes: Vec<u8>) -> Bytes {
+        Bytes::from_owner(Counted { bytes, _pass: self })
+    }
+}
+
+struct Counted {
+    bytes: Vec<u8>,
+    _pass: OwnedPass,
+}
+
+impl AsRef<[u8]> for Counted {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
 
 impl Gate {
     pub fn new(limit: usize, what: &'static str) -> Self {

@@ -1,4 +1,4 @@
-//! The members' port: status, whole past batches, and other servers' shares of a proof.
+//! The members' port: status, totals, whole past batches, and other servers' shares of a proof.
 
 use std::sync::Arc;
 
@@ -16,6 +16,7 @@ pub async fn handle(
     match Route::find(request.method(), uri.path())? {
         (Route::Status, _) => Ok(reply::json(&prover.status(transport.name()).await)),
         (Route::Shares, _) => serve_shares(prover, request),
+        (Route::Totals, _) => prover.totals.answer(&prover, request).await,
         (Route::Pins, _) => Ok(reply::json(&prover.past.snapshots().await?)),
         (Route::Pin, [batch, ..]) => {
             Ok(reply::bytes(prover.past.front(parse(batch, "the batch")?).await?))

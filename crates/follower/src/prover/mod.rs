@@ -17,9 +17,11 @@
 
 mod api;
 mod attesting;
+mod changes;
 mod freshness;
 mod gate;
 mod handovers;
+mod live_totals;
 mod members;
 mod meters;
 mod moments;
@@ -41,7 +43,7 @@ use rootbook_archive::History;
 use rootbook_feed::seen::answer_rollback_check;
 use rootbook_feed::{CosignatureStore, FeedClient, LiveTrust, Sources};
 use rootbook_io::Host;
-use rootbook_protocol::{BatchNumber, PROVABLE_ROOTS};
+use rootbook_protocol::{BatchNumber, PROVABLE_ROOTS, SigningKey};
 use rootbook_replica::Follower;
 use rootbook_rpc::{Exposure, PublicServer, Role, Transport};
 use thread_local::ThreadLocal;
@@ -53,9 +55,11 @@ use server::{Prover, catching_up};
 pub use settings::{PastSettings, RoundSettings, RoutingSettings, Settings};
 
 /// Runs a proof server until `shutdown`. It fails only if it cannot start.
+///
+/// `key` is the one by which `transport` is known. It signs lists of changes.
 pub async fn run(
     host: Host,
-    transport: Transport,
+    (transport, key): (Transport, SigningKey),
     history: History,
     trust: LiveTrust,
     exposure: Exposure,
@@ -83,7 +87,7 @@ pub async fn run(
     );
     let prover = Arc::new(Prover::new(
         &host,
-        &transport,
+        (&transport, key),
         trust,
         &follower,
         cosignature_store.clone(),
@@ -115,6 +119,7 @@ pub async fn run(
             .window()
             .map_or(BatchNumber::GENESIS, |held| held.end().saturating_sub(PROVABLE_ROOTS))
     };
+    let accepted_totals = follower.accepted_totals();
     let keeping_up = async {
         let copying = || {
             cosignature_store.follow_feed_servers(&transport, settings.feed, oldest_wanted.clone())
@@ -129,7 +134,7 @@ pub async fn run(
             copying().await
         };
         let handovers = prover.handovers.keep_current(&prover.reader, &feed);
-        tokio::join!(catching_up, handovers)
+        tokio::join!(catching_up, handovers, prover.totals.keep(&host, accepted_totals))
     };
     let answer_user = {
         // Each thread counts its own references, or every request would write to one cache line.

@@ -6,16 +6,18 @@ use std::time::Duration;
 
 use rootbook_feed::{CosignatureStore, FeedClient, LiveTrust};
 use rootbook_io::{Host, Lane, Turns, reached};
-use rootbook_protocol::{BatchNumber, SignedHeader, SliceRange, Tag};
+use rootbook_protocol::{BatchNumber, SignedHeader, SigningKey, SliceRange, Tag};
 use rootbook_replica::{Follower, Phase, PinError, Pinned, Progress, ProveError, Reader};
 use rootbook_rpc::{NodeStatus, Refusal, Role, State, StatusCode, Transport};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::prover::Settings;
+use crate::prover::changes::Lister;
 use crate::prover::freshness::{ALLOWED_LAG, Freshness, FreshnessChecker};
 use crate::prover::gate::Gate;
 use crate::prover::handovers::Handovers;
+use crate::prover::live_totals::LiveTotals;
 use crate::prover::meters::Meters;
 use crate::prover::past::Past;
 use crate::prover::proving::{Proved, prove, prove_slowly};
@@ -39,6 +41,8 @@ pub struct Prover {
     pub freshness_checker: FreshnessChecker,
     pub holders: Holders,
     pub past: Arc<Past>,
+    pub lister: Lister,
+    pub totals: LiveTotals,
     pub trust: LiveTrust,
     pub requests: Gate,
     pub large_requests: Arc<Gate>,
@@ -63,7 +67,7 @@ pub struct Prover {
 impl Prover {
     pub fn new(
         host: &Host,
-        transport: &Transport,
+        (transport, key): (&Transport, SigningKey),
         trust: LiveTrust,
         follower: &Follower,
         cosignature_store: CosignatureStore,
@@ -77,6 +81,8 @@ impl Prover {
             freshness_checker: FreshnessChecker::default(),
             holders: Holders::new(transport.clone(), settings.routing),
             past,
+            lister: Lister::new(key, transport.clone()),
+            totals: LiveTotals::default(),
             disk_requests: Gate::new(
                 settings.pinned_requests_at_once,
                 "requests that read the disk",

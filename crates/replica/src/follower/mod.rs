@@ -18,9 +18,9 @@ use futures::future::OptionFuture;
 use rootbook_feed::{Ages, Batch, FeedClient, FeedError};
 use rootbook_io::{Host, Lane, reached};
 use rootbook_protocol::{
-    BatchNumber, Encoded, Evidence, Finding, Form, OpenRecord, SignedHeader, TrustError,
+    BatchNumber, Encoded, Evidence, Finding, Form, OpenRecord, SignedHeader, SliceRange, TrustError,
 };
-use tokio::sync::watch;
+use tokio::sync::{broadcast, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -34,7 +34,7 @@ use pending::{Pending, Replayed};
 pub use progress::{NewestTotals, Phase, Progress};
 use relayed::KeptHeader;
 use short::ShortSlices;
-use sums::BatchTotals;
+pub use sums::BatchTotals;
 pub use sums::accepted_sums;
 
 use crate::batch_info::BatchInfo;
@@ -43,6 +43,9 @@ use crate::replay::Mismatch;
 use crate::restore::{Duty, Goal, Sources};
 use crate::totals::StoredRecord;
 use crate::{Reader, Replica, RestoreError, Settings};
+
+/// Each may hold megabytes.
+const MOST_UNREAD_TOTALS: usize = 128;
 
 /// How long each write may delay the report of a halt.
 const DISK_WAIT: Duration = Duration::from_secs(2);
@@ -55,6 +58,7 @@ pub struct Follower<R = OpenRecord> {
     feed: FeedClient,
     progress: watch::Sender<Progress>,
     totals: watch::Sender<Option<NewestTotals>>,
+    accepted_totals: broadcast::Sender<BatchTotals>,
     ages: Ages,
     /// Whether the sources have said that the next batch is no longer kept.
     is_outdated: bool,
@@ -100,6 +104,7 @@ impl<R: StoredRecord> Follower<R> {
             feed,
             progress,
             totals,
+            accepted_totals: broadcast::Sender::new(MOST_UNREAD_TOTALS),
             ages,
             is_outdated,
             next_look,
@@ -131,6 +136,11 @@ impl<R: StoredRecord> Follower<R> {
     /// Stays `None` unless this follower holds every slice in the open form.
     pub fn totals(&self) -> watch::Receiver<Option<NewestTotals>> {
         self.totals.subscribe()
+    }
+
+    /// Those of each batch from now on, once it is accepted.
+    pub fn accepted_totals(&self) -> broadcast::Receiver<BatchTotals> {
+        self.accepted_totals.subscribe()
     }
 
     /// Follows until `shutdown`, and waits for it if it halts.
@@ -328,31 +338,42 @@ impl<R: StoredRecord> Follower<R> {
                     self.short_slices.follow(&self.feed, info.signed(), R::FORM, start.slices);
             }
             self.ages.reach("replayed", batch.published.header());
-            let totals = self.audited_totals(&info);
-            pending.push((Accepted { signed: info.signed(), ..start }, info), totals, files);
+            let totals = self.held_totals(start.slices, &info);
+            let audited = self.audited(&totals);
+            pending.push((Accepted { signed: info.signed(), ..start }, totals), audited, files);
         }
     }
 
     /// Only now are these batches cosigned or proved. Their headers are synced, so the node would
     /// refuse a second header for any of them even after a crash.
     fn publish(&mut self, durable: Vec<Replayed>, on_accepted: &mut impl FnMut(Accepted)) {
-        for (accepted, info) in durable {
-            self.replica.advance(&info);
+        for (accepted, totals) in durable {
+            self.replica.advance(&totals.info);
             self.replica.show();
             self.announce(accepted, on_accepted);
             self.ages.reach("accepted", &accepted.signed.header);
+            self.tell_totals(totals);
         }
         self.show_totals();
     }
 
-    /// For the batch that was replayed last, if this is an open auditor of every slice.
-    fn audited_totals(&self, info: &Arc<BatchInfo>) -> Option<BatchTotals> {
-        let held = self.replica.slices.values();
+    /// `info` is of the batch that was replayed last.
+    fn held_totals(&self, range: SliceRange, info: &Arc<BatchInfo>) -> BatchTotals {
+        let slices = self.replica.slices.values().map(|slice| slice.slice_totals().totals.clone());
+        BatchTotals { info: info.clone(), range, slices: slices.collect() }
+    }
+
+    /// Only an open auditor of every slice saves them.
+    fn audited(&self, totals: &BatchTotals) -> Option<BatchTotals> {
         let is_open_auditor = R::FORM == Form::Open && self.kept_header.is_some();
-        (is_open_auditor && held.len() == info.published.table.len()).then(|| BatchTotals {
-            info: info.clone(),
-            slices: held.map(|slice| slice.slice_totals().totals.clone()).collect(),
-        })
+        let is_whole = totals.slices.len() == totals.info.published.table.len();
+        (is_open_auditor && is_whole).then(|| totals.clone())
+    }
+
+    fn tell_totals(&self, totals: BatchTotals) {
+        if totals.slices.len() == totals.range.slices().count() {
+            let _nobody_listens = self.accepted_totals.send(totals);
+        }
     }
 
     fn show_totals(&self) {
@@ -409,13 +430,14 @@ impl<R: StoredRecord> Follower<R> {
                         "these batches can no longer be replayed"
                     );
                 }
-                let totals = self.audited_totals(self.replica.info());
+                let totals = self.audited(&self.held_totals(landed.slices, self.replica.info()));
                 files.accept(vec![landed], Vec::from_iter(totals)).await;
                 files.set_owner(self.feed.member()).await;
             }
         }
         self.replica.show_repaired(&repaired);
         self.show_totals();
+        self.tell_totals(self.held_totals(landed.slices, self.replica.info()));
         if resumed.is_none() {
             self.announce(landed, on_accepted);
         }

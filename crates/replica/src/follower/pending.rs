@@ -4,16 +4,14 @@
 //! disk delays each cosignature, but does not keep a follower from catching up.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use tokio_util::task::AbortOnDropHandle;
 
 use super::accepted_log::{Accepted, MAX_GROUP};
 use super::files::Files;
 use super::sums::BatchTotals;
-use crate::batch_info::BatchInfo;
 
-pub type Replayed = (Accepted, Arc<BatchInfo>);
+pub type Replayed = (Accepted, BatchTotals);
 
 #[derive(Default)]
 pub struct Pending {

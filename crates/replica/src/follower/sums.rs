@@ -13,7 +13,7 @@ use std::io;
 use std::sync::Arc;
 
 use rootbook_io::Disk;
-use rootbook_protocol::{Asset, Header, Owed, Total, Totals, sha256};
+use rootbook_protocol::{Asset, Header, Owed, SliceRange, Total, Totals, sha256};
 
 use super::accepted_log::MAX_GROUP;
 use crate::batch_info::BatchInfo;
@@ -21,16 +21,26 @@ use crate::batch_info::BatchInfo;
 const NAMES: [&str; 2] = ["sums.0", "sums.1"];
 const PREAMBLE: &[u8] = b"RBs\x01";
 
-/// Every slice's totals at a batch.
+/// The totals at a batch of each slice that a follower holds. In the blind form they are empty.
+#[derive(Clone)]
 pub struct BatchTotals {
-    pub info: Arc<BatchInfo>,
-    pub slices: Vec<Arc<Totals>>,
+    pub(super) info: Arc<BatchInfo>,
+    pub range: SliceRange,
+    pub(super) slices: Arc<[Arc<Totals>]>,
 }
 
 impl BatchTotals {
-    fn write(&self, out: &mut Vec<u8>) {
+    pub fn header(&self) -> &Header {
+        self.info.header()
+    }
+
+    pub fn sums(&self) -> Vec<Owed> {
         let sums = Owed::sum(self.slices.iter().map(|totals| &**totals), &self.info.assets);
-        let sums = sums.expect("replay takes only records of listed assets");
+        sums.expect("replay takes only records of listed assets")
+    }
+
+    fn write(&self, out: &mut Vec<u8>) {
+        let sums = self.sums();
         out.extend(self.info.header().hash().0);
         out.extend((sums.len() as u32).to_be_bytes());
         for Owed { asset, total } in sums {

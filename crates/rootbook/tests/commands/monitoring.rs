@@ -118,6 +118,30 @@ fn every_role_tells_of_a_batch_on_its_way_to_a_proof() {
 }
 
 #[test]
+fn an_open_auditor_shows_its_totals_beside_its_file_of_reserves() {
+    let watched = Watched::start();
+    let shows = |sample: &str| {
+        let has = |line: &str| line.strip_prefix("rootbook_") == Some(sample);
+        eventually(sample, || watched.own("auditor-1", "/metrics").1.lines().any(has));
+    };
+    let write = |text: &str| watched.shell.write("c/auditor-1/reserves.csv", text);
+    shows(r#"asset_owed{asset="BTC"} 2.5"#);
+    write("asset,reserves,jump\nBTC,3,25%\n");
+    shows(r#"asset_jump_limit{asset="BTC"} 0.25"#);
+    watched.shell.submit(BatchId(1), "1001,BTC,1000000").json(0);
+    shows(r#"asset_owed{asset="BTC"} 1000002.5"#);
+    shows(r#"asset_jump{asset="BTC"} 400000.0"#);
+    assert!(!watched.own("auditor-2", "/metrics").1.contains("asset_"));
+
+    write("asset,reserves\nBTC,plenty\n");
+    shows("reserves_unreadable 1.0");
+    shows(r#"asset_reserves{asset="BTC"} 3.0"#);
+    write("asset,reserves\nETH,1\n");
+    shows(r#"asset_reserves{asset="BTC"} NaN"#);
+    shows("reserves_unreadable 0.0");
+}
+
+#[test]
 fn faults_show_in_readiness_metrics_and_a_watched_status() {
     let mut watched = Watched::start();
     let watch = watched.shell.start("status -c c --watch --json");

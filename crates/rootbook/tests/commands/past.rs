@@ -1,6 +1,7 @@
 //! A regulator asks about batches that have left the latest roots.
 
 mod asking;
+mod following;
 
 use std::fs;
 use std::os::unix::fs::{FileTypeExt, symlink};

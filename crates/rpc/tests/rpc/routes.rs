@@ -72,6 +72,7 @@ const USUAL: &str = "
     ----O-E-- GET /v1/pins
     ----O-E-- GET /v1/pins/7
     ----O-E-- GET /v1/pins/7/0
+    ------E-- GET /v1/totals
     ---P----- GET /v1/shares
     L-------- GET /v1/results
     ------E-- GET /v1/standby

@@ -5,6 +5,7 @@
 //! long one goes to the back of the queue after each.
 
 mod cells;
+mod changes;
 mod cosignatures;
 mod headers;
 mod holds;
@@ -25,6 +26,7 @@ use rootbook_rpc::Refusal;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
+pub use self::changes::Listed;
 use self::lately::Lately;
 pub use self::moments::Place;
 use crate::prover::gate::Gate;
@@ -61,6 +63,7 @@ pub struct Past {
     queue: Gate,
     slices: Arc<Gate>,
     turns: Arc<Semaphore>,
+    list_turns: Arc<Semaphore>,
     /// Where a batch has no cell hashes, a whole slice stands in for a cell.
     large_cells: Semaphore,
     policy_asked: Mutex<Option<Instant>>,
@@ -97,6 +100,7 @@ impl Past {
             queue: Gate::new(settings.pinned_requests_at_once, "requests about past batches"),
             slices: Arc::new(Gate::new(SLICES_AT_ONCE, "slices of past batches")),
             turns: Arc::new(Semaphore::new(settings.past.at_once.get().into())),
+            list_turns: Arc::new(Semaphore::new(settings.past.at_once.get().div_ceil(2).into())),
             large_cells: Semaphore::new(1),
             policy_asked: Mutex::default(),
             complained: Mutex::default(),
@@ -110,7 +114,7 @@ impl Past {
         })
     }
 
-    async fn in_turn<T, F>(
+    pub async fn in_turn<T, F>(
         self: &Arc<Self>,
         step: impl FnOnce(Arc<Self>) -> F,
     ) -> Result<T, Refusal>
@@ -129,8 +133,11 @@ impl Past {
             };
             drive(self.workers.clone(), Lane::History, step).await
         };
-        let late = |_| Refusal::unavailable("the ledger's history was not read in time");
-        timeout(Duration::from_millis(self.settings.wait_ms), work).await.map_err(late)?
+        timeout(self.patience(), work).await.map_err(|_| late())?
+    }
+
+    fn patience(&self) -> Duration {
+        Duration::from_millis(self.settings.wait_ms)
     }
 
     async fn kept(&self) -> Result<Kept, Refusal> {
@@ -168,6 +175,10 @@ impl Past {
         }
         Refusal::unavailable("the ledger's history cannot be read now")
     }
+}
+
+fn late() -> Refusal {
+    Refusal::unavailable("the ledger's history was not read in time")
 }
 
 fn run_of(kept: &Kept, batch: BatchNumber) -> Result<Run, Refusal> {

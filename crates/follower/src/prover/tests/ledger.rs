@@ -21,6 +21,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 pub const LEDGER: LedgerId = LedgerId([1; 32]);
 pub const SECRET: Secret = Secret([2; 32]);
+pub const PROVER_KEY: u8 = 50;
 pub const ACCOUNTS: u64 = 200;
 
 pub fn key(seed: u8) -> SigningKey {
@@ -144,6 +145,10 @@ impl Ledger {
                     }
                     "/v1/seal" if is_down => std::future::pending().await,
                     "/v1/seal" => Ok(reply::bytes(seal.to_be_bytes().to_vec())),
+                    "/v1/mandate" if !is_down => {
+                        let mandate = Mandate::new(LEDGER, key(PROVER_KEY).public(), seal, &key(0));
+                        Ok(reply::bytes(mandate.encode()))
+                    }
                     _ => feed.handle(caller, request).await,
                 }
             }

@@ -1,5 +1,6 @@
 //! A whole proof server, following a mock ledger, asked over its public port.
 
+mod changes;
 mod checks;
 mod crowds;
 mod halting;
@@ -74,7 +75,7 @@ impl Running {
         let history = History::new(ledger.store.objects(), trust.borrow().ledger);
         let task = tokio::spawn(run(
             host,
-            transport.clone(),
+            (transport.clone(), key(PROVER_KEY)),
             history,
             trust,
             Exposure::Loopback,

@@ -46,7 +46,15 @@ async fn bare_server(ledger: &Ledger, workers: Arc<dyn Workers>) -> Arc<Prover> 
         &settings,
     );
     let proving = Host { workers, ..host };
-    let prover = Prover::new(&proving, &transport, trust, &follower, store, past, &settings);
+    let prover = Prover::new(
+        &proving,
+        (&transport, key(PROVER_KEY)),
+        trust,
+        &follower,
+        store,
+        past,
+        &settings,
+    );
     tokio::spawn(follower.run(|_| {}, CancellationToken::new()));
     tokio::select! {
         () = prover.catch_up(&feed) => {}

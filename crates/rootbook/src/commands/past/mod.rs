@@ -1,6 +1,7 @@
 //! Questions about past batches, and the arguments that they share.
 
 mod calendar;
+mod following;
 mod moment;
 mod pins;
 mod rebuild;

@@ -6,12 +6,13 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use rootbook_admin::{OpenAuditor, SavedTotals};
+use rootbook_admin::{Cluster, LiveTotals, OpenAuditor, SavedTotals};
 use rootbook_history::{Entry, PastError, Rebuild, Sink};
 use rootbook_protocol::{AssetList, Endorsement, Header, Liabilities, OpenedSlice, Opening, Owed};
 use rootbook_protocol::{Secret, Strict, TotalsError, TotalsStatement, Trust};
 use serde_json::{Value, json};
 
+use super::following::follow;
 use super::rebuild::each_slice;
 use super::{AskerFlags, BatchFlags, Identity, describe};
 use crate::commands::earlier_trust::mention_earlier_trust;
@@ -40,10 +41,20 @@ pub struct Totals {
     #[arg(long, value_name = "FILE", requires_all = ["out", "auditor"])]
     #[arg(conflicts_with_all = ["batch", "id", "at"])]
     join: Option<PathBuf>,
+    /// Keep running, and print each batch's totals as it is published, a line each
+    #[arg(long, conflicts_with_all = ["batch", "id", "at", "out"])]
+    follow: bool,
+    /// Raise an alert when a total passes its limits in this CSV file of asset,reserves,jump
+    #[arg(long, value_name = "FILE", requires = "follow")]
+    reserves: Option<PathBuf>,
 }
 
 impl Totals {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
+        if self.follow {
+            let (batches, source) = self.live()?;
+            return follow(batches, source, self.reserves.as_deref(), output).await;
+        }
         let wants_newest = self.batch.batch.is_none() && !self.batch.needs_a_search();
         let (own, is_plain) = (&self.asker.own, wants_newest && self.out.is_none());
         match own.open()? {
@@ -55,6 +66,19 @@ impl Totals {
             }),
             _ => self.rebuild_and_sum(output).await,
         }
+    }
+
+    /// With words for who must be running.
+    fn live(&self) -> Result<(LiveTotals, &'static str)> {
+        if let Some(auditor) = self.asker.own.open()? {
+            let roster = auditor.transport.roster();
+            let range = roster.named(auditor.transport.name()).and_then(|own| own.slices());
+            ensure!(range.is_none(), "only an open auditor of every slice has the totals");
+            return Ok((LiveTotals::of_auditor(auditor.data), "the auditor is"));
+        }
+        ensure!(!self.asker.own.offline, "the exchange follows its proof servers: drop --offline");
+        let cluster = Cluster::open(self.asker.cluster.as_deref().context("give -c DIR")?)?;
+        Ok((LiveTotals::of_proof_servers(&cluster.transport()?)?, "the proof servers are"))
     }
 
     async fn rebuild_and_sum(&self, output: Output) -> Result<ExitCode> {
@@ -237,7 +261,7 @@ pub fn verify_statement(text: &str, name: &str, trust: &Trust, output: Output) -
     output.print(fields, text)
 }
 
-fn fields(header: &Header, totals: &[Owed]) -> Value {
+pub(super) fn fields(header: &Header, totals: &[Owed]) -> Value {
     let Header { batch, id, time_ms, post_root, .. } = header;
     json!({ "batch": batch, "id": id, "time_ms": time_ms, "root": post_root, "totals": totals })
 }

@@ -1,0 +1,185 @@
+//! `POST /v1/changes`: the signed list from which a user makes a statement.
+//!
+//! It is by tags, so this server vouches for it without learning whose they are.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use rootbook_feed::calls;
+use rootbook_io::Retry;
+use rootbook_protocol::{Amount, BatchNumber, Change, ChangeList, Header, ListSignature, Mandate};
+use rootbook_protocol::{Moment, Period, SigningKey, Strict, Tag};
+use rootbook_rpc::{Refusal, Request, Response, Role, Transport, read_body, reply};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::prover::gate::Gate;
+use crate::prover::moments;
+use crate::prover::past::{Listed, Place};
+use crate::prover::server::Prover;
+
+const BODY_LIMIT_BYTES: usize = 128 * 1024;
+/// Each may hold 10 MB.
+const LISTS_AT_ONCE: usize = 32;
+/// A batch is stored within a second, unless its ledger node has just failed.
+const STORING_PATIENCE: Duration = Duration::from_secs(5);
+const STORING_PAUSE: Duration = Duration::from_millis(200);
+/// The ledger's key may change, so a mandate is asked for again after this.
+const MANDATE_LIFE: Duration = Duration::from_secs(60);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Asked {
+    tags: Vec<Tag>,
+    from_ms: Option<u64>,
+    from_batch: Option<BatchNumber>,
+    to_ms: Option<u64>,
+    to_batch: Option<BatchNumber>,
+}
+
+#[derive(Serialize)]
+struct Answer {
+    from_batch: BatchNumber,
+    to_batch: BatchNumber,
+    from_ms: Option<u64>,
+    to_ms: Option<u64>,
+    balances: Vec<Amount>,
+    changes: Vec<Change>,
+    signature: ListSignature,
+}
+
+impl Answer {
+    fn signed(
+        period: &Period,
+        tags: &[Tag],
+        Listed { opening, changes }: Listed,
+        key: &SigningKey,
+        mandate: Mandate,
+    ) -> Result<Self, Refusal> {
+        let mut list = ChangeList::default();
+        // As when the tags are of several accounts, which no statement is.
+        changes.iter().try_for_each(|change| list.push(change)).map_err(Refusal::bad_request)?;
+        let subject = period.subject(tags.iter().copied().zip(opening.iter().copied()), &list);
+        Ok(Self {
+            from_batch: period.opening.batch,
+            to_batch: period.closing.batch,
+            from_ms: period.from_ms,
+            to_ms: period.to_ms,
+            balances: opening,
+            changes,
+            signature: ListSignature::new(subject, key, Some(mandate)),
+        })
+    }
+}
+
+pub struct Lister {
+    key: SigningKey,
+    transport: Transport,
+    under_way: Arc<Gate>,
+    mandate: Mutex<Option<(Instant, Mandate)>>,
+}
+
+impl Lister {
+    pub fn new(key: SigningKey, transport: Transport) -> Self {
+        let under_way = Gate::new(LISTS_AT_ONCE, "lists of changes").into();
+        Self { key, transport, under_way, mandate: Mutex::default() }
+    }
+
+    pub async fn answer(&self, prover: &Prover, request: Request) -> Result<Response, Refusal> {
+        prover.require_caught_up()?;
+        let pass = self.under_way.enter_owned()?;
+        let body = read_body(request, BODY_LIMIT_BYTES).await?;
+        let Strict::<Asked>(asked) = serde_json::from_slice(&body).map_err(Refusal::bad_request)?;
+        if asked.tags.is_empty() || BTreeSet::from_iter(&asked.tags).len() < asked.tags.len() {
+            return Err(Refusal::bad_request("give one or more tags, each once"));
+        }
+        let period = period_of(prover, &asked).await?;
+        let mandate = self.mandate(period.closing.batch).await?;
+        let listed = prover.past.changes(period, &asked.tags).await?;
+        let key = self.key.clone();
+        // A long list takes too long to hash and write for a thread that answers recent proofs.
+        let json = prover.past.in_turn(move |_| async move {
+            let answer = Answer::signed(&period, &asked.tags, listed, &key, mandate)?;
+            Ok(serde_json::to_vec(&answer).expect("answers have string keys"))
+        });
+        Ok(reply::typed(reply::JSON, pass.holding(json.await?)))
+    }
+
+    async fn mandate(&self, closing: BatchNumber) -> Result<Mandate, Refusal> {
+        let covers = |mandate: &Mandate| mandate.last_batch >= closing;
+        let held = *self.mandate.lock();
+        if let Some((_, mandate)) =
+            held.filter(|(at, it)| at.elapsed() < MANDATE_LIFE && covers(it))
+        {
+            return Ok(mandate);
+        }
+        let ledger_nodes = self.transport.peers(Role::Ledger);
+        let mut answers = FuturesUnordered::from_iter(ledger_nodes.iter().map(calls::mandate));
+        while let Some(answer) = answers.next().await {
+            if let Some(mandate) = answer.ok().filter(covers) {
+                *self.mandate.lock() = Some((Instant::now(), mandate));
+                return Ok(mandate);
+            }
+        }
+        Err(Refusal::unavailable(
+            "no ledger node answers, and a list is signed only by their leave",
+        ))
+    }
+}
+
+/// With no end named, it ends at the newest batch, or failing that at the last that is stored.
+async fn period_of(prover: &Prover, asked: &Asked) -> Result<Period, Refusal> {
+    let first = end_at(prover, asked.from_ms, asked.from_batch).await?;
+    let first = first.ok_or_else(|| Refusal::bad_request("give from_ms or from_batch"))?;
+    let named = end_at(prover, asked.to_ms, asked.to_batch).await?;
+    let least = named.unwrap_or(first);
+    if least < first || asked.to_ms.is_some_and(|to_ms| Some(to_ms) < asked.from_ms) {
+        return Err(Refusal::bad_request("the period ends before it begins"));
+    }
+    let wanted = named.unwrap_or(prover.newest()?.published().batch());
+    let mut retry = Retry::every(STORING_PAUSE).within(STORING_PATIENCE);
+    let mut stored = prover.past.last_stored().await?;
+    while stored < wanted && retry.again().await {
+        stored = prover.past.last_stored().await?;
+    }
+    let last = wanted.min(stored).min(prover.newest()?.published().batch());
+    if last < least {
+        return Err(Refusal::unavailable(format!("so far it can list only up to batch {last}")));
+    }
+    Ok(Period {
+        opening: header_of(prover, first).await?,
+        closing: header_of(prover, last).await?,
+        from_ms: asked.from_ms,
+        to_ms: asked.to_ms,
+    })
+}
+
+async fn end_at(
+    prover: &Prover,
+    time_ms: Option<u64>,
+    batch: Option<BatchNumber>,
+) -> Result<Option<BatchNumber>, Refusal> {
+    let Some(time_ms) = time_ms else { return Ok(batch) };
+    if batch.is_some() {
+        return Err(Refusal::bad_request("name each end by a time or by a batch, and not both"));
+    }
+    match moments::place(prover, time_ms).await? {
+        Place::UpTo(next) => Ok(Some(next.header.batch - 1)),
+        Place::Nowhere(Moment::Unsettled { .. }) => {
+            Err(Refusal::not_found(format!("no batch has closed since {time_ms}")))
+        }
+        Place::Nowhere(_) => Err(Refusal::gone(format!("no batch is kept for {time_ms}"))),
+    }
+}
+
+async fn header_of(prover: &Prover, batch: BatchNumber) -> Result<Header, Refusal> {
+    let recent = prover.reader.pin(batch).ok().map(|recent| *recent.published().header());
+    match recent {
+        Some(header) => Ok(header),
+        None => Ok(prover.past_header(batch).await?.header),
+    }
+}
