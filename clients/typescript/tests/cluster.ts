@@ -38,6 +38,8 @@ export class Cluster {
   readonly scratch = mkdtempSync(join(tmpdir(), "rootbook-"));
   readonly folder = join(this.scratch, "cluster");
   readonly trustPath = join(this.folder, "trust.json");
+  /** Of each proof server, and of the first. */
+  readonly urls: string[];
   readonly url: string;
   private readonly nodes = new Map<string, ChildProcess>();
   private lastId = 0;
@@ -45,29 +47,31 @@ export class Cluster {
   constructor(
     genesis: Row[],
     private readonly auditors: number,
-    starts = true,
+    { starts = true, provers = 1, flags = [] as string[] } = {},
   ) {
-    const counts = ["--ledgers", "1", "--provers", "1", "--relays", "1", "--auditors", String(auditors)];
+    const counts = ["--ledgers", "1", "--provers", String(provers), "--relays", "1", "--auditors", String(auditors)];
     const made = succeed([
       "init",
       this.folder,
       "--genesis",
       this.write("genesis.csv", csv(genesis)),
       ...counts,
+      ...flags,
       `--base-port=${ownPorts()}`,
       "--json",
     ]);
-    this.url = `${(JSON.parse(made) as { urls: string[] }).urls.join()}/`;
+    this.urls = (JSON.parse(made) as { urls: string[] }).urls.map((url) => `${url}/`);
+    this.url = this.urls[0] ?? "";
     if (!starts) return;
     for (const name of readdirSync(this.folder)) if (/^(ledger|prover|relay|auditor)-\d+$/.test(name)) this.start(name);
   }
 
   /** Waits until the proof server has this many cosignatures on the newest root. */
-  async settle(cosigners = this.auditors): Promise<void> {
+  async settle(cosigners = this.auditors, url = this.url): Promise<void> {
     for (const deadline = Date.now() + 120_000; ;) {
-      const answer = await fetch(`${this.url}v1/roots/${this.lastId}`).catch(() => null);
+      const answer = await fetch(`${url}v1/roots/${this.lastId}`).catch(() => null);
       const { cosignatures = [] } = ((await answer?.json()) ?? {}) as { cosignatures?: string[] };
-      if (cosignatures.length >= cosigners && (await fetch(`${this.url}readyz`)).ok) return;
+      if (cosignatures.length >= cosigners && (await fetch(`${url}readyz`)).ok) return;
       assert.ok(Date.now() < deadline, "the cluster did not settle");
       await sleep(50);
     }
@@ -94,6 +98,17 @@ export class Cluster {
     return this.lastId;
   }
 
+  /** Many batches, quickly, each with the time when it closed. */
+  stream(batches: [closedAt: string, rows: Row[]][]): void {
+    const after = String(this.lastId);
+    const lines = batches.flatMap(([closedAt, rows]) => [
+      { open: ++this.lastId },
+      ...rows.map(([account, asset, balance]) => ({ account, asset, balance })),
+      { close: this.lastId, rows: rows.length, closed_at: closedAt },
+    ]);
+    succeed(["stream", "-c", this.folder, "--after", after], lines.map((line) => `${JSON.stringify(line)}\n`).join(""));
+  }
+
   key(account: string): string {
     return succeed(["key", "-c", this.folder, account]).trim();
   }
@@ -108,6 +123,11 @@ export class Cluster {
 
   trust(): { ledger: string; ledger_keys: { key: string }[]; auditors: { name: string; key: string }[] } {
     return JSON.parse(readFileSync(this.trustPath, "utf8")) as ReturnType<Cluster["trust"]>;
+  }
+
+  /** What `rootbook verify` makes of a file. */
+  verify(path: string, trust = this.trustPath): Record<string, unknown> {
+    return JSON.parse(succeed(["verify", path, "--trust", trust, "--json"])) as Record<string, unknown>;
   }
 
   /** Gives the new file's path. */

@@ -1,9 +1,8 @@
 // A browser and a cluster. Each file of the page's tests is a process, and so has its own.
-import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after } from "node:test";
 import { launchChromium } from "./chromium.js";
-import { Cluster, rootbook, type Row } from "./cluster.js";
+import { Cluster, type Row } from "./cluster.js";
 
 export const HOSTILE = `<img src=x onerror=alert(1)>"&=+# \u202Egnp.é${"W".repeat(70)}`;
 export const HOSTILE_AS_SHOWN = HOSTILE.replace("\u202E", "‹U+202E›");
@@ -27,10 +26,3 @@ await cluster.settle();
 export const link = cluster.link("kim", "BTC", "usdt", "ETH");
 export const proofKey = cluster.key("kim").slice(8, 72);
 export const scratch = (name: string) => join(cluster.scratch, name);
-
-/** What `rootbook verify` makes of a receipt. */
-export function verified(receipt: string, trust = cluster.trustPath): Record<string, unknown> {
-  const { status, stdout, stderr } = rootbook(["verify", receipt, "--trust", trust, "--json"]);
-  assert.equal(status, 0, stderr);
-  return JSON.parse(stdout) as Record<string, unknown>;
-}

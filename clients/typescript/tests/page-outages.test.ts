@@ -1,7 +1,7 @@
 // Nodes that really stop. These tests change the cluster, so their order matters.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { browser, cluster, KIM, link, scratch, verified } from "./page-fixture.js";
+import { browser, cluster, KIM, link, scratch } from "./page-fixture.js";
 import { COMMITTED_PAGE, Visit } from "./visit.js";
 
 test("a trust file can demand 2 regulators and 3 market makers", async (t) => {
@@ -33,7 +33,7 @@ test("a trust file can demand 2 regulators and 3 market makers", async (t) => {
     await visit.text("#auditors"),
     /regulators 2 cosigned .* market makers 3 cosigned .* auditor-2 regulators .* auditor-6 not in this receipt/,
   );
-  assert.equal(verified(await visit.save("Save receipt", scratch("groups-receipt.json")), own).batch, batch);
+  assert.equal(cluster.verify(await visit.save("Save receipt", scratch("groups-receipt.json")), own).batch, batch);
 
   assert.match(await visit.paste(`${link}&batch=0`), /^Your balances were in the books as of \d+ \w+ 20\d\d/);
   assert.equal(await visit.page.locator("#summary .verdict .good").count(), 0);

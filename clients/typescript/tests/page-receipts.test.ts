@@ -4,7 +4,7 @@ import { writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { parseTrust, Refusal, verifyJointReceipt, verifyReceipt } from "../src/verifier/index.js";
 import { rootbook } from "./cluster.js";
-import { browser, cluster, HOSTILE, KIM, proofKey, scratch, verified } from "./page-fixture.js";
+import { browser, cluster, HOSTILE, KIM, proofKey, scratch } from "./page-fixture.js";
 import { COMMITTED_PAGE, SCREENS, Visit } from "./visit.js";
 
 test("offline, the saved page checks receipts that are chosen or dropped, and explains those that fail", async (t) => {
@@ -91,7 +91,10 @@ test("the package and `rootbook verify` agree on joint receipts, sound and forge
   const [btc, usdt, eth] = joint.entries;
   const withoutKey = { reveals_proof_key: false, proof_key: null, certificate: null };
   for (const sound of [joint, held, { ...joint, entries: [eth, btc, usdt, btc] }]) {
-    assert.deepEqual(verifyJointReceipt(trust, sound).entries, verified(cluster.write("joint.json", sound)).entries);
+    assert.deepEqual(
+      verifyJointReceipt(trust, sound).entries,
+      cluster.verify(cluster.write("joint.json", sound)).entries,
+    );
     assert.throws(() => verifyReceipt(trust, sound), /verifyJointReceipt/);
   }
   for (const [name, forged] of Object.entries({

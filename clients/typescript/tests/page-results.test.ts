@@ -14,7 +14,6 @@ import {
   MANY_ASSETS,
   proofKey,
   scratch,
-  verified,
 } from "./page-fixture.js";
 import { SCREENS, Visit } from "./visit.js";
 
@@ -40,8 +39,8 @@ for (const [screen, options] of Object.entries(SCREENS)) {
       { asset: "BTC", balance: "0.5" },
       { asset: "USDT", balance: "1250.75" },
     ];
-    assert.deepEqual(verified(balances, trust).entries, held);
-    assert.deepEqual(verified(whole, trust).entries, [...held, { asset: "ETH", balance: null }]);
+    assert.deepEqual(cluster.verify(balances, trust).entries, held);
+    assert.deepEqual(cluster.verify(whole, trust).entries, [...held, { asset: "ETH", balance: null }]);
     assert.deepEqual(
       [balances, whole].map((path) => readFileSync(path, "utf8").includes(proofKey)),
       [false, true],
@@ -49,7 +48,7 @@ for (const [screen, options] of Object.entries(SCREENS)) {
 
     // The drawing starts at the signed root, and ends as the entry does.
     const hashes = await visit.page.locator("#path .hash").allTextContents();
-    assert.equal(hashes[0], String(verified(whole).root).slice(0, 8));
+    assert.equal(hashes[0], String(cluster.verify(whole).root).slice(0, 8));
     assert.match(await visit.text("#path"), new RegExp(`BTC balance is at the bottom.* in ${hashes.length - 1} steps`));
     await visit.page.locator("#path select").selectOption("ETH");
     assert.match(await visit.text("#path"), /Not here .*only place where a balance of ETH could be/);
@@ -103,7 +102,7 @@ for (const [screen, options] of Object.entries(SCREENS)) {
     );
     assert.equal(await visit.page.locator("img").count(), 0);
     await visit.assertFitsScreen();
-    assert.equal(verified(await visit.save("Save receipt", scratch("hostile.json")), own).account, HOSTILE);
+    assert.equal(cluster.verify(await visit.save("Save receipt", scratch("hostile.json")), own).account, HOSTILE);
   });
 }
 
@@ -113,7 +112,7 @@ test("a link with no assets asks for them, and a second link in the same tab rep
   await visit.enter("Assets of this account", "BTC, €");
   assert.equal(await visit.failure(), "bad assets");
   assert.equal(await visit.enter("Assets of this account", "doge doge"), "The books show no balance");
-  const absence = verified(await visit.save("Save receipt with proof key", scratch("absence.json")));
+  const absence = cluster.verify(await visit.save("Save receipt with proof key", scratch("absence.json")));
   assert.deepEqual([absence.asset, absence.balance], ["DOGE", null]);
 
   await visit.open(cluster.link("whale", ...MANY_ASSETS));
@@ -125,7 +124,10 @@ test("a link with no assets asks for them, and a second link in the same tab rep
   );
   assert.equal(visit.page.url(), cluster.url);
   assert.equal(visit.sent.filter(({ url }) => url.includes("/v1/checks")).length, 2);
-  assert.equal((verified(await visit.save("Save receipt", scratch("many.json"))).entries as unknown[]).length, 1_000);
+  assert.equal(
+    (cluster.verify(await visit.save("Save receipt", scratch("many.json"))).entries as unknown[]).length,
+    1_000,
+  );
 });
 
 test("spaces that could not be seen in an account are spelled out", async (t) => {

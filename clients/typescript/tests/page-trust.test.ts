@@ -133,7 +133,7 @@ test("a faulty trust file of the user's is not replaced by the exchange's", asyn
 });
 
 test("a retired key passes no receipt that is given to the page, and links work on", async (t) => {
-  const own = new Cluster([["kim", "BTC", "0.5"]], 1, false);
+  const own = new Cluster([["kim", "BTC", "0.5"]], 1, { starts: false });
   t.after(() => own.close());
   const step = (name: string) => {
     const { status, stderr } = rootbook(["signing-key", name, "-c", own.folder]);

@@ -14,7 +14,7 @@ const SERVERS = ["ledger-1", "relay-1", "prover-1"];
 
 /** The cluster's relay has a new key. `putBack` runs every server on its files from before that. */
 function setUp(t: TestContext) {
-  const cluster = new Cluster([["kim", "BTC", "1"]], 1, false);
+  const cluster = new Cluster([["kim", "BTC", "1"]], 1, { starts: false });
   const [before, own] = [join(cluster.scratch, "before"), join(cluster.scratch, "auditor")];
   const stopAll = () => Promise.all(SERVERS.map((name) => cluster.stop(name)));
   let stopAuditor = () => Promise.resolve();

@@ -109,7 +109,10 @@ export class Visit {
     return this.page.locator("#failure").getAttribute("data-cause");
   }
 
-  async assertFitsScreen(): Promise<void> {
+  /** With a name, it also leaves a screenshot in the folder that SHOTS names, if there is one. */
+  async assertFitsScreen(name?: string): Promise<void> {
+    const { SHOTS } = process.env;
+    if (name && SHOTS) await this.page.screenshot({ path: `${SHOTS}/${name}.png`, fullPage: true });
     assert.equal(await this.page.evaluate(() => document.documentElement.scrollWidth), this.page.viewportSize()?.width);
   }
 }

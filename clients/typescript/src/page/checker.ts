@@ -1,16 +1,20 @@
 import { equal } from "../verifier/bytes.js";
 import { asObject, decodeText, parseJson } from "../verifier/json.js";
 import { verifyReceipt } from "../verifier/receipt.js";
-import { Refusal, unlessRefused } from "../verifier/refusal.js";
+import { demand, Refusal, unlessRefused } from "../verifier/refusal.js";
+import { verifyStatement } from "../verifier/statement.js";
 import { parseTrust } from "../verifier/trust.js";
 import { hasStrictEd25519, runInBrowser } from "../verifier/webcrypto.js";
 import { Failure } from "./failure.js";
 import { filesView } from "./files.js";
-import { parseAssets, parseLink, type Link } from "./link.js";
+import { parseAssets, parseLink, type Link, type Period } from "./link.js";
+import { fetchProvenAt } from "./moment.js";
+import { fromAnyServer } from "./network.js";
 import { failureView, progress, prompt, trustFilePrompt, unconfirmedPrompt, type Retries } from "./notices.js";
 import { MOST_JSON_BYTES } from "./receipts.js";
 import { resultView, type Result } from "./result.js";
-import { fetchReceipt, fetchTrustFile } from "./server.js";
+import { fetchProven, fetchTrustFile } from "./server.js";
+import { fetchStatement } from "./statement.js";
 import { isFromServer, readTrustFile, type TrustFile, type Unused } from "./trust-file.js";
 
 /** A file that should be a receipt: its text, or why it has none. */
@@ -69,6 +73,10 @@ async function checkReceipt({ text, enclosed }: Offered, inUse: TrustFile): Prom
 
 async function checkUnder(trustFile: TrustFile, text: string): Promise<Result> {
   const receipt = asObject(parseJson(text), "the receipt");
+  if ("opening_receipt" in receipt) {
+    const statement = await runInBrowser(verifyStatement(trustFile.trust, receipt));
+    return { proven: statement.to, receipt, trustFile, subject: "file", statement };
+  }
   const proven = await runInBrowser(verifyReceipt(trustFile.trust, receipt)).catch((error: unknown) => {
     // Damage breaks the JSON. A whole receipt with a field that cannot be read has been edited.
     const isEdited = error instanceof Refusal && error.kind === "malformed" && receipt.version === 1;
@@ -96,7 +104,10 @@ export class Checker {
       this.update();
     },
     newest: () => {
-      this.amendLink(() => ({ batch: null }));
+      this.amendLink(() => ({ batch: null, at: null, until: null }));
+    },
+    atBatch: (batch) => {
+      this.amendLink(() => ({ batch, at: null, until: null }));
     },
   };
 
@@ -125,6 +136,10 @@ export class Checker {
         throw error instanceof Refusal ? new Failure("bad assets", error.message) : error;
       }
     });
+  }
+
+  askAt(period: Period): void {
+    this.amendLink(() => ({ batch: null, ...period }));
   }
 
   useTrustFile(file: File): void {
@@ -174,7 +189,7 @@ export class Checker {
     const show = (view: HTMLElement) => {
       if (turn === this.latest) this.show(view, this.state);
     };
-    show(progress());
+    show(progress("Checking the proof and the auditors' signatures…"));
     // Changes apply in the order of the user's actions, however long each takes to read.
     const changed = this.changes.then(demandCapableBrowser).then(() => {
       this.state.unused = null;
@@ -207,12 +222,14 @@ export class Checker {
 
   /** For each check, since auditors and keys change while a tab stays open. */
   private async servedTrustFile(home: URL): Promise<TrustFile> {
+    const link = linkOf(this.state);
     try {
-      this.lastServed = readTrustFile(await fetchTrustFile(home), home.host, "served");
+      const text = await fetchTrustFile(home, "published", this.lastServed && link);
+      this.lastServed = readTrustFile(text, home.host, "served");
       return this.lastServed;
     } catch (error) {
       // A receipt, or a link to another proof server, needs nothing more of this one.
-      const isNeeded = linkOf(this.state)?.server.href === home.href;
+      const isNeeded = link?.server.href === home.href && link.others.length === 0;
       const isSilent = error instanceof Failure && error.kind === "unreachable";
       if (!isSilent || isNeeded || this.lastServed === null) throw error;
       return { ...this.lastServed, origin: "earlier" };
@@ -254,12 +271,12 @@ export class Checker {
       );
     }
     try {
-      return await this.checkLink(subject, trustFile);
+      return await fromAnyServer(subject, (link) => this.checkLink(link, trustFile));
     } catch (error) {
       const mayNeedRetiredKey = error instanceof Refusal && ["untrusted", "uncertified"].includes(error.kind);
       const wider = mayNeedRetiredKey ? await this.takeRetiredKeys(subject) : null;
       if (!wider) throw error;
-      return this.checkLink(subject, wider);
+      return this.checkLink({ ...subject, others: [] }, wider);
     }
   }
 
@@ -269,17 +286,21 @@ export class Checker {
    */
   private async takeRetiredKeys({ server }: Link): Promise<TrustFile | null> {
     if (server.href !== this.home?.href || !this.takesServedTrustFile()) return null;
-    const wider = readTrustFile(await fetchTrustFile(server, "retired too"), server.host, "served");
+    const wider = readTrustFile(await fetchTrustFile(server, "retired too", null), server.host, "served");
     const hasRetiredKey = wider.trust.ledgerKeys.some(({ lastBatch }) => lastBatch !== null && lastBatch > 0n);
     if (!hasRetiredKey || !this.takesServedTrustFile()) return null;
     if (linkOf(this.state)) this.state.trustFile = wider;
     return wider;
   }
 
-  private async checkLink(subject: Link, trustFile: TrustFile): Promise<HTMLElement> {
-    const receipt = await fetchReceipt(subject, trustFile.trust);
-    const proven = await runInBrowser(verifyReceipt(trustFile.trust, receipt));
-    const checked = subject.batch === null ? "newest" : "named";
-    return resultView({ proven, receipt, trustFile, subject: checked }, this.retries);
+  private async checkLink(link: Link, trustFile: TrustFile): Promise<HTMLElement> {
+    const { trust } = trustFile;
+    const { ledger } = link.credential.certificate;
+    demand(equal(ledger, trust.ledger), "the link's key is for another ledger", "other ledger");
+    const fetched = await (link.at === null ? fetchProven(link, trust) : fetchProvenAt(link, trust, link.at));
+    if (link.at === null && link.batch === null)
+      return resultView({ ...fetched, trustFile, subject: "newest" }, this.retries);
+    const fetchChanges = () => fromAnyServer(link, (next) => fetchStatement(next, trust, fetched));
+    return resultView({ ...fetched, trustFile, subject: "named", fetchChanges }, this.retries);
   }
 }

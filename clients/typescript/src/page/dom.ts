@@ -22,7 +22,7 @@ export function byId<T extends HTMLElement>(id: string, type: new () => T): T {
   return element;
 }
 
-export function button(label: string, style: "primary" | "plain", onClick: () => void): HTMLButtonElement {
+export function button(label: string, style: "primary" | "plain" | "link", onClick: () => void): HTMLButtonElement {
   const element = html("button", { type: "button", class: style }, label);
   element.addEventListener("click", onClick);
   return element;

@@ -6,6 +6,8 @@ export interface Explanation {
   next: string;
   /** Nothing suggests a lie, and the same check may well pass later. */
   isPassing?: true;
+  /** Nothing suggests a lie, and the newest batch may well be had. */
+  isAboutWhen?: true;
 }
 
 export const EXPLANATIONS = {
@@ -60,11 +62,66 @@ export const EXPLANATIONS = {
     meaning: "This proof server has not received the batch that the link names.",
     next: "Try again in a moment, or check the newest batch that it has.",
     isPassing: true,
+    isAboutWhen: true,
   },
   "batch gone": {
     title: "That batch is too old to ask about",
     meaning: "That batch is older than the history that the exchange keeps. Receipts that you saved for it still hold.",
     next: "Check the newest batch instead.",
+    isAboutWhen: true,
+  },
+  "time to come": {
+    title: "That time is still to come",
+    meaning: "It is in the future by this device's clock, and no batch is dated that late.",
+    next: "Check the date and its time zone, or check the newest batch.",
+    isAboutWhen: true,
+  },
+  unsettled: {
+    title: "That time is not settled yet",
+    meaning: "No batch has closed since then, so one that is still on its way may belong before it.",
+    next: "Try again after the next batch, or check the newest one.",
+    isPassing: true,
+    isAboutWhen: true,
+  },
+  "before genesis": {
+    title: "That time is before these books began",
+    meaning: "The server says that no batch had closed by then.",
+    next: "Ask about a later time. For earlier ones, ask the exchange.",
+    isAboutWhen: true,
+  },
+  expired: {
+    title: "That time is no longer kept",
+    meaning: "The server says that it is outside the exchange's retention. Receipts that you saved for it still hold.",
+    next: "Ask about a later time. An auditor or regulator may keep a longer history.",
+    isAboutWhen: true,
+  },
+  "in gap": {
+    title: "That time is in a gap of the history",
+    meaning: "The server says that the exchange has the batches before it and after it, but not that one.",
+    next: "Ask about another time. An auditor or regulator may have what is missing.",
+    isAboutWhen: true,
+  },
+  misdated: {
+    title: "The next batch is dated in the future",
+    meaning: "So dates cannot show which batch was the last before that time.",
+    next: "Check this device's clock. If it is right, tell the exchange.",
+    isAboutWhen: true,
+  },
+  "broken period": {
+    title: "The changes cannot be listed",
+    meaning: "The exchange's history has a gap in that period, or no longer has all of it.",
+    next: "Ask from a later time, or ask an auditor or regulator.",
+  },
+  "long period": {
+    title: "That is too much to list here",
+    meaning: "The period is too long for this many assets, or has too many changes.",
+    next: "Name an earlier end for the changes, or fewer assets. The exchange can give you a statement of any length.",
+  },
+  "many assets": {
+    title: "These are too many assets for an earlier batch",
+    meaning: "Each takes the server much longer to prove than in the newest batch.",
+    next: "Name fewer assets at a time.",
+    isAboutWhen: true,
   },
   "no checks": {
     title: "The server cannot answer this page",
@@ -148,6 +205,8 @@ export class Failure extends Error {
   constructor(
     readonly kind: Cause,
     detail = "",
+    /** What the user needs to know of this case, in the page's own words. */
+    readonly particulars = "",
   ) {
     super(detail);
   }

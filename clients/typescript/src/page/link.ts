@@ -5,14 +5,24 @@ import { decode } from "../verifier/reader.js";
 import { demand, Refusal } from "../verifier/refusal.js";
 import { hash, type Steps } from "../verifier/steps.js";
 import { Failure } from "./failure.js";
+import { parseZonedTime } from "./times.js";
 
 const MOST_ASSETS = 1_000;
 /** Where a proof server sends a link whose `#` was escaped. */
 const ESCAPED = "#%23";
 
-export interface Link {
+export interface Period {
+  /** Asks for the last batch that closed before this time. A link has this or a batch, or neither. */
+  at: bigint | null;
+  /** Where the list of changes since then ends, if not at the newest batch. */
+  until: bigint | null;
+}
+
+export interface Link extends Period {
   /** The proof server's base address. It has no fragment, so it is safe to request. */
   server: URL;
+  /** To turn to if that one does not answer. */
+  others: URL[];
   account: string;
   credential: Credential;
   /** Empty if the user has yet to name them. */
@@ -34,13 +44,26 @@ export function serverOf(address: string): URL {
   return server;
 }
 
+function isWebAddress(text: string): boolean {
+  return /^https?:\/\//i.test(text) && URL.canParse(text);
+}
+
+function parsePeriod(fields: URLSearchParams): Period {
+  const timeIn = (name: string) => (fields.has(name) ? parseZonedTime(fields.get(name) ?? "") : null);
+  const at = timeIn("at");
+  const until = timeIn("until");
+  demand(at === null || !fields.has("batch"), "it has both a time and a batch");
+  demand(until === null || (at !== null && at <= until), "its until does not follow an at");
+  return { at, until };
+}
+
 /**
- * Reads `SERVER/#account=A&assets=BTC,USDT&check=C&batch=N&key=K`, with its fields in any order. Older links have
- * no check. No reason that it gives quotes the link.
+ * Reads `SERVER/#account=A&assets=BTC,USDT&check=C&also=SERVER&key=K`, with its fields in any order. It may have
+ * `&batch=N`, or `&at=TIME` and then `&until=TIME`. Older links have no check. No reason that it gives quotes the link.
  */
 export function* parseLink(address: string): Steps<Link> {
   try {
-    demand(/^https?:\/\//i.test(address) && URL.canParse(address), "it does not start with a proof server's address");
+    demand(isWebAddress(address), "it does not start with a proof server's address");
     const { hash: fragment } = new URL(address);
     if (fragment === ESCAPED) throw new Failure("escaped link");
     const fields = new URLSearchParams(fragment.slice(1));
@@ -56,7 +79,12 @@ export function* parseLink(address: string): Steps<Link> {
     const digest = toHex(yield* hash(new TextEncoder().encode(names)));
     demand(check === null || check === digest.slice(0, 8), "its assets do not match their check");
     const assets = parseAssets(names);
-    return { server: serverOf(address), account, credential, assets, batch: batch === null ? null : BigInt(batch) };
+    const others = fields.getAll("also").map((other) => {
+      demand(isWebAddress(other), "one of its other servers has no address");
+      return serverOf(`${other.replace(/\/+$/, "")}/`);
+    });
+    const when = { batch: batch === null ? null : BigInt(batch), ...parsePeriod(fields) };
+    return { server: serverOf(address), others, account, credential, assets, ...when };
   } catch (error) {
     throw error instanceof Refusal ? new Failure("bad link", error.message) : error;
   }

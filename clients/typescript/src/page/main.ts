@@ -1,5 +1,6 @@
 import { Checker, linkOf, type State } from "./checker.js";
 import { byId, download, html } from "./dom.js";
+import { momentForm } from "./moment-form.js";
 import { isFromServer, trustView, unusedNote } from "./trust-file.js";
 
 /** All that the tab's history is told, so that a reload can be explained. */
@@ -10,6 +11,7 @@ const outcome = byId("outcome", HTMLElement);
 const assets = byId("assets", HTMLInputElement);
 const saveTrust = byId("save-trust", HTMLButtonElement);
 const useServed = byId("use-served", HTMLButtonElement);
+const readPeriod = momentForm();
 const checker = new Checker(home, history.state === HAS_SUBJECT, show);
 
 function show(view: HTMLElement, state: State): void {
@@ -21,6 +23,7 @@ function show(view: HTMLElement, state: State): void {
     html("div", { class: "prose" }, ...trustView(trustFile, home !== null)),
   );
   byId("assets-form", HTMLElement).hidden = link === null;
+  byId("moment-form", HTMLElement).hidden = link === null;
   // What the user typed stays, so that a slip can be mended.
   if (link && assets.value === "") assets.value = link.assets.join(", ");
   useServed.hidden = home === null || trustFile === null || (file !== null && isFromServer(file));
@@ -80,6 +83,10 @@ function onChoose(id: string, act: (files: [File, ...File[]]) => void): void {
 
 onSubmit("assets-form", () => {
   checker.askAbout(assets.value);
+});
+onSubmit("moment-form", () => {
+  const period = readPeriod();
+  if (period) checker.askAt(period);
 });
 onSubmit("link-form", () => {
   const input = byId("link", HTMLInputElement);

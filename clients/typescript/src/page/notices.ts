@@ -1,13 +1,14 @@
 import { TooFewCosigners } from "../verifier/attested.js";
 import { Refusal } from "../verifier/refusal.js";
 import { tallyList } from "./auditors.js";
-import { button, byId, html, quoted, verdict, type Child } from "./dom.js";
-import { causeOf, EXPLANATIONS, Failure, type Explanation } from "./failure.js";
+import { button, byId, html, note, quoted, verdict, type Child } from "./dom.js";
+import { causeOf, EXPLANATIONS, Failure, type Cause, type Explanation } from "./failure.js";
 
 /** What can be done about a link that has been checked. */
 export interface Retries {
   again: () => void;
   newest: () => void;
+  atBatch: (batch: bigint) => void;
 }
 
 export function prompt(title: string, text: string, action: Child = null): HTMLElement {
@@ -33,35 +34,43 @@ export function unconfirmedPrompt(confirm: () => void): HTMLElement {
   );
 }
 
-export function progress(): HTMLElement {
-  return html(
-    "section",
-    { class: "card progress", role: "status" },
-    html("span", { class: "spinner" }),
-    "Checking the proof and the auditors' signatures…",
-  );
+export function progress(text: string): HTMLElement {
+  return html("section", { class: "card progress", role: "status" }, html("span", { class: "spinner" }), text);
+}
+
+function explain(error: unknown, source: "server" | "file"): Explanation & { cause: Cause } {
+  let cause = error instanceof Failure ? error.kind : "unexpected";
+  if (error instanceof Refusal) cause = causeOf(error.kind, source);
+  const general: Explanation = EXPLANATIONS[cause];
+  const particulars = error instanceof Failure ? error.particulars : "";
+  return { ...general, cause, meaning: `${general.meaning} ${particulars}`.trim() };
+}
+
+/** For a part of a result that a server failed to give. */
+export function failureNote(error: unknown): HTMLElement {
+  const { cause, title, meaning, next } = explain(error, "server");
+  const view = note(error instanceof Refusal ? "bad" : "caution", html("b", {}, `${title}. `), `${meaning} ${next}`);
+  view.dataset.cause = cause;
+  return view;
 }
 
 /** `retries` is null unless a server was being asked. */
 export function failureView(error: unknown, retries: Retries | null): HTMLElement {
-  let cause = error instanceof Failure ? error.kind : "unexpected";
-  if (error instanceof Refusal) cause = causeOf(error.kind, retries ? "server" : "file");
-  const { title, meaning, next, isPassing }: Explanation = EXPLANATIONS[cause];
+  const { cause, title, meaning, next, isPassing, isAboutWhen } = explain(error, retries ? "server" : "file");
   const detail = error instanceof Error ? error.message : String(error);
-  const isAboutBatch = cause === "batch gone" || cause === "batch to come";
   return html(
     "section",
     { id: "failure", class: "card", "data-cause": cause },
-    verdict(isPassing || isAboutBatch ? "caution" : "bad", title, meaning),
+    verdict(isPassing || isAboutWhen ? "caution" : "bad", title, meaning),
     error instanceof TooFewCosigners ? tallyList(error.tallies) : null,
     html("h2", {}, "What to do"),
     html("p", {}, next),
     html(
       "div",
       { class: "actions" },
-      retries && isAboutBatch ? button("Check the newest batch", "primary", retries.newest) : null,
+      retries && isAboutWhen ? button("Check the newest batch", "primary", retries.newest) : null,
       retries && (isPassing || cause === "false answer")
-        ? button("Try again", isAboutBatch ? "plain" : "primary", retries.again)
+        ? button("Try again", isAboutWhen ? "plain" : "primary", retries.again)
         : null,
     ),
     detail === ""

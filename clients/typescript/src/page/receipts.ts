@@ -13,6 +13,12 @@ export function entryFields(entries: Receipt[]): Receipt {
   return entries.length === 1 ? { ...entries[0] } : { entries };
 }
 
+/** A statement holds joint receipts, even for one entry. */
+export function asJoint(receipt: Receipt): Receipt {
+  const { asset, balance, nonce, ...shared } = receipt;
+  return "entries" in receipt ? receipt : { ...shared, entries: [{ asset, balance, nonce }] };
+}
+
 /** The same receipt without its absences, and so without the proof key. */
 export function balancesOnly({ account, entries, header, stale, tree }: Proven, whole: Receipt): Receipt {
   const held = entries.filter(({ balance }) => balance !== null);

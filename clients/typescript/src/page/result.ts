@@ -1,16 +1,18 @@
 import { toHex } from "../verifier/bytes.js";
 import { formatJson } from "../verifier/json.js";
 import type { Proven, ProvenEntry } from "../verifier/receipt.js";
+import type { VerifiedStatement } from "../verifier/statement.js";
 import { auditorsCard } from "./auditors.js";
-import { button, card, download, html, note, quoted, verdict, type Child } from "./dom.js";
+import { changesCard, savedChangesCard } from "./changes.js";
+import { button, byId, card, download, html, note, quoted, verdict, type Child } from "./dom.js";
+import { SUSPECT_AGE_MS, type Settled } from "./moment.js";
 import type { Retries } from "./notices.js";
 import { pathCard } from "./path.js";
 import { balancesOnly, type Receipt } from "./receipts.js";
+import type { Statement } from "./statement.js";
 import { demandsNoAuditor, doubtNote, type TrustFile } from "./trust-file.js";
 import { amount, count, duration, moment } from "./words.js";
 
-/** Well past any honest delay or clock error, on an exchange that closes batches all day. */
-const SUSPECT_AGE_MS = 10 * 60_000;
 const AGE_CHECK_MS = 1_000;
 const FEW_ROWS = 12;
 const TRUST_FILES = {
@@ -27,6 +29,12 @@ export interface Result {
   trustFile: TrustFile;
   /** What was checked: the newest batch, one that the link names, or a saved receipt. */
   subject: "newest" | "named" | "file";
+  /** If the batch was asked for by a time. */
+  settled?: Settled;
+  /** If it was asked for at all. */
+  fetchChanges?: () => Promise<Statement>;
+  /** If the file is a statement. Then `proven` is its closing receipt. */
+  statement?: VerifiedStatement;
   /** It was fresh when it was checked, and has been left open since. */
   hasAged?: true;
 }
@@ -50,7 +58,7 @@ function balanceTable({ entries }: Proven): Child[] {
 }
 
 /** A server can lie about `stale`, but not about the signed time, so that is held against this device's clock. */
-function freshness({ proven, subject, hasAged }: Result): { text: string; isDoubtful: boolean } {
+function freshness({ proven, subject, hasAged, settled, statement }: Result): { text: string; isDoubtful: boolean } {
   const ageMs = Date.now() - Number(proven.header.timeMs);
   const doubt = (text: string) => ({ text, isDoubtful: true });
   const calm = (text: string) => ({ text, isDoubtful: false });
@@ -65,7 +73,11 @@ function freshness({ proven, subject, hasAged }: Result): { text: string; isDoub
   const age = `${duration(Math.max(0, ageMs))} old`;
   if (subject === "file")
     return calm(
-      `This receipt is ${age}, and says nothing of later changes.${proven.stale ? " The server was stale when it was made, so newer batches may already have existed." : ""}`,
+      `This ${statement ? "statement" : "receipt"} is ${age}, and says nothing of later changes.${proven.stale ? " The server was stale when it was made, so newer batches may already have existed." : ""}`,
+    );
+  if (settled)
+    return calm(
+      `This is the last batch that closed before that time. The next, which auditors have cosigned too, closed on ${moment(settled.next.timeMs)}.`,
     );
   if (subject === "named")
     return calm(`The link asked for this batch, which was ${age} when checked. There may be newer ones.`);
@@ -80,15 +92,15 @@ function freshness({ proven, subject, hasAged }: Result): { text: string; isDoub
   return calm(`Up to date, says the server. It was ${age} when checked.`);
 }
 
-function finding({ proven, subject }: Result, held: number): string {
-  if (subject === "file") return "This receipt is genuine";
+function finding({ proven, subject, settled, statement }: Result, held: number): string {
+  if (subject === "file") return statement ? "This statement is genuine" : "This receipt is genuine";
   const [now, then] =
     held === 0
       ? ["The books show no balance", "The books showed no balance"]
       : held === 1
         ? ["Your balance is in the books", "Your balance was in the books"]
         : ["Your balances are in the books", "Your balances were in the books"];
-  return subject === "newest" ? now : `${then} as of ${moment(proven.header.timeMs)}`;
+  return subject === "newest" ? now : `${then} as of ${moment(settled?.timeMs ?? proven.header.timeMs)}`;
 }
 
 /** `retries` is null for a file. */
@@ -151,6 +163,9 @@ export function summaryCard(result: Result, retries: Retries | null): HTMLElemen
         subject === "named"
           ? button("Check the newest batch", "plain", retries.newest)
           : button("Check again", "plain", retries.again),
+        button(subject === "named" ? "Pick another time" : "Pick an earlier time", "plain", () => {
+          byId("at", HTMLInputElement).focus();
+        }),
       ),
   );
 }
@@ -208,12 +223,15 @@ function ageingSummary(result: Result, retries: Retries | null): HTMLElement {
 }
 
 export function resultView(result: Result, retries: Retries | null): HTMLElement {
-  const { proven, trustFile, subject } = result;
+  const { proven, trustFile, subject, settled, fetchChanges, statement } = result;
   const receipt = subject === "file" ? null : receiptCard(result);
   return html(
     "div",
     { class: "result" },
     ageingSummary(result, retries),
+    statement ? savedChangesCard(statement) : null,
+    // A link to one batch may be sent to every user at once, and few of them want the list.
+    fetchChanges && retries ? changesCard(fetchChanges, settled ? "at once" : "on request", retries) : null,
     pathCard(proven),
     auditorsCard(proven, trustFile.trust),
     receipt,

@@ -1,124 +1,43 @@
 import { TooFewCosigners, verifyAttestedHeader } from "../verifier/attested.js";
-import { equal, toHex } from "../verifier/bytes.js";
+import { toHex } from "../verifier/bytes.js";
 import { nonceOf, tagOf } from "../verifier/commitment.js";
 import { asList, asObject, asU64, formatJson, parseJson } from "../verifier/json.js";
+import { verifyReceipt, type Proven } from "../verifier/receipt.js";
 import { demand } from "../verifier/refusal.js";
 import { inTurn } from "../verifier/steps.js";
 import type { Trust } from "../verifier/trust.js";
 import { runInBrowser } from "../verifier/webcrypto.js";
-import { Failure, type Cause } from "./failure.js";
+import { Failure } from "./failure.js";
 import type { Link } from "./link.js";
-import { entryFields, MOST_JSON_BYTES, type Receipt } from "./receipts.js";
+import { ask, askPatiently, isRefusedWith, pause, retried, timeoutFor, type Refusals } from "./network.js";
+import { entryFields, type Receipt } from "./receipts.js";
 
-const TIMEOUT_MS = 20_000;
-const LONGEST_PROOF_MS = 600_000;
-const COSIGNATURE_WAIT_MS = 5_000;
+export const COSIGNATURE_WAIT_MS = 5_000;
 /** How long one call may wait for cosignatures. Behind a load balancer, the next may reach a server that has them. */
 const TURN_MS = 1_000;
-const RETRY_PAUSE_MS = 250;
-const MOST_TRIES = 3;
 
-type Refusals = Partial<Record<number, Cause>>;
-const OF_A_BATCH: Refusals = { 404: "batch to come", 410: "batch gone" };
+const OF_A_BATCH: Refusals = { 404: "batch to come", 410: "batch gone", 413: "many assets" };
 
 type Answer = Record<string, unknown>;
 
-class Refused extends Failure {
-  constructor(
-    readonly status: number,
-    kind: Cause,
-    detail: string,
-  ) {
-    super(kind, detail);
-  }
+/** A receipt that has verified. */
+export interface Fetched {
+  receipt: Receipt;
+  proven: Proven;
 }
 
-function isRefusedWith(statuses: number[], error: unknown): boolean {
-  return error instanceof Refused && statuses.includes(error.status);
+/** `link` is the one that waits for it, if there is an earlier file to fall back on. */
+export function fetchTrustFile(server: URL, keys: "published" | "retired too", link: Link | null): Promise<string> {
+  const url = new URL(keys === "published" ? "v1/trust" : "v1/trust?retired=true", server);
+  return retried(() => ask(url, {}, undefined, AbortSignal.timeout(timeoutFor(link))));
 }
 
-function pause(): Promise<void> {
-  return new Promise((resolve) => setTimeout(resolve, RETRY_PAUSE_MS));
-}
-
-function readBounded(response: Response): Promise<string> {
-  let bytes = 0;
-  const meter = new TransformStream<Uint8Array, Uint8Array>({
-    transform(chunk, stream) {
-      bytes += chunk.length;
-      if (bytes > MOST_JSON_BYTES) stream.error(new Error("the answer is too large"));
-      else stream.enqueue(chunk);
-    },
-  });
-  return new Response(response.body?.pipeThrough(meter)).text();
-}
-
-/** The page's only use of the network. */
-async function ask(
-  url: URL,
-  refusals: Refusals,
-  body?: string,
-  signal = AbortSignal.timeout(TIMEOUT_MS),
-): Promise<string> {
-  let response: Response, text: string;
-  try {
-    response = await fetch(url, {
-      // With no content type of its own, a request from a saved page needs no preflight.
-      ...(body === undefined ? {} : { method: "POST", body }),
-      cache: "no-store",
-      credentials: "omit",
-      redirect: "error",
-      signal,
-    });
-    text = await readBounded(response);
-  } catch (error) {
-    throw new Failure("unreachable", `${url.host}: ${String(error)}`);
-  }
-  if (response.ok) return text;
-  const cause =
-    refusals[response.status] ?? (response.status >= 500 || response.status === 429 ? "unreachable" : "bad answer");
-  throw new Refused(response.status, cause, `${url.host} answered ${response.status}: ${text}`);
-}
-
-/** An older batch may be slow to prove from disk, so this waits for as long as the server shows that it is alive. */
-async function askPatiently(server: URL, path: string, refusals: Refusals, body: string): Promise<string> {
-  const silence = new AbortController();
-  const deadline = performance.now() + LONGEST_PROOF_MS;
-  const watch = setInterval(() => {
-    if (performance.now() > deadline) silence.abort(new Error("the proof took too long"));
-    ask(new URL("healthz", server), {}).catch((error: unknown) => {
-      silence.abort(error);
-    });
-  }, TIMEOUT_MS);
-  try {
-    return await ask(new URL(path, server), refusals, body, silence.signal);
-  } finally {
-    clearInterval(watch);
-  }
-}
-
-/** One address may lead to several servers, so a refusal is not yet the answer. */
-async function retried(call: () => Promise<string>): Promise<string> {
-  for (let tries = 1; ; tries++) {
-    try {
-      return await call();
-    } catch (error) {
-      const mayPass = isRefusedWith([502, 503], error) || (error instanceof Failure && error.kind === "no checks");
-      if (tries === MOST_TRIES || !mayPass) throw error;
-    }
-    await pause();
-  }
-}
-
-export function fetchTrustFile(server: URL, keys: "published" | "retired too" = "published"): Promise<string> {
-  return retried(() => ask(new URL(keys === "published" ? "v1/trust" : "v1/trust?retired=true", server), {}));
-}
-
-async function askForCheck({ server, batch }: Link, tags: string[], wait: string): Promise<string> {
+async function askForCheck(link: Link, tags: string[], wait: string): Promise<string> {
+  const { server, batch } = link;
   try {
     return await (batch === null
-      ? askPatiently(server, `v1/checks?catch_up=true&${wait}`, {}, formatJson({ tags }))
-      : askPatiently(server, `v1/checks?${wait}`, OF_A_BATCH, formatJson({ tags, batch })));
+      ? askPatiently(link, `v1/checks?catch_up=true&${wait}`, {}, formatJson({ tags }))
+      : askPatiently(link, `v1/checks?${wait}`, OF_A_BATCH, formatJson({ tags, batch })));
   } catch (error) {
     if (!isRefusedWith([404], error)) throw error;
     // If the batch is there, then it is the route that was not found.
@@ -137,9 +56,13 @@ function attestedOf({ header, handovers, cosignatures }: Answer): Answer {
 }
 
 /** The server knows nothing of the user's trust file, so its wait for cosigners is only a first guess. */
-async function fetchCosignedCheck(link: Link, tags: string[], trust: Trust): Promise<Answer> {
+export function waitFor(trust: Trust): string {
   const wanted = Math.min(trust.auditors.length, Math.max(0, ...trust.require.map(({ atLeast }) => Number(atLeast))));
-  const wait = `cosigners=${wanted}&wait_ms=${TURN_MS}`;
+  return `cosigners=${wanted}&wait_ms=${TURN_MS}`;
+}
+
+async function fetchCosignedCheck(link: Link, tags: string[], trust: Trust): Promise<Answer> {
+  const wait = waitFor(trust);
   let check = await fetchCheck(link, tags, wait);
   const deadline = performance.now() + COSIGNATURE_WAIT_MS;
   // Asking afresh each time would chase a root that is always newer than slow auditors.
@@ -167,16 +90,28 @@ async function fetchCosignedCheck(link: Link, tags: string[], trust: Trust): Pro
   }
 }
 
-/** Gives a receipt that is still to be verified. Only tags are sent, and the proof key cannot be found from them. */
-export async function fetchReceipt(link: Link, trust: Trust): Promise<Receipt> {
-  const { account, credential } = link;
-  demand(equal(credential.certificate.ledger, trust.ledger), "the link's key is for another ledger", "other ledger");
-  const asked = await runInBrowser(
-    inTurn(link.assets, function* (asset) {
+/** Only tags are sent, and the proof key cannot be found from them. */
+export function entriesOf({
+  account,
+  credential,
+  assets,
+}: Link): Promise<{ asset: string; nonce: string; tag: string }[]> {
+  return runInBrowser(
+    inTurn(assets, function* (asset) {
       const nonce = yield* nonceOf(credential.proofKey, asset);
       return { asset, nonce: toHex(nonce), tag: toHex(yield* tagOf(nonce, asset, account)) };
     }),
   );
+}
+
+export async function fetchProven(link: Link, trust: Trust): Promise<Fetched> {
+  const receipt = await fetchReceipt(link, trust);
+  return { receipt, proven: await runInBrowser(verifyReceipt(trust, receipt)) };
+}
+
+async function fetchReceipt(link: Link, trust: Trust): Promise<Receipt> {
+  const { account, credential } = link;
+  const asked = await entriesOf(link);
   const tags = asked.map(({ tag }) => tag);
   const answer = await fetchCosignedCheck(link, tags, trust);
   const batch = asU64(answer.batch, "batch");

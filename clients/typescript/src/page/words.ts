@@ -24,11 +24,15 @@ export function amount(text: string): HTMLElement {
   return element;
 }
 
-export function moment(timeMs: bigint): string {
+export function moment(timeMs: bigint, month: "long" | "short" = "long"): string {
   if (timeMs > LAST_DATE_MS) return "an impossible date";
-  const day = { day: "numeric", month: "long", year: "numeric" } as const;
+  const day = { day: "numeric", month, year: "numeric" } as const;
   const time = { hour: "2-digit", minute: "2-digit", second: "2-digit", timeZoneName: "short" } as const;
   return new Date(Number(timeMs)).toLocaleString("en-GB", { ...day, ...time });
+}
+
+export function shortMoment(timeMs: bigint): string {
+  return moment(timeMs, "short");
 }
 
 export function duration(ms: number): string {

@@ -1,4 +1,4 @@
-import { fromHex } from "./bytes.js";
+import { fromHex, toHex } from "./bytes.js";
 import type { Answer, Question, Steps } from "./steps.js";
 
 // Two of the conformance vectors.
@@ -22,9 +22,22 @@ function unshared(bytes: Uint8Array): Uint8Array<ArrayBuffer> {
   return bytes as Uint8Array<ArrayBuffer>;
 }
 
+/** A page meets a signature again while it awaits more, and in the statement that holds its receipt. */
+const verdicts = new Map<string, boolean>();
+const MOST_VERDICTS = 4096;
+
 async function answer(question: Question): Promise<Answer> {
+  if (question.kind === "sha256")
+    return new Uint8Array(await crypto.subtle.digest("SHA-256", unshared(question.message)));
+  const asked = [question.key, question.signature, question.message].map(toHex).join();
+  const verdict = verdicts.get(asked) ?? (await equationHolds(question));
+  if (verdicts.size >= MOST_VERDICTS) verdicts.clear();
+  verdicts.set(asked, verdict);
+  return verdict;
+}
+
+async function equationHolds(question: Question & { kind: "ed25519" }): Promise<boolean> {
   const { subtle } = crypto;
-  if (question.kind === "sha256") return new Uint8Array(await subtle.digest("SHA-256", unshared(question.message)));
   try {
     const key = await subtle.importKey("raw", unshared(question.key), "Ed25519", false, ["verify"]);
     return await subtle.verify("Ed25519", key, unshared(question.signature), unshared(question.message));
