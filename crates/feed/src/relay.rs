@@ -66,6 +66,7 @@ pub async fn run(
     let archive = Archive::open_over(&host, settings.archive, history.clone()).await?;
     archive.require_ledger(trust.borrow().ledger)?;
     archive.set_floor(BatchNumber::MAX);
+    host.metrics.start().lap("archive");
     reached!("start: the relay's archive is open");
 
     let beside =
@@ -107,6 +108,8 @@ pub async fn run(
         newest_fence: NewestFence::default(),
     });
     let port = transport.listen().await?;
+    host.metrics.start().lap("cosignatures");
+    host.metrics.start().end();
     reached!("start: the relay listens");
 
     let watched = relay.clone();

@@ -114,6 +114,10 @@ pub trait File: Send + Sync {
     }
     /// Starts to bring a range into the page cache, without waiting.
     fn start_reading(&self, _offset: u64, _length: u64) {}
+    /// False if reading the byte at `offset` is known to have to wait for the disk.
+    fn is_cached(&self, _offset: u64) -> bool {
+        true
+    }
     /// Writes all of `bytes`. After an error, any part of them may have landed.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn size(&self) -> io::Result<u64>;

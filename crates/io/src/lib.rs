@@ -33,6 +33,7 @@ mod reached;
 mod read_only_disk;
 mod retry;
 mod scheduling;
+mod start;
 mod sync;
 mod turns;
 #[allow(unsafe_code)]
@@ -63,6 +64,7 @@ pub use public::PublicTcp;
 pub use read_only_disk::ReadOnlyDisk;
 pub use retry::Retry;
 pub use scheduling::take_short_turns;
+pub use start::StartTimer;
 #[doc(hidden)]
 pub use tracing;
 pub use turns::Turns;

@@ -11,6 +11,8 @@ use prometheus_client::encoding::text;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::{Metric, Registry};
 
+use crate::StartTimer;
+
 pub use prometheus_client::metrics::counter::Counter;
 pub use prometheus_client::metrics::histogram::Histogram;
 
@@ -24,16 +26,20 @@ const BOUNDS_S: [f64; 18] = [
 
 /// Cheap to clone. Names are given without their `rootbook_`, and counters without `_total`.
 #[derive(Clone)]
-pub struct Metrics(Arc<Mutex<Registry>>);
+pub struct Metrics(Arc<Mutex<Registry>>, Arc<StartTimer>);
 
 impl Default for Metrics {
     fn default() -> Self {
-        Self(Arc::new(Mutex::new(Registry::with_prefix("rootbook"))))
+        Self(Arc::new(Mutex::new(Registry::with_prefix("rootbook"))), Arc::default())
     }
 }
 
 impl Metrics {
     pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+    pub fn start(&self) -> &StartTimer {
+        &self.1
+    }
 
     pub fn counter(&self, name: &str, help: &str) -> Counter {
         self.add(name, help, Counter::default())

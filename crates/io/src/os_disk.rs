@@ -235,6 +235,14 @@ impl File for OsFile {
         }
     }
 
+    #[cfg(target_os = "linux")]
+    fn is_cached(&self, offset: u64) -> bool {
+        use rustix::io::{Errno, ReadWriteFlags, preadv2};
+        let mut byte = [0];
+        let buffers = &mut [io::IoSliceMut::new(&mut byte)];
+        preadv2(&self.0.handle, buffers, offset, ReadWriteFlags::NOWAIT) != Err(Errno::AGAIN)
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.0.handle.write_all_at(bytes, offset)
     }

@@ -3,6 +3,7 @@
 use std::future::ready;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use rootbook_archive::History;
@@ -11,10 +12,11 @@ use rootbook_io::{Host, Lane, reached};
 use rootbook_protocol::BatchNumber;
 use rootbook_raft::Consensus;
 use rootbook_replica::{Pieces, Replica};
-use rootbook_rpc::{Role, Roster, Transport};
+use rootbook_rpc::{Role, Roster, State, Transport};
 use rootbook_submit::api::SEEN_HEADER;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::anchor::{Anchor, KnownAnchor, keeper};
@@ -75,6 +77,7 @@ pub async fn run_on(
     reached!("ledger start: opens its archive");
     let history =
         PublishedBatches::open(&host, &transport, store.clone(), trust.clone(), &settings).await?;
+    host.metrics.start().lap("archive");
     let cosignature_store = CosignatureStore::open_beside(
         Beside {
             archive: history.archive.clone(),
@@ -88,6 +91,7 @@ pub async fn run_on(
     .await?;
     let disk = host.disk.clone();
     let memory = host.workers.run(Lane::Disk, move || Memory::read(&*disk)).await?;
+    host.metrics.start().lap("cosignatures");
     reached!("ledger start: opens its log");
     let proof_of_commit = history.archive.head().map(|head| (SEEN_HEADER, head.signed.to_string()));
     let consensus = rootbook_raft::Settings {
@@ -101,6 +105,7 @@ pub async fn run_on(
     let (log, events) = Consensus::start_anchored(&host, &transport, consensus, outside).await?;
     // Only now, so that nothing that it has yet to read can pass for something that it lacks.
     let port = transport.listen().await?;
+    host.metrics.start().lap("log");
     reached!("ledger start: listens");
 
     let pieces: Arc<dyn rootbook_feed::Pieces> = if settings.workers.is_empty() {
@@ -139,6 +144,8 @@ pub async fn run_on(
     tasks.spawn(stop.clone().run_until_cancelled_owned(storing).map(drop));
     let storing_cells = cells::run(node.clone(), replica.reader(), store.clone());
     tasks.spawn(stop.clone().run_until_cancelled_owned(storing_cells).map(drop));
+    let timing = time_start(node.clone());
+    tasks.spawn(stop.clone().run_until_cancelled_owned(timing).map(drop));
     let (refuse, refused) = oneshot::channel();
     let committing = commit_until_halted(node.clone(), replica, events, fold_limit, refuse);
     tasks.spawn(stop.clone().run_until_cancelled_owned(committing).map(drop));
@@ -162,6 +169,26 @@ pub async fn run_on(
         tokio::join!(biased; archiving, cosignature_store.run(stop.clone()), wind_down);
     tasks.join_all().await;
     archived.map_err(Error::Archive).and(logged)
+}
+
+/// Times what is left of a start once the tree is restored.
+async fn time_start(node: Arc<Node>) {
+    async fn until(is_over: impl Fn() -> bool) {
+        let began = Instant::now();
+        while !is_over() {
+            sleep((began.elapsed() / 20).max(Duration::from_millis(20))).await;
+        }
+    }
+    let timer = node.host.metrics.start();
+    node.views.when(|_| true).await;
+    timer.lap("books");
+    until(|| node.log.status().borrow().leader.is_some()).await;
+    timer.lap("leader");
+    until(|| node.witnesses.have_vouched()).await;
+    timer.lap("rollback-check");
+    until(|| status::status(&node).node.state == State::Ready).await;
+    timer.lap("catching-up");
+    timer.end();
 }
 
 /// A head's workers are fixed at its start, by a roster that may have been an old one.

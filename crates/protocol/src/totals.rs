@@ -127,6 +127,11 @@ impl Totals {
         all.filter(|(_, total)| *total != Total::default())
     }
 
+    /// Roughly.
+    pub fn memory_bytes(&self) -> usize {
+        (self.placed.len() + 2 * self.later.len()) * size_of::<Total>()
+    }
+
     /// Stays the same while the slice is untouched, so it can be kept from batch to batch.
     pub fn digest(&self) -> Digest {
         Digest::of(&self.encode())

@@ -40,6 +40,7 @@ pub struct Replica<R = OpenRecord> {
     /// Rotates the source that is asked for pieces first. It outlasts a restore, which may end
     /// without the piece that it failed to get.
     pub(crate) failed_fetches: usize,
+    pub(crate) has_tried_caches: bool,
 }
 
 #[derive(Clone)]
@@ -71,6 +72,7 @@ impl<R: StoredRecord> Replica<R> {
             open: None,
             hurry: Hurry::default(),
             failed_fetches,
+            has_tried_caches: false,
         }
     }
 
@@ -110,7 +112,7 @@ impl<R: StoredRecord> Replica<R> {
         self.reader.clone()
     }
 
-    /// Compacts and scrubs until `shutdown`. Spawn it once. It never compacts past the oldest
+    /// Compacts, scrubs and saves caches until `shutdown`. Spawn it once. It never compacts past the oldest
     /// retained batch, nor past `compaction_limit`.
     pub fn upkeep(
         &self,
@@ -118,6 +120,13 @@ impl<R: StoredRecord> Replica<R> {
         shutdown: CancellationToken,
     ) -> impl Future<Output = ()> + Send + 'static + use<R> {
         self.upkeep.clone().run(compaction_limit, shutdown)
+    }
+
+    /// To be awaited if the tree ever gives a wrong result. It ends the upkeep and removes the caches,
+    /// so that the next start hashes every record.
+    pub fn discarding_caches(&self) -> impl Future<Output = ()> + Send + 'static + use<R> {
+        let upkeep = self.upkeep.clone();
+        async move { upkeep.discard_caches().await }
     }
 
     /// Drops the staged batches after `batch`, and the open one.

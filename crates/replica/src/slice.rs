@@ -27,6 +27,7 @@ impl<R: StoredRecord> Slice<R> {
         info: Arc<BatchInfo>,
     ) -> Self {
         assert_eq!(tree.batch(), info.batch());
+        tree.note_published(slice_totals.clone());
         Self { number: tree.reader().slice(), tree, info, slice_totals: [slice_totals].into() }
     }
 
@@ -161,8 +162,9 @@ impl<R: StoredRecord> Slice<R> {
     /// Publishes the oldest staged batch, which `info` describes.
     pub fn publish(&mut self, info: &Arc<BatchInfo>) {
         assert!(info.batch() > self.batch(), "batches are published in order");
-        self.tree.publish(info.batch()).expect("the batch was staged");
         self.slice_totals.pop_front();
+        self.tree.publish_noted(self.slice_totals[0].clone());
+        assert_eq!(self.tree.published_batch(), info.batch(), "it was the oldest staged");
         self.info = info.clone();
     }
 }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use rootbook_hash::Hashable;
-use rootbook_protocol::{BlindRecord, Blinder, Digest, Form, OpenRecord, Totals};
+use rootbook_protocol::{BlindRecord, Blinder, Digest, Encoded, Form, OpenRecord, Reader, Totals};
+use rootbook_store::Note;
 
 /// The kind of record that a replica keeps.
 pub trait StoredRecord: Hashable {
@@ -76,5 +77,24 @@ impl SliceTotals {
     /// Whether the blinder is known and does not open `signed` to these totals.
     pub fn contradict(&self, signed: Digest) -> bool {
         self.commitment().is_some_and(|ours| ours != signed)
+    }
+
+    pub fn from_note(bytes: &[u8]) -> Option<Self> {
+        let mut reader = Reader::new(bytes);
+        let blinder = reader.flag().ok()?.then(|| reader.array().map(Blinder)).transpose().ok()?;
+        Some(Self::new(Totals::decode(reader.rest()).ok()?, blinder))
+    }
+}
+
+impl Note for SliceTotals {
+    fn encode(&self) -> Vec<u8> {
+        let mut out = vec![self.blinder.is_some().into()];
+        out.extend(self.blinder.iter().flat_map(|blinder| blinder.0));
+        self.totals.write(&mut out);
+        out
+    }
+
+    fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.totals.memory_bytes()
     }
 }

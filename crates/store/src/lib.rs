@@ -10,6 +10,7 @@
 //! | Overlay | memory | the changes since then, in a chain for each cell | `overlay` |
 //! | Tree | memory | the newest version's hashes, down to a fixed depth | `tree` |
 //! | Undo records | memory | the hashes that each retained batch replaced | `undo` |
+//! | Cache | disk | a copy of the overlay and the cells, which only makes a start quick | `cache` |
 //!
 //! The nodes of the tree's last level are its *cells*. The few records under a cell are its
 //! *bucket*, which is rehashed whenever it is touched. The *window* is the published versions that
@@ -27,7 +28,7 @@
 //! - Readers take no lock, and never wait for the writer. `state` has the rules.
 //! - Applying a batch writes nothing to disk. The caller keeps the deltas, and after a restart opens
 //!   the segment and applies them again. A [`Compactor`] rewrites segments in the background so that
-//!   this replay stays short.
+//!   this replay stays short, and a [`Saver`] writes caches that spare nearly all of it.
 //! - A segment is never later than the window's oldest version, so a restart can prove them all.
 //! - A crash leaves a slice's old segment or its new one, whole.
 //! - Records are checksummed at every read, so damage to them is an error and never a wrong answer.
@@ -41,6 +42,7 @@
 
 mod budget;
 mod build;
+mod cache;
 mod compaction;
 mod compactor;
 mod error;
@@ -73,6 +75,7 @@ mod undo;
 mod view;
 mod words;
 
+pub use cache::{Note, Saved, Saver, Unusable};
 pub use compactor::{Compacted, Compactor};
 pub use error::{ApplyError, Damage, Error, Flaw};
 pub use load::{Loaded, Loader, SubtreeHasher};

@@ -1,7 +1,6 @@
 //! From sorted records to a segment, and from a segment to a slice.
 
 use std::marker::PhantomData;
-use std::sync::Arc;
 
 use rootbook_hash::{Digest, Hashable, Lanes};
 use rootbook_protocol::{AssetList, BatchNumber, Hash, Path, Slicing, Subtree};
@@ -10,14 +9,12 @@ use crate::budget::Budget;
 use crate::build::Builder;
 use crate::fetch::Entries;
 use crate::overflow::{OverflowTrie, has_shared_word};
-use crate::overlay::Overlay;
 use crate::prefetch::Prefetcher;
 use crate::prefix::{Grid, Prefix, Rising};
 use crate::segment::{
     BLOCK_RECORDS, FinishedSegment, Index, Label, Piece, Purpose, Segment, SegmentWriter,
 };
-use crate::shared_queue::SharedQueue;
-use crate::state::{Retained, Shared, State, Version};
+use crate::state::{State, Version};
 use crate::subtrees::hash_each;
 use crate::tree::{EMPTY, Head, Tree};
 use crate::{Error, Flaw, Slice, Store};
@@ -38,6 +35,7 @@ impl Store {
         inspect: impl FnMut(&[R]),
     ) -> Result<Slice<R>, Error> {
         SegmentWriter::sweep(&*self.disk, slice);
+        self.drop_cache(slice);
         let piece = self.piece(slice)?;
         open(self, self.budget::<R>(piece.count()), piece, assets, inspect)
     }
@@ -201,23 +199,8 @@ pub fn open<R: Hashable>(
 
     let Filling { tree, overflow, hash, .. } = filling;
     let version = Version { batch, subtree: Subtree { hash: Hash(hash), count }, changes: 0 };
-    let state = State {
-        epoch: 0,
-        tree: Arc::new(tree),
-        segment: Arc::new(Segment::new(piece, index, 0, budget.is_cold)),
-        overlay: Overlay::empty(),
-        uncompacted: SharedQueue::from_iter([]),
-        window: SharedQueue::from_iter([Retained {
-            version,
-            overflow,
-            undos: Vec::new(),
-            undo_levels: 0,
-            row: None,
-        }]),
-        staged: SharedQueue::from_iter([]),
-        slow_before: BatchNumber::GENESIS,
-    };
-    Ok(Slice::new(Arc::new(Shared::new(store, slice, state)), budget))
+    let segment = Segment::new(piece, index, 0, budget.is_cold);
+    Ok(Slice::of(store, State::at(version, overflow, tree, segment), budget))
 }
 
 /// A tree that has a slice's first cells.

@@ -42,6 +42,10 @@ pub struct OverflowTrie<R>(Option<Arc<Node<R>>>);
 impl<R: Copy> OverflowTrie<R> {
     pub const NONE: Self = Self(None);
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
+
     #[inline]
     pub fn in_cell(&self, grid: Grid, cell: u32) -> Option<&Node<R>> {
         self.0.as_ref().and_then(|_| self.under(grid.cell_prefix(cell)))

@@ -127,6 +127,15 @@ impl<R: Record> Overlay<R> {
 
     /// The records of the changes after `numbers.start`, up to and including `numbers.end`.
     pub fn records(&self, numbers: Range<u64>) -> Option<Vec<R>> {
+        self.read_each(numbers, |(record, _)| record)
+    }
+
+    /// The same, with what `keep` makes of each record and its link.
+    pub fn read_each<T>(
+        &self,
+        numbers: Range<u64>,
+        keep: impl Fn((R, Link)) -> T,
+    ) -> Option<Vec<T>> {
         let mut records = Vec::with_capacity((numbers.end - numbers.start) as usize);
         let (mut done, mut bytes) = (numbers.start, Vec::new());
         while done < numbers.end {
@@ -134,7 +143,7 @@ impl<R: Record> Overlay<R> {
             bytes.resize((end - done) as usize * Self::CHANGE_BYTES, 0);
             self.copy(done + 1, &mut bytes)?;
             for (number, bytes) in (done + 1..).zip(bytes.chunks_exact(Self::CHANGE_BYTES)) {
-                records.push(Self::decode(number, bytes)?.0);
+                records.push(keep(Self::decode(number, bytes)?));
             }
             done = end;
         }

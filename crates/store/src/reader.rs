@@ -57,6 +57,27 @@ impl<R: Hashable> Reader<R> {
         self.shared.store.budget::<R>(self.pin_newest().subtree.count).needed_mib
     }
 
+    /// Those of `slices` that were opened from their caches with next to nothing in the page cache,
+    /// as after a power cut, as far as memory has room for their segments.
+    pub fn to_warm(slices: &[Self]) -> Vec<Self> {
+        let mut bytes = 0;
+        let fitting = slices.iter().take_while(|slice| {
+            bytes += slice.shared.state().segment.piece.file_bytes();
+            !slice.stays_cold() || bytes >> 20 <= slice.shared.store.settings.memory_mib / 2
+        });
+        fitting.filter(|slice| slice.shared.state().segment.wants_warming()).cloned().collect()
+    }
+
+    /// Reads the whole segment into the page cache, far faster than batches and proofs would.
+    pub fn warm(&self) {
+        let segment = self.shared.state().segment.clone();
+        segment.warm(self.stays_cold());
+    }
+
+    fn stays_cold(&self) -> bool {
+        self.shared.store.budget::<R>(self.pin_newest().subtree.count).is_cold
+    }
+
     /// For fault tests: flips a bit, as failing memory would, in the node that is `levels`
     /// down the way to `path`, or in its cell if that comes sooner. Bits 0 to 255 are the
     /// node's hash, and later ones are in the head of the cell.

@@ -37,10 +37,8 @@ impl<R: Hashable> Slice<R> {
             count = 2 * count.max(1);
             self.budget = shared.store.budget::<R>(count);
         }
-        // The slack keeps a slice that hovers at one size from going back and forth.
-        let near = [count, count / 8 * 7, count / 2 * 3].map(|it| shared.store.budget::<R>(it));
-        if let Some(budget) = near.into_iter().find(|budget| budget.levels == levels) {
-            (self.budget, *resizing) = (Budget { entries: count, ..budget }, Resizing::No);
+        if let Some(budget) = shared.store.budget_with_levels::<R>(count, levels) {
+            (self.budget, *resizing) = (budget, Resizing::No);
             return Ok(());
         }
 

@@ -27,6 +27,8 @@ pub struct Settings {
     pub fold_cycle_batches: u64,
     /// Compaction speeds up to one cycle for every so many changes, or more on a large ledger.
     pub fold_cycle_changes: u64,
+    /// A slice gets a cache once a start would otherwise hash this many of its records and changes.
+    pub cache_from_records: u64,
 }
 
 impl Default for Settings {
@@ -41,6 +43,7 @@ impl Default for Settings {
             bucket_capacity: 4,
             fold_cycle_batches: 600,
             fold_cycle_changes: 5_000_000,
+            cache_from_records: 16_384,
         }
     }
 }

@@ -8,14 +8,16 @@ use rootbook_hash::Hashable;
 use rootbook_protocol::{AssetList, BatchNumber, Hash, Path, Subtree};
 
 use crate::budget::{Budget, SLOW_ENTRIES};
+use crate::cache::{Flip, Note, Noted};
 use crate::compaction::last_changes;
 use crate::fetch::Entries;
 use crate::prefix::Rising;
 use crate::shared_queue::SharedQueue;
-use crate::state::{Retained, Shared, Version};
+use crate::state::{Retained, Shared, State, Version};
 use crate::step::{Updates, step};
+use crate::tree::Tree;
 use crate::undo::Undo;
-use crate::{Applied, ApplyError, Change, Error, Reader};
+use crate::{Applied, ApplyError, Change, Error, Reader, Store};
 
 /// With this many entries under each node of a row, hardly ever is a lone leaf lifted above it.
 const ROW_ENTRIES: u64 = 16;
@@ -23,6 +25,9 @@ const ROW_ENTRIES: u64 = 16;
 /// A merged replay takes this many paths a step, which bounds its memory and what it asks of the
 /// page cache.
 const MERGED_STEP: usize = 8192;
+
+/// However small its tree, a slice may keep this much for the saver.
+const LEAST_UNSAVED_BYTES: usize = 256 << 10;
 
 /// One slice's versions: the published ones, which readers see, and any staged on top of them.
 pub struct Slice<R> {
@@ -40,10 +45,14 @@ pub struct Staged<R> {
     steps: Vec<Arc<Undo>>,
     /// How many more bytes of old hashes it may keep once it is published.
     room: u64,
+    /// For the cache, unless it has no use for them.
+    pub flips: Option<Vec<Flip>>,
 }
 
 impl<R> Staged<R> {
-    fn add(&mut self, undo: Arc<Undo>) {
+    /// Takes in the step that has just changed `tree`.
+    pub fn add(&mut self, undo: Arc<Undo>, tree: &Tree) {
+        self.flips.iter_mut().for_each(|flips| Flip::of_step(&undo, tree, flips));
         let Retained { undos, undo_levels, .. } = &mut self.retained;
         let kept = match self.room {
             0 => None,
@@ -75,6 +84,10 @@ impl<R: Hashable> Slice<R> {
     pub(crate) fn new(shared: Arc<Shared<R>>, budget: Budget) -> Self {
         let published = Retained { undos: Vec::new(), ..shared.state().newest().clone() };
         Self { shared, published, staged: VecDeque::new(), budget }
+    }
+
+    pub(crate) fn of(store: &Store, state: State<R>, budget: Budget) -> Self {
+        Self::new(Arc::new(Shared::new(store, state.segment.piece.slice(), state)), budget)
     }
 
     pub fn reader(&self) -> Reader<R> {
@@ -214,15 +227,24 @@ impl<R: Hashable> Slice<R> {
         updates: Updates,
         resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
     ) -> Result<Applied<R>, ApplyError<E>> {
+        self.begin_version(batch);
+        self.step(assets, updates, resolver).inspect_err(|_| drop(self.staged.pop_back()))
+    }
+
+    /// Stages `batch`, as yet with no change.
+    pub(crate) fn begin_version(&mut self, batch: BatchNumber) -> &mut Staged<R> {
         self.copy_row();
         let (version, overflow) =
             (Version { batch, ..self.tip().version }, self.tip().overflow.clone());
         let retained =
             Retained { version, overflow, undos: Vec::new(), undo_levels: u32::MAX, row: None };
         // No version before a merged replay stays, so nothing will want its old hashes.
-        let room = if batch == self.batch() + 1 { self.budget.undo_bytes } else { 0 };
-        self.staged.push_back(Staged { retained, steps: Vec::new(), room });
-        self.step(assets, updates, resolver).inspect_err(|_| drop(self.staged.pop_back()))
+        let is_next = batch == self.batch() + 1;
+        let room = if is_next { self.budget.undo_bytes } else { 0 };
+        let is_cached = is_next && retained.overflow.is_empty() && self.shared.is_worth_caching();
+        let flips = is_cached.then(Vec::new);
+        self.staged.push_back(Staged { retained, steps: Vec::new(), room, flips });
+        self.staged.back_mut().expect("it has just been pushed")
     }
 
     fn step<E>(
@@ -241,7 +263,7 @@ impl<R: Hashable> Slice<R> {
             updates,
             resolver,
         )?;
-        replaced.into_iter().for_each(|replaced| staged.add(replaced));
+        replaced.into_iter().for_each(|replaced| staged.add(replaced, &self.shared.state().tree));
         Ok(Applied { subtree: self.subtree(), changes })
     }
 
@@ -309,6 +331,30 @@ impl<R: Hashable> Slice<R> {
             state.staged = undos;
         });
         Ok(())
+    }
+
+    /// Publishes the oldest staged version, and lets the [`Saver`](crate::Saver) cache it with its `note`.
+    /// Panics unless a version is staged.
+    pub fn publish_noted(&mut self, note: impl Note) {
+        let Staged { retained, flips, .. } = self.staged.front_mut().expect("a version is staged");
+        let batch = retained.version.batch;
+        let flips = flips.take().filter(|_| retained.overflow.is_empty());
+        self.leave_for_saver(batch, flips, note);
+        self.publish(batch).expect("it is staged");
+    }
+
+    /// The same for the version at which the slice was opened.
+    pub fn note_published(&self, note: impl Note) {
+        self.leave_for_saver(self.published_batch(), None, note);
+    }
+
+    fn leave_for_saver(&self, batch: BatchNumber, flips: Option<Vec<Flip>>, note: impl Note) {
+        let tree = &self.shared.state().tree;
+        // A saver that is further behind than this copies the cells afresh.
+        let room = tree.bytes() as usize / 8 + LEAST_UNSAVED_BYTES;
+        let room = if self.shared.is_worth_caching() { room } else { 0 };
+        let noted = Noted { batch, note: Box::new(note), levels: tree.grid.levels, flips };
+        self.shared.caching.unsaved.lock().push(noted, room);
     }
 
     pub fn usage(&self) -> Usage {

@@ -23,6 +23,7 @@ use rootbook_hash::Hashable;
 use rootbook_protocol::{AssetList, BatchNumber, Hash, Path, Subtree};
 
 use crate::budget::Budget;
+use crate::cache::Caching;
 use crate::overflow::OverflowTrie;
 use crate::overlay::Overlay;
 use crate::prefetch::Prefetcher;
@@ -72,6 +73,27 @@ pub struct State<R> {
 }
 
 impl<R: Hashable> State<R> {
+    /// With the one version that `tree` has, and as yet no change.
+    pub fn at(
+        version: Version,
+        overflow: OverflowTrie<R>,
+        tree: Tree,
+        segment: Segment<R>,
+    ) -> Self {
+        let is_later = version.batch > segment.piece.batch();
+        let retained = Retained { version, overflow, undos: Vec::new(), undo_levels: 0, row: None };
+        Self {
+            epoch: 0,
+            tree: Arc::new(tree),
+            segment: Arc::new(segment),
+            overlay: Overlay::empty(),
+            uncompacted: SharedQueue::from_iter(is_later.then_some(version)),
+            window: SharedQueue::from_iter([retained]),
+            staged: SharedQueue::from_iter([]),
+            slow_before: BatchNumber::GENESIS,
+        }
+    }
+
     pub fn newest(&self) -> &Retained<R> {
         self.window.get(self.window.len() - 1).expect("the window is never empty")
     }
@@ -138,6 +160,7 @@ pub struct Shared<R> {
     updating: Mutex<()>,
     /// Held by whoever replaces the segment or the tree. The writer never waits for it.
     pub resizing: Mutex<Resizing<R>>,
+    pub caching: Caching,
 }
 
 impl<R: Hashable> Shared<R> {
@@ -149,6 +172,7 @@ impl<R: Hashable> Shared<R> {
             state: ArcSwap::from_pointee(state),
             updating: Mutex::default(),
             resizing: Mutex::default(),
+            caching: Caching::default(),
         }
     }
 
@@ -173,6 +197,14 @@ impl<R: Hashable> Shared<R> {
             let growth = bytes.wrapping_sub(old.overlay.memory_bytes());
             self.store.overlay_bytes.fetch_add(growth, Relaxed);
         }
+    }
+
+    /// A cache has no place for overflow cells, which honest paths all but never make.
+    pub fn is_worth_caching(&self) -> bool {
+        let state = self.state();
+        let Retained { version, overflow, .. } = state.newest();
+        let records = state.segment.piece.count() + version.changes - state.segment.changes;
+        records >= self.store.settings.cache_from_records && overflow.is_empty()
     }
 
     pub fn require_inside(&self, path: &Path) -> Result<(), Error> {

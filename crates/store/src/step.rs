@@ -309,27 +309,40 @@ impl<'a, R: Hashable> Step<'a, R> {
         Ok(())
     }
 
-    /// Puts the new cells in the tree, in the order that [`state`](crate::state) demands.
     fn overwrite(mut self, tree: &Tree, tip: &mut Retained<R>) -> Stepped<R> {
         if self.cells.is_empty() {
             return (self.changes, None);
         }
         let undo = Arc::new(Undo::new(tree.grid.levels, self.cells, self.old_heads));
-        self.shared.update(|state| state.staged.push(undo.clone()));
         let subtree = &mut tip.version.subtree;
-        for group in undo.groups() {
-            let cells = &undo.nodes()[group.clone()];
-            self.ahead.flush();
-            let later = undo.nodes()[group.end..].chunks(group.len()).next();
-            later.into_iter().for_each(|cells| tree.prefetch_paths(cells, &mut self.ahead));
-            undo.save(tree, group.clone());
-            group.clone().for_each(|at| tree.set_head(undo.nodes()[at], self.heads[at]));
-            let lanes = self.shared.store.lanes;
-            subtree.hash = Hash(tree.rehash(lanes, cells, &self.hashes[group], &mut self.ahead));
-        }
+        subtree.hash =
+            overwrite(self.shared, tree, &undo, (&self.heads, &self.hashes), &mut self.ahead);
         subtree.count += self.changes.iter().filter(|change| change.old.is_none()).count() as u64;
         subtree.count -= self.changes.iter().filter(|change| change.new.is_delete()).count() as u64;
         (tip.version.changes, tip.overflow) = (self.written, self.overflow);
         (self.changes, Some(undo))
     }
+}
+
+/// Gives the cells of `undo`, which has no hash yet, new heads and hashes, in the order that
+/// [`state`](crate::state) demands. Returns the slice's hash.
+pub fn overwrite<R: Hashable>(
+    shared: &Shared<R>,
+    tree: &Tree,
+    undo: &Arc<Undo>,
+    (heads, hashes): (&[Head], &[Digest]),
+    ahead: &mut Prefetcher,
+) -> Hash {
+    shared.update(|state| state.staged.push(undo.clone()));
+    let mut top = EMPTY;
+    for group in undo.groups() {
+        let cells = &undo.nodes()[group.clone()];
+        ahead.flush();
+        let later = undo.nodes()[group.end..].chunks(group.len()).next();
+        later.into_iter().for_each(|cells| tree.prefetch_paths(cells, ahead));
+        undo.save(tree, group.clone());
+        group.clone().for_each(|at| tree.set_head(undo.nodes()[at], heads[at]));
+        top = tree.rehash(shared.store.lanes, cells, &hashes[group], ahead);
+    }
+    Hash(top)
 }

@@ -83,6 +83,18 @@ impl Store {
         Prefix::of_slice(self.slicing, slice)
     }
 
+    /// The budget for a slice of `count` entries, if it may keep a tree of so many `levels`. The slack
+    /// keeps a slice that hovers at one size from going back and forth.
+    pub(crate) fn budget_with_levels<R: Hashable>(
+        &self,
+        count: u64,
+        levels: u32,
+    ) -> Option<Budget> {
+        let near = [count, count / 8 * 7, count / 2 * 3].map(|it| self.budget::<R>(it));
+        let budget = near.into_iter().find(|budget| budget.levels == levels)?;
+        Some(Budget { entries: count, ..budget })
+    }
+
     /// The budget for a slice of `count` entries, taking the others to be as large.
     pub(crate) fn budget<R: Hashable>(&self, count: u64) -> Budget {
         let share = |batch: u64| (batch * self.slices_held).div_ceil(self.slicing.count() as u64);

@@ -103,7 +103,7 @@ impl Tree {
     }
 
     #[inline]
-    fn head_word(&self, cell: u32) -> &Word {
+    pub fn head_word(&self, cell: u32) -> &Word {
         let (tile, within) = (cell as usize >> TILE_LEVELS, cell as usize % (1 << TILE_LEVELS));
         let line = tile * (PAIR_LINES + HEAD_LINES) + PAIR_LINES + within / 8;
         &self.lines.all()[line][within % 8]

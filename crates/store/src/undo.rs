@@ -122,6 +122,12 @@ impl Undo {
         self.heads[self.place_of(cell)]
     }
 
+    /// Each changed cell that is saved so far, with its old head and hash.
+    pub fn cells(&self) -> impl Iterator<Item = (u32, Head, &Digest)> {
+        let cells = self.nodes.iter().zip(&self.heads).enumerate();
+        cells.filter_map(|(at, (&cell, &head))| Some((cell, head, self.hashes(at).last()?)))
+    }
+
     /// Puts every hash and head back.
     pub fn restore(&self, tree: &Tree) {
         for (at, cell) in self.nodes.iter().enumerate() {

@@ -73,6 +73,8 @@ pub struct Shape {
     pub slice_bits: u8,
     pub window: u64,
     pub fold_cycle_batches: u64,
+    /// Whether slices have caches to restart from, as only large ones do by default.
+    pub has_caches: bool,
     pub log_kept_entries: u64,
     pub archive_bytes: u64,
     pub cache_bytes: u64,
@@ -115,6 +117,7 @@ impl Shape {
             slice_bits: pick(&[0, 1, 2]) as u8,
             window: pick(&[2, 4, 10]),
             fold_cycle_batches: pick(&[2, 8, 600]),
+            has_caches: !seed.is_multiple_of(3),
             log_kept_entries: pick(&[0, 6, 1000]),
             archive_bytes: pick(&[
                 if is_operated { AMPLE_BYTES } else { 10_000 },
@@ -259,6 +262,7 @@ impl Shape {
                     ..Default::default()
                 };
                 settings.replica.store.fold_cycle_batches = replica.store.fold_cycle_batches;
+                settings.replica.store.cache_from_records = replica.store.cache_from_records;
                 settings.replica.store.memory_mib = replica.store.memory_mib;
                 settings.replica.scrub_records_per_s = replica.scrub_records_per_s;
                 Value::try_from(settings)?
@@ -270,6 +274,9 @@ impl Shape {
         let mut settings = rootbook_replica::Settings::retaining(self.window as usize);
         settings.store.fold_cycle_batches = self.fold_cycle_batches;
         settings.store.bucket_capacity = 4;
+        if self.has_caches {
+            settings.store.cache_from_records = 0;
+        }
         // Or it would follow the real machine.
         settings.store.memory_mib = 1 << 20;
         settings.scrub_records_per_s = 40;

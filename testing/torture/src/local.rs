@@ -17,6 +17,7 @@ const HURRIED_REPLICA: &str = "
 scrub_records_per_s = 20000
 [settings.replica.store]
 fold_cycle_batches = 60
+cache_from_records = 0
 ";
 const HURRIED_LEDGER: &str = "
 [settings]

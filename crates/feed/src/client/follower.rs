@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rootbook_protocol::{Form, SignedHeader, SliceRange};
+use rootbook_protocol::{BatchNumber, Form, SignedHeader, SliceRange};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -117,6 +117,11 @@ impl Follower {
                 Err(_) => return Ok(arriving.clone()),
             }
         }
+    }
+
+    /// The newest batch that the source has told of.
+    pub fn source_head(&self) -> BatchNumber {
+        self.state.progress.lock().head
     }
 
     /// The source that is being read, if any answers.

@@ -73,6 +73,7 @@ pub async fn run(
             .counting_refusals_in(transport.vitals());
     let cosignature_store =
         CosignatureStore::open(&host, trust.clone(), settings.cosignature_store).await?;
+    host.metrics.start().lap("cosignatures");
     let sources = Sources::RelaysThenLedgers;
     let feed = FeedClient::new(&host, transport.clone(), trust.clone(), sources, settings.feed);
     let follower =
@@ -130,6 +131,8 @@ pub async fn run(
                 () = prover.catch_up(&feed) => {}
                 never = copying() => match never {},
             }
+            host.metrics.start().lap("catching-up");
+            host.metrics.start().end();
             // Copy again from the start: only now is the oldest provable batch known.
             copying().await
         };

@@ -70,14 +70,17 @@ pub async fn run(node: Arc<Node>, replica: Replica, mut events: Events) -> Resul
         never = gather_ahead(node.clone()) => match never {},
     };
     let hurry = replica.hurry();
+    let discarding_caches = replica.discarding_caches();
     let mut replica = (!node.workers.is_split()).then(|| Box::new(replica));
     while let Some(raft::Event::Restore(checkpoint)) = next {
         let mut driver =
             Driver::restore(node.clone(), replica.take(), hurry.clone(), checkpoint).await?;
         reached!("start: the ledger's books are restored");
         let ended = driver.follow(&mut events).await;
-        if let Err(Halt::Disagreed { .. }) = ended {
+        if let Err(halt @ Halt::Disagreed { .. }) = ended {
+            discarding_caches.await;
             have_workers_rebuild(&node).await;
+            return Err(halt);
         }
         next = ended?;
         if node.workers.is_split() {

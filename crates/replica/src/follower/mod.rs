@@ -50,6 +50,9 @@ const MOST_UNREAD_TOTALS: usize = 128;
 /// How long each write may delay the report of a halt.
 const DISK_WAIT: Duration = Duration::from_secs(2);
 
+/// An auditor that gets no batch for this long has caught up as far as it can.
+const QUIET: Duration = Duration::from_secs(3);
+
 const LOOK_PAUSE: Duration = Duration::from_secs(60);
 
 /// Keeps a replica at the ledger's head, and runs its upkeep.
@@ -189,6 +192,7 @@ impl<R: StoredRecord> Follower<R> {
         files.make_durable().await;
         files.set_owner(self.feed.member()).await;
         files.accepted().into_iter().for_each(&mut on_accepted);
+        self.replica.host.metrics.start().lap("headers");
         if old_evidence.is_some() {
             return self.restore_while_halted(&files).await;
         }
@@ -279,7 +283,10 @@ impl<R: StoredRecord> Follower<R> {
         let mut batches = self.short_slices.follow(&self.feed, start.signed, R::FORM, start.slices);
         let far = 2 * u64::from(self.replica.settings.longest_replay_batches);
         let mut looking = pin!(head_at(self.feed.clone(), self.next_look));
+        let metrics = self.replica.host.metrics.clone();
         loop {
+            // A proof server's start ends only once it answers.
+            let is_starting = self.kept_header.is_some() && metrics.start().is_running();
             // Falling behind is better than being killed for memory.
             let next = async {
                 reader.room().await;
@@ -301,6 +308,10 @@ impl<R: StoredRecord> Follower<R> {
                     continue;
                 }
                 batch = next, if !pending.is_full() => batch,
+                () = sleep(QUIET), if is_starting => {
+                    metrics.start().end();
+                    continue;
+                }
             };
             // The feed has checked the signature, the link, the asset list and the plain slices.
             let mut batch = match batch {
@@ -338,6 +349,10 @@ impl<R: StoredRecord> Follower<R> {
                     self.short_slices.follow(&self.feed, info.signed(), R::FORM, start.slices);
             }
             self.ages.reach("replayed", batch.published.header());
+            metrics.start().lap("catching-up");
+            if is_starting && batch.number() >= batches.source_head() {
+                metrics.start().end();
+            }
             let totals = self.held_totals(start.slices, &info);
             let audited = self.audited(&totals);
             pending.push((Accepted { signed: info.signed(), ..start }, totals), audited, files);

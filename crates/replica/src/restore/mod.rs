@@ -1,7 +1,7 @@
 //! The one way from whatever a node has to a checked tree at one batch.
 //!
-//! 1. Get each slice at *some* batch: from memory, else its own segment, else a peer's piece. Check
-//!    it against that batch's signed slice table.
+//! 1. Get each slice at *some* batch: from memory, else its cache, else its own segment, else a peer's
+//!    piece. Check it against that batch's signed slice table.
 //! 2. Replay from the oldest of those batches to the newest, or on to the goal. Each slice joins in
 //!    once the replay reaches it. It is checked at every batch of the window, and before that only
 //!    at the end of each [`merged`] replay.
@@ -9,6 +9,7 @@
 //! That is a restart, a join, a catch-up and a repair. The only writes are whole, checked segments,
 //! so after a crash at any point the same procedure starts again, with more to start from.
 
+mod cached;
 mod goal;
 mod loader;
 mod merged;
@@ -65,6 +66,8 @@ struct Restore<'a, R> {
     /// A merged replay to this batch went wrong. Only a single batch can be judged, so it is taken
     /// in steps.
     failed_merge: BatchNumber,
+    /// What the caches gave, while the tables to check it against are not to be had.
+    unchecked: Option<cached::Unchecked<R>>,
 }
 
 impl<R: StoredRecord> Replica<R> {
@@ -94,6 +97,7 @@ impl<R: StoredRecord> Replica<R> {
     ) -> Result<Pinned<R>, RestoreError> {
         let goal = Goal { anchor: Some(anchor), ..Goal::at_least(anchor.header.batch) };
         let repaired = self.reach(&Sources::new(feed, None, R::FORM), &goal, tell).await?;
+        self.host.metrics.start().end();
         Ok(self.show_repaired(&repaired))
     }
 
@@ -117,6 +121,7 @@ impl<R: StoredRecord> Replica<R> {
             unread: Arc::default(),
             is_outdated,
             failed_merge: BatchNumber::GENESIS,
+            unchecked: None,
         }
         .run()
         .await?;
@@ -157,7 +162,11 @@ impl<R: StoredRecord> Restore<'_, R> {
     }
 
     async fn attempt(&mut self) -> Result<(), AttemptError> {
-        let Layout { store, range } = self.layout().await?;
+        let metrics = self.replica.host.metrics.clone();
+        let layout = self.layout().await?;
+        metrics.start().lap("waiting");
+        self.open_caches(&layout).await?;
+        let Layout { store, range } = layout;
         let workers = self.replica.host.workers.clone();
         let unread = self.unread.clone();
         let settings = self.replica.settings.clone();
@@ -173,6 +182,7 @@ impl<R: StoredRecord> Restore<'_, R> {
         let outdated = self.outdated_slices().await;
         self.hand_to_upkeep(&outdated).await;
         self.open_segments(&loader, range).await?;
+        metrics.start().lap("hashing");
         reached!("replica: its own segments are open");
 
         self.fetch_pieces(&loader, range, outdated).await?;
@@ -184,7 +194,10 @@ impl<R: StoredRecord> Restore<'_, R> {
             self.fetch_pieces(&loader, range, far_behind).await?;
         }
         self.hand_to_upkeep(&BTreeMap::new()).await;
-        self.replay().await
+        metrics.start().lap("pieces");
+        let replayed = self.replay().await;
+        metrics.start().lap("replay");
+        replayed
     }
 
     async fn layout(&mut self) -> Result<Layout, AttemptError> {

@@ -2,6 +2,9 @@
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
+use futures::stream::FuturesOrdered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rootbook_feed::{Archive, Batch, FeedClient, FeedError, Follower, WriteError};
 use rootbook_protocol::{
@@ -9,6 +12,10 @@ use rootbook_protocol::{
 };
 
 use crate::batch_info::{BatchInfo, require_link, require_same};
+
+/// Batches that are read from the archive and checked side by side, unless they are large.
+const READ_AHEAD: u64 = 8;
+const READ_AHEAD_BYTES: u64 = 32 << 20;
 
 pub struct Sources<'a> {
     pub feed: &'a FeedClient,
@@ -84,7 +91,7 @@ impl<'a> Sources<'a> {
 
     /// The batches after `last`, with at least the slices in `range`.
     pub fn after(&self, last: SignedHeader, range: SliceRange) -> Deltas<'_> {
-        Deltas { sources: self, last, range, stream: None }
+        Deltas { sources: self, last, range, stream: None, ahead: FuturesOrdered::new() }
     }
 
     /// Makes sure that the archive, if there is one, has `batch`.
@@ -112,17 +119,14 @@ pub struct Deltas<'a> {
     last: SignedHeader,
     range: SliceRange,
     stream: Option<Follower>,
+    /// Reads of the archive's next batches.
+    ahead: FuturesOrdered<BoxFuture<'a, Option<Batch>>>,
 }
 
 impl Deltas<'_> {
     pub async fn next(&mut self) -> Result<Batch, FeedError> {
         let Sources { feed, archive, form, .. } = *self.sources;
-        let (number, range) = (self.last.header.batch + 1, Some(self.range));
-        let kept = match archive {
-            Some(archive) => archive.batch(number, form, range).await.ok(),
-            None => None,
-        };
-        let batch = if let Some(batch) = kept {
+        let batch = if let Some(batch) = self.next_kept().await {
             self.stream = None;
             require_link(self.last, batch.published.signed).map_err(contradiction)?;
             batch
@@ -136,5 +140,25 @@ impl Deltas<'_> {
         };
         self.last = batch.published.signed;
         Ok(batch)
+    }
+
+    async fn next_kept(&mut self) -> Option<Batch> {
+        let Sources { archive, form, .. } = *self.sources;
+        let archive = archive?;
+        let range = Some(self.range);
+        let read = |number| archive.batch(number, form, range).map(Result::ok).boxed();
+        let number = self.last.header.batch + 1;
+        let batch = match self.ahead.next().await.flatten() {
+            Some(batch) if batch.number() == number => batch,
+            // It may have come since it was asked for.
+            _ => {
+                self.ahead = FuturesOrdered::new();
+                read(number).await?
+            }
+        };
+        let last = number + READ_AHEAD.min(READ_AHEAD_BYTES / batch.bytes());
+        let unasked = (number + 1 + self.ahead.len() as u64).through(last);
+        self.ahead.extend(unasked.map(read));
+        Some(batch)
     }
 }

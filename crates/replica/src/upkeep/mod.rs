@@ -1,5 +1,6 @@
 //! Driving the store's compaction and scrubbing, at low priority unless compaction is behind.
 
+mod caching;
 mod schedule;
 
 use std::sync::Arc;
@@ -35,12 +36,13 @@ struct Shared<R> {
     assets: Mutex<Arc<AssetList>>,
     /// Held through each step.
     jobs: Arc<tokio::sync::Mutex<Jobs<R>>>,
+    saving: Arc<tokio::sync::Mutex<caching::Saving>>,
+    is_compaction_failing: AtomicBool,
 }
 
 struct Jobs<R> {
     compactor: Compactor<R>,
     scrubber: Scrubber,
-    is_disk_failing: bool,
     has_asked_for_memory: bool,
 }
 
@@ -51,7 +53,6 @@ impl<R: StoredRecord> Upkeep<R> {
         let jobs = Jobs {
             compactor: Compactor::default(),
             scrubber: Scrubber::default(),
-            is_disk_failing: false,
             has_asked_for_memory: false,
         };
         Self(Arc::new(Shared {
@@ -64,6 +65,8 @@ impl<R: StoredRecord> Upkeep<R> {
             slices: Mutex::default(),
             assets: Mutex::default(),
             jobs: Arc::new(jobs.into()),
+            saving: Arc::default(),
+            is_compaction_failing: AtomicBool::new(false),
         }))
     }
 
@@ -78,6 +81,7 @@ impl<R: StoredRecord> Upkeep<R> {
         let had_slices = !std::mem::replace(&mut *self.0.slices.lock(), slices).is_empty();
         if had_slices {
             drop(self.0.jobs.lock().await);
+            drop(self.0.saving.lock().await);
         }
     }
 
@@ -94,6 +98,7 @@ impl<R: StoredRecord> Upkeep<R> {
         compaction_limit: Option<watch::Receiver<BatchNumber>>,
         shutdown: CancellationToken,
     ) {
+        let caching = self.keep_caches(compaction_limit.clone(), &shutdown);
         let forever = async {
             let mut schedule = Schedule::new(self.0.pause, self.0.reader.subscribe());
             let (mut is_catching_up, mut last) = (false, Instant::now());
@@ -114,7 +119,7 @@ impl<R: StoredRecord> Upkeep<R> {
                 is_catching_up = self.0.workers.run(lane, step).await && is_behind;
             }
         };
-        shutdown.run_until_cancelled(forever).await;
+        tokio::join!(biased; shutdown.run_until_cancelled(forever), caching);
     }
 }
 
@@ -146,9 +151,9 @@ impl<R: StoredRecord> Shared<R> {
         self.reader.set_out_of_room(jobs.compactor.is_stuck());
         let has_compacted = compacted.as_ref().is_ok_and(|compacted| compacted.segments > 0);
         match compacted {
-            Ok(_) => jobs.is_disk_failing &= !has_compacted,
+            Ok(_) => _ = self.is_compaction_failing.fetch_and(!has_compacted, Relaxed),
             Err((slice, Error::Io(error))) => {
-                if !std::mem::replace(&mut jobs.is_disk_failing, true) {
+                if !self.is_compaction_failing.swap(true, Relaxed) {
                     tracing::warn!(slice, %error, "cannot compact: changes pile up in memory");
                 }
             }

@@ -1,8 +1,8 @@
 //! From a cell to its records in a segment, with a checksum for just those.
 //!
 //! For each cell it holds the number of records before it and the sum of their checksums. So
-//! subtraction gives a bucket and its checksum, which is checked without reading a byte more. The
-//! index is never stored: whatever writes or opens a segment sees every record anyway.
+//! subtraction gives a bucket and its checksum, which is checked without reading a byte more. Whatever
+//! writes or hashes a segment makes its index, and the [cache](crate::cache) keeps a copy.
 
 use std::ops::Range;
 
@@ -91,6 +91,20 @@ impl Index {
     #[inline]
     pub fn records_before(&self, cell: u32) -> usize {
         self.cells[cell as usize].records_before as usize
+    }
+
+    /// The totals up to the end of a cell, in one word.
+    #[inline]
+    pub fn end_of(&self, cell: u32) -> u64 {
+        let end = self.cells[cell as usize + 1];
+        u64::from(end.records_before) << 32 | u64::from(end.checksum_before)
+    }
+
+    /// Adds the next cell, from what [`Self::end_of`] gave.
+    #[inline]
+    pub fn end_cell(&mut self, end: u64) {
+        let end = Cell { records_before: (end >> 32) as u32, checksum_before: end as u32 };
+        self.cells.push(std::mem::replace(&mut self.next, end));
     }
 
     pub fn finish(mut self) -> Self {

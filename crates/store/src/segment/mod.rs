@@ -6,8 +6,8 @@ mod index;
 mod piece;
 mod writer;
 
-use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::compiler_fence;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, compiler_fence};
 
 use rootbook_protocol::Record;
 
@@ -29,8 +29,12 @@ pub struct Segment<R> {
     pub index: Index,
     /// The number of the last change in the overlay that it holds.
     pub changes: u64,
-    /// Whether reads are expected to reach the disk.
+    /// Whether reads were expected to reach the disk, when it was opened.
     pub is_cold: bool,
+    /// Whether it is read through its map, as it is once all of it is in memory.
+    is_mapped: AtomicBool,
+    /// Whether the page cache has much less of it than it could hold.
+    wants_warming: AtomicBool,
 }
 
 impl<R: Record> Segment<R> {
@@ -38,20 +42,43 @@ impl<R: Record> Segment<R> {
         if !is_cold {
             piece.touch_pages();
         }
-        Self { piece, index: index.finish(), changes, is_cold }
+        let is_mapped = AtomicBool::new(!is_cold);
+        let wants_warming = AtomicBool::new(false);
+        Self { piece, index: index.finish(), changes, is_cold, is_mapped, wants_warming }
+    }
+
+    /// For a file that this process has not read. After a power cut it is on the disk alone, and is
+    /// used from there until it has been [warmed](Self::warm).
+    pub fn unread(piece: Piece<R>, index: Index, stays_cold: bool) -> Self {
+        let wants_warming = piece.cached_eighths() < if stays_cold { 1 } else { 7 };
+        let segment = Self::new(piece, index, 0, stays_cold || wants_warming);
+        Self { wants_warming: wants_warming.into(), ..segment }
+    }
+
+    pub fn wants_warming(&self) -> bool {
+        self.wants_warming.load(Relaxed)
+    }
+
+    pub fn warm(&self, stays_cold: bool) {
+        self.piece.read_into_cache();
+        if !stays_cold {
+            self.piece.touch_pages();
+            self.is_mapped.store(true, Relaxed);
+        }
+        self.wants_warming.store(false, Relaxed);
     }
 
     /// A cell's records, if they are in memory. It reads the index.
     #[inline]
     pub fn prefetch(&self, cell: u32, ahead: &mut Prefetcher) {
-        let bytes = self.piece.unchecked(self.index.span(cell).records).filter(|_| !self.is_cold);
-        let bytes = bytes.unwrap_or_default();
+        let bytes = self.piece.unchecked(self.index.span(cell).records);
+        let bytes = bytes.filter(|_| self.is_mapped.load(Relaxed)).unwrap_or_default();
         ahead.add_all(&bytes[..bytes.len().min(MAX_PREFETCH_BYTES)]);
     }
 
     /// If the file is cold, asks the disk for all these buckets, without waiting for any.
     pub fn start_reading(&self, cells: impl Iterator<Item = u32>) {
-        if self.is_cold {
+        if !self.is_mapped.load(Relaxed) {
             let spans = cells.map(|cell| self.index.span(cell).records);
             self.piece.start_reading(spans.filter(|span| span.len() <= MAX_READ_AHEAD_RECORDS));
         }
@@ -61,13 +88,14 @@ impl<R: Record> Segment<R> {
     pub fn read(&self, spans: &[Span], out: &mut Vec<R>) -> Result<(), Damage> {
         // A page fault waits for one read at a time, so a cold file is not read through its map.
         let mut copied = Vec::new();
-        if self.is_cold {
+        let is_cold = !self.is_mapped.load(Relaxed);
+        if is_cold {
             copied = self.piece.copy_unchecked(spans.iter().map(|span| span.records.clone()))?;
         }
         let mut copied = &copied[..];
         for span in spans {
             let records = span.records.clone();
-            let bytes = if self.is_cold {
+            let bytes = if is_cold {
                 copied.split_off(..records.len() * R::BYTES)
             } else {
                 self.piece.unchecked(records.clone())

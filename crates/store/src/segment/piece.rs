@@ -8,10 +8,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rootbook_io::{Disk, File};
 use rootbook_protocol::{BatchNumber, Record, Slicing};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::format::{BLOCK_RECORDS, Fault, HEAD_BYTES, Label, Layout, file_name, slice_named};
 use crate::error::UNREAD;
 use crate::{Damage, Error};
+
+/// Pages that are looked for in the page cache, for each eighth of a file.
+const SAMPLES: u64 = 4;
 
 /// A slice's records at one batch. It stays readable for as long as it is held, even once
 /// compaction has replaced the file, and it holds back no memory.
@@ -68,6 +72,29 @@ impl<R: Record> Piece<R> {
     pub(crate) fn touch_pages(&self) {
         const PAGE_BYTES: usize = 4096;
         std::hint::black_box(self.bytes.iter().step_by(PAGE_BYTES).max());
+    }
+
+    /// Tells it from any other segment, by its label and the checksums of its records.
+    pub(crate) fn fingerprint(&self) -> u64 {
+        let tail = &self.bytes[self.layout.offset_of(self.layout.count)..];
+        xxh3_64_with_seed(tail, xxh3_64(&self.layout.label.head()))
+    }
+
+    /// How many eighths of it are in the page cache.
+    pub(crate) fn cached_eighths(&self) -> usize {
+        let samples = (0..8 * SAMPLES).map(|at| (2 * at + 1) * self.file_bytes() / (16 * SAMPLES));
+        samples.filter(|&offset| self.file.is_cached(offset)).count() / SAMPLES as usize
+    }
+
+    /// Reads it all into the page cache, with many requests under way.
+    pub(crate) fn read_into_cache(&self) {
+        const RECORDS: usize = 64 * BLOCK_RECORDS;
+        for first in (0..self.layout.count).step_by(RECORDS) {
+            self.start_reading(std::iter::once(self.clamp(first as u64, RECORDS)));
+            // Waiting for the stretch before keeps the queue short for reads that somebody awaits.
+            let before = self.layout.offset_of(first.saturating_sub(BLOCK_RECORDS));
+            let _only_a_wait = self.file.read_at(before as u64, &mut [0]);
+        }
     }
 
     /// Reads again the head and tail that were checked at opening.

@@ -1,5 +1,6 @@
 //! The engine against a plain map whose root is rebuilt from scratch, and against other libraries.
 
+mod caches;
 mod compaction;
 mod damage;
 mod disk_faults;
