@@ -132,6 +132,17 @@ pub fn sha256(parts: &[&[u8]]) -> [u8; 32] {
     parts.iter().fold(Sha256::new(), Sha256::chain_update).finalize().into()
 }
 
+/// Several times as fast as `hex::encode`, which pushes one character at a time.
+pub(crate) fn to_hex(bytes: &[u8]) -> String {
+    let digit = |half: u8| half + if half < 10 { b'0' } else { b'a' - 10 };
+    let pairs = Vec::from_iter(bytes.iter().map(|byte| [digit(byte >> 4), digit(byte & 15)]));
+    String::from_utf8(pairs.into_flattened()).expect("digits are ASCII")
+}
+
+pub(crate) fn serialize_hex<S: serde::Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
+    to.serialize_str(&to_hex(bytes))
+}
+
 /// Declares a run of bytes with a meaning of its own, written as hex in text. A `private` one
 /// has no `Display` and hides from `Debug`, so that it cannot slip into a log.
 macro_rules! bytes_type {
@@ -164,13 +175,17 @@ macro_rules! bytes_type {
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
         #[derive(serde::Serialize, serde::Deserialize)]
         #[repr(transparent)]
-        pub struct $name(#[serde(with = "hex")] pub [u8; $length]);
+        pub struct $name(
+            #[serde(serialize_with = "crate::codec::serialize_hex")]
+            #[serde(deserialize_with = "hex::deserialize")]
+            pub [u8; $length],
+        );
 
         impl $name {
             pub const ZERO: Self = Self([0; $length]);
 
             pub fn to_hex(&self) -> String {
-                hex::encode(self.0)
+                $crate::codec::to_hex(&self.0)
             }
         }
 
@@ -213,7 +228,7 @@ macro_rules! text_as_hex {
     ($name:ty) => {
         impl std::fmt::Display for $name {
             fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                formatter.write_str(&hex::encode($crate::Encoded::encode(self)))
+                formatter.write_str(&$crate::codec::to_hex(&$crate::Encoded::encode(self)))
             }
         }
 

@@ -106,7 +106,10 @@ impl Node {
 
 /// An encoded proof, which nothing has checked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Proof(#[serde(with = "hex")] pub Vec<u8>);
+pub struct Proof(
+    #[serde(serialize_with = "crate::codec::serialize_hex", deserialize_with = "hex::deserialize")]
+    pub Vec<u8>,
+);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProofError {

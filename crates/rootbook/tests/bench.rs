@@ -209,7 +209,7 @@ fn a_whole_check_brings_the_cosignatures_and_a_bare_server_is_asked_as_often() {
     assert!(bare_checks > 0 && bare_bytes == bare_checks * 9000, "{bare_checks} {bare_bytes}");
 
     // With no TLS here, each connection has one round trip fewer.
-    for (users, trips) in [("", 2..=2), ("--two-calls", 3..=3), ("--page --linger 5", 5..=6)] {
+    for (users, trips) in [("", 2..=2), ("--two-calls", 3..=3), ("--page --linger 5", 5..=5)] {
         let run = report(rootbook(folder, format!("{bench} --distance-ms 50 {users}").trim()), 0);
         let each = run["round_trips"].as_u64().unwrap() / run["proofs"].as_u64().unwrap();
         assert!(trips.contains(&each), "{users}: {each}");

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{Abortable, BoxFuture};
+use futures::future::{Abortable, BoxFuture, join, lazy};
 use http::header::{CONNECTION, UPGRADE};
 use http::{HeaderValue, Method, StatusCode};
 use hyper::body::Body as _;
@@ -105,9 +105,12 @@ pub(crate) async fn admit<F: Future<Output = ()> + Send + 'static>(
     connection: impl Fn(Guarded, Result<Newcomer, Refusal>) -> F,
 ) {
     let user = User::at(address);
-    let Some((Place { evicted, permit, seat }, room)) = slots.take(user).await else { return };
+    let Some((Place { evicted, permit, seat, waiting }, room)) = slots.take(user).await else {
+        return;
+    };
     let served = Abortable::new(user.served_by(connection(limits.guard(stream), room)), evicted);
-    connections.spawn_on(served.map(|_| drop((seat, permit))), &runtime);
+    let first_turn = lazy(|_| drop(waiting));
+    connections.spawn_on(join(first_turn, served).map(|_| drop((seat, permit))), &runtime);
 }
 
 /// Gives `refusal` to a caller without parsing anything that it sends.

@@ -24,6 +24,7 @@
 //! # Ok(()) }
 //! ```
 
+mod backlog;
 mod body;
 mod call;
 mod certificates;

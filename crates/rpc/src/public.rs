@@ -11,11 +11,13 @@ use rootbook_io::{Closed, Listener, Network, Stream};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor};
 use tokio_util::sync::CancellationToken;
 
 use crate::connection::{Http, accept_all, admit, speak_http, turn_away};
+use crate::guarded::Guarded;
 use crate::idle::{Activity, IdleList, Watched};
+use crate::reply::LikelyLast;
 use crate::slots::{Newcomer, Slots};
 use crate::{CredentialError, Limits, Refusal, Request, Response, Vitals, reply, tls};
 
@@ -115,10 +117,12 @@ impl PublicServer {
         let overdue = CancellationToken::new();
         let serve_connection = |stream, room: Result<Newcomer, Refusal>| {
             let tls = tls.as_ref().map(PublicCertificate::acceptor);
-            let room = room.map(|newcomer| (newcomer.watch_in(&idle), newcomer));
+            let mut room = room.map(|newcomer| (newcomer.watch_in(&idle), newcomer));
             let connection = Connection {
                 handler: handler.clone(),
                 limits,
+                // A proxy that ends TLS has other users for its connection.
+                is_wanted_back: tls.is_some() && room.as_ref().is_ok_and(|(_, it)| it.is_in_crowd),
                 vitals: vitals.clone(),
                 stopping: shutdown.child_token(),
                 overdue: overdue.child_token(),
@@ -127,8 +131,14 @@ impl PublicServer {
                 let stream: Box<dyn Stream> = match tls {
                     None => Box::new(stream),
                     Some(tls) => {
-                        match timeout(limits.handshake_timeout(), tls.accept(stream)).await {
-                            Ok(Ok(stream)) => Box::new(stream),
+                        let newcomer = room.as_mut().ok().map(|(_, newcomer)| newcomer);
+                        match timeout(
+                            limits.handshake_timeout(),
+                            shake_hands(tls, stream, newcomer),
+                        )
+                        .await
+                        {
+                            Ok(Ok(stream)) => stream,
                             _ => return,
                         }
                     }
@@ -144,6 +154,9 @@ impl PublicServer {
         };
         let mut slots =
             Slots::new(limits.connections, listener.room()).shared_among_users(idle.clone());
+        if tls.is_some() {
+            slots = slots.shedding_overload(vitals.clone());
+        }
         let mut open =
             accept_all(&*listener, &mut slots, limits, &shutdown, &serve_connection).await;
         let Closed { queued, runtimes: _runtimes } = listener.close();
@@ -154,10 +167,25 @@ impl PublicServer {
     }
 }
 
+async fn shake_hands(
+    tls: TlsAcceptor,
+    stream: Guarded,
+    newcomer: Option<&mut Newcomer>,
+) -> io::Result<Box<dyn Stream>> {
+    let hello = LazyConfigAcceptor::new(Default::default(), stream).await?;
+    if let Some(newcomer) = newcomer {
+        newcomer.note_hello();
+    }
+    Ok(Box::new(hello.into_stream(tls.config().clone()).await?))
+}
+
 /// One user's connection. Its tokens are its own, so that its requests take no shared lock.
 struct Connection<H> {
     handler: Arc<H>,
     limits: Limits,
+    /// It ends with its user's last answer. If it stayed, a slow user between two calls might have to
+    /// make way in its place.
+    is_wanted_back: bool,
     vitals: Vitals,
     stopping: CancellationToken,
     overdue: CancellationToken,
@@ -187,7 +215,9 @@ where
         };
         let response = answer.unwrap_or_else(Refusal::into_response);
         self.vitals.count_if_refusal("public", response.status());
-        reply::with_headers(self.stopping.is_cancelled().then_some((CONNECTION, "close")), response)
+        let is_done = self.is_wanted_back && response.extensions().get::<LikelyLast>().is_some();
+        let is_last = is_done || self.stopping.is_cancelled();
+        reply::with_headers(is_last.then_some((CONNECTION, "close")), response)
     }
 }
 

@@ -50,3 +50,12 @@ pub fn with_status(status: StatusCode, mut response: Response) -> Response {
     *response.status_mut() = status;
     response
 }
+
+#[derive(Clone, Copy)]
+pub(crate) struct LikelyLast;
+
+/// Marks an answer after which a user needs no other. A crowded port closes the connection with it.
+pub fn likely_last(mut response: Response) -> Response {
+    response.extensions_mut().insert(LikelyLast);
+    response
+}

@@ -10,22 +10,25 @@ use rootbook_io::reached;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
 
-use crate::Refusal;
+use crate::backlog::{Backlog, Waiting};
 use crate::idle::{Activity, IdleList};
 use crate::users::{Seat, User, Users};
+use crate::{Refusal, StatusCode, Vitals};
 
 /// Connections past the limit that are being told so. Any more are closed without a word.
 const TURNED_AWAY_AT_ONCE: usize = 256;
 /// Time for a handshake and a first request, so that callers in a crowd do not push each other out.
 const GRACE: Duration = Duration::from_millis(500);
+/// The same for a caller whose handshake has begun, and so been paid for. A slow phone needs this.
+const HANDSHAKE_GRACE: Duration = Duration::from_secs(3);
 /// For so long, users who find every connection busy wait for one. It is most likely about to be idle.
 const BURST: Duration = Duration::from_secs(1);
 const BURST_POLL: Duration = Duration::from_millis(2);
 /// After so long with room for all, a new burst may begin.
 const CALM: Duration = Duration::from_secs(5);
 
-/// Connections that have shown no certificate or request yet, in order of arrival.
-type Newcomers = Arc<Mutex<BTreeMap<u64, (Instant, AbortHandle)>>>;
+/// Connections that have shown no certificate or request yet, by the end of their grace and by arrival.
+type Newcomers = Arc<Mutex<BTreeMap<(Instant, u64), AbortHandle>>>;
 
 pub(crate) struct Slots {
     count: usize,
@@ -36,6 +39,8 @@ pub(crate) struct Slots {
     users: Option<Users>,
     /// Empty but on the users' port.
     idle: IdleList,
+    /// Only where users make handshakes. Those whom it turns away are counted in the vitals.
+    backlog: Option<(Backlog, Vitals)>,
     crowding: Option<Crowding>,
     arrivals: u64,
 }
@@ -53,16 +58,29 @@ pub(crate) struct Place {
     pub(crate) evicted: AbortRegistration,
     pub(crate) permit: OwnedSemaphorePermit,
     pub(crate) seat: Option<Seat>,
+    /// To be dropped at the connection's first turn.
+    pub(crate) waiting: Option<Waiting>,
 }
 
 /// A connection that is still silent. Until this is dropped, a full port may give its connection's slot to another.
 pub(crate) struct Newcomer {
     newcomers: Newcomers,
+    grace_end: Instant,
     arrival: u64,
     eviction: AbortHandle,
+    /// Whether the port was over half full when it came.
+    pub(crate) is_in_crowd: bool,
 }
 
 impl Newcomer {
+    pub(crate) fn note_hello(&mut self) {
+        let mut newcomers = self.newcomers.lock();
+        if let Some(eviction) = newcomers.remove(&(self.grace_end, self.arrival)) {
+            self.grace_end = Instant::now() + HANDSHAKE_GRACE;
+            newcomers.insert((self.grace_end, self.arrival), eviction);
+        }
+    }
+
     /// Has the connection make way later too, whenever it is idle.
     pub(crate) fn watch_in(&self, idle: &IdleList) -> Arc<Activity> {
         idle.watch(self.arrival, self.eviction.clone())
@@ -71,7 +89,7 @@ impl Newcomer {
 
 impl Drop for Newcomer {
     fn drop(&mut self) {
-        self.newcomers.lock().remove(&self.arrival);
+        self.newcomers.lock().remove(&(self.grace_end, self.arrival));
     }
 }
 
@@ -88,6 +106,7 @@ impl Slots {
             newcomers: Newcomers::default(),
             users: None,
             idle: IdleList::default(),
+            backlog: None,
             crowding: None,
             arrivals: 0,
         }
@@ -98,24 +117,46 @@ impl Slots {
         Self { users: Some(Users::default()), idle, ..self }
     }
 
+    /// Closes new connections unheard while earlier ones wait too long for their turn.
+    pub(crate) fn shedding_overload(self, vitals: Vitals) -> Self {
+        Self { backlog: Some((Backlog::default(), vitals)), ..self }
+    }
+
     pub(crate) fn count(&self) -> usize {
         self.count
     }
 
     /// A slot to be served in, or one to be refused in, or neither.
     pub(crate) async fn take(&mut self, user: User) -> Option<(Place, Result<Newcomer, Refusal>)> {
+        let mut waiting = None;
+        if let Some((backlog, vitals)) = &self.backlog {
+            waiting = backlog.join(user);
+            if waiting.is_none() {
+                vitals.count_if_refusal("public", StatusCode::SERVICE_UNAVAILABLE);
+                return None;
+            }
+        }
         let (eviction, evicted) = AbortHandle::new_pair();
         let Some(slot) = self.free_slot(user).await else {
             let permit = self.refusing.clone().try_acquire_owned().ok()?;
             let full = format!("the server is at its limit of {} connections", self.count);
-            return Some((Place { evicted, permit, seat: None }, Err(Refusal::unavailable(full))));
+            return Some((
+                Place { evicted, permit, seat: None, waiting },
+                Err(Refusal::unavailable(full)),
+            ));
         };
         self.arrivals += 1;
         let seat = self.users.as_ref().map(|it| it.seat(user, self.arrivals, eviction.clone()));
-        self.newcomers.lock().insert(self.arrivals, (Instant::now(), eviction.clone()));
-        let newcomer =
-            Newcomer { newcomers: self.newcomers.clone(), arrival: self.arrivals, eviction };
-        Some((Place { evicted, permit: slot, seat }, Ok(newcomer)))
+        let grace_end = Instant::now() + GRACE;
+        self.newcomers.lock().insert((grace_end, self.arrivals), eviction.clone());
+        let newcomer = Newcomer {
+            newcomers: self.newcomers.clone(),
+            grace_end,
+            arrival: self.arrivals,
+            eviction,
+            is_in_crowd: self.slots.available_permits() < self.count / 2,
+        };
+        Some((Place { evicted, permit: slot, seat, waiting }, Ok(newcomer)))
     }
 
     async fn free_slot(&mut self, user: User) -> Option<OwnedSemaphorePermit> {
@@ -157,8 +198,8 @@ impl Slots {
     /// Ends the connection that has been silent for longest, if any has had its time.
     fn evict_silent(&self) -> bool {
         let mut newcomers = self.newcomers.lock();
-        let oldest = newcomers.first_entry().filter(|oldest| oldest.get().0.elapsed() >= GRACE);
-        let Some((_, eviction)) = oldest.map(|oldest| oldest.remove()) else { return false };
+        let oldest = newcomers.first_entry().filter(|oldest| oldest.key().0 <= Instant::now());
+        let Some(eviction) = oldest.map(|oldest| oldest.remove()) else { return false };
         reached!("port: a silent connection makes way");
         eviction.abort();
         true

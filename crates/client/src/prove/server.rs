@@ -16,6 +16,7 @@ const ANSWER_LIMIT_BYTES: usize = 16 << 20;
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Well above a proof from disk with tags in every slice, at 300 million entries.
 const LONGEST_PROOF: Duration = Duration::from_secs(600);
+const TURNED_AWAY: &str = "it closed the connection at once, as an overloaded server does";
 const NO_CHECKS: &str =
     "it has no POST /v1/checks, so it is older than this program, or not a proof server";
 const NO_MOMENTS: &str =
@@ -46,7 +47,13 @@ pub enum FetchError {
 
 impl From<CallError> for FetchError {
     fn from(error: CallError) -> Self {
-        let CallError::Refused(refusal) = error else { return Self::Failed(error) };
+        let refusal = match error {
+            CallError::Refused(refusal) => refusal,
+            CallError::Unreachable(cause) if is_turned_away(&cause) => {
+                return Self::Unavailable(TURNED_AWAY.into());
+            }
+            error => return Self::Failed(error),
+        };
         match refusal.status {
             StatusCode::GONE => Self::TooOld(refusal.message),
             StatusCode::NOT_FOUND => Self::NotYet(refusal.message),
@@ -56,6 +63,12 @@ impl From<CallError> for FetchError {
             _ => Self::Failed(refusal.into()),
         }
     }
+}
+
+/// An overloaded server closes a connection before its handshake.
+fn is_turned_away(cause: &io::Error) -> bool {
+    use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+    matches!(cause.kind(), BrokenPipe | ConnectionReset | UnexpectedEof)
 }
 
 impl ProofServer {

@@ -3,16 +3,15 @@
 use std::sync::atomic::Ordering;
 
 use rootbook_protocol::{
-    AttestedAnswer, BatchNumber, Encoded, ProofAnswer, ProofRequest, SignedHeader, Strict, Tag,
+    BatchNumber, Encoded, ProofAnswer, ProofRequest, SignedHeader, Strict, Tag,
 };
 use rootbook_rpc::header::{self, HeaderName, HeaderValue};
 use rootbook_rpc::{Method, Refusal, Request, Response, StatusCode};
 use rootbook_rpc::{declared_bytes, parse, query, read_body, reply};
-use serde::Serialize;
 use serde_json::json;
 use tokio::time::{Instant, timeout_at};
 
-use crate::prover::attesting::{Age, Wait, Wanted, attest};
+use crate::prover::attesting::{Age, Attestation, Wait, Wanted, attest};
 use crate::prover::freshness::{ALLOWED_LAG, Freshness};
 use crate::prover::gate::OwnedPass;
 use crate::prover::routing::{self, Leeway};
@@ -24,6 +23,8 @@ const BODY_LIMIT_BYTES: usize = 128 * 1024;
 const SMALL_BODY_BYTES: u64 = 2048;
 /// How long a check waits for cosignatures, unless its caller says.
 const CHECK_WAIT_MS: u64 = 5_000;
+/// Not for long, since the answer must soon show a later change of the ledger's key.
+const ROOT_CACHING: &str = "public, max-age=60";
 
 pub async fn handle(prover: &Prover, request: Request) -> Result<Response, Refusal> {
     let is_from_page = request.headers().contains_key(header::ORIGIN);
@@ -32,7 +33,7 @@ pub async fn handle(prover: &Prover, request: Request) -> Result<Response, Refus
         (&Method::POST, "/v1/checks") => checks(prover, request).await,
         (&Method::POST, "/v1/proofs") => proofs(prover, request).await,
         (&Method::POST, "/v1/changes") => Box::pin(prover.lister.answer(prover, request)).await,
-        (&Method::GET, "/") => Ok(page::response()),
+        (&Method::GET, "/") => Ok(page::response(&request)),
         (&Method::GET, path) if path.starts_with("/%23") => Ok(page::for_escaped_link(path)),
         (&Method::GET, "/v1/pins") => Box::pin(holds(prover)).await,
         (&Method::GET, "/v1/trust") => trust(prover, &request),
@@ -92,8 +93,8 @@ async fn checks(prover: &Prover, request: Request) -> Result<Response, Refusal> 
         answered => answered?,
     };
     let signed = header_of(prover, &answer, signed).ok_or_else(catching_up)?;
-    let attested = Box::pin(attest(prover, signed, age, wait, large.as_mut())).await?;
-    Ok(format.reply(&AttestedAnswer { answer, attested }, large))
+    let attestation = Box::pin(attest(prover, signed, age, wait, large.as_mut())).await?;
+    Ok(reply::likely_last(format.reply(format.join(&answer, &attestation), large)))
 }
 
 /// A stale server cannot tell that a batch is still to come. Another may well have it.
@@ -117,7 +118,7 @@ fn header_of(prover: &Prover, answer: &ProofAnswer, first: SignedHeader) -> Opti
 async fn proofs(prover: &Prover, request: Request) -> Result<Response, Refusal> {
     let format = Format::named_by(&request, header::CONTENT_TYPE);
     let (answered, large) = admit_and_prove(prover, request).await?;
-    Ok(format.reply(&answered.answer, large))
+    Ok(format.reply(format.encode(&answered.answer), large))
 }
 
 struct Answered {
@@ -136,10 +137,13 @@ async fn admit_and_prove(
     let arrived = Instant::now();
     prover.require_caught_up()?;
     let _under_way = prover.requests.enter()?;
-    let is_small = declared_bytes(&request).is_some_and(|size| size <= SMALL_BODY_BYTES);
-    let mut large = if is_small { None } else { Some(prover.large_requests.enter_owned()?) };
-    let catch_up = query(request.uri(), "catch_up")?.unwrap_or(false);
     let format = Format::named_by(&request, header::CONTENT_TYPE);
+    let mut large = match declared_bytes(&request) {
+        Some(..=SMALL_BODY_BYTES) => None,
+        Some(bytes) => Some(prover.large_requests.enter_with(format.most_tags_in(bytes))?),
+        None => Some(prover.large_requests.enter_owned()?),
+    };
+    let catch_up = query(request.uri(), "catch_up")?.unwrap_or(false);
     let ProofRequest { batch, tags } =
         format.decode(&read_body(request, BODY_LIMIT_BYTES).await?)?;
 
@@ -179,7 +183,7 @@ async fn prove_at(
     }
     // It may take long, so it gives up its place among the recent ones.
     if let Some(pass) = large {
-        *pass = prover.large_past_requests.enter_owned()?;
+        pass.move_to(&prover.large_past_requests)?;
     }
     let signed = Box::pin(prover.past_header(batch)).await?;
     let answer = Box::pin(prover.past.prove(signed.header, tags)).await?;
@@ -223,8 +227,18 @@ async fn root(prover: &Prover, batch: &str, request: &Request) -> Result<Respons
         None => (prover.newest()?.published().signed, Age::Recent),
         Some(batch) => header_by(prover, batch, wait.deadline).await?,
     };
-    let attested = attest(prover, signed, age, wait, None).await?;
-    Ok(Format::named_by(request, header::ACCEPT).reply(&attested, None))
+    let attestation = attest(prover, signed, age, wait, None).await?;
+    let format = Format::named_by(request, header::ACCEPT);
+    let mut response = format.reply(format.of(&attestation).to_vec(), None);
+    if batch == "latest" || !wait.is_settled_by(&attestation) {
+        return Ok(response);
+    }
+    // A page may get the copy that was made for another caller.
+    allow_any_page(&mut response);
+    Ok(reply::with_headers(
+        [(header::CACHE_CONTROL, ROOT_CACHING), (header::VARY, "accept")],
+        response,
+    ))
 }
 
 async fn header_by(
@@ -296,12 +310,43 @@ impl Format {
         Ok(request)
     }
 
-    fn reply(self, value: &(impl Encoded + Serialize), pass: Option<OwnedPass>) -> Response {
-        let (content_type, bytes) = match self {
-            Self::Binary => (reply::BINARY, value.encode()),
-            Self::Json => {
-                (reply::JSON, serde_json::to_vec(value).expect("answers have string keys"))
-            }
+    /// A tag has 32 bytes, and in JSON 64 digits, two quotes and a comma.
+    fn most_tags_in(self, bytes: u64) -> usize {
+        let each = match self {
+            Self::Binary => 32,
+            Self::Json => 67,
+        };
+        usize::try_from(bytes / each).unwrap_or(usize::MAX)
+    }
+
+    fn encode(self, answer: &ProofAnswer) -> Vec<u8> {
+        match self {
+            Self::Binary => answer.encode(),
+            Self::Json => serde_json::to_vec(answer).expect("answers have string keys"),
+        }
+    }
+
+    fn of(self, attestation: &Attestation) -> &[u8] {
+        match self {
+            Self::Binary => attestation.binary(),
+            Self::Json => attestation.json(),
+        }
+    }
+
+    /// The encoding of a [`rootbook_protocol::AttestedAnswer`]. In JSON the two objects become one.
+    fn join(self, answer: &ProofAnswer, attestation: &Attestation) -> Vec<u8> {
+        let first = self.encode(answer);
+        let second = self.of(attestation);
+        match self {
+            Self::Binary => [&first, second].concat(),
+            Self::Json => [&first[..first.len() - 1], b",", &second[1..]].concat(),
+        }
+    }
+
+    fn reply(self, bytes: Vec<u8>, pass: Option<OwnedPass>) -> Response {
+        let content_type = match self {
+            Self::Binary => reply::BINARY,
+            Self::Json => reply::JSON,
         };
         match pass {
             Some(pass) => reply::typed(content_type, pass.holding(bytes)),

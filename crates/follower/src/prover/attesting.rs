@@ -1,12 +1,15 @@
 //! Gathers what vouches for a header: its cosignatures, and the changes of key that lead to it.
 
+mod cache;
+
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
-use rootbook_protocol::{Attested, Cosignature, Header, SignedHeader, Trust};
+use rootbook_protocol::{Attested, SignedHeader};
 use rootbook_rpc::{Refusal, Request, query};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
+pub use self::cache::{Attestation, Attestations};
 use crate::prover::gate::OwnedPass;
 use crate::prover::past::Cosigned;
 use crate::prover::server::{Prover, catching_up};
@@ -22,20 +25,11 @@ pub enum Age {
 }
 
 /// The cosignatures that a caller waits for.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Wanted {
     Cosigners(usize),
     /// Those that this server's own trust file demands.
     ByTrustFile,
-}
-
-impl Wanted {
-    fn is_met(self, trust: &Trust, header: &Header, held: &[Cosignature]) -> bool {
-        match self {
-            Self::Cosigners(count) => held.len() >= count && trust.cosigners(header, held) >= count,
-            Self::ByTrustFile => trust.count_cosigners(header, held).is_ok(),
-        }
-    }
 }
 
 #[derive(Clone, Copy)]
@@ -51,6 +45,13 @@ impl Wait {
         let wait_ms = query(request.uri(), "wait_ms")?.unwrap_or(wait_ms).min(LONGEST_WAIT_MS);
         Ok(Self { wanted, deadline: Instant::now() + Duration::from_millis(wait_ms) })
     }
+
+    /// Whether whoever asks the same later could do with this answer, though more may sign.
+    pub fn is_settled_by(&self, attestation: &Attestation) -> bool {
+        self.wanted != Wanted::Cosigners(0)
+            && attestation.meets(self.wanted)
+            && attestation.meets(Wanted::ByTrustFile)
+    }
 }
 
 /// When the wait runs out, it gives the cosignatures that there are. A `large` request that has to
@@ -61,52 +62,54 @@ pub async fn attest(
     age: Age,
     wait: Wait,
     large: Option<&mut OwnedPass>,
-) -> Result<Attested, Refusal> {
-    let header = &signed.header;
-    let handovers = timeout(prover.batch_wait, prover.handovers.leading_to(header)).await;
+) -> Result<Arc<Attestation>, Refusal> {
+    let handovers = timeout(prover.batch_wait, prover.handovers.leading_to(&signed.header)).await;
     let handovers = handovers.map_err(|_| catching_up())?;
-    let cosignatures = match age {
-        Age::Recent => recent(prover, header, wait, large).await?,
-        Age::Past => Box::pin(past(prover, header, wait)).await?,
-    };
-    Ok(Attested { header: signed, handovers, cosignatures })
+    match age {
+        Age::Recent => recent(prover, &signed, &handovers, wait, large).await,
+        Age::Past => Box::pin(past(prover, signed, handovers, wait)).await,
+    }
 }
 
 async fn recent(
     prover: &Prover,
-    header: &Header,
+    signed: &SignedHeader,
+    handovers: &[SignedHeader],
     wait: Wait,
     large: Option<&mut OwnedPass>,
-) -> Result<Vec<Cosignature>, Refusal> {
-    let is_enough = |held: &[Cosignature]| wait.wanted.is_met(&prover.trust.borrow(), header, held);
-    let store = &prover.cosignature_store;
-    let mut enough = std::pin::pin!(store.wait_for(header, is_enough));
-    let held = match enough.as_mut().now_or_never() {
-        Some(held) => held,
-        None if Instant::now() >= wait.deadline => store.cosignatures(header),
-        None => {
-            // Only now, so that a crowd that awaits slow auditors keeps nobody from older roots.
-            let _waiting = prover.root_waits.enter()?;
-            if let Some(pass) = large {
-                *pass = prover.large_waits.enter_owned()?;
-            }
-            timeout_at(wait.deadline, enough).await.unwrap_or_else(|_| store.cosignatures(header))
-        }
-    };
-    Ok(held)
+) -> Result<Arc<Attestation>, Refusal> {
+    let now = || prover.attestations.now(signed, handovers);
+    let held = now();
+    if held.meets(wait.wanted) || Instant::now() >= wait.deadline {
+        return Ok(held);
+    }
+    // Only now, so that a crowd that awaits slow auditors keeps nobody from older roots.
+    let _waiting = prover.root_waits.enter()?;
+    if let Some(pass) = large {
+        pass.move_to(&prover.large_waits)?;
+    }
+    let enough = prover.attestations.once_met(signed, handovers, wait.wanted);
+    Ok(timeout_at(wait.deadline, enough).await.unwrap_or_else(|_| now()))
 }
 
 /// Late ones reach this server's memory some seconds before they reach the store.
-async fn past(prover: &Prover, header: &Header, wait: Wait) -> Result<Vec<Cosignature>, Refusal> {
+async fn past(
+    prover: &Prover,
+    signed: SignedHeader,
+    handovers: Vec<SignedHeader>,
+    wait: Wait,
+) -> Result<Arc<Attestation>, Refusal> {
     loop {
-        let Cosigned { checked: mut held, doubt } = prover.past.cosignatures(*header).await?;
-        held.extend(prover.cosignature_store.cosignatures(header));
-        held.sort_by_key(|one| (one.auditor, one.signature.0));
-        held.dedup();
-        let is_met = |wanted: Wanted| wanted.is_met(&prover.trust.borrow(), header, &held);
-        if is_met(wait.wanted) || Instant::now() >= wait.deadline {
+        let Cosigned { checked: mut cosignatures, doubt } =
+            prover.past.cosignatures(signed.header).await?;
+        cosignatures.extend(prover.cosignature_store.cosignatures(&signed.header));
+        cosignatures.sort_by_key(|one| (one.auditor, one.signature.0));
+        cosignatures.dedup();
+        let attested = Attested { header: signed, handovers: handovers.clone(), cosignatures };
+        let held = Arc::new(Attestation::new(attested, prover.trust.borrow().clone()));
+        if held.meets(wait.wanted) || Instant::now() >= wait.deadline {
             // Too few would tell the user that the auditors never signed.
-            let is_short = !is_met(wait.wanted) || !is_met(Wanted::ByTrustFile);
+            let is_short = !held.meets(wait.wanted) || !held.meets(Wanted::ByTrustFile);
             return doubt.filter(|_| is_short).map_or(Ok(held), Err);
         }
         let _waiting = prover.root_waits.enter()?;

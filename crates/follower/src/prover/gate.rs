@@ -24,18 +24,27 @@ pub struct Gate {
     /// the lock.
     counted: Mutex<BTreeMap<User, usize>>,
     limit: usize,
+    /// How many parts one place has.
+    parts: usize,
     what: &'static str,
 }
 
 /// A place inside, until it is dropped.
 pub struct Pass<G: Deref<Target = Gate>> {
     gate: G,
+    parts: usize,
     counted_for: Option<User>,
 }
 
 pub type OwnedPass = Pass<Arc<Gate>>;
 
 impl OwnedPass {
+    /// Gives up its place for one as large in another gate.
+    pub fn move_to(&mut self, gate: &Arc<Gate>) -> Result<(), Refusal> {
+        *self = gate.enter_with(self.parts)?;
+        Ok(())
+    }
+
     /// The place is given back when the last byte has left, so unread answers count as under way.
     pub fn holding(self, bytes: Vec<u8>) -> Bytes {
         Bytes::from_owner(Counted { bytes, _pass: self })
@@ -55,33 +64,49 @@ impl AsRef<[u8]> for Counted {
 
 impl Gate {
     pub fn new(limit: usize, what: &'static str) -> Self {
-        Self { inside: AtomicUsize::new(0), counted: Mutex::default(), limit, what }
+        Self { inside: AtomicUsize::new(0), counted: Mutex::default(), limit, parts: 1, what }
+    }
+
+    /// Lets callers [take less](Self::enter_with) than a whole place.
+    pub fn with_places_of(self, parts: usize) -> Self {
+        Self { parts, ..self }
     }
 
     pub fn enter(&self) -> Result<Pass<&Self>, Refusal> {
-        self.count_in().map(|counted_for| Pass { gate: self, counted_for })
+        let parts = self.parts;
+        self.count_in(parts).map(|counted_for| Pass { gate: self, parts, counted_for })
     }
 
     pub fn enter_owned(self: &Arc<Self>) -> Result<OwnedPass, Refusal> {
-        self.count_in().map(|counted_for| Pass { gate: self.clone(), counted_for })
+        self.enter_with(self.parts)
     }
 
-    fn count_in(&self) -> Result<Option<User>, Refusal> {
-        let Self { inside, counted, limit, what } = self;
-        let enter_below = |most| {
-            inside.try_update(Relaxed, Relaxed, |now| (now < most).then_some(now + 1)).is_ok()
+    /// Takes so many `parts` of one place.
+    pub fn enter_with(self: &Arc<Self>, parts: usize) -> Result<OwnedPass, Refusal> {
+        let parts = parts.clamp(1, self.parts);
+        self.count_in(parts).map(|counted_for| Pass { gate: self.clone(), parts, counted_for })
+    }
+
+    fn count_in(&self, parts: usize) -> Result<Option<User>, Refusal> {
+        let Self { inside, counted, limit, what, .. } = self;
+        let room = limit.saturating_mul(self.parts);
+        let enter_within = |most| {
+            inside
+                .try_update(Relaxed, Relaxed, |now| Some(now + parts).filter(|&then| then <= most))
+                .is_ok()
         };
-        if enter_below(limit / 2) {
+        if enter_within(room / 2) {
             return Ok(None);
         }
-        let (user, mut counted) = (User::current(), counted.lock());
-        let is_light = counted.get(&user).map_or(0, |held| *held) < limit.div_ceil(LIGHT);
-        if !enter_below(limit.saturating_add(if is_light { limit.div_ceil(4) } else { 0 })) {
+        let user = User::current();
+        let mut counted = counted.lock();
+        let is_light = counted.get(&user).map_or(0, |held| *held) < room.div_ceil(LIGHT);
+        if !enter_within(room.saturating_add(if is_light { room.div_ceil(4) } else { 0 })) {
             drop(counted);
             let full = format!("the server is at its limit of {limit} {what}");
             return Err(Refusal::unavailable(full));
         }
-        *counted.entry(user).or_default() += 1;
+        *counted.entry(user).or_default() += parts;
         Ok(Some(user))
     }
 }
@@ -89,13 +114,13 @@ impl Gate {
 impl<G: Deref<Target = Gate>> Drop for Pass<G> {
     fn drop(&mut self) {
         let Some(user) = self.counted_for else {
-            self.gate.inside.fetch_sub(1, Relaxed);
+            self.gate.inside.fetch_sub(self.parts, Relaxed);
             return;
         };
         let mut counted = self.gate.counted.lock();
-        self.gate.inside.fetch_sub(1, Relaxed);
-        if let Some(held @ 2..) = counted.remove(&user) {
-            counted.insert(user, held - 1);
+        self.gate.inside.fetch_sub(self.parts, Relaxed);
+        if let Some(held) = counted.remove(&user).filter(|&held| held > self.parts) {
+            counted.insert(user, held - self.parts);
         }
     }
 }

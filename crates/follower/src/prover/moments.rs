@@ -22,7 +22,9 @@ pub async fn answer(
         Place::UpTo(next) => {
             let is_recent = prover.reader.pin(next.header.batch).is_ok();
             let age = if is_recent { Age::Recent } else { Age::Past };
-            Moment::Settled { next: Box::new(attest(prover, *next, age, wait, None).await?) }
+            Moment::Settled {
+                next: Box::new(attest(prover, *next, age, wait, None).await?.attested.clone()),
+            }
         }
         Place::Nowhere(moment) => moment,
     };

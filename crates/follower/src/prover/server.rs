@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use rootbook_feed::{CosignatureStore, FeedClient, LiveTrust};
 use rootbook_io::{Host, Lane, Turns, reached};
-use rootbook_protocol::{BatchNumber, SignedHeader, SigningKey, SliceRange, Tag};
+use rootbook_protocol::{BatchNumber, ProofRequest, SignedHeader, SigningKey, SliceRange, Tag};
 use rootbook_replica::{Follower, Phase, PinError, Pinned, Progress, ProveError, Reader};
 use rootbook_rpc::{NodeStatus, Refusal, Role, State, StatusCode, Transport};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::prover::Settings;
+use crate::prover::attesting::Attestations;
 use crate::prover::changes::Lister;
 use crate::prover::freshness::{ALLOWED_LAG, Freshness, FreshnessChecker};
 use crate::prover::gate::Gate;
@@ -37,6 +38,7 @@ const DAMAGED: &str = "the proof server is repairing damaged slices";
 pub struct Prover {
     pub reader: Reader,
     pub cosignature_store: CosignatureStore,
+    pub attestations: Attestations,
     pub handovers: Handovers,
     pub freshness_checker: FreshnessChecker,
     pub holders: Holders,
@@ -74,8 +76,15 @@ impl Prover {
         past: Arc<Past>,
         settings: &Settings,
     ) -> Self {
+        let large = |what| {
+            Arc::new(
+                Gate::new(settings.large_requests_at_once, what)
+                    .with_places_of(ProofRequest::MAX_TAGS),
+            )
+        };
         Self {
             reader: follower.reader(),
+            attestations: Attestations::new(cosignature_store.clone(), trust.clone()),
             cosignature_store,
             handovers: Handovers::default(),
             freshness_checker: FreshnessChecker::default(),
@@ -92,17 +101,9 @@ impl Prover {
             slices: settings.replica.slices,
             long_proofs: Turns::new(host.workers.clone(), Lane::Disk, LONG_PROOFS_AT_ONCE),
             requests: Gate::new(settings.requests_at_once, "requests"),
-            large_requests: Gate::new(settings.large_requests_at_once, "large requests").into(),
-            large_waits: Gate::new(
-                settings.large_requests_at_once,
-                "large checks that await auditors",
-            )
-            .into(),
-            large_past_requests: Gate::new(
-                settings.large_requests_at_once,
-                "large requests about past batches",
-            )
-            .into(),
+            large_requests: large("large requests"),
+            large_waits: large("large checks that await auditors"),
+            large_past_requests: large("large requests about past batches"),
             root_waits: Gate::new(settings.root_waits_at_once, "waits for roots"),
             batch_wait: Duration::from_millis(settings.batch_wait_ms),
             meters: Meters::new(&host.metrics),

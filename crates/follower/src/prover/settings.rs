@@ -17,7 +17,8 @@ pub struct Settings {
     /// Requests for proofs under way, of any size. More get 503, but for up to a quarter more from
     /// users who have few. That goes for each of these limits.
     pub requests_at_once: usize,
-    /// Of those, requests with bodies over 2 KiB, counted until their answers have been read.
+    /// Of those, requests with bodies over 2 KiB, counted until their answers have been read. One
+    /// as long as 1,000 tags takes a whole place, and a shorter one its share.
     /// As many more may be waiting for cosignatures, and as many for the store.
     pub large_requests_at_once: usize,
     /// Checks and requests for roots that are waiting for a batch or for cosignatures. More get 503.
@@ -86,7 +87,7 @@ pub struct RoundSettings {
     /// The most of all the roster's proof servers together, shared equally. It keeps any number of
     /// them, however flooded, from taking the processors that roots need.
     pub cluster_per_s: NonZero<u32>,
-    /// The most of this server once it answers 2,000 requests a second. Fewer rounds leave it
+    /// The most of this server once it answers 500 requests a second. Fewer rounds leave it
     /// more time for proofs.
     pub busy_per_s: NonZero<u32>,
     /// How long a round waits for a majority, and for this server to come within 2 batches of it.
@@ -97,7 +98,7 @@ impl Default for RoundSettings {
     fn default() -> Self {
         let per_s = const { NonZero::new(10_000).unwrap() };
         let cluster_per_s = const { NonZero::new(10_000).unwrap() };
-        let busy_per_s = const { NonZero::new(1_000).unwrap() };
+        let busy_per_s = const { NonZero::new(250).unwrap() };
         Self { per_s, cluster_per_s, busy_per_s, timeout_ms: 500 }
     }
 }
@@ -106,7 +107,7 @@ impl RoundSettings {
     /// From a round that answers `requests` to the next, on one of `servers`.
     pub(crate) fn period(&self, servers: usize, requests: u32) -> Duration {
         /// Requests that come faster than this make each period longer than the last.
-        const A_REQUEST: Duration = Duration::from_micros(500);
+        const A_REQUEST: Duration = Duration::from_millis(2);
         let busy = A_REQUEST * requests.saturating_sub(1);
         let busy = busy.min(Duration::from_secs(1) / self.busy_per_s.get());
         let own = busy.max(Duration::from_secs(1) / self.per_s.get());

@@ -83,3 +83,47 @@ fn one_stale_server_fails_no_check() {
         assert_eq!(Vec::from_iter(found), balances);
     }
 }
+
+/// A pool grows with no change to the roster. Only the one at the roster's address is a witness.
+#[test]
+fn copies_of_one_proof_servers_folder_run_side_by_side_and_each_knows_if_it_is_fresh() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 1 --relays 2 --auditors 1");
+    let ports = ["copy-1", "copy-2"].map(|name| {
+        let mut copy = Command::new("cp");
+        copy.arg("-a").arg(shell.path("c/prover-1")).arg(shell.path(&format!("c/{name}")));
+        assert!(copy.status().unwrap().success());
+        let port = own_ports();
+        let own = format!("listen = '127.0.0.1:{}'\npublic.listen = '127.0.0.1:{port}'", port + 1);
+        shell.configure(name, &own);
+        port
+    });
+    // The second starts with no entries, and hears only from a relay.
+    std::fs::remove_dir_all(shell.path("c/copy-2/data")).unwrap();
+    shell.write("c/copy-2/addresses.toml", format!("ledger-1 = '127.0.0.1:{}'", ports[1] + 2));
+    let start = |name| shell.start(&format!("node c/{name}"));
+    let _nodes = ["relay-1", "relay-2", "auditor-1", "copy-1", "copy-2"].map(start);
+    let original = start("prover-1");
+    shell.write("key", shell.run("key -c c 1002").succeeds());
+    let assert_copies_prove = |id: u64| {
+        shell.submit(BatchId(id), "1002,BTC,1").succeeds();
+        for (port, is_stale) in ports.into_iter().zip([false, true]) {
+            let user =
+                format!("--url http://127.0.0.1:{port} --trust c/trust.json --proof-key key");
+            eventually("a copy proves the batch", || {
+                let said = shell.run(&format!("prove 1002 BTC {user}")).stdout;
+                let receipt = serde_json::from_str(&said).unwrap_or(serde_json::Value::Null);
+                assert!(!is_stale || receipt["stale"] != false, "{receipt}");
+                receipt["balance"] == (2 + id).to_string().as_str() && receipt["stale"] == is_stale
+            });
+        }
+    };
+
+    let ledger = start("ledger-1");
+    assert_copies_prove(1);
+    shell.wait_for_node("prover-1", "ready", Some(BatchNumber(1)));
+    drop(ledger);
+    let _ledger = start("ledger-1");
+    assert_copies_prove(2);
+    drop(original);
+    assert_copies_prove(3);
+}

@@ -78,7 +78,7 @@ async fn slow_echo(exposure: Exposure) -> String {
     address
 }
 
-fn site_credentials() -> Credentials {
+pub fn site_credentials() -> Credentials {
     authority().issue("site", &["127.0.0.1".into()], &key_of("site")).unwrap()
 }
 

@@ -88,13 +88,13 @@ async fn large_checks_that_await_auditors_have_a_limit_and_keep_no_large_request
     ledger.cosign(0).await;
     let Running { server, .. } =
         Running::start(&ledger, Settings { large_requests_at_once: 1, ..patient() }).await;
-    let older = request(Some(BatchNumber(0)), 0..100);
+    let older = request(Some(BatchNumber(0)), 0..1000);
     let cosigned = server.fetch_attested(&older, 1, PATIENCE).await.unwrap();
 
-    let newest = request(None, 0..100);
+    let newest = request(None, 0..1000);
     let (awaited, ()) = tokio::join!(server.fetch_attested(&newest, 1, PATIENCE), async {
         sleep(Duration::from_secs(2)).await;
-        check(&ledger, &server.fetch(&newest).await.unwrap(), 0..100);
+        check(&ledger, &server.fetch(&newest).await.unwrap(), 0..1000);
         assert_eq!(server.fetch_attested(&older, 1, PATIENCE).await.unwrap(), cosigned);
         let one_more = server.fetch_attested(&newest, 1, PATIENCE).await;
         assert!(matches!(one_more, Err(FetchError::Unavailable(_))));

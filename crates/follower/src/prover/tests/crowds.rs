@@ -50,5 +50,5 @@ async fn a_flipped_bit_spoils_a_list_only_if_it_spoils_one_of_its_tags_alone() {
 #[test]
 fn rounds_slow_down_only_for_a_busy_server() {
     let period_us = |requests| RoundSettings::default().period(1, requests).as_micros();
-    assert_eq!([1, 2, 3, u32::MAX].map(period_us), [100, 500, 1_000, 1_000]);
+    assert_eq!([1, 2, 3, u32::MAX].map(period_us), [100, 2_000, 4_000, 4_000]);
 }

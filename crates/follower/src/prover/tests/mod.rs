@@ -1,5 +1,6 @@
 //! A whole proof server, following a mock ledger, asked over its public port.
 
+mod caching;
 mod changes;
 mod checks;
 mod crowds;

@@ -59,3 +59,20 @@ async fn a_user_who_stops_reading_blocks_nobody_and_is_dropped() {
     timeout(PATIENCE, sending).await.unwrap().unwrap();
     check(&ledger, &eventually(async || server.fetch(&large).await.ok()).await, 0..1000);
 }
+
+/// Every request of over 30 assets once took as much room as one of a thousand.
+#[tokio::test]
+async fn large_requests_are_limited_by_their_size() {
+    let mut ledger = Ledger::start().await;
+    let Running { server, .. } =
+        Running::start(&ledger, Settings { large_requests_at_once: 2, ..patient() }).await;
+    let request = request(Some(BatchNumber(1)), 0..100);
+    let mut flood: FuturesUnordered<_> = (0..25).map(|_| server.fetch(&request)).collect();
+    for _ in 0..5 {
+        assert!(matches!(flood.next().await.unwrap(), Err(FetchError::Unavailable(_))));
+    }
+    ledger.publish(1).await;
+    while let Some(answer) = flood.next().await {
+        check(&ledger, &answer.unwrap(), 0..100);
+    }
+}

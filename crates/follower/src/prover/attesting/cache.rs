@@ -1,0 +1,141 @@
+//! What vouches for each of the latest roots, counted and encoded once for all who ask.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock, Weak};
+
+use parking_lot::Mutex;
+use rootbook_feed::{CosignatureStore, LiveTrust};
+use rootbook_protocol::{Attested, BatchNumber, Encoded, SignedHeader, Trust};
+use tokio::sync::{OnceCell, watch};
+
+use super::Wanted;
+
+/// More than the provable roots, so that none of those displaces another.
+const SLOTS: u64 = 128;
+
+pub struct Attestation {
+    pub attested: Attested,
+    trust: Arc<Trust>,
+    cosigners: usize,
+    meets_trust_file: bool,
+    binary: OnceLock<Vec<u8>>,
+    json: OnceLock<Vec<u8>>,
+}
+
+impl Attestation {
+    pub fn new(attested: Attested, trust: Arc<Trust>) -> Self {
+        let Attested { header: SignedHeader { header, .. }, cosignatures, .. } = &attested;
+        let cosigners = trust.cosigners(header, cosignatures);
+        let meets_trust_file = trust.count_cosigners(header, cosignatures).is_ok();
+        Self {
+            attested,
+            trust,
+            cosigners,
+            meets_trust_file,
+            binary: OnceLock::new(),
+            json: OnceLock::new(),
+        }
+    }
+
+    pub fn meets(&self, wanted: Wanted) -> bool {
+        match wanted {
+            Wanted::Cosigners(count) => self.cosigners >= count,
+            Wanted::ByTrustFile => self.meets_trust_file,
+        }
+    }
+
+    pub fn binary(&self) -> &[u8] {
+        self.binary.get_or_init(|| self.attested.encode())
+    }
+
+    pub fn json(&self) -> &[u8] {
+        self.json.get_or_init(|| serde_json::to_vec(&self.attested).expect("it has string keys"))
+    }
+}
+
+pub struct Attestations {
+    store: CosignatureStore,
+    trust: LiveTrust,
+    arrivals: watch::Receiver<u64>,
+    slots: Vec<Mutex<Option<Slot>>>,
+    /// Those who wait for the same thing share a cell. One of them watches, and fills it.
+    waits: Mutex<BTreeMap<Awaited, Weak<OnceCell<()>>>>,
+}
+
+type Awaited = (BatchNumber, Wanted);
+
+struct Slot {
+    attestation: Arc<Attestation>,
+    /// How many cosignatures had arrived, for any batch, when it was last found complete.
+    arrivals: u64,
+}
+
+impl Attestations {
+    pub fn new(store: CosignatureStore, trust: LiveTrust) -> Self {
+        let slots = (0..SLOTS).map(|_| Mutex::default()).collect();
+        Self { arrivals: store.changes(), store, trust, slots, waits: Mutex::default() }
+    }
+
+    /// Nothing has to clear the cache: each use holds it against all that it was made from.
+    pub fn now(&self, signed: &SignedHeader, handovers: &[SignedHeader]) -> Arc<Attestation> {
+        let trust = self.trust.borrow().clone();
+        let arrivals = *self.arrivals.borrow();
+        let mut slot = self.slots[(signed.header.batch % SLOTS) as usize].lock();
+        let known = slot.take().filter(|Slot { attestation, .. }| {
+            Arc::ptr_eq(&attestation.trust, &trust)
+                && attestation.attested.header == *signed
+                && attestation.attested.handovers == handovers
+        });
+        let attestation = match known {
+            Some(known) if known.arrivals >= arrivals => known.attestation,
+            known => {
+                let cosignatures = self.store.cosignatures(&signed.header);
+                let same = known.filter(|it| it.attestation.attested.cosignatures == cosignatures);
+                same.map(|it| it.attestation).unwrap_or_else(|| {
+                    let attested =
+                        Attested { header: *signed, handovers: handovers.to_vec(), cosignatures };
+                    Arc::new(Attestation::new(attested, trust))
+                })
+            }
+        };
+        slot.insert(Slot { attestation, arrivals }).attestation.clone()
+    }
+
+    /// Waits, with no time-out of its own. Of all who want the same, an arrival wakes only one.
+    pub async fn once_met(
+        &self,
+        signed: &SignedHeader,
+        handovers: &[SignedHeader],
+        wanted: Wanted,
+    ) -> Arc<Attestation> {
+        let watch = async || {
+            let mut arrivals = self.arrivals.clone();
+            let mut trust = self.trust.clone();
+            while !self.now(signed, handovers).meets(wanted) {
+                tokio::select! {
+                    biased;
+                    Ok(()) = trust.changed() => {}
+                    arrived = arrivals.changed() => arrived.expect("the store holds the sender"),
+                }
+            }
+        };
+        loop {
+            self.cell_for((signed.header.batch, wanted)).get_or_init(watch).await;
+            let attestation = self.now(signed, handovers);
+            if attestation.meets(wanted) {
+                return attestation;
+            }
+        }
+    }
+
+    fn cell_for(&self, awaited: Awaited) -> Arc<OnceCell<()>> {
+        let mut waits = self.waits.lock();
+        let shared = waits.get(&awaited).and_then(Weak::upgrade);
+        shared.filter(|cell| !cell.initialized()).unwrap_or_else(|| {
+            let cell = Arc::default();
+            waits.retain(|_, cell| cell.strong_count() > 0);
+            waits.insert(awaited, Arc::downgrade(&cell));
+            cell
+        })
+    }
+}
