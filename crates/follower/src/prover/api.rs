@@ -16,7 +16,7 @@ use crate::prover::freshness::{ALLOWED_LAG, Freshness};
 use crate::prover::gate::OwnedPass;
 use crate::prover::routing::{self, Leeway};
 use crate::prover::server::{Prover, catching_up};
-use crate::prover::{moments, page};
+use crate::prover::{changes, moments, page};
 
 /// Room for the most tags as indented JSON.
 const BODY_LIMIT_BYTES: usize = 128 * 1024;
@@ -32,7 +32,7 @@ pub async fn handle(prover: &Prover, request: Request) -> Result<Response, Refus
     let answer = match (request.method(), request.uri().path()) {
         (&Method::POST, "/v1/checks") => checks(prover, request).await,
         (&Method::POST, "/v1/proofs") => proofs(prover, request).await,
-        (&Method::POST, "/v1/changes") => Box::pin(prover.lister.answer(prover, request)).await,
+        (&Method::POST, "/v1/changes") => Box::pin(changes::answer(prover, request)).await,
         (&Method::GET, "/") => Ok(page::response(&request)),
         (&Method::GET, path) if path.starts_with("/%23") => Ok(page::for_escaped_link(path)),
         (&Method::GET, "/v1/pins") => Box::pin(holds(prover)).await,

@@ -3,33 +3,22 @@
 //! It is by tags, so this server vouches for it without learning whose they are.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
-use rootbook_feed::calls;
 use rootbook_io::Retry;
 use rootbook_protocol::{Amount, BatchNumber, Change, ChangeList, Header, ListSignature, Mandate};
 use rootbook_protocol::{Moment, Period, SigningKey, Strict, Tag};
-use rootbook_rpc::{Refusal, Request, Response, Role, Transport, read_body, reply};
+use rootbook_rpc::{Refusal, Request, Response, read_body, reply};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
-use crate::prover::gate::Gate;
 use crate::prover::moments;
 use crate::prover::past::{Listed, Place};
 use crate::prover::server::Prover;
 
 const BODY_LIMIT_BYTES: usize = 128 * 1024;
-/// Each may hold 10 MB.
-const LISTS_AT_ONCE: usize = 32;
 /// A batch is stored within a second, unless its ledger node has just failed.
 const STORING_PATIENCE: Duration = Duration::from_secs(5);
 const STORING_PAUSE: Duration = Duration::from_millis(200);
-/// The ledger's key may change, so a mandate is asked for again after this.
-const MANDATE_LIFE: Duration = Duration::from_secs(60);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -76,59 +65,24 @@ impl Answer {
     }
 }
 
-pub struct Lister {
-    key: SigningKey,
-    transport: Transport,
-    under_way: Arc<Gate>,
-    mandate: Mutex<Option<(Instant, Mandate)>>,
-}
-
-impl Lister {
-    pub fn new(key: SigningKey, transport: Transport) -> Self {
-        let under_way = Gate::new(LISTS_AT_ONCE, "lists of changes").into();
-        Self { key, transport, under_way, mandate: Mutex::default() }
+pub async fn answer(prover: &Prover, request: Request) -> Result<Response, Refusal> {
+    prover.require_caught_up()?;
+    let pass = prover.lister.under_way.enter_owned()?;
+    let body = read_body(request, BODY_LIMIT_BYTES).await?;
+    let Strict::<Asked>(asked) = serde_json::from_slice(&body).map_err(Refusal::bad_request)?;
+    if asked.tags.is_empty() || BTreeSet::from_iter(&asked.tags).len() < asked.tags.len() {
+        return Err(Refusal::bad_request("give one or more tags, each once"));
     }
-
-    pub async fn answer(&self, prover: &Prover, request: Request) -> Result<Response, Refusal> {
-        prover.require_caught_up()?;
-        let pass = self.under_way.enter_owned()?;
-        let body = read_body(request, BODY_LIMIT_BYTES).await?;
-        let Strict::<Asked>(asked) = serde_json::from_slice(&body).map_err(Refusal::bad_request)?;
-        if asked.tags.is_empty() || BTreeSet::from_iter(&asked.tags).len() < asked.tags.len() {
-            return Err(Refusal::bad_request("give one or more tags, each once"));
-        }
-        let period = period_of(prover, &asked).await?;
-        let mandate = self.mandate(period.closing.batch).await?;
-        let listed = prover.past.changes(period, &asked.tags).await?;
-        let key = self.key.clone();
-        // A long list takes too long to hash and write for a thread that answers recent proofs.
-        let json = prover.past.in_turn(move |_| async move {
-            let answer = Answer::signed(&period, &asked.tags, listed, &key, mandate)?;
-            Ok(serde_json::to_vec(&answer).expect("answers have string keys"))
-        });
-        Ok(reply::typed(reply::JSON, pass.holding(json.await?)))
-    }
-
-    async fn mandate(&self, closing: BatchNumber) -> Result<Mandate, Refusal> {
-        let covers = |mandate: &Mandate| mandate.last_batch >= closing;
-        let held = *self.mandate.lock();
-        if let Some((_, mandate)) =
-            held.filter(|(at, it)| at.elapsed() < MANDATE_LIFE && covers(it))
-        {
-            return Ok(mandate);
-        }
-        let ledger_nodes = self.transport.peers(Role::Ledger);
-        let mut answers = FuturesUnordered::from_iter(ledger_nodes.iter().map(calls::mandate));
-        while let Some(answer) = answers.next().await {
-            if let Some(mandate) = answer.ok().filter(covers) {
-                *self.mandate.lock() = Some((Instant::now(), mandate));
-                return Ok(mandate);
-            }
-        }
-        Err(Refusal::unavailable(
-            "no ledger node answers, and a list is signed only by their leave",
-        ))
-    }
+    let period = period_of(prover, &asked).await?;
+    let mandate = prover.lister.mandate(period.closing.batch).await?;
+    let listed = prover.past.changes(period, &asked.tags).await?;
+    let key = prover.lister.key.clone();
+    // A long list takes too long to hash and write for a thread that answers recent proofs.
+    let json = prover.past.in_turn(move |_| async move {
+        let answer = Answer::signed(&period, &asked.tags, listed, &key, mandate)?;
+        Ok(serde_json::to_vec(&answer).expect("answers have string keys"))
+    });
+    Ok(reply::typed(reply::JSON, pass.holding(json.await?)))
 }
 
 /// With no end named, it ends at the newest batch, or failing that at the last that is stored.

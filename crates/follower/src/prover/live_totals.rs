@@ -1,15 +1,14 @@
-//! `GET /v1/totals` on the members' port: this server's sums at its latest batches, for the exchange.
+//! This server's sums at its latest batches, for the exchange.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use rootbook_io::Host;
+use rootbook_protocol::BatchNumber;
 use rootbook_replica::BatchTotals;
-use rootbook_rpc::{Refusal, Request, Response, query, reply};
 use tokio::sync::{broadcast, watch};
 use tokio::time::timeout;
 
-use crate::prover::server::Prover;
 use crate::recent_totals::{RecentTotals, Sums};
 
 /// Short, so that a caller soon turns from a server that is cut off.
@@ -25,18 +24,10 @@ impl LiveTotals {
         }
     }
 
-    /// Those from `?from=N` on, or else the newest. It waits a moment for there to be any.
-    pub async fn answer(&self, prover: &Prover, request: Request) -> Result<Response, Refusal> {
-        prover.require_caught_up()?;
-        let first = query(request.uri(), "from")?;
+    /// Those from `first` on, or else the newest. It waits a moment for there to be any.
+    pub async fn since(&self, first: Option<BatchNumber>) -> Vec<Arc<Sums>> {
         let mut recent = self.0.subscribe();
         let _ = timeout(LONGEST_WAIT, recent.wait_for(|it| !it.since(first).is_empty())).await;
-        let found = self.0.borrow().since(first);
-        let rows = found.iter().map(|sums| sums.totals.len()).sum();
-        let write = move || serde_json::to_vec(&Vec::from_iter(found.iter().map(Arc::as_ref)));
-        Ok(reply::typed(
-            reply::JSON,
-            prover.work(rows, write).await.expect("sums have string keys"),
-        ))
+        self.0.borrow().since(first)
     }
 }

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use rootbook_rpc::{Refusal, Request, Response, Route, Transport, parse, reply};
+use rootbook_protocol::BatchNumber;
+use rootbook_rpc::{Refusal, Request, Response, Route, Transport, parse, query, reply};
 
 use crate::prover::routing::serve_shares;
 use crate::prover::server::Prover;
@@ -16,7 +17,7 @@ pub async fn handle(
     match Route::find(request.method(), uri.path())? {
         (Route::Status, _) => Ok(reply::json(&prover.status(transport.name()).await)),
         (Route::Shares, _) => serve_shares(prover, request),
-        (Route::Totals, _) => prover.totals.answer(&prover, request).await,
+        (Route::Totals, _) => totals(&prover, query(&uri, "from")?).await,
         (Route::Pins, _) => Ok(reply::json(&prover.past.snapshots().await?)),
         (Route::Pin, [batch, ..]) => {
             Ok(reply::bytes(prover.past.front(parse(batch, "the batch")?).await?))
@@ -27,4 +28,12 @@ pub async fn handle(
         }
         _ => Err(Refusal::no_route()),
     }
+}
+
+async fn totals(prover: &Prover, first: Option<BatchNumber>) -> Result<Response, Refusal> {
+    prover.require_caught_up()?;
+    let found = prover.totals.since(first).await;
+    let rows = found.iter().map(|sums| sums.totals.len()).sum();
+    let write = move || serde_json::to_vec(&Vec::from_iter(found.iter().map(Arc::as_ref)));
+    Ok(reply::typed(reply::JSON, prover.work(rows, write).await.expect("sums have string keys")))
 }

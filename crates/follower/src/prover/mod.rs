@@ -21,6 +21,7 @@ mod changes;
 mod freshness;
 mod gate;
 mod handovers;
+mod lister;
 mod live_totals;
 mod members;
 mod meters;

@@ -14,10 +14,10 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::prover::Settings;
 use crate::prover::attesting::Attestations;
-use crate::prover::changes::Lister;
 use crate::prover::freshness::{ALLOWED_LAG, Freshness, FreshnessChecker};
 use crate::prover::gate::Gate;
 use crate::prover::handovers::Handovers;
+use crate::prover::lister::Lister;
 use crate::prover::live_totals::LiveTotals;
 use crate::prover::meters::Meters;
 use crate::prover::past::Past;

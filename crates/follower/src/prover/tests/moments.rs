@@ -1,6 +1,6 @@
 //! The batch that was in force at a time.
 
-use rootbook_archive::Command;
+use rootbook_archive::{Command, Life, Run};
 use rootbook_objects::{Faults, Reach};
 
 use super::*;
@@ -51,6 +51,25 @@ async fn below_the_floor_only_a_held_batchs_time_is_settled() {
     for next in [6, 22] {
         assert_eq!(next_header(&server, time_ms(next)).await.batch, next);
     }
+}
+
+#[tokio::test]
+async fn a_time_in_a_gap_is_called_that_and_no_list_reaches_over_it() {
+    let mut ledger = Ledger::start().await;
+    ledger.publish(130).await;
+    let store = ledger.history.unfounded(slicing());
+    store.derive_snapshot(Run::FROM_GENESIS, Life::Lasting, &ledger.headers[20]).await.unwrap();
+    ledger.command(Command::NewRun { last: BatchNumber(8), base: BatchNumber(20) }).await;
+    let Running { server, raw, .. } = Running::start(&ledger, patient()).await;
+    let next_kept = ledger.headers[20].into();
+    for lost in [time_ms(8) + 1, time_ms(20)] {
+        assert_eq!(moment(&server, lost).await, Moment::InGap { next_kept });
+    }
+    for next in [8, 22] {
+        assert_eq!(next_header(&server, time_ms(next)).await.batch, next);
+    }
+    let across = raw.post_json("/v1/changes", &json!({ "tags": [tag(1)], "from_batch": 4 }));
+    assert_eq!(across.timeout(PATIENCE).bytes(0).await.unwrap_err().status().unwrap(), 410);
 }
 
 #[tokio::test]

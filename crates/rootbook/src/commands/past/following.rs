@@ -11,9 +11,9 @@ use serde_json::json;
 use tokio::time::timeout;
 use tracing::Level;
 
-use super::totals::fields;
+use super::owed::{fields, line_of};
 use crate::input::{name_of, read_text};
-use crate::output::{Output, note, note_at, time};
+use crate::output::{Output, note, note_at};
 
 /// After this it says, once, that nothing comes.
 const QUIET: Duration = Duration::from_secs(10);
@@ -69,13 +69,6 @@ fn is_news(alert: &Alert, standing: &[Alert]) -> bool {
         Alert::Jump { .. } => None,
     };
     over(alert).is_none_or(|asset| standing.iter().all(|old| over(old) != Some(asset)))
-}
-
-fn line_of(Header { batch, id, time_ms, .. }: &Header, totals: &[Owed]) -> String {
-    let owed =
-        Vec::from_iter(totals.iter().map(|Owed { asset, total }| format!("{asset} {total}")));
-    let owed = if owed.is_empty() { "nothing".into() } else { owed.join(", ") };
-    format!("batch {batch} (id {id}), closed {}: {owed}", time(*time_ms))
 }
 
 /// Reserves move too, so a file is read again for each batch.

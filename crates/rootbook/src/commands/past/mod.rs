@@ -3,6 +3,7 @@
 mod calendar;
 mod following;
 mod moment;
+mod owed;
 mod pins;
 mod rebuild;
 mod receipt;

@@ -10,11 +10,12 @@ use rootbook_admin::{Cluster, LiveTotals, OpenAuditor, SavedTotals};
 use rootbook_history::{Entry, PastError, Rebuild, Sink};
 use rootbook_protocol::{AssetList, Endorsement, Header, Liabilities, OpenedSlice, Opening, Owed};
 use rootbook_protocol::{Secret, Strict, TotalsError, TotalsStatement, Trust};
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::following::follow;
+use super::owed::{fields, in_words};
 use super::rebuild::each_slice;
-use super::{AskerFlags, BatchFlags, Identity, describe};
+use super::{AskerFlags, BatchFlags, Identity};
 use crate::commands::earlier_trust::mention_earlier_trust;
 use crate::input::{name_of, read_text};
 use crate::listing::OutFile;
@@ -259,17 +260,4 @@ pub fn verify_statement(text: &str, name: &str, trust: &Trust, output: Output) -
     let mut fields = fields(&header, &totals);
     (fields["cosigners"], fields["endorsers"]) = (json!(cosigners), json!(endorsers));
     output.print(fields, text)
-}
-
-pub(super) fn fields(header: &Header, totals: &[Owed]) -> Value {
-    let Header { batch, id, time_ms, post_root, .. } = header;
-    json!({ "batch": batch, "id": id, "time_ms": time_ms, "root": post_root, "totals": totals })
-}
-
-fn in_words(heading: &str, header: &Header, totals: &[Owed]) -> String {
-    let width = totals.iter().map(|owed| owed.asset.as_bytes().len()).max().unwrap_or(0);
-    let row = |Owed { asset, total }: &Owed| format!("    {:width$}  {total}\n", asset.to_string());
-    let rows: String = totals.iter().map(row).collect();
-    let rows = if rows.is_empty() { "    nothing\n" } else { &rows };
-    format!("{heading}\n{rows}{}", describe(header))
 }
