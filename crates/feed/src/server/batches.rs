@@ -14,6 +14,7 @@ use rootbook_rpc::{Refusal, StatusCode, newest};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use super::precedence::Precedence;
 use crate::archive::{Held, Unfetched, Unstored, Wanted};
 use crate::{Archive, FeedClient, FeedError, ReadError, Sources};
 
@@ -47,6 +48,7 @@ pub(super) enum Lack {
 
 pub(super) struct BatchSource {
     pub(super) archive: Archive,
+    pub(super) precedence: Precedence,
     upstream: Option<FeedClient>,
     fetches: Mutex<Fetches>,
     contradiction: watch::Sender<Option<Evidence>>,
@@ -76,7 +78,13 @@ impl Fetches {
 
 impl BatchSource {
     pub(super) fn new(archive: Archive, upstream: Option<FeedClient>) -> Self {
-        Self { archive, upstream, fetches: Mutex::default(), contradiction: Default::default() }
+        Self {
+            archive,
+            precedence: Precedence::default(),
+            upstream,
+            fetches: Mutex::default(),
+            contradiction: Default::default(),
+        }
     }
 
     pub(super) fn head(&self) -> Result<Arc<Published>, Refusal> {

@@ -10,6 +10,7 @@ mod handle;
 mod inbox;
 mod latencies;
 mod pace;
+mod precedence;
 mod routes;
 mod stored_evidence;
 mod stored_pieces;

@@ -77,7 +77,14 @@ impl FeedServer {
                 let extra = Extra::named(query(&uri, "extra")?);
                 let warm = heartbeat.min(KEEP_WARM);
                 let heartbeat = if extra == Extra::None { heartbeat } else { warm };
-                let manner = Manner { form, extra, reach, heartbeat, pace_bytes_per_s: pace };
+                let manner = Manner {
+                    reader: caller.role,
+                    form,
+                    extra,
+                    reach,
+                    heartbeat,
+                    pace_bytes_per_s: pace,
+                };
                 let stream = streams::batches(source.clone(), from()?, range, manner);
                 self.limited(&caller, stream).await
             }

@@ -10,8 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use rootbook_protocol::{BatchNumber, Digest, Encoded, Form, FrameKind, SliceRange};
-use rootbook_rpc::Refusal;
-use tokio::time::timeout;
+use rootbook_rpc::{Refusal, Role};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::batches::{BatchSource, Lack, Reach};
 use super::pace::paced;
@@ -28,6 +28,7 @@ const OPENING_PATIENCE: Duration = Duration::from_secs(2);
 
 /// How a stream of batches is sent.
 pub(super) struct Manner {
+    pub(super) reader: Role,
     pub(super) form: Form,
     pub(super) extra: Extra,
     pub(super) reach: Reach,
@@ -44,6 +45,8 @@ struct Cursor {
     unfetched: BatchNumber,
     /// The digest of the asset list that the reader has.
     assets: Option<Digest>,
+    /// Until when it gives way to a proof server.
+    paused_until: Instant,
 }
 
 /// Each batch from `from` on, and then each new one as it arrives.
@@ -60,7 +63,15 @@ pub(super) async fn batches(
     } else if !range.fits(head.header().slicing) {
         return Err(Refusal::bad_request("the ledger has no such slices"));
     }
-    let mut cursor = Cursor { source, manner, range, next: from, unfetched: from, assets: None };
+    let mut cursor = Cursor {
+        source,
+        manner,
+        range,
+        next: from,
+        unfetched: from,
+        assets: None,
+        paused_until: Instant::now(),
+    };
     // Read before the status is sent, so that a batch that cannot be had gets its 410 or 503.
     let mut first = None;
     if from <= head.batch() {
@@ -83,6 +94,9 @@ pub(super) async fn batches(
 impl Cursor {
     /// The next batch's frames, or a heartbeat.
     async fn advance(&mut self) -> Result<Chunks, Refusal> {
+        if Instant::now() < self.paused_until {
+            sleep_until(self.paused_until).await;
+        }
         let heartbeat = self.manner.heartbeat;
         if timeout(heartbeat, self.source.archive.reached(self.next)).await.is_ok() {
             match self.next_batch(heartbeat).await {
@@ -94,7 +108,7 @@ impl Cursor {
     }
 
     async fn next_batch(&mut self, patience: Duration) -> Result<Chunks, Lack> {
-        let Manner { form, extra, reach, pace_bytes_per_s, .. } = self.manner;
+        let Manner { reader, form, extra, reach, pace_bytes_per_s, .. } = self.manner;
         let held = self.source.batch(self.next, Wanted::Range(self.range), reach, patience).await?;
         self.unfetched = self.source.fetch_ahead(&held, self.unfetched);
         self.next += 1;
@@ -110,8 +124,11 @@ impl Cursor {
         if form == Form::Open && self.assets.replace(assets) != Some(assets) {
             front.extend(frame(FrameKind::Assets, held.assets.encode()));
         }
+        let head = self.source.head()?;
+        let [batch, newest] = [&held.published, &head].map(|it| it.header().into());
+        self.paused_until = Instant::now() + self.source.precedence.pause(reader, batch, newest);
         // A reader that is behind keeps its connection busy, and TCP then finds the pace itself.
-        let is_newest = self.next > self.source.head()?.batch();
+        let is_newest = self.next > head.batch();
         let pace = if is_newest { pace_bytes_per_s } else { 0 };
         Ok(ready(front).chain(slices(held, form, self.range, extra, pace)).boxed())
     }
