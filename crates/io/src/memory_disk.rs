@@ -67,6 +67,8 @@ struct Contents {
     durable: Vec<u8>,
     unsynced: Vec<Change>,
     unreadable: Option<std::ops::Range<u64>>,
+    /// Whether it is from before the last boot, and so says that the page cache lacks it.
+    is_cold: bool,
     /// Each open handle has a clone.
     handles: Arc<()>,
 }
@@ -212,6 +214,7 @@ impl MemoryDisk {
             Inode::new(Mutex::new(Contents {
                 durable: bytes.clone(),
                 current: bytes,
+                is_cold: true,
                 ..Contents::default()
             }))
         };
@@ -471,6 +474,10 @@ impl File for MemoryFile {
             let found = bytes.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
             found.map(|found| buffer.copy_from_slice(found)).ok_or(ErrorKind::UnexpectedEof.into())
         })?
+    }
+
+    fn is_cached(&self, _offset: u64) -> bool {
+        !self.inode.lock().is_cold
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -3,8 +3,7 @@
 //! A slice for which that fails in any way is left to the rest of the restore. So is every slice of a
 //! later restore, which may be repairing what a cache has brought in.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -14,24 +13,16 @@ use rootbook_protocol::BatchNumber;
 use rootbook_store::Unusable;
 use tokio::time::Instant;
 
+use super::unchecked::{Infos, Unchecked, checked};
 use super::{AttemptError, Restore};
-use crate::batch_info::{BatchInfo, require_link};
+use crate::batch_info::require_link;
 use crate::replica::Layout;
-use crate::slice::Slice;
 use crate::totals::{SliceTotals, StoredRecord};
 
 const TABLES_AT_ONCE: usize = 16;
 /// How long a proof server waits for sources that end before its caches do. Then it builds the batches
 /// that they have, as a stopgap.
 const PATIENCE: Duration = Duration::from_secs(20);
-
-type Infos = BTreeMap<BatchNumber, Arc<BatchInfo>>;
-
-/// Slices as their caches have them.
-pub struct Unchecked<R> {
-    slices: Vec<(rootbook_store::Slice<R>, SliceTotals)>,
-    since: Instant,
-}
 
 impl<R: StoredRecord> Restore<'_, R> {
     pub(super) async fn open_caches(&mut self, layout: &Layout) -> Result<(), AttemptError> {
@@ -112,20 +103,4 @@ impl<R: StoredRecord> Restore<'_, R> {
         }
         Ok(infos)
     }
-}
-
-/// The slice, if the ledger has signed each of its versions, and its totals at the newest.
-fn checked<R: StoredRecord>(
-    tree: rootbook_store::Slice<R>,
-    totals: SliceTotals,
-    infos: &Infos,
-) -> Option<Slice<R>> {
-    let reader = tree.reader();
-    let signed = |batch| infos.get(&batch)?.published.table.get(reader.slice());
-    let info = infos.get(&tree.batch())?.clone();
-    let mut is_as_signed = !totals.contradict(signed(tree.batch())?.totals);
-    for batch in BatchNumber::each(reader.retained()) {
-        is_as_signed &= reader.pin(batch).ok()?.subtree() == signed(batch)?.subtree;
-    }
-    is_as_signed.then(|| Slice::new(tree, totals, info))
 }

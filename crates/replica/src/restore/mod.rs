@@ -15,6 +15,7 @@ mod loader;
 mod merged;
 mod piece;
 mod sources;
+mod unchecked;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -67,7 +68,7 @@ struct Restore<'a, R> {
     /// in steps.
     failed_merge: BatchNumber,
     /// What the caches gave, while the tables to check it against are not to be had.
-    unchecked: Option<cached::Unchecked<R>>,
+    unchecked: Option<unchecked::Unchecked<R>>,
 }
 
 impl<R: StoredRecord> Replica<R> {

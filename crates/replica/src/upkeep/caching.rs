@@ -12,18 +12,15 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::schedule::Schedule;
-use super::{Shared, Upkeep};
+use super::{Saving, Shared, Upkeep};
+use crate::SEGMENTS_FOLDER;
 use crate::totals::StoredRecord;
 
 /// How long a stop or a halt waits for the caches.
 const FINISHING: Duration = Duration::from_secs(5);
+/// A node that has no slice after this long may be held up by a disk that filled while it was down.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
 const WARMED_AT_ONCE: usize = 4;
-
-#[derive(Default)]
-pub struct Saving {
-    saver: Saver,
-    is_disk_failing: bool,
-}
 
 #[derive(Clone, Copy)]
 enum Occasion {
@@ -51,8 +48,12 @@ impl<R: StoredRecord> Upkeep<R> {
             }
         };
         let warming = async {
+            let began = Instant::now();
             loop {
                 sleep(self.0.pause).await;
+                if began.elapsed() > STUCK_AFTER && self.0.slices.lock().is_empty() {
+                    self.make_room().await;
+                }
                 self.warm().await;
             }
         };
@@ -82,6 +83,14 @@ impl<R: StoredRecord> Upkeep<R> {
             };
             self.0.workers.run(lane, move || shared.save(&mut saving, occasion)).await;
         }
+    }
+
+    async fn make_room(&self) {
+        let data = self.0.disk.clone();
+        let remove = move || {
+            data.existing_folder(SEGMENTS_FOLDER)?.map_or(Ok(()), |it| Saver::make_room(&*it))
+        };
+        let _or_at_the_next_step = self.0.workers.run(Lane::Background, remove).await;
     }
 
     async fn warm(&self) {

@@ -9,9 +9,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_io::{Counter, Host, Lane, Workers};
+use rootbook_io::{Counter, Disk, Host, Lane, Workers};
 use rootbook_protocol::{AssetList, BatchNumber};
-use rootbook_store::{Compactor, Error, Scrubber};
+use rootbook_store::{Compactor, Error, Saver, Scrubber};
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -24,6 +24,7 @@ use crate::{Reader, Settings};
 pub struct Upkeep<R>(Arc<Shared<R>>);
 
 struct Shared<R> {
+    disk: Arc<dyn Disk>,
     workers: Arc<dyn Workers>,
     reader: Reader<R>,
     pause: Duration,
@@ -36,8 +37,14 @@ struct Shared<R> {
     assets: Mutex<Arc<AssetList>>,
     /// Held through each step.
     jobs: Arc<tokio::sync::Mutex<Jobs<R>>>,
-    saving: Arc<tokio::sync::Mutex<caching::Saving>>,
+    saving: Arc<tokio::sync::Mutex<Saving>>,
     is_compaction_failing: AtomicBool,
+}
+
+#[derive(Default)]
+struct Saving {
+    saver: Saver,
+    is_disk_failing: bool,
 }
 
 struct Jobs<R> {
@@ -56,6 +63,7 @@ impl<R: StoredRecord> Upkeep<R> {
             has_asked_for_memory: false,
         };
         Self(Arc::new(Shared {
+            disk: host.disk.clone(),
             workers: host.workers.clone(),
             scrubs: host.metrics.counter("tree_scrubs", "Finished passes over the whole tree"),
             reader,

@@ -12,13 +12,13 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::prove_everything;
 use crate::support::*;
 
-struct Running {
-    reader: Reader,
+pub struct Running {
+    pub reader: Reader,
     progress: watch::Receiver<Progress>,
     _running: DropGuard,
 }
 
-fn start(world: &World, disk: &MemoryDisk, settings: Settings) -> Running {
+pub fn start(world: &World, disk: &MemoryDisk, settings: Settings) -> Running {
     let (host, shutdown) = (host(disk), CancellationToken::new());
     let follower = Follower::new(host.clone(), world.feed(&host), settings);
     let (reader, progress) = (follower.reader(), follower.progress());
@@ -27,7 +27,7 @@ fn start(world: &World, disk: &MemoryDisk, settings: Settings) -> Running {
 }
 
 impl Running {
-    async fn reaches(&self, batch: BatchNumber) {
+    pub async fn reaches(&self, batch: BatchNumber) {
         let newest = || self.reader.window().map(|window| *window.end());
         until("the follower caught up", || newest() == Some(batch)).await;
     }

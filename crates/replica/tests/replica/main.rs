@@ -1,5 +1,6 @@
 //! The replica as a ledger node and a proof server use it. The auditor's tests cover the halts.
 
+mod caches;
 mod cuts;
 mod follow;
 mod full_disk;

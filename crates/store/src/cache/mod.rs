@@ -14,34 +14,11 @@
 mod blocks;
 mod format;
 mod open;
+mod progress;
 mod saver;
 mod unsaved;
 
-use parking_lot::Mutex;
-
 pub use open::Unusable;
+pub use progress::Caching;
 pub use saver::{Saved, Saver};
 pub use unsaved::{Flip, Note, Noted, Unsaved};
-
-use crate::Store;
-
-/// How much of a slice its cache has.
-#[derive(Default)]
-pub struct Caching {
-    /// Held for microseconds.
-    pub unsaved: Mutex<Unsaved>,
-    /// Held by the saver, for as long as it writes.
-    file: Mutex<Option<saver::Written>>,
-}
-
-fn file_name(slice: usize) -> String {
-    format!("slice-{slice:03}.cache")
-}
-
-impl Store {
-    /// For a slice that is built from its records, perhaps because its cache has misled it.
-    pub(crate) fn drop_cache(&self, slice: usize) {
-        // Usually there is none, and one that stays is written over.
-        let _ = self.disk.remove(&file_name(slice));
-    }
-}

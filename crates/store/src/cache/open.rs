@@ -11,9 +11,8 @@ use rootbook_hash::{Hashable, Lanes};
 use rootbook_protocol::{BatchNumber, Hash, Subtree};
 
 use super::blocks::{BlockReader, BlockWriter, Place};
-use super::file_name;
 use super::format::{CELL_BYTES, Cell, Entry, Front, NoteSum, RUN_CELLS};
-use super::saver::Written;
+use super::progress::{Written, file_name};
 use crate::overflow::OverflowTrie;
 use crate::overlay::{Link, Overlay};
 use crate::prefetch::Prefetcher;

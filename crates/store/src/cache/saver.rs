@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::io;
 
 use rootbook_hash::Hashable;
-use rootbook_io::reached;
+use rootbook_io::{Disk, reached};
 use rootbook_protocol::BatchNumber;
 
+use super::Unsaved;
 use super::blocks::{BlockReader, BlockWriter, Place};
 use super::format::{CELL_BYTES, Cell, Difference, Entry, Front, RUN_CELLS};
-use super::{Unsaved, file_name};
+use super::progress::{ENDING, Written, file_name};
 use crate::state::{Shared, State};
 use crate::{Damage, Error, Reader};
 
@@ -25,17 +26,6 @@ const RESTING_STEPS: u32 = 40;
 /// Caches leave this much of the disk to what a node cannot do without, or what a compaction needs.
 const LEAVE_FREE_BYTES: u64 = 256 << 20;
 const COPY_TRIES: usize = 3;
-
-/// A cache, as far as it is known to be whole.
-pub struct Written {
-    pub blocks: BlockWriter,
-    /// The batch of the segment that it is for.
-    pub segment: BatchNumber,
-    pub levels: u32,
-    pub base: BatchNumber,
-    pub entries: BTreeMap<BatchNumber, Place>,
-    pub unsynced_changes: u64,
-}
 
 /// What one call did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -86,6 +76,16 @@ impl Saver {
     /// Removes their caches, so that the next start hashes every record.
     pub fn discard<R: Hashable>(slices: &[Reader<R>]) {
         slices.iter().for_each(|slice| discard(&slice.shared));
+    }
+
+    /// For a store's `folder` with no slice open: removes caches for as long as the disk is nearly full.
+    pub fn make_room(folder: &dyn Disk) -> io::Result<()> {
+        while folder.free_bytes()? < LEAVE_FREE_BYTES
+            && let Some(name) = folder.list()?.iter().find(|name| name.ends_with(ENDING))
+        {
+            folder.remove(name)?;
+        }
+        Ok(())
     }
 
     fn save_each<R: Hashable>(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::Rng;
 use rootbook_io::{Disk, MemoryDisk};
 use rootbook_protocol::{BatchNumber, BlindRecord, OpenRecord};
-use rootbook_store::{Compactor, Error, Note, Saver, Store, Unusable};
+use rootbook_store::{Compactor, Error, Note, Reader, Saver, Store, Unusable};
 
 use crate::rig::{ASSETS, Rig, Sample, Setup, crafted_keys, keys, rng, updates};
 
@@ -216,4 +216,35 @@ fn a_tree_that_grows_shrinks_or_overflows_never_leaves_a_wrong_cache() {
     }
     // After each resize, and while a cell overflows, there is none.
     assert!((20..=65).contains(&whole_windows), "{whole_windows}");
+}
+
+#[test]
+fn a_cache_gives_way_on_a_disk_that_is_nearly_full_and_comes_back() {
+    let disk = MemoryDisk::new();
+    let (mut rig, keys) = saved(&disk, 7);
+    let mut saver = Saver::default();
+    disk.set_capacity(Some(100 << 20));
+    assert!(matches!(saver.step(&rig.readers()), Err((0, Error::Io(_)))));
+    assert_eq!(disk.list().unwrap(), [Store::file_name(0)]);
+    disk.set_capacity(None);
+    while saver.step(&rig.readers()).unwrap().slices == 0 {}
+    Saver::make_room(&disk).unwrap();
+    restart(&mut rig, 1, &keys);
+
+    disk.set_capacity(Some(disk.used_bytes()));
+    Saver::make_room(&disk).unwrap();
+    assert_eq!(disk.list().unwrap(), [Store::file_name(0)]);
+}
+
+#[test]
+fn after_a_power_cut_a_slice_is_read_from_the_disk_until_it_is_warmed() {
+    let disk = MemoryDisk::new();
+    let (mut rig, keys) = saved(&disk, 8);
+    Saver::default().finish(&rig.readers()).unwrap();
+    rig.store = caching(0, 8, 8).store(Arc::new(disk.power_cut(1)));
+    restart(&mut rig, 7, &keys);
+    let [cold] = &Reader::to_warm(&rig.readers())[..] else { panic!("its one slice is cold") };
+    cold.warm();
+    assert!(Reader::to_warm(&rig.readers()).is_empty());
+    rig.assert_readable(rig.batch(), &keys);
 }

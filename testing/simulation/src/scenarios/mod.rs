@@ -14,6 +14,7 @@ macro_rules! scenario {
 
 mod anchor;
 mod answers;
+mod caches;
 mod cold_starts;
 mod forks;
 mod outages;
@@ -27,6 +28,7 @@ pub fn all() -> impl Iterator<Item = &'static Scenario> {
     [
         anchor::ALL,
         answers::ALL,
+        caches::ALL,
         cold_starts::ALL,
         forks::ALL,
         outages::ALL,

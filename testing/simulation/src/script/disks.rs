@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use rand::Rng;
 
 use super::Script;
 use crate::clock::now;
@@ -58,6 +59,23 @@ impl Script {
             let path = process.folder().join(name);
             let contents = folders::read(&path).with_context(|| format!("{path:?} is missing"))?;
             self.world.tampered.tamper(&path, Some(&contents[..contents.len() / 2]));
+        }
+        Ok(())
+    }
+
+    /// Flips some bit in each file of their `data/` whose name has this ending.
+    #[track_caller]
+    pub fn flip_bits(&mut self, who: &str, ending: &str) -> Result<()> {
+        for process in self.processes(who)? {
+            self.world.observer.lock().harmed.insert(process.name.clone());
+            self.world.observer.lock().note_fault("corrupt", &[&process.name], now());
+            let files = process.disk(|disk| disk.files());
+            for (path, size) in
+                files.iter().filter(|(path, size)| path.ends_with(ending) && *size > 0)
+            {
+                let bit = self.run.faults.lock().random.random_range(0..8 * size);
+                process.disk(|disk| disk.flip_bit(path, bit));
+            }
         }
         Ok(())
     }
