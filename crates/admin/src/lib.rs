@@ -44,7 +44,9 @@ mod upgrade;
 
 use rootbook_client::folder::{fields, files, member as folder, membership, x509};
 
-pub use backup::{BackingUp, Backup, Depth, Restored, Restoring, SegmentsBy, verify_backup};
+pub use backup::{
+    BackingUp, Backup, Depth, Restored, RestoredAs, Restoring, SegmentsBy, verify_backup,
+};
 pub use check::{Checked, Damage, check, check_store};
 pub use cluster::Cluster;
 pub use folder::{read_secret, read_trust};

@@ -39,6 +39,8 @@ pub enum Halt {
         "the anchor shows that a restore has replaced this ledger, so stop this node for good, or give it the data that the restore wrote"
     )]
     Replaced,
+    #[error("the anchor shows that a restore has gone on without this node, so stop it for good")]
+    GivenUp,
     #[error(
         "the ledger has another anchor than its node.toml names: copy that file out again. If the cluster folder's is as old, first run `rootbook anchor found`"
     )]

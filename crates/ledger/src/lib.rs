@@ -33,6 +33,7 @@ mod settings;
 mod split;
 mod status;
 mod storing;
+mod succession;
 
 pub use anchor::{Anchor, AnchorError};
 pub use node::Keys;
@@ -45,10 +46,12 @@ pub use rollback::{Answers, Awaited, Memory, Reach, Rule, SILENT_WITNESS_WAIT, S
 pub use rules::chain::Tip;
 pub use rules::command::highest_id_after;
 pub use rules::slot::{AnchorId, Anchored, Content, Effect, Generation, Past, SavedBatch, Slot};
+pub use rules::survivors::{Survivor, Survivors};
 pub use run::{Error, run, run_on};
 pub use settings::Settings;
 pub use split::{run_worker, run_worker_on};
 pub use status::{LACKS_SIGNING_KEY, Status};
+pub use succession::{NewLog, SuccessionOrder};
 
 #[cfg(feature = "fuzzing")]
 #[doc(hidden)]

@@ -21,6 +21,7 @@ use crate::rollback;
 use crate::split::serve_blinder;
 use crate::status::status;
 use crate::storing::tending;
+use crate::succession::SuccessionOrder;
 
 const MAX_JSON_BYTES: usize = 4096;
 
@@ -55,6 +56,9 @@ impl Routes {
                 return rollback::pass_to_log(node, caller, request).await;
             }
             Route::Status => return Ok(reply::json(&status(node).shown_to(caller.role))),
+            Route::LogSummary => {
+                return Ok(reply::json(&node.log.summary().await.map_err(Refusal::unavailable)?));
+            }
             Route::RollbackAnswer | Route::Contradiction | Route::Dismiss => {
                 return rollback::handle(node, route, request).await;
             }
@@ -121,6 +125,10 @@ impl Routes {
             }
             Route::RemoveLedgerNode => {
                 remove(node, read_json(request, MAX_JSON_BYTES).await?).await
+            }
+            Route::Succession => {
+                let order: SuccessionOrder = read_json(request, SuccessionOrder::MAX_BYTES).await?;
+                order.obey(node, &self.store).await.map(|()| reply::empty())
             }
             Route::Retention => {
                 tending::obey(node, &self.store, read_json(request, MAX_JSON_BYTES).await?).await

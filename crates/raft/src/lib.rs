@@ -13,6 +13,7 @@
 //! | `adapter/` | Both, as openraft wants them. |
 //! | `recovery/`, `anchor.rs` | Why an old disk is safe. |
 //! | `members.rs`, `membership.rs` | Who votes, and changing that. |
+//! | `succession.rs` | Going on once most voters are lost. |
 //! | `health/`, `election.rs`, `transfer/` | Who should lead. |
 
 mod adapter;
@@ -29,6 +30,7 @@ mod proposals;
 mod recovery;
 mod rpc;
 mod settings;
+mod succession;
 mod supervise;
 mod transfer;
 mod types;
@@ -56,7 +58,9 @@ pub use self::members::{MemberState, Members};
 use self::node::Node;
 use self::proposals::Proposal;
 use self::rpc::messages::Barrier;
+pub use self::rpc::messages::LogSummary;
 pub use self::settings::Settings;
+pub use self::succession::{Basis, Succession};
 pub use self::types::{
     Checkpoint, Command, Entry, Event, LogId, NewestFlagged, NoQuorum, Phase, Refused, Status,
     Term, Work,
@@ -74,6 +78,7 @@ pub mod fuzzing {
 pub struct Consensus {
     node: Arc<Node>,
     proposals: mpsc::UnboundedSender<Proposal>,
+    orders: mpsc::Sender<succession::Order>,
     running: TaskTracker,
 }
 
@@ -98,10 +103,12 @@ impl Consensus {
         let node = Arc::new(Node::open(host, transport, settings, anchor).await?);
         let events = Events::new(node.clone());
         let (proposals, queued) = mpsc::unbounded_channel();
+        let (orders, ordered) = mpsc::channel(1);
         let (running, runner) = (TaskTracker::new(), node.clone());
-        running.spawn(async move { lifecycle::run(&runner, queued).await }.in_current_span());
+        running
+            .spawn(async move { lifecycle::run(&runner, queued, ordered).await }.in_current_span());
         running.close();
-        Ok((Self { node, proposals, running }, events))
+        Ok((Self { node, proposals, orders, running }, events))
     }
 
     pub async fn handle(&self, caller: Caller, request: Request) -> Result<Response, Refusal> {
@@ -237,6 +244,19 @@ impl Consensus {
     /// Has the leader take `name` out of the members. Call it until it says that this is done.
     pub async fn remove(&self, name: &str) -> Result<bool, Refusal> {
         membership::remove(&self.node, name).await
+    }
+
+    pub async fn summary(&self) -> io::Result<LogSummary> {
+        self.node.log.look_durably(recovery::summary).await
+    }
+
+    /// Makes this node the heir of a lost majority. Ends once its log durably has the new members.
+    pub async fn succeed(&self, succession: Succession) -> Result<(), Refusal> {
+        let (done, outcome) = oneshot::channel();
+        let _may_have_stopped = self.orders.send((succession, done)).await.is_ok();
+        let outcome =
+            outcome.await.map_err(|_| Refusal::unavailable("this node's log has stopped"))?;
+        outcome.map_err(Refusal::unavailable)
     }
 
     /// Waits until this node's log holds all that was committed before the call.

@@ -14,16 +14,21 @@ use crate::node::Node;
 use crate::proposals::{Proposal, propose_all};
 use crate::recovery::recover;
 use crate::rpc::messages::VoterStatus;
+use crate::succession::{self, Order};
 use crate::supervise::supervise;
 use crate::transfer::slow_disk::watch_disk;
 use crate::{Phase, transfer};
 
-pub async fn run(node: &Node, proposals: mpsc::UnboundedReceiver<Proposal>) {
+pub async fn run(
+    node: &Node,
+    proposals: mpsc::UnboundedReceiver<Proposal>,
+    orders: mpsc::Receiver<Order>,
+) {
     tokio::select! {
         biased;
         () = node.stopping.cancelled() => {}
         () = propose_all(node, proposals) => {}
-        reason = take_part_while_possible(node) => node.halt(&reason),
+        reason = take_part_while_possible(node, orders) => node.halt(&reason),
         never = watch_disk(node) => match never {},
     }
     node.stop("it was shut down");
@@ -35,12 +40,18 @@ pub async fn run(node: &Node, proposals: mpsc::UnboundedReceiver<Proposal>) {
 }
 
 /// Ends with the reason to halt.
-async fn take_part_while_possible(node: &Node) -> String {
+async fn take_part_while_possible(node: &Node, mut orders: mpsc::Receiver<Order>) -> String {
     let mut excused = node.settings.absent_voters.clone();
     loop {
         let failure = tokio::select! {
             biased;
             failure = node.log.until(|state| state.failure.clone()) => failure,
+            Some((order, done)) = orders.recv() => {
+                stop_raft(node).await;
+                excused.clear();
+                let _may_have_left = done.send(succession::carry_out(node, order).await);
+                continue;
+            }
             Err(error) = take_part(node, &mut excused) => {
                 let Some(failure) = node.log.look(|state| state.failure.clone()) else {
                     return error.to_string();

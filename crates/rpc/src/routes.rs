@@ -226,6 +226,10 @@ routes! {
     Contradiction: POST "/v1/witnesses/contradiction" => LEDGER;
     /// Names members that the rollback check need not wait for
     Dismiss: POST "/v1/witnesses/dismiss" => EXCHANGE;
+    /// How far a ledger node's log reaches, and who votes in it
+    LogSummary: GET "/v1/succession" => EXCHANGE;
+    /// Has a ledger node go on without a lost majority, once `restore` has marked the anchor
+    Succession: POST "/v1/succession" => EXCHANGE;
 }
 
 /// What stands for a path's `{parameters}`, in order. Those that a route lacks are empty.

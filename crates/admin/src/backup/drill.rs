@@ -9,7 +9,7 @@ use super::copy::check_newest;
 use super::place::Held;
 use super::redo::Redo;
 use super::restore::Restoring;
-use super::{Backup, Restored};
+use super::{Backup, Restored, RestoredAs};
 use crate::Cluster;
 
 impl Cluster {
@@ -61,6 +61,8 @@ impl Cluster {
             backup_batch: backup_batch.unwrap_or(stored),
             ids_only_in_log: Vec::new(),
             ledgers: Vec::new(),
+            given_up: Vec::new(),
+            way: RestoredAs::NewNodes,
         })
     }
 }

@@ -11,12 +11,13 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use rootbook_feed::CosignatureStore;
 use rootbook_io::{Disk, inherit_owner, reached};
-use rootbook_ledger::{Reach, Slot};
+use rootbook_ledger::{Reach, Slot, Survivors};
 use rootbook_protocol::Header;
 use rootbook_replica::{SEGMENTS_FOLDER, segment_name};
 use rootbook_rpc::{Credentials, Member, NodeKey, Role};
 
 use super::chain::Chain;
+use super::restore::survivors::stays;
 use super::segments::owe;
 use super::start::{Base, SegmentsBy};
 use super::swap::{ARCHIVE, mend_killed_swap, swap_in};
@@ -91,8 +92,14 @@ impl NewLedger<'_> {
 
     /// Replaces the keys of the ledger nodes, their workers and the exchange, with no overlap. An
     /// old node can then reach no follower, and this exchange can ask it to sign nothing. Every run
-    /// does so afresh, since a ledger may have run on the keys of the one before.
-    pub fn shut_out_old_ledger(&self, newest: &Header, is_resumed: bool) -> Result<NewKeys> {
+    /// does so afresh, since a ledger may have run on the keys of the one before. Any `survivors` keep
+    /// theirs, and the other nodes then leave the roster.
+    pub fn shut_out_old_ledger(
+        &self,
+        newest: &Header,
+        is_resumed: bool,
+        survivors: Option<&Survivors>,
+    ) -> Result<NewKeys> {
         let cluster = self.cluster;
         let old = cluster.roster()?;
         cluster.require_up_to_date(&old, &cluster.trust()?)?;
@@ -111,11 +118,12 @@ impl NewLedger<'_> {
         }
 
         let mut members = old.members().to_vec();
+        members.retain(|member| survivors.is_none_or(|it| stays(it, member)));
         let mut of_nodes = BTreeMap::new();
         for member in &mut members {
             if member.name == EXCHANGE {
                 member.key = self.replace_exchange_key(member)?.public();
-            } else if matches!(member.role, Role::Ledger | Role::Worker) {
+            } else if survivors.is_none() && matches!(member.role, Role::Ledger | Role::Worker) {
                 let key = cluster.platform().new_key();
                 member.key = key.public();
                 of_nodes.insert(member.name.clone(), key);

@@ -32,7 +32,7 @@ use serde::Serialize;
 
 pub(crate) use self::age::show_backup_age;
 pub use self::copy::{BackingUp, Depth, verify_backup};
-pub use self::restore::{Restored, Restoring};
+pub use self::restore::{Restored, RestoredAs, Restoring};
 pub(crate) use self::segments::fetch_owed_segments;
 pub use self::start::SegmentsBy;
 

@@ -6,6 +6,7 @@
 //! `journal/restore-from-the-store.md` the rest.
 
 mod old_ledger;
+pub(super) mod survivors;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use rootbook_client::submit::Rows;
 use rootbook_io::{Retry, reached};
-use rootbook_ledger::{Reach, SILENT_WITNESS_WAIT, Sealed, Why};
+use rootbook_ledger::{NewLog, Reach, SILENT_WITNESS_WAIT, Sealed, Survivors, Why};
 use rootbook_objects::Location;
 use rootbook_protocol::{BatchId, BatchNumber, Published, Root, SignedHeader};
 use rootbook_rpc::{Member, Role};
@@ -77,6 +78,21 @@ pub struct Restored {
     pub ids_only_in_log: Vec<BatchId>,
     /// With their workers.
     pub ledgers: Vec<String>,
+    /// The ledger nodes and workers that are members no more.
+    pub given_up: Vec<String>,
+    pub way: RestoredAs,
+}
+
+/// What a restore has made the ledger from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RestoredAs {
+    /// Every ledger node has a new folder and key, and so has the exchange.
+    NewNodes,
+    /// The survivors go on with their own log.
+    SameLog,
+    /// The survivors lacked some of it, and go on from the store. The exchange has a new key.
+    NewLog,
 }
 
 impl Cluster {
@@ -86,6 +102,7 @@ impl Cluster {
         let _alone = self.lock()?;
         let roster = self.roster()?;
         let trust = self.trust()?;
+        let survivors = survivors::find(self, &restoring).await?;
         let is_ledger =
             |name: &String| roster.named(name).is_some_and(|it| it.role == Role::Ledger);
         let gone_ledgers = restoring.absent.extract_if(.., is_ledger).collect();
@@ -99,8 +116,12 @@ impl Cluster {
             );
         }
         let ledgers = roster.with_role(Role::Worker).chain(roster.with_role(Role::Ledger));
-        let (work, ledgers) = (WorkFolder::of(self), ledgers.cloned().collect());
-        let restore = Restore { cluster: self, work, ledgers, gone_ledgers, restoring };
+        let stays =
+            |member: &Member| survivors.as_ref().is_some_and(|it| survivors::stays(it, member));
+        let (staying, ledgers) = ledgers.cloned().partition(stays);
+        let work = WorkFolder::of(self);
+        let restore =
+            Restore { cluster: self, work, ledgers, staying, survivors, gone_ledgers, restoring };
         restore.run().await.inspect_err(|_| {
             // It may hold a header that was signed for a wrong history. The next run tries again.
             let _best_effort = discard(&restore.work.copy().path);
@@ -111,8 +132,11 @@ impl Cluster {
 struct Restore<'a> {
     cluster: &'a Cluster,
     work: WorkFolder,
-    /// With their workers.
+    /// The ledger nodes and workers that are to be shut out.
     ledgers: Vec<Member>,
+    /// The others, which are the `survivors` and their workers.
+    staying: Vec<Member>,
+    survivors: Option<Survivors>,
     gone_ledgers: BTreeSet<String>,
     restoring: Restoring,
 }
@@ -143,6 +167,18 @@ impl Restore<'_> {
         self.refuse_if_needless(is_resumed).await?;
         let anchor = cluster.anchor()?;
         let last = last_slot(&anchor).await?;
+        let survivors = self.survivors.as_ref();
+        if let Some(survivors) = survivors {
+            ensure!(
+                last.knows_all,
+                "the anchor is too new to vouch for {}: stop every ledger node, and run this again",
+                survivors.heir
+            );
+            // Only the history itself can be held against `--headers`.
+            if survivors.log_end >= last.committed && restoring.headers.is_empty() && !is_resumed {
+                return self.continue_log(survivors, last).await;
+            }
+        }
         // Only now, so that a wrong endpoint is refused at once.
         let anchor = anchor.patient();
         let backup = restoring.read_backup(cluster).await?;
@@ -167,24 +203,42 @@ impl Restore<'_> {
         } else {
             // A refusal up to here leaves the cluster as it was.
             self.catch_up(&mut chain, &disks, Round::Trial, anchored).await?;
-            base = Some(chain.prepare_start(restoring.segments_by).await?);
+            match survivors {
+                Some(_) => {
+                    self.require_anchor_reaches(&last, (chain.newest().batch(), "a witness"))?
+                }
+                None => base = Some(chain.prepare_start(restoring.segments_by).await?),
+            }
             // A follower that was down at first may have a roster that the next would not follow.
             self.cluster.catch_up().await?;
-            ensure!(
-                anchor.last(last.number).await?.newest() == last.newest(),
-                "the old ledger is still saving batches: stop whatever submits to it, and run this again"
-            );
+            self.require_no_new_batch(&last).await?;
         }
         reached!("restore: about to change the keys");
-        let keys = new.shut_out_old_ledger(chain.newest().header(), is_resumed)?;
+        let keys = new.shut_out_old_ledger(chain.newest().header(), is_resumed, survivors)?;
         new.tell_followers(&keys).await?;
         let edition = cluster.folder(EXCHANGE).signed_roster()?.number;
-        let marker = anchor.mark_restore(last.number, edition).await?;
+        let marker = match survivors {
+            Some(survivors) => anchor.mark_succession(last.number, survivors).await?,
+            None => anchor.mark_restore(last.number, edition).await?,
+        };
         // Whoever answers the new exchange key has the new roster, so has heard the last of the old
         // ledger. Only now is what they say final.
         let anchored = AnchoredBatches::read(&anchor, &marker, stored, given).await?;
         let CaughtUp { newest, ids_only_in_log, reach } =
             self.catch_up(&mut chain, &disks, Round::Final, anchored).await?;
+        let at = Backup::at(&newest);
+        if let Some(survivors) = survivors {
+            chain.store().await.context("cannot give the store what it lacks")?;
+            drop(chain);
+            // A ledger may run from here on, so a later restore must take itself for a new one.
+            work.discard()?;
+            let new_log = NewLog { newest: newest.signed, max_rows: cluster.max_rows()?, edition };
+            self.hand_over(survivors, marker, Some(new_log)).await?;
+            return Ok(Restored {
+                ids_only_in_log,
+                ..self.restored(at, stored, RestoredAs::NewLog)
+            });
+        }
         let base = match base {
             Some(base) => base,
             None => chain.prepare_start(restoring.segments_by).await?,
@@ -197,8 +251,18 @@ impl Restore<'_> {
         };
         let other_disk = backup.as_ref().and_then(Held::as_disk).map(|(_, folder)| folder);
         new.install(chain, Start { base, marker, reach, other_disk }, &keys).await?;
-        let ledgers = self.ledgers.iter().map(|member| member.name.clone()).collect();
-        Ok(Restored { at: Backup::at(&newest), backup_batch, ids_only_in_log, ledgers })
+        Ok(Restored { ids_only_in_log, ..self.restored(at, backup_batch, RestoredAs::NewNodes) })
+    }
+
+    fn restored(&self, at: Backup, backup_batch: BatchNumber, way: RestoredAs) -> Restored {
+        let names = |members: &[Member]| members.iter().map(|member| member.name.clone()).collect();
+        let (ledgers, given_up) = match way {
+            RestoredAs::NewNodes => (names(&self.ledgers), Vec::new()),
+            RestoredAs::SameLog | RestoredAs::NewLog => {
+                (names(&self.staying), names(&self.ledgers))
+            }
+        };
+        Restored { at, backup_batch, ids_only_in_log: Vec::new(), ledgers, given_up, way }
     }
 
     fn platform(&self) -> &dyn Platform {

@@ -10,6 +10,7 @@ use rootbook_protocol::{BatchNumber, Digest, LedgerId, sha256};
 use rootbook_raft::Term;
 
 use crate::rules::slot::{AnchorId, Content, FOUNDING_SLOT, Past, SavedBatch, Slot, Unreadable};
+use crate::rules::survivors::Survivors;
 
 /// How many slots are read at once.
 const READ_AHEAD: u64 = 16;
@@ -159,6 +160,19 @@ impl Anchor {
         let marker = |last: &Slot| match last.content {
             Content::Closing => Err(AnchorError::Closed),
             _ => Ok(last.next_restore(term)),
+        };
+        self.append(known, marker).await
+    }
+
+    /// Takes the next slot, so that no ledger node but the `survivors` can release anything more.
+    pub async fn mark_succession(
+        &self,
+        known: u64,
+        survivors: &Survivors,
+    ) -> Result<Slot, AnchorError> {
+        let marker = |last: &Slot| match last.content {
+            Content::Closing => Err(AnchorError::Closed),
+            _ => Ok(last.next_succession(survivors)),
         };
         self.append(known, marker).await
     }

@@ -155,6 +155,11 @@ impl KnownAnchor {
         _ = self.noted(Call::Write, Ok(()));
     }
 
+    /// From the anchor itself.
+    pub async fn read(&self, number: u64) -> Result<Slot, AnchorError> {
+        self.anchor.require(number).await
+    }
+
     pub(super) async fn read_from(&self, known: u64) -> Result<(), AnchorError> {
         let slots = self.noted(Call::Read, self.anchor.read_from(known).await)?;
         slots.into_iter().for_each(|slot| self.learn(Arc::new(slot)));

@@ -205,6 +205,10 @@ impl Driver {
     /// Hands the machine whatever it can use of the anchor first.
     fn next_action(&mut self) -> Result<Option<Action>, Halt> {
         while let Some(slot) = self.machine.wanted_slot().and_then(|it| self.node.anchor.slot(it)) {
+            if slot.gives_up(self.node.transport.name()) {
+                reached!("anchor: a restore has given this node up");
+                return Err(Halt::GivenUp);
+            }
             let epoch = slot.epoch;
             self.machine.take_slot(slot)?;
             self.node.log.end_terms_before(epoch);

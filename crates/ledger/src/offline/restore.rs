@@ -37,6 +37,20 @@ pub fn start_log(
     marker: &Slot,
     reach: Reach,
 ) -> io::Result<()> {
+    let checkpoint = first_checkpoint(newest, max_rows, edition, marker)?;
+    // This folder too may be put back one day, and the history that it continues has had followers.
+    mark(&**data, reach)?;
+    data.folder(ARCHIVE)?.replace(UNSTARTED, &[])?;
+    rootbook_raft::bootstrap_at(data, voters, checkpoint)
+}
+
+/// Where a new log begins. The arguments are those of [`start_log`].
+pub(crate) fn first_checkpoint(
+    newest: &Header,
+    max_rows: u32,
+    edition: u64,
+    marker: &Slot,
+) -> io::Result<Checkpoint> {
     // Witnesses may show later batches, if the anchor is a folder that went back.
     let is_unreached = |it: &SavedBatch| it.batch >= newest.batch && it.header != newest.hash();
     if let Some(anchored) = marker.newest().filter(is_unreached) {
@@ -45,9 +59,6 @@ pub fn start_log(
             anchored.header, anchored.batch
         )));
     }
-    // This folder too may be put back one day, and the history that it continues has had followers.
-    mark(&**data, reach)?;
-    data.folder(ARCHIVE)?.replace(UNSTARTED, &[])?;
     let mut state = State::at(newest, max_rows);
     let index = edition.checked_mul(ENTRIES_A_MILLISECOND);
     let index = index.ok_or_else(|| io::Error::other("the roster's edition is too high"))?;
@@ -56,7 +67,7 @@ pub fn start_log(
     state.ticket = Ticket(applied.index);
     // Any old log may have been put back to before a rejection, so none can vouch for an id.
     state.fences = Fences::restored(index);
-    rootbook_raft::bootstrap_at(data, voters, Checkpoint { applied, state: state.encode() })
+    Ok(Checkpoint { applied, state: state.encode() })
 }
 
 /// Whether a restore has written this data folder, and no node has run on it since. Blocks.

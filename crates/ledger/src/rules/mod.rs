@@ -13,3 +13,4 @@ pub mod result;
 pub mod sequencer;
 pub mod slot;
 pub mod state;
+pub mod survivors;

@@ -5,8 +5,10 @@
 
 use bytes::Bytes;
 use rootbook_protocol::{BatchId, BatchNumber, Digest, HeaderHash, LedgerId, PublicKey, sha256};
-use rootbook_raft::{LogId, Term};
+use rootbook_raft::{LogId, MemberState, Members, Term};
 use serde::{Deserialize, Serialize};
+
+use crate::rules::survivors::Survivors;
 
 const VERSION: u32 = 1;
 /// Slot 0 reserves the place. A bucket says when it was made only afterwards, so this one names it.
@@ -69,6 +71,12 @@ pub enum Content {
     Start,
     /// The marker after which the old log releases nothing.
     Restore,
+    /// The marker after a lost majority. Its term is the heir's, and no node that `members` has as removed
+    /// gets past it.
+    Succession {
+        heir: String,
+        members: Members,
+    },
     /// The marker after which the ledger has another anchor.
     Closing,
 }
@@ -181,6 +189,14 @@ impl Slot {
         Self { epoch, restored: epoch, committed, ..self.next(Content::Restore) }
     }
 
+    pub(crate) fn next_succession(&self, survivors: &Survivors) -> Self {
+        let content = Content::Succession {
+            heir: survivors.heir.clone(),
+            members: survivors.members.clone(),
+        };
+        Self { epoch: self.epoch_after(survivors.term), ..self.next(content) }
+    }
+
     /// An anchor is closed only once.
     pub(crate) fn next_closing(&self) -> Self {
         if self.content == Content::Closing { self.clone() } else { self.next(Content::Closing) }
@@ -188,6 +204,12 @@ impl Slot {
 
     fn epoch_after(&self, heard: Term) -> Term {
         heard.max(self.epoch).max(self.committed.term) + TERMS_IN_AN_EPOCH
+    }
+
+    /// Whether this is the marker by which a restore gave up the ledger node `name`.
+    pub(crate) fn gives_up(&self, name: &str) -> bool {
+        let Content::Succession { members, .. } = &self.content else { return false };
+        members.state_of(name) == Some(MemberState::Removed)
     }
 
     pub fn results(&self) -> &[Anchored] {

@@ -95,6 +95,10 @@ fn encode(membership: &MembershipOf<Types>) -> Bytes {
     postcard::to_stdvec(&listed(membership)).expect("a list has a length").into()
 }
 
+pub fn change_of_members(id: LogId, members: &Members) -> Logged {
+    Logged { id, kind: Kind::Membership, head: encode(&membership(members)), body: Bytes::new() }
+}
+
 /// A head that no leader wrote gives no members, and so no majority.
 pub fn decode(head: &[u8]) -> MembershipOf<Types> {
     from_listed(postcard::from_bytes(head).unwrap_or_default())

@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::Args;
 use rootbook_admin::{
-    BackingUp, Cluster, Depth, Platform, RealPlatform, Restoring, SegmentsBy, Way,
-    read_trust_with_retired_keys, stop_signal, verify_backup,
+    BackingUp, Cluster, Depth, Platform, RealPlatform, Restored, RestoredAs, Restoring, SegmentsBy,
+    Way, read_trust_with_retired_keys, stop_signal, verify_backup,
 };
 use rootbook_books::read_batch;
 use rootbook_objects::Location;
@@ -217,19 +217,8 @@ impl Restore {
         let restored = cluster.restore(restoring).await?;
         let section = cluster.store_section()?;
         let base = section.base(cluster.path());
-        let mut text = format!(
-            "Restored to batch {} (id {}, root {}) from {source} of batch {}.\nStart {}, after \
-             copying each folder to its machine. They and the exchange have new keys, so copy \
-             exchange/, monitor/ and backup/ to wherever they are used, and destroy the old copies.\n\
-             From now on a PUT, as from curl, needs a new ticket. The first is fenced: add the \
-             ticket= from its answer to every later call. The commands and libraries need nothing.",
-            restored.at.batch,
-            restored.at.id,
-            restored.at.root,
-            restored.backup_batch,
-            restored.ledgers.join(", ")
-        );
-        if !absent.is_empty() {
+        let mut text = next_steps(&restored, source);
+        if !absent.is_empty() && restored.way == RestoredAs::NewNodes {
             text += &format!(
                 "\nIf the ledger nodes then wait for witnesses, run: rootbook dismiss -c {} {absent}",
                 self.cluster.path.display()
@@ -250,5 +239,32 @@ impl Restore {
             );
         }
         output.print(restored, text)
+    }
+}
+
+fn next_steps(restored: &Restored, source: &str) -> String {
+    const NEW_KEYS: &str = "copy exchange/, monitor/ and backup/ to wherever they are used, and destroy the old copies.\n\
+        From now on a PUT, as from curl, needs a new ticket. The first is fenced: add the \
+        ticket= from its answer to every later call. The commands and libraries need nothing.";
+    let rootbook_admin::Backup { batch, id, root, .. } = restored.at;
+    let reached = format!("Restored to batch {batch} (id {id}, root {root})");
+    let ledgers = restored.ledgers.join(", ");
+    let mut going_on = format!("{reached}.\nThe ledger takes batches again, on {ledgers}.");
+    if !restored.given_up.is_empty() {
+        going_on += &format!(
+            "\nGiven up for good: {}. Add others soon, with `rootbook ledger add`.",
+            restored.given_up.join(", ")
+        );
+    }
+    match restored.way {
+        RestoredAs::SameLog => going_on,
+        RestoredAs::NewLog => format!(
+            "{going_on}\nThe survivors have begun a new log, and the exchange has a new key. So {NEW_KEYS}"
+        ),
+        RestoredAs::NewNodes => format!(
+            "{reached} from {source} of batch {}.\nStart {ledgers}, after copying each folder to its \
+             machine. They and the exchange have new keys, so {NEW_KEYS}",
+            restored.backup_batch
+        ),
     }
 }

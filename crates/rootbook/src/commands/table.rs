@@ -200,7 +200,7 @@ pub enum Operate {
     Check(check::Check),
     /// Copy the store to a folder or bucket, or check a copy
     Backup(backup::Backup),
-    /// Make new ledger nodes from the store or a backup. They end level with all that was published
+    /// Make the ledger again from its surviving nodes, the store or a backup. They end level with all that was published
     Restore(backup::Restore),
     /// Give a ledger node, worker or relay a new address
     Move(run::Move),

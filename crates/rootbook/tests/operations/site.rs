@@ -22,6 +22,9 @@ pub const LEDGERS: [&str; 3] = ["ledger-1", "ledger-2", "ledger-3"];
 /// Four slices, since each costs a few syncs wherever it is copied.
 pub const SMALL: &str = "--provers 1 --relays 1 --auditors 1 --slice-bits 2 --compute-threads 2";
 
+/// Has the folder of each node that was copied out of the cluster folder.
+const MACHINES: &str = "machines";
+
 /// Each batch pays kim 1 BTC, so her balance is the batch's number.
 pub struct Site {
     pub shell: Shell,
@@ -76,7 +79,9 @@ impl Site {
             false => self.outdated.borrow_mut().insert(name.into()),
         };
         let mut command = Command::new(program);
-        command.arg("node").arg(self.shell.path("c").join(name)).stdin(Stdio::null());
+        let copied_out = Some(self.shell.path(MACHINES).join(name)).filter(|it| it.exists());
+        let folder = copied_out.unwrap_or_else(|| self.shell.path("c").join(name));
+        command.arg("node").arg(folder).stdin(Stdio::null());
         let log = self.shell.path(&format!("{}.log", name.replace(['/', '.'], "")));
         command.stderr(fs::File::options().create(true).append(true).open(log).unwrap());
         adjust(command.envs(self.shell.variables()));
@@ -117,6 +122,16 @@ impl Site {
     pub fn copy(&self, from: &str, to: &str) {
         let paths = [from, to].map(|name| self.shell.path(name));
         assert!(Command::new("cp").arg("-R").args(paths).status().unwrap().success());
+    }
+
+    /// As to a machine of its own, in place of all that was there. The cluster folder keeps no data.
+    pub fn copy_out(&self, name: &str) {
+        let script = format!(
+            "mkdir -p {MACHINES} && rm -rf {MACHINES}/{name} && cp -R c/{name} {MACHINES} && rm -rf c/{name}/data c/{name}/genesis.json"
+        );
+        let copied =
+            Command::new("sh").args(["-c", &script]).current_dir(self.shell.path("")).status();
+        assert!(copied.unwrap().success());
     }
 
     /// With the ledger nodes stopped or idle.

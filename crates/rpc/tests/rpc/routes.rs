@@ -86,7 +86,9 @@ const USUAL: &str = "
     LWRPOBE-- GET /v1/seen
     L-------- POST /v1/witnesses/testimony
     L-------- POST /v1/witnesses/contradiction
-    ------E-- POST /v1/witnesses/dismiss";
+    ------E-- POST /v1/witnesses/dismiss
+    ------E-- GET /v1/succession
+    ------E-- POST /v1/succession";
 const ON_A_WORKER: &str = "
     LWR---E-K GET /v1/pieces/blind/0
     LWR---E-K GET /v1/pieces/open/0";

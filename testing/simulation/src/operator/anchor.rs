@@ -36,7 +36,8 @@ impl Operator<'_> {
     /// `--lost` is given only if the command asks for it, and the anchor did come to harm.
     pub async fn found_anchor(&mut self) -> Result<()> {
         let harms = self.notebook().harms_to_anchor;
-        match self.cluster.found_next_anchor(&StoreFlags::default(), OldAnchor::Readable, &[]).await {
+        match self.cluster.found_next_anchor(&StoreFlags::default(), OldAnchor::Readable, &[]).await
+        {
             Err(refusal) if harms > 0 && format!("{refusal:#}").contains("--lost") => {
                 self.give_up_anchor(OldAnchor::Lost).await?;
             }

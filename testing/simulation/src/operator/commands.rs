@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail};
-use rootbook_admin::Revoking;
+use rootbook_admin::{RestoredAs, Restoring, Revoking};
 use rootbook_rpc::Role;
 
 use super::shell::Operator;
@@ -24,6 +24,17 @@ impl Operator<'_> {
         let restored = restored?;
         self.note_restored(&restored, remedies);
         Ok(restored.at.batch.0)
+    }
+
+    pub async fn restore_on_survivors(&mut self) -> Result<RestoredAs> {
+        self.world.read_ledger_disks();
+        let usual = self.restoring(&Remedies::default())?;
+        let plain = Restoring { backup: None, absent: BTreeSet::new(), ..usual };
+        let restored = self.cluster.restore(plain).await?;
+        if restored.way == RestoredAs::NewLog {
+            self.note_restored(&restored, Remedies::default());
+        }
+        Ok(restored.way)
     }
 
     pub async fn dismiss(&self, names: BTreeSet<String>) -> Result<()> {

@@ -193,7 +193,7 @@ impl Operator<'_> {
         Ok(())
     }
 
-    pub(super) async fn retire(&self, process: &Process) {
+    pub async fn retire(&self, process: &Process) {
         process.stop().await;
         while process.life.lock().stage == Stage::Dead {
             sleep(POLL).await;

@@ -17,6 +17,7 @@ mod answers;
 mod caches;
 mod cold_starts;
 mod forks;
+mod lost_majority;
 mod outages;
 mod retention;
 mod rollbacks;
@@ -31,6 +32,7 @@ pub fn all() -> impl Iterator<Item = &'static Scenario> {
         caches::ALL,
         cold_starts::ALL,
         forks::ALL,
+        lost_majority::ALL,
         outages::ALL,
         retention::ALL,
         rollbacks::ALL,

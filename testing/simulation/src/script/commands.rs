@@ -1,6 +1,7 @@
 //! The operator's commands. Each must succeed, unless it is inside [`Script::refused`].
 
 use anyhow::{Result, bail, ensure};
+use rootbook_admin::RestoredAs;
 
 use super::time::LONGEST;
 use super::{Miss, Script, note_line};
@@ -20,6 +21,27 @@ impl Script {
     pub fn restore(&mut self, flags: Remedies, batch: u64) -> Result<()> {
         let reached = self.command(async |operator| operator.restore(flags).await)?;
         ensure!(reached == batch, "it restored to batch {reached}");
+        Ok(())
+    }
+
+    /// A plain `restore`, while the ledger nodes that are left still run.
+    #[track_caller]
+    pub fn restore_on_survivors(&mut self, expected: RestoredAs) -> Result<()> {
+        let way = self.command(async |operator| operator.restore_on_survivors().await)?;
+        self.note_change_of_members();
+        ensure!(way == expected, "it restored as {way:?}");
+        Ok(())
+    }
+
+    /// Stops for good the nodes that a restore has given up.
+    #[track_caller]
+    pub fn scrap(&mut self, who: &str) -> Result<()> {
+        for node in self.processes(who)? {
+            self.command(async move |operator| {
+                operator.retire(&node).await;
+                Ok(())
+            })?;
+        }
         Ok(())
     }
 

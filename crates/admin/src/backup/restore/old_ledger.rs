@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use rootbook_io::Retry;
-use rootbook_ledger::Why;
+use rootbook_ledger::{Slot, Why};
 use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{Member, NodeStatus, Role, State};
 use tokio::time::timeout;
@@ -38,6 +38,14 @@ impl Restore<'_> {
         }
     }
 
+    pub(super) async fn require_no_new_batch(&self, before: &Slot) -> Result<()> {
+        ensure!(
+            self.cluster.anchor()?.patient().last(before.number).await?.newest() == before.newest(),
+            "the old ledger is still saving batches: stop whatever submits to it, and run this again"
+        );
+        Ok(())
+    }
+
     /// A relay may reach a node that this machine cannot. One that is out of reach does no harm if it
     /// needs the same anchor, but it may have a copy of a folder.
     pub(super) async fn require_old_ledger_stopped(
@@ -48,7 +56,10 @@ impl Restore<'_> {
         let answers = join_all(self.ledgers.iter().map(|it| self.require_stopped(it))).await;
         let mut silent = Vec::new();
         for (Member { name, role, .. }, is_in_reach) in self.ledgers.iter().zip(answers) {
-            if !is_in_reach? && *role != Role::Worker && !self.gone_ledgers.contains(name) {
+            // One that hangs is given up like one that is silent. Nothing will need its port.
+            let is_in_reach =
+                if self.survivors.is_some() { is_in_reach.unwrap_or(false) } else { is_in_reach? };
+            if !is_in_reach && *role != Role::Worker && !self.gone_ledgers.contains(name) {
                 silent.push(&**name);
             }
         }
@@ -58,6 +69,9 @@ impl Restore<'_> {
             silent.join(", ")
         );
         self.require_no_old_site(&silent, newest).await?;
+        if self.survivors.is_some() {
+            return Ok(());
+        }
         let mut retry = Retry::every(RETRY_PAUSE).within(self.restoring.patience);
         // One that reads another relay is ready for as long as that runs, and shows nothing.
         let roster = self.cluster.roster()?;

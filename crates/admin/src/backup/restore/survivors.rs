@@ -1,0 +1,172 @@
+//! A restore after a lost majority, while the other ledger nodes still run.
+//!
+//! They keep their keys, trees and processes, and the rest are given up. No entry passes through this
+//! machine. `journal/lost-majority.md` has the argument.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::{join, join_all};
+use rootbook_client::status::status;
+use rootbook_io::{Retry, reached};
+use rootbook_ledger::{NewLog, Slot, SuccessionOrder, Survivor, Survivors};
+use rootbook_protocol::{BatchNumber, Encoded, Published};
+use rootbook_raft::LogSummary;
+use rootbook_rpc::{Member, NodeStatus, Peer, Role, Route, State};
+
+use super::{RETRY_PAUSE, Restore, Restored, RestoredAs, Restoring, Round};
+use crate::Cluster;
+use crate::backup::Backup;
+use crate::backup::anchored::AnchoredBatches;
+use crate::members::can_stop::lacks_a_worker;
+
+const ANSWER_PATIENCE: Duration = Duration::from_secs(3);
+/// Longer than a node takes to give up on a leader, and a leader on its followers.
+const LEADER_PATIENCE: Duration = Duration::from_secs(15);
+/// A survivor that has restarted must first load its tree.
+const START_PATIENCE: Duration = Duration::from_secs(120);
+
+/// Whether `member` stays in the roster.
+pub fn stays(survivors: &Survivors, member: &Member) -> bool {
+    match member.role {
+        Role::Ledger => survivors.include(&member.name),
+        Role::Worker => member.head().is_some_and(|head| survivors.include(head)),
+        _ => true,
+    }
+}
+
+/// `None` unless most ledger nodes are lost, and some that can carry on still run.
+pub async fn find(cluster: &Cluster, restoring: &Restoring) -> Result<Option<Survivors>> {
+    if restoring.backup.is_some() {
+        return Ok(None);
+    }
+    let transport = cluster.transport()?;
+    let roster = transport.roster();
+    let mut peers = transport.peers(Role::Ledger);
+    peers.retain(|peer| !restoring.absent.contains(peer.name()));
+    let ask = async |peer: &Peer| {
+        let call = peer.get(Route::LogSummary.path()).timeout(ANSWER_PATIENCE);
+        Some((peer.name().to_owned(), call.json::<LogSummary>().await.ok()?))
+    };
+    let mut retry = Retry::every(RETRY_PAUSE).within(LEADER_PATIENCE);
+    loop {
+        let (logs, status) = join(join_all(peers.iter().map(ask)), status(&transport)).await;
+        let answers = BTreeMap::from_iter(logs.into_iter().flatten().map(|(name, log)| {
+            let can_compute = !lacks_a_worker(&roster, &name, &status.nodes);
+            (name, Survivor { log, can_compute })
+        }));
+        let Some(survivors) = Survivors::among(&answers) else { return Ok(None) };
+        let is_any = |state| {
+            let is_asked = |node: &NodeStatus| peers.iter().any(|peer| peer.name() == node.name);
+            status.nodes.iter().any(|node| is_asked(node) && node.state == state)
+        };
+        // One whose disk is here is only stopped.
+        let is_stopped =
+            |peer: &Peer| !answers.contains_key(peer.name()) && cluster.runs_from_here(peer.name());
+        if is_any(State::Halted) || peers.iter().any(is_stopped) {
+            return Ok(None);
+        } else if !is_any(State::Ready) {
+            return Ok(Some(survivors));
+        }
+        ensure!(
+            retry.again().await,
+            "the ledger is running, though this machine reaches too few of its nodes"
+        );
+    }
+}
+
+impl Restore<'_> {
+    /// For an heir whose log has all that is anchored. It knows every rejection too, so the exchange
+    /// keeps its key and its tickets.
+    pub(super) async fn continue_log(&self, survivors: &Survivors, last: Slot) -> Result<Restored> {
+        let cluster = self.cluster;
+        let anchor = cluster.anchor()?.patient();
+        let newest = last.newest().map_or(BatchNumber::GENESIS, |saved| saved.batch);
+        let anchored = AnchoredBatches::read(&anchor, &last, newest, 0).await?;
+        ensure!(
+            !(survivors.can_refill && anchored.is_all),
+            "enough ledger nodes answer, and {} has every batch, so they go on by themselves: see `rootbook status`",
+            survivors.heir
+        );
+        let witnesses = self.hear_everyone(Round::Trial, newest, anchored).await?;
+        self.require_anchor_reaches(&last, witnesses.furthest_heard().unwrap_or_default())?;
+        self.require_old_ledger_stopped(newest, &witnesses.anchored).await?;
+        self.require_no_new_batch(&last).await?;
+
+        let roster = cluster.roster()?;
+        let staying = roster.members().iter().filter(|member| stays(survivors, member));
+        cluster.publish(&roster.with_members(staying.cloned().collect())?, &cluster.trust()?)?;
+        // A proof server that still counts the lost nodes could take their word for what is fresh.
+        let needs_it = |name: &String| {
+            let is_prover = |node: &NodeStatus| node.role == Role::Prover && node.name == *name;
+            survivors.include(name) || witnesses.positions.iter().any(is_prover)
+        };
+        let untold = Vec::from_iter(cluster.spread().await?.into_iter().filter(needs_it));
+        ensure!(
+            untold.is_empty(),
+            "{} did not take the new roster: run this again{}",
+            untold.join(", "),
+            cluster.authority_advice()?
+        );
+        reached!("restore: the lost nodes are shut out, and the anchor is not yet marked");
+        let marker = anchor.mark_succession(last.number, survivors).await?;
+        let newest = marker.newest().map_or(BatchNumber::GENESIS, |saved| saved.batch);
+        let leader = self.hand_over(survivors, marker, None).await?;
+        let call = leader.get(&Route::Batch.with(&[&newest])).timeout(self.restoring.patience);
+        let published = call.bytes(1 << 20).await;
+        let published = published.context("the ledger is restored, but its leader gave no root")?;
+        let at = Backup::at(&Published::decode(&published)?);
+        Ok(self.restored(at, newest, RestoredAs::SameLog))
+    }
+
+    /// Survivors go by the anchor alone, so they cannot make up for one that is behind.
+    pub(super) fn require_anchor_reaches(
+        &self,
+        last: &Slot,
+        (batch, who): (BatchNumber, &str),
+    ) -> Result<()> {
+        let newest = last.newest().map_or(BatchNumber::GENESIS, |saved| saved.batch);
+        ensure!(
+            batch <= newest,
+            "{who} knows of batch {batch}, which the anchor lacks. Stop every ledger node and whatever submits, and run this again"
+        );
+        Ok(())
+    }
+
+    /// Orders the heir to go on, and gives the leader once that takes batches.
+    pub(super) async fn hand_over(
+        &self,
+        survivors: &Survivors,
+        marker: Slot,
+        new_log: Option<NewLog>,
+    ) -> Result<Peer> {
+        let transport = self.cluster.transport()?;
+        let newest = marker.newest().map(|saved| saved.batch);
+        let order = SuccessionOrder { slot: marker.number, new_log };
+        reached!("restore: about to give the heir its order");
+        let call = transport.peer(&survivors.heir).post_json(Route::Succession.path(), &order);
+        let obeyed = call.repeatable().timeout(SuccessionOrder::PATIENCE).send().await;
+        obeyed.with_context(|| format!("{} cannot go on yet: run this again", survivors.heir))?;
+
+        let mut retry =
+            Retry::every(RETRY_PAUSE).within(START_PATIENCE.max(self.restoring.patience));
+        loop {
+            let nodes = status(&transport).await.nodes;
+            let takes_batches = |node: &&NodeStatus| {
+                node.leader && node.state == State::Ready && node.batch >= newest
+            };
+            if let Some(leader) = nodes.iter().find(takes_batches) {
+                return Ok(transport.peer(&leader.name));
+            } else if !self.restoring.absent.is_empty() {
+                // The operator has given this word already.
+                let _none_is_awaited = self.cluster.dismiss(&self.restoring.absent).await;
+            }
+            if !retry.again().await {
+                bail!(
+                    "the lost nodes are given up, but the others take no batch yet: `rootbook status` says what they wait for"
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! The heir's side of a restore after a lost majority. `journal/lost-majority.md` has the argument.
+
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rootbook_archive::{History, HistoryError, Kept};
+use rootbook_feed::Batch;
+use rootbook_protocol::{BatchNumber, SignedHeader};
+use rootbook_raft::{Basis, Succession};
+use rootbook_rpc::Refusal;
+use serde::{Deserialize, Serialize};
+
+use crate::node::Node;
+use crate::offline::restore::first_checkpoint;
+use crate::rules::slot::Content;
+
+const BATCHES_AT_ONCE: usize = 8;
+
+/// What `restore` sends to the heir, once it has marked the anchor.
+#[derive(Serialize, Deserialize)]
+pub struct SuccessionOrder {
+    /// The marker's number.
+    pub slot: u64,
+    /// `None` if the heir's own log has all that is anchored.
+    pub new_log: Option<NewLog>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct NewLog {
+    /// The store has every batch up to this one.
+    pub newest: SignedHeader,
+    pub max_rows: u32,
+    /// The number of the roster that has shut out the lost nodes.
+    pub edition: u64,
+}
+
+impl SuccessionOrder {
+    pub(crate) const MAX_BYTES: usize = 64 << 10;
+    /// An heir that is far behind reads the store meanwhile, and a repeat goes on where it had got to.
+    pub const PATIENCE: Duration = Duration::from_secs(120);
+
+    pub(crate) async fn obey(self, node: &Node, store: &History) -> Result<(), Refusal> {
+        // The exchange's key alone must not be enough to take votes away.
+        let marker = node.anchor.read(self.slot).await.map_err(Refusal::unavailable)?;
+        let members = match &marker.content {
+            Content::Succession { heir, members } if heir == node.transport.name() => {
+                members.clone()
+            }
+            _ => return Err(Refusal::bad_request("that slot does not name this node as the heir")),
+        };
+        let basis = match self.new_log {
+            None => Basis::OwnLog { anchored: marker.committed, term: marker.epoch },
+            Some(NewLog { newest, max_rows, edition }) => {
+                let checkpoint = first_checkpoint(&newest.header, max_rows, edition, &marker);
+                let checkpoint = checkpoint.map_err(Refusal::bad_request)?;
+                archive_up_to(node, store, newest).await?;
+                Basis::Checkpoint(checkpoint)
+            }
+        };
+        node.log.succeed(Succession { members, basis }).await
+    }
+}
+
+/// The tree then replays them from the archive, as after a restart, and so do the other survivors'.
+async fn archive_up_to(node: &Node, store: &History, newest: SignedHeader) -> Result<(), Refusal> {
+    let archive = &node.history.archive;
+    let kept = store.current().await.map_err(Refusal::unavailable)?;
+    let head = archive.head().ok_or_else(|| Refusal::unavailable("this node has no batch"))?;
+    let mut previous = *head.header();
+    let mut keyring = node.keyring();
+    let numbers = stream::iter((previous.batch + 1).through(newest.header.batch));
+    let mut batches = numbers.map(|number| stored_batch(&kept, number)).buffered(BATCHES_AT_ONCE);
+    while let Some(batch) = batches.try_next().await.map_err(Refusal::unavailable)? {
+        batch.header().check_follows(&previous).map_err(Refusal::unavailable)?;
+        keyring.introduce(previous.key_id, previous.next_key);
+        keyring.check(&batch.published.signed).map_err(Refusal::unavailable)?;
+        previous = *batch.header();
+        archive.append(batch).await.map_err(Refusal::unavailable)?;
+    }
+    if previous != newest.header {
+        return Err(Refusal::bad_request("this node's history does not end at that header"));
+    }
+    node.history.until_durable(previous.batch).await;
+    Ok(())
+}
+
+/// Its delta is held against its header, which the caller must check.
+async fn stored_batch(kept: &Kept, number: BatchNumber) -> Result<Batch, HistoryError> {
+    let claimed = *kept.claimed_published(number).await?.header();
+    let (front, slices) = kept.store.batch(&claimed, claimed.slicing.all()).await?;
+    let assets = kept.store.assets(&claimed).await?;
+    Ok(Batch::whole(front.published.into(), assets.into(), slices))
+}

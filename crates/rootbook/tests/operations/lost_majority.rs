@@ -1,0 +1,130 @@
+//! Three ledger nodes of five are lost for good, while the other two and the followers run on.
+
+use std::fs;
+
+use rootbook_objects::S3Server;
+use rootbook_protocol::BatchId;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::shell::{Shell, eventually, own_ports};
+use crate::site::{SMALL, Site};
+
+pub const SURVIVORS: [&str; 2] = ["ledger-1", "ledger-2"];
+pub const LOST: [&str; 3] = ["ledger-3", "ledger-4", "ledger-5"];
+
+/// Each node runs from a copy of its folder in `machines/`, and `c` has no data.
+pub fn on_machines(server: &S3Server, flags: &str) -> Site {
+    let mut shell = Shell::new();
+    shell.set_variables(server.variables());
+    let place = format!("--store {} --base-port {}", server.location("main"), own_ports());
+    shell.run(&format!("init c --genesis books.csv {SMALL} {place} {flags}")).succeeds();
+    let site = Site::stopped(shell);
+    for name in site.nodes() {
+        site.copy_out(&name);
+        site.start(&name);
+    }
+    site.wait_until_level();
+    site
+}
+
+pub fn kill(site: &Site, names: &[&str]) {
+    names.iter().for_each(|name| _ = site.stop(name, Signal::KILL));
+}
+
+fn restore(site: &Site, flags: &str) -> Value {
+    let restored = site.shell.run(&format!("restore -c c --json {flags}")).json(0);
+    assert_eq!(restored["batch"], site.saved());
+    restored
+}
+
+#[test]
+fn one_command_brings_roots_back_with_the_same_keys_and_the_lost_can_return_harmlessly() {
+    let server = S3Server::start();
+    let site = on_machines(&server, "--ledgers 5");
+    let shell = &site.shell;
+    site.pay(3);
+    site.wait_until_level();
+    site.copy_cluster("submitter");
+    let root = shell.run("status -c c --json").json(0)["root"].clone();
+    kill(&site, &LOST);
+
+    shell.write("pay.csv", "account,asset,change\nkim,BTC,1\n");
+    let waiting = shell.start("submit -c submitter pay.csv --id 4 --timeout 300");
+    let restored = restore(&site, "");
+    assert_eq!([&restored["root"], &restored["given_up"]], [&root, &json!(LOST)]);
+    assert!(waiting.next_line().starts_with("saved: id 4 is batch 4"));
+    site.set_saved(4);
+    site.assert_sound();
+
+    // They are a majority of the voters that they know, and have the store's keys.
+    LOST.iter().for_each(|name| site.start(name));
+    eventually("they find that the ledger has gone on", || {
+        LOST.iter()
+            .all(|name| shell.read(&format!("{name}.log")).contains("up to batch 5 with id 5"))
+    });
+    site.assert_sound();
+    kill(&site, &LOST);
+
+    shell.run(&format!("ledger add -c c --at 127.0.0.1:{}", own_ports())).succeeds();
+    site.copy_out("ledger-6");
+    site.start("ledger-6");
+    site.assert_sound();
+    kill(&site, &["ledger-1"]);
+    site.assert_sound();
+}
+
+/// The store has batches 2 and 3, a relay batch 4, and only the exchange has the rows of batch 5.
+#[test]
+fn survivors_that_missed_the_last_batches_get_them_through_the_store() {
+    let site = Site::running(&format!("{SMALL} --ledgers 5 --ledger-ranges 2"));
+    let shell = &site.shell;
+    site.pay(1);
+    site.wait_until_level();
+    kill(&site, &SURVIVORS);
+    site.pay(3);
+    eventually("the relay has them", || {
+        site.status().iter().any(|node| node["name"] == "relay-1" && node["batch"] == 4)
+    });
+    site.stop("relay-1", Signal::TERM);
+    site.pay(1);
+    site.wait_until_stored();
+    for name in LOST {
+        kill(&site, &[name]);
+        fs::remove_dir_all(shell.path(&format!("c/{name}/data"))).unwrap();
+    }
+    site.unstore_after(3);
+    SURVIVORS.iter().chain(&["relay-1"]).for_each(|name| site.start(name));
+    SURVIVORS.iter().for_each(|name| shell.wait_for_node(name, "joining", None));
+
+    let roster = shell.read("c/exchange/roster.toml");
+    shell.run("restore -c c").fails_with("the rows of the last batch (id 5)");
+    assert_eq!(shell.read("c/exchange/roster.toml"), roster);
+    shell.write("pay.csv", "account,asset,change\nkim,BTC,1\n");
+    assert_eq!(restore(&site, "--batch pay.csv")["way"], "new_log");
+    assert_eq!(shell.submit(BatchId(5), "kim,BTC,1").json(0)["batch"], 5);
+    site.assert_sound();
+}
+
+/// With a folder, survivors that have restarted wait for every follower.
+#[test]
+fn a_follower_that_is_named_absent_need_not_be_dismissed_too() {
+    let site = Site::running(&format!("{SMALL} --ledgers 5").replace("--relays 1", "--relays 2"));
+    let shell = &site.shell;
+    site.pay(2);
+    site.wait_until_level();
+    kill(&site, &[&SURVIVORS[..], &LOST, &["relay-2"]].concat());
+    for name in LOST {
+        fs::remove_dir_all(shell.path(&format!("c/{name}/data"))).unwrap();
+    }
+    // One of the lost has a new machine already, and so stays a member.
+    for name in ["ledger-1", "ledger-2", "ledger-3"] {
+        site.start(name);
+        shell.wait_for_node(name, "joining", None);
+    }
+    shell.run("restore -c c --timeout 1").fails_with("relay-2");
+    assert_eq!(restore(&site, "--absent relay-2")["given_up"], json!(LOST[1..]));
+    site.assert_sound();
+    kill(&site, &["ledger-1"]);
+    site.assert_sound();
+}

@@ -1,0 +1,93 @@
+//! Three ledger nodes of five are lost, and `restore` goes on with the two that still run.
+
+use anyhow::{Result, ensure};
+use rootbook_admin::RestoredAs::{NewLog, SameLog};
+use rootbook_rpc::State::Halted;
+
+use crate::script::Told::{Rejected, Saved};
+use crate::script::{Scenario, Script};
+use crate::shape::Shape;
+use crate::store::StoreKind::Bucket;
+
+const SURVIVORS: &str = "ledger-1 ledger-2";
+const LOST: &str = "ledger-3 ledger-4 ledger-5";
+
+pub const ALL: &[Scenario] = &[
+    scenario!(survivors_keep_every_result_and_decide_those_in_flight, five),
+    scenario!(a_majority_that_was_only_cut_off_halts_at_the_marker, five),
+    scenario!(survivors_that_were_behind_go_on_from_the_store, five),
+    scenario!(the_survivor_with_the_newest_log_inherits_across_power_cuts, five),
+];
+
+fn five(shape: &mut Shape) {
+    shape.ledgers = 5;
+    shape.store = Bucket;
+}
+
+fn survivors_keep_every_result_and_decide_those_in_flight(s: &mut Script) -> Result<()> {
+    s.submit(1, Saved)?;
+    s.overdraw(2, Rejected("overdraft"))?;
+    s.within(10, |s| s.ready_at("nodes", 1))?;
+    s.cut_store("ledgers")?;
+    let mut in_flight = s.send(3)?;
+    s.unanswered_for(1, &mut in_flight)?;
+    s.kill(LOST)?;
+    s.mend_store("ledgers")?;
+    s.restore_on_survivors(SameLog)?;
+    s.answer(in_flight, Saved)?;
+    s.outcome(2, Rejected("id_too_low"))?;
+    s.start(LOST)?;
+    s.wait(10)?;
+    s.submit(4, Saved)?;
+    s.scrap(LOST)
+}
+
+/// They still have a leader, and reach the anchor.
+fn a_majority_that_was_only_cut_off_halts_at_the_marker(s: &mut Script) -> Result<()> {
+    s.submit(1, Saved)?;
+    s.within(10, |s| s.ready_at("nodes", 1))?;
+    s.cut(LOST, "all operator -ledger-3 -ledger-4 -ledger-5")?;
+    s.restore_on_survivors(SameLog)?;
+    s.wait(5)?;
+    let halts = s.times_passed("anchor: a restore has given this node up");
+    ensure!(halts == 3, "{halts} of them have halted");
+    s.heal()?;
+    s.submit(2, Saved)?;
+    s.status(SURVIVORS, |it| it.state != Halted)?;
+    s.scrap(LOST)
+}
+
+fn survivors_that_were_behind_go_on_from_the_store(s: &mut Script) -> Result<()> {
+    s.submit(1, Saved)?;
+    s.within(10, |s| s.ready_at("nodes", 1))?;
+    s.cut(SURVIVORS, LOST)?;
+    s.saved_within(15, 2)?;
+    s.overdraw(3, Rejected("overdraft"))?;
+    s.wait(3)?;
+    s.kill(LOST)?;
+    s.restore_on_survivors(NewLog)?;
+    s.outcome(2, Saved)?;
+    s.heal()?;
+    s.start(LOST)?;
+    s.wait(10)?;
+    s.saved_within(15, 4)?;
+    s.scrap(LOST)
+}
+
+fn the_survivor_with_the_newest_log_inherits_across_power_cuts(s: &mut Script) -> Result<()> {
+    s.submit(1, Saved)?;
+    s.within(10, |s| s.ready_at("nodes", 1))?;
+    s.cut_power("ledger-2")?;
+    s.saved_within(15, 2)?;
+    s.within(10, |s| s.ready_at("ledger-1", 2))?;
+    s.cut_power("ledgers")?;
+    s.start(SURVIVORS)?;
+    s.wait(5)?;
+    s.restore_on_survivors(SameLog)?;
+    s.cut_power(SURVIVORS)?;
+    s.start(SURVIVORS)?;
+    s.saved_within(15, 3)?;
+    s.scrap(LOST)?;
+    s.add("ledger")?;
+    s.within(20, |s| s.ready_at("ledgers", 3))
+}
