@@ -14,8 +14,10 @@ use crate::names::{COPIES, Name};
 use crate::part::PART_VERSIONS;
 
 /// A read takes one turn, and one more for each [`BYTES_PER_TURN`].
-const TURNS: u32 = 256;
-const BYTES_PER_TURN: u64 = 1 << 20;
+const TURNS: u32 = 512;
+const BYTES_PER_TURN: u64 = 1 << 19;
+/// For an object of unknown length.
+const TURNS_FOR_A_WHOLE: u32 = 2;
 
 /// Calls hash and sort on the task that makes them: up to a second at a time when packing, and a
 /// tenth of that for a proof. Keep them off the threads that a root waits for.
@@ -37,7 +39,7 @@ pub struct Stored<'a> {
 
 impl Stored<'_> {
     pub async fn whole(self) -> Result<Bytes, HistoryError> {
-        let _turn = self.store.turns.acquire().await;
+        let _turn = self.store.turns.acquire_many(TURNS_FOR_A_WHOLE).await;
         let found = self.store.objects.read(&self.name.of_copy(self.copy)).await?;
         found.ok_or(HistoryError::Missing(self.name))
     }

@@ -158,6 +158,8 @@ routes! {
 
     /// A range of one of the history's objects
     StoredObject: GET "/v1/store/object" => OPEN_READERS;
+    /// Several small ranges of the history's objects
+    StoredRanges: POST "/v1/store/ranges" => OPEN_READERS;
     /// A page of the names of the history's objects
     StoredNames: GET "/v1/store/names" => OPEN_READERS;
     /// The number of a recent edition of the history's policy

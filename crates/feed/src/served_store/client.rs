@@ -1,7 +1,8 @@
 //! The store, read through whichever node answers.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,10 +11,11 @@ use futures::stream::{self, FuturesUnordered};
 use parking_lot::Mutex;
 use rootbook_archive::Name;
 use rootbook_objects::{Creation, Objects, StoreError, StoreErrorKind, async_trait, check_name};
-use rootbook_rpc::{CallError, Peer, Reply, Role, Route, StatusCode, Transport};
-use tokio::sync::Semaphore;
+use rootbook_rpc::{Call, CallError, Peer, Reply, Role, Route, StatusCode, Transport};
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, timeout};
 
+use super::ranges::{self, MOST_ANSWER_BYTES, MOST_RANGE_BYTES, MOST_RANGES, Piece};
 use super::{MOST_BYTES, MOST_NAMES, Page};
 
 /// In order of preference. Roots wait for ledger nodes.
@@ -34,8 +36,13 @@ pub struct ServedStore {
     transport: Transport,
     roles: &'static [Role],
     calls: Semaphore,
+    /// Small reads that have no call yet, by their tickets.
+    waiting: Mutex<BTreeMap<u64, Waiting>>,
+    next_ticket: AtomicU64,
     last_failures: Mutex<HashMap<String, Instant>>,
 }
+
+type Waiting = (Piece, oneshot::Sender<Option<Bytes>>);
 
 impl ServedStore {
     pub fn new(transport: Transport) -> Self {
@@ -43,6 +50,8 @@ impl ServedStore {
             transport,
             roles: &SERVING_ROLES,
             calls: Semaphore::new(CALLS_AT_ONCE),
+            waiting: Mutex::default(),
+            next_ticket: AtomicU64::new(0),
             last_failures: Mutex::default(),
         }
     }
@@ -70,13 +79,26 @@ impl ServedStore {
         F: Future<Output = Result<T, CallError>>,
     {
         let _turn = self.calls.acquire().await;
+        self.call(|server| server.get(path), read).await
+    }
+
+    /// The caller has a turn.
+    async fn call<T, F>(
+        &self,
+        make: impl Fn(&Peer) -> Call,
+        read: impl Fn(Reply) -> F,
+    ) -> Result<T, StoreError>
+    where
+        F: Future<Output = Result<T, CallError>>,
+    {
         let servers = self.servers();
         let mut unasked = servers.iter().enumerate();
         let mut asked = FuturesUnordered::new();
         let mut causes = Vec::new();
         loop {
             if let Some((place, server)) = unasked.next() {
-                asked.push(async move { (place, server.get(path).timeout(TIMEOUT).send().await) });
+                let call = make(server).timeout(TIMEOUT);
+                asked.push(async move { (place, call.send().await) });
             }
             let (place, answer) = match timeout(HEDGE, asked.next()).await {
                 Ok(Some((place, Ok(reply)))) => (place, read(reply).await),
@@ -102,8 +124,46 @@ impl ServedStore {
     }
 
     async fn piece(&self, name: &str, from: u64, count: u64) -> Result<Option<Bytes>, StoreError> {
-        let path = format!("{}?name={name}&from={from}&count={count}", Route::StoredObject.path());
-        self.ask(&path, |reply| read_piece(reply, count as usize)).await
+        self.ask(&path_of(name, from, count), |reply| read_piece(reply, count as usize)).await
+    }
+
+    /// While every call is taken, the next to get one takes others' reads along. Nobody relies on
+    /// that: a reader that is left without an answer makes its own call.
+    async fn small_piece(&self, own: Piece) -> Result<Option<Bytes>, StoreError> {
+        let (sender, answer) = oneshot::channel();
+        let ticket = self.next_ticket.fetch_add(1, Relaxed);
+        self.waiting.lock().insert(ticket, (own.clone(), sender));
+        let turn = self.calls.acquire().await;
+        let shared = self.take_waiting(ticket);
+        if shared.len() == 1 {
+            let path = path_of(&own.name, own.from, own.count);
+            return self.call(|it| it.get(&path), |it| read_piece(it, own.count as usize)).await;
+        }
+        let (pieces, senders): (Vec<_>, Vec<_>) = shared.into_iter().unzip();
+        let make =
+            |server: &Peer| server.post_json(Route::StoredRanges.path(), &pieces).repeatable();
+        let count = pieces.len();
+        if count > 0
+            && let Ok(found) = self.call(make, |reply| read_ranges(reply, count)).await
+        {
+            senders.into_iter().zip(found).for_each(|(sender, piece)| _ = sender.send(piece));
+        } else {
+            drop(senders);
+        }
+        drop(turn);
+        match timeout(HEDGE, answer).await {
+            Ok(Ok(found)) => Ok(found),
+            _ => self.piece(&own.name, own.from, own.count).await,
+        }
+    }
+
+    /// The read with this ticket and those that have waited longest, unless another call has taken it.
+    fn take_waiting(&self, ticket: u64) -> Vec<Waiting> {
+        let mut waiting = self.waiting.lock();
+        let Some(own) = waiting.remove(&ticket) else { return Vec::new() };
+        let others = std::iter::from_fn(|| waiting.pop_first()).map(|(_, other)| other);
+        let wanted = others.filter(|(_, sender)| !sender.is_closed());
+        [own].into_iter().chain(wanted).take(MOST_RANGES).collect()
     }
 
     async fn pieces(
@@ -126,6 +186,15 @@ impl ServedStore {
         }
         Ok(Some(joined.into()))
     }
+}
+
+fn path_of(name: &str, from: u64, count: u64) -> String {
+    format!("{}?name={name}&from={from}&count={count}", Route::StoredObject.path())
+}
+
+async fn read_ranges(reply: Reply, count: usize) -> Result<Vec<Option<Bytes>>, CallError> {
+    let answer = read_piece(reply, MOST_ANSWER_BYTES).await?.unwrap_or_default();
+    ranges::decode(&answer, count).map_err(|error| CallError::Malformed(error.to_string()))
 }
 
 /// A far link may take long over a piece, so only silence ends it.
@@ -166,6 +235,9 @@ impl Objects for ServedStore {
     async fn read_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, StoreError> {
         check_name(name)?;
         match range.end.saturating_sub(range.start) {
+            count if count <= MOST_RANGE_BYTES => {
+                self.small_piece(Piece { name: name.into(), from: range.start, count }).await
+            }
             count @ ..=MOST_BYTES => self.piece(name, range.start, count).await,
             _ => self.pieces(name, range, PIECES_AT_ONCE).await,
         }

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! GET /v1/store/object?name=NAME&from=BYTE&count=BYTES    as much of that range as the object has
+//! POST /v1/store/ranges                                   up to eight small ones, listed in JSON
 //! GET /v1/store/names?prefix=FOLDER&after=NAME&count=N    a page of names, in JSON
 //! GET /v1/store/edition                                   the number of a recent edition of the policy
 //! ```
@@ -9,6 +10,7 @@
 //! Only 204 says that there is no such object. 404 is what a node without these routes answers.
 
 mod client;
+mod ranges;
 mod routes;
 
 pub use client::ServedStore;

@@ -4,17 +4,18 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, Either};
+use futures::future::{BoxFuture, Either, try_join_all};
 use futures::{FutureExt, stream};
 use parking_lot::Mutex;
 use rootbook_archive::{Document, History, Name};
 use rootbook_objects::check_name;
-use rootbook_rpc::{Caller, Refusal, Request, Response, Role, Route, query, reply};
+use rootbook_rpc::{Caller, Refusal, Request, Response, Role, Route, query, read_json, reply};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::yield_now;
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::ranges::{self, MOST_RANGE_BYTES, MOST_RANGES, Piece};
 use super::{MOST_BYTES, MOST_NAMES, Page};
 
 /// A request takes one turn, and one more for each [`BYTES_PER_TURN`], until its answer is sent.
@@ -25,6 +26,7 @@ const BYTES_PER_TURN: u64 = 1 << 20;
 const TURN_PATIENCE: Duration = Duration::from_secs(10);
 /// Other tasks run between stretches, each of which takes some tens of microseconds to encrypt.
 const STRETCH_BYTES: usize = 64 << 10;
+const MOST_REQUEST_BYTES: usize = 4096;
 const EDITION_LIFETIME: Duration = Duration::from_secs(60);
 
 pub struct StoreRoutes {
@@ -58,6 +60,7 @@ impl StoreRoutes {
         move |caller, request| {
             Either::Left(match Route::find(request.method(), request.uri().path()) {
                 Ok((Route::StoredObject, _)) => routes.clone().object(caller, request).boxed(),
+                Ok((Route::StoredRanges, _)) => routes.clone().ranges(caller, request).boxed(),
                 Ok((Route::StoredNames, _)) => routes.clone().names(caller, request).boxed(),
                 Ok((Route::StoredEdition, _)) => routes.clone().edition().boxed(),
                 _ => return Either::Right(rest(caller, request)),
@@ -70,15 +73,8 @@ impl StoreRoutes {
         caller: Caller,
         request: Request,
     ) -> Result<Response, Refusal> {
-        let name = query::<String>(request.uri(), "name")?.filter(|it| Name::parse(it).is_some());
-        let name = name.ok_or_else(|| Refusal::bad_request("name is not one of the history's"))?;
-        let is_evidence = matches!(
-            Name::parse(&name).map(Name::subject),
-            Some(Name::Document(Document::Evidence, ..))
-        );
-        if is_evidence && !matches!(caller.role, Role::Exchange | Role::Ledger | Role::Relay) {
-            return Err(Refusal::forbidden("evidence names who found it, so it is the exchange's"));
-        }
+        let name = query::<String>(request.uri(), "name")?.unwrap_or_default();
+        admit(&caller, &name)?;
         let from = query::<u64>(request.uri(), "from")?.unwrap_or(0);
         let count = query(request.uri(), "count")?.unwrap_or(MOST_BYTES);
         if count > MOST_BYTES {
@@ -97,6 +93,27 @@ impl StoreRoutes {
             let stretch = rest.split_to(STRETCH_BYTES.min(rest.len()));
             (!stretch.is_empty()).then_some((Ok(stretch), (rest, turns)))
         })))
+    }
+
+    async fn ranges(
+        self: Arc<Self>,
+        caller: Caller,
+        request: Request,
+    ) -> Result<Response, Refusal> {
+        let pieces: Vec<Piece> = read_json(request, MOST_REQUEST_BYTES).await?;
+        pieces.iter().try_for_each(|piece| admit(&caller, &piece.name))?;
+        if pieces.len() > MOST_RANGES || pieces.iter().any(|piece| piece.count > MOST_RANGE_BYTES) {
+            return Err(Refusal::bad_request(format!(
+                "ask for at most {MOST_RANGES} ranges of {MOST_RANGE_BYTES} bytes"
+            )));
+        }
+        let _turns = self.take_turns(&caller, pieces.iter().map(|it| it.count).sum()).await?;
+        let objects = self.history.objects();
+        let mut reads = Vec::new();
+        for Piece { name, from, count } in &pieces {
+            reads.push(objects.read_range(name, *from..from.saturating_add(*count)));
+        }
+        Ok(reply::bytes(ranges::encode(&try_join_all(reads).await.map_err(Refusal::unavailable)?)))
     }
 
     async fn names(self: Arc<Self>, caller: Caller, request: Request) -> Result<Response, Refusal> {
@@ -154,5 +171,16 @@ impl StoreRoutes {
         let turns = [take(own).await?, take(self.turns.clone()).await?];
         // A node that was given the wrong store must not say that this ledger's lacks something.
         self.known_edition().await.map(|_| turns)
+    }
+}
+
+fn admit(caller: &Caller, name: &str) -> Result<(), Refusal> {
+    let is_insider = matches!(caller.role, Role::Exchange | Role::Ledger | Role::Relay);
+    match Name::parse(name).map(Name::subject) {
+        None => Err(Refusal::bad_request("name is not one of the history's")),
+        Some(Name::Document(Document::Evidence, ..)) if !is_insider => {
+            Err(Refusal::forbidden("evidence names who found it, so it is the exchange's"))
+        }
+        Some(_) => Ok(()),
     }
 }

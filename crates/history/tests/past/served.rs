@@ -165,3 +165,28 @@ async fn one_members_crowd_of_reads_takes_turns_and_keeps_no_other_member_waitin
     assert!(answers.iter().all(Result::is_ok));
     assert_eq!(start.elapsed().as_secs(), 4);
 }
+
+#[tokio::test(start_paused = true)]
+async fn small_reads_that_outnumber_the_connections_share_calls_and_keep_their_own_answers() {
+    let world = World::new().await;
+    world.start("relay", Some(&world.memory)).await;
+    world.put(&name(2), (0..=255).collect()).await;
+    let served = ServedStore::new(world.transport("open"));
+    served.recent_edition().await.unwrap();
+    let delay = Duration::from_millis(30);
+    world.memory.set_store_faults(Faults { delay, ..Faults::default() });
+    let evidence = Name::Document(Document::Evidence, BatchNumber(1), Digest::ZERO).to_string();
+    let read = async |number: u64| {
+        let from = number % 256;
+        if number == 700 {
+            return assert!(
+                served.read_range(&evidence, 0..1).await.unwrap_err().message.contains("403")
+            );
+        }
+        let found = served.read_range(&name(2 + number % 3), from..from + 1).await.unwrap();
+        assert_eq!(found, number.is_multiple_of(3).then(|| vec![from as u8].into()));
+    };
+    let began = Instant::now();
+    join_all((0..2048).map(read)).await;
+    assert!(began.elapsed() < 10 * delay, "{:?}", began.elapsed());
+}

@@ -55,6 +55,7 @@ const USUAL: &str = "
     LWRPO-E-K GET /v1/assets/3
     LWRPOBE-- GET /v1/deltas
     LWRPO-E-K GET /v1/store/object
+    LWRPO-E-K POST /v1/store/ranges
     LWRPO-E-K GET /v1/store/names
     LWRPO-E-K GET /v1/store/edition
     LWRPOBE-- GET /v1/cosignatures
