@@ -6,4 +6,5 @@ mod ledger;
 mod offline;
 mod round_trips;
 mod served;
+mod statements;
 mod vouching;

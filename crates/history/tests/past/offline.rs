@@ -17,7 +17,7 @@ const LAST: u64 = 1500;
 const HANDOVERS: [u64; 2] = [100, 900];
 
 /// Ids skip every other number.
-fn ledger() -> Ledger {
+pub fn ledger() -> Ledger {
     let mut model = Model::new(2);
     model.stamp = |batch| Stamp { id: BatchId(2 * batch.0), ..Stamp::regular(batch) };
     let mut batches = BTreeMap::new();
@@ -30,14 +30,14 @@ fn ledger() -> Ledger {
 }
 
 /// It knows only the first key, and asks for no cosigner.
-fn first_trust() -> Trust {
+pub fn first_trust() -> Trust {
     let mut trust = trust();
     trust.ledger_keys.truncate(1);
     trust.require.clear();
     trust
 }
 
-async fn stored(ledger: &mut Ledger, runs: &[(u64, Option<u64>)]) -> (MemoryStore, Past) {
+pub async fn stored(ledger: &mut Ledger, runs: &[(u64, Option<u64>)]) -> (MemoryStore, Past) {
     let memory = MemoryStore::new(0);
     let store = ledger.open(memory.objects());
     let runs = runs.iter().map(|&(base, last)| Run::new(BatchNumber(base), last.map(BatchNumber)));

@@ -83,6 +83,13 @@ fn with_every_disk_lost_the_store_gives_back_the_ledger_its_holds_and_old_receip
     [2, 41, 140].into_iter().for_each(|batch| assert_proves(&site, batch));
     assert_eq!(shell.submit(BatchId(3), "kim,BTC,1").json(0)["batch"], 3);
     site.assert_sound();
+
+    site.pay(1);
+    let statement = shell.run("statement -c c kim --from-batch 2");
+    let changes = statement.json(0)["changes"].as_array().unwrap().clone();
+    let lines = changes.iter().map(|line| json!([line["batch"], line["balance"]]));
+    assert!(lines.eq((3..=site.saved()).map(|batch| json!([batch, batch.to_string()]))));
+    shell.pipe(&statement.stdout, "verify - --trust c/trust.json").succeeds();
 }
 
 /// Such a batch once needed the file that was submitted.
