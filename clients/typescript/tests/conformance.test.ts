@@ -6,7 +6,12 @@ import { fromHex, parseTrust, Refusal } from "../src/verifier/index.js";
 import { parseJson } from "../src/verifier/json.js";
 import { readCases, toJson, VECTOR_FILES } from "./vectors.js";
 
-for (const file of [...VECTOR_FILES, "joint/receipts.jsonl", "joint/shapes.jsonl"]) {
+for (const file of [
+  ...VECTOR_FILES,
+  "joint/receipts.jsonl",
+  "joint/shapes.jsonl",
+  "optional/account-statements.jsonl",
+]) {
   test(`the vectors in ${file}`, () => {
     for (const { name, steps } of readCases(file)) {
       const session = new Conformance();

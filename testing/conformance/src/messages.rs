@@ -42,6 +42,13 @@ pub enum Request {
         trust: Value,
         statement: Value,
     },
+    #[serde(rename = "account-statement")]
+    AccountStatement {
+        trust: Value,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        opening_trust: Option<Value>,
+        statement: Value,
+    },
     Start {
         trust: Trust,
         form: Form,

@@ -3,6 +3,11 @@
 The exchange's side is in `rootbook.exchange`.
 """
 
+from .account_statements import (
+    VerifiedAccountStatement,
+    verify_account_statement,
+    verify_account_statement_file,
+)
 from .errors import Refused
 from .evidence import verify_evidence
 from .proofs import verify_proof
@@ -13,8 +18,11 @@ from .trust import Trust
 __all__ = [
     "Refused",
     "Trust",
+    "VerifiedAccountStatement",
     "VerifiedReceipt",
     "VerifiedStatement",
+    "verify_account_statement",
+    "verify_account_statement_file",
     "verify_evidence",
     "verify_joint_receipt",
     "verify_proof",

@@ -10,6 +10,8 @@ from collections.abc import Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 
+from .account_statements import check_account_statement
+from .changes import read_without_changes
 from .conform import serve
 from .errors import Refused
 from .evidence import verify_evidence
@@ -48,9 +50,10 @@ def _parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="rootbook-py", description="Check a Rootbook ledger.")
     commands = parser.add_subparsers(required=True, metavar="COMMAND")
 
-    verify = commands.add_parser("verify", help="check a receipt, or a statement of totals")
+    verify = commands.add_parser("verify", help="check a receipt or a statement")
     verify.add_argument("receipt", type=Path)
     verify.add_argument("--trust", type=Path, required=True, help="trust.json")
+    verify.add_argument("--opening-trust", type=Path, help="for a statement's opening receipt")
     verify.set_defaults(run=_verify)
 
     proof = commands.add_parser("proof", help="check a proof against a root that you trust")
@@ -90,16 +93,23 @@ def _key_range(text: str) -> range:
 
 
 def _verify(arguments: argparse.Namespace) -> int:
-    trust, content = Trust.load(arguments.trust), arguments.receipt.read_bytes()
-    match document := parse(content):
+    trust = Trust.load(arguments.trust)
+    with arguments.receipt.open("rb") as file:
+        document, changes = read_without_changes(file)
+    match document:
+        case {"changes": _}:
+            earlier = arguments.opening_trust and Trust.load(arguments.opening_trust)
+            verdict = check_account_statement(trust, document, changes, earlier).to_json()
         case {"totals": _}:
             verdict = verify_statement(trust, document).to_json()
         case {"entries": _}:
             entries = [entry.to_json() for entry in verify_joint_receipt(trust, document)]
             own = [{name: entry.pop(name) for name in ("asset", "balance")} for entry in entries]
             verdict = entries[0] | {"entries": own}
+        case {}:
+            verdict = verify_receipt(trust, document).to_json()
         case _:
-            verdict = verify_receipt(trust, content).to_json()
+            raise Refused("expected a JSON object")
     print(json.dumps(verdict))
     return 0
 

@@ -7,10 +7,12 @@ from typing import TextIO
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from . import entries, tree
+from .account_statements import check_account_statement
 from .amounts import parse_amount
 from .assets import assets_of
 from .auditor import Auditor
 from .chain import Chain
+from .changes import ChangeList
 from .cosignatures import cosign
 from .errors import Halted, Refused, require
 from .headers import SignedHeader
@@ -49,6 +51,7 @@ class Responder:
             "receipt": _receipt,
             "joint-receipt": _joint_receipt,
             "totals": _totals,
+            "account-statement": _account_statement,
             "start": self._start,
             "batch": self._batch,
             "header": self._header,
@@ -169,3 +172,9 @@ def _joint_receipt(request: Json) -> Json:
 def _totals(request: Json) -> Json:
     trust = Trust.from_json(request.get("trust"))
     return verify_statement(trust, request.get("statement")).to_json()
+
+
+def _account_statement(request: Json) -> Json:
+    trust = Trust.from_json(request.get("trust"))
+    earlier = Trust.from_json(request["opening_trust"]) if "opening_trust" in request else None
+    return check_account_statement(trust, request.get("statement"), ChangeList(), earlier).to_json()

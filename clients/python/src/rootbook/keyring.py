@@ -83,12 +83,14 @@ class Keyring:
     def check_certificate(self, certificate: Certificate) -> None:
         require(certificate.ledger == self.ledger, "the certificate is of another ledger")
         require(
-            any(
-                known.certifies
-                and signature_holds(known.key, certificate.message, certificate.signature)
-                for known in self._with_id(certificate.key_id)
-            ),
+            self.has_certified(certificate.key_id, certificate.message, certificate.signature),
             "the certificate is not signed by a trusted key",
+        )
+
+    def has_certified(self, signer: bytes, message: bytes, signature: bytes) -> bool:
+        return any(
+            known.certifies and signature_holds(known.key, message, signature)
+            for known in self._with_id(signer)
         )
 
     def _with_id(self, wanted: bytes) -> list[LedgerKey]:

@@ -5,10 +5,9 @@ from dataclasses import dataclass
 
 from . import entries
 from .amounts import format_amount, parse_amount
-from .attested import verify_attested
+from .attested import Attested, verify_attested
 from .certificates import Certificate
 from .errors import require
-from .keyring import Keyring
 from .proofs import verify_proof
 from .strict_json import array, boolean, fields, hex_bytes, parse, text, u64
 from .trust import Trust
@@ -47,21 +46,42 @@ class VerifiedReceipt:
 
 
 @dataclass(frozen=True, slots=True)
-class _Claim:
+class Claim:
     asset: bytes
     nonce: bytes
     units: int | None
 
 
+@dataclass(frozen=True, slots=True)
+class Proven:
+    """All that a receipt shows, for the checks that rest on one."""
+
+    account: bytes
+    claims: Sequence[Claim]
+    attested: Attested
+
+    def each_entry(self) -> list[VerifiedReceipt]:
+        header = self.attested.header
+        shared = (header.batch, header.post_root, self.attested.cosigners)
+        return [
+            VerifiedReceipt(self.account.decode(), claim.asset.decode(), claim.units, *shared)
+            for claim in self.claims
+        ]
+
+
 def verify_receipt(trust: Trust, document: object) -> VerifiedReceipt:
     """Checks a receipt, given as JSON text or already parsed. Raises `Refused` unless it holds."""
     receipt = _receipt(document, _ENTRY_FIELDS)
-    [verified] = _verify(trust, receipt, [_claim(receipt)])
+    [verified] = _verify(trust, receipt, [_claim(receipt)]).each_entry()
     return verified
 
 
 def verify_joint_receipt(trust: Trust, document: object) -> list[VerifiedReceipt]:
     """Likewise for several assets of one account. Gives each entry, in the receipt's order."""
+    return prove_jointly(trust, document).each_entry()
+
+
+def prove_jointly(trust: Trust, document: object) -> Proven:
     receipt = _receipt(document, {"entries"})
     claims = [_claim(fields(item, _ENTRY_FIELDS)) for item in array(receipt["entries"])]
     return _verify(trust, receipt, claims)
@@ -76,30 +96,32 @@ def _receipt(document: object, own_fields: Set[str]) -> Mapping[str, object]:
     return receipt
 
 
-def _claim(entry: Mapping[str, object]) -> _Claim:
+def _claim(entry: Mapping[str, object]) -> Claim:
     units = None if entry["balance"] is None else parse_amount(text(entry["balance"]))
     require(units != 0, "a balance of zero is no entry")
-    return _Claim(entries.parse_asset(text(entry["asset"])), hex_bytes(entry["nonce"], 32), units)
+    return Claim(entries.parse_asset(text(entry["asset"])), hex_bytes(entry["nonce"], 32), units)
 
 
-def _verify(
-    trust: Trust, receipt: Mapping[str, object], claims: Sequence[_Claim]
-) -> list[VerifiedReceipt]:
+def _verify(trust: Trust, receipt: Mapping[str, object], claims: Sequence[Claim]) -> Proven:
     account = entries.parse_account(text(receipt["account"]))
     attested = verify_attested(trust, receipt)
     batch, root = attested.header.batch, attested.header.post_root
     require(u64(receipt["batch"]) == batch, "the batch is not the header's")
     require(hex_bytes(receipt["root"]) == root, "the root is not the header's")
 
+    claimed = Proven(account, claims, attested)
     has_absence = any(claim.units is None for claim in claims)
     require(
         boolean(receipt["reveals_proof_key"]) == has_absence,
         "reveals_proof_key must be true exactly for an absence",
     )
     if has_absence:
-        proof_key = _certified_proof_key(attested.keyring, receipt, account)
-        for asset, nonce in ((claim.asset, claim.nonce) for claim in claims):
-            require(nonce == entries.nonce_of(proof_key, asset), "a nonce is not the proof key's")
+        require(
+            all(receipt.get(name) is not None for name in _ABSENCE_FIELDS),
+            "an absence needs a proof key and a certificate",
+        )
+        certificate = decode(Certificate.read, hex_bytes(receipt["certificate"]))
+        check_proof_key(claimed, hex_bytes(receipt["proof_key"], 32), certificate)
     else:
         require(
             all(receipt.get(name) is None for name in _ABSENCE_FIELDS),
@@ -114,22 +136,13 @@ def _verify(
         else:
             expected = entries.value_hash_of(tag, claim.units, claim.asset)
             require(found == expected, "the proof is not this balance's")
-    return [
-        VerifiedReceipt(
-            account.decode(), claim.asset.decode(), claim.units, batch, root, attested.cosigners
-        )
-        for claim in claims
-    ]
+    return claimed
 
 
-def _certified_proof_key(keyring: Keyring, receipt: Mapping[str, object], account: bytes) -> bytes:
-    require(
-        all(receipt.get(name) is not None for name in _ABSENCE_FIELDS),
-        "an absence needs a proof key and a certificate",
-    )
-    proof_key = hex_bytes(receipt["proof_key"], 32)
-    certificate = decode(Certificate.read, hex_bytes(receipt["certificate"]))
-    keyring.check_certificate(certificate)
-    require(certificate.account == account, "the certificate is for another account")
+def check_proof_key(proven: Proven, proof_key: bytes, certificate: Certificate) -> None:
+    """Any made-up key finds nothing in the tree, so an absence needs the certified one."""
+    proven.attested.keyring.check_certificate(certificate)
+    require(certificate.account == proven.account, "the certificate is for another account")
     require(certificate.proof_key_hash == digest(proof_key), "the certificate is for another key")
-    return proof_key
+    for asset, nonce in ((claim.asset, claim.nonce) for claim in proven.claims):
+        require(nonce == entries.nonce_of(proof_key, asset), "a nonce is not the proof key's")

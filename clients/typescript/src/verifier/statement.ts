@@ -133,6 +133,7 @@ export function* checkStatement(
 ): Steps<CheckedStatement> {
   const fields = asObject(statement, "the statement", FIELDS);
   demand(fields.version === 1, "the statement's version is not 1");
+  asList(fields.changes, "changes");
   const to = yield* verifyEnd(trust, fields, "closing");
   const from = yield* verifyEnd(openingTrust, fields, "opening");
   const { fromMs, toMs } = checkedPeriod(fields, from.header, to.header, list);

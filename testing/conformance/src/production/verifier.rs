@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 use rootbook_protocol::{Account, Amount, Asset, Leaf, Proof, Receipt, Subtree, value_hash};
-use rootbook_protocol::{JointReceipt, Statement, Strict, TotalsStatement};
+use rootbook_protocol::{AccountStatement, JointReceipt, Statement, Strict, TotalsStatement};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -71,6 +71,12 @@ pub fn answer(request: &Request) -> Result<Answer> {
         Request::Totals { trust, statement } => {
             let shown = read::<TotalsStatement>(statement)?.verify(&read(trust)?)?;
             json!({"batch": shown.header.batch, "root": shown.header.post_root, "totals": shown.totals})
+        }
+        Request::AccountStatement { trust, opening_trust, statement } => {
+            let statement = read::<AccountStatement>(statement)?;
+            let opening_trust = read(opening_trust.as_ref().unwrap_or(trust))?;
+            let vouched = statement.verify(&read(trust)?, &opening_trust)?;
+            json!(statement.summary(&vouched))
         }
         Request::Unknown => return Ok(Answer::Unsupported(true)),
         Request::Start { .. } | Request::Batch { .. } | Request::Header { .. } => {

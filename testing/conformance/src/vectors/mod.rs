@@ -3,6 +3,7 @@
 //! The files are the authority, since every release must replay them. A test checks that this code
 //! still makes them exactly.
 
+mod account_statements;
 mod chains;
 mod entries;
 mod joint_receipts;
@@ -30,7 +31,7 @@ macro_rules! suite {
     };
 }
 
-pub const SUITES: [Suite; 12] = [
+pub const SUITES: [Suite; 13] = [
     suite!("entries.jsonl", entries::cases),
     suite!("signatures.jsonl", signatures::cases),
     suite!("proofs.jsonl", proofs::cases),
@@ -43,6 +44,7 @@ pub const SUITES: [Suite; 12] = [
     suite!("shapes.jsonl", shapes::cases),
     suite!("joint/shapes.jsonl", shapes::of_joint_receipts),
     suite!("optional/shapes.jsonl", shapes::of_totals),
+    suite!("optional/account-statements.jsonl", account_statements::cases),
 ];
 
 pub fn released() -> impl Iterator<Item = Case> {
