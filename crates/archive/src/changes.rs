@@ -7,8 +7,9 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use rootbook_hash::{Hashable, Lanes};
 use rootbook_protocol::{
-    BatchNumber, Digest, Encoded, Header, OpenRecord, Record, Tag, decode_slice,
+    BatchNumber, Digest, Encoded, Header, OpenRecord, Path, Record, Tag, decode_slice,
 };
 
 use crate::error::{HistoryError, require};
@@ -18,7 +19,7 @@ use crate::names::{Layer, Name};
 use crate::prefix::Prefix;
 use crate::spans::{Level, Run, Span};
 use crate::store::HistoryStore;
-use crate::versions::Version;
+use crate::versions::{self, Version};
 
 const SPANS_AT_ONCE: usize = 32;
 
@@ -47,7 +48,7 @@ fn within(batches: RangeInclusive<BatchNumber>, sink: Sink<'_>) -> impl Fn(&[Ver
 
 /// By path and then by batch, each once.
 pub fn in_order(mut versions: Vec<Version>) -> Vec<Version> {
-    versions.sort_by_cached_key(|version| (version.record.tag.path(), version.batch));
+    versions::sort(&mut versions);
     versions.dedup();
     versions
 }
@@ -184,13 +185,14 @@ impl HistoryStore {
             .unwrap_or_default();
         let (_, slices) =
             self.claimed_batch(batch, slices.start as usize..slices.end as usize).await?;
-        let is_wanted =
-            |record: &OpenRecord| Prefix::any_contains(wanted.prefixes, &record.tag.path());
+        let is_wanted = |path: &Path| Prefix::any_contains(wanted.prefixes, path);
         for bytes in slices {
             let (_, records) = decode_slice(&bytes)
                 .map_err(|error| HistoryError::damaged(Name::Batch(batch), error))?;
-            let versions: Vec<_> =
-                records.filter(is_wanted).map(|record| Version { batch, record }).collect();
+            let records: Vec<OpenRecord> = records.collect();
+            let found = OpenRecord::paths(Lanes::fastest(), &records).into_iter().zip(records);
+            let found = found.filter(|(path, _)| is_wanted(path));
+            let versions = Vec::from_iter(found.map(|(_, record)| Version { batch, record }));
             (wanted.sink)(&versions);
         }
         Ok(())

@@ -18,6 +18,8 @@ use crate::spans::{Level, Span};
 use crate::store::HistoryStore;
 
 const FRONT_OBJECTS_AT_ONCE: usize = 32;
+/// One is sorted or hashed while another is on its way.
+const PARTS_AT_ONCE: usize = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Parts {
@@ -34,7 +36,7 @@ struct Rebuilt {
 
 impl HistoryStore {
     /// Makes the block of `span`, whose last batch has the header `last`. Its small spans must have
-    /// been packed. It holds one part in memory at a time.
+    /// been packed. It holds two parts in memory at a time.
     ///
     /// When it returns, the block has been read back and has given every signed delta, so what it
     /// replaces may go. While that is still there, calling again mends a damaged block.
@@ -60,18 +62,18 @@ impl HistoryStore {
 
         let block = Layer::of(span);
         let shape = Shape::of(changes, self.part_versions);
-        let mut manifest = Manifest { shape, copies: Vec::new(), top: None };
-        for prefix in Prefix::ROOT.at(shape.part_depth) {
+        let pack = |prefix: Prefix| async move {
             let name = Name::Part(block, prefix.number());
             if parts == Parts::Missing && self.has_only_first_copy(name).await? {
-                manifest.copies.push(0);
-                continue;
+                return Ok(0);
             }
             let versions = Mutex::new(Vec::new());
             self.read_sources(span, prefix, &|found| versions.lock().extend(found)).await?;
-            let versions = in_order(versions.into_inner());
-            manifest.copies.push(self.put_part(block, shape, prefix, &versions).await?);
-        }
+            self.put_part(block, shape, prefix, &in_order(versions.into_inner())).await
+        };
+        let packs = stream::iter(Vec::from_iter(Prefix::ROOT.at(shape.part_depth))).map(pack);
+        let copies = packs.buffered(PARTS_AT_ONCE).try_collect().await?;
+        let manifest = Manifest { shape, copies, top: None };
         self.check_block(span, last, &manifest).await?;
         // A crash before this leaves parts that no reader looks at, and that the next try finds.
         self.put_manifest(block, &manifest).await
@@ -143,31 +145,40 @@ impl HistoryStore {
         })
         .await?;
 
-        for (slice, mut deltas) in slices.zip(deltas) {
-            let what =
-                || format!("slice {slice} of the block from batch {} to {}", span.first, span.last);
-            let slice = Prefix::new(self.slicing.bits(), slice as u64);
-            for prefix in slice.at(slice.depth().max(manifest.shape.part_depth)) {
-                let versions = Mutex::new(Vec::new());
-                self.read_layer(Layer::of(span), manifest, &[prefix], &|found| {
-                    versions.lock().extend(found)
-                })
-                .await?;
-                let mut record = Vec::new();
-                for version in in_order(versions.into_inner()) {
-                    require(span.batches().contains(&version.batch), what)?;
-                    record.clear();
-                    version.record.write(&mut record);
-                    deltas[(span.last - version.batch) as usize].so_far.update(&record);
-                }
+        let checks = slices
+            .zip(deltas)
+            .map(|(slice, deltas)| self.check_slice(span, manifest, slice, deltas));
+        let checks = Vec::from_iter(checks);
+        stream::iter(checks).buffered(PARTS_AT_ONCE).try_collect().await
+    }
+
+    async fn check_slice(
+        &self,
+        span: Span,
+        manifest: &Manifest,
+        slice: usize,
+        mut deltas: Vec<Rebuilt>,
+    ) -> Result<(), HistoryError> {
+        let what =
+            || format!("slice {slice} of the block from batch {} to {}", span.first, span.last);
+        let slice = Prefix::new(self.slicing.bits(), slice as u64);
+        for prefix in slice.at(slice.depth().max(manifest.shape.part_depth)) {
+            let versions = Mutex::new(Vec::new());
+            self.read_layer(Layer::of(span), manifest, &[prefix], &|found| {
+                versions.lock().extend(found)
+            })
+            .await?;
+            let mut record = Vec::new();
+            for version in in_order(versions.into_inner()) {
+                require(span.batches().contains(&version.batch), what)?;
+                record.clear();
+                version.record.write(&mut record);
+                deltas[(span.last - version.batch) as usize].so_far.update(&record);
             }
-            require(
-                deltas
-                    .into_iter()
-                    .all(|delta| Digest(delta.so_far.finalize().into()) == delta.signed),
-                what,
-            )?;
         }
-        Ok(())
+        require(
+            deltas.into_iter().all(|delta| Digest(delta.so_far.finalize().into()) == delta.signed),
+            what,
+        )
     }
 }

@@ -8,6 +8,7 @@
 //!
 //! A varint has seven bits to a byte, the lowest first, and the top bit set in all but its last.
 
+use rootbook_hash::Lanes;
 use rootbook_protocol::{Amount, BatchNumber, DecodeError, OpenRecord, Reader, Tag};
 
 use crate::checksum::ensure;
@@ -15,6 +16,7 @@ use crate::checksum::ensure;
 /// From none to sixteen bytes.
 const LENGTHS: u8 = 17;
 const MOST_ZEROS: u8 = 14;
+const HASHED_AT_ONCE: usize = 1024;
 
 /// An entry's amount from one batch on. Zero is a delete.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +27,33 @@ pub struct Version {
 
 pub fn is_one_entry(one: &Version, other: &Version) -> bool {
     one.record.tag == other.record.tag && one.record.asset == other.record.asset
+}
+
+/// By path and then by batch.
+pub fn sort(versions: &mut Vec<Version>) {
+    // Each key is the start of a path, and then a place. Plain numbers sort fastest.
+    let places = versions.len().next_power_of_two() as u64 - 1;
+    let mut keys = Vec::with_capacity(versions.len());
+    for chunk in versions.chunks(HASHED_AT_ONCE) {
+        let tags = Vec::from_iter(chunk.iter().map(|version| version.record.tag));
+        for path in Lanes::fastest().paths(&tags) {
+            let start = u64::from_be_bytes(path.0.as_chunks().0[0]);
+            keys.push(start & !places | keys.len() as u64);
+        }
+    }
+    if !keys.is_sorted() {
+        keys.sort_unstable();
+        *versions = keys.iter().map(|key| versions[(key & places) as usize]).collect();
+    }
+    let mut rest = &mut versions[..];
+    for alike in keys.chunk_by(|one, next| one & !places == next & !places) {
+        let alike = rest.split_off_mut(..alike.len()).expect("each has a key");
+        if alike.windows(2).all(|pair| pair[0].record.tag == pair[1].record.tag) {
+            alike.sort_by_key(|version| version.batch);
+        } else {
+            alike.sort_by_cached_key(|version| (version.record.tag.path(), version.batch));
+        }
+    }
 }
 
 /// Each entry's versions are together, and their batches rise from `first`.
@@ -142,6 +171,25 @@ mod tests {
             let mut damaged = bytes.clone();
             damaged[place] = 0xff;
             assert_ne!(decode(&damaged, BatchNumber(7), |_| true).as_ref(), Ok(&versions));
+        }
+    }
+
+    #[test]
+    fn versions_sort_by_path_and_batch() {
+        let version = |place: u64| {
+            let mut tag = Tag([0; 32]);
+            tag.0[..8].copy_from_slice(&(place % 700).to_be_bytes());
+            let record = OpenRecord { tag, asset: 1, amount: Amount(place.into()) };
+            Version { batch: BatchNumber(place * 7919 % 101), record }
+        };
+        for count in [0, 1, 2, 1024, 3000] {
+            let mut versions = Vec::from_iter((0..count).map(version));
+            let mut expected = versions.clone();
+            expected.sort_by_key(|version| (version.record.tag.path(), version.batch));
+            for _ in 0..2 {
+                sort(&mut versions);
+                assert_eq!(versions, expected);
+            }
         }
     }
 

@@ -17,18 +17,22 @@ pub fn take_short_turns() {
     linux::ask_for_turns_of(SHORT_TURN);
 }
 
+/// A thread inherits the turns of the one that started it.
+pub(crate) fn take_usual_turns() {
+    linux::ask_for_turns_of(USUAL_TURN);
+}
+
 /// For compute thread `place` of `threads`.
 ///
 /// Woken together after a pause, such threads are often put two to a core while others idle. So
 /// where there is one for each core, each keeps to its own.
 pub(crate) fn settle_to_compute(place: usize, threads: usize) {
-    // A thread inherits the turns of the one that started it.
-    linux::ask_for_turns_of(USUAL_TURN);
+    take_usual_turns();
     linux::keep_to_own_core(place, threads);
 }
 
 pub(crate) fn give_way() {
-    linux::ask_for_turns_of(USUAL_TURN);
+    take_usual_turns();
     // Elsewhere a thread has no priority of its own, and this would slow the whole node.
     if cfg!(target_os = "linux") {
         let _best_effort = rustix::process::nice(BACKGROUND_NICENESS);

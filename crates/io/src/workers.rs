@@ -19,9 +19,13 @@ pub enum Lane {
     Compute,
     /// Reads, writes and syncs that somebody is waiting for.
     Disk,
-    /// Compaction, scrubbing and snapshots, at low priority.
+    /// Snapshots, checks and the like, at low priority.
     Background,
-    /// Work on the history in the store, at low priority. No flood of it holds up a compaction.
+    /// Compaction and scrubbing, at low priority.
+    Upkeep,
+    /// Compaction that is behind. At low priority it would get next to nothing of busy cores.
+    UrgentUpkeep,
+    /// Work on the history in the store, at low priority. No flood of it holds up a snapshot.
     History,
 }
 
@@ -32,6 +36,16 @@ pub trait Workers: Send + Sync {
     /// all are done. Each call beyond the first may wake a thread, so give each enough to do.
     fn for_each(&self, count: usize, task: &(dyn Fn(usize) + Sync));
     fn compute_threads(&self) -> usize;
+
+    /// As [`Self::for_each`], but on the threads of `lane`.
+    fn for_each_in(&self, lane: Lane, count: usize, task: &(dyn Fn(usize) + Sync)) {
+        if lane == Lane::Compute { self.for_each(count, task) } else { (0..count).for_each(task) }
+    }
+
+    /// Of each lane of upkeep. With half the cores, they compact changes faster than the rest make them.
+    fn upkeep_threads(&self) -> usize {
+        self.compute_threads().div_ceil(2)
+    }
 
     /// For an endless task that computes for long between its waits. Where there are threads, it
     /// gets one of its own, at low priority. Dropping the result ends it, after the step under way.
@@ -58,8 +72,17 @@ impl dyn Workers {
         items: impl IntoIterator<Item = I>,
         task: impl Fn(I) -> T + Sync,
     ) -> Vec<T> {
+        self.map_in(Lane::Compute, items, task)
+    }
+
+    pub fn map_in<I: Send, T: Send>(
+        &self,
+        lane: Lane,
+        items: impl IntoIterator<Item = I>,
+        task: impl Fn(I) -> T + Sync,
+    ) -> Vec<T> {
         let slots: Vec<_> = items.into_iter().map(|item| Mutex::new((Some(item), None))).collect();
-        self.for_each(slots.len(), &|index| {
+        self.for_each_in(lane, slots.len(), &|index| {
             let mut slot = slots[index].lock();
             slot.1 = slot.0.take().map(&task);
         });
@@ -83,6 +106,8 @@ pub struct Threads {
     compute: Pool,
     disk: Pool,
     background: Pool,
+    upkeep: Pool,
+    urgent_upkeep: Pool,
     history: Pool,
 }
 
@@ -99,20 +124,34 @@ impl Threads {
             compute: Pool::new("compute", count, move |n| scheduling::settle_to_compute(n, count))?,
             disk: Pool::new("disk", DISK_THREADS, |_| scheduling::take_short_turns())?,
             background: Pool::new("background", (count / 2).max(2), |_| scheduling::give_way())?,
+            upkeep: Pool::new("upkeep", count.div_ceil(2), |_| scheduling::give_way())?,
+            urgent_upkeep: Pool::new("urgent", count.div_ceil(2), |_| {
+                scheduling::take_usual_turns()
+            })?,
             history: Pool::new("history", (count / 4).max(2), |_| scheduling::give_way())?,
         })
+    }
+
+    fn pool(&self, lane: Lane) -> &Pool {
+        match lane {
+            Lane::Compute => &self.compute,
+            Lane::Disk => &self.disk,
+            Lane::Background => &self.background,
+            Lane::Upkeep => &self.upkeep,
+            Lane::UrgentUpkeep => &self.urgent_upkeep,
+            Lane::History => &self.history,
+        }
     }
 }
 
 impl Workers for Threads {
     fn spawn(&self, lane: Lane, job: Job) {
-        match lane {
-            // A thread that keeps to one core may find it taken for milliseconds. Two seldom do.
-            Lane::Compute => self.compute.spawn(job, 2),
-            Lane::Disk => self.disk.spawn(job, 1),
-            Lane::Background => self.background.spawn(job, 1),
-            Lane::History => self.history.spawn(job, 1),
-        }
+        // A thread that keeps to one core may find it taken for milliseconds. Two seldom do.
+        self.pool(lane).spawn(job, if lane == Lane::Compute { 2 } else { 1 });
+    }
+
+    fn for_each_in(&self, lane: Lane, count: usize, task: &(dyn Fn(usize) + Sync)) {
+        self.pool(lane).for_each(count, task);
     }
 
     fn for_each(&self, count: usize, task: &(dyn Fn(usize) + Sync)) {

@@ -11,12 +11,18 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const PURGE_DELAY: mi_option_t = 15;
 /// One batch in 600 then meets fresh pages, which is outside the 99th percentile.
 const KEEP_FREED_MS: c_long = 300_000;
+const KEEP_BRIEFLY_MS: c_long = 15_000;
 
 /// By default, all free memory goes back to the system every second, and the next batch waits for
 /// it to be mapped and zeroed again. `MIMALLOC_PURGE_DELAY` overrides this. Call it before
 /// starting any thread.
 pub fn keep_freed_memory() {
     set_purge_delay(KEEP_FREED_MS);
+}
+
+/// For a node whose page cache has a use for what a burst has freed. Call it before starting any thread.
+pub fn keep_freed_memory_briefly() {
+    set_purge_delay(KEEP_BRIEFLY_MS);
 }
 
 /// For a node with little memory. It saves about 200 MiB, and each batch waits for fresh pages. Call it

@@ -17,6 +17,8 @@ use crate::{Settings, shared_queue};
 /// A proof that must hash more entries than this is slow.
 pub const SLOW_ENTRIES: u64 = 2048;
 const MAX_CHANGES_IN_A_CYCLE: u64 = 1 << 27;
+/// The tree gives way to a cycle of so many batches. A longer one gets only the memory that is left.
+const RESERVED_BATCHES: u64 = 600;
 /// Larger buckets cost much time, so only the size of the tree itself is a reason for them.
 const LARGE_BUCKET: u64 = 32;
 const LARGEST_BUCKET: u64 = 512;
@@ -99,7 +101,7 @@ impl Budget {
         let thrifty = thrifty.max(settings.fold_cycle_changes).max(1);
         let bytes_a_change = waiting(change_bytes, load.slices);
         let [wanted_bytes, most_bytes] = [load.usual_batch, load.largest_batch].map(|batch| {
-            let waiting = settings.fold_cycle_batches.saturating_mul(batch);
+            let waiting = settings.fold_cycle_batches.min(RESERVED_BATCHES).saturating_mul(batch);
             waiting.min(thrifty).saturating_mul(bytes_a_change)
         });
         let least_bytes = wanted_bytes.min(memory / 8);

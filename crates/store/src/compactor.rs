@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rootbook_hash::Hashable;
-use rootbook_io::{Workers, reached};
+use rootbook_io::{Lane, Workers, reached};
 use rootbook_protocol::BatchNumber;
 
 use crate::budget::waiting;
@@ -63,6 +63,8 @@ pub struct Compactor<R> {
     seen: Option<(BatchNumber, u64)>,
     /// The time that counts towards the next step.
     aged: Duration,
+    /// The share of a cycle by which batches have brought more due than time would have.
+    ahead_of_time: f64,
     /// How many slices' worth of rewriting is due.
     due: f64,
     under_way: Option<Compaction<R>>,
@@ -80,6 +82,7 @@ impl<R> Default for Compactor<R> {
         Self {
             seen: None,
             aged: Duration::ZERO,
+            ahead_of_time: 0.0,
             due: 0.0,
             under_way: None,
             replaced: Vec::new(),
@@ -118,7 +121,7 @@ impl<R: Hashable> Compactor<R> {
     }
 
     /// Whether a quarter more changes are ready to be compacted than an even pace would leave. That
-    /// happens when batches take every core, or come faster than one thread can compact.
+    /// happens when batches take every core, or the disk is slow.
     pub fn is_behind(slices: &[Reader<R>], limit: BatchNumber) -> bool {
         let Some(first) = slices.first() else { return false };
         let (mut entries, mut ready, count) = (0, 0, slices.len() as u64);
@@ -130,9 +133,27 @@ impl<R: Hashable> Compactor<R> {
         ready / 5 * 4 > waiting(cycle, count)
     }
 
-    /// A step for a compactor that [is behind](Self::is_behind). It compacts a whole slice on each
-    /// of half the compute threads, this one included. Batches have the other half meanwhile, on
-    /// which they make changes more slowly than these compact them.
+    /// Whether the last step left more than a slice due, so that the next should not wait for a batch.
+    pub fn is_in_arrears(&self) -> bool {
+        self.due > 1.0
+    }
+
+    /// A step for a compactor that is [in arrears](Self::is_in_arrears), to be run in [`Lane::Upkeep`].
+    /// Each whole slice that is due gets a thread, so the threads in use follow the rate of changes.
+    pub fn keep_up(
+        &mut self,
+        slices: &[Reader<R>],
+        limit: BatchNumber,
+        workers: &(dyn Workers + 'static),
+    ) -> Result<Compacted, (usize, Error)> {
+        self.accrue(slices);
+        let count = (self.due as usize).clamp(1, workers.upkeep_threads());
+        let compacted = self.work_together(slices, limit, (workers, Lane::Upkeep), count);
+        self.end_step(slices, compacted)
+    }
+
+    /// A step for a compactor that [is behind](Self::is_behind), to be run in [`Lane::UrgentUpkeep`].
+    /// It compacts a whole slice on each of that lane's threads.
     pub fn catch_up(
         &mut self,
         slices: &[Reader<R>],
@@ -141,8 +162,8 @@ impl<R: Hashable> Compactor<R> {
     ) -> Result<Compacted, (usize, Error)> {
         reached!("store: compaction catches up");
         self.accrue(slices);
-        let count = workers.compute_threads().div_ceil(2);
-        let compacted = self.work_together(slices, limit, workers, count);
+        let count = workers.upkeep_threads();
+        let compacted = self.work_together(slices, limit, (workers, Lane::UrgentUpkeep), count);
         self.end_step(slices, compacted)
     }
 
@@ -151,6 +172,8 @@ impl<R: Hashable> Compactor<R> {
         slices: &[Reader<R>],
         compacted: Result<Compacted, (usize, Error)>,
     ) -> Result<Compacted, (usize, Error)> {
+        // What came meanwhile counts towards arrears.
+        self.accrue(slices);
         // Work that errors held up must not all come due at once afterwards.
         let compacted = compacted.inspect_err(|_| self.due = self.due.min(1.0));
         let (resized, spilled) = (resize::step(slices), spill::step(slices));
@@ -189,7 +212,12 @@ impl<R: Hashable> Compactor<R> {
         let cheap_s = TIME_FOR_A_SLICE.as_secs_f64() * slices.len() as f64
             + (entries * R::BYTES as u64 / BYTES_IN_A_SECOND) as f64;
         let usual_s = USUAL_BATCH_TIME.as_secs_f64() * settings.fold_cycle_batches.max(1) as f64;
-        let share = share.max(std::mem::take(&mut self.aged).as_secs_f64() / cheap_s.min(usual_s));
+        let by_time = std::mem::take(&mut self.aged).as_secs_f64() / cheap_s.min(usual_s);
+        // A batch pays for the steps until the next one too.
+        let ahead = self.ahead_of_time + share - by_time;
+        let most_ahead = MAX_BATCHES_IN_A_STEP as f64 * USUAL_BATCH_TIME.as_secs_f64() / usual_s;
+        self.ahead_of_time = ahead.clamp(0.0, most_ahead);
+        let share = share - ahead.min(0.0);
         self.due = (self.due + share * slices.len() as f64).min(slices.len() as f64);
     }
 
@@ -230,7 +258,7 @@ impl<R: Hashable> Compactor<R> {
         &mut self,
         slices: &[Reader<R>],
         limit: BatchNumber,
-        workers: &(dyn Workers + 'static),
+        (workers, lane): (&(dyn Workers + 'static), Lane),
         count: usize,
     ) -> Result<Compacted, (usize, Error)> {
         self.let_go(slices);
@@ -252,7 +280,7 @@ impl<R: Hashable> Compactor<R> {
             let spare = begun.is_none().then(|| own_spare.take().or_else(|| self.any_spare()));
             (shared, begun, spare.flatten())
         });
-        let outcomes = workers.map(turns, |(shared, begun, spare)| {
+        let outcomes = workers.map_in(lane, turns, |(shared, begun, spare)| {
             let whole = || {
                 let mut compaction =
                     begun.map_or_else(|| Compaction::start(&shared, limit, spare), Ok)?;

@@ -37,8 +37,8 @@
 //!
 //! A slice holds fewer than 2³² entries, and fewer than 2³¹ uncompacted changes.
 //!
-//! Every call blocks and uses the calling thread alone, but for [`Compactor::catch_up`]. Callers
-//! run slices in parallel.
+//! Every call blocks and uses the calling thread alone, but for [`Compactor::keep_up`] and
+//! [`Compactor::catch_up`]. Callers run slices in parallel.
 
 mod budget;
 mod build;

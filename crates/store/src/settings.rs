@@ -41,7 +41,7 @@ impl Default for Settings {
             row_depth: 0,
             usual_batch: 100_000,
             bucket_capacity: 4,
-            fold_cycle_batches: 600,
+            fold_cycle_batches: 1200,
             fold_cycle_changes: 5_000_000,
             cache_from_records: 16_384,
         }

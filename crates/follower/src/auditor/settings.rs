@@ -32,8 +32,8 @@ impl Default for Settings {
     fn default() -> Self {
         let (mut replica, feed) =
             (rootbook_replica::Settings::retaining(1), ClientSettings::default());
-        // Blind records are larger, and this keeps 300 million of them under 30 MB written a batch.
-        replica.store.fold_cycle_batches = 700;
+        // Blind records are larger, and this keeps 300 million of them under 15 MB written a batch.
+        replica.store.fold_cycle_batches = 1400;
         Self {
             report_ms: 500,
             repost_ms: 10_000,

@@ -1,4 +1,4 @@
-//! Driving the store's compaction and scrubbing, at low priority unless compaction is behind.
+//! Driving the store's compaction and scrubbing, on threads that no batch uses.
 
 mod caching;
 mod schedule;
@@ -28,6 +28,7 @@ struct Shared<R> {
     workers: Arc<dyn Workers>,
     reader: Reader<R>,
     pause: Duration,
+    stagger: u64,
     compacts_by_time: AtomicBool,
     records_to_scrub: usize,
     scrubs: Counter,
@@ -45,6 +46,16 @@ struct Shared<R> {
 struct Saving {
     saver: Saver,
     is_disk_failing: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Effort {
+    /// A little between two batches.
+    Even,
+    /// Whole slices side by side, without a pause.
+    KeepingUp,
+    /// The same on every thread of upkeep, and as entitled to the cores as batches are.
+    CatchingUp,
 }
 
 struct Jobs<R> {
@@ -68,6 +79,7 @@ impl<R: StoredRecord> Upkeep<R> {
             scrubs: host.metrics.counter("tree_scrubs", "Finished passes over the whole tree"),
             reader,
             pause: settings.upkeep_pause(),
+            stagger: host.entropy.next_u64(),
             compacts_by_time: AtomicBool::new(false),
             records_to_scrub: records as usize,
             slices: Mutex::default(),
@@ -108,10 +120,12 @@ impl<R: StoredRecord> Upkeep<R> {
     ) {
         let caching = self.keep_caches(compaction_limit.clone(), &shutdown);
         let forever = async {
-            let mut schedule = Schedule::new(self.0.pause, self.0.reader.subscribe());
-            let (mut is_catching_up, mut last) = (false, Instant::now());
+            let mut schedule =
+                Schedule::new(self.0.pause, self.0.reader.subscribe(), self.0.stagger);
+            let mut may_rest = true;
+            let mut last = Instant::now();
             loop {
-                if !is_catching_up {
+                if may_rest {
                     schedule.next().await;
                 }
                 let limit =
@@ -120,11 +134,13 @@ impl<R: StoredRecord> Upkeep<R> {
                 if shared.compacts_by_time.load(Relaxed) {
                     jobs.compactor.age(std::mem::replace(&mut last, Instant::now()).elapsed());
                 }
-                // At low priority, compaction gets next to nothing of cores that batches keep busy.
-                let is_behind = Compactor::is_behind(&shared.sound_slices(), limit);
-                let lane = if is_behind { Lane::Compute } else { Lane::Background };
-                let step = move || shared.step(&mut jobs, limit, is_behind);
-                is_catching_up = self.0.workers.run(lane, step).await && is_behind;
+                let (effort, lane) = if Compactor::is_behind(&shared.sound_slices(), limit) {
+                    (Effort::CatchingUp, Lane::UrgentUpkeep)
+                } else {
+                    (if may_rest { Effort::Even } else { Effort::KeepingUp }, Lane::Upkeep)
+                };
+                let step = move || shared.step(&mut jobs, limit, effort);
+                may_rest = self.0.workers.run(lane, step).await;
             }
         };
         tokio::join!(biased; shutdown.run_until_cancelled(forever), caching);
@@ -140,8 +156,8 @@ impl<R: StoredRecord> Shared<R> {
         slices
     }
 
-    /// Returns whether it finished a segment.
-    fn step(&self, jobs: &mut Jobs<R>, compaction_limit: BatchNumber, is_behind: bool) -> bool {
+    /// Returns whether the next step may wait for its time.
+    fn step(&self, jobs: &mut Jobs<R>, compaction_limit: BatchNumber, effort: Effort) -> bool {
         let slices = self.sound_slices();
         if let Some(needed_mib) = slices.first().and_then(rootbook_store::Reader::needed_mib)
             && !std::mem::replace(&mut jobs.has_asked_for_memory, true)
@@ -152,9 +168,12 @@ impl<R: StoredRecord> Shared<R> {
             );
         }
 
-        let compacted = match is_behind {
-            true => jobs.compactor.catch_up(&slices, compaction_limit, &*self.workers),
-            false => jobs.compactor.step(&slices, compaction_limit),
+        let compacted = match effort {
+            Effort::CatchingUp => {
+                jobs.compactor.catch_up(&slices, compaction_limit, &*self.workers)
+            }
+            Effort::KeepingUp => jobs.compactor.keep_up(&slices, compaction_limit, &*self.workers),
+            Effort::Even => jobs.compactor.step(&slices, compaction_limit),
         };
         self.reader.set_out_of_room(jobs.compactor.is_stuck());
         let has_compacted = compacted.as_ref().is_ok_and(|compacted| compacted.segments > 0);
@@ -177,6 +196,6 @@ impl<R: StoredRecord> Shared<R> {
             Err((slice, error)) => self.reader.found_damage(slice, &error),
         }
         self.scrubs.inc_by(jobs.scrubber.rounds() - self.scrubs.get());
-        has_compacted
+        !has_compacted || (effort != Effort::CatchingUp && !jobs.compactor.is_in_arrears())
     }
 }

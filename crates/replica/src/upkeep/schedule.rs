@@ -2,7 +2,8 @@
 //!
 //! However low its priority, a thread that has a core keeps it for a tick of the kernel's, and the
 //! batch waits for the slice that it interrupted. Its writes also hold up a batch's reads.
-//! Just after a batch, the next is furthest off.
+//! Soon after a batch, the next is furthest off. But the first moments belong to those who pass the
+//! root on and sync it, and nodes that all began then would make a majority busy at once.
 
 use std::time::Duration;
 
@@ -10,22 +11,32 @@ use rootbook_protocol::BatchNumber;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+const HOLD: Duration = Duration::from_millis(40);
+
 pub struct Schedule {
     period: Duration,
     published: watch::Receiver<Option<BatchNumber>>,
     last: Instant,
-    /// The last step that followed a batch. Only those hold off the next, since a step that found
-    /// no batch had no compaction to do.
+    /// When the last batch came that a step followed. Only those steps hold off the next, since one
+    /// that found no batch had no compaction to do.
     last_after_batch: Instant,
+    /// That step's batch.
+    followed: Option<BatchNumber>,
+    /// Differs between nodes, and is stirred for each step.
+    stagger: u64,
 }
 
 impl Schedule {
-    pub fn new(period: Duration, published: watch::Receiver<Option<BatchNumber>>) -> Self {
+    pub fn new(
+        period: Duration,
+        published: watch::Receiver<Option<BatchNumber>>,
+        stagger: u64,
+    ) -> Self {
         let now = Instant::now();
-        Self { period, published, last: now, last_after_batch: now }
+        Self { period, published, last: now, last_after_batch: now, followed: None, stagger }
     }
 
-    /// Returns just after each batch, unless they come faster than the period, and about once a
+    /// Returns soon after each batch, unless they come faster than the period, and about once a
     /// period without them.
     pub async fn next(&mut self) {
         let rested = self.last_after_batch + self.period * 3 / 4;
@@ -37,8 +48,21 @@ impl Schedule {
         let batch = timeout_at(self.last + self.period * 9 / 8, self.published.changed()).await;
         self.last = Instant::now();
         if batch.is_ok() {
-            self.last_after_batch = self.last;
+            sleep_until(self.start_after_batch()).await;
         }
+    }
+
+    /// Within the first half of the time that batches now take to come.
+    fn start_after_batch(&mut self) -> Instant {
+        let now = Instant::now();
+        let newest = *self.published.borrow();
+        let before = std::mem::replace(&mut self.followed, newest);
+        let batches =
+            newest.zip(before).map_or(1, |(newest, before)| newest.saturating_since(before));
+        let elapsed = now - std::mem::replace(&mut self.last_after_batch, now);
+        let interval = elapsed.div_f64(batches.max(1) as f64).min(2 * self.period);
+        self.stagger = self.stagger.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(1);
+        now + HOLD.min(interval / 4) + interval / 5 * (self.stagger >> 56) as u32 / 256
     }
 }
 
@@ -53,7 +77,7 @@ mod tests {
         let millis = Duration::from_millis;
         for phase in (0..500).step_by(25) {
             let (publish, published) = watch::channel(None);
-            let mut schedule = Schedule::new(millis(250), published);
+            let mut schedule = Schedule::new(millis(250), published, phase);
             let first = Instant::now() + millis(phase);
             let _batches = tokio_util::task::AbortOnDropHandle::new(tokio::spawn(async move {
                 for batch in 0..20 {
@@ -65,7 +89,7 @@ mod tests {
             for step in 0..50 {
                 let before = Instant::now();
                 schedule.next().await;
-                assert!(before.elapsed() <= millis(282));
+                assert!(before.elapsed() <= millis(282 + 140));
                 if (20..30).contains(&step) {
                     assert!(first.elapsed().as_millis() % 500 < 300, "phase {phase}");
                 }
@@ -80,12 +104,12 @@ mod tests {
     async fn every_batch_is_followed_by_a_step_however_uneven_they_are() {
         let (publish, published) = watch::channel(None);
         let (mut schedule, start) =
-            (Schedule::new(Duration::from_millis(250), published), Instant::now());
+            (Schedule::new(Duration::from_millis(250), published, 1), Instant::now());
         let ends = Vec::from_iter((1..=200).map(|batch| 500 * batch + batch * batch * 37 % 101));
         let batches = async {
-            for &end in &ends {
+            for (&end, batch) in ends.iter().zip(1..) {
                 sleep_until(start + Duration::from_millis(end)).await;
-                publish.send_replace(Some(BatchNumber(end)));
+                publish.send_replace(Some(BatchNumber(batch)));
             }
         };
         let mut steps = Vec::new();
@@ -97,8 +121,10 @@ mod tests {
         };
         tokio::join!(batches, stepping);
         let delay = |&end| steps[steps.partition_point(|&step| step < end)] - end;
-        let late = Vec::from_iter(ends.iter().map(delay).filter(|&delay| delay > 1));
+        let late = Vec::from_iter(ends.iter().map(delay).filter(|it| !(40..=140).contains(it)));
         assert!(late.is_empty(), "{} of 200 waited: {late:?}", late.len());
+        let early = ends.iter().map(delay).filter(|&delay| delay < 90).count();
+        assert!((70..130).contains(&early), "{early} of 200 began in the first half");
         assert!(steps.len().abs_diff(400) <= 40, "{} steps in 400 periods", steps.len());
     }
 }

@@ -110,6 +110,8 @@ impl Node {
             allocator::spare_memory();
         } else if matches!(node.role(), Role::Ledger | Role::Worker | Role::Prover) {
             allocator::keep_freed_memory();
+        } else {
+            allocator::keep_freed_memory_briefly();
         }
         self.log.start(output)?;
         node.without_voters(self.absent.clone())?.run()?;

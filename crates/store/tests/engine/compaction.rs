@@ -1,6 +1,7 @@
 //! The pace of compaction, its limits, and snapshot pieces.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rootbook_io::{Disk, MemoryDisk, Threads};
 use rootbook_protocol::{BatchNumber, BlindRecord, OpenRecord, Record};
@@ -27,6 +28,40 @@ fn an_idle_ledger_is_rewritten_evenly_once_a_cycle() {
         let oldest = rig.readers().iter().map(|reader| reader.segment_batch()).min().unwrap();
         assert!(batch - oldest.0 <= 2 + 20 + 20 / 4 + 1, "batch {batch} has a segment at {oldest}");
     }
+}
+
+/// The step between two batches once counted its time on top of them, so auditors wrote half as much again.
+#[test]
+fn time_brings_nothing_more_due_while_batches_come() {
+    let mut setup = Setup::new(6, 12, 1);
+    setup.settings.fold_cycle_batches = 32;
+    let mut rig = Rig::<BlindRecord>::new(&setup, filled(&keys(&mut rng(1), 100), 1));
+    let mut segments = 0;
+    for step in 0..128 {
+        if step % 2 == 0 {
+            rig.commit([]);
+        }
+        rig.compactor.age(Duration::from_millis(250));
+        segments += rig.compactor.step(&rig.readers(), BatchNumber::MAX).unwrap().segments;
+    }
+    assert!((126..=130).contains(&segments), "{segments} in two cycles of 64 slices");
+}
+
+#[test]
+fn arrears_are_made_up_with_as_many_threads_as_slices_are_due() {
+    let mut setup = Setup::new(4, 12, 1);
+    setup.settings.fold_cycle_batches = 16;
+    let keys = keys(&mut rng(7), 100);
+    let mut rig = Rig::<OpenRecord>::new(&setup, filled(&keys, 1));
+    let workers = Threads::new(8).unwrap();
+    rig.compact_step();
+    for (batches, segments, is_in_arrears) in [(2, 2, false), (7, 4, true), (0, 3, false)] {
+        (0..batches).for_each(|value| rig.commit(filled(&keys, value + 2)));
+        let compacted = rig.compactor.keep_up(&rig.readers(), BatchNumber::MAX, &workers).unwrap();
+        assert_eq!((compacted.segments, rig.compactor.is_in_arrears()), (segments, is_in_arrears));
+    }
+    rig.reopen();
+    rig.assert_readable(rig.batch(), &keys);
 }
 
 #[test]
