@@ -15,7 +15,7 @@ use rootbook_protocol::{DecodeError, Digest, Reader};
 
 use crate::checksum::{self, ensure};
 use crate::cosignatures::coverage_of_pack;
-use crate::error::HistoryError;
+use crate::error::{HistoryError, is_sound};
 use crate::names::{Document, Name, Traced};
 use crate::store::HistoryStore;
 
@@ -54,6 +54,20 @@ impl HistoryStore {
     pub(crate) async fn put_trace(&self, subject: Name, bytes: Bytes) -> Result<(), HistoryError> {
         let Some(traced) = Traced::of(subject) else { return Ok(()) };
         self.put(Name::Trace(traced), traced.encode(bytes)).await.map(drop)
+    }
+
+    /// For a writer that goes on after it was stopped: gives a trace to all in the folder of `like`.
+    pub async fn add_traces(&self, like: Name) -> Result<(), HistoryError> {
+        let Some(sample) = Traced::of(like) else { return Ok(()) };
+        let traces = self.objects.list(Name::Trace(sample).folder(), None, usize::MAX).await?;
+        for subject in self.objects.list(like.folder(), None, usize::MAX).await? {
+            if let Some(traced) = Name::parse(&subject).and_then(Traced::of)
+                && traces.binary_search(&Name::Trace(traced).to_string()).is_err()
+            {
+                is_sound(self.retrace(traced).await)?;
+            }
+        }
+        Ok(())
     }
 
     /// Makes it from its stored subject.

@@ -43,6 +43,14 @@ impl Work {
             }
         }
         self.send_cosignatures().await?;
+        if !self.is_founded {
+            // In a store that is in use, the scrub does this.
+            let like = |kind| Name::Document(kind, BatchNumber::GENESIS, Digest::ZERO);
+            let groups = Name::Headers(BatchNumber::GENESIS);
+            for like in [groups, like(Document::Headers), like(Document::Cosignatures)] {
+                self.kept.store.add_traces(like).await?;
+            }
+        }
         for source in &self.sources {
             for file in source.evidence() {
                 if let Some(file) = self.unless_unread(file) {
