@@ -35,7 +35,8 @@ impl<R: StoredRecord> Upkeep<R> {
         shutdown: &CancellationToken,
     ) {
         let saving = async {
-            let mut schedule = Schedule::new(self.0.pause, self.0.reader.subscribe());
+            let mut schedule =
+                Schedule::new(self.0.pause, self.0.reader.subscribe(), self.0.stagger);
             loop {
                 schedule.next().await;
                 let limit = compaction_limit.as_ref().map_or(BatchNumber::MAX, |it| *it.borrow());
