@@ -53,6 +53,7 @@ places=(--store s3://books/ledger)
 if [[ ${ANCHOR:-etcd} == etcd ]]; then
     for site in a b c; do
         become $site etcd --name $site --data-dir etcd-$site \
+            --heartbeat-interval 30 --election-timeout "${ETCD_ELECTION_MS:-300}" \
             --listen-peer-urls http://0.0.0.0:$((16800 + 16#$site)) \
             --listen-client-urls http://0.0.0.0:$((16700 + 16#$site)) \
             --initial-advertise-peer-urls http://site-$site:$((16800 + 16#$site)) \

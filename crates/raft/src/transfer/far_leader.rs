@@ -18,6 +18,8 @@ use crate::rpc::messages::{HowFar, Readiness, Role};
 
 /// The close and its results, and then the seal.
 const ROUNDS_TO_A_MAJORITY: u32 = 2;
+/// With one from the submitter, and one to the anchor.
+const ROUNDS: u32 = ROUNDS_TO_A_MAJORITY + 2;
 /// A move must save both this and a [`LEAST_SHARE`]th of the way.
 const LEAST_GAIN: Duration = Duration::from_millis(5);
 const LEAST_SHARE: u32 = 10;
@@ -57,6 +59,8 @@ fn gain(own: Way, other: Way, apart: Duration) -> Option<Duration> {
     let (to_own, to_other) = own.from_submitter.zip(other.from_submitter).unwrap_or(worst);
     let whole = to_own.saturating_add(own.onward);
     let gain = whole.checked_sub(to_other.saturating_add(other.onward))?;
+    // No round trip can shorten by more than the nodes are apart, so any more is a busy machine's noise.
+    let gain = gain.min(ROUNDS * apart);
     (gain >= LEAST_GAIN.max(whole / LEAST_SHARE)).then_some(gain)
 }
 
@@ -124,6 +128,11 @@ mod tests {
         assert_eq!(gain_ms((Some(0), 40), (Some(20), 24), 20), None);
         assert_eq!(gain_ms((Some(4), 1), (Some(0), 1), 4), None);
         assert_eq!(gain_ms((Some(100), 100), (Some(100), 85), 4), None);
+    }
+
+    #[test]
+    fn the_lead_never_moves_to_a_neighbour() {
+        assert_eq!(gain_ms((Some(3), 50), (Some(0), 36), 1), None);
     }
 
     #[test]
