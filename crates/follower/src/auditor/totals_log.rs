@@ -40,6 +40,14 @@ impl TotalsLog {
     /// Blocks.
     pub fn add(&mut self, data: &dyn Disk, sums: Arc<Sums>) -> io::Result<()> {
         self.recent.push(sums);
+        self.write(data).inspect_err(|_| {
+            // On a full disk it would keep the last free bytes, and ask for more at each batch.
+            self.recent = RecentTotals::default();
+            let _the_next_batch_replaces_it = data.remove(NAME);
+        })
+    }
+
+    fn write(&mut self, data: &dyn Disk) -> io::Result<()> {
         let (file, length, first) = match self.file.take() {
             Some((file, length)) if length < MOST_BYTES => (file, length, None),
             _ => (data.create(NAME)?, 0, Some(BatchNumber::GENESIS)),
