@@ -386,6 +386,8 @@ paths:
           content:
             text/html:
               schema: {type: string}
+        "304":
+          description: "`If-None-Match` has the page's `ETag`."
 
   /v1/checks:
     post:

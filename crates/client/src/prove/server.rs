@@ -230,3 +230,18 @@ async fn decoded<T: Encoded>(call: Call) -> Result<T, FetchError> {
     T::decode(&call.bytes(ANSWER_LIMIT_BYTES).await?)
         .map_err(|error| FetchError::Failed(CallError::Malformed(error.to_string())))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_server_that_closes_before_the_handshake_is_worth_asking_again() {
+        let listener = rootbook_io::Tcp.listen("127.0.0.1:0").await.unwrap();
+        let url = format!("https://127.0.0.1:{}", listener.port().unwrap());
+        let server = ProofServer::new(Arc::new(rootbook_io::Tcp), &url, None).unwrap();
+        tokio::spawn(async move { while listener.accept().await.is_ok() {} });
+        let refusal = server.with_timeout(Duration::from_secs(60)).ready().await.unwrap_err();
+        assert!(matches!(refusal, FetchError::Unavailable(_)), "{refusal}");
+    }
+}
