@@ -11,7 +11,7 @@
 #   GENERATOR  another build to ask with
 #   AUDITORS   how many there are
 #   PEAK       checks a second before and after the surge, which has five times as many
-#   LOADS      some of: library page lingering surge
+#   LOADS      some of: library two-calls page lingering surge
 . "$(dirname "$0")/rig.sh"
 
 others=${OTHERS:-2-15} users=${USERS:-16-31} peak=${PEAK:-2500} flags=("$@")
@@ -57,6 +57,7 @@ far=(--old-roots 0 --distance-ms 100 --slow-users 10)
 for name in ${LOADS:-library page surge lingering}; do
     case $name in
     library) ask library 5 --flat-out --connections 200 ;;
+    two-calls) ask two-calls 5 --two-calls --flat-out --connections 200 ;;
     page) ask page 5 --page --flat-out --connections 200 ;;
     lingering) ask lingering 9 --page --linger 30 "${far[@]}" --proof-rate $((peak * 2 / 5)) ;;
     surge)
