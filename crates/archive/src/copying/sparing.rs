@@ -9,13 +9,13 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use rootbook_protocol::BatchNumber;
 
-use super::PAGE_NAMES;
 use crate::error::HistoryError;
 use crate::history::{History, Kept};
 use crate::names::{Layer, Life, Name};
 use crate::retention::{Command, Policy};
 
 const NOTES: &str = "spared/";
+const PAGE_NAMES: usize = 1000;
 
 /// The name of a note says all: its edition, and how far blocks reached then.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

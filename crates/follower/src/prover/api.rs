@@ -11,7 +11,8 @@ use rootbook_rpc::{declared_bytes, parse, query, read_body, reply};
 use serde_json::json;
 use tokio::time::{Instant, timeout_at};
 
-use crate::prover::attesting::{Age, Attestation, Wait, Wanted, attest};
+use crate::prover::attestations::{Attestation, Wanted};
+use crate::prover::attesting::{Age, Wait, attest};
 use crate::prover::freshness::{ALLOWED_LAG, Freshness};
 use crate::prover::gate::OwnedPass;
 use crate::prover::routing::{self, Leeway};

@@ -1,7 +1,5 @@
 //! Gathers what vouches for a header: its cosignatures, and the changes of key that lead to it.
 
-mod cache;
-
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +7,7 @@ use rootbook_protocol::{Attested, SignedHeader};
 use rootbook_rpc::{Refusal, Request, query};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
-pub use self::cache::{Attestation, Attestations};
+use crate::prover::attestations::{Attestation, Wanted};
 use crate::prover::gate::OwnedPass;
 use crate::prover::past::Cosigned;
 use crate::prover::server::{Prover, catching_up};
@@ -22,14 +20,6 @@ const STORE_PAUSE: Duration = Duration::from_millis(250);
 pub enum Age {
     Recent,
     Past,
-}
-
-/// The cosignatures that a caller waits for.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Wanted {
-    Cosigners(usize),
-    /// Those that this server's own trust file demands.
-    ByTrustFile,
 }
 
 #[derive(Clone, Copy)]

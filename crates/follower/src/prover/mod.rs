@@ -16,6 +16,7 @@
 //! 7. `attesting` adds the root's header, and waits for its cosignatures.
 
 mod api;
+mod attestations;
 mod attesting;
 mod changes;
 mod freshness;

@@ -4,7 +4,8 @@ use rootbook_protocol::{BatchNumber, Moment, SignedHeader};
 use rootbook_rpc::{Refusal, Request, Response, parse, reply};
 use tokio::time::timeout;
 
-use crate::prover::attesting::{Age, Wait, Wanted, attest};
+use crate::prover::attestations::Wanted;
+use crate::prover::attesting::{Age, Wait, attest};
 use crate::prover::past::Place;
 use crate::prover::server::{Prover, catching_up};
 

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::prover::Settings;
-use crate::prover::attesting::Attestations;
+use crate::prover::attestations::Attestations;
 use crate::prover::freshness::{ALLOWED_LAG, Freshness, FreshnessChecker};
 use crate::prover::gate::Gate;
 use crate::prover::handovers::Handovers;

@@ -8,7 +8,7 @@ use rootbook_protocol::{Cosignature, Form, Trust};
 use tokio::sync::watch;
 
 use super::*;
-use crate::prover::attesting::{Attestations, Wanted};
+use crate::prover::attestations::{Attestations, Wanted};
 
 #[tokio::test(start_paused = true)]
 async fn a_kept_root_follows_the_trust_file_and_handovers_and_each_waiter_wakes_once() {

@@ -8,10 +8,16 @@ use rootbook_feed::{CosignatureStore, LiveTrust};
 use rootbook_protocol::{Attested, BatchNumber, Encoded, SignedHeader, Trust};
 use tokio::sync::{OnceCell, watch};
 
-use super::Wanted;
-
 /// More than the provable roots, so that none of those displaces another.
 const SLOTS: u64 = 128;
+
+/// The cosignatures that a caller waits for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Wanted {
+    Cosigners(usize),
+    /// Those that this server's own trust file demands.
+    ByTrustFile,
+}
 
 pub struct Attestation {
     pub attested: Attested,
