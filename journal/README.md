@@ -68,6 +68,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [A feed server's deltas are a cache](delta-cache.md)
 - [The one rule that deletes](retention-policy.md)
 - [Reading the past](reading-the-past.md)
+- [Statements of an account](statements.md)
 - [Past proofs on the public port](past-proofs-in-public.md)
 - [An auditor's own history](own-history.md)
 - [Restore from the store](restore-from-the-store.md)

@@ -26,6 +26,8 @@ use crate::versions::{Version, is_one_entry};
 const AIMED_CHANGES: usize = 1 << 18;
 /// For each tag, a round has room for three times what a large block has at full load.
 const ROOM_PER_TAG: usize = 64;
+/// About 3 GB, once they are lines.
+const MOST_ROOM: usize = 1 << 24;
 const MOST_GROWTH: u64 = 8;
 const BLOCK_BATCHES: u64 = Level::Large.batches();
 /// Up to this many are read on the caller's own task.
@@ -144,7 +146,9 @@ impl Search {
         self: &Arc<Self>,
         batches: RangeInclusive<BatchNumber>,
     ) -> Result<(Vec<Found>, BatchNumber), HistoryError> {
-        let room = (2 * self.aimed).max(ROOM_PER_TAG * self.places.len());
+        let room = (2 * self.aimed).max((ROOM_PER_TAG * self.places.len()).min(MOST_ROOM));
+        // Half of it must hold more than any one batch has.
+        let room = room.max(3 * self.places.len());
         let earliest = Earliest { found: Vec::new(), last: *batches.end(), room };
         let earliest = Arc::new(Mutex::new(earliest));
         let each = TAGS_PER_TASK.max(self.prefixes.len().div_ceil(MOST_TASKS));

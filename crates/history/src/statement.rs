@@ -1,7 +1,7 @@
 //! Making accounts' statements. Those that are made together share every read.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
+use std::{io, thread};
 
 use futures::TryStreamExt;
 use futures::future::{try_join, try_join3};
@@ -35,7 +35,7 @@ pub struct Heading<'a> {
 }
 
 /// Takes one statement in three steps. Nothing that it is given is known to be right until the last.
-pub trait StatementSink {
+pub trait StatementSink: Send {
     fn open(&mut self, heading: &Heading) -> io::Result<()>;
     fn push(&mut self, changes: &[Change]) -> io::Result<()>;
     fn close(&mut self, statement: &AccountStatement) -> io::Result<()>;
@@ -155,9 +155,8 @@ impl Past {
             let proven = try_join(opening.prove(paths.clone()), closing.prove(paths)).await;
             self.explained(period, proven).await
         };
-        let listing = self.list(period, &tags, assets.len(), |account, changes| {
-            extend(&mut drafts[account].list, &mut sinks[account], changes)
-        });
+        let lists = drafts.iter_mut().map(|draft| &mut draft.list);
+        let listing = self.list(period, &tags, lists.zip(&mut *sinks).collect());
         // Proofs mostly hash and the list mostly waits, so those that are sure to be needed go meanwhile.
         let is_needed =
             |(_, balance): &(_, &Amount)| !order.assets.is_empty() || !balance.is_zero();
@@ -205,7 +204,7 @@ impl Past {
         let AccountStatement { account, assets, opening, .. } = &statement;
         sink.open(&Heading { account, period, assets, opening })?;
         let mut list = ChangeList::default();
-        self.list(period, &tags, tags.len(), |_, changes| extend(&mut list, sink, changes)).await?;
+        self.list(period, &tags, vec![(&mut list, &mut *sink)]).await?;
         let subject = period.subject(tags.into_iter().zip(balances), &list);
         if subject != period.subject(scope.iter().copied(), &statement.changes) {
             return Err(PastError::Disputed(format!(
@@ -256,23 +255,21 @@ impl Past {
         Ok(End { batch, attested, trusted, proven: BTreeMap::new() })
     }
 
-    /// Gives `take` each account's changes in order, some at a time. Each has `each` of the tags.
+    /// Each account has an equal share of the tags.
     async fn list(
         &self,
         period: &Period,
         tags: &[Tag],
-        each: usize,
-        mut take: impl FnMut(usize, &[Change]) -> Result<(), PastError>,
+        mut accounts: Vec<(&mut ChangeList, &mut impl StatementSink)>,
     ) -> Result<(), PastError> {
         let (kept, run) = self.run_through(period).await?;
         let keyring = self.keyring_at(&period.closing).await?;
         let mut rounds = kept.listed_changes(run, period, tags, &keyring);
         while let Some(lines) = self.explained(period, rounds.try_next().await).await? {
-            let mut by_account = vec![Vec::new(); tags.len() / each];
+            let each = tags.len() / accounts.len();
+            let mut by_account = vec![Vec::new(); accounts.len()];
             lines.into_iter().for_each(|(place, change)| by_account[place / each].push(change));
-            for (account, changes) in by_account.iter().enumerate() {
-                take(account, changes)?;
-            }
+            extend_on_every_core(&mut accounts, &by_account)?;
         }
         Ok(())
     }
@@ -289,11 +286,26 @@ impl Past {
     }
 }
 
-fn extend(
-    list: &mut ChangeList,
-    sink: &mut impl StatementSink,
-    changes: &[Change],
+/// Hashing and writing lines is most of the work in bulk.
+fn extend_on_every_core(
+    accounts: &mut [(&mut ChangeList, &mut impl StatementSink)],
+    changes: &[Vec<Change>],
 ) -> Result<(), PastError> {
-    changes.iter().try_for_each(|change| list.push(change)).map_err(StatementError::from)?;
-    Ok(sink.push(changes)?)
+    let each = accounts.len().div_ceil(thread::available_parallelism().map_or(1, usize::from));
+    thread::scope(|scope| {
+        let shares = accounts.chunks_mut(each).zip(changes.chunks(each));
+        let threads = shares.map(|(accounts, changes)| scope.spawn(|| extend(accounts, changes)));
+        Vec::from_iter(threads).into_iter().try_for_each(|it| it.join().expect("no sink panics"))
+    })
+}
+
+fn extend(
+    accounts: &mut [(&mut ChangeList, &mut impl StatementSink)],
+    changes: &[Vec<Change>],
+) -> Result<(), PastError> {
+    for ((list, sink), changes) in accounts.iter_mut().zip(changes) {
+        changes.iter().try_for_each(|change| list.push(change)).map_err(StatementError::from)?;
+        sink.push(changes)?;
+    }
+    Ok(())
 }

@@ -100,7 +100,7 @@ impl Statement {
         }
 
         let out = self.out.as_deref().map(OutFile::start).transpose()?;
-        let target: Box<dyn io::Write> = match &out {
+        let target: Box<dyn io::Write + Send> = match &out {
             Some(out) => Box::new(out.writer()?),
             None => Box::new(io::stdout()),
         };

@@ -80,7 +80,7 @@ impl<W: Write> Writer<W> {
     }
 }
 
-impl<W: Write> StatementSink for Writer<W> {
+impl<W: Write + Send> StatementSink for Writer<W> {
     fn open(&mut self, heading: &Heading) -> io::Result<()> {
         match &mut self.text {
             Text::Json(json) => json.open(heading, &mut self.unwritten),
