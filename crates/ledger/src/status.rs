@@ -27,6 +27,9 @@ pub struct Status {
     /// Why it cannot store batches, if it cannot.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub store_trouble: Option<String>,
+    /// Whether it takes no batch, since those that wait for the store have used up its inodes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub queue_lacks_inodes: bool,
     /// The public halves of the keys that the node can sign with.
     pub signing_keys: Vec<PublicKey>,
     /// Whether somebody has vouched, since it started, that its history is not an old one.
@@ -153,6 +156,7 @@ pub fn status(node: &Node) -> Status {
         },
         term: log.term,
         archived: node.history.durable(),
+        queue_lacks_inodes: store.lacks_inodes,
         store_trouble: store.hindrance(),
         signing_keys: node.keys.signing.iter().map(|key| key.public()).collect(),
         witnessed,

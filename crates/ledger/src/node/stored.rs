@@ -27,6 +27,8 @@ pub struct StoreStanding {
     pub queued_bytes: u64,
     /// How long batches have waited with none stored.
     pub stall: Duration,
+    /// Whether batches wait, and the disk can take few more files.
+    pub lacks_inodes: bool,
 }
 
 impl StoreStanding {
@@ -75,6 +77,10 @@ impl Stored {
             (Some(_), None) => tracing::info!("the store takes batches again"),
             _ => {}
         }
+    }
+
+    pub fn set_lacks_inodes(&self, lacks_inodes: bool) {
+        self.standing.lock().lacks_inodes = lacks_inodes;
     }
 
     pub fn set_queue(&self, bytes: u64, stall: Duration) {

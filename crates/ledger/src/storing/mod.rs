@@ -4,5 +4,6 @@
 
 pub mod cells;
 pub mod queue;
+mod queue_note;
 pub mod tending;
 pub mod uploader;

@@ -4,17 +4,55 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
+use rootbook_io::Lane;
 use rootbook_protocol::BatchNumber;
-use rootbook_rpc::{NodeStatus, Peer, Refusal, Role, Route};
+use rootbook_rpc::{Peer, Refusal, Role, Route};
+use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::queue_note::QueueNote;
 use crate::node::Node;
 
 const PERIOD: Duration = Duration::from_millis(100);
 const ASKING_PERIOD: Duration = Duration::from_secs(1);
+/// A queue leaves these to the log and the segments. The cache has dropped all that it can by then.
+const FEWEST_FREE_FILES: u64 = 256;
 
 /// Keeps the cache's floor below the queue, and measures the queue.
 pub async fn watch(node: &Node) -> Infallible {
+    let note = QueueNote::read(&node.host).await;
+    let at_start = note.batch().or(node.history.archive.head().map(|head| head.batch()));
+    let queued_after = Mutex::new(at_start);
+    tokio::select! {
+        biased;
+        never = measure(node, &queued_after) => never,
+        never = tend_disk(node, note, &queued_after) => never,
+    }
+}
+
+/// While batches wait, notes where the queue begins, and whether the disk has files left for it.
+async fn tend_disk(
+    node: &Node,
+    mut note: QueueNote<'_>,
+    queued_after: &Mutex<Option<BatchNumber>>,
+) -> Infallible {
+    loop {
+        sleep(ASKING_PERIOD).await;
+        let standing = node.stored.standing();
+        let is_held_up = standing.hindrance().is_some();
+        if is_held_up || standing.newest.is_some() {
+            let batch = queued_after.lock().filter(|_| is_held_up);
+            note.set(batch).await;
+        }
+        let disk = node.host.disk.clone();
+        let has_few = move || disk.free_files().is_ok_and(|free| free < FEWEST_FREE_FILES);
+        let lacks_inodes = is_held_up && node.host.workers.run(Lane::Disk, has_few).await;
+        node.stored.set_lacks_inodes(lacks_inodes);
+    }
+}
+
+async fn measure(node: &Node, beginning: &Mutex<Option<BatchNumber>>) -> Infallible {
     let metrics = &node.host.metrics;
     let bytes_gauge = metrics.gauge("unstored_bytes", "Deltas that wait for the store");
     let stall_gauge =
@@ -27,7 +65,7 @@ pub async fn watch(node: &Node) -> Infallible {
     let archive = &node.history.archive;
     let newest = || archive.head().map(|head| head.batch());
     let mut changes = node.stored.watch();
-    let mut queued_after = newest();
+    let mut queued_after = *beginning.lock();
     let mut moved_at = Instant::now();
     loop {
         let stored = *changes.borrow_and_update();
@@ -36,9 +74,10 @@ pub async fn watch(node: &Node) -> Infallible {
             moved_at = Instant::now();
         }
         queued_after = stored.or(queued_after);
+        *beginning.lock() = queued_after;
         let mut bytes = archive.bytes_after(queued_after.unwrap_or(BatchNumber::GENESIS));
         if stored.is_none() {
-            // An earlier process may have left a queue. What it kept past the cache's size shows that.
+            // An earlier process may have left a queue and no note. What it kept past the cache's size shows that.
             let all = archive.bytes_after(BatchNumber::GENESIS);
             bytes = bytes.max(all.saturating_sub(node.settings.feed.archive.keep_bytes));
         }
@@ -66,13 +105,21 @@ pub async fn fetch_missing(node: &Node) -> Infallible {
     }
 }
 
+/// A part of a ledger node's status.
+#[derive(Deserialize)]
+struct PeersQueue {
+    stored: Option<BatchNumber>,
+    #[serde(default)]
+    queue_lacks_inodes: bool,
+}
+
 /// While its queue is full and a peer's is not, this node counts as one with a slow disk. So a
 /// leader that alone is cut off from the store hands over.
 pub async fn give_way(node: &Node) -> Infallible {
     let has_room = |peer: Peer| async move {
         let status =
-            peer.get(Route::Status.path()).timeout(ASKING_PERIOD).json::<NodeStatus>().await;
-        let stored = status.ok().and_then(|it| it.stored);
+            peer.get(Route::Status.path()).timeout(ASKING_PERIOD).json::<PeersQueue>().await;
+        let stored = status.ok().filter(|it| !it.queue_lacks_inodes).and_then(|it| it.stored);
         stored.is_some_and(|it| {
             node.history.archive.bytes_after(it) <= node.settings.max_unstored_bytes / 2
         })
@@ -102,10 +149,11 @@ pub fn trouble(node: &Node) -> Option<String> {
 fn why_full(node: &Node) -> Option<String> {
     let standing = node.stored.standing();
     let limit = node.settings.max_unstored_bytes;
-    (standing.queued_bytes > limit).then(|| {
-        let why = standing.hindrance().unwrap_or("the store is too slow".into());
-        format!(
-            "over {limit} bytes wait for the store, so no batch is taken until it has them: {why}"
-        )
-    })
+    let what = match standing {
+        _ if standing.queued_bytes > limit => format!("over {limit} bytes"),
+        _ if standing.lacks_inodes => "as many batches as its disk has inodes for".to_owned(),
+        _ => return None,
+    };
+    let why = standing.hindrance().unwrap_or("the store is too slow".into());
+    Some(format!("{what} wait for the store, so no batch is taken until it has them: {why}"))
 }

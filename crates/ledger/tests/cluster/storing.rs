@@ -339,3 +339,51 @@ async fn a_busy_ledger_stores_cells_whether_it_is_split_or_not_and_a_small_one_n
         assert_eq!(cells.map(|bytes| bytes[4]), depth, "with {workers} workers");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_queue_is_still_full_after_a_restart_while_the_store_is_away() {
+    let mut cluster = with_a_short_queue();
+    cluster.machines.iter_mut().for_each(|it| it.settings.feed.archive.keep_bytes = u64::MAX);
+    let (mut cluster, store) = start(cluster).await;
+    store.set_store_faults(away());
+    fill_the_queue(&mut cluster).await;
+    for node in cluster.nodes() {
+        cluster.kill(node);
+        cluster.boot(node);
+        cluster.expect_level(node).await;
+    }
+    let request = cluster.request(BatchId(2), changes(&traffic(BatchId(2)))).await;
+    let refusal = cluster.deliver(&request).await.unwrap_err();
+    assert!(refusal.to_string().contains("wait for the store"), "{refusal}");
+
+    store.set_store_faults(Faults::default());
+    expect_all_stored(&cluster, &store).await;
+    sleep(5 * SECOND).await;
+    assert!(cluster.machines[0].disk.files().iter().all(|(name, _)| name != "queued-after"));
+    cluster.trade(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_queue_leaves_inodes_for_the_log_and_holds_batches_back_without_rejecting_them() {
+    let (mut cluster, store) = start(Cluster::found(3)).await;
+    cluster.trade(1).await;
+    expect_all_stored(&cluster, &store).await;
+    for machine in &cluster.machines {
+        machine.disk.set_file_capacity(Some(machine.disk.files().len() + 270));
+    }
+    store.set_store_faults(full());
+    let mut id = BatchId(1);
+    let refusal = loop {
+        id = BatchId(id.0 + 1);
+        assert!(id.0 < 100, "the queue is using up the inodes");
+        sleep(SECOND).await;
+        let request = cluster.request(id, changes(&[])).await;
+        if let Err(refusal) = cluster.deliver(&request).await {
+            break refusal;
+        }
+    };
+    assert_eq!(refusal.status(), Some(StatusCode::SERVICE_UNAVAILABLE));
+    assert!(refusal.to_string().contains("inodes"), "{refusal}");
+    store.set_store_faults(Faults::default());
+    assert!(matches!(cluster.submit(id, changes(&[])).await, Outcome::Saved { .. }));
+}
