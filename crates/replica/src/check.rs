@@ -7,12 +7,17 @@ use rootbook_io::Disk;
 use rootbook_protocol::SliceRange;
 use rootbook_store::Error;
 
-use crate::follower::{OWNER_FILE, check_accepted_log, read_accepted_log};
-use crate::{ACCEPTED_FILE, SEGMENTS_FOLDER, oldest_segment, segment_name};
+use crate::follower::{
+    OWNER_FILE, check_accepted_log, check_owner_and_blinders, check_sums, read_accepted_log,
+};
+use crate::{ACCEPTED_FILE, AcceptedHeaders, SEGMENTS_FOLDER, oldest_segment, segment_name};
 
-/// Checks every byte of the segments and accepted headers in a node's `data/` folder.
+/// Checks every byte of the segments in a node's `data/` folder, and a follower's own files.
 pub fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
     let mut found = check_accepted_log(data)?;
+    found.extend(check_owner_and_blinders(data));
+    let accepted = AcceptedHeaders::read(data).unwrap_or_default();
+    found.extend(check_sums(data, accepted.recent().last().map(|signed| &signed.header)));
     let segments = rootbook_store::check(&*data.folder(SEGMENTS_FOLDER)?)?;
     found.extend(segments.into_iter().filter_map(on_disk));
     Ok(found)

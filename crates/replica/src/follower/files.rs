@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_io::{Disk, Host, Lane};
+use rootbook_io::{Damage, Disk, Host, Lane};
 use rootbook_protocol::{BatchNumber, Encoded, Evidence, sha256};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -136,8 +136,7 @@ impl Files {
     /// `None` if the folder does not say, or no longer does.
     pub async fn owner(&self) -> Option<String> {
         let bytes = self.disk.retry(|disk| salvage(&**disk, OWNER_FILE, 512)).await.bytes;
-        let (checksum, name) = bytes.split_first_chunk()?;
-        (sha256(&[name]) == *checksum).then(|| String::from_utf8_lossy(name).into())
+        owner_in(&bytes)
     }
 
     /// Does nothing until a batch has been accepted.
@@ -209,4 +208,25 @@ impl Files {
         let bytes = Arc::new(evidence.encode());
         self.disk.retry(move |disk| disk.replace(EVIDENCE_FILE, &bytes)).await;
     }
+}
+
+fn owner_in(file: &[u8]) -> Option<String> {
+    let (checksum, name) = file.split_first_chunk()?;
+    (sha256(&[name]) == *checksum).then(|| String::from_utf8_lossy(name).into())
+}
+
+/// Each is written whole or not at all, and never empty. Blocks.
+pub fn check_owner_and_blinders(data: &dyn Disk) -> Vec<Damage> {
+    let check = |file: &str, is_sound: fn(&[u8]) -> bool| {
+        let problem = match data.read(file).transpose()? {
+            Ok(bytes) if is_sound(&bytes) => return None,
+            Ok(_) => "it is cut short or damaged".to_owned(),
+            Err(error) => error.to_string(),
+        };
+        Some(Damage { file: file.into(), offset: 0, problem })
+    };
+    let is_whole =
+        |bytes: &[u8]| !bytes.is_empty() && bytes.len().is_multiple_of(BLINDER_RECORD_BYTES);
+    let owner = check(OWNER_FILE, |bytes| owner_in(bytes).is_some());
+    owner.into_iter().chain(check(BLINDERS_FILE, is_whole)).collect()
 }

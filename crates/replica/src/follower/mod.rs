@@ -28,14 +28,14 @@ pub use accepted_log::{
     ACCEPTED_FILE, Accepted, check as check_accepted_log, read as read_accepted_log,
     read_with_spare,
 };
-pub use files::{EVIDENCE_FILE, OWNER_FILE};
+pub use files::{EVIDENCE_FILE, OWNER_FILE, check_owner_and_blinders};
 use files::{Files, RetryingDisk};
 use pending::{Pending, Replayed};
 pub use progress::{NewestTotals, Phase, Progress};
 use relayed::KeptHeader;
 use short::ShortSlices;
 pub use sums::BatchTotals;
-pub use sums::accepted_sums;
+pub use sums::{accepted_sums, check_sums};
 
 use crate::batch_info::BatchInfo;
 use crate::dispute::confirm;

@@ -12,7 +12,7 @@
 use std::io;
 use std::sync::Arc;
 
-use rootbook_io::Disk;
+use rootbook_io::{Damage, Disk};
 use rootbook_protocol::{Asset, Header, Owed, SliceRange, Total, Totals, sha256};
 
 use super::accepted_log::MAX_GROUP;
@@ -81,12 +81,32 @@ pub(super) fn save(
     }
 }
 
-fn read(data: &dyn Disk, name: &str, header: &Header) -> Option<Vec<Owed>> {
-    let file = data.read(name).ok()??;
+/// `newest` is the last accepted header. Blocks.
+pub fn check_sums(data: &dyn Disk, newest: Option<&Header>) -> Vec<Damage> {
+    // A crash may tear the file that lacks the newest batch, but leaves its first bytes as they are.
+    let may_be_torn = newest.is_none_or(|header| accepted_sums(data, header).is_some());
+    let check = |name: &str| {
+        let problem = match data.read(name).transpose()? {
+            Ok(file) if batches_in(&file).is_some() => return None,
+            Ok(file) if may_be_torn && file.starts_with(PREAMBLE) => return None,
+            Ok(_) => "it is cut short or damaged".to_owned(),
+            Err(error) => error.to_string(),
+        };
+        Some(Damage { file: name.into(), offset: 0, problem })
+    };
+    NAMES.into_iter().filter_map(check).collect()
+}
+
+fn batches_in(file: &[u8]) -> Option<&[u8]> {
     let mut rest = file.strip_prefix(PREAMBLE)?;
     let length = u32::from_be_bytes(take(&mut rest)?);
     let checksum = take(&mut rest)?;
-    let mut batches = rest.get(..length as usize).filter(|it| sha256(&[it]) == checksum)?;
+    rest.get(..length as usize).filter(|it| sha256(&[it]) == checksum)
+}
+
+fn read(data: &dyn Disk, name: &str, header: &Header) -> Option<Vec<Owed>> {
+    let file = data.read(name).ok()??;
+    let mut batches = batches_in(&file)?;
     loop {
         let hash = take(&mut batches)?;
         let count = u32::from_be_bytes(take(&mut batches)?);

@@ -59,3 +59,21 @@ fn check_names_a_ledger_nodes_lost_log_and_a_relays_lost_deltas_cost_nothing() {
     let files = shell.list(log).into_iter().filter(|name| name.starts_with("log-"));
     assert_missed("ledger-1", &Vec::from_iter(files.map(|it| format!("{log}/{it}"))), checkpoint);
 }
+
+#[test]
+fn check_names_an_auditors_small_files_once_they_are_emptied() {
+    let site = Site::running(SMALL);
+    site.assert_sound();
+    site.assert_sound();
+    site.stop("auditor-1", Signal::TERM);
+    let shell = &site.shell;
+    for name in ["sums.0", "sums.1", "blinders", "owner"] {
+        shell.run("check c/auditor-1").succeeds();
+        let file = format!("c/auditor-1/data/{name}");
+        let whole = fs::read(shell.path(&file)).unwrap();
+        shell.write(&file, "");
+        let found = shell.run("check c/auditor-1 --json").json(1);
+        assert!(found["damage"][0]["file"].as_str().unwrap().ends_with(name), "{found}");
+        shell.write(&file, whole);
+    }
+}
