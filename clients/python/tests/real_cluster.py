@@ -171,6 +171,10 @@ class GoBetween:
                 self.rfile.readline()
                 return body
 
+            def do_GET(self) -> None:
+                self.send_response_only(200 if self.path == "/healthz" else 501)
+                self.end_headers()
+
             def do_POST(self) -> None:
                 kept = ("rootbook-", "Content-Type")
                 headers = {

@@ -15,6 +15,7 @@ from ..headers import SignedHeader
 from ..strict_json import hex_bytes, parse, u64
 from .folder import Folder, Node
 from .outcomes import Unknown
+from .round_trips import RoundTrips
 from .seen import later
 from .server_keys import ServerKeys, UnlistedKey
 from .threads import Resolver, in_thread
@@ -89,11 +90,13 @@ class Nodes:
         self._leader: Node | None = None
         self._troubles: dict[str, str] = {}
         self._searches: dict[int, asyncio.Task[Ticket]] = {}
+        self._round_trips = RoundTrips()
 
     async def close(self) -> None:
         for search in self._searches.values():
             search.cancel()
         await asyncio.gather(*self._searches.values(), return_exceptions=True)
+        await self._round_trips.close()
         if self._session is not None:
             await self._session.close()
 
@@ -187,6 +190,9 @@ class Nodes:
                     self._troubles[ticket.leader.name] = why = "no answer in time"
                     raise Undecided(why)
 
+        if batch is not None:
+            headers = {**headers, **self._round_trips.header()}
+            self._round_trips.measure_soon(self._nodes, self._tls)
         call = self._post(
             ticket.leader, path, body, headers, is_timed=batch is None, on_status=has_status.set
         )
