@@ -298,6 +298,36 @@ paths:
         "503": {$ref: "#/components/responses/NotTheLeader"}
         "507": {$ref: "#/components/responses/DiskFull"}
 
+  /v1/max-rows:
+    servers: *ledger
+    post:
+      operationId: raiseMaxRows
+      tags: [ledger]
+      summary: Raise the most rows in a batch
+      description: The limit never falls, so it is safe to repeat. `rootbook max-rows` sizes the nodes first.
+      security: [exchange: []]
+      parameters: [$ref: "#/components/parameters/Seen"]
+      requestBody:
+        required: true
+        content: &maxRows
+          application/json:
+            schema:
+              type: object
+              required: [max_rows]
+              properties:
+                max_rows: {type: integer, minimum: 0, maximum: 1000000}
+      responses:
+        "200":
+          description: The limit that is now in force.
+          content: *maxRows
+        "400": {$ref: "#/components/responses/Malformed"}
+        "403": {$ref: "#/components/responses/NotTheExchange"}
+        "408": {$ref: "#/components/responses/TooSlow"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/QueueFull"}
+        "503": {$ref: "#/components/responses/NotTheLeader"}
+        "507": {$ref: "#/components/responses/DiskFull"}
+
   /v1/status:
     servers: *ledger
     get:
@@ -844,6 +874,8 @@ components:
         archived: {type: [integer, "null"], description: The newest batch that its archive has synced.}
         stored: {$ref: "#/components/schemas/BatchNumber", description: "The store has every batch up to this one. It is left out while the node cannot tell, and falls if the store is put back."}
         stored_id: {type: integer, minimum: 0, description: "The id of that batch. Keep every later batch, since a restore may need it again."}
+        largest_batch: {type: integer, minimum: 0, description: "From a server with a tree: the rows in a batch that its memory is shared out for."}
+        queue_lacks_inodes: {type: boolean, description: "It takes no batch, since those that wait for the store have used up its inodes."}
         store_trouble: {type: string, description: "For people: why it cannot store batches, if it cannot."}
         signing_keys: {type: array, items: {$ref: "#/components/schemas/Bytes32"}}
         rejected: {type: string, description: "For people: the first id after the last saved one that was rejected, and why, or the exchange's own reason for stopping. Auditors are not told."}

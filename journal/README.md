@@ -28,6 +28,8 @@ These notes record each design decision: the problem, what was tried, and what f
 - [The anchor](anchor.md)
 - [The anchor in etcd](anchor-in-etcd.md)
 - [Changing the members](members.md)
+- [Sites, and where the lead goes](sites.md)
+- [Raising the most rows in a batch](max-rows.md)
 - [Splitting a ledger node](split-ledger.md)
 - [Files that a restart would not find](lost-files.md)
 - [A slow leader's disk, and a slow source](slow-disks-and-sources.md)

@@ -123,6 +123,10 @@ impl Routes {
                 admit_exchange().await?;
                 requests::change_key(node, read_json(request, MAX_JSON_BYTES).await?).await
             }
+            Route::MaxRows => {
+                admit_exchange().await?;
+                requests::raise_max_rows(node, read_json(request, MAX_JSON_BYTES).await?).await
+            }
             Route::RemoveLedgerNode => {
                 remove(node, read_json(request, MAX_JSON_BYTES).await?).await
             }

@@ -152,6 +152,11 @@ pub fn status(node: &Node) -> Status {
             leader,
             detail,
             rejected: stop.or(rejected.map(|(id, why)| format!("id {id} was rejected: {why}"))),
+            largest_batch: node
+                .settings
+                .workers
+                .is_empty()
+                .then_some(node.settings.replica.store.largest_batch),
             ..NodeStatus::new(node.transport.name(), Role::Ledger, state)
         },
         term: log.term,

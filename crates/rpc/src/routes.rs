@@ -112,6 +112,8 @@ routes! {
     Stopped: POST "/v1/stopped" => EXCHANGE;
     /// Hands over to another signing key
     SigningKey: POST "/v1/signing-key" => EXCHANGE;
+    /// Raises the most rows in a batch
+    MaxRows: POST "/v1/max-rows" => EXCHANGE;
     /// Takes a ledger node out of the voters
     RemoveLedgerNode: POST "/v1/remove-ledger-node" => EXCHANGE;
     /// Sets the retention, or pins or unpins a batch

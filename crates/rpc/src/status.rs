@@ -53,6 +53,9 @@ pub struct NodeStatus {
     /// The exchange's id for that batch. A submitter keeps every later one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stored_id: Option<BatchId>,
+    /// From a server with a tree: the rows in a batch that its memory is shared out for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub largest_batch: Option<u64>,
     pub leader: bool,
     /// Why the node is in its state, for people.
     pub detail: Option<String>,
@@ -96,6 +99,7 @@ impl NodeStatus {
             time_ms: None,
             stored: None,
             stored_id: None,
+            largest_batch: None,
             leader: false,
             detail: None,
             rejected: None,

@@ -128,3 +128,9 @@ pub enum Answer {
     /// This attempt decided nothing: send it again with the same ticket.
     Retry,
 }
+
+/// The most rows in a batch: at least what is asked for, and exactly what is answered.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct MaxRows {
+    pub max_rows: u32,
+}

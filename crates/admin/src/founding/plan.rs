@@ -60,7 +60,7 @@ pub struct Plan {
     /// Serve users plain HTTP on every host, because a proxy in front ends TLS
     #[arg(long)]
     pub behind_proxy: bool,
-    /// The most rows in one batch
+    /// The most rows in one batch. `rootbook max-rows` can raise it later
     #[arg(long, value_name = "N", default_value_t = Self::default().max_rows)]
     pub max_rows: u32,
     /// The exchange's id for the last batch that genesis includes

@@ -18,7 +18,7 @@ use crate::submit::{Submitter, SubmitterSettings};
 pub const TERMS: &str = "exchange.toml";
 pub const ISSUER: &str = "issuer";
 
-/// What was fixed at genesis that the exchange's tools need.
+/// What the exchange's tools need to know of the ledger.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Terms {

@@ -180,7 +180,7 @@ impl Submit {
         let (shared, outbox, limit) =
             (self.shared.clone(), self.outbox.clone(), leader.ticket.max_rows);
         if outbox.count() > limit {
-            return self.refuse(Reason::TooManyRows { limit }).await;
+            return self.refuse_as_too_large(limit).await;
         }
         let turn = tokio::select! {
             biased;
@@ -232,6 +232,25 @@ impl Submit {
             }
             Some(StatusCode::INSUFFICIENT_STORAGE) => self.refuse(Reason::DiskFull).await,
             _ => shared.outcome_in(leader, answer).map_or(Step::Again, Step::Done),
+        }
+    }
+
+    /// `limit` may be from an old ticket, and have been raised since.
+    async fn refuse_as_too_large(&self, limit: u32) -> Step {
+        let if_raised = async || {
+            let leader = self.shared.finder.find(NO_ID).await;
+            (leader.ticket.max_rows > limit).then_some(Step::With(leader))
+        };
+        self.outbox.closed.cancelled().await;
+        if let Some(again) = if_raised().await {
+            return again;
+        }
+        match self.refuse(Reason::TooManyRows { limit }).await {
+            // Another writer may just have saved these very rows, under a higher limit.
+            other @ Step::Done(Outcome::Rejected(Reason::SavedWithOtherRows { .. })) => {
+                if_raised().await.unwrap_or(other)
+            }
+            refused => refused,
         }
     }
 

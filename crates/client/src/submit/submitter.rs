@@ -11,10 +11,10 @@ use rootbook_rpc::{CallError, Route, Transport};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::api::{KeyChange, StopNotice};
+use super::api::{KeyChange, MaxRows, StopNotice};
 use super::attempts::Submit;
 use super::frames::SubmitName;
-use super::leader::{LeaderFinder, NO_ID};
+use super::leader::{Leader, LeaderFinder, NO_ID};
 use super::outbox::{Chunks, Outbox};
 use super::shared::Shared;
 use super::sleep::SleepWatch;
@@ -167,7 +167,25 @@ impl Submitter {
 
     /// The last saved id, unless no leader says in time.
     pub async fn last_id(&self) -> Option<BatchId> {
-        timeout(self.0.settings.patience, self.0.finder.find(NO_ID)).await.ok()?.ticket.last_id
+        self.leader().await.ok()?.ticket.last_id
+    }
+
+    /// The most rows that the ledger takes in a batch, unless no leader says in time.
+    pub async fn max_rows(&self) -> Option<u32> {
+        Some(self.leader().await.ok()?.ticket.max_rows)
+    }
+
+    /// Has the ledger take at least that many rows in a batch, and gives its limit. It is safe to call
+    /// again after an error.
+    pub async fn raise_max_rows(&self, max_rows: u32) -> Result<u32, CallError> {
+        let call =
+            self.leader().await?.peer.post_json(Route::MaxRows.path(), &MaxRows { max_rows });
+        Ok(call.repeatable().json::<MaxRows>().await?.max_rows)
+    }
+
+    async fn leader(&self) -> Result<Leader, CallError> {
+        let found = timeout(self.0.settings.patience, self.0.finder.find(NO_ID)).await;
+        found.map_err(|_| CallError::TimedOut)
     }
 
     /// Has the leader's status say why no batch comes, until the next is closed. `None` takes that
@@ -224,8 +242,7 @@ impl Submitter {
     /// Has the next header hand over to `key`, whose private half every ledger node must already
     /// hold. It is safe to call again after an error.
     pub async fn change_signing_key(&self, key: PublicKey) -> Result<(), CallError> {
-        let found = timeout(self.0.settings.patience, self.0.finder.find(NO_ID)).await;
-        let leader = found.map_err(|_| CallError::TimedOut)?;
+        let leader = self.leader().await?;
         leader.peer.post_json(Route::SigningKey.path(), &KeyChange { key }).send().await.map(drop)
     }
 }

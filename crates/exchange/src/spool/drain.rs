@@ -119,7 +119,6 @@ impl Drain {
     async fn submit_all(&self, mut tell: impl FnMut(Event) + Send) -> Result<Option<Stop>> {
         let exchange = self.exchange()?;
         let mut run = Run {
-            max_rows: exchange.cluster.max_rows()?,
             drain: self,
             exchange,
             tell: &mut tell,
@@ -198,7 +197,6 @@ struct Run<'a> {
     drain: &'a Drain,
     exchange: Exchange,
     tell: &'a mut (dyn FnMut(Event) + Send),
-    max_rows: u32,
     genesis: Genesis,
     /// The highest that the ledger was found to have, or has been sent since.
     highest_id: u64,
@@ -328,7 +326,7 @@ impl Run<'_> {
         }
         let (spool, mark) = (self.drain.spool.clone(), name.decimal_mark());
         let (file, max_rows, platform) =
-            (name.clone(), self.max_rows, self.drain.cluster.platform());
+            (name.clone(), self.drain.cluster.max_rows()?, self.drain.cluster.platform());
         let (mut later_times, ledger_ms) = (std::mem::take(&mut self.later_times), self.ledger_ms);
         let started = platform.blocking(move || {
             let (contents, times) = spool.read(&file)?;

@@ -56,6 +56,7 @@ pub struct Prover {
     /// Set while it gives its last answers.
     pub is_stopping: AtomicBool,
     slices: Option<SliceRange>,
+    largest_batch: u64,
     long_proofs: Turns,
     /// Proofs that wait for the disk have limits of their own, and so crowd out no others.
     disk_requests: Gate,
@@ -99,6 +100,7 @@ impl Prover {
             disk_proofs: Turns::new(host.workers.clone(), Lane::Disk, DISK_PROOFS_AT_ONCE),
             trust,
             slices: settings.replica.slices,
+            largest_batch: settings.replica.store.largest_batch,
             long_proofs: Turns::new(host.workers.clone(), Lane::Disk, LONG_PROOFS_AT_ONCE),
             requests: Gate::new(settings.requests_at_once, "requests"),
             large_requests: large("large requests"),
@@ -299,6 +301,7 @@ impl Prover {
                 .clone()
                 .or_else(|| self.reader.is_damaged().then(|| DAMAGED.into()))
                 .or_else(|| self.shortage()),
+            largest_batch: Some(self.largest_batch),
             ..NodeStatus::new(name, Role::Prover, state)
         }
     }

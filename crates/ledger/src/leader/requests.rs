@@ -7,9 +7,10 @@ use futures::future::try_join_all;
 use rootbook_protocol::Digest;
 use rootbook_raft::Term;
 use rootbook_rpc::{self as rpc, BodyReader, Refusal, Response, Route, StatusCode, reply};
+use rootbook_submit::MAX_ROWS;
 use rootbook_submit::api::{
-    AFTER_ROWS_HEADER, Answer, KeyChange, OutcomeQuery, ROUND_TRIPS_HEADER, RoundTrips, StopNotice,
-    TIME_HEADER, Ticket, TicketQuery,
+    AFTER_ROWS_HEADER, Answer, KeyChange, MaxRows, OutcomeQuery, ROUND_TRIPS_HEADER, RoundTrips,
+    StopNotice, TIME_HEADER, Ticket, TicketQuery,
 };
 use rootbook_submit::frames::{Close, Frame, FrameReader, Open};
 use rootbook_submit::request::{Request, RequestReader};
@@ -19,6 +20,7 @@ use crate::leader::term::{busy, deposed};
 use crate::leader::upload::{Admission, Upload, answer, check_count};
 use crate::node::Node;
 use crate::rules::record::Record;
+use crate::rules::result::CommandResult;
 use crate::status::Status;
 
 /// How long a request of frames may send nothing.
@@ -187,6 +189,17 @@ pub async fn outcome(node: &Node, query: OutcomeQuery) -> Result<Response, Refus
 pub fn note_stop(node: &Node, notice: StopNotice) -> Result<Response, Refusal> {
     *node.require_leader()?.0.exchange_stop.lock() = notice.reason;
     Ok(reply::empty())
+}
+
+pub async fn raise_max_rows(node: &Node, asked: MaxRows) -> Result<Response, Refusal> {
+    let (leader, _) = node.require_leader()?;
+    if asked.max_rows > MAX_ROWS {
+        return Err(Refusal::bad_request(format!("`max_rows` must be at most {MAX_ROWS}")));
+    }
+    match leader.decide(Record::RaiseMaxRows { rows: asked.max_rows }).await? {
+        Some(CommandResult::MaxRows { rows }) => Ok(reply::json(&MaxRows { max_rows: rows })),
+        _ => Err(deposed()),
+    }
 }
 
 /// A node without the chain's key can publish only after a peer has, so each is asked first.

@@ -335,6 +335,9 @@ pub async fn answer(node: &Node, id: BatchId, result: Option<CommandResult>) -> 
             let repeated = earlier.filter(|earlier| earlier.reason == reason);
             Answer::Rejected { reason: repeated.map_or(reason, |earlier| earlier.told()) }
         }
-        Some(CommandResult::ChangeKey { .. } | CommandResult::Void) | None => Answer::Retry,
+        Some(
+            CommandResult::ChangeKey { .. } | CommandResult::MaxRows { .. } | CommandResult::Void,
+        )
+        | None => Answer::Retry,
     }
 }

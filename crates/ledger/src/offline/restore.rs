@@ -59,7 +59,8 @@ pub(crate) fn first_checkpoint(
             anchored.header, anchored.batch
         )));
     }
-    let mut state = State::at(newest, max_rows);
+    // The caller's folder may be from before a raise.
+    let mut state = State::at(newest, max_rows.max(marker.max_rows().unwrap_or(0)));
     let index = edition.checked_mul(ENTRIES_A_MILLISECOND);
     let index = index.ok_or_else(|| io::Error::other("the roster's edition is too high"))?;
     let applied = LogId { term: marker.epoch, index };

@@ -274,6 +274,7 @@ fn anchored(previous: Link, &Seal { position, result, .. }: &Seal, command: &Com
         }
         Command::Fence { id } => (sha256(&[b"f", &id.to_be_bytes()]), 0),
         Command::ChangeKey { key } => (sha256(&[b"k", &key.0]), 0),
+        Command::RaiseMaxRows { rows } => (sha256(&[b"r", &rows.to_be_bytes()]), 0),
     };
     let (decided, effect) = match result {
         CommandResult::Publish { id, batch, header } => {
@@ -283,6 +284,9 @@ fn anchored(previous: Link, &Seal { position, result, .. }: &Seal, command: &Com
             (sha256(&[b"f"]), Effect::Fenced { id })
         }
         CommandResult::ChangeKey { key } => (sha256(&[b"k"]), Effect::KeyChanged { key }),
+        CommandResult::MaxRows { rows } => {
+            (sha256(&[b"r", &rows.to_be_bytes()]), Effect::MaxRows { rows })
+        }
         CommandResult::AlreadySaved { batch } => {
             (sha256(&[b"a", &batch.to_be_bytes()]), Effect::Nothing)
         }

@@ -12,6 +12,7 @@ pub enum Command {
     Submit(Submit),
     Fence { id: BatchId },
     ChangeKey { key: PublicKey },
+    RaiseMaxRows { rows: u32 },
 }
 
 /// A closed batch, without its rows.
@@ -73,7 +74,7 @@ impl Command {
         match *self {
             Self::Submit(submit) => Some(submit.open.id),
             Self::Fence { id } => Some(id),
-            Self::ChangeKey { .. } => None,
+            Self::ChangeKey { .. } | Self::RaiseMaxRows { .. } => None,
         }
     }
 }

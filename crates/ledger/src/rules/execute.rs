@@ -106,6 +106,9 @@ impl Execution {
             Command::Submit(submit) => submit,
             &Command::Fence { id } => return Ok(fence(id, self)),
             &Command::ChangeKey { key } => return Ok(CommandResult::ChangeKey { key }),
+            &Command::RaiseMaxRows { rows } => {
+                return Ok(CommandResult::MaxRows { rows: rows.max(state.max_rows) });
+            }
         };
         let (last_id, highest_id) = (state.last_id, highest_id_after(state.last_id));
         let reason = match saved {

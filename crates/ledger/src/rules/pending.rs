@@ -96,6 +96,7 @@ impl Pending {
             Record::Abort => self.drop_open(id),
             Record::Fence { id: fenced } => self.push(id, Command::Fence { id: fenced }),
             Record::ChangeKey { key } => self.push(id, Command::ChangeKey { key }),
+            Record::RaiseMaxRows { rows } => self.push(id, Command::RaiseMaxRows { rows }),
             // Leaders seal in order. A seal that matches nothing is for a command in the checkpoint.
             Record::Seal(seal) => {
                 let oldest = self.items.iter_mut().find(|item| item.is_unsealed());

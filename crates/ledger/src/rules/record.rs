@@ -32,7 +32,7 @@ pub enum Record {
         chunks: Vec<RowsChunk>,
         close: Option<Close>,
     },
-    /// Drops the open batch. So does any other batch, fence or change of key.
+    /// Drops the open batch. So does any other batch or command.
     Abort,
     /// Drops every command that has no seal.
     Cancel,
@@ -41,6 +41,9 @@ pub enum Record {
     },
     ChangeKey {
         key: PublicKey,
+    },
+    RaiseMaxRows {
+        rows: u32,
     },
     Seal(Seal),
     /// As 0.3.0 wrote it: the next term's first entry voids it, unless it is sealed by then.
@@ -73,6 +76,9 @@ enum Head {
     ChangeKey {
         key: PublicKey,
     },
+    RaiseMaxRows {
+        rows: u32,
+    },
     Seal(Seal),
     /// Only 0.3.0 wrote this, with a whole request as its body.
     Submit {
@@ -94,7 +100,7 @@ impl Record {
     pub fn is_command(&self) -> bool {
         match self {
             Self::Rows { close, .. } => close.is_some(),
-            Self::Fence { .. } | Self::ChangeKey { .. } => true,
+            Self::Fence { .. } | Self::ChangeKey { .. } | Self::RaiseMaxRows { .. } => true,
             Self::Old(record) => record.is_command(),
             Self::NewTerm | Self::Abort | Self::Cancel | Self::Seal(_) => false,
         }
@@ -113,6 +119,7 @@ impl Record {
             Self::Cancel => Head::Cancel,
             Self::Fence { id } => Head::Fence { id },
             Self::ChangeKey { key } => Head::ChangeKey { key },
+            Self::RaiseMaxRows { rows } => Head::RaiseMaxRows { rows },
             Self::Seal(seal) => Head::Seal(seal),
             Self::NewTerm | Self::Old(_) => unreachable!("these are only ever read"),
         };
@@ -133,6 +140,7 @@ impl Record {
             Head::Cancel => Self::Cancel,
             Head::Fence { id } => Self::Fence { id },
             Head::ChangeKey { key } => Self::ChangeKey { key },
+            Head::RaiseMaxRows { rows } => Self::RaiseMaxRows { rows },
             Head::Seal(seal) => return Some(Self::Seal(seal)),
             Head::Submit { time_ms, after_rows } => {
                 let request = Request::decode(&body).ok()?;

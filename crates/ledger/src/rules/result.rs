@@ -39,6 +39,10 @@ pub enum CommandResult {
     ChangeKey {
         key: PublicKey,
     },
+    /// The most rows in a batch from now on.
+    MaxRows {
+        rows: u32,
+    },
     /// The rows were damaged on their way to the log, and decide nothing.
     Void,
 }

@@ -57,6 +57,9 @@ pub struct Slot {
     saved_before: Option<SavedBatch>,
     /// Likewise, the newest result of any kind.
     result_before: Option<Anchored>,
+    /// Likewise, the most rows in a batch, if that has been raised.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    max_rows_before: Option<u32>,
     pub previous: Link,
     pub content: Content,
 }
@@ -94,6 +97,7 @@ pub enum Effect {
     Saved(SavedBatch),
     Fenced { id: BatchId },
     KeyChanged { key: PublicKey },
+    MaxRows { rows: u32 },
     Nothing,
 }
 
@@ -138,6 +142,7 @@ impl Slot {
             is_from_genesis: matches!(past, Past::Nothing),
             saved_before: None,
             result_before: None,
+            max_rows_before: None,
             previous: Link(anchor.nonce),
             content: Content::Founding,
         };
@@ -157,6 +162,7 @@ impl Slot {
             number: self.number + 1,
             saved_before: self.newest(),
             result_before: self.last_result(),
+            max_rows_before: self.max_rows(),
             previous: self.link(),
             content,
             ..*self
@@ -230,6 +236,14 @@ impl Slot {
     /// The newest result up to this slot's end.
     pub(crate) fn last_result(&self) -> Option<Anchored> {
         self.results().last().copied().or(self.result_before)
+    }
+
+    /// At this slot's end, if it has been raised.
+    pub(crate) fn max_rows(&self) -> Option<u32> {
+        let raised = |it: &Anchored| {
+            if let Effect::MaxRows { rows } = it.effect { Some(rows) } else { None }
+        };
+        self.results().iter().rev().find_map(raised).or(self.max_rows_before)
     }
 
     /// For the end of a sentence about what the anchor holds.

@@ -77,6 +77,7 @@ impl State {
             }
             CommandResult::Fence { id, .. } => next.fences.raise(id, index, None),
             CommandResult::ChangeKey { key } => next.next_key = key,
+            CommandResult::MaxRows { rows } => next.max_rows = rows,
             CommandResult::AlreadySaved { .. }
             | CommandResult::Stopped { .. }
             | CommandResult::Void => {}

@@ -48,6 +48,7 @@ struct Worker {
     name: String,
     head: Peer,
     range: SliceRange,
+    largest_batch: u64,
     feed: FeedClient,
     reader: Reader,
     hurry: Hurry,
@@ -85,6 +86,7 @@ pub async fn run_worker_on(
     let worker = Arc::new(Worker {
         name: transport.name().into(),
         range,
+        largest_batch: settings.replica.store.largest_batch,
         feed,
         reader: replica.reader(),
         hurry: replica.hurry(),
@@ -250,6 +252,7 @@ impl Worker {
             id: header.map(|header| header.id),
             time_ms: header.map(|header| header.time_ms),
             detail,
+            largest_batch: Some(self.largest_batch),
             ..NodeStatus::new(&self.name, Role::Worker, state)
         }
     }

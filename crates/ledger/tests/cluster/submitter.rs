@@ -171,3 +171,18 @@ async fn a_far_ledger_is_reached_from_cold() {
     sleep(Duration::from_secs(60)).await;
     cluster.pipeline(4).await;
 }
+
+/// A submit sets out with the leader's last ticket, which has the old limit.
+#[tokio::test(start_paused = true)]
+async fn a_running_submitter_takes_up_a_limit_that_another_has_raised() {
+    let cluster = Cluster::start(3).await;
+    let [running, operator] = [(); 2].map(|()| cluster.other_submitter());
+    assert_eq!(running.max_rows().await, Some(MAX_ROWS));
+    assert_eq!(operator.raise_max_rows(MAX_ROWS + 1).await.unwrap(), MAX_ROWS + 1);
+    assert_eq!(operator.raise_max_rows(1).await.unwrap(), MAX_ROWS + 1);
+    operator.raise_max_rows(1_000_001).await.unwrap_err();
+
+    let mut batch = running.open_batch(BatchId(1), None, Kind::Changes);
+    push(&mut batch, &DEPOSIT.repeat(MAX_ROWS as usize + 1));
+    assert!(matches!(batch.close().await, Outcome::Saved { batch: 1, .. }));
+}

@@ -15,6 +15,7 @@ mod heads;
 mod issue;
 mod jump;
 mod ledger;
+mod max_rows;
 mod monitor;
 mod past;
 mod prove;

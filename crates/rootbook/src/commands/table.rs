@@ -10,7 +10,7 @@ use clap::Subcommand;
 use super::threads::{on_every_core, on_this_thread};
 use super::{
     anchor, auditor, backup, books, can_stop, certificates, check, dismiss, explain, feed_servers,
-    issue, ledger, monitor, past,
+    issue, ledger, max_rows, monitor, past,
 };
 use super::{
     prove, prover, reconcile, run, signing_key, sites, split_keys, spool, status, stream, submit,
@@ -194,6 +194,8 @@ pub enum Operate {
     CanStop(can_stop::CanStop),
     /// Show or set which site each machine is in
     Sites(sites::Sites),
+    /// Show or raise the most rows in one batch. Exits 1 if nodes must restart first
+    MaxRows(max_rows::MaxRows),
     /// Let a restarted ledger go on without witnesses that are gone
     Dismiss(dismiss::Dismiss),
     /// Look for damage in a stopped node's data
@@ -236,6 +238,7 @@ impl Operate {
             Self::Monitor(monitor) => on_this_thread(monitor.run(output)),
             Self::CanStop(question) => on_this_thread(question.run(output)),
             Self::Sites(sites) => sites.run(output),
+            Self::MaxRows(limit) => on_this_thread(limit.run(output)),
             Self::Dismiss(names) => on_this_thread(names.run(output)),
             Self::Check(check) => check.run(output),
             Self::Backup(backup) => on_every_core(backup.run(output)),

@@ -22,6 +22,7 @@ mod leaked_keys;
 mod lost_files;
 mod lost_history;
 mod lost_majority;
+mod max_rows;
 mod members;
 mod newest;
 mod other_ledgers;

@@ -188,3 +188,14 @@ fn an_auditor_of_the_release_states_the_totals_of_batches_that_only_the_store_ha
     let listed = run(shell, "pins --auditor outside/regulator --json").json(0);
     assert_eq!(listed["pins"][1]["batch"], held);
 }
+
+#[test]
+fn old_auditors_follow_a_batch_that_is_larger_than_they_are_sized_for() {
+    let mixed = Mixed::running("");
+    mixed.assert_followed();
+    let site = &mixed.site;
+    site.shell.run("max-rows -c c 110000 --now").succeeds();
+    crate::max_rows::submit_rows(site, site.saved() + 1, 110_000).json(0);
+    site.set_saved(site.saved() + 1);
+    mixed.assert_followed();
+}

@@ -31,6 +31,7 @@ const USUAL: &str = "
     ------E-- POST /v1/outcome
     ------E-- POST /v1/stopped
     ------E-- POST /v1/signing-key
+    ------E-- POST /v1/max-rows
     ------E-- POST /v1/remove-ledger-node
     ------E-- POST /v1/retention
     ------E-K POST /v1/backed-up

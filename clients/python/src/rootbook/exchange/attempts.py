@@ -105,13 +105,21 @@ async def _attempt(
         # `outcome` ends everybody's submits of the id, so a batch that may yet be aborted waits.
         if undecided.status == _TOO_LARGE:
             await upload.closed.wait()
+            await _require_same_limit(nodes, ticket)
             if isinstance(earlier := await outcome(nodes, upload.id), SignedHeader):
+                # Another writer may just have saved these very rows, under a higher limit.
+                await _require_same_limit(nodes, ticket)
                 return Rejected("saved_with_other_rows", {"batch": earlier.batch})
             return Rejected("too_many_rows", {"limit": ticket.max_rows})
         is_full = undecided.status == _DISK_FULL and upload.closed.is_set()
         if is_full and isinstance(await outcome(nodes, upload.id), Rejected):
             return Rejected("disk_full")
         raise
+
+
+async def _require_same_limit(nodes: Nodes, ticket: Ticket) -> None:
+    if (await nodes.find_leader(0)).max_rows > ticket.max_rows:
+        raise Undecided("the ledger takes more rows now")
 
 
 async def outcome(nodes: Nodes, id: int) -> Answer:
