@@ -164,7 +164,7 @@ pub enum Audit {
     Rebuild(past::Rebuild),
     /// Say what is owed in each asset at a batch. It can write a statement that anyone can verify
     Totals(past::Totals),
-    /// List every change to an account over a period, in a statement that anyone can verify
+    /// List an account's changes over a period, for anyone to verify
     Statement(Box<past::Statement>),
 }
 
@@ -190,7 +190,7 @@ pub enum Operate {
     Genesis(books::Genesis),
     /// Serve a live status page, and all nodes' metrics for Prometheus
     Monitor(monitor::Monitor),
-    /// Say whether the cluster can do without a node, or a site, just now. Exits 0 if so
+    /// Say whether the cluster can do without a node or site just now. Exits 0 if so
     CanStop(can_stop::CanStop),
     /// Show or set which site each machine is in
     Sites(sites::Sites),
@@ -202,7 +202,7 @@ pub enum Operate {
     Check(check::Check),
     /// Copy the store to a folder or bucket, or check a copy
     Backup(backup::Backup),
-    /// Make the ledger again from its surviving nodes, the store or a backup. They end level with all that was published
+    /// Make the ledger again from survivors, the store or a backup. They end level with all that was published
     Restore(backup::Restore),
     /// Give a ledger node, worker or relay a new address
     Move(run::Move),
