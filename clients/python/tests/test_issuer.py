@@ -28,7 +28,8 @@ def test_a_link_names_the_same_other_servers_as_the_commands(tmp_path: Path) -> 
     books.write_text("account,asset,balance\n1001,BTC,1\n")
     rootbook("init", folder, "--genesis", books, "--provers", 4, "--auditors", 0)
     link = Issuer(folder).link("1001", "BTC")
-    assert link == rootbook("link", "-c", folder, "1001", "BTC") and link.count("&also=") == 2
+    assert link == rootbook("link", "-c", folder, "1001", "BTC")
+    assert link.count("&also=") == 2
 
 
 def test_a_running_issuer_takes_up_a_new_signing_key(running: Cluster) -> None:
