@@ -88,6 +88,25 @@ def with_first_header(cluster: Path) -> tuple[Folder, SignedHeader, SignedHeader
     return folder, first, second
 
 
+def test_a_prepared_write_is_in_place_and_a_tear_gives_only_the_header_before(
+    tmp_path: Path,
+) -> None:
+    folder, first, second = with_first_header(tmp_path)
+    seen = folder.path / "seen"
+    old, inode = seen.read_bytes(), seen.stat().st_ino
+    folder.prepare_seen()
+    folder.keep_seen(second)
+    assert (Folder(tmp_path).seen(), seen.stat().st_ino) == (second, inode)
+    new = seen.read_bytes()
+    for torn in (old[:512] + new[512:], new[:512] + old[512:]):
+        seen.write_bytes(torn)
+        folder.prepare_seen()
+        assert Folder(tmp_path).seen() == first
+    seen.write_bytes(new[:512].ljust(len(new), b"0"))
+    with pytest.raises(OSError, match="cannot use"):
+        folder.seen()
+
+
 def test_a_paused_writer_cannot_put_an_older_header_back(tmp_path: Path) -> None:
     folder, first, second = with_first_header(tmp_path)
     with (folder.path / ".seen.lock").open("a") as paused:

@@ -8,6 +8,7 @@ pub mod draft_file;
 mod fence_notes;
 pub mod fields;
 pub mod files;
+mod in_place;
 pub mod member;
 pub mod membership;
 pub mod old_machines;

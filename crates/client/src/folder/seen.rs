@@ -18,12 +18,15 @@ use rootbook_protocol::{Header, PublicKey, SignedHeader, Trust};
 
 use super::ClusterFolder;
 use super::files::{self, Readers};
+use super::in_place::{Overwrite, is_torn_from};
 use super::member::EXCHANGE;
 use crate::submit::HeaderKeeper;
 
 const SEEN: &str = "seen";
 /// The next `seen`, until it is synced.
 const DRAFT: &str = ".seen.next";
+/// What `seen` held before it was last overwritten.
+const LAST: &str = ".seen.last";
 /// With a batch's number, the *side file* of a writer that could not get the lock.
 const SIDE_PREFIX: &str = "seen.";
 /// Locked from the reading of `seen` to its replacing, so that an older header never replaces a newer.
@@ -54,16 +57,23 @@ pub struct SeenKeeper {
     checked: Mutex<Option<SignedHeader>>,
     /// The last header that was made durable here. Held while writing.
     durable: Mutex<Option<SignedHeader>>,
+    /// Held while preparing.
+    prepared: Mutex<Option<Overwrite>>,
 }
 
 impl HeaderKeeper for SeenKeeper {
     fn newest(&self) -> Result<Option<SignedHeader>> {
         // In the order in which a header moves, so that none is missed on its way.
         let elsewhere = [self.in_side_files()?, self.in_draft()?];
-        let kept = self.header_in(&self.path(SEEN)).context(
+        let kept = self.in_seen().context(
             "the exchange may know of a batch that the ledger has lost, so copy exchange/seen again, or remove it if there is no copy",
         )?;
         Ok(elsewhere.into_iter().fold(kept, later))
+    }
+
+    fn expect_header(self: Arc<Self>) {
+        let platform = self.cluster.platform().clone();
+        platform.spawn_blocking(Box::new(move || self.prepare()));
     }
 
     fn make_durable(self: Arc<Self>, saved: SignedHeader) -> BoxFuture<'static, Result<()>> {
@@ -75,7 +85,22 @@ impl HeaderKeeper for SeenKeeper {
 
 impl SeenKeeper {
     pub fn new(cluster: impl Into<ClusterFolder>) -> Self {
-        Self { cluster: cluster.into(), checked: Mutex::default(), durable: Mutex::default() }
+        Self {
+            cluster: cluster.into(),
+            checked: Mutex::default(),
+            durable: Mutex::default(),
+            prepared: Mutex::default(),
+        }
+    }
+
+    /// Lets the next [`Self::keep`] take one sync. If this fails, that takes two.
+    pub fn prepare(&self) {
+        let mut prepared = self.prepared.lock();
+        if prepared.is_none() {
+            let is_whole = |bytes: &[u8]| self.header_from(bytes).is_ok();
+            *prepared =
+                Overwrite::prepare(self.path(SEEN), &self.path(LAST), is_whole).unwrap_or(None);
+        }
     }
 
     /// Keeps `signed` durably for [`ClusterFolder::seen`], unless that is as new. A folder that has
@@ -113,6 +138,16 @@ impl SeenKeeper {
     /// It writes even what `seen` holds already, whose writer may have died before the last sync.
     fn write_alone(&self, signed: SignedHeader) -> Result<SignedHeader> {
         let newest = later(self.newest()?, Some(signed)).unwrap_or(signed);
+        let prepared = self.prepared.lock().take().filter(|_| !self.path(DRAFT).exists());
+        let line = format!("{newest}\n");
+        if !prepared.is_some_and(|it| it.finish(line.as_bytes()).unwrap_or(false)) {
+            self.replace(newest)?;
+        }
+        self.remove_side_files(|batch| batch <= newest.header.batch.0);
+        Ok(newest)
+    }
+
+    fn replace(&self, newest: SignedHeader) -> Result<()> {
         let (seen, draft) = (self.path(SEEN), self.path(DRAFT));
         let replace = || -> Result<()> {
             if self.in_draft()? == Some(newest) {
@@ -130,9 +165,7 @@ impl SeenKeeper {
             let file = File::options().write(true).open(&seen);
             file.and_then(|file| fill(file, newest)).or(Err(error))?;
         }
-        File::open(self.cluster.folder(EXCHANGE).path)?.sync_all()?;
-        self.remove_side_files(|batch| batch <= newest.header.batch.0);
-        Ok(newest)
+        Ok(File::open(self.cluster.folder(EXCHANGE).path)?.sync_all()?)
     }
 
     /// The lock's holder may be paused, and yet put an older header in `seen`.
@@ -188,27 +221,41 @@ impl SeenKeeper {
         }
     }
 
+    fn in_seen(&self) -> Result<Option<SignedHeader>> {
+        let path = self.path(SEEN);
+        let mut read = bytes_in(&path)?;
+        while let Some(bytes) = read {
+            let damage = match self.header_from(&bytes) {
+                Err(damage) => damage.context(format!("in {}", path.display())),
+                whole => return whole,
+            };
+            let last = fs::read(self.path(LAST)).ok().filter(|last| is_torn_from(&bytes, last));
+            // A read can also meet a write that is half done.
+            read = bytes_in(&path)?;
+            if read.as_ref() == Some(&bytes) {
+                return last.and_then(|last| self.header_from(&last).ok()).ok_or(damage);
+            }
+        }
+        Ok(None)
+    }
+
     fn header_in(&self, path: &Path) -> Result<Option<SignedHeader>> {
-        let bytes = match fs::read(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => {
+        let Some(bytes) = bytes_in(path)? else { return Ok(None) };
+        self.header_from(&bytes).with_context(|| format!("in {}", path.display()))
+    }
+
+    fn header_from(&self, bytes: &[u8]) -> Result<Option<SignedHeader>> {
+        let text = String::from_utf8_lossy(bytes);
+        let seen: SignedHeader = text.trim_start_matches('\u{feff}').trim().parse()?;
+        if *self.checked.lock() != Some(seen) {
+            let trust = self.cluster.trust()?;
+            ensure!(is_whole(&seen, &trust), "the ledger did not sign it");
+            if seen.header.ledger != trust.ledger {
                 return Ok(None);
             }
-            read => read.with_context(|| format!("cannot read {}", path.display()))?,
-        };
-        let check = || {
-            let text = String::from_utf8_lossy(&bytes);
-            let seen: SignedHeader = text.trim_start_matches('\u{feff}').trim().parse()?;
-            if *self.checked.lock() != Some(seen) {
-                let trust = self.cluster.trust()?;
-                ensure!(is_whole(&seen, &trust), "the ledger did not sign it");
-                if seen.header.ledger != trust.ledger {
-                    return Ok(None);
-                }
-                *self.checked.lock() = Some(seen);
-            }
-            Ok(Some(seen))
-        };
-        check().with_context(|| format!("in {}", path.display()))
+            *self.checked.lock() = Some(seen);
+        }
+        Ok(Some(seen))
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -235,6 +282,13 @@ fn is_whole(seen: &SignedHeader, trust: &Trust) -> bool {
 /// `one`, unless `other` is of a later batch.
 fn later(one: Option<SignedHeader>, other: Option<SignedHeader>) -> Option<SignedHeader> {
     other.into_iter().chain(one).max_by_key(|seen| seen.header.batch)
+}
+
+fn bytes_in(path: &Path) -> Result<Option<Vec<u8>>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => Ok(None),
+        read => read.map(Some).with_context(|| format!("cannot read {}", path.display())),
+    }
 }
 
 fn fill(mut file: File, signed: SignedHeader) -> io::Result<()> {

@@ -299,6 +299,9 @@ impl Submit {
             reply = call.send() => reply?,
         };
         has_status.store(true, Relaxed);
+        if let Some(keeper) = self.shared.finder.keeper.get() {
+            keeper.clone().expect_header();
+        }
         // Without this header the close is in no log, as when a full leader answers a repeat.
         if releases_next && reply.headers().contains_key(NEXT_TICKET_HEADER) {
             self.place.progress.send_modify(|progress| progress.logged_in = Some(leader.term()));

@@ -11,6 +11,9 @@ pub trait HeaderKeeper: Send + Sync {
     /// Asked before every call, so it must be quick. No call is made after an error.
     fn newest(&self) -> Result<Option<SignedHeader>>;
 
+    /// A close is logged, so this is the time to get ready for its header. It must not wait.
+    fn expect_header(self: Arc<Self>) {}
+
     /// Ends once `saved`, or a later header, is durable. After an error the outcome is unknown.
     fn make_durable(self: Arc<Self>, saved: SignedHeader) -> BoxFuture<'static, Result<()>>;
 }

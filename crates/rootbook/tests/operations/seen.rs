@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::process::{Command, Output};
 use std::time::Duration;
 
-use rootbook_admin::Cluster;
+use rootbook_admin::{Cluster, SeenKeeper};
 use rootbook_client::submit::{Batch, Kind, Outcome, RowsBuilder};
 use rootbook_exchange::Exchange;
 use rootbook_protocol::BatchId;
@@ -92,6 +92,35 @@ fn nothing_is_called_saved_before_the_folder_is_synced() {
     let said = String::from_utf8_lossy(&ran.stdout);
     assert!(ran.status.code() == Some(2) && said.contains("exchange/seen"), "{ran:?}");
     shell.run("submit -c c empty.csv --id 2").succeeds();
+}
+
+#[test]
+fn a_torn_overwrite_gives_the_header_before_it_and_never_an_older_one() {
+    let (shell, _node) = one_node();
+    let first = shell.read("c/exchange/seen");
+    let [second, third] = [2, 3].map(|id| {
+        shell.submit(BatchId(id), "kim,BTC,1").json(0);
+        shell.read("c/exchange/seen")
+    });
+    shell.write("c/exchange/seen", &second);
+    let inode = || shell.path("c/exchange/seen").metadata().unwrap().ino();
+    let before = inode();
+    let keeper = SeenKeeper::new(Cluster::open(&shell.path("c")).unwrap());
+    keeper.prepare();
+    keeper.keep(third.trim().parse().unwrap()).unwrap();
+    assert_eq!((shell.read("c/exchange/seen"), inode()), (third.clone(), before));
+
+    let tears = [[&second[..512], &third[512..]], [&third[..512], &second[512..]]];
+    for torn in tears {
+        shell.write("c/exchange/seen", torn.concat());
+        keeper.prepare();
+        assert_eq!(batch_seen(&shell).unwrap(), 2);
+    }
+    shell.write("c/exchange/.seen.last", first);
+    for torn in tears {
+        shell.write("c/exchange/seen", torn.concat());
+        assert!(batch_seen(&shell).is_err());
+    }
 }
 
 #[test]

@@ -27,6 +27,7 @@ class Folder:
         self.path = Path(cluster).absolute() / "exchange"
         seen = Seen(self.path)
         self.seen, self.keep_seen = seen.read, seen.keep
+        self.prepare_seen = seen.prepare
         self.fences = FenceNotes(self.path)
 
     def read(self, name: str) -> str:

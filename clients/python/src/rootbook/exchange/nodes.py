@@ -170,6 +170,12 @@ class Nodes:
         """One attempt. A paused leader closes no connection, so a successor ends it too."""
         has_status = asyncio.Event()
 
+        async def expect_header() -> dict[str, Any]:
+            """Gets `seen` ready while the ledger works on the close. It never ends."""
+            await has_status.wait()
+            await in_thread(self._folder.prepare_seen)
+            return await asyncio.Future[dict[str, Any]]()
+
         async def give_way() -> dict[str, Any]:
             await self._successor(ticket.term)
             raise Undecided("another node leads now")
@@ -197,7 +203,8 @@ class Nodes:
             ticket.leader, path, body, headers, is_timed=batch is None, on_status=has_status.set
         )
         try:
-            return await _first(call, give_way(), *([time_out(batch)] if batch else []))
+            beside = [time_out(batch), expect_header()] if batch else []
+            return await _first(call, give_way(), *beside)
         except Undecided:
             if self._leader == ticket.leader:
                 self._leader = None

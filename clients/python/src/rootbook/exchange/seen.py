@@ -6,6 +6,7 @@ import logging
 import os
 import re
 import secrets
+import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -18,6 +19,7 @@ from ..store import sync_folder
 from ..strict_json import hex_bytes
 from ..trust import Trust
 from ..wire import decode
+from .in_place import Overwrite, create, is_torn_from
 
 log = logging.getLogger(__name__)
 
@@ -32,14 +34,22 @@ class Seen:
     def __init__(self, folder: Path) -> None:
         self._folder, self._path, self._draft = folder, folder / "seen", folder / ".seen.next"
         self._checked: SignedHeader | None = None
+        self._last = folder / ".seen.last"
+        self._prepared: Overwrite | None = None
+        self._preparing = threading.Lock()
 
     def read(self) -> SignedHeader | None:
         """A damaged file is an error. It may have held the only sign of a rolled-back ledger."""
         try:
             # In the order in which a header moves, so that none is missed on its way.
-            return _newest(self._in_side_files(), self._in_draft(), self._header_in(self._path))
+            return _newest(self._in_side_files(), self._in_draft(), self._in_seen())
         except (OSError, ValueError, Refused) as error:
             raise OSError(f"cannot use {self._path}: {error}") from error
+
+    def prepare(self) -> None:
+        """Lets the next `keep` take one sync. If this fails, that takes two."""
+        with self._preparing, suppress(OSError, ValueError, Refused):
+            self._prepared = self._prepared or Overwrite(self._path, self._last, self._header_from)
 
     def keep(self, header: SignedHeader) -> None:
         """Raises `OSError` unless it is then durable, or this is a folder that keeps no `seen`."""
@@ -61,6 +71,19 @@ class Seen:
     def _keep_alone(self, header: SignedHeader) -> None:
         newest = later(self.read(), header)
         # Even if it holds this already, since its writer may have died before the syncs.
+        if not self._overwrite(newest):
+            self._rename_onto_seen(newest)
+        self._remove_side_files(newest.batch + 1)
+
+    def _overwrite(self, newest: SignedHeader) -> bool:
+        with self._preparing:
+            prepared, self._prepared = self._prepared, None
+        with suppress(OSError):
+            if prepared and not self._draft.exists():
+                return prepared.finish(f"{newest.encoded.hex()}\n".encode())
+        return False
+
+    def _rename_onto_seen(self, newest: SignedHeader) -> None:
         try:
             if self._in_draft() == newest:
                 self._draft.replace(self._path)
@@ -72,7 +95,6 @@ class Seen:
                 sync_folder(self._folder)
             except OSError:
                 raise error from None
-        self._remove_side_files(newest.batch + 1)
 
     def _keep_aside(self, header: SignedHeader) -> None:
         """The lock's holder may be paused, and yet put an older header in `seen`."""
@@ -83,26 +105,17 @@ class Seen:
     def _replace(self, path: Path, draft: Path, header: SignedHeader) -> None:
         draft.unlink(missing_ok=True)
         try:
-            _write(self._create(draft), header)
+            _write(create(draft), header)
             draft.replace(path)
         finally:
             draft.unlink(missing_ok=True)
         sync_folder(self._folder)
 
-    def _create(self, path: Path) -> int:
-        """A file that root makes goes to the folder's owner, who could not read it otherwise."""
-        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
-        if os.geteuid() == 0:
-            with suppress(OSError):
-                owner = self._folder.stat()
-                os.fchown(descriptor, owner.st_uid, owner.st_gid)
-        return descriptor
-
     @contextmanager
     def _lock(self) -> Iterator[bool]:
         path, deadline = self._folder / ".seen.lock", time.monotonic() + _LOCK_SECONDS
         try:
-            lock = self._create(path)
+            lock = create(path)
         except FileExistsError:
             lock = os.open(path, os.O_WRONLY if os.access(path, os.W_OK) else os.O_RDONLY)
         try:
@@ -149,14 +162,28 @@ class Seen:
             return self._header_in(self._draft)
         return None
 
-    def _header_in(self, path: Path) -> SignedHeader | None:
-        try:
-            written = path.read_text("utf-8-sig")
-        except FileNotFoundError:
-            if path.is_symlink():
+    def _in_seen(self) -> SignedHeader | None:
+        written = _bytes_in(self._path)
+        while written is not None:
+            try:
+                return self._header_from(written)
+            except (ValueError, Refused):
+                last = _bytes_in(self._last)
+                # A read can also meet a write that is half done.
+                damaged, written = written, _bytes_in(self._path)
+                if written != damaged:
+                    continue
+                if last and is_torn_from(damaged, last):
+                    return self._header_from(last)
                 raise
-            return None
-        header = decode(SignedHeader.read, hex_bytes(written.strip()))
+        return None
+
+    def _header_in(self, path: Path) -> SignedHeader | None:
+        written = _bytes_in(path)
+        return None if written is None else self._header_from(written)
+
+    def _header_from(self, written: bytes) -> SignedHeader | None:
+        header = decode(SignedHeader.read, hex_bytes(written.decode("utf-8-sig").strip()))
         if header != self._checked:
             if not self._is_ours(header):
                 return None
@@ -167,6 +194,9 @@ class Seen:
         try:
             keyring = Trust.load(self._folder.parent / "trust.json").keyring
         except FileNotFoundError:
+            # Every header but a handover names its own key as the next, which shows a tear.
+            if key_id(header.next_key) == header.key_id:
+                require(_signed(header.next_key, header), "its signature is wrong")
             return True
         keys = [header.next_key, *(known.key for known in keyring.keys)]
         if signers := [key for key in keys if key_id(key) == header.key_id]:
@@ -175,6 +205,15 @@ class Seen:
             # The trust file may be older than a change of key, and then only the ledger can tell.
             require(not any(_signed(key, header) for key in keys), "its key's id is damaged")
         return header.ledger == keyring.ledger
+
+
+def _bytes_in(path: Path) -> bytes | None:
+    try:
+        return path.read_bytes()
+    except FileNotFoundError:
+        if path.is_symlink():
+            raise
+        return None
 
 
 def _signed(key: bytes, header: SignedHeader) -> bool:
