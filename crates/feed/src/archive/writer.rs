@@ -18,6 +18,10 @@ use crate::Batch;
 const GROUP_BATCHES: usize = 32;
 /// Others fill the disk too, and then no batch may come to wake the writer.
 const IDLE_PRUNE_PERIOD: Duration = Duration::from_secs(5);
+/// The exchange syncs a root as it hears of it, perhaps on this disk, and slower nodes still sync the seal.
+const ROOTS_HEAD_START: Duration = Duration::from_millis(15);
+/// A smaller write holds up no sync for long.
+const LEAST_HELD_BYTES: u64 = 256 << 10;
 /// With fewer free inodes than this, a node cannot count on making the files that it starts with.
 const FEWEST_INODES: u64 = 8;
 
@@ -179,7 +183,7 @@ impl Archive {
                     self.count_inodes().await;
                     tokio::select! {
                         biased;
-                        () = self.0.to_write.notified() => {}
+                        () = self.0.to_write.notified() => self.give_way_to_the_root().await,
                         () = sleep(IDLE_PRUNE_PERIOD) => {}
                         () = shutdown.cancelled() => return Ok(()),
                     }
@@ -188,6 +192,19 @@ impl Archive {
                 Err(Failure::Passing(_)) if shutdown.is_cancelled() => return Ok(()),
                 Err(Failure::Passing(error)) => self.recover_from(error).await,
             }
+        }
+    }
+
+    /// A handover never waits, since nobody can sign it again once the old key is gone.
+    async fn give_way_to_the_root(&self) {
+        let head = self.head().map(|head| head.batch());
+        let is_held = self.0.state.lock().unwritten.front().is_some_and(|batch| {
+            Some(batch.number()) == head
+                && batch.bytes() >= LEAST_HELD_BYTES
+                && !batch.header().hands_over()
+        });
+        if is_held {
+            sleep(ROOTS_HEAD_START).await;
         }
     }
 

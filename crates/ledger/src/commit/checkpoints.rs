@@ -11,7 +11,7 @@ use rootbook_protocol::BatchNumber;
 use rootbook_raft::Checkpoint;
 use rootbook_replica::Reader;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::node::Node;
 
@@ -23,7 +23,12 @@ pub async fn run(
     let settings = &node.settings;
     let mut saved = None;
     loop {
-        sleep(Duration::from_millis(settings.checkpoint_ms)).await;
+        let period = Duration::from_millis(settings.checkpoint_ms);
+        sleep(period * 3 / 4).await;
+        // Just after a command, its syncs are least likely to hold up the next one's.
+        let applied = node.view().map(|view| view.applied);
+        let next_command = node.views.when(|view| applied != Some(view.applied));
+        let _none_may_come = timeout(period / 2, next_command).await;
         let view = node.views.when(|view| saved != Some(view.applied)).await;
         node.history.until_durable(view.state.batch).await;
         let checkpoint = Checkpoint { applied: view.applied, state: view.state.encode() };

@@ -23,6 +23,8 @@ use crate::rollback::{contradicts, examine};
 
 /// A node leaves a batch for this long to each of the first two whose turn comes before its own.
 const TURN: Duration = Duration::from_millis(250);
+/// The root's own syncs go first. It also keeps the last turn off the next close, at two batches a second.
+const HOLD: Duration = Duration::from_millis(40);
 const BATCHES_AT_ONCE: usize = 32;
 const BYTES_AT_ONCE: usize = 128 << 20;
 const RETRY: Duration = Duration::from_millis(500);
@@ -226,7 +228,8 @@ impl Uploader<'_> {
         }
         let turn = self.node.turn();
         let is_first_to_try = turn == 0 && batch == history.newest();
-        sleep(TURN * turn.min(2) as u32).await;
+        let hold = if batch == history.newest() { HOLD } else { Duration::ZERO };
+        sleep(hold + TURN * turn.min(2) as u32).await;
         let signed = history.header(batch).await;
         // The list goes first, so whoever finds the batch in the store can count on its list.
         if history.header(batch - 1).await.header.assets != signed.header.assets {
