@@ -87,7 +87,7 @@ impl<R: StoredRecord> Slice<R> {
         Ok(changes)
     }
 
-    /// Starts the next batch with no changes. Its totals follow at [`Self::close`].
+    /// Starts the next batch with no changes. Its totals follow at [`Self::close_at`].
     pub fn open(&mut self, assets: &AssetList) -> Result<(), Error> {
         self.tree.apply_records(self.tree.batch() + 1, assets, &[]).map(drop)
     }
@@ -116,6 +116,14 @@ impl<R: StoredRecord> Slice<R> {
         blinder: Option<Blinder>,
     ) {
         self.slice_totals.push_back(self.slice_totals().after(changes, blinder));
+    }
+
+    /// Gives the open batch its totals. With `None`, they are those of the batch before.
+    pub fn close_at(&mut self, totals: Option<Totals>, blinder: Blinder) {
+        match totals {
+            Some(totals) => self.slice_totals.push_back(SliceTotals::new(totals, Some(blinder))),
+            None => self.close(std::iter::empty(), Some(blinder)),
+        }
     }
 
     /// Stages a later `batch` from the records of every delta up to it, oldest first.

@@ -7,8 +7,8 @@
 //! - a sum that would take an entry out of range waits for later rows to bring it back (`share`);
 //! - rows of an asset that is not listed wait for the close (`unlisted`).
 //!
-//! The close takes a last step in each slice, drops the entries that ended where they began, and
-//! hashes the slice's deltas and rows.
+//! Every few steps, a slice brings the `draft` of its deltas and rows up to date. The close takes a
+//! last step in each slice, does that once more, and hashes the draft.
 //!
 //! The result does not depend on how the rows were cut or ordered, and a refusal names the same row
 //! however they were cut. An error ends the batch: later applies do nothing, and the close repeats
@@ -17,6 +17,7 @@
 //! A split node does the same in halves. Its head tags and partitions the rows, each worker's
 //! replica closes a [`Part`], and the head [joins](Staged::join) those.
 
+mod draft;
 mod error;
 mod net;
 mod open_batch;

@@ -124,6 +124,7 @@ impl OpenBatch {
                 share.gather(slice, runs);
                 if !hurry.is_asked() {
                     share.step(slice, &self.assets).map_err(damaged(&self.reader, slice))?;
+                    share.redraft_if_due(slice);
                 }
             }
             Ok(())

@@ -7,7 +7,7 @@ use super::net::{Net, OutOfRange};
 use super::tagging::TaggedRow;
 
 /// In the digest of the rows, a row is a path, a sign and an amount.
-const DIGESTED_ROW_BYTES: usize = 32 + 1 + 16;
+pub const DIGESTED_ROW_BYTES: usize = 32 + 1 + 16;
 
 /// A path's first four bytes, then a row's place. Sorting these settles nearly every comparison
 /// without a look at the row, and leaves an entry's rows in the order of their coming.
@@ -56,8 +56,8 @@ impl Rows {
         self.keys.extend(added.map(|(row, place)| Key::new(row, place)));
     }
 
-    /// The entries of the rows from place `first` on, in path order. `first` is 0, or no less than
-    /// the length at the last call.
+    /// The entries of the rows from place `first` on, in path order. No earlier call may have had
+    /// rows on both sides of `first`.
     pub fn entries_from(&mut self, first: usize) -> impl Iterator<Item = Entry<'_>> {
         let (rows, keys) = (&self.rows[..], &mut self.keys[first..]);
         let path = |key: &Key| &rows[key.place()].path;

@@ -2,21 +2,26 @@
 //!
 //! The working version of the tree holds each entry's running balance, so there is no table of
 //! entries beside it. Only a sum that the tree cannot hold is kept aside, until later rows bring it
-//! back in range. The close sorts the rows once, and reads the delta off what each step wrote.
+//! back in range. The delta is read off what each step wrote.
 
 use std::collections::BTreeMap;
 
 use rootbook_feed::Inserts;
-use rootbook_protocol::encode_slice;
-use rootbook_protocol::{Amount, AssetList, Blinder, Leaf, OpenRecord, Path, ValueHash};
+use rootbook_protocol::{Amount, AssetList, Blinder, OpenRecord, Path, Totals, ValueHash};
 use rootbook_store::Error;
 use rootbook_submit::{Kind, Reason};
 
+use super::draft::{Draft, Write};
 use super::net::{Net, OutOfRange};
 use super::rows::Rows;
 use super::tagging::{Run, TaggedRow};
 use super::write_reports::encode_write;
 use crate::slice::Slice;
+
+/// Each redraft copies the whole draft. So it waits for this many rows, and for this share of those
+/// that it has. Fewer would leave less for the close.
+const ROWS_A_REDRAFT: usize = 96;
+const DRAFTED_FOR_EACH_NEW_ROW: usize = 8;
 
 pub struct Share {
     kind: Kind,
@@ -30,13 +35,13 @@ pub struct Share {
     held: BTreeMap<Path, (Net, OutOfRange)>,
     /// On a worker: how many of the outcomes its head has been told.
     reported: Option<usize>,
-}
-
-/// What one step did to one entry.
-struct Write {
-    old: Amount,
-    new: Amount,
-    value_hash: ValueHash,
+    /// On a worker: each entry that is back where it began, with the number of one of its rows.
+    undone: BTreeMap<Path, u32>,
+    draft: Draft,
+    /// The slice's, after the draft. `None` while that has changed nothing.
+    totals: Option<Totals>,
+    /// Whether the draft has two rows of one entry.
+    has_repeats: bool,
 }
 
 /// The three things that are hashed for a slice.
@@ -51,8 +56,19 @@ pub struct Encoded {
 
 impl Share {
     pub fn new(kind: Kind, blinder: Blinder, has_head: bool) -> Self {
-        let (rows, outcomes, writes, held) = Default::default();
-        Self { kind, blinder, rows, outcomes, writes, held, reported: has_head.then_some(0) }
+        Self {
+            kind,
+            blinder,
+            rows: Rows::default(),
+            outcomes: Vec::new(),
+            writes: Vec::new(),
+            held: BTreeMap::new(),
+            reported: has_head.then_some(0),
+            undone: BTreeMap::new(),
+            draft: Draft::with_room(0, 0),
+            totals: None,
+            has_repeats: false,
+        }
     }
 
     /// The rows that steps have taken since the last [`Self::report`].
@@ -143,60 +159,63 @@ impl Share {
         Ok(())
     }
 
-    /// Brings the rows back into the cache, which early ones left long ago. Read in order they
-    /// stream back in, where the walk by path would wait for each.
-    fn warm(&self) {
-        let rows =
-            self.rows.as_slice().iter().map(|row| row.path.0[0] ^ row.tag.0[31] ^ row.amount as u8);
-        let writes = self.writes.iter().map(|write| write.value_hash.0[0]);
-        std::hint::black_box(rows.chain(writes).fold(0, |all, byte| all ^ byte));
+    /// Follows a step.
+    pub fn redraft_if_due(&mut self, slice: &Slice<OpenRecord>) {
+        let drafted = self.draft.row_count();
+        if self.rows.len() - drafted >= ROWS_A_REDRAFT.max(drafted / DRAFTED_FOR_EACH_NEW_ROW) {
+            self.redraft(slice);
+        }
+    }
+
+    fn redraft(&mut self, slice: &Slice<OpenRecord>) {
+        assert_eq!(self.waiting(), 0, "a step has taken every row");
+        let drafted = self.draft.row_count();
+        let mut merge = self.draft.merge(self.rows.len() - drafted);
+        for entry in self.rows.entries_from(drafted) {
+            self.has_repeats |= merge.add_rows(entry) || entry.places().nth(1).is_some();
+            let outcomes = entry.places().filter_map(|place| self.outcomes[place]);
+            let mut writes = outcomes.map(|write| self.writes[write as usize]);
+            let Some(first) = writes.next() else { continue };
+            let write = Write { old: first.old, ..writes.next_back().unwrap_or(first) };
+            let &TaggedRow { path, tag, asset, number, .. } = entry.any_row();
+            let record = OpenRecord { tag, asset, amount: write.new };
+            let totals =
+                self.totals.get_or_insert_with(|| Totals::clone(&slice.slice_totals().totals));
+            totals.remove(&OpenRecord { amount: write.old, ..record });
+            totals.add(&record);
+            if merge.add_change(path, record, write) {
+                self.undone.remove(&path);
+            } else if self.reported.is_some() {
+                self.undone.insert(path, number);
+            }
+        }
+        self.draft = merge.finish();
+    }
+
+    fn first_refusal(&mut self) -> Option<Reason> {
+        if self.held.is_empty() && !(self.kind == Kind::Balances && self.has_repeats) {
+            return None;
+        }
+        let refusals =
+            self.rows.entries_from(0).filter_map(|entry| match entry.duplicate(self.kind) {
+                Some((row, first_row)) => Some(Reason::Duplicate { row, first_row }),
+                None => self.held.get(&entry.any_row().path).map(|&(_, fault)| entry.blame(fault)),
+            });
+        refusals.min_by_key(Reason::row)
     }
 
     /// Brings the slice's totals up to the batch and encodes its delta, or names its first bad row.
     pub fn close(mut self, slice: &mut Slice<OpenRecord>) -> Result<Encoded, Reason> {
-        assert_eq!(self.waiting(), 0, "a step has taken every row");
-        self.warm();
-        let (mut rows, mut unreported) = (self.rows.digest_buffer(), self.report());
-        let (mut changes, mut refusals) = (Vec::with_capacity(self.writes.len()), Vec::new());
-        for entry in self.rows.entries_from(0) {
-            let row = entry.any_row();
-            if let Some((row, first_row)) = entry.duplicate(self.kind) {
-                refusals.push(Reason::Duplicate { row, first_row });
-            } else if let Some(&(_, out_of_range)) = self.held.get(&row.path) {
-                refusals.push(entry.blame(out_of_range));
-            }
-            entry.write_for_digest(&mut rows);
-            let outcomes = entry.places().filter_map(|place| self.outcomes[place]);
-            let mut writes = outcomes.map(|write| &self.writes[write as usize]);
-            if let Some(first) = writes.next() {
-                let last = writes.next_back().unwrap_or(first);
-                if first.old != last.new {
-                    changes.push((row, first.old, last));
-                } else if self.reported.is_some() {
-                    encode_write(row.number, None, &mut unreported);
-                }
-            }
-        }
-        if let Some(first) = refusals.into_iter().min_by_key(Reason::row) {
+        self.redraft(slice);
+        if let Some(first) = self.first_refusal() {
             return Err(first);
         }
-
-        let record =
-            |row: &TaggedRow, amount| OpenRecord { tag: row.tag, asset: row.asset, amount };
-        let (batch, number) = (slice.staged_batch(), slice.number());
-        let open = changes.iter().map(|&(row, _, last)| record(row, last.new));
-        let blind = changes
-            .iter()
-            .map(|(row, _, last)| Leaf { path: row.path, value_hash: last.value_hash });
-        let moved =
-            changes.iter().map(|&(row, old, last)| (Some(record(row, old)), record(row, last.new)));
-        slice.close(moved, Some(self.blinder));
-        Ok(Encoded {
-            open: encode_slice(batch, number, self.blinder, open),
-            blind: encode_slice(batch, number, Blinder::ZERO, blind),
-            inserts: Inserts::of(changes.iter().map(|&(_, old, _)| old == Amount::ZERO)),
-            unreported,
-            rows,
-        })
+        let mut unreported = self.report();
+        self.undone.values().for_each(|&row| encode_write(row, None, &mut unreported));
+        self.draft.write_heads(slice.staged_batch(), slice.number(), self.blinder);
+        slice.close_at(self.totals, self.blinder);
+        let inserts = self.draft.inserts();
+        let Draft { open, blind, rows, .. } = self.draft;
+        Ok(Encoded { open, blind, inserts, unreported, rows })
     }
 }
