@@ -97,6 +97,8 @@ pub async fn run_on(
     let consensus = rootbook_raft::Settings {
         proof_of_commit,
         awaits_leave_to_refill: true,
+        // Nobody waits for an open batch's rows until its close.
+        body_sync_delay: Duration::from_millis(20),
         ..settings.consensus.clone()
     };
     let anchor = KnownAnchor::new(anchor, &host.metrics);

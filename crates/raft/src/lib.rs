@@ -182,6 +182,11 @@ impl Consensus {
         self.node.distances.root_published.notify_waiters();
     }
 
+    /// Starts the sync of whatever [is waiting for one](Settings::body_sync_delay).
+    pub fn sync_now(&self) {
+        self.node.log.sync_now();
+    }
+
     /// `None` until recovery is over, and while not voting.
     pub fn newest_flagged(&self) -> Option<NewestFlagged> {
         let newest = self.node.log.look(|state| state.trusted().and(state.newest_flagged()));

@@ -45,6 +45,10 @@ pub struct Settings {
     /// disk then copies a peer's log only once that is [allowed](crate::Consensus::allow_refill_from).
     #[serde(skip)]
     pub awaits_leave_to_refill: bool,
+    /// How long commands that have a body and no flag may wait to share a sync, unless
+    /// [one is asked for](crate::Consensus::sync_now). None is acknowledged before it.
+    #[serde(skip)]
+    pub body_sync_delay: Duration,
 }
 
 impl Default for Settings {
@@ -64,6 +68,7 @@ impl Default for Settings {
             absent_voters: Vec::new(),
             proof_of_commit: None,
             awaits_leave_to_refill: false,
+            body_sync_delay: Duration::ZERO,
         }
     }
 }

@@ -241,6 +241,7 @@ impl Driver {
                     _ => {}
                 }
                 if record.is_command() {
+                    self.node.log.sync_now();
                     self.read_at.insert(id, Instant::now());
                     self.node.timings.reach(id, Stage::Logged);
                 }

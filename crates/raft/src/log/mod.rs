@@ -25,6 +25,8 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rootbook_io::{Disk, Entropy, Host, Lane, Workers};
 use tokio::sync::{oneshot, watch};
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 
 pub use self::chain::Slot;
 use self::file::{FOLDER, LogFile};
@@ -39,6 +41,9 @@ use self::recover::Recovered;
 pub use self::state::{Failure, State};
 use self::writer::{Group, OnSynced, Tail};
 use crate::{LogId, Members, Settings, Term};
+
+/// More would make the sync that somebody does wait for slower.
+const MOST_DELAYED_BYTES: u64 = 128 << 10;
 
 pub struct Log {
     disk: Arc<dyn Disk>,
@@ -144,6 +149,9 @@ impl Log {
 
     /// The entries can be read as soon as this returns; `on_synced` is called later.
     pub fn append(self: &Arc<Self>, entries: Vec<Logged>, on_synced: OnSynced) {
+        let delay = self.settings.body_sync_delay;
+        let is_bulk = |entry: &Logged| entry.kind == Kind::Command && !entry.body.is_empty();
+        let may_wait = !delay.is_zero() && !entries.is_empty() && entries.iter().all(is_bulk);
         let mut state = self.state.lock();
         for entry in entries {
             let previous = entry.id.index.checked_sub(1).and_then(|at| state.chain.id_at(at));
@@ -152,7 +160,23 @@ impl Log {
             state.writer.queued.entries.push((entry, previous.map_or(Term(0), |id| id.term)));
         }
         self.show_members(&state);
-        self.call_when_synced(state, on_synced);
+        if !may_wait || state.writer.unsynced_bytes >= MOST_DELAYED_BYTES {
+            return self.call_when_synced(state, on_synced);
+        }
+        state.writer.queued.waiters.push(on_synced);
+        if state.writer.queued.waiters.len() == 1 {
+            let log = Arc::downgrade(self);
+            state.writer.queued.timer = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+                sleep(delay).await;
+                log.upgrade().inspect(Self::sync_now);
+            })));
+        }
+        drop(state);
+        self.changed.send_replace(());
+    }
+
+    pub fn sync_now(self: &Arc<Self>) {
+        self.start_writing(self.state.lock());
     }
 
     /// Durably notes that this node has reached `term`. Whom it voted for is not kept, because
@@ -321,13 +345,17 @@ impl Log {
             return waiter(health);
         }
         state.writer.queued.waiters.push(waiter);
-        let already_writing = mem::replace(&mut state.writer.busy, true);
-        drop(state);
-        if !already_writing {
-            let log = self.clone();
-            self.workers.spawn(Lane::Disk, Box::new(move || while log.write_next_group() {}));
-        }
+        self.start_writing(state);
         self.changed.send_replace(());
+    }
+
+    fn start_writing(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
+        if state.writer.queued.waiters.is_empty() || mem::replace(&mut state.writer.busy, true) {
+            return;
+        }
+        drop(state);
+        let log = self.clone();
+        self.workers.spawn(Lane::Disk, Box::new(move || while log.write_next_group() {}));
     }
 
     /// False once there is nothing left to write.

@@ -87,7 +87,7 @@ impl State {
 
     /// Whether no job is writing to the disk.
     pub fn is_idle(&self) -> bool {
-        !self.writer.busy && !self.pool.busy
+        !self.writer.busy && self.writer.queued.waiters.is_empty() && !self.pool.busy
     }
 
     pub fn unsynced_bytes(&self) -> u64 {

@@ -343,3 +343,22 @@ async fn a_check_finds_a_file_that_is_cut_anywhere_before_the_last_checkpoint() 
     }
     assert_eq!(check(&shared(&disk)).unwrap().len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_body_waits_for_its_sync_only_until_that_is_asked_for_or_due() {
+    let disk = founded();
+    let body_sync_delay = std::time::Duration::from_millis(20);
+    let settings =
+        Settings { body_sync_delay, reserve_bytes: 0, file_bytes: 600, ..Settings::default() };
+    let log = Log::open(&Host::inline(disk.clone()), &settings).await.unwrap();
+    let began = tokio::time::Instant::now();
+    let asked = async { log.sync_now() };
+    tokio::join!(biased; append(&log, vec![entry(1, 1)]), asked).0.unwrap();
+    let flagged = vec![Logged { kind: Kind::Flagged, ..entry(1, 3) }];
+    tokio::try_join!(biased; append(&log, vec![entry(1, 2)]), append(&log, flagged)).unwrap();
+    assert!(began.elapsed().is_zero());
+
+    append(&log, vec![entry(1, 4)]).await.unwrap();
+    assert_eq!(began.elapsed(), body_sync_delay);
+    assert_eq!(contents(&open(&disk.power_cut(1)).await.unwrap()).await.len(), 4);
+}

@@ -3,6 +3,8 @@
 use std::io;
 use std::sync::Arc;
 
+use tokio_util::task::AbortOnDropHandle;
+
 use super::chain::Place;
 use super::ends::Ends;
 use super::file::LogFile;
@@ -20,6 +22,8 @@ pub struct Group {
     pub entries: Vec<(Logged, Term)>,
     pub new_term: bool,
     pub waiters: Vec<OnSynced>,
+    /// Has the group written, if nothing else does first.
+    pub timer: Option<AbortOnDropHandle<()>>,
 }
 
 impl Group {
