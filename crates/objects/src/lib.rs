@@ -37,6 +37,6 @@ pub use memory::{Faults, MemoryStore, Reach};
 pub use objects::{Creation, Objects, check_name};
 pub use patient::Patient;
 pub use search::Search;
-pub use slots::{Claim, MAX_SLOT_BYTES, Place, Slots};
+pub use slots::{Claim, MAX_SLOT_BYTES, Place, Sighting, Slots};
 #[cfg(feature = "test-server")]
 pub use test_server::{EtcdCluster, S3Server};

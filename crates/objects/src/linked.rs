@@ -24,12 +24,12 @@ use parking_lot::Mutex;
 use rootbook_io::Entropy;
 use tokio::time::Instant;
 
-pub use self::link::slot_name;
-use self::link::{HEAD_BYTES, Link, SLOTS_PREFIX, slot_named};
+use self::link::{HEAD_BYTES, SLOTS_PREFIX, slot_named};
+pub use self::link::{Link, slot_name};
 use crate::error::{StoreError, StoreErrorKind};
 use crate::objects::{Creation, Objects};
 use crate::search::Search;
-use crate::slots::{Claim, Place, Slots, check_size};
+use crate::slots::{Claim, Place, Sighting, Slots, check_size};
 
 /// For this long after seeing a slot, a claim of the next writes without reading first. Nothing is
 /// unsafe with any value. A short one keeps a process that slept from leaving strays.
@@ -262,5 +262,16 @@ impl Slots for LinkedSlots {
 
     fn is_outside(&self) -> bool {
         true
+    }
+
+    fn newest_sighting(&self) -> Option<Sighting> {
+        self.recently_seen().map(Sighting)
+    }
+
+    fn take_sighting(&self, Sighting(link): Sighting) {
+        // Handles that tell each other must not keep one sighting recent for ever.
+        if self.newest_seen.lock().is_none_or(|(seen, _)| seen.slot < link.slot) {
+            self.remember(link);
+        }
     }
 }

@@ -2,8 +2,10 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::error::StoreError;
+use crate::linked::Link;
 
 pub const MAX_SLOT_BYTES: usize = 32 << 20;
 
@@ -25,6 +27,10 @@ pub enum Place {
     /// The text is the same for every node, and differs for a copy of the anchor.
     Outside(String),
 }
+
+/// What one handle has seen of a slot, which spares another a read before it claims the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sighting(pub(crate) Link);
 
 /// Slots are numbered from 0 with no gaps, written once and never deleted. Calls are linearizable,
 /// and whatever one returns is durable, whoever wrote it.
@@ -51,6 +57,13 @@ pub trait Slots: Send + Sync {
     async fn place(&self) -> Result<Place, StoreError>;
 
     fn is_outside(&self) -> bool;
+
+    fn newest_sighting(&self) -> Option<Sighting> {
+        None
+    }
+
+    /// It must come from a handle to the same anchor.
+    fn take_sighting(&self, _sighting: Sighting) {}
 }
 
 pub fn check_size(bytes: &[u8]) -> Result<(), StoreError> {

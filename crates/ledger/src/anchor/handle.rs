@@ -111,6 +111,10 @@ impl Anchor {
         self.slots.is_outside()
     }
 
+    pub(crate) fn slots(&self) -> &dyn Slots {
+        &*self.slots
+    }
+
     /// The last slot. The caller knows that the slot `known` was once taken.
     pub async fn last(&self, known: u64) -> Result<Slot, AnchorError> {
         let known = known.max(FOUNDING_SLOT);

@@ -9,6 +9,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, Stream, stream};
 use parking_lot::Mutex;
 use rootbook_io::{Gauge, Histogram, Metrics, reached};
+use rootbook_objects::Sighting;
 use rootbook_raft::{self as raft, Checkpoint, LogId, Term};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -90,6 +91,17 @@ impl KnownAnchor {
             told.reverse();
             Some((told, (news, untold)))
         })
+    }
+
+    pub fn sighting(&self) -> Option<Sighting> {
+        self.anchor.slots().newest_sighting()
+    }
+
+    /// With a peer's, a new leader's first write takes one round trip, like any other.
+    pub fn take_sighting(&self, of: AnchorId, sighting: Sighting) {
+        if of == self.id() {
+            self.anchor.slots().take_sighting(sighting);
+        }
     }
 
     pub fn learn(&self, slot: Arc<Slot>) {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::stream::{self, AbortHandle, Abortable, BoxStream, SelectAll, abortable};
 use futures::{Stream, StreamExt, TryStreamExt};
+use rootbook_objects::Sighting;
 use rootbook_raft::{MemberState, Members, Term};
 use rootbook_rpc::{Body, Peer, Refusal, Reply, Response, Route, StatusCode, reply};
 use serde::{Deserialize, Serialize};
@@ -18,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use crate::node::Node;
 use crate::rules::machine::Event;
 use crate::rules::quorum::Report;
-use crate::rules::slot::Slot;
+use crate::rules::slot::{AnchorId, Slot};
 
 /// With nothing to report for this long, a node sends an empty line.
 const KEEP_ALIVE: Duration = Duration::from_millis(250);
@@ -35,6 +36,7 @@ const ANCHOR_HEADER: &str = "rootbook-anchor";
 enum Line {
     Report(Report),
     Anchored(Arc<Slot>),
+    Sighted { anchor: AnchorId, sighting: Sighting },
 }
 
 /// This node's reports, in groups. A node whose history may be an old one tells nothing, so that
@@ -53,7 +55,12 @@ fn own(node: Arc<Node>) -> impl Stream<Item = Vec<Report>> {
 pub async fn serve(node: &Arc<Node>) -> Result<Response, Refusal> {
     node.witnesses.wait_until_vouched().await?;
     let reports = own(node.clone()).map(|it| Vec::from_iter(it.into_iter().map(Line::Report)));
-    let slots = node.anchor.to_tell().map(|it| it.into_iter().map(Line::Anchored).collect());
+    let known = node.anchor.clone();
+    let slots = node.anchor.to_tell().map(move |slots| {
+        let sighted =
+            known.sighting().map(|sighting| Line::Sighted { anchor: known.id(), sighting });
+        sighted.into_iter().chain(slots.into_iter().map(Line::Anchored)).collect()
+    });
     let lines = stream::unfold(stream::select(reports, slots).boxed(), async |mut own| {
         let news = timeout(KEEP_ALIVE, own.next()).await.unwrap_or(Some(Vec::new()))?;
         let lines = news.iter().map(|it| serde_json::to_string(it).expect("a line has no maps"));
@@ -172,6 +179,10 @@ fn listen(node: Arc<Node>, reply: Reply) -> BoxStream<'static, Report> {
         uncut.extend_from_slice(&bytes);
         let reports = take_lines(&mut uncut).into_iter().filter_map(|line| match line {
             Line::Report(report) => Some(report),
+            Line::Sighted { anchor, sighting } => {
+                node.anchor.take_sighting(anchor, sighting);
+                None
+            }
             Line::Anchored(slot) => {
                 node.anchor.learn(slot);
                 None

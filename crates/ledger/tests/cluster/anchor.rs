@@ -320,3 +320,16 @@ async fn a_restore_on_a_new_anchor_outranks_the_markers_of_a_lost_one() {
     // Clients that have only floats read terms too.
     assert!(a_minute_later.epoch.0 < 1 << 53);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_leaders_first_write_takes_one_round_trip() {
+    let mut cluster = with_bucket(3).await;
+    let delay = 2 * SECOND / 5;
+    cluster.store.set_store_faults(Faults { delay, ..Faults::default() });
+    cluster.trade(1).await;
+    cluster.kill(cluster.leader().await);
+    cluster.leader().await;
+    let began = Instant::now();
+    cluster.pipeline(1).await;
+    assert!(began.elapsed() < 2 * delay, "{:?}", began.elapsed());
+}

@@ -11,6 +11,7 @@
 //! | The rest | The contents |
 
 use bytes::{Buf, BufMut, Bytes};
+use serde::{Deserialize, Serialize};
 
 use crate::error::StoreError;
 
@@ -28,7 +29,7 @@ pub fn slot_named(name: &str) -> Option<u64> {
     (slot_name(slot) == name).then_some(slot)
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Link {
     pub slot: u64,
     pub mark: u64,
