@@ -58,7 +58,9 @@ pub fn seen_vouches_for(cluster: &Cluster, newest: BatchNumber) -> Result<bool> 
     let in_flight = rootbook_ledger::Settings::default().max_unsealed as u64;
     let is_level = cluster.seen()?.is_some_and(|seen| seen.header.batch + in_flight >= newest);
     let secret = cluster.folder(EXCHANGE).file(folder::SECRET);
-    Ok(is_level && was_written_here(&cluster.seen_path(), &secret).unwrap_or(false))
+    let is_own = was_written_here(&cluster.seen_path(), &secret).unwrap_or(false)
+        && !cluster.was_seen_copied_over().unwrap_or(true);
+    Ok(is_level && is_own)
 }
 
 /// A `seen` that came with a copy of its folder may have been put back together with the store. Such a

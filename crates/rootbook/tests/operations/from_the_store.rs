@@ -153,6 +153,10 @@ fn emptied_disks_must_be_named_unless_seen_shows_that_the_store_is_current() {
         shell.run("restore -c c --timeout 1").fails_with(&format!("add --absent {names}"));
     };
 
+    // Only `seen` was put back, onto a file that is older than the copy.
+    tool(&site, "cp", &["-a", "old-exchange/seen", "c/exchange/seen"]);
+    asks_for("auditor-1");
+
     // A follower that had stopped early is level with the old store.
     fs::remove_file(shell.path("c/exchange/seen")).unwrap();
     asks_for("auditor-1");

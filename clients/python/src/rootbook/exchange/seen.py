@@ -88,6 +88,8 @@ class Seen:
             if self._in_draft() == newest:
                 self._draft.replace(self._path)
             self._replace(self._path, self._draft, newest)
+            # `restore` takes a file that has changed since its last write for a copy.
+            os.utime(self._path)
         except OSError as error:
             # A full disk still takes the same number of bytes in the same place.
             try:
