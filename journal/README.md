@@ -103,6 +103,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Ten contradictions in the manual](contradictions.md)
 - [Overload and bad input](overload.md)
 - [One call for a check, and a port that makes way](one-call-checks.md)
+- [Serving a crowd](crowds.md)
 - [What a process must not run out of](starved-processes.md)
 - [The defaults](defaults.md)
 - [Assumptions and defaults](assumptions.md)

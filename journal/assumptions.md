@@ -74,7 +74,7 @@ was seen on real sockets or files before its fix, and has a test.
 | Every PEM reader finds the certificate. | x509-parser takes the first block, whatever its label, and rustls skips to a certificate. A file with its key first was served at a start, and each renewal was then ignored. | rustls's reader splits every file, for all four uses. |
 | A connection that has answered can take another request. | hyper closes it if the request's body went unread, but finds that out only after writing the response. The next call then broke, with an unknown outcome. | A refusal yields once first, and hyper adds `Connection: close`. Closing after every refusal would have made an overloaded server shake hands for each. |
 | The TypeScript verifier read JSON as the other two do. | `JSON.parse` keeps the last of a repeated field, so a receipt could carry a first `balance` that nothing checked. | It counts colons against fields. |
-| A response that says nothing of caching is not cached. | A proxy may keep a 200, 404 or 410 as long as it likes, and so an old trust file or root. | `no-store` on every `GET` of the API. |
+| A response that says nothing of caching is not cached. | A proxy may keep a 200, 404 or 410 as long as it likes, and so an old trust file or root. | `no-store` on every `GET` of the API, but for a root that has all its cosigners. |
 | hyper answers `HEAD`. | It only drops the body. A health check by `HEAD` got 404. | Routed as `GET`. |
 | `Uri` refuses a bad port. | It reports no port, so `:71000` meant 80 or 443. | Refused. |
 | A URL is safe to show in an error. | A user's link, given as `--url`, has the proof key in its fragment. | The fragment is dropped first. |
