@@ -48,6 +48,17 @@ Its tree replays them as after a restart. The fences are lost then, so the excha
 | Keeping the lost names in the roster, for their replacements | Commands count a majority of the roster, and with a folder every start would wait for them. |
 | Survivors that shrink the voters by themselves | Either side of a cut could do it, and the other would be lost for good. |
 
+## Times
+
+Two million entries, a stream of 20,000 rows twice a second, MinIO, and a development build on 32 cores with a load average over 100. Each is one run, from the kill until a survivor led and took batches.
+
+| The survivors | Seconds |
+|---|--:|
+| Were level | 3.6 |
+| Had been paused for the last 12 s | 4.6 |
+
+Both include the wait until the survivors give up on their dead leader. Neither reads the entries, unless `--batch` must make a delta again.
+
 ## Limits
 
 - Survivors that are stopped, with their disks in the cluster folder, take the old way: their trees are not used.

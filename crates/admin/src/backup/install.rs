@@ -17,9 +17,9 @@ use rootbook_replica::{SEGMENTS_FOLDER, segment_name};
 use rootbook_rpc::{Credentials, Member, NodeKey, Role};
 
 use super::chain::Chain;
-use super::restore::survivors::stays;
 use super::segments::owe;
 use super::start::{Base, SegmentsBy};
+use super::survivors::stays;
 use super::swap::{ARCHIVE, mend_killed_swap, swap_in};
 use super::work::{WorkFolder, discard};
 use crate::Cluster;

@@ -5,6 +5,7 @@
 //! | Taking and checking a backup | `copy`, `place`, `age` |
 //! | The order of a restore, and a trial of one | `restore`, `drill` |
 //! | How far the lost ledger had got | `anchored`, `witnesses`, `machine` |
+//! | Which ledger nodes can carry on | `survivors` |
 //! | Putting its history together | `chain`, `overlay`, `headers`, `old_disks`, `redo` |
 //! | The new nodes | `segments`, `start`, `install`, `swap`, `work` |
 
@@ -23,6 +24,7 @@ mod redo;
 mod restore;
 mod segments;
 mod start;
+mod survivors;
 mod swap;
 mod witnesses;
 mod work;

@@ -6,7 +6,7 @@
 //! `journal/restore-from-the-store.md` the rest.
 
 mod old_ledger;
-pub(super) mod survivors;
+mod succession;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -31,6 +31,7 @@ use super::old_disks::{OldLogs, salvage_archive};
 use super::place::{Held, Place};
 use super::redo::Redo;
 use super::start::SegmentsBy;
+use super::survivors;
 use super::witnesses::Witnesses;
 use super::work::{WorkFolder, discard};
 use crate::cluster::EXCHANGE;
@@ -102,7 +103,11 @@ impl Cluster {
         let _alone = self.lock()?;
         let roster = self.roster()?;
         let trust = self.trust()?;
-        let survivors = survivors::find(self, &restoring).await?;
+        let survivors = match restoring.backup {
+            // Taking back its history needs a store that no node is sweeping.
+            Some(_) => None,
+            None => survivors::find(self, &restoring.absent).await?,
+        };
         let is_ledger =
             |name: &String| roster.named(name).is_some_and(|it| it.role == Role::Ledger);
         let gone_ledgers = restoring.absent.extract_if(.., is_ledger).collect();

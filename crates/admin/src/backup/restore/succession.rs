@@ -3,78 +3,22 @@
 //! They keep their keys, trees and processes, and the rest are given up. No entry passes through this
 //! machine. `journal/lost-majority.md` has the argument.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::{join, join_all};
 use rootbook_client::status::status;
 use rootbook_io::{Retry, reached};
-use rootbook_ledger::{NewLog, Slot, SuccessionOrder, Survivor, Survivors};
+use rootbook_ledger::{NewLog, Slot, SuccessionOrder, Survivors};
 use rootbook_protocol::{BatchNumber, Encoded, Published};
-use rootbook_raft::LogSummary;
-use rootbook_rpc::{Member, NodeStatus, Peer, Role, Route, State};
+use rootbook_rpc::{NodeStatus, Peer, Role, Route, State};
 
-use super::{RETRY_PAUSE, Restore, Restored, RestoredAs, Restoring, Round};
-use crate::Cluster;
+use super::{RETRY_PAUSE, Restore, Restored, RestoredAs, Round};
 use crate::backup::Backup;
 use crate::backup::anchored::AnchoredBatches;
-use crate::members::can_stop::lacks_a_worker;
+use crate::backup::survivors::stays;
 
-const ANSWER_PATIENCE: Duration = Duration::from_secs(3);
-/// Longer than a node takes to give up on a leader, and a leader on its followers.
-const LEADER_PATIENCE: Duration = Duration::from_secs(15);
 /// A survivor that has restarted must first load its tree.
 const START_PATIENCE: Duration = Duration::from_secs(120);
-
-/// Whether `member` stays in the roster.
-pub fn stays(survivors: &Survivors, member: &Member) -> bool {
-    match member.role {
-        Role::Ledger => survivors.include(&member.name),
-        Role::Worker => member.head().is_some_and(|head| survivors.include(head)),
-        _ => true,
-    }
-}
-
-/// `None` unless most ledger nodes are lost, and some that can carry on still run.
-pub async fn find(cluster: &Cluster, restoring: &Restoring) -> Result<Option<Survivors>> {
-    if restoring.backup.is_some() {
-        return Ok(None);
-    }
-    let transport = cluster.transport()?;
-    let roster = transport.roster();
-    let mut peers = transport.peers(Role::Ledger);
-    peers.retain(|peer| !restoring.absent.contains(peer.name()));
-    let ask = async |peer: &Peer| {
-        let call = peer.get(Route::LogSummary.path()).timeout(ANSWER_PATIENCE);
-        Some((peer.name().to_owned(), call.json::<LogSummary>().await.ok()?))
-    };
-    let mut retry = Retry::every(RETRY_PAUSE).within(LEADER_PATIENCE);
-    loop {
-        let (logs, status) = join(join_all(peers.iter().map(ask)), status(&transport)).await;
-        let answers = BTreeMap::from_iter(logs.into_iter().flatten().map(|(name, log)| {
-            let can_compute = !lacks_a_worker(&roster, &name, &status.nodes);
-            (name, Survivor { log, can_compute })
-        }));
-        let Some(survivors) = Survivors::among(&answers) else { return Ok(None) };
-        let is_any = |state| {
-            let is_asked = |node: &NodeStatus| peers.iter().any(|peer| peer.name() == node.name);
-            status.nodes.iter().any(|node| is_asked(node) && node.state == state)
-        };
-        // One whose disk is here is only stopped.
-        let is_stopped =
-            |peer: &Peer| !answers.contains_key(peer.name()) && cluster.runs_from_here(peer.name());
-        if is_any(State::Halted) || peers.iter().any(is_stopped) {
-            return Ok(None);
-        } else if !is_any(State::Ready) {
-            return Ok(Some(survivors));
-        }
-        ensure!(
-            retry.again().await,
-            "the ledger is running, though this machine reaches too few of its nodes"
-        );
-    }
-}
 
 impl Restore<'_> {
     /// For an heir whose log has all that is anchored. It knows every rejection too, so the exchange
