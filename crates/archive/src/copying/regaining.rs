@@ -6,7 +6,7 @@ use rootbook_protocol::BatchNumber;
 
 use super::sparing::Holdings;
 use super::{Copier, Need};
-use crate::error::{HistoryError, unless_missing};
+use crate::error::HistoryError;
 use crate::history::Kept;
 use crate::names::{COPIES, Layer, Name};
 use crate::retention::{Command, Refusal};
@@ -24,7 +24,11 @@ impl Copier {
         let store = self.to.current().await?;
         let mut gaps = backup.policy.batches_not_in(&store.policy, last);
         gaps.retain(|gap| *gap.start() > store.policy.floor());
-        let then = unless_missing(self.to.policy_of(backup.edition).await)?;
+        let then = match self.to.policy_of(backup.edition).await {
+            // Nothing shows then that the store ever had the backup's holds, so they come back.
+            Err(failure) if failure.is_fault() => None,
+            read => Some(read?),
+        };
         let went_early = has_own_retention
             || backup.policy.has_young_batches_lost_to(&store.policy, store.policy.keep_ms());
         if gaps.is_empty() && !went_early && then.as_ref() == Some(&*backup.policy) {

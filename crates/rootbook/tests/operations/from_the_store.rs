@@ -236,6 +236,29 @@ fn a_backup_mends_what_the_store_has_damaged() {
     assert_eq!(site.shell.run("restore -c c --drill --json").json(0)["batch"], 4);
 }
 
+/// Nothing else needs that edition, but the restore once stopped at it.
+#[test]
+fn a_backup_serves_though_the_store_has_damaged_the_old_edition_at_which_it_ends() {
+    let site = Site::running(SMALL);
+    let shell = &site.shell;
+    site.pay(2);
+    shell.run("pin -c c --batch 1 --keep 7years").succeeds();
+    back_up(&site);
+    shell.run("pin -c c --batch 2 --keep 7years").succeeds();
+    wipe(&site, &LEDGERS);
+    let editions = tool(&site, "find", &["b/forever/policy", "-type", "f", "-printf", "%P\n"]);
+    let last = editions.lines().max().unwrap().split('.').next().unwrap();
+    let copies = format!("c/store/forever/policy/{last}*");
+    let copies = tool(&site, "find", &["c/store", "-path", &copies]);
+    assert_ne!(copies, "");
+    copies.lines().for_each(|copy| damage(&site, copy));
+
+    assert_eq!(shell.run("restore -c c b --json").json(0)["batch"], 2);
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.assert_sound();
+    assert_eq!(shell.run("pins -c c --json").json(0)["pins"].as_array().unwrap().len(), 2);
+}
+
 #[test]
 fn each_worker_fetches_its_own_range_when_the_restore_has_left_it_out() {
     let site = Site::running(&format!("{SMALL} --ledger-ranges 2"));
