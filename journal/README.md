@@ -43,6 +43,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [The in-place engine](in-place-engine.md)
 - [Hashing at the processor's limit](hashing.md)
 - [Rehashing](rehashing.md)
+- [Restarting from a cache](restart-cache.md)
 - [Folding without freeing, and auditors short of memory](folding.md)
 - [Large batches without a coarse tree](outlines.md)
 - [The whole window at any memory size](roots-on-disk.md)

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
-use rootbook_io::{Counter, Metrics};
+use rootbook_io::{Counter, Metrics, reached};
 use rootbook_protocol::{AssetList, BatchNumber, Hash, OpenRecord, Path, PathProof, Published};
 use rootbook_store::Error;
 use tokio::sync::watch;
@@ -164,6 +164,7 @@ impl<R: StoredRecord> Reader<R> {
 
     pub(crate) fn found_damage(&self, slice: usize, cause: &dyn std::fmt::Display) {
         if self.0.damaged.send_if_modified(|damaged| damaged.insert(slice)) {
+            reached!("replica: a slice in use is damaged");
             tracing::warn!(slice, %cause, "a slice is damaged, and will be repaired");
             self.0.damaged_count.inc();
         }

@@ -18,6 +18,7 @@ pub const ALL: &[Scenario] = &[
 ];
 
 const FROM_CACHE: &str = "replica: it takes a slice from its cache";
+const DAMAGED: &str = "replica: a slice in use is damaged";
 
 /// With two slices.
 fn cached(shape: &mut Shape) {
@@ -44,7 +45,7 @@ fn torn_and_damaged_caches_cost_only_time(s: &mut Script) -> Result<()> {
         s.submit_all(last - 3..=last)?;
         s.wait(1)?;
         s.cut_power("nodes")?;
-        if last % 10 == 0 {
+        if last > 5 {
             s.flip_bits("nodes", ".cache")?;
         }
         s.start("nodes")?;
@@ -52,6 +53,7 @@ fn torn_and_damaged_caches_cost_only_time(s: &mut Script) -> Result<()> {
         s.within(5, |s| s.prove("provers", Some(last - 1), Fresh))?;
     }
     s.submit_rows(21, credit_all(), Saved)?;
+    ensure!(s.times_passed(DAMAGED) == 0, "a cache's damage got into a tree");
     s.within(10, |s| s.ready_at("nodes", 21))
 }
 
@@ -64,6 +66,6 @@ fn damaged_records_behind_a_sound_cache_are_repaired(s: &mut Script) -> Result<(
     s.start(VICTIMS)?;
     s.submit_rows(4, credit_all(), Saved)?;
     s.within(20, |s| s.ready_at("nodes", 4))?;
-    ensure!(s.times_passed(FROM_CACHE) > 0, "no start overlooked the damage");
+    ensure!(s.times_passed(DAMAGED) > 0, "no start overlooked the damage");
     s.within(5, |s| s.prove("provers", None, Fresh))
 }
