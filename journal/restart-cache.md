@@ -57,4 +57,4 @@ The rig flatters followers. With one ledger node no batch is made during the out
 Of a killed ledger node's 2.5 s, reading the caches took 2.3. The archive took 0.02, the log 0.06, the signed tables 0.01 and the election 0.1. The rollback check's second of listening passes while the caches are read.
 So no wait was worth removing. The ledger node's caches took 865 MB, beside 3.75 GB of segments.
 
-The floor is about 0.6 s on those cores: 44 million hashes of two blocks, for the levels above the cells and the window. The rest is likely page faults and cache misses, and was not profiled.
+The floor is about 0.4 s on those cores: 30 million hashes of two blocks, for the levels above the cells and the window. The rest is likely page faults and cache misses, and was not profiled.
