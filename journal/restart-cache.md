@@ -58,3 +58,8 @@ Of a killed ledger node's 2.5 s, reading the caches took 2.3. The archive took 0
 So no wait was worth removing. The ledger node's caches took 865 MB, beside 3.75 GB of segments.
 
 The floor is about 0.4 s on those cores: 30 million hashes of two blocks, for the levels above the cells and the window. The rest is likely page faults and cache misses, and was not profiled.
+
+## The price
+
+At 10 million entries, an auditor's background threads went from 13 to 19 ms of CPU a batch to 29 to 39, in three runs of each build. Most of that is the kernel's, for 64 appends and about 11 syncs.
+The writes are paid for by a cycle of compaction that is twice as long. By arithmetic a ledger node then writes 25 MB/s of segments and 14 of caches, where it wrote 50.
