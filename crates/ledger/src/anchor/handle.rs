@@ -217,13 +217,17 @@ impl Anchor {
 
     /// The slot `known`, which must be there, and some of those that follow it without a gap.
     pub(crate) async fn read_from(&self, known: u64) -> Result<Vec<Slot>, AnchorError> {
-        let (first, second) = try_join(self.require(known), self.read(known + 1)).await?;
-        // A copy may have taken the anchor's name since the last time.
-        self.find_place().await?;
-        self.check(&first).await?;
+        let (first, second) = try_join(self.require_here(known), self.read(known + 1)).await?;
         let Some(second) = second else { return Ok(vec![first]) };
         let later = try_join_all((known + 2..known + READ_AHEAD).map(|it| self.read(it))).await?;
         Ok([first, second].into_iter().chain(later.into_iter().map_while(|slot| slot)).collect())
+    }
+
+    /// A copy may have taken the anchor's name since the last time.
+    pub(super) async fn require_here(&self, number: u64) -> Result<Slot, AnchorError> {
+        let slot = self.require(number).await?;
+        self.find_place().await?;
+        self.check(&slot).await.map(|()| slot)
     }
 
     pub(super) async fn require(&self, number: u64) -> Result<Slot, AnchorError> {

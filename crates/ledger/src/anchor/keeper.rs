@@ -155,10 +155,20 @@ fn to_write(node: &Node) -> Option<(Slot, bool)> {
 
 /// Notices an anchor that is away, a marker, and results that the log lacks, while nothing is asked.
 async fn watch(node: &Node) -> Infallible {
+    let slot = || node.anchor.standing.borrow().slot();
+    let mut lately = slot();
     loop {
         let before = node.anchor.standing.borrow().clone();
-        let is_away = node.anchor.read_from(before.slot()).await.is_err();
-        sleep(if is_away { LONGEST_PAUSE } else { WATCH_EVERY }).await;
+        // Each write finds those itself, and some stores make it wait behind a read of its name.
+        let read = if lately < before.slot() {
+            node.anchor.read_again(lately).await
+        } else {
+            node.anchor.read_from(before.slot()).await
+        };
+        let pause = if read.is_err() { LONGEST_PAUSE } else { WATCH_EVERY };
+        sleep(pause / 2).await;
+        lately = slot();
+        sleep(pause / 2).await;
         let is_stuck =
             matches!(before, Standing::Behind { .. }) && *node.anchor.standing.borrow() == before;
         // Until then the rollback check does this.

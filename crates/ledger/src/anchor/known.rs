@@ -178,6 +178,10 @@ impl KnownAnchor {
         Ok(())
     }
 
+    pub(super) async fn read_again(&self, known: u64) -> Result<(), AnchorError> {
+        self.noted(Call::Read, self.anchor.require_here(known).await).map(drop)
+    }
+
     /// Times one read. A follower has no write to time, and a read must go as far.
     pub(super) async fn round_trip(&self) -> Option<Duration> {
         let began = Instant::now();
