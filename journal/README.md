@@ -137,6 +137,8 @@ These notes record each design decision: the problem, what was tried, and what f
 - [The load generator](load-generator.md)
 - [Running the full load on separate machines](full-load.md)
 - [From close to published root](commit-latency.md)
+- [Winning back the streamed root](close-to-root.md)
+- [Writing the anchor while the seal commits](anchor-beside-the-seal.md)
 - [Tails](tails.md)
 - [Throughput on one machine](throughput.md)
 - [Comparing with peers](peers.md)
