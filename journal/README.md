@@ -72,6 +72,8 @@ These notes record each design decision: the problem, what was tried, and what f
 - [The one rule that deletes](retention-policy.md)
 - [Reading the past](reading-the-past.md)
 - [Statements of an account](statements.md)
+- [Evidence that outlasts keys](lasting-evidence.md)
+- [The support desk](support-desk.md)
 - [Past proofs on the public port](past-proofs-in-public.md)
 - [An auditor's own history](own-history.md)
 - [Restore from the store](restore-from-the-store.md)

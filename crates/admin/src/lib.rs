@@ -5,6 +5,7 @@
 //! DIR/exchange/     the exchange's own keys: submitting, the secret, the authority
 //! DIR/monitor/      a key that can only ask how the nodes are
 //! DIR/backup/       a key that can only read the feed
+//! DIR/desk/         a key that can only ask about accounts and totals
 //! DIR/issuer/       the secret, and a key that can only certify users' proof keys
 //! DIR/offline/      a spare of the keys that sign headers
 //! DIR/store/        the anchor, unless another store was named
@@ -20,6 +21,7 @@ mod backup;
 mod check;
 mod cluster;
 mod config;
+mod desk;
 mod founding;
 mod heads;
 mod identity;
@@ -50,6 +52,7 @@ pub use backup::{
 };
 pub use check::{Checked, Damage, check, check_store};
 pub use cluster::Cluster;
+pub use desk::Desk;
 pub use folder::{read_secret, read_trust};
 pub use founding::follower_genesis::FollowerGenesis;
 pub use founding::genesis::{make_genesis, require_new_ledger};
@@ -57,6 +60,7 @@ pub use founding::init::{Founded, init, init_on, init_with};
 pub use founding::plan::Plan;
 pub use heads::{Compared, Heads};
 pub use keys::certificates::Rotated;
+pub use keys::earlier_trust::earlier_trust_in;
 pub use keys::signing::{Handover, NextKey};
 pub use live_totals::LiveTotals;
 pub use max_rows::{Raised, Raising};

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use rootbook_protocol::{BatchNumber, Digest};
+use rootbook_protocol::{BatchNumber, Digest, Trust};
 
 use crate::error::HistoryError;
 use crate::names::{Document, Name, Traced};
@@ -80,6 +80,26 @@ impl HistoryStore {
     ) -> Result<Vec<Bytes>, HistoryError> {
         let names = self.document_names(kind, batch).await?;
         try_join_all(names.into_iter().map(|name| self.document(name))).await
+    }
+
+    /// Each with the last batch for which it is known to have been in force. Nobody has signed them.
+    pub async fn earlier_trust_files(&self) -> Result<Vec<(BatchNumber, Trust)>, HistoryError> {
+        let kinds = [Document::EarlierTrust, Document::Trust];
+        let names = try_join_all(kinds.map(|kind| self.document_names(kind, None))).await?;
+        let starts = Vec::from_iter(names[1].iter().filter_map(|name| name.batch()));
+        let names = names.concat();
+        let texts = try_join_all(names.iter().map(|name| self.document(*name))).await?;
+        let read = |(name, text): (Name, Bytes)| {
+            let last = match name {
+                Name::Document(Document::Trust, start, _) => {
+                    starts.iter().copied().find(|next| *next > start).unwrap_or(start)
+                }
+                _ => name.batch()?,
+            };
+            // A later release's may have a field that this one cannot honour.
+            Some((last, serde_json::from_slice(&text).ok()?))
+        };
+        Ok(names.into_iter().zip(texts).filter_map(read).collect())
     }
 
     /// From its trace if need be, and if that is a copy.

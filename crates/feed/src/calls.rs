@@ -5,9 +5,12 @@ use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 pub use rootbook_archive::Cosigner;
+use rootbook_protocol::{Account, Credential, Header};
 use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Evidence, Mandate, Root, SignedHeader};
-use rootbook_rpc::{Call, CallError, Peer, Route, State};
+use rootbook_rpc::{Call, CallError, Peer, Refusal, Route, State};
 use serde::{Deserialize, Serialize};
 
 use crate::cosignature_store::{Due, MOST_OFFERED};
@@ -15,6 +18,8 @@ use crate::frames::malformed;
 
 /// The most cosignatures in one post or one frame.
 pub const MAX_COSIGNATURES: usize = 1024;
+/// The most accounts in one call for [`credentials`], whose signatures take a few milliseconds.
+pub const MAX_CREDENTIALS: usize = 128;
 /// The most runs of batches in one answer to [`uncosigned`].
 pub(crate) const MAX_GAPS: usize = 1024;
 
@@ -142,10 +147,49 @@ pub async fn newest_seen(
     Ok(SignedHeader::decode_joined(&seen).map_err(malformed)?.pop())
 }
 
-/// A ledger node's mandate for the caller's own key, up to that node's newest batch. It is not checked.
-pub async fn mandate(ledger_node: &Peer) -> Result<Mandate, CallError> {
-    let call = ledger_node.get(Route::Mandate.path()).timeout(TIMEOUT);
-    Mandate::decode(&call.bytes(Mandate::BYTES).await?).map_err(malformed)
+/// A mandate for the caller's own key that reaches `closing`. Its signature is not checked.
+pub async fn mandate(ledger_nodes: &[Peer], closing: &Header) -> Result<Mandate, CallError> {
+    let path = &format!("{}?key={}", Route::Mandate.path(), closing.key_id);
+    let ask = |node: Peer| async move {
+        let bytes = node.get(path).timeout(TIMEOUT).bytes(Mandate::BYTES).await?;
+        let mandate = Mandate::decode(&bytes).map_err(malformed)?;
+        match mandate.last_batch >= closing.batch {
+            true => Ok(mandate),
+            false => Err(CallError::Refused(Refusal::unavailable("the ledger node is behind"))),
+        }
+    };
+    first_answer(ledger_nodes, ask).await
+}
+
+/// In the order of `accounts`, certified by the key that signed `header` if that is still to be had.
+pub async fn credentials(
+    ledger_nodes: &[Peer],
+    accounts: &[Account],
+    header: &Header,
+) -> Result<Vec<Credential>, CallError> {
+    let path = &format!("{}?key={}", Route::Credentials.path(), header.key_id);
+    let ask = |node: Peer| async move {
+        let call = node.post_json(path, &accounts).repeatable().timeout(TIMEOUT);
+        let issued: Vec<Credential> = call.json().await?;
+        let are_theirs = issued.iter().map(Credential::account).eq(accounts);
+        are_theirs.then_some(issued).ok_or_else(|| malformed("the keys are other accounts'"))
+    };
+    first_answer(ledger_nodes, ask).await
+}
+
+async fn first_answer<T, F: Future<Output = Result<T, CallError>>>(
+    nodes: &[Peer],
+    ask: impl Fn(Peer) -> F,
+) -> Result<T, CallError> {
+    let mut answers = FuturesUnordered::from_iter(nodes.iter().cloned().map(ask));
+    let mut failure = CallError::Refused(Refusal::unavailable("there is no node to ask"));
+    while let Some(answer) = answers.next().await {
+        match answer {
+            Ok(answer) => return Ok(answer),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
 }
 
 async fn deliver(call: Call, timeout: Duration) -> Result<(), CallError> {

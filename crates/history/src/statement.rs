@@ -8,7 +8,7 @@ use futures::future::{try_join, try_join3};
 use rootbook_archive::{HistoryError, Kept, PastBatch, Proven, Run};
 use rootbook_protocol::{Account, AccountStatement, Amount, Asset, Attested, Balance, Change};
 use rootbook_protocol::{
-    ChangeList, Credential, Header, JointReceipt, ListSignature, Path, Period,
+    ChangeList, Credential, Header, JointReceipt, ListSignature, Mandate, Path, Period,
 };
 use rootbook_protocol::{ReceiptError, SigningKey, StatementError, Tag, Trust, Trusted, Vouched};
 
@@ -19,11 +19,12 @@ pub struct StatementOrder<'a> {
     pub period: Period,
     /// With none, all that the ledger had.
     pub assets: &'a [Asset],
-    /// The exchange's certifying key, or an open auditor's.
+    /// The exchange's certifying key, an open auditor's, or the one that `mandate` names.
     pub key: &'a SigningKey,
-    /// Each statement must hold under these two.
-    pub trust: &'a Trust,
-    pub opening_trust: &'a Trust,
+    pub mandate: Option<Mandate>,
+    /// Each statement must hold under these two. `None` is any file that reaches that end.
+    pub trust: Option<&'a Trust>,
+    pub opening_trust: Option<&'a Trust>,
 }
 
 /// What is known of a statement before its lines.
@@ -45,6 +46,7 @@ pub trait StatementSink: Send {
 struct End {
     batch: PastBatch,
     attested: Attested,
+    trust: Trust,
     trusted: Trusted,
     proven: BTreeMap<Path, Proven>,
 }
@@ -104,7 +106,7 @@ impl Draft<'_> {
             opening_receipt,
             closing_receipt,
             credential: (!is_all_proved).then(|| self.credential.clone()),
-            signatures: vec![ListSignature::new(subject, order.key, None)],
+            signatures: vec![ListSignature::new(subject, order.key, order.mandate)],
         }
     }
 }
@@ -125,6 +127,12 @@ impl Past {
             self.end(&period.closing, order.trust, StatementError::Closing),
         )
         .await?;
+        if order.mandate.is_some() {
+            // A delegate's certificates are under the closing batch's key, which these lead to.
+            opening.attested.handovers.clone_from(&closing.attested.handovers);
+            let trusted = opening.trust.check(&opening.attested);
+            opening.trusted = trusted.map_err(|error| StatementError::Opening(error.into()))?;
+        }
         let assets = match order.assets {
             [] => closing.batch.assets().names(),
             named => Vec::from_iter(BTreeSet::from_iter(named.iter().copied())),
@@ -178,7 +186,7 @@ impl Past {
                 [&mut opening, &mut closing].map(|end| end.receipt(draft.credential, &proved));
             let statement = draft.sign(order, &assets, receipts);
             // This also holds what the blocks gave against the proofs.
-            statement.verify_between(&opening.trusted, &closing.trusted, order.trust)?;
+            statement.verify_between(&opening.trusted, &closing.trusted, &closing.trust)?;
             sink.close(&statement)?;
         }
         Ok(())
@@ -246,13 +254,13 @@ impl Past {
     async fn end(
         &self,
         header: &Header,
-        trust: &Trust,
+        trust: Option<&Trust>,
         blame: fn(ReceiptError) -> StatementError,
     ) -> Result<End, PastError> {
-        let (batch, attested) =
-            try_join(self.open(header), self.attested(header.batch, trust)).await?;
+        let (batch, (attested, trust)) =
+            try_join(self.open(header), self.attested_under(header.batch, trust)).await?;
         let trusted = trust.check(&attested).map_err(|error| blame(error.into()))?;
-        Ok(End { batch, attested, trusted, proven: BTreeMap::new() })
+        Ok(End { batch, attested, trust, trusted, proven: BTreeMap::new() })
     }
 
     /// Each account has an equal share of the tags.

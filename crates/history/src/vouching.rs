@@ -12,6 +12,7 @@ use rootbook_protocol::{Attested, BatchNumber, Cosignature, Header, PROVABLE_ROO
 use rootbook_protocol::{Trust, TrustError};
 use rootbook_rpc::Role;
 
+use crate::earlier_trust::asks_otherwise;
 use crate::error::PastError;
 use crate::past::{Past, Source};
 
@@ -63,11 +64,28 @@ impl Gathered {
 impl Past {
     /// A header with the cosignatures that `trust` demands of a receipt.
     pub async fn attested(&self, batch: BatchNumber, trust: &Trust) -> Result<Attested, PastError> {
+        Ok(self.attested_under(batch, Some(trust)).await?.0)
+    }
+
+    /// Also gives the trust file. With none `named`, that is the newest whose demands are met.
+    pub async fn attested_under(
+        &self,
+        batch: BatchNumber,
+        named: Option<&Trust>,
+    ) -> Result<(Attested, Trust), PastError> {
+        let mut trust = named.cloned().unwrap_or_else(|| Trust::clone(&self.trust.borrow()));
         let header = self.header(batch).await?;
-        let cosigners = |held: &[Cosignature]| trust.count_cosigners(&header.header, held);
-        let found = self.await_cosignatures(header.header, |held| cosigners(held).is_ok());
-        let (found, handovers) = join(found, self.handovers(&header.header)).await;
-        if let Err(shortfall) = cosigners(&found.cosignatures) {
+        let count =
+            |trust: &Trust, held: &[Cosignature]| trust.count_cosigners(&header.header, held);
+        let found = self.await_cosignatures(header.header, |held| count(&trust, held).is_ok());
+        let (mut found, handovers) = join(found, self.handovers(&header.header)).await;
+        if named.is_none() && count(&trust, &found.cosignatures).is_err() {
+            let (files, doubt) = self.earlier_trust(batch).await;
+            let mut files = files.into_iter().map(|file| file.trust);
+            trust = files.rfind(|it| count(it, &found.cosignatures).is_ok()).unwrap_or(trust);
+            found.doubt = found.doubt.or(doubt);
+        }
+        if let Err(shortfall) = count(&trust, &found.cosignatures) {
             let verdict = match found.is_all() {
                 true => "has no receipt that the trust file accepts",
                 false => "cannot be given a receipt now",
@@ -75,12 +93,39 @@ impl Past {
             let cause = found.qualify(shortfall);
             return Err(PastError::Unavailable(format!("batch {batch} {verdict}: {cause}")));
         }
-        Ok(Attested { header, handovers: handovers?, cosignatures: found.cosignatures })
+        Ok((Attested { header, handovers: handovers?, cosignatures: found.cosignatures }, trust))
     }
 
-    /// A header that enough auditors cosigned after replaying `batch`, an open one among them, and
-    /// the headers from `batch` up to it.
-    pub async fn vouched(&self, batch: BatchNumber) -> Result<(Vec<Header>, Attested), PastError> {
+    /// A header that enough auditors cosigned after replaying `batch`, an open one among them, the
+    /// headers from `batch` up to it, and the newest trust file for which they are enough.
+    pub async fn vouched(
+        &self,
+        batch: BatchNumber,
+    ) -> Result<(Vec<Header>, Attested, Trust), PastError> {
+        let newest = Trust::clone(&self.trust.borrow());
+        let mut vouched = self.vouched_under(batch, newest.clone()).await;
+        if let Err(PastError::NotVouched { cause, .. }) = &mut vouched {
+            let (files, doubt) = self.earlier_trust(batch).await;
+            for file in
+                files.into_iter().rev().filter(|file| asks_otherwise(&file.trust, &newest, batch))
+            {
+                match self.vouched_under(batch, file.trust).await {
+                    Err(PastError::NotVouched { .. }) => {}
+                    other => return other,
+                }
+            }
+            cause.extend(
+                doubt.map(|doubt| format!(". Earlier trust files cannot be read: {doubt}")),
+            );
+        }
+        vouched
+    }
+
+    async fn vouched_under(
+        &self,
+        batch: BatchNumber,
+        trust: Trust,
+    ) -> Result<(Vec<Header>, Attested, Trust), PastError> {
         let mut first_shortfall = None;
         for anchor in self.anchors(batch).await? {
             let header = match self.header(anchor).await {
@@ -89,7 +134,6 @@ impl Past {
                 }
                 header => header?,
             };
-            let trust = self.trust.borrow().clone();
             let vouchers = |held: &[Cosignature]| trust.count_vouchers(batch, &header.header, held);
             let is_enough = |held: &[Cosignature]| vouchers(held).is_ok();
             let found = match anchor == batch {
@@ -105,7 +149,7 @@ impl Past {
             }
             let handovers = self.handovers(&header.header).await?;
             let attested = Attested { header, handovers, cosignatures: found.cosignatures };
-            return Ok((self.links(batch, anchor).await?, attested));
+            return Ok((self.links(batch, anchor).await?, attested, trust));
         }
         let (found, shortfall) = first_shortfall.expect("the batch itself was tried");
         Err(PastError::NotVouched { batch, cause: found.qualify(shortfall) })

@@ -20,9 +20,9 @@
 
 mod anchor;
 mod commit;
+mod delegates;
 mod halt;
 mod leader;
-mod mandate;
 mod node;
 mod offline;
 mod rollback;

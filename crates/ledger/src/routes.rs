@@ -13,9 +13,9 @@ use rootbook_rpc::{Caller, Method, Refusal, Request, Response, Role, Route, read
 use rootbook_submit::api::MIN_TERM_HEADER;
 
 use crate::commit::reports;
+use crate::delegates;
 use crate::leader::passing::{self, Passing};
 use crate::leader::{fence_dating, files, requests};
-use crate::mandate;
 use crate::node::Node;
 use crate::rollback;
 use crate::split::serve_blinder;
@@ -68,8 +68,8 @@ impl Routes {
             Route::PassedFile => passing::first_caller(node, &caller, &request)?,
             _ => caller,
         };
-        // It also still tells its peers what it was shown.
-        let seen = seen_header(&request);
+        // It also still tells its peers what it was shown. That can halt it, which a desk may not.
+        let seen = seen_header(&request).filter(|_| !caller.is_desk());
         if let Some(seen) = seen {
             rollback::note(node, &caller, &method, seen);
         }
@@ -148,7 +148,8 @@ impl Routes {
             }
             Route::Clock => Ok(reply::json(&node.host.clock.unix_ms())),
             Route::Blinder => serve_blinder(node, first, second),
-            Route::Mandate => mandate::grant(node, &caller),
+            Route::Mandate => delegates::mandate(node, &caller, &request),
+            Route::Credentials => delegates::credentials(node, request).await,
             Route::Seal => {
                 let edition = requests::header(&request, EDITION_HEADER, |it| it.parse().ok())?;
                 newest_seal(node, uri.path_and_query().map(|it| it.as_str()), edition).await

@@ -27,6 +27,15 @@ impl Auditor {
     /// In an earlier trust file, the group of a key that is not revoked: its last batch is the file's.
     pub const ENDS_WITH_FILE: &str = "ends-with-this-file";
 
+    /// The group of a key that was revoked with no sign of a leak. Earlier trust files go on
+    /// believing its statements. Verifiers need not know it.
+    pub const RETIRED: &str = "retired-not-stolen";
+
+    /// Whether it is revoked, and may be in other hands.
+    pub fn is_withdrawn(&self) -> bool {
+        self.is_revoked() && !self.groups.iter().any(|group| group == Self::RETIRED)
+    }
+
     pub fn is_revoked(&self) -> bool {
         self.last_batch.is_some() && !self.ends_with_file()
     }
@@ -44,13 +53,14 @@ impl Auditor {
     pub fn postpone_to(&mut self, batch: BatchNumber) {
         let first = self.first_batch().map_or(batch, |first| first.max(batch));
         let first = first.0.min(10u64.pow(MAX_FIRST_BATCH_DIGITS) - 1);
-        self.groups = self.plain_groups();
+        self.groups.retain(|group| first_batch_in(group).is_none());
         self.groups.push(format!("{FROM_BATCH}{first}"));
     }
 
-    /// Its groups, but for any that gives its first batch.
+    /// Its groups, but for those that say how it began or ended.
     pub fn plain_groups(&self) -> Vec<String> {
-        self.groups.iter().filter(|group| first_batch_in(group).is_none()).cloned().collect()
+        let is_plain = |group: &&String| first_batch_in(group).is_none() && *group != Self::RETIRED;
+        self.groups.iter().filter(is_plain).cloned().collect()
     }
 
     pub fn counts_at(&self, batch: BatchNumber) -> bool {

@@ -6,6 +6,12 @@ use std::fmt;
 use rootbook_protocol::SliceRange;
 use serde::{Deserialize, Serialize};
 
+/// The monitor, the backup and the support desk are in the roster with the role `exchange`, because
+/// auditors of 0.3.0 refuse a role that they do not know. These names are what limits them.
+pub const MONITOR: &str = "monitor";
+pub const BACKUP: &str = "backup";
+pub const DESK: &str = "desk";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Role {
@@ -81,6 +87,10 @@ pub struct Part {
 }
 
 impl Member {
+    pub fn is_desk(&self) -> bool {
+        self.role == Role::Exchange && self.name == DESK
+    }
+
     /// `None` means all of them.
     pub fn slices(&self) -> Option<SliceRange> {
         self.part.as_ref().map(|part| part.slices)

@@ -9,17 +9,12 @@ use std::fmt::{self, Display, Write};
 use http::Method;
 
 use crate::refusal::Refusal;
-use crate::roster::{Member, Role};
-
-/// The monitor and the backup are in the roster with the role `exchange`, because auditors of 0.3.0
-/// refuse a role that they do not know. These names are what limits them.
-pub const MONITOR: &str = "monitor";
-pub const BACKUP: &str = "backup";
+use crate::roster::{BACKUP, DESK, MONITOR, Member, Role};
 
 /// A set of the kinds of caller in [`CALLER_NAMES`], one bit each.
 type Callers = u16;
 
-const CALLER_NAMES: [&str; 9] = [
+const CALLER_NAMES: [&str; 10] = [
     "ledger",
     "worker",
     "relay",
@@ -29,6 +24,7 @@ const CALLER_NAMES: [&str; 9] = [
     "exchange",
     MONITOR,
     BACKUP,
+    DESK,
 ];
 const LEDGER: Callers = 1;
 const WORKER: Callers = 1 << 1;
@@ -39,6 +35,7 @@ const BLIND_AUDITOR: Callers = 1 << 5;
 const EXCHANGE: Callers = 1 << 6;
 const MONITOR_KEY: Callers = 1 << 7;
 const BACKUP_KEY: Callers = 1 << 8;
+const DESK_KEY: Callers = 1 << 9;
 
 const AUDITORS: Callers = OPEN_AUDITOR | BLIND_AUDITOR;
 const FEED_SERVERS: Callers = LEDGER | RELAY;
@@ -92,9 +89,11 @@ macro_rules! routes {
 
 routes! {
     /// The newest sealed batch that a ledger node knows of
-    Seal: GET "/v1/seal" => FEED_READERS;
+    Seal: GET "/v1/seal" => FEED_READERS | DESK_KEY;
     /// A ledger node's mandate for the caller's key to sign statements
-    Mandate: GET "/v1/mandate" => PROVER;
+    Mandate: GET "/v1/mandate" => PROVER | DESK_KEY;
+    /// Some accounts' proof keys, with their certificates
+    Credentials: POST "/v1/credentials" => DESK_KEY;
 
     /// A ticket to submit with, from the leader
     Ticket: POST "/v1/ticket" => EXCHANGE;
@@ -128,22 +127,22 @@ routes! {
     /// Prometheus metrics
     Metrics: GET "/metrics" => EXCHANGE | MONITOR_KEY;
     /// The node's state and newest batch
-    Status: GET "/v1/status" => ROLES | MONITOR_KEY | BACKUP_KEY;
+    Status: GET "/v1/status" => ROLES | MONITOR_KEY | BACKUP_KEY | DESK_KEY;
     /// The signed roster, if it is later than the caller's
     Roster: GET "/v1/roster" => ROLES | MONITOR_KEY | BACKUP_KEY;
     /// Offers a signed roster
     OfferRoster: POST "/v1/roster" => ROLES;
 
     /// The newest header and its slice table
-    Head: GET "/v1/head" => FEED_READERS;
+    Head: GET "/v1/head" => FEED_READERS | DESK_KEY;
     /// A stream of the newest headers
     Heads: GET "/v1/heads" => ROLES;
     /// The newest published batch, as a relay learns it from the ledger nodes
-    Newest: GET "/v1/newest" => ROLES;
+    Newest: GET "/v1/newest" => ROLES | DESK_KEY;
     /// A run of signed headers
-    Headers: GET "/v1/headers" => FEED_READERS;
+    Headers: GET "/v1/headers" => FEED_READERS | DESK_KEY;
     /// The headers at which the signing key changed
-    Handovers: GET "/v1/handovers" => FEED_READERS;
+    Handovers: GET "/v1/handovers" => FEED_READERS | DESK_KEY;
     /// A batch's header and slice table
     Batch: GET "/v1/batches/{batch}" => FEED_READERS;
     /// One slice of a batch's delta
@@ -154,23 +153,23 @@ routes! {
     Piece: GET "/v1/pieces/{form}/{slice}" => FEED_READERS, OpenForm => OPEN_READERS,
         OnWorker => FEED_SERVERS | WORKER | EXCHANGE | BACKUP_KEY;
     /// The asset list
-    Assets: GET "/v1/assets/{count}" => OPEN_READERS;
+    Assets: GET "/v1/assets/{count}" => OPEN_READERS | DESK_KEY;
     /// Which batches' deltas are in its cache
     Deltas: GET "/v1/deltas" => ROLES;
 
     /// A range of one of the history's objects
-    StoredObject: GET "/v1/store/object" => OPEN_READERS;
+    StoredObject: GET "/v1/store/object" => OPEN_READERS | DESK_KEY;
     /// Several small ranges of the history's objects
-    StoredRanges: POST "/v1/store/ranges" => OPEN_READERS;
+    StoredRanges: POST "/v1/store/ranges" => OPEN_READERS | DESK_KEY;
     /// A page of the names of the history's objects
-    StoredNames: GET "/v1/store/names" => OPEN_READERS;
+    StoredNames: GET "/v1/store/names" => OPEN_READERS | DESK_KEY;
     /// The number of a recent edition of the history's policy
-    StoredEdition: GET "/v1/store/edition" => OPEN_READERS;
+    StoredEdition: GET "/v1/store/edition" => OPEN_READERS | DESK_KEY;
 
     /// A stream of cosignatures
     Cosignatures: GET "/v1/cosignatures" => ROLES;
     /// A batch's cosignatures
-    BatchCosignatures: GET "/v1/cosignatures/{batch}" => ROLES;
+    BatchCosignatures: GET "/v1/cosignatures/{batch}" => ROLES | DESK_KEY;
     /// Delivers cosignatures
     PostCosignatures: POST "/v1/cosignatures" => AUDITORS;
     /// The batches that lack an auditor's cosignature
@@ -199,7 +198,7 @@ routes! {
     /// One slice of a kept batch
     PinSlice: GET "/v1/pins/{batch}/{slice}" => OPEN_AUDITOR | EXCHANGE;
     /// Each asset's sum over a proof server's slices, at its latest batches
-    Totals: GET "/v1/totals" => EXCHANGE;
+    Totals: GET "/v1/totals" => EXCHANGE | DESK_KEY;
     /// A connection for the parts of proofs that another proof server holds
     Shares: GET "/v1/shares" => PROVER;
 
@@ -287,7 +286,7 @@ impl Route {
         let callers = narrower.fold(self.row().callers, |callers, (_, fewer)| callers & fewer);
         match kind_of(caller) {
             kind if kind & callers != 0 => Ok(()),
-            MONITOR_KEY | BACKUP_KEY => {
+            MONITOR_KEY | BACKUP_KEY | DESK_KEY => {
                 Err(Refusal::forbidden(format!("the {}'s key may not do this", caller.name)))
             }
             _ => Err(Refusal::forbidden(format!("the role {} may not do this", caller.role))),
@@ -322,6 +321,7 @@ fn kind_of(caller: &Member) -> Callers {
         (Role::BlindAuditor, _) => BLIND_AUDITOR,
         (Role::Exchange, MONITOR) => MONITOR_KEY,
         (Role::Exchange, BACKUP) => BACKUP_KEY,
+        (Role::Exchange, DESK) => DESK_KEY,
         (Role::Exchange, _) => EXCHANGE,
     }
 }

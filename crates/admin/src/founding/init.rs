@@ -9,7 +9,7 @@ use rootbook_books::{Dump, Loading, Passes, Sorted};
 use rootbook_io::Inline;
 use rootbook_ledger::Past;
 use rootbook_protocol::{BatchNumber, LedgerId, Root, Secret, SigningKey, Slicing, Trust};
-use rootbook_rpc::{Authority, NodeKey, Role, Roster};
+use rootbook_rpc::{Authority, BACKUP, DESK, MONITOR, NodeKey, Role, Roster};
 
 use crate::cluster::{AUTHORITY_KEY, EXCHANGE, TERMS, Terms};
 use crate::files::{self, DraftFolder, Readers};
@@ -176,7 +176,7 @@ impl<'a> Founding<'a> {
     /// Before the nodes' folders are there, so that each is written only once.
     fn split_keys(&mut self) -> Result<()> {
         let cluster = Cluster::open(self.path)?.on(self.platform.clone());
-        cluster.split_keys()?;
+        cluster.split_keys_among(&[MONITOR, BACKUP, DESK])?;
         (self.edition, self.trust) = (cluster.folder(EXCHANGE).signed_roster()?, cluster.trust()?);
         Ok(())
     }

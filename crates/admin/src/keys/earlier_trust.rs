@@ -3,13 +3,15 @@
 //! Every auditor in such a file ends at its last batch, so that it passes no later receipt.
 
 use std::fs;
+use std::path::Path;
 
-use anyhow::Result;
-use rootbook_protocol::{Auditor, BatchNumber, Trust};
+use anyhow::{Context, Result};
+use rootbook_history::{EarlierTrust, in_light_of};
+use rootbook_protocol::{BatchNumber, Trust};
 
 use crate::Cluster;
 use crate::cluster::EXCHANGE;
-use crate::files::Readers;
+use crate::files::{self, Readers};
 use crate::folder::read_trust;
 
 pub(crate) const EARLIER_TRUST: &str = "earlier-trust";
@@ -21,6 +23,31 @@ pub(crate) fn is_earlier_trust(name: &str) -> bool {
 
 pub(crate) fn last_batch_in(name: &str) -> Option<BatchNumber> {
     name.strip_prefix(PREFIX)?.strip_prefix("batch-")?.strip_suffix(".json")?.parse().ok()
+}
+
+/// The files in `earlier-trust/` under `folder`. One with no last batch is left out, since it would
+/// lower the demand for every later batch.
+pub fn earlier_trust_in(folder: &Path) -> Result<Vec<EarlierTrust>> {
+    let folder = folder.join(EARLIER_TRUST);
+    let mut found = Vec::new();
+    for name in names_in(&folder)? {
+        if let Some(last) = last_batch_in(&name) {
+            found.push(EarlierTrust::ending(read_trust(&folder.join(name))?, last));
+        }
+    }
+    Ok(found)
+}
+
+fn names_in(folder: &Path) -> Result<Vec<String>> {
+    let mut names = Vec::new();
+    if files::is_there(folder)? {
+        let entries = fs::read_dir(folder);
+        for entry in entries.with_context(|| format!("cannot list {}", folder.display()))? {
+            names.push(entry?.file_name().to_string_lossy().into_owned());
+        }
+    }
+    names.retain(|name| is_earlier_trust(name));
+    Ok(names)
 }
 
 impl Cluster {
@@ -41,34 +68,22 @@ impl Cluster {
         if self.folder(EARLIER_TRUST).made()?.has(&name)? {
             return Ok(());
         }
-        let mut earlier = trust.clone();
-        for auditor in &mut earlier.auditors {
-            if last.is_some() && auditor.last_batch.is_none() {
-                auditor.groups.push(Auditor::ENDS_WITH_FILE.into());
-            }
-            auditor.last_batch = sooner(auditor.last_batch, last);
-        }
-        self.write_earlier_trust(&name, &earlier)
+        let ended =
+            last.map_or(trust.clone(), |last| EarlierTrust::ending(trust.clone(), last).trust);
+        self.write_earlier_trust(&name, &in_light_of(trust, ended))
     }
 
-    /// Keeps a file for each retired signing key, and carries into all of them what `newest` knows
-    /// of keys that have leaked or that share a name.
+    /// Keeps a file for each retired signing key, and brings all of them into line with `newest`.
     pub(crate) fn update_earlier_trust(&self, newest: &Trust) -> Result<()> {
         for retired in newest.ledger_keys.iter().filter(|known| known.is_retired_signer()) {
             self.keep_earlier_trust(newest, retired.last_batch)?;
         }
         let folder = self.folder(EARLIER_TRUST);
-        if !folder.is_there()? {
-            return Ok(());
-        }
-        for entry in fs::read_dir(&folder.path)? {
-            let name = entry?.file_name().to_string_lossy().into_owned();
-            if is_earlier_trust(&name) {
-                let kept = read_trust(&folder.file(&name))?;
-                let updated = in_light_of(newest, kept.clone());
-                if updated != kept {
-                    self.write_earlier_trust(&name, &updated)?;
-                }
+        for name in names_in(&folder.path)? {
+            let kept = read_trust(&folder.file(&name))?;
+            let updated = in_light_of(newest, kept.clone());
+            if updated != kept {
+                self.write_earlier_trust(&name, &updated)?;
             }
         }
         Ok(())
@@ -78,23 +93,4 @@ impl Cluster {
         let text = serde_json::to_string_pretty(trust)? + "\n";
         self.folder(EARLIER_TRUST).write(name, text, Readers::Anyone)
     }
-}
-
-fn in_light_of(newest: &Trust, mut earlier: Trust) -> Trust {
-    earlier.ledger_keys.clone_from(&newest.ledger_keys);
-    for auditor in &mut earlier.auditors {
-        let now = newest.auditors.iter().find(|now| now.key == auditor.key);
-        if now.is_none_or(Auditor::is_revoked) {
-            auditor.groups.retain(|group| group != Auditor::ENDS_WITH_FILE);
-        }
-        if let Some(now) = now {
-            auditor.name.clone_from(&now.name);
-            auditor.last_batch = sooner(auditor.last_batch, now.last_batch);
-        }
-    }
-    earlier
-}
-
-fn sooner(one: Option<BatchNumber>, other: Option<BatchNumber>) -> Option<BatchNumber> {
-    one.into_iter().chain(other).min()
 }

@@ -26,6 +26,19 @@ impl Cluster {
         Ok(key)
     }
 
+    /// The trust file, in which these stolen keys sign no statement, whatever mandates they hold.
+    pub(crate) fn trust_without_delegates(&self, stolen: &[[u8; 32]]) -> Result<Trust> {
+        let mut trust = self.trust()?;
+        for key in stolen.iter().copied().map(PublicKey) {
+            if trust.ledger_keys.iter().all(|known| known.key != key) {
+                trust
+                    .ledger_keys
+                    .push(LedgerKey { certifies: false, ..LedgerKey::certifying(key) });
+            }
+        }
+        Ok(trust)
+    }
+
     /// Gives `issuer/` a key that nobody has been given yet. One that `trust` does not list is from a
     /// run that was cut short.
     pub(crate) fn renew_issuer(&self, at_least: usize, trust: &mut Trust) -> Result<PublicKey> {

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use rootbook_io::reached;
 use rootbook_protocol::Trust;
-use rootbook_rpc::{BACKUP, MONITOR, Role, Transport};
+use rootbook_rpc::{BACKUP, DESK, MONITOR, Role, Roster, Transport};
 
 use crate::Cluster;
 use crate::cluster::EXCHANGE;
@@ -14,32 +14,26 @@ use crate::keys::earlier_trust::EARLIER_TRUST;
 use crate::keys::signing::OFFLINE;
 
 /// The exchange's own folders, whose names no auditor may take.
-pub(crate) const RESERVED: [&str; 5] = [MONITOR, BACKUP, ISSUER, OFFLINE, EARLIER_TRUST];
+pub(crate) const RESERVED: [&str; 6] = [MONITOR, BACKUP, DESK, ISSUER, OFFLINE, EARLIER_TRUST];
 
 impl Cluster {
     /// Writes `monitor/`, `backup/` and `issuer/`, and moves the signing keys from `exchange/` to
     /// `offline/`. It is a step of `init`, and what a folder of 0.3.0 lacks. It is safe to repeat.
     pub fn split_keys(&self) -> Result<()> {
+        self.split_keys_among(&[MONITOR, BACKUP])
+    }
+
+    pub(crate) fn split_keys_among(&self, jobs: &[&str]) -> Result<()> {
         let _alone = self.lock()?;
         let (old, mut trust) = (self.roster()?, self.trust()?);
-        for name in RESERVED {
-            let is_taken = old.named(name).is_some_and(|member| member.role != Role::Exchange)
-                || self.folder(name).has(folder::DATA)?
-                || rootbook_objects::Folder::is_at(&self.folder(name).path)?;
-            let path = self.folder(name).path;
-            ensure!(!is_taken, "{} is needed for keys: move what is there", path.display());
+        for name in jobs.iter().chain(&[ISSUER, OFFLINE, EARLIER_TRUST]) {
+            self.require_free_for_keys(name, &old)?;
         }
         self.add_secret_checks()?;
-        let mut members = old.members().to_vec();
-        for name in [MONITOR, BACKUP].into_iter().filter(|name| old.named(name).is_none()) {
-            let key = self.platform().new_key();
-            let member = dialling_member(name, Role::Exchange, key.public());
-            self.folder(name).made()?.write_credentials(&self.credentials_for(&member, &key)?)?;
-            add_member(&mut members, member);
-        }
+        let roster = self.with_jobs(&old, jobs)?;
         self.write_issuer(1, &mut trust)?;
         reached!("split keys: the new keys are written, and not yet listed");
-        self.publish(&old.with_members(members)?, &trust)?;
+        self.publish(&roster, &trust)?;
 
         // Last, since until now they were what certified.
         let exchange = self.folder(EXCHANGE);
@@ -48,6 +42,27 @@ impl Cluster {
             exchange.remove(&name)?;
         }
         Ok(())
+    }
+
+    pub(crate) fn require_free_for_keys(&self, name: &str, roster: &Roster) -> Result<()> {
+        let folder = self.folder(name);
+        let is_taken = roster.named(name).is_some_and(|member| member.role != Role::Exchange)
+            || folder.has(folder::DATA)?
+            || rootbook_objects::Folder::is_at(&folder.path)?;
+        ensure!(!is_taken, "{} is needed for keys: move what is there", folder.path.display());
+        Ok(())
+    }
+
+    /// Writes a new key into the folder of each job that `old` lacks.
+    pub(crate) fn with_jobs(&self, old: &Roster, jobs: &[&str]) -> Result<Roster> {
+        let mut members = old.members().to_vec();
+        for name in jobs.iter().filter(|name| old.named(name).is_none()) {
+            let key = self.platform().new_key();
+            let member = dialling_member(name, Role::Exchange, key.public());
+            self.folder(name).made()?.write_credentials(&self.credentials_for(&member, &key)?)?;
+            add_member(&mut members, member);
+        }
+        Ok(old.with_members(members)?)
     }
 
     fn add_secret_checks(&self) -> Result<()> {

@@ -35,6 +35,8 @@ pub struct Revoking {
     /// The name under which the same auditor was enrolled again. Its old keys move there.
     pub same_as: Option<String>,
     pub last_batch: Option<BatchNumber>,
+    /// Then not even an earlier trust file believes its statements, which nothing dates.
+    pub was_stolen: bool,
     pub require: Option<usize>,
     /// Is admitted in the same step, and counts only for later batches.
     pub successor: Option<Newcomer>,
@@ -91,7 +93,9 @@ impl Cluster {
         let key = auditor.key;
         ensure!(key.is_sound(), "{key} is not an Ed25519 public key");
         ensure!(auditor.first_batch().is_none(), "a group may not be named from-batch-N");
-        ensure!(!auditor.ends_with_file(), "a group may not be named {}", Auditor::ENDS_WITH_FILE);
+        for name in [Auditor::ENDS_WITH_FILE, Auditor::RETIRED] {
+            ensure!(auditor.groups.iter().all(|it| it != name), "a group may not be named {name}");
+        }
         let member =
             Member { part, ..dialling_member(&auditor.name, role_of(auditor.form), key.0) };
         self.check_range(member.slices())?;
@@ -183,7 +187,7 @@ impl Cluster {
         Ok(last_batch)
     }
 
-    /// Keeps the trust file that is replaced, if receipts that it passed may fail under `trust`.
+    /// Keeps the trust file that is replaced, if evidence that it passed may fail under `trust`.
     async fn publish_auditors(
         &self,
         roster: &Roster,
@@ -212,6 +216,12 @@ impl Cluster {
             }
             if is_stricter {
                 self.keep_earlier_trust(&old, newest)?;
+            }
+        }
+        for now in trust.auditors.iter().filter(|it| it.form == Form::Open && !it.is_withdrawn()) {
+            let was_serving = old.auditors.iter().any(|it| it.key == now.key && !it.is_revoked());
+            if was_serving && now.is_revoked() {
+                self.keep_earlier_trust(&old, now.last_batch)?;
             }
         }
         if let Some(Newcomer { auditor, .. }) = newcomer {
@@ -277,7 +287,13 @@ impl Cluster {
             if is_named && !is_successor && key.is_none_or(|key| key == auditor.key) {
                 // A run that was cut short may have handed out an earlier end.
                 let listed = copies.iter().flat_map(|(_, copy)| &copy.auditors);
-                let ends = listed.filter(|it| it.key == auditor.key).map(|it| it.last_batch);
+                let listed = listed.filter(|it| it.key == auditor.key);
+                let is_withdrawn = revoking.was_stolen
+                    || auditor.is_withdrawn()
+                    || listed.clone().any(Auditor::is_withdrawn);
+                auditor.groups.retain(|group| group != Auditor::RETIRED);
+                auditor.groups.extend((!is_withdrawn).then(|| Auditor::RETIRED.into()));
+                let ends = listed.map(|it| it.last_batch);
                 auditor.last_batch =
                     ends.chain([auditor.last_batch, Some(last_batch)]).flatten().min();
                 auditor.name = same_as.as_ref().unwrap_or(&auditor.name).clone();

@@ -92,6 +92,7 @@ fn undone(old: &Trust, new: &Trust, roster: &Roster) -> Option<PublicKey> {
         Some(listed) => {
             let namesakes = old.auditors.iter().filter(|other| other.name == was.name);
             end(listed.last_batch) > end(was.last_batch)
+                || was.is_withdrawn() && !listed.is_withdrawn()
                 || namesakes.filter_map(now).any(|other| other.name != listed.name)
         }
         None => roster.admit(&was.key.0).is_some(),

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rootbook_protocol::SliceRange;
 use rootbook_rpc::Role;
 
@@ -22,20 +22,25 @@ impl Cluster {
 
     /// Shuts a proof server out, unless that would leave some slice with no other.
     pub fn remove_prover(&self, name: &str) -> Result<()> {
+        self.withdraw_prover(name, false)
+    }
+
+    /// [`Self::remove_prover`]. If its key `was_stolen`, no statement that it signed holds any more.
+    pub fn withdraw_prover(&self, name: &str, was_stolen: bool) -> Result<()> {
         let _in_turn = self.lock_for_removal()?;
         let _alone = self.lock()?;
-        let mut members = self.roster()?.members().to_vec();
-        let role = members.iter().find(|one| one.name == name).map(|one| one.role);
-        let role = role.or_else(|| self.former_member(name).map(|one| one.role));
-        ensure!(role == Some(Role::Prover), "{name} is not a proof server");
-        members.retain(|one| one.name != name);
-        let roster = self.roster()?.with_members(members)?;
+        let old = self.roster()?;
+        let prover = old.named(name).cloned().or_else(|| self.former_member(name));
+        let prover = prover.filter(|member| member.role == Role::Prover);
+        let prover = prover.with_context(|| format!("{name} is not a proof server"))?;
+        let keys = Vec::from_iter([prover.key].into_iter().chain(old.second_key(name)));
+        let roster = old.without_keys(&keys);
         if let Some(gap) =
             self.slicing()?.gap(roster.with_role(Role::Prover).map(|one| one.slices()))
         {
             bail!("no proof server would hold slices {gap}; add another first");
         }
-        self.publish(&roster, &self.trust()?)
+        self.publish(&roster, &self.trust_without_delegates(if was_stolen { &keys } else { &[] })?)
     }
 
     pub(crate) fn check_range(&self, range: Option<SliceRange>) -> Result<()> {

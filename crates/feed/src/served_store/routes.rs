@@ -175,7 +175,8 @@ impl StoreRoutes {
 }
 
 fn admit(caller: &Caller, name: &str) -> Result<(), Refusal> {
-    let is_insider = matches!(caller.role, Role::Exchange | Role::Ledger | Role::Relay);
+    let is_insider =
+        matches!(caller.role, Role::Exchange | Role::Ledger | Role::Relay) && !caller.is_desk();
     match Name::parse(name).map(Name::subject) {
         None => Err(Refusal::bad_request("name is not one of the history's")),
         Some(Name::Document(Document::Evidence, ..)) if !is_insider => {

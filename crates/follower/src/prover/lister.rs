@@ -3,11 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rootbook_feed::calls;
-use rootbook_protocol::{BatchNumber, Mandate, SigningKey};
+use rootbook_protocol::{Header, KeyId, Mandate, SigningKey};
 use rootbook_rpc::{Refusal, Role, Transport};
 use tokio::time::Instant;
 
@@ -22,7 +20,8 @@ pub struct Lister {
     pub key: SigningKey,
     transport: Transport,
     pub under_way: Arc<Gate>,
-    mandate: Mutex<Option<(Instant, Mandate)>>,
+    /// With when it came, and the key that it was asked to be under.
+    mandate: Mutex<Option<(Instant, KeyId, Mandate)>>,
 }
 
 impl Lister {
@@ -31,24 +30,19 @@ impl Lister {
         Self { key, transport, under_way, mandate: Mutex::default() }
     }
 
-    pub async fn mandate(&self, closing: BatchNumber) -> Result<Mandate, Refusal> {
-        let covers = |mandate: &Mandate| mandate.last_batch >= closing;
-        let held = *self.mandate.lock();
-        if let Some((_, mandate)) =
-            held.filter(|(at, it)| at.elapsed() < MANDATE_LIFE && covers(it))
+    pub async fn mandate(&self, closing: &Header) -> Result<Mandate, Refusal> {
+        if let Some((at, key_id, mandate)) = *self.mandate.lock()
+            && at.elapsed() < MANDATE_LIFE
+            && key_id == closing.key_id
+            && mandate.last_batch >= closing.batch
         {
             return Ok(mandate);
         }
-        let ledger_nodes = self.transport.peers(Role::Ledger);
-        let mut answers = FuturesUnordered::from_iter(ledger_nodes.iter().map(calls::mandate));
-        while let Some(answer) = answers.next().await {
-            if let Some(mandate) = answer.ok().filter(covers) {
-                *self.mandate.lock() = Some((Instant::now(), mandate));
-                return Ok(mandate);
-            }
-        }
-        Err(Refusal::unavailable(
-            "no ledger node answers, and a list is signed only by their leave",
-        ))
+        let mandate = calls::mandate(&self.transport.peers(Role::Ledger), closing).await;
+        let mandate = mandate.map_err(|_| {
+            Refusal::unavailable("no ledger node answers, and a list is signed only by their leave")
+        })?;
+        *self.mandate.lock() = Some((Instant::now(), closing.key_id, mandate));
+        Ok(mandate)
     }
 }

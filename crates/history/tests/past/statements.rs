@@ -73,7 +73,14 @@ async fn check(
     let issue = |it: u32| Credential::issue(LEDGER, &SECRET, it.to_string().parse().unwrap(), key);
     let credentials = Vec::from_iter((0..accounts).map(issue));
     let mut sinks = Vec::from_iter((0..accounts).map(|_| Kept::default()));
-    let order = StatementOrder { period, assets, key, trust, opening_trust: trust };
+    let order = StatementOrder {
+        period,
+        assets,
+        key,
+        mandate: None,
+        trust: Some(trust),
+        opening_trust: Some(trust),
+    };
     past.statements(&order, &credentials, &mut sinks).await?;
     for (credential, kept) in credentials.iter().zip(&sinks) {
         assert_eq!(kept.changes, differences(ledger, credential, &period));

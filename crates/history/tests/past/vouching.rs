@@ -52,7 +52,7 @@ async fn with_one_cosignature(batch: BatchNumber, since: BatchNumber) -> (Memory
 async fn it_is_vouched_for_by_its_group_another_hold_the_floor_or_the_newest_batch() {
     for later in [HELD + 30, ALSO_HELD, FLOOR, FLOOR + 100] {
         let (_, past) = with_one_cosignature(later, BatchNumber::GENESIS).await;
-        let (mut chain, attested) = past.vouched(HELD).await.unwrap();
+        let (mut chain, attested, _) = past.vouched(HELD).await.unwrap();
         assert_eq!((chain[0].batch, attested.cosignatures[0].batch), (HELD, later));
         chain.push(attested.header.header);
         assert!(chain.is_sorted_by(|one, next| next.check_follows(one).is_ok()));

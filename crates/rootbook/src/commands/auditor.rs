@@ -58,6 +58,28 @@ impl Identity {
     }
 }
 
+/// How a key ends.
+#[derive(Args)]
+struct Ending {
+    /// The last batch for which the old key's cosignature counts [default: the newest]
+    #[arg(long, value_name = "N")]
+    last_batch: Option<BatchNumber>,
+    /// The old key has leaked: void every statement that it signed [default with --last-batch]
+    #[arg(long)]
+    stolen: bool,
+    /// It only stopped at --last-batch, so its statements still hold
+    #[arg(long, requires = "last_batch", conflicts_with = "stolen")]
+    not_stolen: bool,
+}
+
+impl Ending {
+    /// Naming the last batch before a leak has always been the way to report one.
+    fn revoking(&self, name: String, require: Option<usize>) -> Revoking {
+        let was_stolen = self.stolen || self.last_batch.is_some() && !self.not_stolen;
+        Revoking { name, last_batch: self.last_batch, was_stolen, require, ..Revoking::default() }
+    }
+}
+
 #[derive(Args)]
 pub struct Keygen {
     /// Where the node's folder goes. It must be missing or empty
@@ -82,6 +104,7 @@ impl Keygen {
 }
 
 #[derive(Args)]
+#[command(mut_group("Ending", |group| group.requires("replaces")))]
 pub struct Enrol {
     #[command(flatten)]
     cluster: ClusterFlag,
@@ -102,9 +125,8 @@ pub struct Enrol {
     /// Revoke this auditor or part in the same step. The newcomer cosigns only later batches
     #[arg(long, value_name = "NAME")]
     replaces: Option<String>,
-    /// The last batch for which the replaced one counts [default: the newest]
-    #[arg(long, value_name = "N", requires = "replaces")]
-    last_batch: Option<BatchNumber>,
+    #[command(flatten)]
+    ending: Ending,
     /// From now on, ask for this many cosigners [default: as before, if that is over half]
     #[arg(long, value_name = "N")]
     require: Option<usize>,
@@ -112,7 +134,7 @@ pub struct Enrol {
 
 impl Enrol {
     async fn run(self, output: Output) -> Result<ExitCode> {
-        let Self { cluster, identity, key, slices, part_of, groups, replaces, last_batch, require } =
+        let Self { cluster, identity, key, slices, part_of, groups, replaces, ending, require } =
             self;
         let (form, name) = (identity.form(), identity.name);
         let auditor =
@@ -121,7 +143,7 @@ impl Enrol {
         let newcomer = Newcomer { auditor, part };
         if let Some(name) = replaces {
             let successor = Some(newcomer);
-            let revoking = Revoking { name, last_batch, require, successor, ..Revoking::default() };
+            let revoking = Revoking { successor, ..ending.revoking(name, require) };
             cluster.change(async |it| it.revoke(&revoking).await).await?;
         } else {
             cluster.admit(async |it| it.enrol(&newcomer, require).await).await?;
@@ -160,9 +182,8 @@ pub struct Revoke {
     /// The same auditor is enrolled under this other name: count the two as one, in old receipts too
     #[arg(long, value_name = "AUDITOR")]
     same_as: Option<String>,
-    /// The last batch for which its cosignature counts [default: the newest]
-    #[arg(long, value_name = "N")]
-    last_batch: Option<BatchNumber>,
+    #[command(flatten)]
+    ending: Ending,
     /// From now on, ask for this many cosigners [default: as before]
     #[arg(long, value_name = "N")]
     require: Option<usize>,
@@ -170,9 +191,8 @@ pub struct Revoke {
 
 impl Revoke {
     async fn run(self, output: Output) -> Result<ExitCode> {
-        let Self { cluster, name, key, same_as, last_batch, require } = self;
-        let revoking =
-            Revoking { name: name.clone(), key, same_as, last_batch, require, successor: None };
+        let Self { cluster, name, key, same_as, ending, require } = self;
+        let revoking = Revoking { key, same_as, ..ending.revoking(name.clone(), require) };
         let last_batch = cluster.change(async |it| it.revoke(&revoking).await).await?;
         if let Some(batch) = last_crowded_batch(&cluster.open()?.trust()?) {
             note(format_args!(
@@ -181,7 +201,13 @@ impl Revoke {
             ));
         }
         let part = if key.is_some() { "that key of " } else { "" };
-        let text = format!("Revoked {part}{name} after batch {last_batch}.\n{SPREAD_THE_FILES}");
+        let statements = match revoking.was_stolen {
+            true => "No statement that it signed holds any more.",
+            false => "If the key has leaked, repeat this with --stolen.",
+        };
+        let text = format!(
+            "Revoked {part}{name} after batch {last_batch}. {statements}\n{SPREAD_THE_FILES}"
+        );
         output.print(json!({ "name": name, "last_batch": last_batch }), text)
     }
 }

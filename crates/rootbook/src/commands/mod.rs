@@ -7,6 +7,7 @@ mod books;
 mod can_stop;
 mod certificates;
 mod check;
+mod desk;
 mod dismiss;
 mod earlier_trust;
 mod explain;
@@ -88,6 +89,19 @@ impl ClusterFlag {
             ));
         }
         Ok(changed)
+    }
+}
+
+#[derive(Args)]
+struct StolenDelegateFlag {
+    /// Its key has leaked: void every statement that it signed
+    #[arg(long)]
+    stolen: bool,
+}
+
+impl StolenDelegateFlag {
+    fn advice(&self) -> &'static str {
+        if self.stolen { " Publish trust.json and earlier-trust/ again." } else { "" }
     }
 }
 

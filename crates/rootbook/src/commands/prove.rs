@@ -2,21 +2,23 @@
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::slice;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args};
-use rootbook_admin::{Cluster, read_trust};
-use rootbook_client::prove::{ProofClient, ProofServer, ProveError, ProvenJointly};
-use rootbook_history::PastError;
+use rootbook_admin::Cluster;
+use rootbook_client::prove::{MomentError, ProofClient, ProofServer, ProveError, ProvenJointly};
+use rootbook_history::{PastError, asks_otherwise};
 use rootbook_io::Tcp;
 use rootbook_protocol::{
-    Account, Asset, Claim, Credential, Header, JointReceipt, ProofRequest, ReceiptError, Trust,
+    Account, Asset, BatchNumber, Claim, Credential, Header, JointReceipt, ProofRequest,
+    ReceiptError, Trust, TrustError,
 };
 use serde_json::Value;
 
-use super::earlier_trust::mention_earlier_trust;
-use super::past::{AuditorFlags, BatchFlags, prove_at};
+use super::earlier_trust::{TrustFiles, may_be_chosen, mention_earlier_trust};
+use super::past::{Asker, BatchFlags, MemberFlags, prove_at};
 use super::verify::in_words;
 use crate::input::read_text;
 use crate::output::{Output, note};
@@ -27,7 +29,7 @@ use crate::output::{Output, note};
 pub struct Prove {
     /// The cluster folder, which stands in for --url, --trust and --proof-key
     #[arg(short, long, value_name = "DIR", env = "ROOTBOOK_CLUSTER")]
-    #[arg(required_unless_present_any = ["url", "auditor"])]
+    #[arg(required_unless_present_any = ["url", "auditor", "desk"])]
     cluster: Option<PathBuf>,
     #[arg(allow_negative_numbers = true)]
     account: Account,
@@ -47,15 +49,15 @@ pub struct Prove {
     #[command(flatten)]
     when: BatchFlags,
     #[command(flatten)]
-    own: AuditorFlags,
+    own: MemberFlags,
     /// Ask only this proof server, such as prover-2
-    #[arg(long, value_name = "NAME", conflicts_with_all = ["url", "offline"])]
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["url", "offline", "desk"])]
     from: Option<String>,
     /// A proof server. Give several to fall back on
-    #[arg(long, requires_all = ["trusting", "keyed"], conflicts_with = "offline")]
+    #[arg(long, requires_all = ["trusting", "keyed"], conflicts_with_all = ["offline", "desk"])]
     url: Vec<String>,
-    /// The trust file
-    #[arg(long, value_name = "FILE")]
+    /// The trust file, or a folder with trust.json and earlier-trust/
+    #[arg(long, value_name = "PATH")]
     trust: Option<PathBuf>,
     /// What `rootbook key` printed, a link from the exchange, or a file that holds either
     #[arg(long, value_name = "KEY", env = "ROOTBOOK_PROOF_KEY", hide_env_values = true)]
@@ -77,28 +79,34 @@ impl Prove {
                 || (self.proof_key.is_some() && self.url.is_empty() && self.from.is_none()),
             "--auditor takes the account's --proof-key, and no --url or --from"
         );
-        let trust = match (&self.trust, &auditor) {
-            (Some(path), _) => read_trust(path)?,
-            (None, Some(auditor)) => auditor.trust.clone(),
-            (None, None) => self.cluster()?.trust()?,
+        let desk = self.own.open_desk()?;
+        let files = match (&self.trust, &auditor, &desk) {
+            (Some(path), ..) => TrustFiles::at(path)?,
+            (_, Some(auditor), _) => TrustFiles::only(auditor.trust.clone()),
+            (.., Some(desk)) => TrustFiles::only(desk.trust.clone()),
+            _ => TrustFiles::only(self.cluster()?.trust()?),
         };
-        let credential = match &self.proof_key {
-            Some(given) => read_credential(given)?,
-            None => self.cluster()?.issue_key(self.account.clone())?,
+        let mut found = None;
+        let credential = match (&self.proof_key, &desk) {
+            (Some(given), _) => read_credential(given)?,
+            (None, Some(desk)) => {
+                let header = self.when.find(&desk.past()?).await?;
+                found = Some(BatchFlags::naming(header.batch));
+                desk.credentials(slice::from_ref(&self.account), &header).await?.remove(0)
+            }
+            (None, None) => self.cluster()?.issue_key(self.account.clone())?,
         };
         ensure!(*credential.account() == self.account, "the proof key is for another account");
         ensure!(
-            credential.certificate.ledger == trust.ledger,
+            credential.certificate.ledger == files.newest.ledger,
             "the proof key and the trust file are for different ledgers"
         );
-        let client = match auditor.is_some() || self.own.offline {
-            true => None,
-            false => Some(ProofClient::new(self.servers()?, trust.clone())),
-        };
-        let asking = Asking { flags: &self, client, trust, credential };
+        let servers = self.own.is_plain().then(|| self.servers()).transpose()?;
+        let asking = Asking { flags: &self, servers, files, credential };
+        let when = found.as_ref().unwrap_or(&self.when);
         let ProvenJointly { receipt, statements } = match self.all {
-            true => asking.prove_everything().await?,
-            false => asking.prove(&self.assets, &self.when).await?,
+            true => asking.prove_everything(when).await?,
+            false => asking.prove(&self.assets, when).await?.0,
         };
         let code = if self.separate {
             let lines = receipt
@@ -154,15 +162,83 @@ impl Prove {
 /// One account's way to receipts.
 struct Asking<'a> {
     flags: &'a Prove,
-    client: Option<ProofClient>,
-    trust: Trust,
+    /// `None` for one who reads the history itself.
+    servers: Option<Vec<ProofServer>>,
+    files: TrustFiles,
     credential: Credential,
 }
 
 impl Asking<'_> {
-    async fn prove(&self, assets: &[Asset], when: &BatchFlags) -> Result<ProvenJointly> {
-        let Self { flags, client, trust, credential } = self;
-        Ok(match client {
+    fn client(&self, trust: &Trust) -> Option<ProofClient> {
+        self.servers.clone().map(|servers| ProofClient::new(servers, trust.clone()))
+    }
+
+    /// Also gives the trust file that the receipt holds under.
+    async fn prove(&self, assets: &[Asset], when: &BatchFlags) -> Result<(ProvenJointly, Trust)> {
+        let failure = match self.prove_under(&self.files.newest, assets, when).await {
+            Ok(proven) => return Ok(proven),
+            Err(failure) => failure,
+        };
+        let refusal = match failure.downcast_ref() {
+            Some(MomentError::Prove(refusal)) => Some(refusal),
+            _ => failure.downcast_ref(),
+        };
+        // A server must not pass off an old batch, with its lower demands, as the newest.
+        if let Some(refusal) = refusal.filter(|_| when.batch.is_some() || when.needs_a_search()) {
+            for earlier in self.files_that_may_mend(refusal).await? {
+                if let Ok((proven, trust)) = self.prove_under(&earlier, assets, when).await
+                    && may_be_chosen(&trust, &proven.receipt.header.header)
+                {
+                    return Ok((proven, trust));
+                }
+            }
+        }
+        if let Some(ProveError::Invalid { error: ReceiptError::Trust(error), .. }) = refusal {
+            mention_earlier_trust(error);
+        }
+        Err(failure)
+    }
+
+    /// Newest first.
+    async fn files_that_may_mend(&self, refusal: &ProveError) -> Result<Vec<Trust>> {
+        let Self { flags, files, .. } = self;
+        let earlier = async |batch: BatchNumber| {
+            let found = match flags.trust {
+                Some(_) => files.earlier(batch).await,
+                None => self.asker().await?.trust_files().earlier(batch).await,
+            };
+            anyhow::Ok(found.into_iter().rev())
+        };
+        Ok(match *refusal {
+            ProveError::NotCosigned { batch, .. } => earlier(batch)
+                .await?
+                .filter(|it| asks_otherwise(it, &files.newest, batch))
+                .collect(),
+            ProveError::Invalid {
+                error: ReceiptError::Trust(TrustError::Unsigned { batch }),
+                ..
+            } => earlier(batch).await?.collect(),
+            _ => Vec::new(),
+        })
+    }
+
+    async fn asker(&self) -> Result<Asker> {
+        self.flags.own.asker(self.flags.cluster.as_deref()).await
+    }
+
+    async fn prove_under(
+        &self,
+        trust: &Trust,
+        assets: &[Asset],
+        when: &BatchFlags,
+    ) -> Result<(ProvenJointly, Trust)> {
+        let Self { flags, credential, .. } = self;
+        let client = self.client(trust);
+        let named = flags.trust.as_deref().filter(|path| !path.is_dir()).map(|_| trust);
+        let from_store = async |client| {
+            when.prove(self.asker().await?, (client, named), credential, assets).await
+        };
+        let (proven, found) = match &client {
             Some(client) if !when.needs_a_search() => {
                 match client.prove_all(credential, assets, when.batch).await {
                     Err(error)
@@ -170,47 +246,44 @@ impl Asking<'_> {
                             && when.batch.is_some()
                             && !flags.names_a_server() =>
                     {
-                        let from_store = async {
-                            let asker = flags.own.asker(flags.cluster.as_deref()).await?;
-                            when.prove(asker, (None, trust), credential, assets).await
-                        };
-                        from_store.await.map_err(|failure| {
+                        from_store(None).await.map_err(|failure| {
                             match failure.downcast_ref().is_some_and(PastError::is_verdict) {
                                 true => failure,
                                 false => failure.context(error),
                             }
                         })?
                     }
-                    proven => proven.inspect_err(|error| {
-                        if let ProveError::Invalid { error: ReceiptError::Trust(error), .. } = error
-                        {
-                            mention_earlier_trust(error);
-                        }
-                    })?,
+                    proven => (proven?, None),
                 }
             }
             Some(client) if let Some(at) = when.at.filter(|_| flags.names_a_server()) => {
-                prove_at(client, credential, assets, at).await?
+                (prove_at(client, credential, assets, at).await?, None)
             }
             _ => {
                 ensure!(
                     client.is_none() || flags.cluster.is_some(),
                     "--id searches the history, which takes -c DIR"
                 );
-                let asker = flags.own.asker(flags.cluster.as_deref()).await?;
-                when.prove(asker, (client.as_ref(), trust), credential, assets).await?
+                from_store(client.as_ref()).await?
             }
-        })
+        };
+        Ok((proven, found.unwrap_or_else(|| trust.clone())))
     }
 
     /// Proves a balance or an absence for each asset in the signed list, so nobody's word is taken.
-    async fn prove_everything(&self) -> Result<ProvenJointly> {
+    async fn prove_everything(&self, when: &BatchFlags) -> Result<ProvenJointly> {
         // Any asset will do to find the batch, whose header names the list.
-        let found = self.prove(&["A".parse()?], &self.flags.when).await?.receipt;
+        let (found, mut trust) = self.prove(&["A".parse()?], when).await?;
+        let found = found.receipt;
         let when = BatchFlags::naming(found.batch);
         let mut parts = Vec::new();
         for assets in self.asset_list(&found.header.header).await?.chunks(ProofRequest::MAX_TAGS) {
-            parts.push(self.prove(assets, &when).await?.receipt);
+            let (part, under) = self.prove(assets, &when).await?;
+            // The joint receipt takes its cosignatures from the first.
+            if parts.is_empty() {
+                trust = under;
+            }
+            parts.push(part.receipt);
         }
         ensure!(
             parts.iter().all(|part| part.header.header == found.header.header),
@@ -221,19 +294,18 @@ impl Asking<'_> {
         let stale = found.stale;
         let receipt = JointReceipt::picked_from(&parts, &self.credential, is_shown)?;
         let receipt = JointReceipt { stale, ..receipt.unwrap_or(found) };
-        let statements = receipt.verify(&self.trust).context("the receipt would not hold")?;
+        let statements = receipt.verify(&trust).context("the receipt would not hold")?;
         Ok(ProvenJointly { receipt, statements })
     }
 
     async fn asset_list(&self, header: &Header) -> Result<Vec<Asset>> {
-        if let Some(client) = &self.client {
+        if let Some(client) = self.client(&self.files.newest) {
             match client.assets(header).await {
                 Err(_) if !self.flags.names_a_server() => {}
                 list => return Ok(list?),
             }
         }
-        let asker = self.flags.own.asker(self.flags.cluster.as_deref()).await?;
-        Ok(asker.past.assets(header).await?)
+        Ok(self.asker().await?.past.assets(header).await?)
     }
 }
 

@@ -7,7 +7,7 @@ use clap::{Args, Subcommand};
 use rootbook_protocol::SliceRange;
 use serde_json::json;
 
-use super::{ClusterFlag, SiteFlag};
+use super::{ClusterFlag, SiteFlag, StolenDelegateFlag};
 use crate::output::Output;
 
 #[derive(Subcommand)]
@@ -41,6 +41,8 @@ pub struct Remove {
     cluster: ClusterFlag,
     /// Such as prover-2
     name: String,
+    #[command(flatten)]
+    theft: StolenDelegateFlag,
 }
 
 impl Prover {
@@ -56,9 +58,10 @@ impl Prover {
                 let text = format!("Added {name}. On its machine, run: rootbook node {folder}");
                 output.print(json!({ "name": name, "folder": folder }), text)
             }
-            Self::Remove(Remove { cluster, name }) => {
-                cluster.change(async |it| it.remove_prover(&name)).await?;
-                let text = format!("Removed {name}. Stop it, and delete its folder.");
+            Self::Remove(Remove { cluster, name, theft }) => {
+                cluster.change(async |it| it.withdraw_prover(&name, theft.stolen)).await?;
+                let text =
+                    format!("Removed {name}. Stop it, and delete its folder.{}", theft.advice());
                 output.print(json!({ "name": name }), text)
             }
         }

@@ -9,8 +9,8 @@ use clap::Subcommand;
 
 use super::threads::{on_every_core, on_this_thread};
 use super::{
-    anchor, auditor, backup, books, can_stop, certificates, check, dismiss, explain, feed_servers,
-    issue, ledger, max_rows, monitor, past,
+    anchor, auditor, backup, books, can_stop, certificates, check, desk, dismiss, explain,
+    feed_servers, issue, ledger, max_rows, monitor, past,
 };
 use super::{
     prove, prover, reconcile, run, signing_key, sites, split_keys, spool, status, stream, submit,
@@ -137,7 +137,7 @@ pub enum User {
     /// Fetch and check a proof, and print its receipt
     Prove(Box<prove::Prove>),
     /// Check a receipt or a statement offline
-    Verify(verify::Verify),
+    Verify(Box<verify::Verify>),
 }
 
 impl User {
@@ -145,7 +145,7 @@ impl User {
         match self {
             Self::Prove(prove) if prove.may_hash_cells() => on_every_core(prove.run(output)),
             Self::Prove(prove) => on_this_thread(prove.run(output)),
-            Self::Verify(verify) => verify.run(output),
+            Self::Verify(verify) => on_this_thread(verify.run(output)),
         }
     }
 }
@@ -166,6 +166,8 @@ pub enum Audit {
     Totals(past::Totals),
     /// List an account's changes over a period, for anyone to verify
     Statement(Box<past::Statement>),
+    /// Print the trust file of a batch's time
+    Trust(past::TrustFile),
 }
 
 impl Audit {
@@ -176,6 +178,7 @@ impl Audit {
             Self::Pins(pins) => on_this_thread(pins.run(output)),
             Self::Rebuild(rebuild) => on_every_core(rebuild.run(output)),
             Self::Totals(totals) => on_every_core(totals.run(output)),
+            Self::Trust(trust) => on_this_thread(trust.run(output)),
             Self::Statement(statement) => on_every_core(statement.run(output)),
         }
     }
@@ -215,6 +218,9 @@ pub enum Operate {
     /// Add or remove a proof server, for all keys or a range of them
     #[command(subcommand)]
     Prover(prover::Prover),
+    /// Add or remove the support desk. It can ask about accounts, and change nothing
+    #[command(subcommand)]
+    Desk(desk::Desk),
     /// Change the key that signs the ledger's headers
     #[command(subcommand)]
     SigningKey(signing_key::SigningKey),
@@ -246,6 +252,7 @@ impl Operate {
             Self::Move(moving) => on_this_thread(moving.run(output)),
             Self::Ledger(ledger) => on_this_thread(ledger.run(output)),
             Self::Relay(relay) => on_this_thread(relay.run(output)),
+            Self::Desk(desk) => on_this_thread(desk.run(output)),
             Self::Prover(prover) => on_this_thread(prover.run(output)),
             Self::SigningKey(step) => on_this_thread(step.run(output)),
             Self::Certificates(step) => on_this_thread(step.run(output)),

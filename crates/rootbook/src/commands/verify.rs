@@ -11,8 +11,8 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::json;
 
-use super::earlier_trust::mention_earlier_trust;
-use super::past::{verify_account_statement, verify_statement};
+use super::earlier_trust::{TrustFiles, mention_earlier_trust};
+use super::past::{MemberFlags, verify_account_statement, verify_statement};
 use crate::input::name_of;
 use crate::output::{Output, counted, harmless, time};
 use crate::saved_file::SavedFile;
@@ -21,22 +21,32 @@ use crate::saved_file::SavedFile;
 pub struct Verify {
     /// What `rootbook prove` or `rootbook statement` printed, or `rootbook totals` wrote; - for standard input
     receipt: PathBuf,
-    /// The keys that you believe, and how many auditors you ask for
-    #[arg(long, value_name = "FILE")]
-    trust: PathBuf,
+    /// The keys that you believe, and how many auditors you ask for. Of a folder with trust.json and
+    /// earlier-trust/, the file of the receipt's time is used
+    #[arg(long, value_name = "PATH", required_unless_present_any = ["cluster", "auditor", "desk"])]
+    trust: Option<PathBuf>,
+    /// Without --trust: find the trust file of its time in this cluster folder, or in the store
+    #[arg(short, long, value_name = "DIR", env = "ROOTBOOK_CLUSTER")]
+    cluster: Option<PathBuf>,
+    #[command(flatten)]
+    own: MemberFlags,
     /// An earlier trust file, for a statement that opens before a change of keys or auditors
     #[arg(long, value_name = "FILE")]
     opening_trust: Option<PathBuf>,
 }
 
 impl Verify {
-    pub fn run(self, output: Output) -> Result<ExitCode> {
-        let (trust, name) = (read_trust(&self.trust)?, name_of(&self.receipt));
+    pub async fn run(self, output: Output) -> Result<ExitCode> {
+        let files = match &self.trust {
+            Some(path) => TrustFiles::at(path)?,
+            None => self.own.asker(self.cluster.as_deref()).await?.trust_files(),
+        };
+        let name = name_of(&self.receipt);
         let text = match SavedFile::read(&self.receipt)? {
             SavedFile::AccountStatement(statement) => {
                 let earlier = self.opening_trust.as_deref().map(read_trust).transpose()?;
-                let trusts = (&trust, earlier.as_ref().unwrap_or(&trust));
-                return verify_account_statement(&statement, &name, trusts, output);
+                return verify_account_statement(&statement, &name, (&files, earlier), output)
+                    .await;
             }
             SavedFile::Other(text) => text,
         };
@@ -44,10 +54,12 @@ impl Verify {
         let is_not_one = || format!("{name} is not a receipt");
         let Strict::<Kind>(kind) = serde_json::from_str(&text).with_context(is_not_one)?;
         if kind.totals.is_some() {
-            return verify_statement(&text, &name, &trust, output);
+            return verify_statement(&text, &name, &files, output).await;
         }
         let is_joint = kind.entries.is_some();
         let receipt = read_receipt(&text, is_joint).with_context(is_not_one)?;
+        let trust =
+            files.of_its_time(&receipt.header.header, |it| receipt.verify(it).is_ok()).await;
         let statements = receipt
             .verify(&trust)
             .inspect_err(|error| {

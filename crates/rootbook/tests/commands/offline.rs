@@ -53,6 +53,7 @@ fn init_is_all_or_nothing() {
         "auditor-1",
         "auditor-2",
         "backup",
+        "desk",
         "exchange",
         "issuer",
         "ledger-1",
@@ -93,7 +94,7 @@ fn each_folder_holds_its_own_keys_and_no_others() {
             node_keys.push(text);
         }
     }
-    assert_eq!(node_keys.len(), 10);
+    assert_eq!(node_keys.len(), 11);
 }
 
 #[test]

@@ -221,6 +221,6 @@ fn whatever_is_from_before_a_change_of_key_points_to_an_earlier_file_that_passes
         shell.run(&format!("{line} --trust c/trust.json")).fails_with("earlier trust file");
     }
 
-    enrol(&site, "--replaces auditor-1");
+    enrol(&site, "--replaces auditor-1 --stolen");
     shell.run(&format!("verify statement --trust {earlier}")).fails_with("endorsements");
 }

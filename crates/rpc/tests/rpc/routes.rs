@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use rootbook_rpc::{BACKUP, MONITOR, Method, Part, PortKind, Route};
+use rootbook_rpc::{BACKUP, DESK, MONITOR, Method, Part, PortKind, Route};
 
 use super::*;
 
 /// The columns of the matrices.
-const CALLERS: [(&str, Role); 9] = [
+const CALLERS: [(&str, Role); 10] = [
     ("ledger-1", Role::Ledger),
     ("worker", Role::Worker),
     ("relay", Role::Relay),
@@ -17,83 +17,85 @@ const CALLERS: [(&str, Role); 9] = [
     ("exchange", Role::Exchange),
     (MONITOR, Role::Exchange),
     (BACKUP, Role::Exchange),
+    (DESK, Role::Exchange),
 ];
 
 /// A letter where the caller is let through, and a dash where it gets 403.
 const USUAL: &str = "
-    LWRPOBE-K GET /v1/seal?among=a,b
-    ---P----- GET /v1/mandate
-    ------E-- POST /v1/ticket
-    ------E-- POST /v1/batches
-    ------E-- POST /v1/submit
-    ------E-- PUT /v1/batches/7
-    L-------- PUT /v1/passed-batches/7
-    ------E-- POST /v1/outcome
-    ------E-- POST /v1/stopped
-    ------E-- POST /v1/signing-key
-    ------E-- POST /v1/max-rows
-    ------E-- POST /v1/remove-ledger-node
-    ------E-- POST /v1/retention
-    ------E-K POST /v1/backed-up
-    LWRPOBEM- GET /healthz
-    LWRPOBEM- GET /readyz
-    ------EM- GET /metrics
-    LWRPOBEMK GET /v1/status
-    LWRPOBEMK GET /v1/roster
-    LWRPOBE-- POST /v1/roster
-    LWRPOBE-K GET /v1/head
-    LWRPOBE-- GET /v1/heads
-    LWRPOBE-- GET /v1/newest
-    LWRPOBE-K GET /v1/headers
-    LWRPOBE-K GET /v1/handovers
-    LWRPOBE-K GET /v1/batches/7
-    LWRPOBE-K GET /v1/batches/7/blind/0
-    LWRPO-E-K GET /v1/batches/7/open/0
-    LWRPOBE-K GET /v1/stream/blind
-    LWRPO-E-K GET /v1/stream/open?from=1
-    LWRPOBE-K GET /v1/pieces/blind/0
-    LWRPO-E-K GET /v1/pieces/open/0
-    LWRPO-E-K GET /v1/assets/3
-    LWRPOBE-- GET /v1/deltas
-    LWRPO-E-K GET /v1/store/object
-    LWRPO-E-K POST /v1/store/ranges
-    LWRPO-E-K GET /v1/store/names
-    LWRPO-E-K GET /v1/store/edition
-    LWRPOBE-- GET /v1/cosignatures
-    LWRPOBE-- GET /v1/cosignatures/7
-    ----OB--- POST /v1/cosignatures
-    LWRPOBE-- GET /v1/uncosigned/open/key
-    L-------- GET /v1/unstored-cosignatures
-    ------EM- GET /v1/recent
-    LWRPOBEM- GET /v1/reports
-    ----OB--- POST /v1/reports
-    L-R---E-- GET /v1/evidence
-    L-R---E-- GET /v1/evidence/name
-    ----OB--- GET /v1/contradiction
-    ---POB--- POST /v1/evidence
-    ----O-E-- GET /v1/pins
-    ----O-E-- GET /v1/pins/7
-    ----O-E-- GET /v1/pins/7/0
-    ------E-- GET /v1/totals
-    ---P----- GET /v1/shares
-    L-------- GET /v1/results
-    ------E-- GET /v1/standby
-    L-------- GET /v1/clock
-    L-------- POST /v1/fence-age
-    L-------- GET /v1/work
-    L-------- GET /v1/cells/7
-    -W------- GET /v1/blinders/7/0
-    L-------- GET /v1/raft/replicate
-    L-------- POST /v1/raft/vote
-    LWRPOBE-- GET /v1/seen
-    L-------- POST /v1/witnesses/testimony
-    L-------- POST /v1/witnesses/contradiction
-    ------E-- POST /v1/witnesses/dismiss
-    ------E-- GET /v1/succession
-    ------E-- POST /v1/succession";
+    LWRPOBE-KD GET /v1/seal?among=a,b
+    ---P-----D GET /v1/mandate
+    ---------D POST /v1/credentials
+    ------E--- POST /v1/ticket
+    ------E--- POST /v1/batches
+    ------E--- POST /v1/submit
+    ------E--- PUT /v1/batches/7
+    L--------- PUT /v1/passed-batches/7
+    ------E--- POST /v1/outcome
+    ------E--- POST /v1/stopped
+    ------E--- POST /v1/signing-key
+    ------E--- POST /v1/max-rows
+    ------E--- POST /v1/remove-ledger-node
+    ------E--- POST /v1/retention
+    ------E-K- POST /v1/backed-up
+    LWRPOBEM-- GET /healthz
+    LWRPOBEM-- GET /readyz
+    ------EM-- GET /metrics
+    LWRPOBEMKD GET /v1/status
+    LWRPOBEMK- GET /v1/roster
+    LWRPOBE--- POST /v1/roster
+    LWRPOBE-KD GET /v1/head
+    LWRPOBE--- GET /v1/heads
+    LWRPOBE--D GET /v1/newest
+    LWRPOBE-KD GET /v1/headers
+    LWRPOBE-KD GET /v1/handovers
+    LWRPOBE-K- GET /v1/batches/7
+    LWRPOBE-K- GET /v1/batches/7/blind/0
+    LWRPO-E-K- GET /v1/batches/7/open/0
+    LWRPOBE-K- GET /v1/stream/blind
+    LWRPO-E-K- GET /v1/stream/open?from=1
+    LWRPOBE-K- GET /v1/pieces/blind/0
+    LWRPO-E-K- GET /v1/pieces/open/0
+    LWRPO-E-KD GET /v1/assets/3
+    LWRPOBE--- GET /v1/deltas
+    LWRPO-E-KD GET /v1/store/object
+    LWRPO-E-KD POST /v1/store/ranges
+    LWRPO-E-KD GET /v1/store/names
+    LWRPO-E-KD GET /v1/store/edition
+    LWRPOBE--- GET /v1/cosignatures
+    LWRPOBE--D GET /v1/cosignatures/7
+    ----OB---- POST /v1/cosignatures
+    LWRPOBE--- GET /v1/uncosigned/open/key
+    L--------- GET /v1/unstored-cosignatures
+    ------EM-- GET /v1/recent
+    LWRPOBEM-- GET /v1/reports
+    ----OB---- POST /v1/reports
+    L-R---E--- GET /v1/evidence
+    L-R---E--- GET /v1/evidence/name
+    ----OB---- GET /v1/contradiction
+    ---POB---- POST /v1/evidence
+    ----O-E--- GET /v1/pins
+    ----O-E--- GET /v1/pins/7
+    ----O-E--- GET /v1/pins/7/0
+    ------E--D GET /v1/totals
+    ---P------ GET /v1/shares
+    L--------- GET /v1/results
+    ------E--- GET /v1/standby
+    L--------- GET /v1/clock
+    L--------- POST /v1/fence-age
+    L--------- GET /v1/work
+    L--------- GET /v1/cells/7
+    -W-------- GET /v1/blinders/7/0
+    L--------- GET /v1/raft/replicate
+    L--------- POST /v1/raft/vote
+    LWRPOBE--- GET /v1/seen
+    L--------- POST /v1/witnesses/testimony
+    L--------- POST /v1/witnesses/contradiction
+    ------E--- POST /v1/witnesses/dismiss
+    ------E--- GET /v1/succession
+    ------E--- POST /v1/succession";
 const ON_A_WORKER: &str = "
-    LWR---E-K GET /v1/pieces/blind/0
-    LWR---E-K GET /v1/pieces/open/0";
+    LWR---E-K- GET /v1/pieces/blind/0
+    LWR---E-K- GET /v1/pieces/open/0";
 
 fn rows(matrix: &str) -> impl Iterator<Item = (&str, Method, &str)> {
     matrix.trim().lines().map(|line| {
@@ -105,7 +107,7 @@ fn rows(matrix: &str) -> impl Iterator<Item = (&str, Method, &str)> {
 }
 
 /// A port whose handler takes everything, as each of [`CALLERS`] sees it, and the handler's calls.
-async fn open_port(kind: PortKind) -> ([Peer; 9], Arc<AtomicUsize>) {
+async fn open_port(kind: PortKind) -> ([Peer; 10], Arc<AtomicUsize>) {
     let server = transport("ledger-1", Roster::default()).with_listen_address("127.0.0.1:0");
     let port = server.listen().await.unwrap().with_kind(kind);
     let member = |(name, role): (&str, Role)| Member {
@@ -142,7 +144,7 @@ async fn every_caller_has_exactly_its_rights_on_every_route() {
         for (usual, method, path) in rows(USUAL) {
             let exception = rows(exceptions).find(|row| (&row.1, row.2) == (&method, path));
             let mut found = String::new();
-            for (peer, letter) in peers.iter().zip("LWRPOBEMK".chars()) {
+            for (peer, letter) in peers.iter().zip("LWRPOBEMKD".chars()) {
                 let calls_before = calls.load(Ordering::Relaxed);
                 let is_refused = status_of(peer, &method, path).await == 403;
                 assert!(!is_refused || calls.load(Ordering::Relaxed) == calls_before);

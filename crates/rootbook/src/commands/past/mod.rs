@@ -9,16 +9,17 @@ mod rebuild;
 mod receipt;
 mod statement;
 mod totals;
+mod trust_file;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
 use jiff::Timestamp;
-use rootbook_admin::{Cluster, OpenAuditor, Way};
+use rootbook_admin::{Cluster, Desk, OpenAuditor, Way};
 use rootbook_history::{Past, PastError, Rebuild as Rebuilding};
-use rootbook_protocol::{BatchId, BatchNumber, Header, Trust};
+use rootbook_protocol::{Account, BatchId, BatchNumber, Credential, Header, Trust};
 
 pub use self::calendar::ClosedAtFlag;
 pub use self::moment::prove_at;
@@ -26,26 +27,31 @@ pub use self::pins::{Pin, Pins, Retention, Unpin};
 pub use self::rebuild::Rebuild;
 pub use self::statement::{Statement, verify_account_statement};
 pub use self::totals::{Totals, verify_statement};
+pub use self::trust_file::TrustFile;
+use super::earlier_trust::TrustFiles;
 use crate::output::time;
 
 #[derive(Args)]
 struct AskerFlags {
     /// The cluster folder
     #[arg(short, long, value_name = "DIR", env = "ROOTBOOK_CLUSTER")]
-    #[arg(required_unless_present = "auditor")]
+    #[arg(required_unless_present_any = ["auditor", "desk"])]
     cluster: Option<PathBuf>,
     #[command(flatten)]
-    own: AuditorFlags,
+    own: MemberFlags,
 }
 
 #[derive(Args)]
-pub struct AuditorFlags {
+pub struct MemberFlags {
     /// Ask as the open auditor that has this node folder, and not as the exchange
     #[arg(long, value_name = "FOLDER")]
     auditor: Option<PathBuf>,
     /// That auditor's data folder, if it runs with `node --data`
     #[arg(long, value_name = "PATH", requires = "auditor")]
     data: Option<PathBuf>,
+    /// Ask as the support desk that has this folder
+    #[arg(long, value_name = "FOLDER", conflicts_with_all = ["auditor", "offline"])]
+    desk: Option<PathBuf>,
     /// Ask no node. The exchange reads its store. An auditor reads its own folder, where all but
     /// the newest totals need `settings.history_days`
     #[arg(long)]
@@ -61,6 +67,7 @@ pub struct Asker {
 
 enum Identity {
     Exchange(Cluster),
+    Desk(Box<Desk>),
     Auditor { own: Box<OpenAuditor>, is_offline: bool },
 }
 
@@ -70,9 +77,9 @@ impl AskerFlags {
     }
 }
 
-impl AuditorFlags {
+impl MemberFlags {
     pub fn is_plain(&self) -> bool {
-        self.auditor.is_none() && !self.offline
+        self.auditor.is_none() && self.desk.is_none() && !self.offline
     }
 
     pub fn open(&self) -> Result<Option<OpenAuditor>> {
@@ -82,8 +89,17 @@ impl AuditorFlags {
             .transpose()
     }
 
-    /// The auditor if these flags name one, or else the exchange.
+    pub fn open_desk(&self) -> Result<Option<Desk>> {
+        self.desk.as_deref().map(Desk::open).transpose()
+    }
+
+    /// The auditor or the desk if these flags name one, or else the exchange.
     pub async fn asker(&self, cluster: Option<&Path>) -> Result<Asker> {
+        if let Some(desk) = self.open_desk()? {
+            let past = desk.past()?;
+            let trust = desk.trust.clone();
+            return Ok(Asker { past, trust, identity: Identity::Desk(Box::new(desk)) });
+        }
         let way = if self.offline { Way::Offline } else { Way::ThroughNodes };
         let Some(own) = self.open()? else {
             return Asker::exchange(Cluster::open(cluster.context("give -c DIR")?)?, way).await;
@@ -99,6 +115,25 @@ impl Asker {
     async fn exchange(cluster: Cluster, way: Way) -> Result<Self> {
         let past = cluster.past_by(way).await?;
         Ok(Self { past, trust: cluster.trust()?, identity: Identity::Exchange(cluster) })
+    }
+
+    pub fn trust_files(&self) -> TrustFiles {
+        TrustFiles::published(&self.trust, self.past.clone())
+    }
+
+    /// For evidence that ends with `header`.
+    pub async fn credentials(
+        &self,
+        accounts: &[Account],
+        header: &Header,
+    ) -> Result<Vec<Credential>> {
+        let (secret, key) = match &self.identity {
+            Identity::Exchange(cluster) => cluster.issuing_keys()?,
+            Identity::Desk(desk) => return desk.credentials(accounts, header).await,
+            Identity::Auditor { .. } => bail!("--auditor takes the account's --proof-key"),
+        };
+        let issue = |account| Credential::issue(self.trust.ledger, &secret, account, &key);
+        Ok(accounts.iter().cloned().map(issue).collect())
     }
 
     /// An auditor answers only from the history that it has accepted, whatever the relays now serve.
@@ -138,7 +173,7 @@ impl BatchFlags {
         self.id.is_some() || self.at.is_some()
     }
 
-    async fn find(&self, past: &Past) -> Result<Header> {
+    pub async fn find(&self, past: &Past) -> Result<Header> {
         Ok(match (self.batch, self.id, &self.at) {
             (Some(batch), ..) => past.header(batch).await?.header,
             (_, Some(id), _) => past.with_id(id).await?,

@@ -11,13 +11,14 @@ use super::{Asker, BatchFlags};
 
 impl BatchFlags {
     /// Asks any proof servers first for a recent batch, which they have even while the store is away.
+    /// Also gives the trust file that a receipt from the store holds under, which may be `named`.
     pub async fn prove(
         &self,
         asker: Asker,
-        (client, trust): (Option<&ProofClient>, &Trust),
+        (client, named): (Option<&ProofClient>, Option<&Trust>),
         credential: &Credential,
         assets: &[Asset],
-    ) -> Result<ProvenJointly> {
+    ) -> Result<(ProvenJointly, Option<Trust>)> {
         let past = &asker.past;
         // The policy is fetched meanwhile, but a batch that a proof server has must not wait for it.
         let header = match select(pin!(self.find(past)), pin!(past.recently_kept())).await {
@@ -29,7 +30,7 @@ impl BatchFlags {
         {
             match client.prove_all(credential, assets, Some(header.batch)).await {
                 Err(error) if error.is_for_want_of_a_server() => {}
-                proven => return Ok(proven?),
+                proven => return Ok((proven?, None)),
             }
         }
         asker.require_own(&header).await?;
@@ -37,9 +38,11 @@ impl BatchFlags {
         let tag = |asset| credential.proof_key.nonce(asset).tag(credential.account(), asset);
         let tags = Vec::from_iter(assets.iter().map(tag));
         let (answer, attested) =
-            join(past.prove(&header, &tags), past.attested(header.batch, trust)).await;
-        let receipt = JointReceipt::new(credential, assets, answer?, attested?);
-        let statements = receipt.verify(trust).context("the receipt would not hold")?;
-        Ok(ProvenJointly { receipt, statements })
+            join(past.prove(&header, &tags), past.attested_under(header.batch, named)).await;
+        let answer = answer?;
+        let (attested, trust) = attested?;
+        let receipt = JointReceipt::new(credential, assets, answer, attested);
+        let statements = receipt.verify(&trust).context("the receipt would not hold")?;
+        Ok((ProvenJointly { receipt, statements }, Some(trust)))
     }
 }

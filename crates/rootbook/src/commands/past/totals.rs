@@ -4,19 +4,19 @@ use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use rootbook_admin::{Cluster, LiveTotals, OpenAuditor, SavedTotals};
 use rootbook_history::{Entry, PastError, Rebuild, Sink};
 use rootbook_protocol::{AssetList, Endorsement, Header, Liabilities, OpenedSlice, Opening, Owed};
-use rootbook_protocol::{Secret, Strict, TotalsError, TotalsStatement, Trust};
+use rootbook_protocol::{Secret, Strict, TotalsError, TotalsStatement};
 use serde_json::json;
 
 use super::following::follow;
 use super::owed::{fields, in_words};
 use super::rebuild::each_slice;
 use super::{AskerFlags, BatchFlags, Identity};
-use crate::commands::earlier_trust::mention_earlier_trust;
+use crate::commands::earlier_trust::{TrustFiles, mention_earlier_trust, suggest_earlier_trust};
 use crate::input::{name_of, read_text};
 use crate::listing::OutFile;
 use crate::not_known::NOT_KNOWN;
@@ -33,7 +33,7 @@ pub struct Totals {
     batch: BatchFlags,
     /// Write a statement to publish, which `rootbook verify` checks. The exchange's opens each
     /// slice's totals. An auditor's shows only the sums, under its signature
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", conflicts_with = "desk")]
     out: Option<PathBuf>,
     /// Write the exchange's statement, which can give away single balances and changes
     #[arg(long, requires = "out", conflicts_with = "auditor")]
@@ -78,8 +78,13 @@ impl Totals {
             return Ok((LiveTotals::of_auditor(auditor.data), "the auditor is"));
         }
         ensure!(!self.asker.own.offline, "the exchange follows its proof servers: drop --offline");
-        let cluster = Cluster::open(self.asker.cluster.as_deref().context("give -c DIR")?)?;
-        Ok((LiveTotals::of_proof_servers(&cluster.transport()?)?, "the proof servers are"))
+        let transport = match self.asker.own.open_desk()? {
+            Some(desk) => desk.transport,
+            None => {
+                Cluster::open(self.asker.cluster.as_deref().context("give -c DIR")?)?.transport()?
+            }
+        };
+        Ok((LiveTotals::of_proof_servers(&transport)?, "the proof servers are"))
     }
 
     async fn rebuild_and_sum(&self, output: Output) -> Result<ExitCode> {
@@ -105,7 +110,7 @@ impl Totals {
         );
         let out = OutFile::start(path)?;
         // First, since a large rebuild would be in vain without them.
-        let (links, attested) = asker.past.vouched(header.batch).await?;
+        let (links, attested, trust) = asker.past.vouched(header.batch).await?;
         let tallies = tally(&rebuild).await?;
         let mut statement = TotalsStatement::new(sum(&tallies, rebuild.assets()), links, attested);
         match &asker.identity {
@@ -113,6 +118,7 @@ impl Totals {
                 note_exposed(&tallies, rebuild.assets());
                 statement.opening = Some(open(&rebuild, tallies, &cluster.secret()?));
             }
+            Identity::Desk(_) => bail!("a desk cannot vouch for totals"),
             Identity::Auditor { own, .. } => {
                 let key = &own.key;
                 statement.endorsements = joined.map_or(Vec::new(), |joined| joined.endorsements);
@@ -120,7 +126,7 @@ impl Totals {
                 statement.endorsements.push(Endorsement::new(&header, &statement.totals, key));
             }
         }
-        let outcome = match statement.verify(&asker.trust) {
+        let outcome = match statement.verify(&trust) {
             Ok(_) if self.reveal_balances => {
                 "It verifies. Give it only to readers who may see single balances.".to_owned()
             }
@@ -237,14 +243,21 @@ fn parse_statement(text: &str, name: &str) -> Result<TotalsStatement> {
 }
 
 /// What `verify` does with a statement, which it has read from the file `name`.
-pub fn verify_statement(text: &str, name: &str, trust: &Trust, output: Output) -> Result<ExitCode> {
+pub async fn verify_statement(
+    text: &str,
+    name: &str,
+    files: &TrustFiles,
+    output: Output,
+) -> Result<ExitCode> {
     let statement = parse_statement(text, name)?;
+    let trust =
+        &files.of_its_time(&statement.header.header, |it| statement.verify(it).is_ok()).await;
     let Liabilities { header, totals, cosigners, endorsers } = statement
         .verify(trust)
-        .inspect_err(|error| {
-            if let TotalsError::Trust(error) = error {
-                mention_earlier_trust(error);
-            }
+        .inspect_err(|error| match error {
+            TotalsError::Trust(error) => mention_earlier_trust(error),
+            TotalsError::TooFewEndorsers { .. } => suggest_earlier_trust(),
+            _ => {}
         })
         .with_context(|| format!("{name} does not hold"))?;
     let ground = match &endorsers[..] {

@@ -6,14 +6,13 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use rootbook_books::{Accounts, Input};
 use rootbook_history::StatementOrder;
-use rootbook_protocol::Credential;
 use serde_json::json;
 
 use super::writer::{Format, Writer};
-use crate::commands::past::{Asker, Identity};
+use crate::commands::past::Asker;
 use crate::input::{in_file, name_of};
 use crate::listing::{Cell, ListingFlags, Row};
 use crate::output::{Output, counted};
@@ -65,8 +64,6 @@ impl Job<'_> {
         order: &StatementOrder<'_>,
         output: Output,
     ) -> Result<ExitCode> {
-        let Identity::Exchange(cluster) = &asker.identity else { bail!("give -c DIR") };
-        let (secret, key) = cluster.issuing_keys()?;
         let blame = |error: rootbook_books::Error| in_file(error.into(), self.accounts);
         let input = Input::open(self.accounts).with_context(|| name_of(self.accounts))?;
         let gather = |all: Accounts| all.gather(0, &std::env::temp_dir(), SORTING_BYTES);
@@ -91,9 +88,8 @@ impl Job<'_> {
             if waiting.is_empty() {
                 break;
             }
-            let issue = |account| Credential::issue(asker.trust.ledger, &secret, account, &key);
-            let credentials =
-                Vec::from_iter(waiting.drain(..at_once.min(waiting.len())).map(issue));
+            let accounts = Vec::from_iter(waiting.drain(..at_once.min(waiting.len())));
+            let credentials = asker.credentials(&accounts, &order.period.closing).await?;
             let writer = |number| Writer::new(self.format, Unfinished(unfinished(number)), 0);
             let mut writers = Vec::from_iter((count + 1..).take(credentials.len()).map(writer));
             asker.past.statements(order, &credentials, &mut writers).await?;

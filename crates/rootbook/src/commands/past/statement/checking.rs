@@ -6,16 +6,24 @@ use anyhow::{Context, Result};
 use rootbook_protocol::{AccountStatement, Balance, Header, ReceiptError, Signer};
 use rootbook_protocol::{StatementError, Trust, Vouched};
 
-use crate::commands::earlier_trust::mention_earlier_trust;
+use crate::commands::earlier_trust::{TrustFiles, mention_earlier_trust, suggest_earlier_trust};
 use crate::output::{Output, counted, harmless, note, time};
 
-pub fn check(
+/// With no `opening_trust`, the opening receipt too is held against one of `files`.
+pub async fn check(
     statement: &AccountStatement,
     name: &str,
-    trust: &Trust,
-    opening_trust: &Trust,
+    files: &TrustFiles,
+    opening_trust: Option<Trust>,
 ) -> Result<Vouched> {
-    let vouched = statement.verify(trust, opening_trust).inspect_err(mention_other_trust);
+    let AccountStatement { opening_receipt: opening, closing_receipt: closing, .. } = statement;
+    let opening_trust = match opening_trust {
+        Some(named) => named,
+        None => files.of_its_time(&opening.header.header, |it| opening.verify(it).is_ok()).await,
+    };
+    let verify = |trust: &Trust| statement.verify(trust, &opening_trust);
+    let trust = files.of_its_time(&closing.header.header, |it| verify(it).is_ok()).await;
+    let vouched = verify(&trust).inspect_err(mention_other_trust);
     vouched.with_context(|| format!("{name} does not hold"))
 }
 
@@ -26,17 +34,18 @@ pub fn mention_other_trust(error: &StatementError) {
             mention_earlier_trust(error);
             note("--opening-trust FILE names a trust file for the opening receipt alone.");
         }
+        StatementError::Unsigned => suggest_earlier_trust(),
         _ => {}
     }
 }
 
-pub fn verify_account_statement(
+pub async fn verify_account_statement(
     statement: &AccountStatement,
     name: &str,
-    (trust, opening_trust): (&Trust, &Trust),
+    (files, opening_trust): (&TrustFiles, Option<Trust>),
     output: Output,
 ) -> Result<ExitCode> {
-    let vouched = check(statement, name, trust, opening_trust)?;
+    let vouched = check(statement, name, files, opening_trust).await?;
     output.print(statement.summary(&vouched), in_words(statement, &vouched))
 }
 

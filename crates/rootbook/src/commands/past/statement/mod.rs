@@ -13,13 +13,14 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use rootbook_admin::read_trust;
 use rootbook_history::{PastError, StatementOrder};
-use rootbook_protocol::{Account, AccountStatement, Asset, Credential, SigningKey};
+use rootbook_protocol::{Account, AccountStatement, Asset, Credential, Header, SigningKey};
 use serde_json::json;
 
 pub use self::checking::verify_account_statement;
 use self::period::PeriodFlags;
 use self::writer::{Format, Writer};
 use super::{Asker, AskerFlags, Identity};
+use crate::commands::earlier_trust::TrustFiles;
 use crate::commands::prove::read_credential;
 use crate::input::name_of;
 use crate::listing::OutFile;
@@ -61,7 +62,7 @@ pub struct Statement {
     #[arg(long, value_name = "FILE", requires = "auditor")]
     #[arg(conflicts_with_all = ["account", "proof_key", "from", "from_batch", "to", "to_batch"])]
     join: Option<PathBuf>,
-    /// The trust file under which it must hold, if not the folder's
+    /// The trust file under which it must hold [default: the folder's, or that of its time]
     #[arg(long, value_name = "FILE")]
     trust: Option<PathBuf>,
     /// An earlier one, for the opening receipt
@@ -72,27 +73,38 @@ pub struct Statement {
 impl Statement {
     pub async fn run(mut self, output: Output) -> Result<ExitCode> {
         // The exchange's store could leave a line out, so an auditor signs only from its own.
+        let may_ask_nodes = !self.asker.own.offline;
         self.asker.own.offline |= self.asker.own.auditor.is_some();
-        self.make(output).await.inspect_err(|error| match error.downcast_ref() {
+        self.make(may_ask_nodes, output).await.inspect_err(|error| match error.downcast_ref() {
             Some(PastError::Expired { .. }) => note("The period reaches outside retention."),
             Some(PastError::Unsound(error)) => checking::mention_other_trust(error),
             _ => {}
         })
     }
 
-    async fn make(&self, output: Output) -> Result<ExitCode> {
+    async fn make(&self, may_ask_nodes: bool, output: Output) -> Result<ExitCode> {
         let format = self.format.unwrap_or(Format::named_by(self.out.as_deref()));
         ensure!(
             !(output.json && format == Format::Csv && self.out.is_none()),
             "--json prints JSON, so CSV needs --out"
         );
-        let asker = self.asker.open().await?;
-        let trust = &self.trust.as_deref().map_or(Ok(asker.trust.clone()), read_trust)?;
-        let opening_trust = &self.opening_trust.as_deref().map_or(Ok(trust.clone()), read_trust)?;
+        let mut asker = self.asker.open().await?;
+        if may_ask_nodes && let Identity::Auditor { own, .. } = &asker.identity {
+            asker.past = asker.past.with_trust_files_from(own.transport.clone());
+        }
+        let trust = self.trust.as_deref().map(read_trust).transpose()?;
+        let trust = trust.as_ref();
+        let opening_trust = self.opening_trust.as_deref().map(read_trust).transpose()?;
+        let opening_trust = opening_trust.as_ref();
         let key = &signing_key(&asker)?;
         let order = async || {
             let period = self.period.find(&asker.past).await?;
-            anyhow::Ok(StatementOrder { period, assets: &self.assets, key, trust, opening_trust })
+            let mandate = match &asker.identity {
+                Identity::Desk(desk) => Some(desk.mandate(&period.closing).await?),
+                _ => None,
+            };
+            let assets = &self.assets;
+            anyhow::Ok(StatementOrder { period, assets, key, mandate, trust, opening_trust })
         };
         if let (Some(accounts), Some(folder)) = (&self.accounts, &self.out) {
             let job = bulk::Job { accounts, folder, format, at_once: self.at_once };
@@ -108,11 +120,19 @@ impl Statement {
         let mut writers = [writer.on_one_line(output.json && out.is_none())];
         if let Some(path) = &self.join {
             let statement = read_statement(path)?;
-            let vouched = checking::check(&statement, &name_of(path), trust, opening_trust)?;
+            let files = match trust {
+                None if statement.verify(&asker.trust, &asker.trust).is_err() => {
+                    asker.trust_files()
+                }
+                _ => TrustFiles::only(trust.unwrap_or(&asker.trust).clone()),
+            };
+            let vouched =
+                checking::check(&statement, &name_of(path), &files, opening_trust.cloned()).await?;
             asker.past.countersign(statement, &vouched, key, &mut writers[0]).await?;
         } else {
-            let credentials = [self.credential(&asker)?];
-            asker.past.statements(&order().await?, &credentials, &mut writers).await?;
+            let order = order().await?;
+            let credentials = [self.credential(&asker, &order.period.closing).await?];
+            asker.past.statements(&order, &credentials, &mut writers).await?;
         }
         let (Some(out), Some(path)) = (out, &self.out) else { return Ok(ExitCode::SUCCESS) };
         out.finish()?;
@@ -122,13 +142,11 @@ impl Statement {
         output.print(json!({ "out": path.to_string_lossy(), "change_count": count }), text)
     }
 
-    fn credential(&self, asker: &Asker) -> Result<Credential> {
+    async fn credential(&self, asker: &Asker, closing: &Header) -> Result<Credential> {
         let account = self.account.clone().context("name the account")?;
-        if let Identity::Exchange(cluster) = &asker.identity {
-            return cluster.issue_key(account);
-        }
-        let given =
-            self.proof_key.as_deref().context("--auditor takes the account's --proof-key")?;
+        let Some(given) = &self.proof_key else {
+            return Ok(asker.credentials(&[account], closing).await?.remove(0));
+        };
         let credential = read_credential(given)?;
         ensure!(*credential.account() == account, "the proof key is for another account");
         Ok(credential)
@@ -139,6 +157,7 @@ impl Statement {
 fn signing_key(asker: &Asker) -> Result<SigningKey> {
     Ok(match &asker.identity {
         Identity::Exchange(cluster) => cluster.issuing_keys()?.1,
+        Identity::Desk(desk) => desk.key.clone(),
         Identity::Auditor { own, .. } => own.key.clone(),
     })
 }
