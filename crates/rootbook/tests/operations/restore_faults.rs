@@ -430,7 +430,9 @@ fn with_deltas_only_on_lost_disks() -> Site {
     site.lose_ledger("old");
     site.unstore_after(1);
     remove(&site, "c/relay-1/data");
-    let _perhaps_none_yet = fs::remove_dir_all(site.shell.path("c/store/kept/cosignatures"));
+    for folder in ["c/store/kept/cosignatures", "c/store/kept/traces-of-cosignatures"] {
+        let _perhaps_none_yet = fs::remove_dir_all(site.shell.path(folder));
+    }
     site
 }
 
