@@ -45,6 +45,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Rehashing](rehashing.md)
 - [Restarting from a cache](restart-cache.md)
 - [Folding without freeing, and auditors short of memory](folding.md)
+- [Compaction on its own threads, and what auditors spend](compaction-threads.md)
 - [Large batches without a coarse tree](outlines.md)
 - [The whole window at any memory size](roots-on-disk.md)
 - [One way to restore, and never crying wolf](restore.md)

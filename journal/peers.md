@@ -56,3 +56,16 @@ about paid for that, so the lead over QMDB is where it was. The form that we had
 balance with a sound proof, but the target says "of any kind", so it is in the table.
 
 The prototype's 7 ms would have given 10 times against `current`. We are at twice that, and [the engine's journal](in-place-engine.md) says where it goes.
+
+## Again, on a quiet machine without AVX-512
+
+One run each at 30 million entries, on 8 cores, with compaction's longer cycle. Rootbook and QMDB had 150 untimed batches and 100 timed, and NOMT 5 and 15. That is fewer than before, which may flatter any of them.
+
+| System | To root, p50 | Durable, p50 | CPU | Written | Proofs a second | Times later than Rootbook |
+|---|---|---|---|---|---|---|
+| Rootbook | 13.3 ms | 13.5 ms | 106 ms | 4 MB | 465,000 | |
+| QMDB | 44.6 | 60.9 | 137 | 12 | 104,000 | 3.4; 4.5 |
+| `qmdb-any` | 20.6 | 36.3 | 93 | 12 | | 1.6; 2.7 |
+| NOMT | 161 | 1,243 | 2,244 | 424 | 59,000 | 12; 92 |
+
+QMDB was much quicker here than before, and Rootbook little. Ten times would be 4.5 ms, which is about what the hashes alone take.
