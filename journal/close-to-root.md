@@ -22,6 +22,15 @@ There were three runs, with 12 batches of each variant in each. In the third the
 
 `2124f31e`, which has no anchor, ran in turn for 30 batches: 7.3 / 20, 10.0 / 38 and 14.8 / 289, as p50 / worst.
 
+The finished build, `4e201b52`, then ran in turn with `2124f31e` on a quiet machine. It has other work too. Each run was 30 streamed batches and 10 whole, as p50 / worst.
+
+| | `2124f31e` | `4e201b52` |
+|---|---|---|
+| Streamed | 7.9 / 18; 13.2 / 50; 11.1 / 63 | 7.1 / 49; 7.0 / 31; 6.9 / 40 |
+| Whole | 38.5 / 65; 28.9 / 58; 33.9 / 55 | 33.6 / 47; 29.8 / 38; 33.5 / 45 |
+
+Here the tail was elsewhere: each run's slowest root spent 20 to 45 ms in the seal and the anchor, which both sync. What held them up is not known. The log's next file of 32 MiB is a suspect.
+
 ## Where the time goes
 
 A sync in place took 0.12 ms on that disk, and one that appends 0.2. The floors are estimates from those, with 0.15 for a round trip on loopback.

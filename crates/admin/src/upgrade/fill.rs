@@ -17,7 +17,6 @@ use super::notes::Notes;
 use super::old_pins::{FOR_EVER_MS, ends_ms};
 use super::pieces::Piece;
 use super::read_back::sound_ones;
-use super::refill::footing;
 use super::runs::SEND_ALL_FIRST;
 use super::source::Source;
 use super::work::{Filling, KnownBy, Whose, Work};
@@ -48,6 +47,11 @@ pub(crate) async fn if_founded(history: &History) -> Result<Option<Kept>, Histor
         Err(HistoryError::Unfounded) => Ok(None),
         kept => kept.map(Some),
     }
+}
+
+/// The batch of the last snapshot that the policy relies on. All later batches rest on it.
+pub(super) fn footing(policy: &Policy) -> BatchNumber {
+    policy.newest_run().base.max(policy.merged())
 }
 
 impl Filling {

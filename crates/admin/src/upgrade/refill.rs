@@ -5,7 +5,7 @@ use rootbook_archive::{History, HistoryError, Kept, Layer, Level, Life, Name, Po
 use rootbook_protocol::{BatchNumber, SignedHeader};
 use rootbook_rpc::Role;
 
-use super::fill::if_founded;
+use super::fill::{footing, if_founded};
 use super::losses::SHOWN;
 use super::notes::Notes;
 use super::send::SPANS_AT_ONCE;
@@ -68,11 +68,6 @@ impl Cluster {
         );
         Ok(())
     }
-}
-
-/// The batch of the last snapshot that the policy relies on. All later batches rest on it.
-pub(super) fn footing(policy: &Policy) -> BatchNumber {
-    policy.newest_run().base.max(policy.merged())
 }
 
 /// Whether batches are lost with it. A keeper makes the others again, or they only save time.
