@@ -123,25 +123,31 @@ impl Oracle {
         if Root(root) != self.signed_root(server, BatchNumber(batch)).await? {
             return Err(wrong(format!("a proof at batch {batch} is not under its signed root")));
         }
-        self.compare(position, asked.slots, &balances)?;
+        self.compare(position, asked, &balances)?;
         Ok(Checked { batch: BatchNumber(batch), stale, has_absent_entry: balances.contains(&0) })
     }
 
-    fn compare(&self, position: Position, slots: &[Slot], found: &[u128]) -> Result<(), Failure> {
+    fn compare(
+        &self,
+        position: Position,
+        asked: &Asked<'_>,
+        found: &[u128],
+    ) -> Result<(), Failure> {
         let Position { batch, stale, .. } = position;
         // Read first, or the model could reach the batch between the two looks.
         let modelled = self.model.newest_batch();
         let Some(books) = self.model.at(batch) else {
             if batch > modelled && !self.knows_every_batch {
                 return Err(Failure::Unmodelled(BatchNumber(batch)));
-            } else if stale && batch < modelled {
+            } else if (stale || asked.batch.is_some()) && batch < modelled {
+                // A server proves any batch that is named, long after the model has dropped it.
                 return Err(Failure::Forgotten(BatchNumber(batch)));
             }
             return Err(Failure::Wrong(format!(
                 "a proof came from batch {batch}, out of the window"
             )));
         };
-        for (&slot, &found) in slots.iter().zip(found) {
+        for (&slot, &found) in asked.slots.iter().zip(found) {
             let (expected, found) = (Amount(books.balance(slot)), Amount(found));
             if found != expected {
                 let what = format!("batch {batch} proves {found} in slot {slot}, not {expected}");

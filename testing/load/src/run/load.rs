@@ -62,7 +62,7 @@ pub struct Load {
     #[arg(value_parser = percent())]
     pub strangers: u8,
     /// The most requests under way at each proof server. More wait, and their wait is timed
-    /// [default: 10 ms of proofs, or 5 s with --distance-ms, and at least 256]
+    /// [default: 50 ms of proofs, 10 with --flat-out or 5 s with --distance-ms, and at least 256]
     #[arg(long, value_name = "N")]
     #[arg(value_parser = value_parser!(u32).range(1..=100_000))]
     pub connections: Option<u32>,
@@ -190,7 +190,12 @@ impl Load {
 
     pub(crate) fn connections(&self) -> u32 {
         let rate = self.peak_proof_rate();
-        let usual = if self.has_far_users() { rate.saturating_mul(5) } else { rate / 100 };
+        let usual = match (self.has_far_users(), self.flat_out) {
+            (true, _) => rate.saturating_mul(5),
+            (false, true) => rate / 100,
+            // A proof across sites takes 30 ms.
+            (false, false) => rate / 20,
+        };
         self.connections.unwrap_or(usual.clamp(256, 100_000))
     }
 

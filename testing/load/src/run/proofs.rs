@@ -301,13 +301,17 @@ impl Users {
         let mut tries = 0;
         loop {
             let pool = &self.pools[(question.first_pool + tries) % self.pools.len()];
-            let permit = pool.connections.acquire().await.expect("it is never closed");
-            let now = Instant::now();
-            if now > deadline {
-                return (Ending::Unanswered, Cost::default());
-            }
             tries += 1;
-            if tries < self.pools.len() && pool.avoided_until.get() > now {
+            let is_avoided =
+                || tries < self.pools.len() && pool.avoided_until.get() > Instant::now();
+            // A silent server holds all its connections, so this comes before the wait for one too.
+            if is_avoided() {
+                continue;
+            }
+            let permit = pool.connections.acquire().await.expect("it is never closed");
+            if Instant::now() > deadline {
+                return (Ending::Unanswered, Cost::default());
+            } else if is_avoided() {
                 continue;
             }
             let mut connection =
