@@ -8,6 +8,8 @@ We ran five routine changes on small clusters of real processes. Each had a rece
 | The signing key; a higher demand | All held, but old evidence only under a file that the reader had to pick. |
 | An open auditor's key; its replacement | **No file passed** its statement or its totals. |
 
+Afterwards all of it held, in all five runs, with `--trust` naming the folder.
+
 The run with a higher demand misled us at first. New evidence about old batches passed, but only because the newcomer had cosigned the whole short ledger. The test leaves it stopped.
 
 ## An auditor's old key

@@ -3,7 +3,9 @@
 use std::fs;
 use std::path::Path;
 
-use rootbook_protocol::BatchId;
+use rootbook_admin::Cluster;
+use rootbook_protocol::{BatchId, Encoded, ListSignature, Mandate, SigningKey};
+use rootbook_rpc::Route;
 use serde_json::{Value, json};
 
 use crate::shell::{Running, Shell, eventually};
@@ -165,4 +167,28 @@ fn after_a_higher_demand_the_store_alone_has_the_trust_file_for_earlier_batches(
 
     pay(&shell, 3);
     shell.run("prove -c c 1001 BTC --batch 3").fails_with("of the 2");
+}
+
+#[test]
+fn a_proof_servers_signature_outlasts_it_unless_its_key_is_stolen() {
+    let shell = Shell::with_cluster(&SMALL.replace("--provers 1", "--provers 2"));
+    let _up = shell.up();
+    (1..=2).for_each(|id| pay(&shell, id));
+    let mut statement = shell.run(&format!("statement -c c {PERIOD}")).json(0);
+    let exchanges: ListSignature = statement["signatures"][0].as_str().unwrap().parse().unwrap();
+    let cluster = Cluster::open(&shell.path("c")).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let mandate = runtime.block_on(async {
+        let ledger = cluster.transport_of("prover-2").unwrap().peer("ledger-1");
+        ledger.get(Route::Mandate.path()).bytes(Mandate::BYTES).await.unwrap()
+    });
+    let key = SigningKey::from_seed(cluster.folder("prover-2").key("key.pem").unwrap().seed());
+    let mandate = Mandate::decode(&mandate).unwrap();
+    statement["signatures"] = json!([ListSignature::new(exchanges.subject, &key, Some(mandate))]);
+    let verify = || shell.pipe(&statement.to_string(), "verify - -c c");
+
+    shell.run("prover remove -c c prover-2").succeeds();
+    verify().succeeds();
+    shell.run("prover remove -c c prover-2 --stolen").succeeds();
+    verify().fails_with("signed");
 }
