@@ -1,12 +1,13 @@
 //! `totals --follow`: each batch's totals as it is published, held against any reserves.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rootbook_admin::{Alert, LiveTotals, Reserves};
-use rootbook_protocol::{BatchNumber, Header, Owed};
+use rootbook_protocol::{Asset, BatchNumber, Header, Owed};
 use serde_json::json;
 use tokio::time::timeout;
 use tracing::Level;
@@ -15,6 +16,8 @@ use super::owed::{fields, line_of};
 use crate::input::{name_of, read_text};
 use crate::output::{Output, note, note_at};
 
+/// Reserves can fall while the ledger is idle, so their file is read this often between batches.
+const LOOK: Duration = Duration::from_secs(1);
 /// After this it says, once, that nothing comes.
 const QUIET: Duration = Duration::from_secs(10);
 
@@ -25,20 +28,25 @@ pub async fn follow(
     reserves: Option<&Path>,
     output: Output,
 ) -> Result<ExitCode> {
-    let mut file = reserves.map(ReservesFile::open).transpose()?;
+    let mut watch = reserves.map(Watch::open).transpose()?;
     let mut last: Option<(BatchNumber, Vec<Owed>)> = None;
-    let mut standing = Vec::new();
+    let mut idle = Duration::ZERO;
     loop {
-        let (header, totals) = match timeout(QUIET, batches.next()).await {
-            Ok(batch) => batch?,
-            Err(_) => {
+        let Ok(next) = timeout(LOOK, batches.next()).await else {
+            idle += LOOK;
+            if idle == QUIET {
                 let seconds = QUIET.as_secs();
                 note(format_args!(
                     "no batch for {seconds} s: the ledger is idle, or {source} down"
                 ));
-                batches.next().await?
             }
+            if let Some((watch, (batch, totals))) = watch.as_mut().zip(last.as_ref()) {
+                watch.raise_alerts(*batch, None, totals);
+            }
+            continue;
         };
+        idle = Duration::ZERO;
+        let (header, totals) = next?;
         let Header { batch, .. } = header;
         if let Some(first) = last.as_ref().map(|(last, _)| *last + 1).filter(|&it| it < batch) {
             let text = format!(
@@ -48,14 +56,9 @@ pub async fn follow(
             note_at(Level::WARN, text);
         }
         let mut fields = fields(&header, &totals);
-        if let Some(file) = &mut file {
+        if let Some(watch) = &mut watch {
             let before = last.as_ref().map(|(_, totals)| &totals[..]);
-            let alerts = file.current().alerts(before, &totals);
-            fields["alerts"] = json!(alerts);
-            for alert in alerts.iter().filter(|alert| is_news(alert, &standing)) {
-                note_at(Level::ERROR, format_args!("ALERT at batch {batch}: {alert}"));
-            }
-            standing = alerts;
+            fields["alerts"] = json!(watch.raise_alerts(batch, before, &totals));
         }
         output.print(fields, line_of(&header, &totals))?;
         last = Some((batch, totals));
@@ -71,23 +74,55 @@ fn is_news(alert: &Alert, standing: &[Alert]) -> bool {
     over(alert).is_none_or(|asset| standing.iter().all(|old| over(old) != Some(asset)))
 }
 
-/// Reserves move too, so a file is read again for each batch.
-struct ReservesFile<'a> {
-    path: &'a Path,
-    reserves: Reserves,
-    complaint: Option<String>,
+fn read(path: &Path) -> Result<Reserves> {
+    read_text(path)?.parse::<Reserves>().with_context(|| name_of(path))
 }
 
-impl<'a> ReservesFile<'a> {
+/// The reserves, and what has already been said about them.
+struct Watch<'a> {
+    /// `None` for a pipe, which can be read only once.
+    file: Option<&'a Path>,
+    reserves: Reserves,
+    complaint: Option<String>,
+    standing: Vec<Alert>,
+    /// Each asset that the file has listed so far.
+    met: BTreeSet<Asset>,
+}
+
+impl<'a> Watch<'a> {
     fn open(path: &'a Path) -> Result<Self> {
-        let reserves = read_text(path)?.parse::<Reserves>().with_context(|| name_of(path))?;
-        Ok(Self { path, reserves, complaint: None })
+        Ok(Self {
+            file: path.is_file().then_some(path),
+            reserves: read(path)?,
+            complaint: None,
+            standing: Vec::new(),
+            met: BTreeSet::new(),
+        })
     }
 
-    fn current(&mut self) -> &Reserves {
-        // A pipe can be read only once.
-        match self.path.is_file().then(|| Self::open(self.path)) {
-            Some(Ok(file)) => *self = file,
+    /// Says those that are news, and gives them all.
+    fn raise_alerts(
+        &mut self,
+        batch: BatchNumber,
+        before: Option<&[Owed]>,
+        totals: &[Owed],
+    ) -> &[Alert] {
+        self.read_again();
+        self.doubt_new_names(totals);
+        let alerts = self.reserves.alerts(before, totals);
+        for alert in alerts.iter().filter(|alert| is_news(alert, &self.standing)) {
+            note_at(Level::ERROR, format_args!("ALERT at batch {batch}: {alert}"));
+        }
+        self.standing = alerts;
+        &self.standing
+    }
+
+    fn read_again(&mut self) {
+        match self.file.map(read) {
+            Some(Ok(reserves)) => {
+                self.reserves = reserves;
+                self.complaint = None;
+            }
             Some(Err(error)) => {
                 let complaint = format!("{error:#}. The reserves from before stay in force");
                 if self.complaint.as_ref() != Some(&complaint) {
@@ -96,6 +131,16 @@ impl<'a> ReservesFile<'a> {
             }
             None => {}
         }
-        &self.reserves
+    }
+
+    /// A misspelt asset would leave the real one unwatched.
+    fn doubt_new_names(&mut self, totals: &[Owed]) {
+        for &asset in self.reserves.0.keys() {
+            if self.met.insert(asset) && totals.iter().all(|owed| owed.asset != asset) {
+                let text =
+                    format!("nothing is owed in {asset}: check its spelling in the reserves");
+                note_at(Level::WARN, text);
+            }
+        }
     }
 }

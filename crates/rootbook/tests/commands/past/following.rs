@@ -70,3 +70,19 @@ fn a_mistaken_credit_is_remarked_on_though_each_proof_server_holds_a_range() {
     submit(&shell, 2..=2);
     assert_eq!(next(&follower)["alerts"], json!([]));
 }
+
+#[test]
+fn the_reserves_are_watched_while_no_batch_comes() {
+    let shell = cluster(1, "--auditors 0");
+    shell.write("reserves.csv", "asset,reserves\nBTC,10\n");
+    let _up = shell.up();
+    let follower = shell.start_with_errors("totals -c c --follow --reserves reserves.csv");
+    let says = |text: &str| while !follower.next_line().contains(text) {};
+    says("batch 0 ");
+    shell.write("reserves.csv", "asset,reserves\nBTC,2\n");
+    says("ALERT at batch 0: 2.5 BTC is owed, and the reserves are 2");
+    shell.write("reserves.csv", "asset,reserves\nBTC,2\nUSTD,5\n");
+    says("nothing is owed in USTD");
+    fs::remove_file(shell.path("reserves.csv")).unwrap();
+    says("cannot read reserves.csv");
+}
