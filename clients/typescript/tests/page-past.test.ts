@@ -119,6 +119,24 @@ test("a period has an end, and its statement carries no proof key unless it must
   assert.match(await visit.text("#until-remark"), /must not be before/);
 });
 
+test("a file says that it holds the proof key, and whether it covers every asset", async (t) => {
+  const visit = await inLondon(t);
+  await visit.open(cluster.url);
+  const summaryOf = async (text: string) => {
+    await visit.drop({ "file.json": text });
+    return visit.text("#summary");
+  };
+  const statement = (...assets: string[]) =>
+    rootbook(["statement", "-c", cluster.folder, "lee", ...assets, "--from-batch=3"]).stdout;
+  const ofAll = await summaryOf(statement());
+  assert.match(ofAll, /holds the account's proof key.* no other asset/);
+  assert.doesNotMatch(ofAll, /may hold other assets/);
+  const ofOne = await summaryOf(statement("BTC"));
+  assert.match(ofOne, /may hold other assets/);
+  assert.doesNotMatch(ofOne, /proof key/);
+  assert.match(await summaryOf(cluster.receipt("lee", "USDT")), /holds the account's proof key/);
+});
+
 test("the largest change fits a phone", async (t) => {
   const visit = await inLondon(t);
   await visit.open(`${cluster.link("lee", "BTC")}&at=2021-02-01T00:00Z`);

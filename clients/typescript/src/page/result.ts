@@ -103,6 +103,20 @@ function finding({ proven, subject, settled, statement }: Result, held: number):
   return subject === "newest" ? now : `${then} as of ${moment(settled?.timeMs ?? proven.header.timeMs)}`;
 }
 
+function holdsProofKey({ proven, receipt, statement }: Result): boolean {
+  const entries = [...proven.entries, ...(statement?.from.entries ?? [])];
+  return typeof receipt.credential === "string" || entries.some(({ balance }) => balance === null);
+}
+
+function scope({ subject, statement }: Result): string {
+  if (subject !== "file")
+    return "Only the assets listed here were checked, and only you can tell whether this is what you are owed. If it is not, save the receipt and take it to the exchange or its regulator.";
+  const rest = statement?.allAssets
+    ? "The statement's signers say that it held no other asset."
+    : "It may hold other assets too.";
+  return `Make sure that this is the account you expected. ${rest}`;
+}
+
 /** `retries` is null for a file. */
 export function summaryCard(result: Result, retries: Retries | null): HTMLElement {
   const { proven, trustFile, subject } = result;
@@ -141,13 +155,13 @@ export function summaryCard(result: Result, retries: Retries | null): HTMLElemen
           "caution",
           "Check the spelling of each asset with no balance. A code that is misspelt, or cut short in a link, has none either.",
         ),
-    html(
-      "p",
-      { class: "aside" },
-      subject === "file"
-        ? "Make sure that this is the account you expected. It may hold other assets too."
-        : "Only the assets listed here were checked, and only you can tell whether this is what you are owed. If it is not, save the receipt and take it to the exchange or its regulator.",
-    ),
+    subject === "file" && holdsProofKey(result)
+      ? note(
+          "caution",
+          "This file holds the account's proof key. Whoever gets it can see all the balances, now and later.",
+        )
+      : null,
+    html("p", { class: "aside" }, scope(result)),
     html(
       "dl",
       {},
