@@ -67,6 +67,49 @@ impl Past {
         Ok(self.attested_under(batch, Some(trust)).await?.0)
     }
 
+    /// Offline, the last batch up to `newest` whose cosignatures have reached the store. It is `newest`
+    /// itself if there is no such batch later than `after`, or if nodes can be asked for them.
+    pub async fn cosigned_up_to(
+        &self,
+        newest: Header,
+        after: BatchNumber,
+    ) -> Result<Header, PastError> {
+        if matches!(self.source, Source::Nodes { .. }) {
+            return Ok(newest);
+        }
+        let last = newest.batch;
+        let trust = self.trust.borrow().clone();
+        let if_cosigned = async |batch| {
+            let header = self.header(batch).await?.header;
+            let is_enough = |held: &[Cosignature]| trust.count_cosigners(&header, held).is_ok();
+            let found = self.gather(header, is_enough).await;
+            match (is_enough(&found.cosignatures), found.doubt) {
+                (false, Some(doubt)) => Err(doubt),
+                (is_cosigned, _) => Ok(is_cosigned.then_some(header)),
+            }
+        };
+        // From the end, since a search by halves could stop before an old outage of the auditors.
+        let mut lacking = last + 1;
+        let mut found = loop {
+            let batch = last.saturating_sub(2 * (last + 1 - lacking)).max(after + 1);
+            if batch >= lacking {
+                return Ok(newest);
+            }
+            match if_cosigned(batch).await? {
+                Some(header) => break header,
+                None => lacking = batch,
+            }
+        };
+        while found.batch + 1 < lacking {
+            let batch = found.batch.midpoint(lacking);
+            match if_cosigned(batch).await? {
+                Some(header) => found = header,
+                None => lacking = batch,
+            }
+        }
+        Ok(found)
+    }
+
     /// Also gives the trust file. With none `named`, that is the newest whose demands are met.
     pub async fn attested_under(
         &self,
@@ -90,7 +133,10 @@ impl Past {
                 true => "has no receipt that the trust file accepts",
                 false => "cannot be given a receipt now",
             };
-            let cause = found.qualify(shortfall);
+            let mut cause = found.qualify(shortfall);
+            if matches!(self.source, Source::StoreAlone { .. }) {
+                cause += ". Those of a new batch are stored about a minute after it";
+            }
             return Err(PastError::Unavailable(format!("batch {batch} {verdict}: {cause}")));
         }
         Ok((Attested { header, handovers: handovers?, cosignatures: found.cosignatures }, trust))

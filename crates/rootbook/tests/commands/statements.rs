@@ -6,6 +6,7 @@ use jiff::Timestamp;
 use rootbook_protocol::BatchId;
 use serde_json::{Value, json};
 
+use crate::past::start;
 use crate::shell::{Shell, eventually};
 
 const SMALL: &str = "--ledgers 1 --slice-bits 2 --provers 1 --relays 0 --auditors 1 \
@@ -142,6 +143,7 @@ fn statements_match_the_books_over_midnights_idle_months_and_changes_of_clocks()
     run(bulk).fails_with("cannot make the folder");
 
     run("1001 --from 2021-03-01T00:00Z").fails_with("no batch closed before");
+    run("1001 --from 2021-01-01T00:00Z").fails_with("--from-batch 0");
     run("1001 --from 2021-06-02T00:00Z --to 2021-06-01T00:00Z").fails_with("is before --from");
     run("1001 --from-batch 3 --to-batch 2").fails_with("before it opens");
     run("1001 --from-batch 0 --to 9000-01-01T00:00Z").fails_with("--to: 9000");
@@ -211,6 +213,25 @@ fn a_statement_across_a_change_of_key_needs_the_earlier_trust_file_for_its_openi
     shell.pipe(&across, VERIFY).fails_with("--opening-trust");
     shell.pipe(&across, &format!("{VERIFY} --opening-trust {earlier}")).succeeds();
     shell.pipe(&across, "verify - --trust old-trust.json").succeeds();
+}
+
+#[test]
+fn offline_and_with_no_end_it_closes_at_the_last_batch_whose_cosignatures_are_stored() {
+    let shell = Shell::with_cluster(SMALL);
+    let [_ledger, auditor] = ["ledger-1", "auditor-1"].map(|node| start(&shell, node));
+    let pay = |id| _ = shell.submit(BatchId(id), "1001,BTC,1").json(0);
+    let run = |period: &str| shell.run(&format!("statement -c c 1001 --offline {period}"));
+    (1..=3).for_each(pay);
+    eventually("they are stored", || run("--from-batch 1 --to-batch 3").code == Some(0));
+    drop(auditor);
+    (4..=8).for_each(pay);
+    let lacks_cosignatures = |period| run(period).stderr.contains("batch 8 has no receipt");
+    eventually("the rest is stored", || lacks_cosignatures("--from-batch 1 --to-batch 8"));
+
+    let open_ended = run("--from-batch 1");
+    assert!(open_ended.stderr.contains("closes at batch 3"), "{open_ended:?}");
+    assert_eq!(verified(&shell, &open_ended.json(0))["to_batch"], 3);
+    run("--from-batch 3").fails_with("about a minute");
 }
 
 #[test]

@@ -4,11 +4,13 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures::future::join;
 use jiff::Timestamp;
-use rootbook_history::Past;
+use rootbook_history::{Past, PastError};
 use rootbook_protocol::{BatchNumber, Period};
+use tracing::Level;
 
 use crate::commands::past::calendar::{parse_time, unix_ms_rounded_up};
 use crate::commands::past::moment::MomentFlag;
+use crate::output::{note, note_at};
 
 const FROM: MomentFlag = MomentFlag { time: "--from", batch: "--from-batch" };
 const TO: MomentFlag = MomentFlag { time: "--to", batch: "--to-batch" };
@@ -30,6 +32,12 @@ pub struct PeriodFlags {
     to_batch: Option<BatchNumber>,
 }
 
+fn mention_genesis(error: &anyhow::Error) {
+    if let Some(PastError::NoSuchBatch(_)) = error.downcast_ref() {
+        note("The ledger began later. `--from-batch 0` opens with its first balances.");
+    }
+}
+
 impl PeriodFlags {
     pub async fn find(&self, past: &Past) -> Result<Period> {
         if let Some((from, to)) = self.from.zip(self.to) {
@@ -42,8 +50,21 @@ impl PeriodFlags {
         };
         let (opening, closing) =
             join(end(FROM, self.from, self.from_batch), end(TO, self.to, self.to_batch)).await;
+        let opening = opening.inspect_err(mention_genesis);
         let opening = opening.context("the statement cannot open there")?;
-        let closing = closing.context("the statement cannot close there")?;
+        let mut closing = closing.context("the statement cannot close there")?;
+        if self.to.is_none() && self.to_batch.is_none() {
+            let cosigned = past.cosigned_up_to(closing, opening.batch).await?;
+            if cosigned != closing {
+                let text = format!(
+                    "The statement closes at batch {}. This history goes on to batch {}, but \
+                     cosignatures are stored about a minute later.",
+                    cosigned.batch, closing.batch
+                );
+                note_at(Level::WARN, text);
+            }
+            closing = cosigned;
+        }
         ensure!(
             opening.batch <= closing.batch,
             "the statement would close at batch {}, before it opens at batch {}",
