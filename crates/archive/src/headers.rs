@@ -164,7 +164,7 @@ impl Kept {
                 let first = next.round_down(Name::HEADER_BATCHES);
                 let mut loose = match self.join_headers(owner, first).await {
                     // Damage among those below the floor must not keep it from rising.
-                    Err(failure) if failure.is_fault() => self.headers_of_runs(first).await?,
+                    Err(failure) if failure.is_fault() => self.headers_of_runs(first, &[]).await?,
                     found => found?,
                 };
                 loose.retain(|signed| (next..=last).contains(&signed.header.batch));
@@ -195,18 +195,27 @@ impl Kept {
             headers.extend(decoded.map_err(|it| HistoryError::damaged(Name::Headers(first), it))?);
         }
         headers.retain(|signed| group_of(signed) == first);
-        headers.extend(self.headers_of_runs(first).await?);
+        headers.extend(self.headers_of_runs(first, &headers).await?);
         Ok(headers)
     }
 
-    /// Those of a group that kept snapshots and fronts have, in order.
-    async fn headers_of_runs(&self, first: BatchNumber) -> Result<Vec<SignedHeader>, HistoryError> {
+    /// Those of a group that kept snapshots and fronts have, in order. It does without a harmed
+    /// snapshot whose header is `known`.
+    async fn headers_of_runs(
+        &self,
+        first: BatchNumber,
+        known: &[SignedHeader],
+    ) -> Result<Vec<SignedHeader>, HistoryError> {
         let last = first + (Name::HEADER_BATCHES - 1);
         let mut headers = Vec::new();
         for run in self.policy.runs() {
             if (first..=last).contains(&run.base) {
                 let manifest = self.store.manifest(Layer::Snapshot(Life::Lasting, run.base));
-                headers.extend(manifest.await?.top.map(|top| top.front.published.signed));
+                let is_known = known.iter().any(|signed| signed.header.batch == run.base);
+                match manifest.await {
+                    Err(failure) if failure.is_of_one_object() && is_known => {}
+                    read => headers.extend(read?.top.map(|top| top.front.published.signed)),
+                }
             }
             let deltas = first.max(run.base + 1)..=last.min(run.last.unwrap_or(last));
             let spans = run.spans(Level::Small, deltas).into_iter();

@@ -164,6 +164,22 @@ fn a_lost_snapshot_is_replaced_from_the_disks() {
 }
 
 #[test]
+fn a_snapshot_that_is_lost_with_its_manifest_is_replaced_too() {
+    let site = with_small_caches();
+    pay_until_forgotten(&site, &LEDGERS, 2);
+    site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    fs::remove_dir_all(site.shell.path("c/store/kept/snapshots/000000/000/000")).unwrap();
+
+    site.shell.run("anchor found -c c --lost").fails_with("the ledger can go on");
+    // Their segments are of the lost batch, whose table they would wait for. That is a known issue.
+    for follower in ["prover-1", "auditor-1"] {
+        fs::remove_dir_all(site.shell.path(&format!("c/{follower}/data"))).unwrap();
+    }
+    site.nodes().iter().for_each(|name| site.start(name));
+    assert_stores_the_next(&site);
+}
+
+#[test]
 fn a_hole_in_a_large_block_is_named() {
     let site = with_small_caches();
     let shell = &site.shell;
