@@ -13,7 +13,21 @@ faults=(
   forgetting_in_steps
   the_files_for_a_restore
   a_ledger_that_is_slow_to_answer
+  a_raised_limit_of_rows
 )
+
+a_raised_limit_of_rows() {
+  go_live
+  local raise="update balances set amount = amount + 1 where user_id::int"
+  sql "$raise <= 7"
+  sql "$raise > 7"
+  close
+  follow_stops 'too many rows'
+  rootbook max-rows -c c 20 --now >/dev/null
+  catch_up
+  sql "$raise > 0"
+  catch_up
+}
 
 a_ledger_that_is_slow_to_answer() {
   go_live

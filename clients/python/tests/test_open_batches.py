@@ -1,14 +1,19 @@
 """Batches whose rows go to a real cluster before their close."""
 
 import asyncio
+import threading
 import time
 from collections.abc import Iterator
+from contextlib import closing
+from pathlib import Path
+from typing import Any
 
 import pytest
 from books import Books
-from real_cluster import Call, Reply
+from real_cluster import Call, Cluster, Reply, init, rootbook
 
 from rootbook.exchange import AsyncExchange, Balances, Changes, Exchange, Outcome, Rejected, Saved
+from rootbook.exchange.attempts import Answer, _attempt
 from rootbook.exchange.folder import Folder
 from rootbook.exchange.nodes import Held, Nodes, Ticket
 
@@ -122,6 +127,29 @@ def test_one_that_outgrows_the_limit_is_rejected(books: Books, exchange: Exchang
         rows.credit("b", "BTC", 1)
         assert batch.close() == Rejected("too_many_rows", {"limit": 2000})
     books.assert_saved_once(books.submit())
+
+
+def test_one_that_was_opened_under_a_lower_limit_is_saved(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    has_ticket = threading.Event()
+
+    async def attempt(*arguments: Any) -> Answer:
+        has_ticket.set()
+        return await _attempt(*arguments)
+
+    monkeypatch.setattr("rootbook.exchange.attempts._attempt", attempt)
+    folder = init(tmp_path, "--max-rows", 10)
+    with closing(Cluster(folder)) as cluster, Exchange(folder) as exchange:
+        cluster.revive()
+        rows = Changes([("kim", "BTC", 1)] * 20)
+        with exchange.open_batch(rows, id=1, after=0) as batch:
+            assert has_ticket.wait(60)
+            rootbook("max-rows", "-c", folder, 20, "--now")
+            assert isinstance(batch.close(), Saved)
+        assert cluster.balance("kim", "BTC", 1) == "20"
+        rows = Changes([("kim", "BTC", 1)] * 21)
+        assert exchange.submit(rows, id=2, after=1) == Rejected("too_many_rows", {"limit": 20})
 
 
 @pytest.mark.parametrize("ending", ["saved", "overdrawn", "aborted"])

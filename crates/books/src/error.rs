@@ -162,7 +162,9 @@ pub enum Cause {
     NegativeBalance(String),
     #[error("duplicate of line {first_line}: each account and asset may have only one balance")]
     Duplicate { first_line: u64 },
-    #[error("too many rows: this ledger takes at most {limit} in a batch (see init --max-rows)")]
+    #[error(
+        "too many rows: this ledger takes at most {limit} in a batch (see `rootbook max-rows`)"
+    )]
     TooManyRows { limit: u32 },
     #[error("this line is not UTF-8 text")]
     LineNotUtf8,
