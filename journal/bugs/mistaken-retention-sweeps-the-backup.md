@@ -13,6 +13,7 @@ A backup that meets a shorter retention notes its last edition under the longer 
 | The backup writes editions of its own | Blocks are named from the floor, so it would have to merge its own, and could no longer tell a store that was put back. |
 | A shorter retention waits a week | A disk that is filling cannot wait, and nobody looks again in that week. |
 
-An `unpin` of a batch past the retention still reaches the backups.
+**What the first fix missed.** An `unpin` of a batch past the retention still swept the backups. They now note each such batch and keep it until `backup --drop-older`, and `restore` pins it again, with no end. A pin that runs out leaves no note.
+And a restore into an empty store took only what the newest edition keeps, without a word: 340 to 440, of a backup that had all from 0. It now takes back the rest too.
 
-**Tests.** `crates/archive/tests/history/sparing.rs`, and `a_mistaken_retention_loses_nothing_that_a_backup_has` in `crates/rootbook/tests/commands/holds.rs`.
+**Tests.** `crates/archive/tests/history/sparing.rs`, and `a_mistaken_retention_loses_nothing_that_a_backup_has` and the test after it in `crates/rootbook/tests/commands/holds.rs`.

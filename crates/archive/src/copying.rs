@@ -8,8 +8,9 @@
 
 mod regaining;
 mod sparing;
+mod unpinned;
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
@@ -47,7 +48,7 @@ pub struct Copier {
     retention: CopyRetention,
 }
 
-/// What a copy goes by, once its source has a shorter retention.
+/// What a copy goes by, once its source has a shorter retention or has unpinned a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CopyRetention {
     Sources,
@@ -63,6 +64,8 @@ pub struct Copied {
     pub passed_over: Vec<HistoryError>,
     /// The copy removes nothing, since the source's retention is or was shorter than its own.
     pub is_spared: bool,
+    /// The copy keeps these, though the source has let them go.
+    pub unpinned: BTreeSet<BatchNumber>,
 }
 
 impl Copier {
@@ -148,9 +151,13 @@ impl Copier {
         }
         let is_spared = match (&copy, self.retention) {
             (Some(copy), CopyRetention::Own) => {
+                unpinned::note(&self.to, &copy.policy, &source.policy).await?;
                 sparing::spare(&self.to, copy, &source.policy).await?
             }
-            _ => false,
+            (Some(_), CopyRetention::Sources) => {
+                unpinned::forget(&self.to).await.map(|()| false)?
+            }
+            (None, _) => false,
         };
         // The newest goes first, since those before it may rely on what the source has swept.
         let first_new = copy.map_or(0, |copy| copy.edition + 1);
@@ -158,9 +165,10 @@ impl Copier {
         pass.editions(first_new..source.edition).await?;
         let Progress { objects, passed_over, .. } = pass.progress.into_inner();
         let copy = self.to.current().await?;
+        let unpinned = unpinned::beyond(&self.to, &copy.policy).await?;
         if !is_spared && (self.packed.is_none() || copy.edition >= first_new) {
             sparing::stop_sparing(&self.to).await?;
-            Sweeper::default().sweep(&copy.store, &copy.policy).await?;
+            Sweeper::default().sweep(&copy.store, &copy.policy.also_holding(&unpinned)).await?;
         }
         if let Some(first) = lost.first() {
             let first = Box::new(first.failure.clone());
@@ -172,6 +180,7 @@ impl Copier {
             objects,
             passed_over,
             is_spared,
+            unpinned,
         })
     }
 }

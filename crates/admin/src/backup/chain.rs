@@ -232,7 +232,8 @@ impl Chain {
         let whole = History::new(self.overlay.clone(), self.newest.header().ledger);
         let mut copier = Copier::new(whole, self.store.clone());
         if if_founded(&self.store).await?.is_none() {
-            return copy_what_is_sound(&mut copier).await;
+            copy_what_is_sound(&mut copier).await?;
+            return self.regain().await;
         }
         let mut names = self.overlay.used_beside(self.store.objects());
         names.retain(|&name| self.kept.policy.keeps(name));
@@ -251,6 +252,11 @@ impl Chain {
                 answer => answer?,
             }
         }
+        self.regain().await
+    }
+
+    /// Takes back what the backup has beyond the store's policy, which may be a copy of its own.
+    async fn regain(&self) -> Result<()> {
         let Some(copy) = self.copy.clone() else { return Ok(()) };
         let regained = Copier::new(copy, self.store.clone()).regain().await.context(
             "cannot take back the backup's holds and older batches. To go on without them, leave it out",

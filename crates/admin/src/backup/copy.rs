@@ -1,5 +1,6 @@
 //! Bringing a backup up to date, and checking one.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use rootbook_archive::{Copier, CopyRetention, Fault, History, HistoryError, Kept
 use rootbook_feed::{FeedClient, ServedStore, Sources};
 use rootbook_io::{Host, NoDisk, Retry};
 use rootbook_objects::Location;
-use rootbook_protocol::{Keyring, Published, SignedHeader, Trust};
+use rootbook_protocol::{BatchNumber, Keyring, Published, SignedHeader, Trust};
 use rootbook_rpc::newest::newest;
 use rootbook_rpc::{BACKUP, Role, Route, Transport};
 use tempfile::TempDir;
@@ -42,6 +43,7 @@ pub struct BackingUp<'a> {
     copy: History,
     copier: Copier,
     is_spared: bool,
+    unpinned: BTreeSet<BatchNumber>,
 }
 
 impl Cluster {
@@ -74,7 +76,15 @@ impl Cluster {
         }
         let mut copier = Copier::new(source, copy.clone());
         copier.keep_by(CopyRetention::Own);
-        Ok(BackingUp { cluster: self, place, nodes, copy, copier, is_spared: false })
+        Ok(BackingUp {
+            cluster: self,
+            place,
+            nodes,
+            copy,
+            copier,
+            is_spared: false,
+            unpinned: BTreeSet::new(),
+        })
     }
 }
 
@@ -102,6 +112,12 @@ impl BackingUp<'_> {
             );
         }
         self.is_spared = copied.is_spared;
+        for batch in copied.unpinned.difference(&self.unpinned) {
+            tracing::warn!(
+                "batch {batch} was unpinned, but {place} keeps it. If that was meant, run `backup --drop-older` once. If not, `restore` from this backup returns it"
+            );
+        }
+        self.unpinned = copied.unpinned;
         Ok(Arc::new(copied.newest))
     }
 

@@ -1,20 +1,21 @@
 //! Giving a store what only a backup has, after the store went on without it.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use rootbook_protocol::BatchNumber;
 
 use super::sparing::Holdings;
-use super::{Copier, Need};
+use super::{Copier, Need, unpinned};
 use crate::error::HistoryError;
 use crate::history::Kept;
-use crate::names::{COPIES, Layer, Name};
+use crate::names::{COPIES, Layer, Life, Name};
 use crate::retention::{Command, Refusal};
 use crate::spans::{Level, Run, Span};
 
 impl Copier {
     /// For a store of the same headers that was founded again, was put back, has recorded a gap, or has
-    /// had too short a retention. Nothing may sweep it meanwhile.
+    /// had too short a retention or a mistaken `unpin`. Nothing may sweep it meanwhile.
     /// Gives the batches that it could not take back.
     pub async fn regain(
         &self,
@@ -22,6 +23,7 @@ impl Copier {
         let Holdings { kept: backup, packed, last, has_own_retention } =
             Holdings::of(&self.from).await?;
         let store = self.to.current().await?;
+        let backup = self.with_unpinned(backup, &store).await?;
         let mut gaps = backup.policy.batches_not_in(&store.policy, last);
         gaps.retain(|gap| *gap.start() > store.policy.floor());
         let then = match self.to.policy_of(backup.edition).await {
@@ -60,6 +62,21 @@ impl Copier {
         let command = Command::Regain { backup: Box::new((*backup.policy).clone()), last };
         let regained = self.to.change(&command).await?;
         Ok(regained.map(|store| backup.policy.batches_not_in(&store.policy, last)))
+    }
+
+    /// Copies the snapshot of each batch that the backup has kept since it was unpinned, and holds it.
+    /// That `unpin` may have been meant, so a damaged one stops no restore.
+    async fn with_unpinned(&self, backup: Kept, store: &Kept) -> Result<Kept, HistoryError> {
+        let mut copied = BTreeSet::new();
+        for batch in unpinned::beyond(&self.from, &store.policy).await? {
+            let snapshot = Name::Manifest(Layer::Snapshot(Life::Lasting, batch));
+            if self.begin(&backup).offer(snapshot, Need::Optional).await? {
+                copied.insert(batch);
+            } else {
+                tracing::warn!("the backup has no sound copy of batch {batch}, which was unpinned");
+            }
+        }
+        Ok(Kept { policy: backup.policy.also_holding(&copied).into(), ..backup })
     }
 }
 

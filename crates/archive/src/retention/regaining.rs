@@ -1,10 +1,11 @@
 //! The policy of a store that takes back what only a backup had.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use rootbook_protocol::BatchNumber;
 
-use super::{Policy, Refusal};
+use super::{Hold, Policy, Refusal};
 use crate::spans::Run;
 
 impl Policy {
@@ -18,6 +19,23 @@ impl Policy {
     pub(crate) fn has_young_batches_lost_to(&self, later: &Self, keep_ms: u64) -> bool {
         later.running_ms.saturating_sub(self.running_ms) < keep_ms
             && self.aged(keep_ms, later) < later.floor()
+    }
+
+    /// Its held batches with snapshots of their own that `later` lacks, though their time is not up.
+    pub(crate) fn holds_lost_early_to(&self, later: &Self) -> Vec<BatchNumber> {
+        let passed_ms = match self.keep_ms {
+            Self::KEEP_ALL_MS => 0,
+            _ => later.running_ms.saturating_sub(self.running_ms),
+        };
+        let lasts = |hold: &Hold| hold.left_ms().is_none_or(|left_ms| left_ms > passed_ms);
+        let lost = self.bases().into_iter().filter(|&batch| later.run_of(batch).is_none());
+        lost.filter(|batch| self.holds.get(batch).is_some_and(lasts)).collect()
+    }
+
+    pub(crate) fn also_holding(&self, batches: &BTreeSet<BatchNumber>) -> Self {
+        let mut policy = self.clone();
+        policy.holds.extend(batches.iter().map(|&batch| (batch, Hold::UntilReleased)));
+        policy
     }
 
     /// The batches of its runs, up to `last`, that are in no run of `other`.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rootbook_archive::{Command, Copier, CopyRetention, History, Name, Policy};
+use rootbook_archive::{Command, Copier, CopyRetention, History, Layer, Life, Name, Policy, Term};
 use rootbook_objects::MemoryStore;
 use rootbook_protocol::BatchNumber;
 use tokio::time::sleep;
@@ -126,5 +126,41 @@ async fn a_backup_sweeps_again_once_the_retention_is_set_back_in_time_or_it_is_t
     let policy = site.tended.kept().await.policy;
     for name in site.backup.objects().list("", None, usize::MAX).await.unwrap() {
         assert!(policy.keeps(Name::parse(&name).unwrap()), "{name}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_keeps_an_unpinned_batch_until_it_is_told_but_not_one_whose_pin_ran_out() {
+    for is_meant in [false, true] {
+        let site = Site::new().await;
+        let [unpinned, ended] = [BASE + 7, BASE + 8];
+        site.tended.change(Command::Hold { batch: unpinned, term: None }).await;
+        let term = Some(Term::between(0, 400_000));
+        site.tended.change(Command::Hold { batch: ended, term }).await;
+        site.tended.change(MISTAKE).await;
+        site.store_and_sweep(BASE + 200).await;
+        site.back_up(CopyRetention::Sources).await;
+        let copy = site.backup.current().await.unwrap().store;
+        let has = |batch| copy.has(Name::Manifest(Layer::Snapshot(Life::Lasting, batch)));
+        assert_eq!(has(ended).await, Ok(true));
+
+        site.tended.change(Command::Release(unpinned)).await;
+        sleep(500 * SECOND).await;
+        for last in [BASE + 250, BASE + 300] {
+            site.store_and_sweep(last).await;
+            site.back_up(CopyRetention::Own).await;
+        }
+        if is_meant {
+            site.back_up(CopyRetention::Sources).await;
+        }
+        assert_eq!((has(unpinned).await, has(ended).await), (Ok(!is_meant), Ok(false)));
+
+        let Site { tended, backup, keeper } = site;
+        drop(keeper);
+        sleep(SECOND).await;
+        assert_eq!(Copier::new(backup, tended.history.clone()).regain().await, Ok(Ok(Vec::new())));
+        let holds = Vec::from_iter(tended.kept().await.policy.holds());
+        assert_eq!(holds, Vec::from_iter((!is_meant).then_some((unpinned, None))));
+        tended.check_all().await;
     }
 }

@@ -66,7 +66,7 @@ pub struct Backup {
     /// Also check every byte of the backup, and copy again what is damaged
     #[arg(long, conflicts_with_all = ["verify", "follow"])]
     mend: bool,
-    /// After a shorter `retention --keep`, remove for good what the store no longer keeps
+    /// After an `unpin` or a shorter `retention --keep`, remove for good what the store no longer keeps
     #[arg(long, conflicts_with_all = ["verify", "follow"])]
     drop_older: bool,
     /// Read the store itself, which needs its keys, and ask no node

@@ -127,6 +127,42 @@ fn a_mistaken_retention_loses_nothing_that_a_backup_has() {
     }
 }
 
+/// An `unpin` once swept the backup too, and a restore into an empty store took only what the old one kept.
+#[test]
+fn a_backup_undoes_an_unpin_and_a_mistaken_retention_though_the_store_is_lost() {
+    for is_unpinned in [true, false] {
+        let shell =
+            Shell::with_cluster("--ledgers 1 --relays 0 --provers 1 --auditors 1 --slice-bits 2");
+        let up = shell.up();
+        stream(&shell, 1..=170);
+        shell.run("pin -c c --batch 7").succeeds();
+        shell.run("backup -c c b").succeeds();
+        shell.run("retention -c c --keep 2s").succeeds();
+        eventually("the floor rises", || shell.run("retention -c c --json").json(0)["from"] == 70);
+        if is_unpinned {
+            shell.run("backup -c c b --drop-older").succeeds();
+            shell.run("unpin -c c --batch 7").succeeds();
+        }
+        shell.run("backup -c c b").succeeds();
+        up.stop(Signal::TERM);
+
+        for lost in ["store", "ledger-1/data", "prover-1/data", "auditor-1/data"] {
+            fs::remove_dir_all(shell.path(&format!("c/{lost}"))).unwrap();
+        }
+        // A missing folder would be waited for.
+        shell.write("c/store", "not a folder");
+        shell.run("anchor found -c c --lost --gone c/store --store next").succeeds();
+        shell.run("restore -c c b --absent prover-1,auditor-1").succeeds();
+        assert_eq!(pinned(&shell, "-c c --offline"), json!([7]));
+        for batch in [if is_unpinned { 70 } else { 1 }, 7, 170] {
+            shell
+                .run(&format!("rebuild -c c --offline --batch {batch} --out {batch}.csv"))
+                .succeeds();
+            assert!(shell.read(&format!("{batch}.csv")).contains(&format!(",{batch}.5\n")));
+        }
+    }
+}
+
 #[test]
 fn only_a_stored_batch_is_pinned_and_the_pin_needs_no_node_after_that() {
     let shell = Shell::with_cluster("--ledgers 1 --relays 0 --provers 1 --auditors 1");
