@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::field::MakeExt;
-use tracing_subscriber::fmt::format::debug_fn;
+use tracing_subscriber::fmt::format::{FormatFields, debug_fn};
 
 use crate::output::{Output, Stderr, flush_log, harmless};
 
@@ -26,20 +26,12 @@ impl LogFlag {
             .with_writer(destination)
             .log_internal_errors(false)
             .with_ansi(stderr().is_terminal());
-        // A field may quote a peer or a file, which must not be able to start a line of its own.
-        let on_one_line = debug_fn(|line, field, value| {
-            let text = harmless(&format!("{value:?}"));
-            match field.name() {
-                "message" => write!(line, "{text}"),
-                name => write!(line, "{name}={text}"),
-            }
-        });
         if output.json {
             logs.json().init()
         } else if destination.is_journal {
-            logs.fmt_fields(on_one_line.delimited(" ")).without_time().init()
+            logs.fmt_fields(on_one_line()).without_time().init()
         } else {
-            logs.fmt_fields(on_one_line.delimited(" ")).init()
+            logs.fmt_fields(on_one_line()).init()
         }
         std::panic::set_hook(Box::new(|panic| {
             let trace = std::backtrace::Backtrace::capture();
@@ -48,4 +40,26 @@ impl LogFlag {
         }));
         Ok(())
     }
+}
+
+/// Shows what a backup, a restore or a new anchor goes on without, which the libraries only log.
+pub fn show_history_warnings() {
+    let logs = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
+    let logs = logs.with_env_filter(
+        "rootbook::commands=warn,rootbook_admin::backup=warn,rootbook_admin::next_anchor=warn,rootbook_archive=warn",
+    );
+    let logs = logs.fmt_fields(on_one_line()).log_internal_errors(false);
+    let _already_shown = logs.with_writer(Stderr::detect()).try_init();
+}
+
+/// A field may quote a peer or a file, which must not be able to start a line of its own.
+fn on_one_line() -> impl for<'a> FormatFields<'a> {
+    let fields = debug_fn(|line, field, value| {
+        let text = harmless(&format!("{value:?}"));
+        match field.name() {
+            "message" => write!(line, "{text}"),
+            name => write!(line, "{name}={text}"),
+        }
+    });
+    fields.delimited(" ")
 }

@@ -143,7 +143,9 @@ fn a_backup_undoes_an_unpin_and_a_mistaken_retention_though_the_store_is_lost() 
             shell.run("backup -c c b --drop-older").succeeds();
             shell.run("unpin -c c --batch 7").succeeds();
         }
-        shell.run("backup -c c b").succeeds();
+        let warned = shell.run("backup -c c b");
+        assert!(warned.stderr.contains("run `backup --drop-older`"), "{warned:?}");
+        warned.succeeds();
         up.stop(Signal::TERM);
 
         for lost in ["store", "ledger-1/data", "prover-1/data", "auditor-1/data"] {
