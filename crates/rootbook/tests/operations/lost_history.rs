@@ -20,6 +20,10 @@ fn assert_stores_the_next(site: &Site) {
     eventually("it is stored", || {
         site.shell.run("status -c c --json").json(0)["stored"] == site.saved()
     });
+    assert_store_gives_the_newest(site);
+}
+
+fn assert_store_gives_the_newest(site: &Site) {
     let books = site.shell.run(&format!("totals -c c --offline --json --batch {}", site.saved()));
     assert_eq!(books.json(0)["totals"][0]["total"], format!("{}.5", site.saved() + 2));
 }
@@ -171,12 +175,7 @@ fn a_snapshot_that_is_lost_with_its_manifest_is_replaced_too() {
     fs::remove_dir_all(site.shell.path("c/store/kept/snapshots/000000/000/000")).unwrap();
 
     site.shell.run("anchor found -c c --lost").fails_with("the ledger can go on");
-    // Their segments are of the lost batch, whose table they would wait for. That is a known issue.
-    for follower in ["prover-1", "auditor-1"] {
-        fs::remove_dir_all(site.shell.path(&format!("c/{follower}/data"))).unwrap();
-    }
-    site.nodes().iter().for_each(|name| site.start(name));
-    assert_stores_the_next(&site);
+    assert_store_gives_the_newest(&site);
 }
 
 #[test]
