@@ -80,7 +80,9 @@ impl TypedValueParser for Discreet {
                 Err("no shell has expanded the ~, so give the whole path".to_owned())
             }
             Some(text) => match text.parse::<Location>() {
-                Ok(Location::Etcd(_)) if flag.and_then(Arg::get_long) != Some("anchor") => {
+                Ok(Location::Etcd(_))
+                    if !matches!(flag.and_then(Arg::get_long), Some("anchor" | "gone")) =>
+                {
                     Err("etcd is too small for history, so only --anchor can name it".to_owned())
                 }
                 parsed => parsed.map_err(|error| error.to_string()),

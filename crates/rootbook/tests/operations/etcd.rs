@@ -62,3 +62,16 @@ fn an_anchor_moves_to_etcd_but_history_does_not() {
     start_ledger(&site);
     site.assert_sound();
 }
+
+#[test]
+fn an_etcd_that_is_gone_for_good_is_given_up_by_name() {
+    let (lost, next) = (EtcdCluster::start(), EtcdCluster::start());
+    let [gone, place] = [&lost, &next].map(|etcd| etcd.location("books"));
+    let site = Site::running(&format!("{SMALL} --anchor {gone}"));
+    site.pay(1);
+    stop_ledger(&site);
+    drop(lost);
+    site.shell.run(&format!("anchor found -c c --lost --gone {gone} --anchor {place}")).succeeds();
+    start_ledger(&site);
+    site.assert_sound();
+}
