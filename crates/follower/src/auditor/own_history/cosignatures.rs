@@ -19,8 +19,8 @@ use crate::auditor::outbox::Outbox;
 const LOOK: Duration = Duration::from_secs(1);
 /// Each write makes a file, so a busy ledger's are gathered for this long.
 const GATHERING: Duration = Duration::from_secs(30);
-/// A listing takes longer as the history grows, so the pause after it is this many times as long.
-const PAUSE_FACTOR: u32 = 100;
+/// A listing takes longer as the history grows, so the pause after it grows by this for each pack.
+const PAUSE_A_PACK: Duration = Duration::from_millis(5);
 const LEAST_PAUSE: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 const PAGE_NAMES: usize = 1000;
@@ -78,9 +78,9 @@ impl OwnHistory {
         loop {
             let stored = self.stored_so_far().await;
             let kept = self.own.current().await?;
-            let began = Instant::now();
             let listed = self.packs_by_group(kept.policy.floor()).await?;
-            let pause = (began.elapsed() * PAUSE_FACTOR).clamp(LEAST_PAUSE, LONGEST_PAUSE);
+            let packs: usize = listed.values().sum();
+            let pause = PAUSE_A_PACK.mul_f64(packs as f64).clamp(LEAST_PAUSE, LONGEST_PAUSE);
             copied.retain(|group, _| listed.contains_key(group));
             for (&group, &packs) in listed.iter().rev() {
                 let last = stored.min(group + (Name::COSIGNED_BATCHES - 1));
