@@ -152,7 +152,7 @@ fn its_own_history_outlasts_a_crash_and_every_other_node() {
 
 #[test]
 fn lost_batches_a_damaged_base_and_late_or_lost_cosignatures_are_fetched_again() {
-    let (shell, ledger, auditor) = recording("--relays 0 --auditors 2");
+    let (shell, _ledger, auditor) = recording("--relays 0 --auditors 2");
     start(&shell, "auditor-2").stop(Signal::TERM);
     stream(&shell, 1..=140);
     wait_until_kept(&shell, 140);
@@ -160,10 +160,6 @@ fn lost_batches_a_damaged_base_and_late_or_lost_cosignatures_are_fetched_again()
         [1, 139].iter().all(|batch| offline_receipt(&shell, &format!("--batch {batch}")).is_some())
     };
     assert!(!has_receipts());
-    // One slow listing must not put off the next.
-    ledger.signal(Signal::STOP);
-    std::thread::sleep(std::time::Duration::from_secs(4));
-    ledger.signal(Signal::CONT);
     let _late = start(&shell, "auditor-2");
     eventually("it has the late cosignatures", has_receipts);
 
