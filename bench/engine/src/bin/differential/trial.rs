@@ -65,6 +65,7 @@ impl Plan {
         let peak_entries = pick(&[300, 20_000, 200_000, 200_000, 1_000_000]);
         let largest_batch = (peak_entries / pick(&[3, 10, 20])).min(100_000);
         let settings = Settings {
+            cache_from_records: Settings::default().cache_from_records,
             row_depth: 0,
             retained_versions: pick(&[1, 2, 10, 100, 100]) as usize,
             memory_mib: pick(&[0, 0, 1, 64, 512, 2048]),
