@@ -14,7 +14,7 @@ use rootbook_io::{Disk, inherit_owner, reached};
 use rootbook_ledger::{Reach, Slot, Survivors};
 use rootbook_protocol::Header;
 use rootbook_replica::{SEGMENTS_FOLDER, segment_name};
-use rootbook_rpc::{Credentials, Member, NodeKey, Role};
+use rootbook_rpc::{Member, NodeKey, Role};
 
 use super::chain::Chain;
 use super::segments::owe;
@@ -31,8 +31,6 @@ use crate::folder::{self, Folder};
 use crate::members::rosters::push;
 use crate::upgrade::mark_moved;
 
-/// Beside the exchange's new key, the one that it had before the first run.
-const FORMER_EXCHANGE: &str = "exchange.old";
 /// Stands in for the first run's key, as the sign that it had begun, once a second replaces that.
 const RESUMED: &str = "resumed";
 
@@ -40,8 +38,6 @@ const RESUMED: &str = "resumed";
 /// copy of the cluster folder cannot be told from the original, and would give them out again.
 pub struct NewKeys {
     of_nodes: BTreeMap<String, NodeKey>,
-    /// The exchange's until this run.
-    replaced: Credentials,
 }
 
 /// What the new nodes begin with.
@@ -104,11 +100,7 @@ impl NewLedger<'_> {
         let old = cluster.roster()?;
         cluster.require_up_to_date(&old, &cluster.trust()?)?;
         let keys = self.work.keys().made()?;
-        let replaced = cluster.folder(EXCHANGE).credentials()?;
-        let former = Folder::at(keys.file(FORMER_EXCHANGE)).made()?;
-        if !former.has(folder::KEY)? {
-            former.write_credentials(&replaced)?;
-        }
+        self.work.keep_replaced(&cluster.folder(EXCHANGE).credentials()?, &old)?;
         // A resumed run has asked nobody yet, so its newest batch may be far from the last. That
         // matters unless the run before it has published its keys, and so judged the clock.
         let is_unjudged = is_resumed && old.admit(&keys.key(EXCHANGE)?.public()).is_none();
@@ -131,7 +123,7 @@ impl NewLedger<'_> {
         }
         let roster = old.with_members(members)?;
         cluster.publish_for_new_log(&roster, &cluster.trust()?, last_batch_ms)?;
-        Ok(NewKeys { of_nodes, replaced })
+        Ok(NewKeys { of_nodes })
     }
 
     fn replace_exchange_key(&self, member: &Member) -> Result<NodeKey> {
@@ -147,15 +139,10 @@ impl NewLedger<'_> {
     }
 
     /// Pushes the new roster with the exchange's old keys, the only ones that a follower knows.
-    pub async fn tell_followers(&self, keys: &NewKeys) -> Result<()> {
-        let exchange = self.cluster.folder(EXCHANGE);
-        let edition = exchange.signed_roster()?;
-        let first = Folder::at(self.work.keys().file(FORMER_EXCHANGE)).credentials()?;
-        let mut old_keys = vec![&keys.replaced, &first];
-        old_keys.dedup_by(|one, other| one.key_pem == other.key_pem);
-        for old in old_keys {
-            let roster = exchange.as_dialled(&edition.roster)?;
-            push(&self.cluster.platform().transport(EXCHANGE, old, roster)?, &edition).await;
+    pub async fn tell_followers(&self) -> Result<()> {
+        let edition = self.cluster.folder(EXCHANGE).signed_roster()?;
+        for transport in self.work.former_transports(self.cluster)? {
+            push(&transport, &edition).await;
         }
         Ok(())
     }

@@ -220,10 +220,13 @@ impl Restore<'_> {
         }
         reached!("restore: about to change the keys");
         let keys = new.shut_out_old_ledger(chain.newest().header(), is_resumed, survivors)?;
-        new.tell_followers(&keys).await?;
+        new.tell_followers().await?;
         let edition = cluster.folder(EXCHANGE).signed_roster()?.number;
         let marker = match survivors {
-            Some(survivors) => anchor.mark_succession(last.number, survivors).await?,
+            Some(survivors) => {
+                self.require_roster_at(|name| survivors.include(name)).await?;
+                anchor.mark_succession(last.number, survivors).await?
+            }
             None => anchor.mark_restore(last.number, edition).await?,
         };
         // Whoever answers the new exchange key has the new roster, so has heard the last of the old
@@ -264,7 +267,11 @@ impl Restore<'_> {
         let (ledgers, given_up) = match way {
             RestoredAs::NewNodes => (names(&self.ledgers), Vec::new()),
             RestoredAs::SameLog | RestoredAs::NewLog => {
-                (names(&self.staying), names(&self.ledgers))
+                let mut given_up: Vec<String> = names(&self.ledgers);
+                // A run that was cut short has taken them off the roster already.
+                let lost = self.survivors.iter().flat_map(|it| it.lost.iter().cloned());
+                given_up.extend(Vec::from_iter(lost.filter(|name| !given_up.contains(name))));
+                (names(&self.staying), given_up)
             }
         };
         Restored { at, backup_batch, ids_only_in_log: Vec::new(), ledgers, given_up, way }

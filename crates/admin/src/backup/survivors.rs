@@ -11,6 +11,7 @@ use rootbook_ledger::{Survivor, Survivors};
 use rootbook_raft::LogSummary;
 use rootbook_rpc::{Member, NodeStatus, Peer, Role, Route, State};
 
+use super::work::WorkFolder;
 use crate::Cluster;
 use crate::members::can_stop::lacks_a_worker;
 
@@ -32,7 +33,10 @@ pub fn stays(survivors: &Survivors, member: &Member) -> bool {
 pub async fn find(cluster: &Cluster, absent: &BTreeSet<String>) -> Result<Option<Survivors>> {
     let transport = cluster.transport()?;
     let roster = transport.roster();
-    let mut peers = transport.peers(Role::Ledger);
+    // A run that was cut short may have replaced the key that they know.
+    let mut transports = WorkFolder::of(cluster).former_transports(cluster)?;
+    transports.push(transport);
+    let mut peers = Vec::from_iter(transports.iter().flat_map(|it| it.peers(Role::Ledger)));
     peers.retain(|peer| !absent.contains(peer.name()));
     let ask = async |peer: &Peer| {
         let call = peer.get(Route::LogSummary.path()).timeout(ANSWER_PATIENCE);
@@ -40,15 +44,19 @@ pub async fn find(cluster: &Cluster, absent: &BTreeSet<String>) -> Result<Option
     };
     let mut retry = Retry::every(ASK_EVERY).within(LEADER_PATIENCE);
     loop {
-        let (logs, status) = join(join_all(peers.iter().map(ask)), status(&transport)).await;
+        let statuses = join_all(transports.iter().map(status));
+        let (logs, statuses) = join(join_all(peers.iter().map(ask)), statuses).await;
+        let mut nodes = Vec::from_iter(statuses.into_iter().flat_map(|status| status.nodes));
+        nodes.sort_by_key(|node| (node.name.clone(), node.state == State::Down));
+        nodes.dedup_by(|one, other| one.name == other.name);
         let answers = BTreeMap::from_iter(logs.into_iter().flatten().map(|(name, log)| {
-            let can_compute = !lacks_a_worker(&roster, &name, &status.nodes);
+            let can_compute = !lacks_a_worker(&roster, &name, &nodes);
             (name, Survivor { log, can_compute })
         }));
         let Some(survivors) = Survivors::among(&answers) else { return Ok(None) };
         let is_any = |state| {
             let is_asked = |node: &NodeStatus| peers.iter().any(|peer| peer.name() == node.name);
-            status.nodes.iter().any(|node| is_asked(node) && node.state == state)
+            nodes.iter().any(|node| is_asked(node) && node.state == state)
         };
         // One whose disk is here is only stopped.
         let is_stopped =

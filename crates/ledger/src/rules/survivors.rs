@@ -20,6 +20,8 @@ pub struct Survivors {
     pub term: Term,
     /// From now on. One that answers and cannot vote yet is a learner, and gets its vote back by itself.
     pub members: Members,
+    /// Those that were members until now, and are given up.
+    pub lost: Vec<String>,
     /// Whether, with the empty ones, they are enough to recover unaided through an anchor outside.
     pub can_refill: bool,
 }
@@ -48,6 +50,11 @@ impl Survivors {
             log_end,
             term: answers.values().map(|it| it.log.term).fold(log_end.term, Term::max),
             members: old.iter().map(|(name, _)| (name, next(name))).collect(),
+            lost: old
+                .polled()
+                .filter(|name| !answers.contains_key(*name))
+                .map(String::from)
+                .collect(),
             can_refill: old
                 .is_majority(|name| answers.contains_key(name) && Some(name) != first_empty),
         })

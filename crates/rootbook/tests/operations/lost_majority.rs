@@ -106,6 +106,38 @@ fn survivors_that_missed_the_last_batches_get_them_through_the_store() {
     site.assert_sound();
 }
 
+/// The next run once asked with a key that the survivors had not heard of, and said to stop them.
+#[test]
+fn a_run_that_ends_while_it_changes_the_exchanges_key_can_be_repeated() {
+    let server = S3Server::start();
+    let site = on_machines(&server, "");
+    let shell = &site.shell;
+    kill(&site, &["ledger-1"]);
+    site.pay(2);
+    site.wait_until_stored();
+    kill(&site, &["ledger-2", "ledger-3"]);
+    site.start("ledger-1");
+    shell.wait_for_node("ledger-1", "joining", None);
+
+    // A folder in a file's place ends the run at that write.
+    for (file, refusal) in [
+        ("c/ledger-1/ca.pem", "ca.pem"),
+        ("c/ledger-1/roster.toml", "roster.toml"),
+        ("machines/ledger-1/roster.toml", "ledger-1 did not take the new roster"),
+        ("c/ledger-1/ca.pem", "ca.pem"),
+    ] {
+        site.rename(file, "aside");
+        fs::create_dir(shell.path(file)).unwrap();
+        shell.run("restore -c c").fails_with(refusal);
+        fs::remove_dir(shell.path(file)).unwrap();
+        site.rename("aside", file);
+    }
+    let restored = restore(&site, "");
+    assert_eq!(restored["way"], "new_log");
+    assert_eq!(restored["given_up"], json!(["ledger-2", "ledger-3"]));
+    site.assert_sound();
+}
+
 /// With a folder, survivors that have restarted wait for every follower.
 #[test]
 fn a_follower_that_is_named_absent_need_not_be_dismissed_too() {

@@ -46,13 +46,7 @@ impl Restore<'_> {
             let is_prover = |node: &NodeStatus| node.role == Role::Prover && node.name == *name;
             survivors.include(name) || witnesses.positions.iter().any(is_prover)
         };
-        let untold = Vec::from_iter(cluster.spread().await?.into_iter().filter(needs_it));
-        ensure!(
-            untold.is_empty(),
-            "{} did not take the new roster: run this again{}",
-            untold.join(", "),
-            cluster.authority_advice()?
-        );
+        self.require_roster_at(needs_it).await?;
         reached!("restore: the lost nodes are shut out, and the anchor is not yet marked");
         let marker = anchor.mark_succession(last.number, survivors).await?;
         let newest = marker.newest().map_or(BatchNumber::GENESIS, |saved| saved.batch);
@@ -62,6 +56,19 @@ impl Restore<'_> {
         let published = published.context("the ledger is restored, but its leader gave no root")?;
         let at = Backup::at(&Published::decode(&published)?);
         Ok(self.restored(at, newest, RestoredAs::SameLog))
+    }
+
+    /// Comes before the marker. A node that refuses may have taken the roster of a restore from another
+    /// copy of this folder, whose survivors a second marker could halt.
+    pub(super) async fn require_roster_at(&self, needs_it: impl Fn(&String) -> bool) -> Result<()> {
+        let untold = Vec::from_iter(self.cluster.spread().await?.into_iter().filter(needs_it));
+        ensure!(
+            untold.is_empty(),
+            "{} did not take the new roster: run this again{}",
+            untold.join(", "),
+            self.cluster.authority_advice()?
+        );
+        Ok(())
     }
 
     /// Survivors go by the anchor alone, so they cannot make up for one that is behind.
