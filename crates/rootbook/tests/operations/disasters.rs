@@ -15,6 +15,7 @@ use crate::backup::damage;
 use crate::lost_majority::{LOST, SURVIVORS, kill, on_machines};
 use crate::shell::{eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
+use crate::sites::THREE_SITES;
 
 /// Each heading, with the blocks of code below it.
 fn sections() -> Vec<(String, VecDeque<String>)> {
@@ -133,6 +134,16 @@ fn one_machine() {
     let mut case = Case::begin(&site, "One machine");
     case.follow_block();
     copy_out_and_start(&site, &["ledger-2"]);
+    case.end();
+}
+
+#[test]
+fn a_site() {
+    let flags = SMALL.replace("--relays 1", "--relays 2").replace("--provers 1", "--provers 2");
+    let site = at_batch_3(Site::running(&format!("{flags} {THREE_SITES}")));
+    kill(&site, &["ledger-1", "prover-1", "relay-2"]);
+    let mut case = Case::begin(&site, "A site");
+    case.follow_block();
     case.end();
 }
 

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use crate::shell::{Shell, eventually, own_ports};
 use crate::site::{SMALL, Site};
 
-const THREE_SITES: &str = "--hosts 127.0.0.1@a,127.0.0.2@b,127.0.0.3@c";
+pub const THREE_SITES: &str = "--hosts 127.0.0.1@a,127.0.0.2@b,127.0.0.3@c";
 
 fn warnings(shell: &Shell, machines: &str) -> Value {
     shell.run(&format!("sites -c c --json {machines}")).json(0)["warnings"].take()
