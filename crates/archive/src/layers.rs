@@ -13,7 +13,7 @@ use crate::checksum::{self, ensure};
 use crate::error::HistoryError;
 use crate::front::Front;
 use crate::names::{COPIES, Layer, Name};
-use crate::part::{Part, Shape};
+use crate::part::{self, Part, Shape};
 use crate::prefix::Prefix;
 use crate::store::{HistoryStore, Stored};
 use crate::versions::Version;
@@ -132,6 +132,23 @@ impl HistoryStore {
             Manifest::decode(&stored.whole().await?).map_err(|error| stored.damaged(error))
         })
         .await
+    }
+
+    /// Readers skip these bytes and no checksum covers them, but they name the parts' format.
+    pub(crate) async fn check_preambles(
+        &self,
+        layer: Layer,
+        manifest: &Manifest,
+    ) -> Result<(), HistoryError> {
+        for (number, &copy) in (0..).zip(&manifest.copies) {
+            self.get(Name::Part(layer, number), copy, |stored| async move {
+                let found = stored.range(0..part::PREAMBLE.len() as u64).await?;
+                ensure(*found == part::PREAMBLE, "it does not begin as a part does")
+                    .map_err(|error| stored.damaged(error))
+            })
+            .await?;
+        }
+        Ok(())
     }
 
     /// Gives `sink` all that the layer has under `wanted`, which are of one depth and in order.

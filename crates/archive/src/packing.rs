@@ -75,6 +75,7 @@ impl HistoryStore {
         let copies = packs.buffered(PARTS_AT_ONCE).try_collect().await?;
         let manifest = Manifest { shape, copies, top: None };
         self.check_block(span, last, &manifest).await?;
+        self.check_preambles(block, &manifest).await?;
         // A crash before this leaves parts that no reader looks at, and that the next try finds.
         self.put_manifest(block, &manifest).await
     }

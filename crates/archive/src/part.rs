@@ -17,7 +17,7 @@ use crate::names::{Layer, Name};
 use crate::prefix::Prefix;
 use crate::versions::{self, Version};
 
-const PREAMBLE: [u8; 4] = *b"RBl\x01";
+pub const PREAMBLE: [u8; 4] = *b"RBl\x01";
 const PLACE_BYTES: u64 = 12;
 /// On average a part or chunk holds from half of this to all of it.
 pub const PART_VERSIONS: u64 = 1 << 20;

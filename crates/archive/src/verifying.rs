@@ -65,12 +65,41 @@ enum Item<'a> {
     Edition(u64),
 }
 
+/// The last batch of the newest layer of each kind that a keeper has found in the store. It does not
+/// look for these again, and the store alone cannot tell their loss from their not being made yet.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Seen {
+    pub small_block: BatchNumber,
+    pub medium_block: BatchNumber,
+    pub snapshot: BatchNumber,
+}
+
+impl Seen {
+    fn includes(self, item: Item<'_>) -> bool {
+        match item {
+            Item::Fronts(span) => span.last <= self.small_block,
+            Item::Block(_, span) => match span.level {
+                Level::Small => span.last <= self.small_block,
+                // One that the floor cuts may have been seen under another name.
+                Level::Medium => {
+                    span.last <= self.medium_block && span.count() == span.level.batches()
+                }
+                Level::Large => false,
+            },
+            // Earlier ones may have been skipped.
+            Item::Snapshot(_, _, batch) => batch == self.snapshot,
+            _ => false,
+        }
+    }
+}
+
 pub(crate) struct Pass<'a> {
     pub history: &'a History,
     pub kept: &'a Kept,
     pub owner: &'a dyn Owner,
     /// The way in for writing, if this pass mends.
     pub mender: Option<&'a Kept>,
+    pub seen: Seen,
     pub found: Mutex<Verified>,
 }
 
@@ -97,7 +126,7 @@ impl History {
         let kept = &self.current().await?;
         let through = owner.stored_or_last(kept).await?;
         let found = Mutex::new(Verified { through, ..Verified::default() });
-        let pass = Pass { history: self, kept, owner, mender: None, found };
+        let pass = Pass { history: self, kept, owner, mender: None, seen: Seen::default(), found };
         for chapter in kept.chapters(through) {
             pass.read(&chapter).await?;
         }
@@ -337,6 +366,7 @@ impl Pass<'_> {
         let has = |layer| self.kept.store.has(Name::Manifest(layer));
         let is_made_in_order = matches!(layer, Layer::Block(Level::Small, _));
         Ok(last <= self.kept.policy.merged()
+            || self.seen.includes(item)
             || has(layer).await?
             || (is_made_in_order && has(Layer::Block(Level::Small, last + 1)).await?))
     }
@@ -369,10 +399,14 @@ impl Pass<'_> {
             }
             Item::Block(run, span) => {
                 let manifest = store.manifest(Layer::of(span)).await?;
-                store.check_block(span, &owner.header(kept, run, span.last).await?, &manifest).await
+                let last = owner.header(kept, run, span.last).await?;
+                store.check_block(span, &last, &manifest).await?;
+                store.check_preambles(Layer::of(span), &manifest).await
             }
             Item::Snapshot(run, life, batch) => {
-                store.check_snapshot(life, &owner.header(kept, run, batch).await?).await
+                store.check_snapshot(life, &owner.header(kept, run, batch).await?).await?;
+                let layer = Layer::Snapshot(life, batch);
+                store.check_preambles(layer, &store.manifest(layer).await?).await
             }
             Item::Headers(first) => owner.accept_all(&store.whole_group(first).await?).await,
             Item::Document(name @ Name::Document(Document::Cosignatures, ..)) => {

@@ -11,6 +11,7 @@ use crate::history::Kept;
 use crate::names::{Layer, Life, Name};
 use crate::retention::{Command, Policy};
 use crate::spans::{Level, Run, SNAPSHOT_BATCHES, Span};
+use crate::verifying::Seen;
 
 const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 /// Twice full load. A keeper that is slower than this gets help.
@@ -74,6 +75,14 @@ impl Keeper {
                 kept.policy.merged().max(*done)
             }
             _ => kept.policy.merged(),
+        }
+    }
+
+    pub(super) fn seen_in(&self, kept: &Kept) -> Seen {
+        Seen {
+            small_block: self.done_in(kept, Chore::SmallBlocks),
+            medium_block: self.done_in(kept, Chore::MediumBlocks),
+            snapshot: self.done_in(kept, Chore::Snapshots),
         }
     }
 

@@ -100,12 +100,15 @@ impl Scrub<'_> {
     async fn read(&mut self, chapter: &Chapter) -> Result<(), HistoryError> {
         let keeper = self.keeper;
         let mender = keeper.history.current().await?;
+        // Before the pass reads its policy, so that this is never ahead of that.
+        let seen = keeper.seen_in(&mender);
         let through = keeper.owner.stored_or_last(&mender).await?;
         let pass = Pass {
             history: &self.paced,
             kept: &self.paced.current().await?,
             owner: &*keeper.owner,
             mender: Some(&mender),
+            seen,
             found: Mutex::new(Verified { through, ..Verified::default() }),
         };
         let answer = pass.read(chapter).await;

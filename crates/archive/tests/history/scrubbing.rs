@@ -47,7 +47,7 @@ async fn each_object_that_others_can_give_again_is_reported_and_then_mended() {
             assert!(!names.is_empty(), "{folder}");
             let base_objects = if folder == "kept/snapshots/" { 2 } else { 0 };
             for name in names.into_iter().skip(base_objects).take(2) {
-                // Without these a layer is one that is not made yet, and is made as any other.
+                // Only a keeper can tell the loss of these from a layer that is not made yet.
                 let is_optional = name.ends_with("manifest")
                     && ["recent/medium", "recent/snap"].iter().any(|it| name.starts_with(it));
                 for harm in &[spoil, MemoryStore::lose][..if is_optional { 1 } else { 2 }] {
@@ -64,6 +64,49 @@ async fn each_object_that_others_can_give_again_is_reported_and_then_mended() {
             }
         }
     }
+}
+
+/// Harms the newest object of each kind of recent layer that ends so, under a keeper that saw it sound.
+async fn assert_newest_is_mended(ending: &str, harm: fn(&MemoryStore, &str)) {
+    let interim = BatchNumber(32_768);
+    let (memory, tended) = packed(interim - 2048, interim + 6).await;
+    let sound = memory.contents();
+    let keeper = tended.start(memory.objects(), 0, QUICK_SCRUB);
+    sleep(5 * SECOND).await;
+    for folder in ["recent/small-blocks/", "recent/medium-blocks/", "recent/snapshots/"] {
+        let name = tended.names(folder).await.into_iter().rfind(|it| it.ends_with(ending)).unwrap();
+        harm(&memory, &name);
+        sleep(40 * SECOND).await;
+        let mut copies = memory.contents().into_iter().filter(|(it, _)| it.starts_with(&name));
+        assert!(copies.any(|(_, bytes)| bytes == sound[&name]), "{name}");
+    }
+    let counts = ["store_mended_total", "store_faults"].map(|it| keeper.metric(it));
+    assert_eq!((faults(&tended).await, counts), (vec![], [3.0, 0.0]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_manifest_is_mended_though_nothing_later_shows_that_it_was_made() {
+    assert_newest_is_mended("manifest", MemoryStore::lose).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_preamble_of_a_part_is_mended_though_no_proof_reads_it() {
+    assert_newest_is_mended("part-000000", |memory, name| {
+        let mut bytes = memory.contents()[name].to_vec();
+        bytes[3] ^= 2;
+        memory.overwrite(name, bytes.into());
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_medium_block_that_the_floor_renames_is_not_taken_for_lost() {
+    let (memory, tended) = packed(BatchNumber(1800), BatchNumber(2060)).await;
+    tended.change(Command::Keep { ms: 0 }).await;
+    let keeper = tended.start(memory.objects(), 0, QUICK_SCRUB);
+    tended.until_swept_to(BatchNumber(1960)).await;
+    sleep(60 * SECOND).await;
+    assert_eq!(["store_mended_total", "store_faults"].map(|it| keeper.metric(it)), [0.0, 0.0]);
 }
 
 #[tokio::test(start_paused = true)]
