@@ -52,6 +52,25 @@ async fn a_lost_roster_trust_file_or_evidence_is_noticed_and_put_back() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_damaged_roster_is_counted_until_its_trace_gives_it_again() {
+    let (memory, tended) = packed(BatchNumber::GENESIS, BatchNumber(3)).await;
+    let store = tended.kept().await.store;
+    store.put_document(Document::Roster, BatchNumber(1), Bytes::from("members")).await.unwrap();
+    let name = tended.names("forever/rosters/").await.remove(0);
+    let trace = tended.names("forever/traces-of-rosters/").await.remove(0);
+    let sound = memory.contents();
+    memory.damage(&name);
+    memory.lose(&trace);
+    let keeper = tended.start(memory.objects(), 0, QUICK_SCRUB);
+    sleep(30 * SECOND).await;
+    let state = async || (faults(&tended).await, keeper.metric("store_faults"));
+    assert_eq!(state().await, (vec![Name::parse(&name).unwrap()], 1.0));
+    memory.overwrite(&trace, sound[&trace].clone());
+    sleep(30 * SECOND).await;
+    assert_eq!(state().await, (vec![], 0.0));
+}
+
+#[tokio::test(start_paused = true)]
 async fn lost_headers_of_expired_batches_are_noticed() {
     let (memory, tended) = packed(BatchNumber::GENESIS, BatchNumber(2300)).await;
     tended.change(Command::Keep { ms: 0 }).await;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rootbook_archive::{Command, History, Kept, Name};
+use rootbook_archive::{Command, History, KeeperSettings, Kept, Name};
 use rootbook_client::submit::Outcome;
 use rootbook_io::Metrics;
 use rootbook_objects::{Faults, MemoryStore, Reach, StoreErrorKind};
@@ -254,6 +254,28 @@ async fn a_batch_that_is_lost_for_good_lowers_stored_and_is_named() {
         status.store_trouble.as_ref().is_some_and(|it| it.contains("lacks batch 3,"))
     });
     assert_eq!(status.await.node.stored, Some(BatchNumber(2)));
+}
+
+/// This store has no snapshot of genesis, so a keeper cannot join the first group by itself.
+#[tokio::test(start_paused = true)]
+async fn headers_that_nothing_else_in_the_store_has_are_written_again_from_a_disk() {
+    let mut cluster = Cluster::found(1);
+    let settings = &mut cluster.machines[0].settings;
+    settings.replica.store.fold_cycle_batches = 600;
+    settings.keeper = KeeperSettings { scrub_bytes_per_s: 1 << 30, scrub_pause_ms: 10_000 };
+    let (cluster, store) = start(cluster).await;
+    for id in 1..=Name::HEADER_BATCHES {
+        let outcome = cluster.submit(BatchId(id), changes(&[])).await;
+        assert!(matches!(outcome, Outcome::Saved { .. }));
+    }
+    let kept = open(&store).await;
+    let read = async || kept.store.whole_group(BatchNumber::GENESIS).await.ok();
+    let headers = eventually(read).await.expect("the group is written");
+    for harm in [MemoryStore::lose, MemoryStore::damage] {
+        harm(&store, &Name::Headers(BatchNumber::GENESIS).to_string());
+        assert!(read().await.is_none());
+        assert!(eventually(read).await.expect("the group is written again") == headers);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -89,7 +89,8 @@ mod tests {
             for step in 0..50 {
                 let before = Instant::now();
                 schedule.next().await;
-                assert!(before.elapsed() <= millis(282 + 140));
+                let held_after_batch = if before < first + millis(10_000) { 140 } else { 0 };
+                assert!(before.elapsed() <= millis(282 + held_after_batch));
                 if (20..30).contains(&step) {
                     assert!(first.elapsed().as_millis() % 500 < 300, "phase {phase}");
                 }

@@ -73,6 +73,14 @@ fn a_place_that_cannot_be_read_is_given_up_only_by_name() {
 }
 
 #[test]
+fn a_store_that_is_away_is_not_taken_for_one_that_was_removed() {
+    let shell = Shell::with_cluster(&format!("{SMALL} --store first --anchor apart"));
+    fs::remove_dir_all(shell.path("apart/anchor")).unwrap();
+    fs::rename(shell.path("first"), shell.path("away")).unwrap();
+    shell.run("anchor found -c c --lost --store next").fails_with("may still have the history");
+}
+
+#[test]
 fn no_store_is_made_in_place_of_a_volume_that_is_not_mounted() {
     let shell = Shell::with_cluster(SMALL);
     fs::rename(shell.path("c/store"), shell.path("away")).unwrap();
