@@ -50,7 +50,7 @@ pub enum Failure {
     /// Another server, or another try, may do better.
     #[error(transparent)]
     Fetch(#[from] FetchError),
-    #[error("a stale answer, from batch {0}, was too old for the model to check")]
+    #[error("an answer from batch {0} was too old for the model to check")]
     Forgotten(BatchNumber),
     #[error("the model had not got as far as batch {0}")]
     Unmodelled(BatchNumber),
