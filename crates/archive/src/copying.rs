@@ -23,7 +23,7 @@ use crate::error::{HistoryError, unless_missing};
 use crate::front::Front;
 use crate::history::{History, Kept};
 use crate::names::{Document, Layer, Life, Name};
-use crate::part::Part;
+use crate::part::{Part, with_preamble};
 use crate::prefix::Prefix;
 use crate::spans::{Level, Run, SNAPSHOT_BATCHES, Span};
 use crate::store::HistoryStore;
@@ -595,7 +595,9 @@ impl Pass<'_> {
             check(&bytes).map_err(|error| stored.damaged(error))?;
             Ok(bytes)
         });
-        self.to.put(name, sound.await?).await
+        let sound = sound.await?;
+        let is_part = matches!(name, Name::Part(..));
+        self.to.put(name, if is_part { with_preamble(sound) } else { sound }).await
     }
 }
 

@@ -55,6 +55,14 @@ pub struct Place {
     checksum: u32,
 }
 
+/// For a part whose chunks pass their checksums, which so is of this format whatever it begins with.
+pub fn with_preamble(part: Bytes) -> Bytes {
+    if part.starts_with(&PREAMBLE) {
+        return part;
+    }
+    [&PREAMBLE, &part[PREAMBLE.len()..]].concat().into()
+}
+
 impl Part {
     pub fn name(self) -> Name {
         Name::Part(self.layer, self.prefix.number())

@@ -10,6 +10,7 @@ use tokio::time::sleep;
 
 use crate::ledger::{BOUND, Ledger};
 use crate::tended::{QUICK_SCRUB, SECOND, Tended};
+use crate::traces::backed_up;
 
 pub async fn packed(base: BatchNumber, last: BatchNumber) -> (MemoryStore, Tended) {
     let memory = MemoryStore::new(0);
@@ -82,6 +83,7 @@ async fn assert_newest_is_mended(ending: &str, harm: fn(&MemoryStore, &str)) {
     }
     let counts = ["store_mended_total", "store_faults"].map(|it| keeper.metric(it));
     assert_eq!((faults(&tended).await, counts), (vec![], [3.0, 0.0]));
+    assert_eq!(faults(&backed_up(&tended).await.1).await, []);
 }
 
 #[tokio::test(start_paused = true)]

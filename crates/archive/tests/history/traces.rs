@@ -11,7 +11,7 @@ use crate::papers::cosignatures;
 use crate::scrubbing::{faults, packed};
 use crate::tended::{NO_SCRUB, QUICK_SCRUB, SECOND, Tended};
 
-async fn backed_up(tended: &Tended) -> (MemoryStore, Tended) {
+pub async fn backed_up(tended: &Tended) -> (MemoryStore, Tended) {
     let memory = MemoryStore::new(0);
     let mut backup = tended.clone();
     backup.history = History::new(memory.objects(), LEDGER);
