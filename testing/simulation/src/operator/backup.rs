@@ -7,7 +7,7 @@ use rootbook_checker::Rule;
 use rootbook_objects::Location;
 
 use super::shell::{Operator, PATIENCE};
-use crate::object_names::{BLOCKS, block_of, name_in};
+use crate::object_names::{BLOCKS, COSIGNATURES, block_of, name_in};
 use crate::store::BACKUPS;
 
 impl Operator<'_> {
@@ -51,11 +51,14 @@ impl Operator<'_> {
     }
 
     /// A backup goes on without an object that the store lacks just then, if others have the same.
+    /// So it does without a pack of cosignatures, whose trace then shows the loss.
     fn was_passed_over(&self, complaint: &str) -> bool {
         let is_named = |name: &String| {
-            block_of(name).is_some_and(|block| {
-                complaint.contains(name) || complaint.contains(&name_in(BLOCKS, block))
-            })
+            let is_pack = name.starts_with(COSIGNATURES) && complaint.contains(name);
+            is_pack
+                || block_of(name).is_some_and(|block| {
+                    complaint.contains(name) || complaint.contains(&name_in(BLOCKS, block))
+                })
         };
         complaint.contains("--mend")
             && self.world.store.with_wounds(|wounds, _| wounds.ever.iter().any(is_named))
