@@ -13,7 +13,6 @@ use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::executor::block_on;
 use rayon::prelude::*;
 use rootbook_archive::{
     Command, History, HistoryStore, Kept, Level, Life, Name, Prefix, Run, SNAPSHOT_BATCHES, Span,
@@ -55,29 +54,30 @@ fn main() -> Result<()> {
     let folder = Arc::new(Folder::at(cluster.join("store"), Arc::new(Inline)));
     let history = History::new(folder.clone(), trust.ledger);
 
-    let store = block_on(history.current())?.store;
-    let first = block_on(store.claimed_front(RUN, BatchNumber::GENESIS))?.published;
+    let runtime = tokio::runtime::Runtime::new()?;
+    let store = runtime.block_on(history.current())?.store;
+    let first = runtime.block_on(store.claimed_front(RUN, BatchNumber::GENESIS))?.published;
     let secret = Secret(read("exchange/secret")?.trim().parse::<Digest>()?.0);
     let tag = |account: u64| Ok(secret.tag(&account.to_string().parse()?, &"BTC".parse()?));
     let ledger = Ledger {
         genesis: *first.header(),
-        assets: block_on(store.assets(first.header()))?,
+        assets: runtime.block_on(store.assets(first.header()))?,
         secret,
         key: SigningKey::from_seed(NodeKey::from_pem(&read("offline/signing-key-1.pem")?)?.seed()),
         tags: (0..ACCOUNTS).map(tag).collect::<Result<_>>()?,
     };
-    let kept = block_on(write_editions(&history, last))?;
+    let kept = runtime.block_on(write_editions(&history, last))?;
 
     let (sender, spans) = mpsc::sync_channel(0);
     std::thread::scope(|scope| {
         let chain = scope.spawn(|| ledger.chain(first.table[0], last, sender));
-        let write = |(span, drafts)| block_on(ledger.write(span, drafts, &kept, &folder));
+        let write = |(span, drafts)| runtime.block_on(ledger.write(span, drafts, &kept, &folder));
         spans.into_iter().par_bridge().try_for_each(write)?;
         chain.join().expect("it does not panic")
     })?;
 
     let start = Instant::now();
-    let swept = block_on(Sweeper::default().sweep(&kept.store, &kept.policy))?;
+    let swept = runtime.block_on(Sweeper::default().sweep(&kept.store, &kept.policy))?;
     println!("a sweep removed {} objects in {:.0?}", swept.removed, start.elapsed());
     Ok(())
 }

@@ -14,7 +14,7 @@
 //! | A second store | `copying` |
 //! | Where things are | `spans`, `prefix`, `names` |
 //! | Their bytes | `checksum`, `front`, `versions`, `part` |
-//! | Writing and reading each kind | `store`, `batches`, `layers`, `cells`, `headers`, `documents`, `cosignatures`, `coverage`, `evidence`, `traces` |
+//! | Writing and reading each kind | `store`, `pacing`, `batches`, `layers`, `cells`, `headers`, `documents`, `cosignatures`, `coverage`, `evidence`, `traces` |
 //! | The past | `changes`, `snapshots`, `packing`, `unpacking`, `entries`, `remembered`, `past_batch`, `proving` |
 //! | Statements | `listed_changes`, `dates` |
 //! | What may go | `marks`, `retention`, `sweep` |
@@ -41,6 +41,7 @@ mod listed_changes;
 mod marks;
 mod names;
 mod owner;
+mod pacing;
 mod packing;
 mod part;
 mod past_batch;
@@ -72,6 +73,7 @@ pub use keeper::{Keeper, KeeperSettings};
 pub use listed_changes::Lines;
 pub use names::{COPIES, Document, Layer, Life, Name, Traced};
 pub use owner::Owner;
+pub use pacing::Pace;
 pub use past_batch::{Cell, PastBatch};
 pub use prefix::Prefix;
 pub use proving::Proven;

@@ -83,7 +83,7 @@ impl HistoryStore {
     /// Fails with [`HistoryError::Missing`] until the batch and all before it are stored.
     pub async fn past_batch(&self, run: Run, header: &Header) -> Result<PastBatch, HistoryError> {
         let remembered = Arc::new(Remembered::new(self.objects.clone()));
-        let store = Self::new(remembered.clone(), self.ledger, self.slicing)
+        let store = Self::over_paced(remembered.clone(), self.ledger, self.slicing)
             .with_parts_of(self.part_versions);
         let found = try_join3(
             store.front_and_cells(run, header),

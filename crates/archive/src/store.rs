@@ -11,9 +11,10 @@ use tokio::sync::Semaphore;
 
 use crate::error::{HistoryError, require, unless_missing};
 use crate::names::{COPIES, Name};
+use crate::pacing::{Pace, Paced};
 use crate::part::PART_VERSIONS;
 
-/// A read takes one turn, and one more for each [`BYTES_PER_TURN`].
+/// They bound memory. A read takes one turn, and one more for each [`BYTES_PER_TURN`].
 const TURNS: u32 = 512;
 const BYTES_PER_TURN: u64 = 1 << 19;
 /// For an object of unknown length.
@@ -78,6 +79,24 @@ where
 
 impl HistoryStore {
     pub fn new(objects: Arc<dyn Objects>, ledger: LedgerId, slicing: Slicing) -> Self {
+        Self::at_pace(objects, ledger, slicing, Pace::Brisk)
+    }
+
+    pub fn at_pace(
+        objects: Arc<dyn Objects>,
+        ledger: LedgerId,
+        slicing: Slicing,
+        pace: Pace,
+    ) -> Self {
+        Self::over_paced(Arc::new(Paced::new(objects, pace)), ledger, slicing)
+    }
+
+    /// For `objects` whose reads are [paced](Paced) already.
+    pub(crate) fn over_paced(
+        objects: Arc<dyn Objects>,
+        ledger: LedgerId,
+        slicing: Slicing,
+    ) -> Self {
         let turns = Semaphore::new(TURNS as usize);
         Self { objects, ledger, slicing, part_versions: PART_VERSIONS, turns }
     }

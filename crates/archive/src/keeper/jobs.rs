@@ -1,6 +1,5 @@
 //! Finding the next block, snapshot or floor that is due, and making it.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use rootbook_protocol::BatchNumber;
@@ -9,8 +8,10 @@ use super::{Chore, Keeper};
 use crate::error::HistoryError;
 use crate::history::Kept;
 use crate::names::{Layer, Life, Name};
+use crate::pacing::Pace;
 use crate::retention::{Command, Policy};
 use crate::spans::{Level, Run, SNAPSHOT_BATCHES, Span};
+use crate::store::HistoryStore;
 use crate::verifying::Seen;
 
 const LEAST_PATIENCE: Duration = Duration::from_secs(5);
@@ -143,7 +144,10 @@ impl Keeper {
 
     pub(super) async fn carry_out(&self, kept: &Kept, job: Job) -> Result<(), HistoryError> {
         // A job may take a million calls, and one that fails must not end it.
-        let store = Arc::new(self.history.patient().unfounded(kept.store.slicing));
+        let objects = self.history.patient().objects().clone();
+        let store =
+            HistoryStore::at_pace(objects, kept.store.ledger, kept.store.slicing, Pace::Gentle)
+                .into();
         let kept = &Kept { store, ..kept.clone() };
         match job.work {
             Work::Pack(run, span) => {

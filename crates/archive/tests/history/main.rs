@@ -7,6 +7,7 @@ mod faults;
 mod formats;
 mod keeping;
 mod ledger;
+mod pacing;
 mod papers;
 mod reading;
 mod retention;
