@@ -33,6 +33,28 @@ async fn read_fronts(
     Ok(fronts)
 }
 
+/// From a batch's own object, each checked against `front`.
+pub(crate) async fn read_slices(
+    stored: Stored<'_>,
+    front: &Front,
+    slices: Range<usize>,
+) -> Result<Vec<Bytes>, HistoryError> {
+    let front_bytes = Front::bytes(front.header().slicing);
+    let offset = |slice| {
+        front_bytes + (0..slice).map(|before| front.slice_bytes(before) as u64).sum::<u64>()
+    };
+    let mut rest = stored.range(offset(slices.start)..offset(slices.end)).await?;
+    let mut found = Vec::new();
+    for slice in slices {
+        let bytes = rest.split_to(front.slice_bytes(slice).min(rest.len()));
+        if Digest::of(&bytes) != front.published.table[slice].open {
+            return Err(stored.damaged(format!("slice {slice} fails its digest")));
+        }
+        found.push(bytes);
+    }
+    Ok(found)
+}
+
 /// A batch's own object. Making or checking one hashes the whole delta, so a caller that must not
 /// block does that apart from the store's calls.
 pub struct BatchObject {
@@ -147,18 +169,7 @@ impl HistoryStore {
             if slices.is_empty() || batch == BatchNumber::GENESIS {
                 return Ok((front, Vec::new()));
             }
-            let offset = |slice| {
-                front_bytes + (0..slice).map(|before| front.slice_bytes(before) as u64).sum::<u64>()
-            };
-            let mut rest = stored.range(offset(slices.start)..offset(slices.end)).await?;
-            let mut found = Vec::new();
-            for slice in slices.clone() {
-                let bytes = rest.split_to(front.slice_bytes(slice).min(rest.len()));
-                if Digest::of(&bytes) != front.published.table[slice].open {
-                    return Err(stored.damaged(format!("slice {slice} fails its digest")));
-                }
-                found.push(bytes);
-            }
+            let found = read_slices(stored, &front, slices.clone()).await?;
             Ok((front, found))
         })
         .await

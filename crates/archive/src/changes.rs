@@ -12,8 +12,9 @@ use rootbook_protocol::{
     BatchNumber, Digest, Encoded, Header, OpenRecord, Path, Record, Tag, decode_slice,
 };
 
+use crate::batches::read_slices;
 use crate::error::{HistoryError, require};
-use crate::front::check_chain;
+use crate::front::{Front, check_chain};
 use crate::layers::Sink;
 use crate::names::{Layer, Name};
 use crate::prefix::Prefix;
@@ -29,6 +30,8 @@ struct Wanted<'a> {
     last: BatchNumber,
     prefixes: &'a [Prefix],
     sink: Sink<'a>,
+    /// From that of `first` on, if they are at hand. Each spares a read.
+    fronts: &'a [Front],
 }
 
 fn check_deltas(run: Run, batches: &RangeInclusive<BatchNumber>) -> Result<(), HistoryError> {
@@ -124,8 +127,13 @@ impl HistoryStore {
     ) -> Result<(), HistoryError> {
         check_deltas(run, &batches)?;
         let sink = within(batches.clone(), sink);
-        let wanted =
-            Wanted { first: *batches.start(), last: *batches.end(), prefixes, sink: &sink };
+        let wanted = Wanted {
+            first: *batches.start(),
+            last: *batches.end(),
+            prefixes,
+            sink: &sink,
+            fronts: &[],
+        };
         self.read_spans(run.spans(Level::Large, batches.clone()), wanted).await
     }
 
@@ -133,6 +141,7 @@ impl HistoryStore {
     pub(crate) async fn read_sources(
         &self,
         span: Span,
+        fronts: &[Front],
         prefix: Prefix,
         sink: Sink<'_>,
     ) -> Result<(), HistoryError> {
@@ -140,7 +149,7 @@ impl HistoryStore {
         let sink = &within(span.batches(), sink);
         self.read_below(
             span,
-            Wanted { first: span.first, last: span.last, prefixes: &[prefix], sink },
+            Wanted { first: span.first, last: span.last, prefixes: &[prefix], sink, fronts },
         )
         .await
     }
@@ -183,8 +192,14 @@ impl HistoryStore {
             .map(|prefix| prefix.numbers_at(self.slicing.bits()))
             .reduce(|one, other| one.start.min(other.start)..one.end.max(other.end))
             .unwrap_or_default();
-        let (_, slices) =
-            self.claimed_batch(batch, slices.start as usize..slices.end as usize).await?;
+        let slices = slices.start as usize..slices.end as usize;
+        let slices = match wanted.fronts.get((batch - wanted.first) as usize) {
+            Some(front) => {
+                let read = |stored| read_slices(stored, front, slices.clone());
+                self.get(Name::Batch(batch), 0, read).await?
+            }
+            None => self.claimed_batch(batch, slices).await?.1,
+        };
         let is_wanted = |path: &Path| Prefix::any_contains(wanted.prefixes, path);
         for bytes in slices {
             let (_, records) = decode_slice(&bytes)

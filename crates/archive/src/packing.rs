@@ -54,9 +54,10 @@ impl HistoryStore {
         parts: Parts,
     ) -> Result<(), HistoryError> {
         assert_eq!(span.last, last.batch);
-        if span.level == Level::Small {
-            self.pack_fronts(span, last).await?;
-        }
+        let fronts = &match span.level {
+            Level::Small => self.pack_fronts(span, last).await?,
+            Level::Medium | Level::Large => Vec::new(),
+        };
         let mut changes = 0;
         self.each_front(span, last, |front| changes += front.changes()).await?;
 
@@ -68,7 +69,7 @@ impl HistoryStore {
                 return Ok(0);
             }
             let versions = Mutex::new(Vec::new());
-            self.read_sources(span, prefix, &|found| versions.lock().extend(found)).await?;
+            self.read_sources(span, fronts, prefix, &|found| versions.lock().extend(found)).await?;
             self.put_part(block, shape, prefix, &in_order(versions.into_inner())).await
         };
         let packs = stream::iter(Vec::from_iter(Prefix::ROOT.at(shape.part_depth))).map(pack);
@@ -85,11 +86,15 @@ impl HistoryStore {
             && self.objects.read_range(&name.of_copy(1), 0..1).await?.is_none())
     }
 
-    pub(crate) async fn pack_fronts(&self, span: Span, last: &Header) -> Result<(), HistoryError> {
+    pub(crate) async fn pack_fronts(
+        &self,
+        span: Span,
+        last: &Header,
+    ) -> Result<Vec<Front>, HistoryError> {
         let fronts = self.claimed_fronts(span, span.first, span.last).await?;
         check_chain(&fronts, last.hash())?;
         let bytes = fronts.iter().flat_map(Front::encode).collect();
-        self.put(Name::Fronts(span.first), bytes).await.map(drop)
+        self.put(Name::Fronts(span.first), bytes).await.map(|_| fronts)
     }
 
     /// Reads the whole block, which must give every signed delta.

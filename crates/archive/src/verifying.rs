@@ -440,7 +440,7 @@ impl Pass<'_> {
             }
             Item::Fronts(span) => {
                 let last = store.claimed_batch(span.last, 0..0).await?.0.published.signed;
-                store.pack_fronts(span, &self.owner.accept(&last).await?).await
+                store.pack_fronts(span, &self.owner.accept(&last).await?).await.map(drop)
             }
             Item::Block(run, span) => {
                 store.pack(span, &self.owner.header(kept, run, span.last).await?).await
