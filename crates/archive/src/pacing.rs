@@ -71,15 +71,17 @@ impl Window {
         let ms = Duration::from_millis;
         let usual = self.usual.unwrap_or(quickest).min(2 * quickest + ms(40));
         NEVER_PROMPT.min(match self.pace {
-            Pace::Brisk => 2 * usual + ms(40),
+            Pace::Brisk => usual + usual.min(FAR) + ms(40),
             Pace::Gentle => usual * 5 / 4 + ms(5),
         })
     }
 
-    fn quickest_after(&mut self, took: Duration) -> Duration {
+    fn quickest_after(&mut self, took: Duration, was_alone: bool) -> Duration {
         let quickest = match (self.quickest.filter(|(known, _)| *known < took), self.pace) {
             (None, _) => took,
-            (Some((known, at)), Pace::Brisk) if at.elapsed() > MEMORY => took.min(FAR).max(known),
+            (Some((known, at)), Pace::Brisk) if was_alone && at.elapsed() > MEMORY => {
+                took.min(FAR).max(known)
+            }
             (Some((known, _)), _) => return known,
         };
         self.quickest.insert((quickest, Instant::now())).0
@@ -93,9 +95,10 @@ impl Window {
         self.answers += 1;
         self.silence = None;
         let took = sample.took.max(Duration::from_micros(100));
-        let quickest = self.quickest_after(took);
+        let was_alone = sample.under_way_at_start.max(sample.under_way_at_end) <= FEWEST;
+        let quickest = self.quickest_after(took, was_alone);
         let took = took.div_f64(1.0 + sample.bytes as f64 / BYTES_PER_ROUND_TRIP);
-        if sample.under_way_at_start.max(sample.under_way_at_end) <= FEWEST {
+        if was_alone {
             self.usual = Some(self.usual.map_or(took, |usual| (3 * usual + took) / 4));
         }
 

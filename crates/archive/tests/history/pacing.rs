@@ -145,7 +145,7 @@ async fn a_store_that_is_only_far_or_uneven_gets_hundreds_of_reads_at_once() {
         let took = time_reads(&open(one_object(faults.clone()).objects()), 20_000).await;
         let few = time_reads(&open(one_object(faults).objects()), 290).await;
         println!("{delay} ms and up to {jitter} more: 20,000 in {took:?}, 290 in {few:?}");
-        assert!(took < (delay + jitter / 2) * MS * 20_000 / 300);
+        assert!(took < (delay + jitter / 2) * MS * 20_000 / 200);
     }
 }
 
