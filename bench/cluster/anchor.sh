@@ -15,19 +15,12 @@ declare -A cores=(
 store_cores=26-27
 generator=28-31
 backlog=60
-export AWS_ACCESS_KEY_ID=madeupkey AWS_SECRET_ACCESS_KEY=madeupsecret1234 AWS_ALLOW_HTTP=true
 
 # Sets `store` to the flags of `init`.
 start_store() {
     store=()
     [ "$1" != folder ] || return 0
-    mkdir -p "$scratch/minio/bucket"
-    MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$AWS_SECRET_ACCESS_KEY \
-        MINIO_UPDATE=off MINIO_BROWSER=off MINIO_CALLHOME_ENABLE=off \
-        taskset -c $store_cores "$MINIO" server --address :9000 --certs-dir "$scratch/certs" \
-        "$scratch/minio" &>>"$scratch/minio.log" &
-    pids[minio]=$!
-    export AWS_ENDPOINT=http://127.0.0.1:9000
+    start_minio $store_cores
     if [ "$1" != 0 ]; then
         taskset -c $store_cores python3 "$(dirname "$0")/far_link.py" "$1" 1000 1 &
         pids[link]=$!

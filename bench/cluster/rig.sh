@@ -40,6 +40,18 @@ start_sharing() {
     pids[$1]=$!
 }
 
+# start_minio CORES: runs $MINIO with one bucket, named `bucket`, and exports the way to it.
+start_minio() {
+    export AWS_ACCESS_KEY_ID=madeupkey AWS_SECRET_ACCESS_KEY=madeupsecret1234 AWS_ALLOW_HTTP=true
+    mkdir -p "$scratch/minio/bucket"
+    MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$AWS_SECRET_ACCESS_KEY \
+        MINIO_UPDATE=off MINIO_BROWSER=off MINIO_CALLHOME_ENABLE=off \
+        taskset -c "$1" "$MINIO" server --address :9000 --certs-dir "$scratch/certs" \
+        "$scratch/minio" &>>"$scratch/minio.log" &
+    pids[minio]=$!
+    export AWS_ENDPOINT=http://127.0.0.1:9000
+}
+
 # stop NODE [SIGNAL]
 stop() {
     kill "-${2:-TERM}" "${pids[$1]}"

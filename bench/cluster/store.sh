@@ -4,6 +4,8 @@
 # node how far `stored` trails, as p50/worst in ms, and what its keeper uses.
 #
 #   bench/cluster/store.sh target/release/rootbook
+#
+# With MINIO=/path/to/minio, the history and the anchor share a MinIO that has one core.
 . "$(dirname "$0")/rig.sh"
 set -o pipefail
 
@@ -19,7 +21,13 @@ stream() {
         --seconds "$seconds" 2> >(grep -Ev '^ *[0-9]+ s ' >&2) | brief
 }
 
-found --provers 1 --relays 1 --auditors 2 --monitor-port 8001
+store=()
+if [ -n "${MINIO:-}" ]; then
+    start_minio 26
+    curl -sf --retry 30 --retry-delay 1 --retry-all-errors "$AWS_ENDPOINT/minio/health/cluster"
+    store=(--store s3://bucket/books)
+fi
+found --provers 1 --relays 1 --auditors 2 --monitor-port 8001 "${store[@]}"
 for node in "${!cores[@]}"; do start "$node" "${cores[$node]}"; done
 until_ready
 stream
