@@ -72,6 +72,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [A feed server's deltas are a cache](delta-cache.md)
 - [The one rule that deletes](retention-policy.md)
 - [Reading the past](reading-the-past.md)
+- [Pacing reads of the store](pacing.md)
 - [Statements of an account](statements.md)
 - [Evidence that outlasts keys](lasting-evidence.md)
 - [The support desk](support-desk.md)

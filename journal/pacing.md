@@ -1,0 +1,52 @@
+# Pacing reads of the store
+
+A run at 300 million entries used an erasure-coded MinIO that served about 100 range reads a second. Every 32 s the keeper sent it 128 reads at once, and the anchor's writes then took 200 to 490 ms,
+against 20 to 50. A statement sent 512 at once, and [failed](bugs/statement-on-a-slow-store.md). Yet a store 30 ms away needs those 512 for a quarter's statement, so no fixed number suits both.
+
+## The rule
+
+`crates/archive/src/pacing.rs` keeps from 2 to 512 reads under way. Each answer moves that number towards the one at which the store would have been just prompt.
+
+| Reader | Starts with | An answer is prompt within |
+|---|--:|---|
+| Commands, proofs and statements | 32 | The usual time, as much again up to 100 ms, and 40 ms |
+| The keeper's blocks and snapshots | 2 | 1.25 times the usual time, and 5 ms |
+
+A read that fails while others are answered gets up to four tries. If none is answered, the waiting ones fail too. The scrub was already held to 64 requests a second.
+
+## Measured
+
+`MINIO=... ENTRIES=2000000 bench/cluster/store.sh`, its first load only: 40 s with one small block, and MinIO on one core of 32. Optimised without LTO, run alternately.
+
+| Close to root, ms | Before | Paced, with fronts read once |
+|---|---|---|
+| Worst | 146, 67, 171 | 28, 21, 35 |
+| Median | 12.6, 11.7, 12.3 | 12.0, 13.0, 12.5 |
+
+The rest is on a paused clock: `cargo test -p rootbook-archive --test history pacing -- --nocapture`. The slow store serves one read every 10 ms. A write to the anchor would wait for its queue.
+
+| | Before | Paced | And each front read once for a block, not for each part |
+|---|--:|--:|--:|
+| Slow store, a block of one part: longest queue; time | 640 ms; 2.18 s | 30 ms; 2.18 s | 30 ms; 1.54 s |
+| 100 ms away, a block of 32 tiny parts: waits; requests | 13.8 s; 4,298 | 15.3 s; 4,298 | 13.6 s; 2,250 |
+| Slow store, 5,400 reads | Fails | 54 s, the floor. The queue is 320 ms at first, then 70 | |
+| 30 ms away, 290 reads at once from cold | 30 ms | 90 ms | |
+| The same 100 ms away | 100 ms | 400 ms | |
+| Answers in 10 to 190 ms at random, 20,000 reads | 4.1 s | 7.2 s | |
+| `full_quarter all 119`: waits | [4.5 s](statements.md#a-quarters-lines) | 4.56 s | |
+
+A million changes a second make 32 parts every 32 s. That row leaves out their bytes and CPU. A recent proof makes 290 reads in all.
+
+## What failed
+
+| Tried | Result |
+|---|---|
+| Every failure shrinks the window, and every waiting read is sent | 500 reads took 940 s to learn that the store was away. Now 4 s. |
+| Forgetting the quickest answer after 30 s | A reader took its own queue for the store's distance. The queue grew from 70 to 210 ms, and four readers drove each other into time-outs. |
+| Prompt is twice the usual time, however long that is | Four readers that started together made a queue of 3.5 s. With this and the last row mended it is 1.7 s. |
+
+A fixed number of reads for the keeper, by the size of a batch, was not built. It would leave out snapshots and statements, and guess at the store's distance.
+
+## What is left
+
+A reader that starts while the store is crowded takes that queue for distance, and keeps it up. So several commands at once can still delay an anchor that shares a slow store. Writes are not paced.
