@@ -140,15 +140,15 @@ impl HistoryStore {
         layer: Layer,
         manifest: &Manifest,
     ) -> Result<(), HistoryError> {
+        let mut checks = Vec::new();
         for (number, &copy) in (0..).zip(&manifest.copies) {
-            self.get(Name::Part(layer, number), copy, |stored| async move {
+            checks.push(self.get(Name::Part(layer, number), copy, |stored| async move {
                 let found = stored.range(0..part::PREAMBLE.len() as u64).await?;
                 ensure(*found == part::PREAMBLE, "it does not begin as a part does")
                     .map_err(|error| stored.damaged(error))
-            })
-            .await?;
+            }));
         }
-        Ok(())
+        try_join_all(checks).await.map(drop)
     }
 
     /// Gives `sink` all that the layer has under `wanted`, which are of one depth and in order.
