@@ -2,6 +2,7 @@
 
 import json
 import re
+from contextlib import closing
 from typing import Any
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -12,7 +13,14 @@ from manual import BALANCES, ONE, Row, credential, request
 from servers import LEDGERS, MAX_ROWS, SECRET, Cluster, eventually, rootbook
 
 TAG = "8dfe37b64411a025aa92f414b9ba63c275ab9266a74c4f463e13c0382b65f7fe"
-EXCHANGE_CALLS = ["getTicket", "submit", "getOutcome", "changeSigningKey", "reportStop"]
+EXCHANGE_CALLS = [
+    "getTicket",
+    "submit",
+    "getOutcome",
+    "changeSigningKey",
+    "raiseMaxRows",
+    "reportStop",
+]
 
 
 def submit(leader: Server, id: int, rows: list[Row], after: int | None = None, **more: int) -> Any:
@@ -20,6 +28,22 @@ def submit(leader: Server, id: int, rows: list[Row], after: int | None = None, *
     follows = None if after is None else (after, leave["ticket"])
     body = request(id, leave["ticket"], leave["term"], rows, follows, **more)
     return call(leader, "submit", body).expect(200)
+
+
+def save_empty_batch(cluster: Cluster, id: int) -> None:
+    """Outlasts an election, but fails on any other refusal or a rejection."""
+
+    def is_saved_by(node: Server) -> bool:
+        status, answer = call(node, "getTicket", {"id": id}).finish()
+        if status == 200:
+            body = request(id, answer["ticket"], answer["term"], [])
+            status, answer = call(node, "submit", body).finish()
+        if status == 503:
+            return False
+        assert status == 200 and answer["outcome"] in ("saved", "retry"), answer
+        return bool(answer["outcome"] == "saved")
+
+    eventually(lambda: any(is_saved_by(cluster.member(name)) for name in LEDGERS))
 
 
 def test_nodes_that_are_alone_say_to_ask_elsewhere(unstarted: Cluster) -> None:
@@ -131,6 +155,11 @@ def test_only_a_key_that_every_node_holds_can_sign(leader: Server) -> None:
     call(leader, "changeSigningKey", {"key": other}).expect(409)
 
 
+def test_the_limit_on_rows_neither_falls_nor_passes_a_million(leader: Server) -> None:
+    call(leader, "raiseMaxRows", b'{"max_rows": 1000001}').expect(400)
+    assert call(leader, "raiseMaxRows", {"max_rows": 1}).expect(200) == {"max_rows": MAX_ROWS}
+
+
 def test_proofs_and_roots_come_in_both_forms(cluster: Cluster) -> None:
     public = cluster.public
     answer = call(public, "getProof", {"tags": [TAG, "00" * 32]}, catch_up="true").expect(200)
@@ -165,7 +194,7 @@ def test_a_proof_server_tells_of_times_changes_and_assets(cluster: Cluster) -> N
     call(public, "getAssets", count=1000).expect(404)
 
 
-def test_a_proof_server_refuses_what_it_cannot_answer(cluster: Cluster, leader: Server) -> None:
+def test_a_proof_server_refuses_what_it_cannot_answer(cluster: Cluster) -> None:
     public = cluster.public
     for name in ("getProof", "getCheck", "getChanges"):
         call(public, name, b'{"tags": []}', {"Content-Type": JSON}).expect(400)
@@ -176,7 +205,7 @@ def test_a_proof_server_refuses_what_it_cannot_answer(cluster: Cluster, leader: 
     call(public, "getRoot", batch="first").expect(400)
     call(public, "getRoot", batch=1000).expect(404)
     for id in range(10, 120):
-        assert submit(leader, id, [])["outcome"] == "saved"
+        save_empty_batch(cluster, id)
     call(public, "getProof", {"tags": [TAG], "batch": 0}).expect(200)
     rootbook("pin", "-c", cluster.path, "--batch", 0)
     rootbook("retention", "-c", cluster.path, "--keep", "1s")
@@ -192,6 +221,13 @@ def test_a_proof_server_has_the_page_and_proves_its_pins(cluster: Cluster) -> No
     [genesis, *_] = call(cluster.public, "getPins").expect(200)["pins"]
     answer = call(cluster.public, "getProof", {"tags": [TAG], "batch": 0}).expect(200)
     assert answer["root"] == genesis["root"]
+
+
+def test_the_page_is_not_sent_to_a_browser_that_has_it(cluster: Cluster) -> None:
+    with closing(call(cluster.public, "getPage").connection) as connection:
+        tag = connection.getresponse().headers["ETag"]
+    call(cluster.public, "getPage", None, {"If-None-Match": tag}).expect(304)
+    call(cluster.public, "getPage", None, {"If-None-Match": '"other"'}).expect(200)
 
 
 def test_only_the_exchange_may_monitor(cluster: Cluster) -> None:

@@ -7,6 +7,8 @@ NEED_A_BAD_DISK = {
     ("getOutcome", 507),
     ("changeSigningKey", 507),
     ("changeSigningKey", 429),
+    ("raiseMaxRows", 507),
+    ("raiseMaxRows", 429),
 }
 
 
