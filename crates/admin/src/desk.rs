@@ -14,6 +14,7 @@ use tokio::sync::watch;
 
 use crate::folder::{self, Folder};
 use crate::keys::earlier_trust::earlier_trust_in;
+use crate::upgrade::if_founded;
 use crate::{Cluster, RealPlatform};
 
 const UNANSWERED: &str = "no ledger node answers the desk. If its key has been changed or removed, \
@@ -73,8 +74,20 @@ impl Desk {
 
 impl Cluster {
     /// Writes `desk/` with a new key and admits that, unless there is a desk.
-    pub fn add_desk(&self) -> Result<()> {
+    pub async fn add_desk(&self) -> Result<()> {
         let _alone = self.lock_if_up_to_date()?;
+        let is_current = match self.newest_section()? {
+            // `upgrade --ahead` names the store while the old servers still run.
+            Some(section) if section.is_upgraded() => {
+                if_founded(&self.history_of(&section)?).await?.is_some()
+            }
+            named => named.is_some(),
+        };
+        ensure!(
+            is_current,
+            "servers of an earlier release would let the desk's key submit batches: run `rootbook \
+             upgrade` first"
+        );
         let roster = self.roster()?;
         self.require_free_for_keys(DESK, &roster)?;
         self.publish(&self.with_jobs(&roster, &[DESK])?, &self.trust()?)

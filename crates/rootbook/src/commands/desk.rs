@@ -36,7 +36,7 @@ impl Desk {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         match self {
             Self::Add(Add { cluster }) => {
-                cluster.admit(async |it| it.add_desk()).await?;
+                cluster.admit(async |it| it.add_desk().await).await?;
                 let folder = cluster.open()?.folder(DESK).path.display().to_string();
                 let text = format!(
                     "Give the support desk a copy of {folder}, which it names with --desk. It can \

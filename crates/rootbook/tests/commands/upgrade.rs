@@ -101,6 +101,17 @@ fn every_batch_of_each_release_is_proved_from_the_store_and_a_later_repeat_chang
 }
 
 #[test]
+fn a_desk_is_added_only_after_the_upgrade() {
+    let shell = old_fixture("2124f31e");
+    for flags in ["--ahead", ""] {
+        shell.run("desk add -c c").fails_with("`rootbook upgrade` first");
+        assert!(!shell.path("c/desk").exists());
+        upgrade(&shell, flags);
+    }
+    shell.run("desk add -c c").succeeds();
+}
+
+#[test]
 fn pins_become_holds_and_the_longest_setting_becomes_the_retention() {
     let shell = old_fixture(SPREAD);
     // An order that no node has carried out, and evidence on a relay and on a follower.
