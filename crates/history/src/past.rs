@@ -94,9 +94,10 @@ impl Past {
         batch: BatchNumber,
     ) -> (Vec<EarlierTrust>, Option<PastError>) {
         let mut files = self.own_trust_files.to_vec();
-        let stored = async { self.trust_store.current().await?.store.earlier_trust_files().await };
-        let stored = stored.await;
         let newest = self.trust.borrow().clone();
+        let stored =
+            async { self.trust_store.current().await?.store.earlier_trust_files(&newest).await };
+        let stored = stored.await;
         // A member knows all of the ledger's keys, so it takes none on the store's word.
         let end = |(last, trust)| {
             EarlierTrust::ending(Trust { ledger_keys: newest.ledger_keys.clone(), ..trust }, last)

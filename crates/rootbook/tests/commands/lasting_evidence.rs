@@ -4,7 +4,8 @@ use std::fs;
 use std::path::Path;
 
 use rootbook_admin::Cluster;
-use rootbook_protocol::{BatchId, Encoded, ListSignature, Mandate, SigningKey};
+use rootbook_archive::Document;
+use rootbook_protocol::{BatchId, BatchNumber, Encoded, ListSignature, Mandate, SigningKey};
 use rootbook_rpc::Route;
 use serde_json::{Value, json};
 
@@ -147,18 +148,10 @@ fn evidence_outlasts_new_certificates_a_new_signing_key_and_another_auditor() {
 #[test]
 fn after_a_higher_demand_the_store_alone_has_the_trust_file_for_earlier_batches() {
     let (shell, _up) = with_old_evidence();
-    let editions = || files_under(&shell.path("c/store/forever/trust"));
-    eventually("the store has the first trust file", || editions() == 1);
     enrol(&shell, "other", "--require 2");
-    let stored =
-        ["earlier-trust", "traces-of-earlier-trust"].map(|it| format!("c/store/forever/{it}"));
-    eventually("the store has the rest", || {
-        editions() == 2 && files_under(&shell.path(&stored[1])) > 0
-    });
-    // A ledger node on another machine never sees this folder.
-    for (folder, number) in ["c/earlier-trust", &stored[0], &stored[1]].into_iter().zip(1..) {
-        fs::rename(shell.path(folder), shell.path(&format!("lost-{number}"))).unwrap();
-    }
+    let traces = shell.path("c/store/forever/traces-of-earlier-trust");
+    eventually("the store has the earlier file", || files_under(&traces) > 0);
+    fs::rename(shell.path("c/earlier-trust"), shell.path("lost")).unwrap();
     shell.run("verify old-receipt --trust c").fails_with("1 of the 2");
     assert_all_hold(&shell, "old", "-c c");
     make_all(&shell, "new", "c/auditor-1");
@@ -167,6 +160,35 @@ fn after_a_higher_demand_the_store_alone_has_the_trust_file_for_earlier_batches(
 
     pay(&shell, 3);
     shell.run("prove -c c 1001 BTC --batch 3").fails_with("of the 2");
+}
+
+#[test]
+fn a_lower_demand_does_not_last_until_the_store_learns_of_the_higher() {
+    let (shell, _up) = with_old_evidence();
+    shell.write("first.json", shell.read("c/trust.json"));
+    enrol(&shell, "other", "--require 2");
+    (3..=4).for_each(|id| pay(&shell, id));
+    // What a ledger node files if it starts at batch 3 with the old file, and gets the new one at 4.
+    let history = Cluster::open(&shell.path("c")).unwrap().history().unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let kept = history.current().await.unwrap();
+        for (batch, file) in [(3, "first.json"), (4, "c/trust.json")] {
+            let text = shell.read(file).into();
+            kept.store.put_document(Document::Trust, BatchNumber(batch), text).await.unwrap();
+        }
+    });
+    let link = shell.run("link -c c 1001 BTC").succeeds();
+    let url = link.split("/#").next().unwrap();
+    let prove = format!("prove 1001 BTC --batch 3 --url {url} --proof-key key --trust first.json");
+    eventually("one auditor has cosigned", || shell.run(&prove).code == Some(0));
+    shell.write("late", shell.run(&prove).succeeds());
+
+    for flags in ["-c c", "--desk c/desk", "--auditor c/auditor-1"] {
+        shell.run(&format!("verify late {flags}")).fails_with("1 of the 2");
+        let old = format!("verify old-receipt {flags}");
+        eventually("the earlier receipt holds", || shell.run(&old).code == Some(0));
+    }
+    shell.run("prove --desk c/desk 1001 BTC --batch 3").fails_with("of the 2");
 }
 
 #[test]
