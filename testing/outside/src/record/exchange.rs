@@ -24,6 +24,8 @@ use super::{
 const ROWS_IN_A_SMALL_BATCH: u32 = 50;
 const BATCHES_IN_A_SPOOL: u32 = 10;
 const BATCHES_IN_A_PIPE: u32 = 5;
+/// A round has each awkward step at least once.
+const TICKS_IN_A_ROUND: usize = 24;
 /// A race is worth running only for about as long as a submit takes.
 const RACE_MS: u64 = 100;
 /// Far above any id that is saved.
@@ -95,17 +97,20 @@ impl Exchange {
                 batch.is_interrupted = tick % 11 == 5;
             }
             let saved = self.save(batch, manner).await;
-            match tick % 24 {
+            match tick % TICKS_IN_A_ROUND {
                 2 | 14 => self.overdraw().await,
                 4 => self.repeat(saved).await,
                 7 => self.skip_a_batch().await,
-                0 | 8 | 15 => self.pipe(Stop::ALL[tick / 24 % Stop::ALL.len()]).await?,
+                0 | 8 | 15 => {
+                    self.pipe(Stop::ALL[tick / TICKS_IN_A_ROUND % Stop::ALL.len()]).await?
+                }
                 10 | 22 => self.ask_about_the_past().await,
                 12 => self.race_a_rival().await,
                 16 => drop(self.save_new(0).await),
                 19 => self.spool().await?,
                 _ => {}
             }
+            self.run.note_step(tick + 1 == TICKS_IN_A_ROUND);
         }
         Ok(())
     }

@@ -37,6 +37,10 @@ pub struct Options {
     /// How long the load lasts. End every fault before then
     #[arg(long)]
     pub seconds: u64,
+    /// For a caller that needs every kind of step in the record, however slow the machine is.
+    /// The load then outlasts `seconds` until the exchange has taken each once.
+    #[arg(skip)]
+    pub takes_every_step: bool,
     /// How long the cluster then has to recover
     #[arg(long, default_value_t = 120)]
     pub recovery_seconds: u64,
@@ -88,6 +92,10 @@ pub struct Run {
     pub calls: AtomicU64,
     pub members: Mutex<Arc<Members>>,
     pub began: Instant,
+    /// Whether `takes_every_step` still holds the load open.
+    owes_steps: AtomicBool,
+    /// The second of the run from which `recovery_seconds` count.
+    recovery_from: AtomicU64,
     pub newest_batch: AtomicU64,
     /// The id of the batch that the exchange drew last.
     pub drawn_id: AtomicU64,
@@ -113,6 +121,8 @@ impl Run {
             calls: AtomicU64::new(0),
             members: Mutex::new(Members::read(&keys, &Members::default())?.into()),
             began: Instant::now(),
+            owes_steps: AtomicBool::new(options.takes_every_step),
+            recovery_from: AtomicU64::new(options.seconds),
             newest_batch: AtomicU64::new(0),
             drawn_id: AtomicU64::new(1),
             pinned_batches: Mutex::default(),
@@ -176,10 +186,20 @@ impl Run {
 
     pub fn is_loading(&self) -> bool {
         self.began.elapsed().as_secs() < self.options.seconds
+            || (self.owes_steps.load(Ordering::Relaxed) && self.is_patient())
+    }
+
+    /// Steps that were owed do not use up the time for recovery.
+    pub fn note_step(&self, ends_round: bool) {
+        if self.owes_steps.load(Ordering::Relaxed) && self.is_patient() {
+            self.recovery_from.fetch_max(self.began.elapsed().as_secs(), Ordering::Relaxed);
+            self.owes_steps.store(!ends_round, Ordering::Relaxed);
+        }
     }
 
     pub fn is_patient(&self) -> bool {
-        self.began.elapsed().as_secs() < self.options.seconds + self.options.recovery_seconds
+        let from = self.recovery_from.load(Ordering::Relaxed);
+        self.began.elapsed().as_secs() < from + self.options.recovery_seconds
     }
 }
 

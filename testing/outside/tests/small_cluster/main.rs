@@ -32,6 +32,7 @@ fn a_true_record_passes_and_no_false_one_does() -> Result<()> {
         rootbook: cluster::rootbook(),
         entries: ENTRIES,
         seconds: SECONDS,
+        takes_every_step: true,
         recovery_seconds: 120,
         changes: 200,
         period_ms: 50,
