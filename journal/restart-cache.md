@@ -29,7 +29,7 @@ That repeats 5 MB/s of a ledger node's archive, but it serves all four roles in 
 - **The totals go the same way,** in parts of 32 bytes, so that 65,000 assets cost only those that changed. The first version cut them to length after each difference.
   XOR commutes but cutting does not, and going back over two batches zeroed the middle. The model test found it.
 - **Records are no longer hashed at a start.** The cache names its segment by that file's block checksums, and holds the index, whose checksum covers each bucket at every read.
-  So a damaged record is an error, as it already was once a node ran. A repair, and a ledger node that disagrees with the majority, remove the cache.
+  So a damaged record is an error, as it already was once a node ran. The scrub [looks for one first](bugs/a-restart-no-longer-mends-a-segment.md). A repair, and a ledger node that disagrees with the majority, remove the cache.
 - **Each file is synced every 4,096 changes,** at most eight files a step. Left to the kernel, a power cut would take 60 batches, which are 3 million cold reads.
 - **It gives way.** Saving pauses while compaction is behind, and files are removed when the disk has less room than a compaction needs. Slices under 16,384 records have none.
 - **A cold segment is read by `pread` until a pass behind the start has warmed it.** 32 reads with `RWF_NOWAIT` tell which it is. An auditor warms half its memory's worth.

@@ -10,6 +10,10 @@ use crate::tree::EMPTY;
 use crate::view::View;
 use crate::{Damage, Error, Reader};
 
+/// Segments that a start from caches has not read are checked this many times faster than the round
+/// goes. A checksum costs far less than hashing, and a crash is when damage is likeliest.
+const UNREAD_PACE: usize = 32;
+
 /// Goes round a store's slices for ever: first a slice's segment, then its newest tree.
 #[derive(Default)]
 pub struct Scrubber {
@@ -30,6 +34,7 @@ impl Scrubber {
         assets: &AssetList,
         records: usize,
     ) -> Result<(), (usize, Error)> {
+        check_unread(slices, records.saturating_mul(UNREAD_PACE))?;
         let (round, mut checked) = (self.rounds, 0);
         while checked < records && self.rounds == round && !slices.is_empty() {
             let slice = &slices[self.position % slices.len()];
@@ -78,6 +83,22 @@ impl Scrubber {
             }
         }
     }
+}
+
+fn check_unread<R: Hashable>(
+    slices: &[Reader<R>],
+    mut records: usize,
+) -> Result<(), (usize, Error)> {
+    for slice in slices {
+        let segment = slice.shared.state().segment.clone();
+        while records > 0 {
+            match segment.check_unread_block().map_err(|damage| (slice.slice(), damage.into()))? {
+                0 => break,
+                checked => records = records.saturating_sub(checked),
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Rehashes the cells under a node from their records, and every node above them from its children.

@@ -7,7 +7,7 @@ mod piece;
 mod writer;
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, compiler_fence};
+use std::sync::atomic::{AtomicBool, AtomicUsize, compiler_fence};
 
 use rootbook_protocol::Record;
 
@@ -35,6 +35,8 @@ pub struct Segment<R> {
     is_mapped: AtomicBool,
     /// Whether the page cache has much less of it than it could hold.
     wants_warming: AtomicBool,
+    /// How many of its last records this process has neither written nor checked.
+    unread_records: AtomicUsize,
 }
 
 impl<R: Record> Segment<R> {
@@ -44,15 +46,30 @@ impl<R: Record> Segment<R> {
         }
         let is_mapped = AtomicBool::new(!is_cold);
         let wants_warming = AtomicBool::new(false);
-        Self { piece, index: index.finish(), changes, is_cold, is_mapped, wants_warming }
+        let unread_records = AtomicUsize::new(0);
+        let index = index.finish();
+        Self { piece, index, changes, is_cold, is_mapped, wants_warming, unread_records }
     }
 
     /// For a file that this process has not read. After a power cut it is on the disk alone, and is
     /// used from there until it has been [warmed](Self::warm).
     pub fn unread(piece: Piece<R>, index: Index, stays_cold: bool) -> Self {
         let wants_warming = piece.cached_eighths() < if stays_cold { 1 } else { 7 };
+        let unread_records = AtomicUsize::new(piece.count() as usize);
         let segment = Self::new(piece, index, 0, stays_cold || wants_warming);
-        Self { wants_warming: wants_warming.into(), ..segment }
+        Self { wants_warming: wants_warming.into(), unread_records, ..segment }
+    }
+
+    /// Checks the next block of an [unread](Self::unread) file, and says how many records that was.
+    /// It leaves a file that is not in memory, since batches are waiting for that disk.
+    pub fn check_unread_block(&self) -> Result<usize, Damage> {
+        let unread = self.unread_records.load(Relaxed);
+        if unread == 0 || !self.is_mapped.load(Relaxed) {
+            return Ok(0);
+        }
+        let records = unread.min(BLOCK_RECORDS);
+        self.unread_records.store(unread - records, Relaxed);
+        self.piece.encoded(self.piece.count() - unread as u64, records).map(|_| records)
     }
 
     pub fn wants_warming(&self) -> bool {

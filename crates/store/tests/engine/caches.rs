@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::Rng;
 use rootbook_io::{Disk, MemoryDisk};
 use rootbook_protocol::{BatchNumber, BlindRecord, OpenRecord};
-use rootbook_store::{Compactor, Error, Note, Reader, Saver, Store, Unusable};
+use rootbook_store::{Compactor, Error, Note, Reader, Saver, Scrubber, Store, Unusable};
 
 use crate::rig::{ASSETS, Rig, Sample, Setup, crafted_keys, keys, rng, updates};
 
@@ -183,6 +183,21 @@ fn a_record_that_was_damaged_before_the_start_is_an_error_wherever_it_is_used() 
         assert!(rig.store.open::<OpenRecord>(0, &ASSETS, |_| {}).is_err());
         assert_eq!(disk.read(CACHE).unwrap(), None);
     }
+}
+
+#[test]
+fn the_scrub_finds_damage_from_before_the_start_long_before_its_round_gets_there() {
+    let disk = MemoryDisk::new();
+    let mut rig = start::<OpenRecord>(&disk, &caching(1, 8, 1), &keys(&mut rng(9), 3000));
+    Saver::default().finish(&rig.readers()).unwrap();
+    let last = rig.readers()[1].piece().count() - 1;
+    disk.flip_bit(&Store::file_name(1), 8 * (16 + 50 * last));
+    for slice in 0..2 {
+        rig.slices[slice] = rig.store.open_cached(slice, rig.batch()..=rig.batch()).unwrap().0;
+    }
+    let mut scrubber = Scrubber::default();
+    let found = (0..2).try_for_each(|_| scrubber.step(&rig.readers(), &ASSETS, 50));
+    assert!(matches!(found, Err((1, Error::Damaged(_)))), "{found:?}");
 }
 
 #[test]
