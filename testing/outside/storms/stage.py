@@ -20,9 +20,14 @@ RECOVERY_SECONDS = 180
 ROLES = {"ledger": 5, "relay": 2, "prover": 2, "auditor": 4}
 # About 40 batches, so that whoever falls behind needs the store.
 SMALL_CACHE = "keep_bytes = 1048576\ncache_bytes = 1048576\n"
+# So small a tree would otherwise never restart from its slices' caches, as a large one does.
+TREE = "[settings.replica.store]\ncache_from_records = 0\nfold_cycle_batches = 200\n"
+KEEPER = "[settings.keeper]\nscrub_pause_ms = 10000\n"
 SETTINGS = {
-    "ledger": f"[settings.feed.archive]\n{SMALL_CACHE}[settings.keeper]\nscrub_pause_ms = 10000\n",
+    "ledger": f"[settings.feed.archive]\n{SMALL_CACHE}{KEEPER}{TREE}",
     "relay": f"[settings.archive]\n{SMALL_CACHE}",
+    "prover": TREE,
+    "auditor": TREE,
 }
 
 
@@ -95,6 +100,8 @@ class Stage:
 
     def shrink_caches(self) -> None:
         for role, settings in SETTINGS.items():
+            if role == "auditor" and self.options.older:
+                continue
             for node in nodes(role):
                 with (self.cluster / node / "node.toml").open("a") as file:
                     file.write(f"\n{settings}")
