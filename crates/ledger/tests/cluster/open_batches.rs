@@ -426,14 +426,17 @@ async fn endless_opens_and_aborts_cost_no_disk() {
     let lines = Vec::from_iter((0..400).map(|n| (n * 7_919_311, "BTC", 1 << (n % 90))));
     let submit = Submit::cut(&cluster, BatchId(1), Kind::Changes, lines.chunks(200)).await;
     let mut used = Vec::new();
-    for round in 0..200 {
+    for _ in 0..200 {
         let attempt = submit.begin(&cluster, 0..1).await;
         assert_eq!(ticket(&cluster, BatchId(1)).await.held, submit.held(200));
         attempt.send(Frame::Abort);
         assert!(attempt.end().await.is_err());
-        used.extend((round % 100 == 99).then(|| cluster.machines[0].disk.used_bytes()));
+        used.push(cluster.machines[0].disk.used_bytes());
     }
-    assert!(used[1] < used[0] + 10 * submit.chunks[0].bytes.len() as u64, "{used:?}");
+    // The log grows until each checkpoint.
+    let [first_peak, second_peak] =
+        [&used[..100], &used[100..]].map(|it| *it.iter().max().unwrap());
+    assert!(second_peak < first_peak + 10 * submit.chunks[0].bytes.len() as u64, "{used:?}");
 
     // The checkpoints have passed the ticket, which must still be the one that is issued.
     cluster.kill_all();

@@ -110,7 +110,8 @@ fn a_cluster_runs_on_files_with_a_byte_order_mark_and_crlf() {
     let folders = shell.list("c").into_iter().map(|name| format!("c/{name}"));
     for folder in folders.chain(["c".into()]).filter(|folder| shell.path(folder).is_dir()) {
         for path in shell.list(&folder).iter().map(|name| format!("{folder}/{name}")) {
-            if shell.path(&path).is_file() {
+            // The store's reserve of space is not text.
+            if shell.path(&path).is_file() && !path.ends_with("ROOTBOOK-RESERVE") {
                 shell.write(&path, format!("\u{feff}{}", shell.read(&path).replace('\n', "\r\n")));
             }
         }
