@@ -22,6 +22,8 @@ const RESERVED_BATCHES: u64 = 600;
 /// Larger buckets cost much time, so only the size of the tree itself is a reason for them.
 const LARGE_BUCKET: u64 = 32;
 const LARGEST_BUCKET: u64 = 512;
+/// About what the [caches](crate::cache) hold while a step saves them.
+const SAVING_BYTES: u64 = 16 << 20;
 const INDEX_CELL_BYTES: u64 = 8;
 /// No cell with this few entries is an overflow cell.
 const LEAST_MAX_BUCKET: u64 = 256;
@@ -160,7 +162,7 @@ impl Budget {
             undo_bytes: undo_bytes / undos.max(1) / load.slices,
             changes_in_a_cycle: affordable.clamp(1, thrifty),
             overlay_bytes: with_cache
-                .saturating_sub(load.tree_bytes(levels) + undo_bytes)
+                .saturating_sub(load.tree_bytes(levels) + undo_bytes + SAVING_BYTES.min(memory / 8))
                 .max(memory / 8),
             is_cold: is_cold && is_large,
             needed_mib: is_short.then(|| needed.div_ceil(1 << 20)),
