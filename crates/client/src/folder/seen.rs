@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use rootbook_io::inherit_owner;
+use rootbook_io::{inherit_owner, is_there};
 use rootbook_protocol::{Header, PublicKey, SignedHeader, Trust};
 
 use super::ClusterFolder;
@@ -45,7 +45,7 @@ impl ClusterFolder {
     pub fn was_seen_copied_over(&self) -> io::Result<bool> {
         let seen = fs::metadata(self.seen_path())?;
         let is_redated = seen.ctime() != seen.mtime() || seen.ctime_nsec() != seen.mtime_nsec();
-        Ok(is_redated && self.folder(EXCHANGE).file(LAST).try_exists()?)
+        Ok(is_redated && is_there(&self.folder(EXCHANGE).file(LAST))?)
     }
 
     pub fn seen_path(&self) -> PathBuf {
@@ -146,7 +146,8 @@ impl SeenKeeper {
     /// It writes even what `seen` holds already, whose writer may have died before the last sync.
     fn write_alone(&self, signed: SignedHeader) -> Result<SignedHeader> {
         let newest = later(self.newest()?, Some(signed)).unwrap_or(signed);
-        let prepared = self.prepared.lock().take().filter(|_| !self.path(DRAFT).exists());
+        let has_no_draft = matches!(is_there(&self.path(DRAFT)), Ok(false));
+        let prepared = self.prepared.lock().take().filter(|_| has_no_draft);
         let line = format!("{newest}\n");
         if !prepared.is_some_and(|it| it.finish(line.as_bytes()).unwrap_or(false)) {
             self.replace(newest)?;

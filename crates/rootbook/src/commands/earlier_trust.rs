@@ -24,7 +24,7 @@ enum Earlier {
 impl TrustFiles {
     /// A file stands for itself alone. A folder has `trust.json`, and may have `earlier-trust/`.
     pub fn at(path: &Path) -> Result<Self> {
-        if !path.is_dir() {
+        if !path.metadata().is_ok_and(|it| it.is_dir()) {
             return read_trust(path).map(Self::only);
         }
         let newest = read_trust(&path.join(TRUST))?;

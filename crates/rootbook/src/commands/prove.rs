@@ -234,7 +234,11 @@ impl Asking<'_> {
     ) -> Result<(ProvenJointly, Trust)> {
         let Self { flags, credential, .. } = self;
         let client = self.client(trust);
-        let named = flags.trust.as_deref().filter(|path| !path.is_dir()).map(|_| trust);
+        let named = flags
+            .trust
+            .as_deref()
+            .filter(|path| !path.metadata().is_ok_and(|it| it.is_dir()))
+            .map(|_| trust);
         let from_store = async |client| {
             when.prove(self.asker().await?, (client, named), credential, assets).await
         };

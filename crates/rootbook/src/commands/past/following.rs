@@ -92,7 +92,7 @@ struct Watch<'a> {
 impl<'a> Watch<'a> {
     fn open(path: &'a Path) -> Result<Self> {
         Ok(Self {
-            file: path.is_file().then_some(path),
+            file: path.metadata().is_ok_and(|it| it.is_file()).then_some(path),
             reserves: read(path)?,
             complaint: None,
             standing: Vec::new(),
