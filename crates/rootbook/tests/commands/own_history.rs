@@ -75,6 +75,8 @@ fn by_default_it_states_its_newest_totals_running_or_stopped() {
     let at_genesis = shell.run("totals -c c --json").json(0);
     eventually("it states those of genesis", || states(&at_genesis));
     let file = "c/auditor-1/data/totals";
+    // It can state them from their sums, before this file is written.
+    eventually("it has saved them", || shell.path(file).exists());
     let older = shell.read(file);
     stream(&shell, 1..=3);
     let expected = shell.run("totals -c c --json").json(0);
