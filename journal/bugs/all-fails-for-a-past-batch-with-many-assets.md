@@ -1,6 +1,6 @@
 # `prove --all --url` fails for past batches of a busy ledger with 400 assets
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested statements and totals.
 
@@ -10,6 +10,8 @@
 
 **Cause** `crates/rootbook/src/commands/prove.rs` asks for 1,000 tags at a time, and `crates/follower/src/prover/past/cells.rs` allows 256 cells. A small ledger has no more cells than slices, so it never meets that limit.
 
-**The right result** A receipt for every asset that the account holds.
+**Fix** On 413 for a named batch, `ProofClient::prove_all` asks for each half and joins the receipts. That also covers assets that are named, and a server with a lower limit.
 
-**Test** `testing/known/statements/all-fails-for-a-past-batch-with-many-assets.py`, expected to fail.
+**Test** `more_assets_are_proved_than_a_server_takes_at_once_of_an_old_batch` in `crates/rootbook/tests/commands/past_proofs.rs`.
+
+**Cost** Up to three refused requests for 1,000 assets, by default.

@@ -1,6 +1,6 @@
-# NEW in a7e2fc7d: a demand raised from no auditors is not recorded, so the desk proves, states and verifies nothing from before
+# A demand that was raised from no auditors was not recorded, since a7e2fc7d
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the newest fixes.
 
@@ -10,6 +10,8 @@
 
 **Cause** `note_earlier_terms`, crates/client/src/trust_files/terms.rs, records a term only as a group of an auditor that counted then. With none, nothing is recorded, and the store's copy is no longer read. The page reads the same record (not run).
 
-**The right result** Record a demand of 0 too, so that all four commands succeed.
+**Fix** If the earlier file counted nobody, the first auditor carries a term of no batches, such as `counted-58-to-57-toward-0`. Its readers need no new rule.
 
-**Test** `testing/known/statements/desk-refuses-the-past-before-the-first-auditor.py`, expected to fail.
+**Test** `members_pass_the_batches_from_before_the_first_auditor` in `crates/rootbook/tests/commands/choosing_trust.rs`, and `clients/typescript/tests/page-first-auditor.test.ts` in Chromium.
+
+**Cost** None.

@@ -1,6 +1,6 @@
 # `retire --stolen` between `certificates use` and `retire` exits 0 and does not withdraw the desk's earlier key
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the newest fixes.
 
@@ -10,6 +10,8 @@
 
 **Cause** `former_delegates`, crates/admin/src/keys/signing.rs, silently drops each key that the roster still admits, which includes the second key of an unfinished change. `certificates retire` withdraws nothing from trust.json.
 
-**The right result** Exit 1 and say to finish the change and run it again, as it does when the store cannot be read.
+**Fix** Of the two keys of a proof server or the desk, the second is spared only if it is the next one. A refusal was set aside, since it would leave the leaked key in force for longer.
 
-**Test** `testing/known/statements/desks-earlier-key-outlives-retire-stolen-in-mid-change.py`, expected to fail.
+**Test** `it_does_so_in_the_middle_of_a_change_and_spares_a_key_that_is_yet_to_be_used` in `crates/rootbook/tests/commands/choosing_trust.rs`.
+
+**Cost** A machine that has yet to get its new key signs no valid statement until it has.

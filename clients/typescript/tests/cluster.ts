@@ -71,7 +71,7 @@ export class Cluster {
     for (const deadline = Date.now() + 120_000; ;) {
       const answer = await fetch(`${url}v1/roots/${this.lastId}`).catch(() => null);
       const { cosignatures = [] } = ((await answer?.json()) ?? {}) as { cosignatures?: string[] };
-      if (cosignatures.length >= cosigners && (await fetch(`${url}readyz`)).ok) return;
+      if (answer?.ok && cosignatures.length >= cosigners && (await fetch(`${url}readyz`)).ok) return;
       assert.ok(Date.now() < deadline, "the cluster did not settle");
       await sleep(50);
     }

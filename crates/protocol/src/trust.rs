@@ -84,6 +84,13 @@ impl Trust {
         self.require.iter().filter(|one| one.is_general()).map(|one| one.at_least).max()
     }
 
+    /// How many cosigners it asks for of the kind that `other` counts.
+    pub fn demand_like(&self, other: &Requirement) -> usize {
+        let alike =
+            self.require.iter().filter(|it| it.open == other.open && it.group == other.group);
+        alike.map(|one| one.at_least).max().unwrap_or(0)
+    }
+
     pub fn keyring(&self) -> Keyring {
         Keyring::new(self.ledger, self.ledger_keys.clone())
     }

@@ -2,25 +2,35 @@
 import { TooFewCosigners } from "../verifier/attested.js";
 import { toHex } from "../verifier/bytes.js";
 import { formatJson } from "../verifier/json.js";
-import { FROM_BATCH, type LedgerKey, type Trust, type TrustedKey } from "../verifier/trust.js";
+import { FROM_BATCH, type LedgerKey, type Requirement, type Trust, type TrustedKey } from "../verifier/trust.js";
 import { button, download, note, type Child } from "./dom.js";
 import { Failure } from "./failure.js";
 import { isFromServer, type TrustFile } from "./trust-file.js";
 
-/** A group that records the batches for which an earlier file counted an auditor, and toward what demand. */
-export const EARLIER_TERM = /^counted-(\d{1,19})-to-(\d{1,19})-toward-(\d{1,9})$/;
+/** A group that records the batches for which an earlier file counted an auditor, and what that file required. */
+export const EARLIER_TERM = /^counted-(\d{1,19})-to-(\d{1,19})-toward-((?:\d{1,9}(?:-open)?(?:-of-[^,]*)?(?:,|$))*)$/;
+const REQUIREMENT = /(\d+)(-open)?(?:-of-([^,]*))?/g;
 
 interface Term {
   first: bigint;
   last: bigint;
-  demand: bigint;
+  /** Such as `2,1-open,1-of-regulators`. */
+  demand: string;
 }
 
 function termsIn(groups: string[]): Term[] {
   return groups.flatMap((group) => {
-    const [, first, last, demand] = EARLIER_TERM.exec(group) ?? [];
-    return first && last && demand ? [{ first: BigInt(first), last: BigInt(last), demand: BigInt(demand) }] : [];
+    const [, first, last, demand = ""] = EARLIER_TERM.exec(group) ?? [];
+    return first && last ? [{ first: BigInt(first), last: BigInt(last), demand }] : [];
   });
+}
+
+function requirementsIn(demand: string): Requirement[] {
+  return [...demand.matchAll(REQUIREMENT)].map(([, count = "", open, group]) => ({
+    atLeast: BigInt(count),
+    open: open !== undefined,
+    group: group?.replaceAll("%2C", ",").replaceAll("%25", "%") ?? null,
+  }));
 }
 
 /** Each once. */
@@ -50,8 +60,7 @@ function onTerms(file: TrustFile, { last, demand }: Term): TrustFile {
     const { lastBatch } = auditor;
     return [{ ...auditor, groups, lastBatch: lastBatch !== null && lastBatch < last ? lastBatch : last }];
   });
-  const require = file.trust.require.map((one) => (one.open || one.group !== null ? one : { ...one, atLeast: demand }));
-  return changed(file, { auditors, require }, `up-to-batch-${last}.json`);
+  return changed(file, { auditors, require: requirementsIn(demand) }, `up-to-batch-${last}.json`);
 }
 
 /** `file`, and those of `keys` that signed once and are not stolen. Null if there are none. */

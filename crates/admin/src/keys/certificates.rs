@@ -194,7 +194,11 @@ impl Cluster {
 
     /// The member's second key, if it comes after the first. Rosters of earlier releases do not say,
     /// so there the file does.
-    fn unused_key(&self, edition: &SignedRoster, name: &str) -> Result<Option<[u8; 32]>> {
+    pub(super) fn unused_key(
+        &self,
+        edition: &SignedRoster,
+        name: &str,
+    ) -> Result<Option<[u8; 32]>> {
         let in_file = self.stored_next_key(name)?.map(|key| key.public());
         let second = edition.roster.second_key(name);
         Ok(edition.next_key(name).or(second.filter(|_| second == in_file)))

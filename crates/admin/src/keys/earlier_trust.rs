@@ -42,8 +42,10 @@ fn is_as_lax(kept: &Trust, other: &Trust) -> bool {
         let counts = |it: &Auditor| it.key == auditor.key && it.counts_at(first);
         counts(auditor) && !kept.auditors.iter().any(counts)
     };
-    let strangers = other.auditors.iter().filter(counts_only_there).count();
-    kept.demand() <= other.demand().map(|demand| demand.saturating_sub(strangers))
+    kept.require.iter().all(|one| {
+        let strangers = other.auditors.iter().filter(counts_only_there).filter(|it| one.admits(it));
+        one.at_least <= other.demand_like(one).saturating_sub(strangers.count())
+    })
 }
 
 /// The files in `earlier-trust/` under `folder`. One with no last batch is left out, since it would

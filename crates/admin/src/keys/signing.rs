@@ -1,6 +1,6 @@
 //! Changing the ledger's signing key, in three steps that are each safe to repeat.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -138,8 +138,11 @@ impl Cluster {
         let _alone = self.lock()?;
         let before = self.trust()?;
         let last = before.keyring().after(&handovers)?.check(handover)?.batch;
-        let former = if was_stolen { self.former_delegates().await } else { Ok(Vec::new()) };
-        let mut trust = self.trust_without_delegates(former.as_deref().unwrap_or_default())?;
+        let (former, unfinished) = match was_stolen {
+            true => self.former_delegates().await?,
+            false => (Vec::new(), None),
+        };
+        let mut trust = self.trust_without_delegates(&former)?;
         trust.ledger_keys.retain(|known| known.key != key);
         let renews = was_stolen && !self.exchange_signs()?;
         let certifier = renews.then(|| self.renew_issuer(number, &mut trust)).transpose()?;
@@ -167,31 +170,39 @@ impl Cluster {
             "trust.json would not show the theft: run `rootbook split-keys`, and then this again"
         );
         self.publish_retired_keys(&trust, &in_force)?;
-        Ok(Retired { last_batch: last, unfinished: former.err() })
+        Ok(Retired { last_batch: last, unfinished })
     }
 
-    /// The keys that proof servers and the desk have had, and have no more. The signing key in force
-    /// may have given them mandates, and only the store's rosters remember them.
-    async fn former_delegates(&self) -> Result<Vec<[u8; 32]>> {
+    /// The keys that proof servers and the desk had before their present ones, and why some may be
+    /// missing. The signing key in force may have given them mandates.
+    async fn former_delegates(&self) -> Result<(Vec<[u8; 32]>, Option<anyhow::Error>)> {
+        let edition = self.folder(EXCHANGE).signed_roster()?;
+        let mut keys = edition.delegates_ever();
+        let stored = self.stored_rosters().await;
+        keys.extend(stored.iter().flatten().flat_map(SignedRoster::delegates_ever));
+        // Whoever can write to the store must not end a key that is in use, or is about to be.
+        for member in edition.roster.members() {
+            let second = match member.role == Role::Prover || member.is_desk() {
+                true => self.unused_key(&edition, &member.name)?,
+                false => edition.roster.second_key(&member.name),
+            };
+            keys.retain(|key| key.0 != member.key && Some(key.0) != second);
+        }
+        for signing in self.signing_keys()?.values() {
+            keys.remove(&signing.public());
+        }
+        Ok((keys.into_iter().map(|key| key.0).collect(), stored.err()))
+    }
+
+    /// Only these name the keys that an earlier release took out of the roster.
+    async fn stored_rosters(&self) -> Result<Vec<SignedRoster>> {
         let stored = async {
             let kept = self.history_by(Way::ThroughNodes)?.current().await?;
             anyhow::Ok(kept.store.documents(Document::Roster, None).await?)
         };
-        let mut keys = BTreeSet::new();
-        for text in timeout(STORE_PATIENCE, stored).await.context("the store does not answer")?? {
-            let roster = SignedRoster::read(str::from_utf8(&text)?)?.roster;
-            for member in
-                roster.members().iter().filter(|it| it.role == Role::Prover || it.is_desk())
-            {
-                keys.extend([member.key].into_iter().chain(roster.second_key(&member.name)));
-            }
-        }
-        // Whoever can write to the store must not end a key that is in use.
-        let (roster, signing) = (self.roster()?, self.signing_keys()?);
-        keys.retain(|key| {
-            roster.admit(key).is_none() && signing.values().all(|it| it.public().0 != *key)
-        });
-        Ok(keys.into_iter().collect())
+        let texts =
+            timeout(STORE_PATIENCE, stored).await.context("the store does not answer")??;
+        texts.iter().map(|text| SignedRoster::read(str::from_utf8(text)?)).collect()
     }
 
     /// From a ledger node that has the handover to `key`, if any that answers does.

@@ -37,8 +37,9 @@ pub struct Revoking {
     /// The name under which the same auditor was enrolled again. Its old keys move there.
     pub same_as: Option<String>,
     pub last_batch: Option<BatchNumber>,
-    /// Then not even an earlier trust file believes its statements, which nothing dates.
-    pub was_stolen: bool,
+    /// Then not even an earlier trust file believes its statements, which nothing dates. `None` if
+    /// the operator has not said.
+    pub was_stolen: Option<bool>,
     pub require: Option<usize>,
     /// Is admitted in the same step, and counts only for later batches.
     pub successor: Option<Newcomer>,
@@ -181,7 +182,7 @@ impl Cluster {
                 self.require_up_to_date_but_for(&roster, &trust, revoking.require)?;
                 self.until_other_key_cosigns(revoking.key, so_far).await?;
                 let mut retry = Retry::every(polling::PERIOD).within(COSIGNING_PATIENCE);
-                while !revoking.was_stolen
+                while revoking.was_stolen != Some(true)
                     && self.last_delivered(&trust, &names, so_far, so_far).await?.is_none()
                     && retry.again().await
                 {}
@@ -336,7 +337,7 @@ impl Cluster {
             ensure!(
                 retry.again().await,
                 "the other key of {name} has not cosigned batch {batch}: start its node, and run this \
-                 again once that has caught up. If this key has leaked, give --last-batch"
+                 again once that has caught up. If this key has leaked, give --stolen --last-batch"
             );
         }
     }
@@ -365,9 +366,16 @@ impl Cluster {
                 // A run that was cut short may have handed out an earlier end.
                 let listed = copies.iter().flat_map(|(_, copy)| &copy.auditors);
                 let listed = listed.filter(|it| it.key == auditor.key);
-                let is_withdrawn = revoking.was_stolen
+                let is_withdrawn = revoking.was_stolen == Some(true)
                     || auditor.is_withdrawn()
                     || listed.clone().any(Auditor::is_withdrawn);
+                // Earlier manuals gave `--last-batch` alone both for a leak and for a stop.
+                let is_unclear = revoking.last_batch.is_some() && revoking.was_stolen.is_none();
+                ensure!(
+                    !is_unclear || is_withdrawn || auditor.form == Form::Blind,
+                    "nothing is changed, since {name} signs statements: add --stolen if its key may \
+                     have leaked, which voids them all, or else --not-stolen"
+                );
                 auditor.groups.retain(|group| group != Auditor::RETIRED);
                 auditor.groups.extend((!is_withdrawn).then(|| Auditor::RETIRED.into()));
                 let ends = listed.map(|it| it.last_batch);

@@ -17,6 +17,7 @@ const ANCESTORS: &str = "# follows: ";
 const MAX_ANCESTORS: usize = 10_000;
 const ID_DIGITS: usize = 16;
 const FORMER: &str = "# former ledger node: ";
+const FORMER_DELEGATE: &str = "# former key of a proof server or the desk: ";
 const NEXT: &str = "# second key is the next: ";
 /// Then its JSON in hex, since a comment cannot hold every character.
 const TRUST: &str = "# trust file: ";
@@ -56,6 +57,9 @@ impl SignedRoster {
         let ancestors =
             (!lineage.is_empty()).then(|| format!("{ANCESTORS}{}\n", lineage.join(" ")));
         let comments = ancestors.into_iter().chain(former.map(|name| format!("{FORMER}{name}\n")));
+        let delegates = before.into_iter().flat_map(Self::delegates_ever);
+        let gone = delegates.filter(|key| roster.admit(&key.0).is_none());
+        let comments = comments.chain(gone.map(|key| format!("{FORMER_DELEGATE}{key}\n")));
         let is_next = |name: &&str| {
             before.zip(roster.second_key(name)).is_some_and(|(before, second)| {
                 before.roster.admit(&second).is_none() || before.next_key(name) == Some(second)
@@ -119,6 +123,16 @@ impl SignedRoster {
     pub fn ledger_nodes_ever(&self) -> BTreeSet<&str> {
         let listed = self.roster.with_role(Role::Ledger).map(|member| member.name.as_str());
         self.text.lines().filter_map(|line| line.strip_prefix(FORMER)).chain(listed).collect()
+    }
+
+    /// Each key that a proof server or the desk has had, as far as this edition knows. Any of them
+    /// may hold a mandate to sign statements.
+    pub fn delegates_ever(&self) -> BTreeSet<PublicKey> {
+        let members = self.roster.members().iter();
+        let delegates = members.filter(|it| it.role == Role::Prover || it.is_desk());
+        let listed = delegates.flat_map(|it| [Some(it.key), self.roster.second_key(&it.name)]);
+        let former = self.text.lines().filter_map(|line| line.strip_prefix(FORMER_DELEGATE));
+        former.filter_map(|key| key.parse().ok()).chain(listed.flatten().map(PublicKey)).collect()
     }
 
     /// The member's second key, if that is known to be one that it has yet to use, and not its last.

@@ -6,12 +6,13 @@ mod server;
 
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use rootbook_io::Retry;
 use rootbook_protocol::{
     Asset, AttestedAnswer, BatchNumber, Credential, Header, JointReceipt, ProofAnswer,
     ProofRequest, Receipt, ReceiptError, Statement, Trust, TrustError,
 };
-use rootbook_rpc::CallError;
+use rootbook_rpc::{CallError, StatusCode};
 use tokio::time::Instant;
 
 use crate::trust_files::TrustFiles;
@@ -75,6 +76,12 @@ impl ProveError {
 
     fn is_time_out(&self) -> bool {
         matches!(self, Self::Fetch { error: FetchError::Failed(CallError::TimedOut), .. })
+    }
+
+    /// The server that will not prove so many assets at once.
+    fn overasked(&self) -> Option<&str> {
+        let Self::Fetch { url, error: FetchError::Failed(error) } = self else { return None };
+        (error.status() == Some(StatusCode::PAYLOAD_TOO_LARGE)).then_some(url)
     }
 
     /// A batch that the caller did not name is missing only if two calls reached different servers.
@@ -217,6 +224,11 @@ impl ProofClient {
                 }
             }
             is_first_round = false;
+            if let Some(url) = failures.iter().find_map(ProveError::overasked)
+                && let Some(batch) = batch.filter(|_| assets.len() > 1 && stale.is_none())
+            {
+                return self.prove_in_halves(credential, assets, batch, url).await;
+            }
             let may_be_on_disk = batch.is_some() && failures.iter().any(ProveError::is_time_out);
             if may_be_on_disk
                 && stale.is_none()
@@ -234,6 +246,30 @@ impl ProofClient {
                 return stale.ok_or(failure.unwrap_or(ProveError::NoServers));
             }
         }
+    }
+
+    /// A server rebuilds only so many cells of an old batch for one request, and sets the number itself.
+    fn prove_in_halves<'a>(
+        &'a self,
+        credential: &'a Credential,
+        assets: &'a [Asset],
+        batch: BatchNumber,
+        url: &'a str,
+    ) -> BoxFuture<'a, Result<ProvenJointly, ProveError>> {
+        Box::pin(async move {
+            let mut parts = Vec::new();
+            for half in assets.chunks(assets.len().div_ceil(2)) {
+                parts.push(self.prove_all(credential, half, Some(batch)).await?.receipt);
+            }
+            let invalid = |error| ProveError::Invalid { url: url.into(), error };
+            if parts[0].header.header != parts[1].header.header {
+                return Err(invalid(ReceiptError::OtherHeader));
+            }
+            let joined = JointReceipt::picked_from(&parts, credential, |_| true).ok().flatten();
+            let receipt = joined.expect("each half has entries, and has verified");
+            let verdict = self.files.judge(&receipt.header.header, |trust| receipt.verify(trust));
+            Ok(ProvenJointly { statements: verdict.map_err(invalid)?, receipt })
+        })
     }
 
     /// All that the ledger had under a trusted header, in the ledger's order.

@@ -61,10 +61,11 @@ impl Identity {
 /// How a key ends.
 #[derive(Args)]
 struct Ending {
-    /// The last batch for which the old key's cosignature counts [default: the newest]
+    /// The last batch for which the old key's cosignature counts. For an open auditor, add --stolen
+    /// or --not-stolen [default: the newest]
     #[arg(long, value_name = "N")]
     last_batch: Option<BatchNumber>,
-    /// The old key has leaked: void every statement that it signed [default with --last-batch]
+    /// The old key has leaked: void every statement that it signed
     #[arg(long)]
     stolen: bool,
     /// It only stopped at --last-batch, so its statements still hold
@@ -73,9 +74,8 @@ struct Ending {
 }
 
 impl Ending {
-    /// Naming the last batch before a leak has always been the way to report one.
     fn revoking(&self, name: String, require: Option<usize>) -> Revoking {
-        let was_stolen = self.stolen || self.last_batch.is_some() && !self.not_stolen;
+        let was_stolen = (self.stolen || self.not_stolen).then_some(self.stolen);
         Revoking { name, last_batch: self.last_batch, was_stolen, require, ..Revoking::default() }
     }
 }
@@ -201,7 +201,7 @@ impl Revoke {
             ));
         }
         let part = if key.is_some() { "that key of " } else { "" };
-        let statements = match revoking.was_stolen {
+        let statements = match ending.stolen {
             true => "No statement that it signed holds any more.",
             false => "If the key has leaked, repeat this with --stolen.",
         };

@@ -1,8 +1,10 @@
 //! Whoever makes evidence chooses a trust file as `verify` does, and a change of trust does what it says.
 
+use std::process::Command;
+
 use rootbook_admin::Cluster;
 use rootbook_archive::Document;
-use rootbook_protocol::{BatchNumber, Digest};
+use rootbook_protocol::{BatchId, BatchNumber, Digest, Requirement, Trust};
 
 use crate::released::fixture;
 use crate::shell::{Ran, Running, Shell, eventually};
@@ -175,6 +177,69 @@ fn a_theft_voids_what_the_desks_former_key_signed() {
     shell.run("signing-key retire -c c --stolen").succeeds();
     shell.pipe(&former, "verify - --trust c").fails_with("signed");
     shell.pipe(&present, "verify - --trust c").succeeds();
+}
+
+#[test]
+fn it_does_so_in_the_middle_of_a_change_and_spares_a_key_that_is_yet_to_be_used() {
+    let (shell, _up) = after_a_change_of_key();
+    let state = || shell.run("statement --desk c/desk 1001 BTC --from-batch 2").succeeds();
+    let former = state();
+    for step in ["add -c c desk", "use -c c"] {
+        shell.pipe(&former, "verify - --trust c").succeeds();
+        shell.run(&format!("certificates {step}")).succeeds();
+        shell.run("signing-key retire -c c --stolen").succeeds();
+    }
+    shell.pipe(&former, "verify - --trust c").fails_with("signed");
+    shell.pipe(&state(), "verify - --trust c").succeeds();
+}
+
+#[test]
+fn it_does_so_though_the_store_has_lost_every_roster_with_that_key() {
+    let (shell, up) = after_a_change_of_key();
+    let former = shell.run("statement --desk c/desk 1001 BTC --from-batch 2").succeeds();
+    shell.run("desk remove -c c").succeeds();
+    up.stop(rustix::process::Signal::TERM);
+    let lose = "grep -rlZ '^name = .desk' c/store c/ledger-1/data | xargs -0 rm";
+    let lost = Command::new("sh").args(["-c", lose]).current_dir(shell.path("")).status();
+    assert!(lost.unwrap().success());
+    let _up = shell.up();
+    shell.run("signing-key retire -c c --stolen").succeeds();
+    shell.pipe(&former, "verify - --trust c").fails_with("signed");
+}
+
+#[test]
+fn members_pass_the_batches_from_before_the_first_auditor() {
+    let shell = Shell::with_cluster(&SMALL.replace("--auditors 1", "--auditors 0"));
+    let _up = shell.up();
+    shell.write("first.json", shell.read("c/trust.json"));
+    let prove = |flags| shell.run(&format!("prove --desk c/desk 1001 BTC {flags}")).succeeds();
+    shell.submit(BatchId(1), "1001,BTC,1").json(0);
+    enrol(&shell, "firm", "--require 1").succeeds();
+    shell.submit(BatchId(2), "1001,BTC,1").json(0);
+    let (before, after) = (prove("--batch 1"), prove("--batch 2 --trust first.json"));
+    for who in ["--trust c", "--desk c/desk"] {
+        shell.pipe(&before, &format!("verify - {who}")).succeeds();
+        shell.pipe(&after, &format!("verify - {who}")).fails_with("0 of the 1");
+    }
+}
+
+#[test]
+fn a_demand_on_a_group_holds_only_for_the_batches_of_its_time() {
+    let (shell, _up) = running();
+    pay(&shell, 1);
+    enrol(&shell, "firm", "--require 2 --group regulators").succeeds();
+    enrol(&shell, "firm", "--require 1 --group regulators").succeeds();
+    let mut trust: Trust = serde_json::from_str(&shell.read("c/trust.json")).unwrap();
+    trust.require.push(Requirement { at_least: 1, open: false, group: Some("regulators".into()) });
+    shell.write("c/trust.json", serde_json::to_string(&trust).unwrap());
+    let roster = "c/exchange/roster.toml";
+    shell.write(roster, shell.read(roster).replace("# trust file", "# edited"));
+    pay(&shell, 2);
+    enrol(&shell, "other", "--require 2").succeeds();
+    for who in ["--trust c", "--desk c/desk", "--auditor c/auditor-1"] {
+        shell.run(&format!("verify receipt-1 {who}")).succeeds();
+        shell.run(&format!("verify receipt-2 {who}")).fails_with("of the");
+    }
 }
 
 #[test]

@@ -80,6 +80,7 @@ fn an_auditors_statements_outlast_its_key_unless_that_is_stolen() {
     let old_key = trust["auditors"][0]["key"].as_str().unwrap();
     enrol(&shell, "auditor-1", "");
     let revoke = format!("auditor revoke -c c --name auditor-1 --key {old_key} --last-batch 2");
+    shell.run(&revoke).fails_with("or else --not-stolen");
     shell.run(&format!("{revoke} --not-stolen")).succeeds();
     assert_all_hold(&shell, "old", "--trust c");
     shell.run("verify old-auditors --trust c/trust.json").fails_with("earlier trust file");
@@ -89,7 +90,7 @@ fn an_auditors_statements_outlast_its_key_unless_that_is_stolen() {
         shell.run("verify old-auditors --desk c/desk").code == Some(0)
     });
 
-    shell.run(&revoke).succeeds();
+    shell.run(&format!("{revoke} --stolen")).succeeds();
     shell.write(files[1], newest);
     shell.run("desk add -c c").fails_with("an old copy");
     shell.run(&format!("{revoke} --not-stolen")).succeeds();

@@ -177,9 +177,9 @@ fn an_old_trust_file_or_roster_undoes_no_change() {
     let (trust, roster) = ("c/trust.json", "c/exchange/roster.toml");
     let handed_out = || ["c/relay-1/trust.json", "c/relay-1/roster.toml"].map(|it| shell.read(it));
     for (change, stale) in [
-        ("revoke --name auditor-6 --last-batch 9", &[trust, roster][..]),
-        ("revoke --name auditor-6 --last-batch 5", &[trust]),
-        ("revoke --name auditor-6 --last-batch 5 --same-as auditor-2", &[trust]),
+        ("revoke --name auditor-6 --last-batch 9 --stolen", &[trust, roster][..]),
+        ("revoke --name auditor-6 --last-batch 5 --stolen", &[trust]),
+        ("revoke --name auditor-6 --last-batch 5 --stolen --same-as auditor-2", &[trust]),
         ("revoke --name auditor-5 --last-batch 9", &[roster]),
         (&enrol, &[trust]),
     ] {
@@ -200,7 +200,7 @@ fn an_old_trust_file_or_roster_undoes_no_change() {
 fn a_change_that_an_old_trust_file_stops_has_replaced_no_key() {
     let shell = Shell::with_cluster("--ledgers 1 --provers 1 --relays 1 --auditors 6");
     let old = shell.read("c/trust.json");
-    shell.run("auditor revoke -c c --name auditor-6 --last-batch 0").succeeds();
+    shell.run("auditor revoke -c c --name auditor-6 --last-batch 0 --stolen").succeeds();
     shell.run("certificates add -c c").succeeds();
     shell.write("c/trust.json", old);
     let state = || (shell.list("c"), shell.read("c/relay-1/key.pem"));

@@ -84,3 +84,21 @@ fn empty_old_and_damaged_servers_start_with_the_ledger_down_and_prove_any_batch(
         assert!(!held.iter().any(|name| name == "pins" || name == "deltas"), "{held:?}");
     }
 }
+
+#[test]
+fn more_assets_are_proved_than_a_server_takes_at_once_of_an_old_batch() {
+    let shell =
+        Shell::with_cluster("--ledgers 1 --relays 0 --provers 1 --auditors 1 --slice-bits 2");
+    shell.configure("prover-1", "settings.past.cells_per_request = 1");
+    let _up = shell.up();
+    stream(&shell, 1..=130);
+    wait_until_stored(&shell, 130);
+    let prove = |assets: &str| {
+        shell.run(&format!("prove -c c 1001 BTC {assets} --batch 1 --from prover-1"))
+    };
+    eventually("one asset is proved", || prove("").code == Some(0));
+    let absent = String::from_iter((0..20).map(|number| format!("A{number} ")));
+    let shown = shell.pipe(&prove(&absent).succeeds(), "verify - --trust c --json").json(0);
+    assert_eq!(shown["entries"][0], json!({ "asset": "BTC", "balance": "1.5" }));
+    assert_eq!(shown["entries"][20], json!({ "asset": "A19", "balance": null }));
+}

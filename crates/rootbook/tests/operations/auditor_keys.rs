@@ -93,7 +93,7 @@ fn an_auditor_that_was_enrolled_under_two_names_is_made_one() {
     assert_eq!(released::run(shell, VERIFY).json(0)["cosigners"], 2);
 
     revoke("--same-as nobody").fails_with("no other auditor");
-    revoke("--same-as renamed --last-batch 9").succeeds();
+    revoke("--same-as renamed --last-batch 9 --stolen").succeeds();
     assert_counted_once(shell);
     let old = &trust(shell)["auditors"][0];
     assert_eq!((&old["name"], &old["last_batch"]), (&json!("renamed"), &json!(1)));

@@ -188,7 +188,9 @@ fn nor_does_one_that_is_enrolled_before_the_other_is_revoked() {
     let site = forked();
     enrol(&site, "--require 3");
     let revoke = "auditor revoke -c c --name auditor-1 --require 2";
-    site.shell.run(&format!("{revoke} --last-batch 900")).fails_with("--last-batch 1 or less");
+    site.shell
+        .run(&format!("{revoke} --last-batch 900 --stolen"))
+        .fails_with("--last-batch 1 or less");
     site.shell.run(revoke).succeeds();
     assert_only_the_first_history_verifies(&site);
 }

@@ -1,0 +1,100 @@
+//! The auditors that a trust file lists, and what each counts for.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BatchNumber, Cosignature, EarlierTerm, Form, PublicKey, Requirement};
+
+/// One key of an auditor. Keys that share a name count once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Auditor {
+    pub name: String,
+    pub key: PublicKey,
+    pub form: Form,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub groups: Vec<String>,
+    /// Set once the key is retired, so that older receipts still hold.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_batch: Option<BatchNumber>,
+}
+
+/// With a number, a group that gives a key's first batch. Verifiers of 0.3.0 refuse a new field.
+const FROM_BATCH: &str = "from-batch-";
+const MAX_FIRST_BATCH_DIGITS: u32 = 19;
+
+impl Auditor {
+    /// In an earlier trust file, the group of a key that is not revoked: its last batch is the file's.
+    pub const ENDS_WITH_FILE: &str = "ends-with-this-file";
+
+    /// The group of a key that was revoked with no sign of a leak. Earlier trust files go on
+    /// believing its statements. Verifiers need not know it.
+    pub const RETIRED: &str = "retired-not-stolen";
+
+    /// Whether it is revoked, and may be in other hands.
+    pub fn is_withdrawn(&self) -> bool {
+        self.is_revoked() && !self.groups.iter().any(|group| group == Self::RETIRED)
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        self.last_batch.is_some() && !self.ends_with_file()
+    }
+
+    pub fn ends_with_file(&self) -> bool {
+        self.groups.iter().any(|group| group == Self::ENDS_WITH_FILE)
+    }
+
+    /// Before it, its seat was another auditor's.
+    pub fn first_batch(&self) -> Option<BatchNumber> {
+        self.groups.iter().filter_map(|group| first_batch_in(group)).max()
+    }
+
+    /// Sees that it counts for no batch before `batch`.
+    pub fn postpone_to(&mut self, batch: BatchNumber) {
+        let first = self.first_batch().map_or(batch, |first| first.max(batch));
+        let first = first.0.min(10u64.pow(MAX_FIRST_BATCH_DIGITS) - 1);
+        self.begin_at(BatchNumber(first));
+    }
+
+    pub fn begin_at(&mut self, first: BatchNumber) {
+        self.groups.retain(|group| first_batch_in(group).is_none());
+        self.groups.push(format!("{FROM_BATCH}{first}"));
+    }
+
+    pub fn earlier_terms(&self) -> impl Iterator<Item = EarlierTerm> {
+        self.groups.iter().filter_map(|group| EarlierTerm::in_group(group))
+    }
+
+    /// Its groups, but for those that say how it began or ended.
+    pub fn plain_groups(&self) -> Vec<String> {
+        let is_plain = |group: &&String| {
+            first_batch_in(group).is_none()
+                && EarlierTerm::in_group(group).is_none()
+                && *group != Self::RETIRED
+        };
+        self.groups.iter().filter(is_plain).cloned().collect()
+    }
+
+    pub fn counts_at(&self, batch: BatchNumber) -> bool {
+        self.first_batch().is_none_or(|first| first <= batch)
+            && self.last_batch.is_none_or(|last| batch <= last)
+    }
+}
+
+fn first_batch_in(group: &str) -> Option<BatchNumber> {
+    let digits = group.strip_prefix(FROM_BATCH)?;
+    let is_number = digits.len() <= MAX_FIRST_BATCH_DIGITS as usize
+        && digits.bytes().all(|byte| byte.is_ascii_digit());
+    digits.parse().ok().filter(|_| is_number).map(BatchNumber)
+}
+
+impl Requirement {
+    /// Whether this auditor's cosignatures can count towards it.
+    pub fn admits(&self, auditor: &Auditor) -> bool {
+        (auditor.form == Form::Open || !self.open)
+            && self.group.iter().all(|group| auditor.groups.contains(group))
+    }
+
+    pub(crate) fn counts(&self, auditor: &Auditor, cosignature: &Cosignature) -> bool {
+        self.admits(auditor) && (cosignature.form == Form::Open || !self.open)
+    }
+}
