@@ -65,7 +65,7 @@ start
 measure load load "$batches"
 until_shown status '.stored == .batch'
 if [ -n "${SNAPSHOT:-}" ]; then
-    "$rootbook" retention -c "$c" --keep 1s >/dev/null
+    "$rootbook" retention -c "$c" --keep 1s --drop-older >/dev/null
     measure snapshot until_shown retention '.from > 0'
     "$rootbook" retention -c "$c" --keep 7years >/dev/null
 fi

@@ -208,7 +208,7 @@ def test_a_proof_server_refuses_what_it_cannot_answer(cluster: Cluster) -> None:
         save_empty_batch(cluster, id)
     call(public, "getProof", {"tags": [TAG], "batch": 0}).expect(200)
     rootbook("pin", "-c", cluster.path, "--batch", 0)
-    rootbook("retention", "-c", cluster.path, "--keep", "1s")
+    rootbook("retention", "-c", cluster.path, "--keep", "1s", "--drop-older")
     eventually(lambda: call(public, "getRoot", batch=1).finish()[0] == 410)
     call(public, "getProof", {"tags": [TAG], "batch": 1}).expect(410)
     call(public, "getCheck", {"tags": [TAG], "batch": 1}).expect(410)

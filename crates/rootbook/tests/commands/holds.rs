@@ -54,7 +54,7 @@ fn a_pin_outlasts_the_retention_and_its_end_costs_no_other_batch() {
     }
 
     assert_eq!(shell.run("retention -c c --keep 6m").code, Some(64));
-    assert_eq!(retention("--keep 2s")["keep_ms"], 2000);
+    assert_eq!(retention("--keep 2s --drop-older")["keep_ms"], 2000);
     eventually("the floor rises", || retention("")["from"] == 70);
     pin("--batch 70 --keep 1s");
     assert!(shell.run("unpin -c c --batch 8").succeeds().contains("goes for good"));
@@ -97,11 +97,9 @@ fn a_mistaken_retention_loses_nothing_that_a_backup_has() {
     stream(&shell, 1..=100);
     shell.run("backup -c c b").succeeds();
     stream(&shell, 101..=170);
-    // An early tick, as a pin brings, does not end the first hour.
-    let history = Cluster::open(&shell.path("c")).unwrap().history().unwrap();
-    let tick = Command::Tick { running_ms: 1000, stored: BatchNumber(170) };
-    tokio::runtime::Runtime::new().unwrap().block_on(history.change(&tick)).unwrap().unwrap();
-    shell.run("retention -c c --keep 2s").succeeds();
+    // In its first hour a ledger once took any retention at its word.
+    shell.run("retention -c c --keep 2s").fails_with("batches 0 to 69 would go at once");
+    shell.run("retention -c c --keep 2s --drop-older").succeeds();
     eventually("the first batches go", || retention()["from"] == 70 && !has_snapshot(&shell, 0));
     shell.run("backup -c c b").succeeds();
     up.stop(Signal::TERM);
@@ -141,7 +139,7 @@ fn a_backup_undoes_an_unpin_and_a_mistaken_retention_though_the_store_is_lost() 
         stream(&shell, 1..=170);
         shell.run("pin -c c --batch 7").succeeds();
         shell.run("backup -c c b").succeeds();
-        shell.run("retention -c c --keep 2s").succeeds();
+        shell.run("retention -c c --keep 2s --drop-older").succeeds();
         eventually("the floor rises", || shell.run("retention -c c --json").json(0)["from"] == 70);
         if is_unpinned {
             shell.run("backup -c c b --drop-older").succeeds();

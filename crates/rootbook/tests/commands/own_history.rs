@@ -180,7 +180,7 @@ fn an_outage_beyond_the_ledgers_floor_leaves_a_gap_and_begins_a_new_run() {
     stream(&shell, 1..=2);
     wait_until_kept(&shell, 2);
     auditor.stop(Signal::TERM);
-    shell.run("retention -c c --keep 1s").succeeds();
+    shell.run("retention -c c --keep 1s --drop-older").succeeds();
     let mut last = 2;
     eventually("the ledger has dropped the next batches", || {
         stream(&shell, last + 1..=last + 20);

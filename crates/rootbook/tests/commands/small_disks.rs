@@ -46,7 +46,7 @@ fn a_full_store_takes_a_shorter_retention_and_so_has_room_again() {
     });
     std::fs::write(store.join("Other"), vec![0; 16 << 20]).unwrap_err();
 
-    shell.run("retention -c c --keep 2s").succeeds();
+    shell.run("retention -c c --keep 2s --drop-older").succeeds();
     eventually("the first batches go", || !store.join("recent/batches/000000/000/128").exists());
     stream(&shell, 261..=261);
     eventually("it is stored", || shell.run("status -c c --json").json(0)["stored"] == 261);

@@ -101,7 +101,8 @@ pub fn command_line(run: &Run, purpose: Purpose) -> process::Command {
         }
         Purpose::Unpin(batch) => command.args(["unpin", "--batch", &batch.to_string()]),
         Purpose::Retention { keep_ms } => {
-            command.arg("retention").args(keep_ms.map(|ms| format!("--keep={ms}ms")))
+            let flags = keep_ms.map(|ms| [format!("--keep={ms}ms"), "--drop-older".into()]);
+            command.arg("retention").args(flags.into_iter().flatten())
         }
         Purpose::ListStore => command.args(["pins", "--offline"]),
         Purpose::CheckStore => command.args(["check", "--store"]).arg(&options.cluster),

@@ -19,8 +19,6 @@ use crate::commands::earlier_trust::published_by;
 use crate::output::{Output, harmless, time, with_causes};
 
 const ROWS_AT_ONCE: usize = 16;
-/// A ledger that has run for less is being tried out or set up, and takes any retention at its word.
-const TRIAL_MS: u64 = 3_600_000;
 
 async fn change(cluster: &Cluster, command: Command) -> Result<Policy> {
     // The reasons come from other machines.
@@ -64,26 +62,17 @@ impl Retention {
 }
 
 async fn require_nothing_goes(cluster: &Cluster, keep_ms: u64) -> Result<()> {
-    let past = cluster.past_by(Way::ThroughNodes).await?;
-    let kept = past.kept().await?;
+    let kept = cluster.past_by(Way::ThroughNodes).await?.kept().await?;
     let (policy, stored) = (&kept.policy, kept.last_batch().await?);
-    let mut longest_run_ms = policy.running_ms() + policy.tick_every_ms(stored).unwrap_or_default();
-    // The first hour ends before the next tick, so only a clock can tell whether it has.
-    if policy.running_ms() < TRIAL_MS
-        && longest_run_ms > TRIAL_MS
-        && let Ok(genesis) = past.header(BatchNumber::GENESIS).await
-    {
-        longest_run_ms = calendar::unix_ms(Timestamp::now()).abs_diff(genesis.header.time_ms);
-    }
     match policy.floor_under(keep_ms, stored) {
-        Some(floor) if longest_run_ms > TRIAL_MS => bail!(
+        Some(floor) => bail!(
             "nothing is changed: with {} in place of {}, batches {} to {} would go at once or within two hours, and for good. If you mean that, add --drop-older",
             calendar::period(keep_ms),
             calendar::period(policy.keep_ms()),
             policy.floor(),
             floor - 1
         ),
-        _ => Ok(()),
+        None => Ok(()),
     }
 }
 
