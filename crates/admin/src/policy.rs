@@ -10,8 +10,8 @@ use rootbook_rpc::{Role, Route};
 use crate::{Cluster, Way};
 
 const POLL: Duration = Duration::from_millis(200);
-const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
-const PATIENCE: Duration = Duration::from_secs(8);
+const ANSWER_PATIENCE: Duration = Duration::from_secs(8);
+const PATIENCE: Duration = Duration::from_secs(10);
 
 impl Cluster {
     /// Takes a keep, a hold or a release, and gives the policy that results.

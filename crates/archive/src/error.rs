@@ -36,6 +36,9 @@ pub enum HistoryError {
     /// The copy has its policy, and is of use for all that does not rest on these.
     #[error("all is copied but {count} of the objects that nothing else can give. First, {first}")]
     CopiedAllBut { count: usize, first: Box<Self> },
+    /// Somebody who is silent may know of a hold that the store has lost.
+    #[error("{0}")]
+    Unheard(String),
     /// What was passed in, or put together from sound objects, is not what the header binds.
     #[error("{0} does not match the signed header")]
     Mismatch(String),

@@ -19,6 +19,7 @@ use rootbook_protocol::{Digest, LedgerId, Slicing};
 use serde::{Deserialize, Serialize};
 
 use self::discerning::Discerning;
+pub use self::promises::Promised;
 use crate::error::HistoryError;
 use crate::names::{COPIES, Layer, Life, Name};
 use crate::retention::{Command, Policy, Refusal};
@@ -62,6 +63,8 @@ struct Promises {
     has_read_file: bool,
     noted: Option<Edition>,
     is_unsaved: bool,
+    /// What the disk has.
+    saved: Option<Policy>,
     /// The newest edition that is known to follow from the noted one.
     upheld: Option<Kept>,
 }

@@ -68,7 +68,7 @@ pub use coverage::{CosignedRun, Cosigner, Coverage};
 pub use error::{HistoryError, is_sound};
 pub use evidence::EvidenceFile;
 pub use front::{Front, SliceNote};
-pub use history::{History, Kept};
+pub use history::{History, Kept, Promised};
 pub use keeper::{Keeper, KeeperSettings};
 pub use listed_changes::Lines;
 pub use names::{COPIES, Document, Layer, Life, Name, Traced};

@@ -25,6 +25,11 @@ pub trait Owner: Send + Sync {
         history.current().await
     }
 
+    /// Has the store's other owners give their forgotten commands again. No batch expires without this.
+    async fn gather_promises(&self) -> Result<(), HistoryError> {
+        Ok(())
+    }
+
     /// The keeper of rank 0 works at once. Each higher rank waits longer for the others.
     fn rank(&self) -> u32 {
         0

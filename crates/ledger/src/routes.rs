@@ -26,7 +26,7 @@ use crate::node::Node;
 use crate::rollback;
 use crate::split::serve_blinder;
 use crate::status::status;
-use crate::storing::tending;
+use crate::storing::{promises, tending};
 use crate::succession::SuccessionOrder;
 
 const MAX_JSON_BYTES: usize = 4096;
@@ -145,6 +145,10 @@ impl Routes {
             }
             Route::Retention => {
                 tending::obey(node, &self.store, read_json(request, MAX_JSON_BYTES).await?).await
+            }
+            Route::Promises => {
+                let word = read_json(request, MAX_JSON_BYTES).await?;
+                promises::answer(node, &self.store, &caller.name, word).await
             }
             Route::BackedUp => tending::note_backup(&self.store).await,
             Route::Results => reports::serve(node).await,

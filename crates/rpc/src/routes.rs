@@ -210,6 +210,8 @@ routes! {
     Clock: GET "/v1/clock" => LEDGER;
     /// How long ago a ledger node applied a fence
     FenceAge: POST "/v1/fence-age" => LEDGER;
+    /// Has a ledger node hold its copy of the pins and the retention against the store's
+    Promises: POST "/v1/promises" => LEDGER;
     /// A connection to a worker, which takes it from its own head alone
     Work: GET "/v1/work" => LEDGER;
     /// A worker's cell hashes at a recent batch

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
+use rootbook_archive::Promised;
 use rootbook_feed::CosignatureStore;
 use rootbook_io::{Disk, inherit_owner, reached};
 use rootbook_ledger::{Reach, Slot, Survivors};
@@ -166,6 +167,9 @@ impl NewLedger<'_> {
         // Before any old disk is set aside, so that a run after a kill finds their batches.
         chain.store().await.context("cannot give the store what it lacks")?;
         reached!("restore: the store has every batch");
+        for folder in folders.iter().chain(&start.other_disk) {
+            self.keep_pins(folder).await.context("cannot give the store the pins that it lacks")?;
+        }
         let newest = *chain.newest().header();
         drop(chain);
 
@@ -204,6 +208,23 @@ impl NewLedger<'_> {
             self.admit(member, &keys.of_nodes[&member.name], folder)?;
         }
         self.work.discard()
+    }
+
+    /// If the store has gone back, an old disk may be alone in knowing a pin or a longer retention.
+    async fn keep_pins(&self, folder: &Folder) -> Result<()> {
+        if !files::is_there(&folder.data())? {
+            return Ok(());
+        }
+        let disk = folder.claim_data(|data| self.cluster.platform().lock_to_read(data));
+        match disk.and_then(|disk| Ok(Promised::read(&*disk)?)) {
+            Ok(Some(promised)) => self.cluster.history()?.patient().uphold(&promised).await?,
+            Ok(None) => {}
+            Err(error) => {
+                let path = folder.path.display();
+                tracing::warn!("cannot read the copy of the pins in {path}: {error:#}");
+            }
+        }
+        Ok(())
     }
 
     /// A worker gets the segments of its slices, a head the archive, and any other node both.

@@ -4,9 +4,12 @@
 //! every later change is a command's or time's. If it lacks it, what that edition kept is asked for again.
 
 use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
 
-use rootbook_io::{Host, Lane};
+use rootbook_io::{Disk, Host, Lane, Retry};
 use rootbook_protocol::BatchNumber;
+use tokio::sync::OwnedMutexGuard;
 
 use super::{Edition, History, Kept, Promises, VERSION};
 use crate::error::HistoryError;
@@ -14,6 +17,7 @@ use crate::names::Name;
 use crate::retention::{Command, Policy, Term};
 
 const FILE: &str = "promised";
+const READING_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Policy {
     fn promises(&self) -> (u64, Vec<(BatchNumber, u64)>) {
@@ -37,29 +41,38 @@ impl Policy {
     }
 }
 
-impl Promises {
-    /// A full disk must stop no command, since a shorter retention may be the way to room.
-    async fn note(&mut self, host: &Host, kept: &Kept) {
-        if self.noted.as_ref().is_none_or(|it| it.policy.promises() != kept.policy.promises()) {
-            self.is_unsaved = true;
-            self.noted = Some(Edition {
-                version: VERSION,
-                ledger: kept.store.ledger,
-                slicing: kept.store.slicing,
-                number: kept.edition,
-                command: None,
-                policy: Policy::clone(&kept.policy),
-            });
-        }
-        self.upheld = Some(kept.clone());
-        if let Some(noted) = self.noted.as_ref().filter(|_| self.is_unsaved) {
-            let (disk, bytes) = (host.disk.clone(), noted.encode());
-            let saved = host.workers.run(Lane::Disk, move || disk.replace(FILE, &bytes)).await;
-            self.is_unsaved = saved
-                .inspect_err(|error| tracing::warn!("cannot keep a copy of the pins: {error}"))
-                .is_err();
-        }
+/// What a stopped ledger node's disk knows.
+pub struct Promised(Edition);
+
+impl Promised {
+    /// `None` if the file is missing or damaged. Blocks.
+    pub fn read(data: &dyn Disk) -> io::Result<Option<Self>> {
+        Ok(data.read(FILE)?.and_then(|bytes| Edition::decode(&bytes).ok()).map(Self))
     }
+}
+
+/// A full disk must stop no command, since a shorter retention may be the way to room.
+async fn note(mut promises: OwnedMutexGuard<Promises>, host: &Host, kept: &Kept) {
+    if promises.noted.as_ref().is_none_or(|it| it.policy.promises() != kept.policy.promises()) {
+        promises.is_unsaved = true;
+        promises.noted = Some(Edition {
+            version: VERSION,
+            ledger: kept.store.ledger,
+            slicing: kept.store.slicing,
+            number: kept.edition,
+            command: None,
+            policy: Policy::clone(&kept.policy),
+        });
+    }
+    promises.upheld = Some(kept.clone());
+    let Some(noted) = promises.noted.as_ref().filter(|_| promises.is_unsaved) else { return };
+    let (disk, bytes, policy) = (host.disk.clone(), noted.encode(), noted.policy.clone());
+    // The job takes the lock along, since it goes on if its caller is dropped.
+    let save = move || match disk.replace(FILE, &bytes) {
+        Ok(()) => (promises.is_unsaved, promises.saved) = (false, Some(policy)),
+        Err(error) => tracing::warn!("cannot keep a copy of the pins: {error}"),
+    };
+    host.workers.run(Lane::Disk, save).await;
 }
 
 impl History {
@@ -67,42 +80,65 @@ impl History {
     pub async fn upheld(&self, host: &Host) -> Result<Kept, HistoryError> {
         // Before the lock, so that callers wait for a silent store side by side.
         let mut kept = self.current().await?;
-        let mut promises = self.promises.lock().await;
+        let mut promises = self.promises.clone().lock_owned().await;
         if !promises.has_read_file {
-            let disk = host.disk.clone();
-            let read = host.workers.run(Lane::Disk, move || disk.read(FILE)).await;
-            let noted = read.ok().flatten().and_then(|bytes| Edition::decode(&bytes).ok());
-            promises.noted = noted.filter(|it| it.ledger == self.ledger);
+            promises.noted = self.noted_by(host).await;
+            promises.saved = promises.noted.as_ref().map(|it| it.policy.clone());
             promises.has_read_file = true;
         }
-        match &promises.upheld {
-            Some(it) if it.is_of_one_chain_with(&kept) && it.edition >= kept.edition => {
-                return Ok(it.clone());
-            }
-            _ => {}
-        }
-        if let Some(noted) = &promises.noted
+        let is_no_older = |it: &Kept| it.is_of_one_chain_with(&kept) && it.edition >= kept.edition;
+        if let Some(upheld) = promises.upheld.clone().filter(is_no_older) {
+            kept = upheld;
+        } else if let Some(noted) = &promises.noted
             && !self.has_had(noted).await?
         {
-            kept = self.current().await?;
-            while let Some(command) = noted.policy.next_owed_to(&kept.policy) {
-                if self.change_after(&kept, &command).await?.is_some() {
-                    tracing::warn!(?command, "the store had forgotten a command, and has it again");
-                }
-                kept = self.current().await?;
-            }
+            kept = self.give_again(noted).await?;
             promises.noted = None;
         }
-        promises.note(host, &kept).await;
+        note(promises, host, &kept).await;
         Ok(kept)
+    }
+
+    /// A file that is damaged, or keeps failing, is as good as lost.
+    async fn noted_by(&self, host: &Host) -> Option<Edition> {
+        let read = || {
+            let disk = host.disk.clone();
+            host.workers.run(Lane::Disk, move || Promised::read(&*disk))
+        };
+        let found = Retry::every(READING_PATIENCE / 10).within(READING_PATIENCE).run(read).await;
+        found.ok()?.map(|it| it.0).filter(|it| it.ledger == self.ledger)
+    }
+
+    /// Gives the store what it lacks of a disk that is about to be replaced.
+    pub async fn uphold(&self, Promised(noted): &Promised) -> Result<(), HistoryError> {
+        if noted.ledger == self.ledger && !self.has_had(noted).await? {
+            self.give_again(noted).await?;
+        }
+        Ok(())
+    }
+
+    async fn give_again(&self, noted: &Edition) -> Result<Kept, HistoryError> {
+        loop {
+            let kept = self.current().await?;
+            let Some(command) = noted.policy.next_owed_to(&kept.policy) else { return Ok(kept) };
+            if self.change_after(&kept, &command).await?.is_some() {
+                tracing::warn!(?command, "the store had forgotten a command, and has it again");
+            }
+        }
+    }
+
+    /// Whether the copy on disk keeps all that `policy` does.
+    pub async fn has_saved(&self, policy: &Policy) -> bool {
+        let promises = self.promises.lock().await;
+        promises.saved.as_ref().is_some_and(|saved| policy.next_owed_to(saved).is_none())
     }
 
     /// For the answer to a command that followed [`Self::upheld`], before it is confirmed.
     pub async fn promise(&self, host: &Host, kept: &Kept) -> Result<(), HistoryError> {
-        let mut promises = self.promises.lock().await;
+        let promises = self.promises.clone().lock_owned().await;
         let upheld = promises.upheld.as_ref().filter(|it| it.is_of_one_chain_with(kept));
         if upheld.ok_or(HistoryError::Missing(Name::Policy(kept.edition)))?.edition < kept.edition {
-            promises.note(host, kept).await;
+            note(promises, host, kept).await;
         }
         Ok(())
     }

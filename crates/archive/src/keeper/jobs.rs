@@ -177,6 +177,8 @@ impl Keeper {
             }
             Work::Merge(block) => self.merge(kept, block).await,
             Work::RaiseFloor(to) => {
+                // Also first, or each try would leave another snapshot behind.
+                self.owner.gather_promises().await?;
                 let answer = self.raise_floor(kept, to).await;
                 // This one has its snapshot, so it takes no room in a store that is full.
                 let bound = to.min(kept.policy.merged()).round_down(Level::Large.batches());
@@ -218,6 +220,7 @@ impl Keeper {
         }
         snapshots.retain(|&batch| batch <= to);
         kept.save_headers_through(&*self.owner, to).await?;
+        self.owner.gather_promises().await?;
         self.propose(&Command::RaiseFloor { to, snapshots }).await
     }
 

@@ -33,6 +33,11 @@ impl Stopwatch {
     }
 }
 
+fn ends_a_hold(policy: &Policy, tick: &Command) -> bool {
+    let mut after = policy.clone();
+    after.apply(tick).is_ok() && after.holds().count() < policy.holds().count()
+}
+
 struct Ticker<'a> {
     keeper: &'a Keeper,
     stopwatch: &'a Stopwatch,
@@ -67,10 +72,14 @@ impl Ticker<'_> {
             }
         }
         let kept = self.keeper.owner.policy_in(history).await?;
-        if let Some((tick, seen)) = self.due(&kept)
-            && let Some(Ok(_)) = history.change_after(&kept, &tick).await?
-        {
-            self.seen = Some(seen);
+        if let Some((tick, seen)) = self.due(&kept) {
+            if ends_a_hold(&kept.policy, &tick) {
+                // If this brings a command back, the tick's number is taken.
+                self.keeper.owner.gather_promises().await?;
+            }
+            if let Some(Ok(_)) = history.change_after(&kept, &tick).await? {
+                self.seen = Some(seen);
+            }
         }
         self.next_poll = Instant::now() + POLL;
         Ok(())

@@ -1,5 +1,6 @@
 //! How far this node knows the store to be right. The uploader writes this, and other tasks read it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,6 +15,31 @@ pub struct Stored {
     standing: Mutex<StoreStanding>,
     batch_gauge: Gauge,
     is_failing: Gauge,
+    pub heard: Mutex<Heard>,
+}
+
+/// The ledger nodes whose pins and retention this process has taken in.
+#[derive(Default)]
+pub struct Heard {
+    names: BTreeSet<String>,
+    /// A node that is added afterwards knows of no others.
+    is_everybody: bool,
+    /// Whether an expiry has had to wait.
+    pub is_awaited: bool,
+}
+
+impl Heard {
+    pub fn note(&mut self, name: &str, has_heard_all: bool) {
+        self.names.insert(name.into());
+        self.is_everybody |= has_heard_all;
+    }
+
+    pub fn lacking<'a>(&mut self, peers: impl Iterator<Item = &'a str>) -> Vec<String> {
+        let unheard = peers.filter(|&name| !self.is_everybody && !self.names.contains(name));
+        let unheard = Vec::from_iter(unheard.map(String::from));
+        self.is_everybody = unheard.is_empty();
+        unheard
+    }
 }
 
 #[derive(Clone, Default)]
@@ -44,6 +70,7 @@ impl Stored {
         Self {
             batch: watch::Sender::default(),
             standing: Mutex::default(),
+            heard: Mutex::default(),
             batch_gauge: metrics.gauge("stored_batch", "The store has every batch up to this one"),
             is_failing: metrics.gauge("store_failing", "1 while this node cannot store batches"),
         }

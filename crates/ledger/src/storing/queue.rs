@@ -159,10 +159,12 @@ pub fn require_room(node: &Node) -> Result<(), Refusal> {
     why_full(node).map_or(Ok(()), |why| Err(Refusal::unavailable(why)))
 }
 
-/// What an operator should know of the queue, if anything.
+/// What an operator should know of the queue and the store, if anything.
 pub fn trouble(node: &Node) -> Option<String> {
     let failure = || node.stored.standing().hindrance();
-    why_full(node).or_else(|| failure().map(|why| format!("batches wait for the store: {why}")))
+    why_full(node)
+        .or_else(|| failure().map(|why| format!("batches wait for the store: {why}")))
+        .or_else(|| super::promises::trouble(node))
 }
 
 fn why_full(node: &Node) -> Option<String> {

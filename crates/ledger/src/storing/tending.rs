@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use rootbook_archive::{
     Command, Document, History, HistoryError, Keeper, Kept, Layer, Name, Owner,
 };
@@ -13,7 +14,7 @@ use rootbook_protocol::{BatchNumber, SignedHeader};
 use rootbook_rpc::{Refusal, Response, StatusCode, reply};
 use tokio::time::{sleep, timeout};
 
-use super::{snapshot, uploader};
+use super::{promises, snapshot, uploader};
 use crate::node::Node;
 
 const STORING_PATIENCE: Duration = Duration::from_secs(2);
@@ -101,6 +102,10 @@ impl Owner for Tender {
         history.upheld(&self.node.host).await
     }
 
+    async fn gather_promises(&self) -> Result<(), HistoryError> {
+        promises::gather(&self.node, &self.history).await
+    }
+
     fn rank(&self) -> u32 {
         self.node.turn() as u32
     }
@@ -108,10 +113,11 @@ impl Owner for Tender {
 
 pub async fn run(node: Arc<Node>, feed: FeedServer, history: History) -> Infallible {
     let owner = Arc::new(Tender { node: node.clone(), feed, history: history.clone() });
+    let hearing = promises::hear_all(&node, &owner.history);
     tokio::select! {
         biased;
         never = Keeper::new(&node.host, history, owner.clone(), node.settings.keeper).run() => never,
-        never = owner.uphold_each_edition() => never,
+        (never, ()) = join(owner.uphold_each_edition(), hearing) => never,
     }
 }
 
@@ -137,6 +143,9 @@ pub async fn obey(
         Ok(kept) => {
             history.promise(&node.host, &kept).await.map_err(Refusal::unavailable)?;
             tracing::info!(?command, "the store's policy has taken an operator's command");
+            if !matches!(command, Command::Release(_)) {
+                promises::spread(node, history, kept.edition).await?;
+            }
             Ok(reply::json(&*kept.policy))
         }
         Err(gone @ rootbook_archive::Refusal::Gone(_)) => Err(Refusal::gone(gone)),

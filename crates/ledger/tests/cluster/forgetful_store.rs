@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use rootbook_archive::{Command, Name, Policy};
-use rootbook_io::{MemoryDisk, Metrics};
-use rootbook_objects::{Faults, Reach};
-use rootbook_protocol::BatchNumber;
+use rootbook_archive::{Command, Life, Name, Policy, Prefix};
+use rootbook_io::{Disk, MemoryDisk, Metrics};
+use rootbook_ledger::Past;
+use rootbook_objects::{Faults, MemoryStore, Reach};
+use rootbook_protocol::{BatchNumber, Blinder, Encoded, Published};
 use rootbook_rpc::Route;
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, eventually};
+use crate::harness::{AnchorKind, Cluster, eventually, genesis_entries};
 use crate::storing::{expect_all_stored, full, open, slow, start};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -25,15 +26,14 @@ async fn a_pin_and_a_longer_retention_outlast_a_put_back_with_or_without_a_resta
         let (mut cluster, store) = start(Cluster::found(3)).await;
         cluster.trade(5).await;
         expect_all_stored(&cluster, &store).await;
-        let earlier = store.contents();
+        let earlier = store.copy();
         for command in [HOLD, Command::Keep { ms: Policy::KEEP_ALL_MS }] {
             assert!(obeys(&cluster, open(&store).await.edition, &command).await);
         }
         if restarts {
             cluster.kill_all();
         }
-        store.empty();
-        earlier.iter().for_each(|(name, bytes)| store.overwrite(name, bytes.clone()));
+        put_back(&store, &earlier);
         if restarts {
             cluster.start_all().await;
         }
@@ -48,6 +48,81 @@ async fn a_pin_and_a_longer_retention_outlast_a_put_back_with_or_without_a_resta
         sleep(40 * SECOND).await;
         assert_eq!(open(&store).await.policy.holds().count(), 0);
     }
+}
+
+/// Without it no other snapshot can be made.
+async fn store_genesis(cluster: &Cluster, store: &MemoryStore) {
+    let genesis = cluster.peer(0).get("/v1/batches/0").bytes(1 << 20).await.unwrap();
+    let genesis = Published::decode(&genesis).unwrap();
+    let (assets, entries) = genesis_entries();
+    let records = Vec::from_iter(entries.into_iter().map(|(_, record)| record));
+    let store = open(store).await.store;
+    store.put_assets(genesis.header(), &assets).await.unwrap();
+    let snapshot = store.begin_snapshot(Life::Lasting, genesis, &[Blinder::ZERO; 4]).await.unwrap();
+    let part = snapshot.put_part(Prefix::ROOT, &records).await.unwrap();
+    snapshot.finish(vec![part]).await.unwrap();
+}
+
+/// A ledger whose first batches expire 15 s after they were stored.
+async fn about_to_expire() -> (Cluster, MemoryStore) {
+    let mut cluster = Cluster::found(3);
+    cluster.found_anchor(AnchorKind::Bucket, Past::Nothing);
+    let (mut cluster, store) = start(cluster).await;
+    store_genesis(&cluster, &store).await;
+    cluster.trade(170).await;
+    expect_all_stored(&cluster, &store).await;
+    assert!(obeys(&cluster, open(&store).await.edition, &Command::Keep { ms: 15_000 }).await);
+    sleep(3 * SECOND).await;
+    (cluster, store)
+}
+
+fn put_back(store: &MemoryStore, earlier: &MemoryStore) {
+    store.empty();
+    earlier.contents().iter().for_each(|(name, bytes)| store.overwrite(name, bytes.clone()));
+}
+
+async fn expect_the_pin_to_outlast_its_run(store: &MemoryStore) {
+    let has_risen =
+        async || Some(open(store).await).filter(|it| it.policy.floor() > BatchNumber(3));
+    let kept = eventually(has_risen).await.expect("the floor rises");
+    assert_eq!(Vec::from_iter(kept.policy.holds()), [(BatchNumber(3), None)]);
+    assert!(kept.store.has_sound_snapshot(BatchNumber(3)).await.unwrap());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pin_outlasts_a_put_back_though_the_one_disk_that_knows_it_is_down() {
+    let (mut cluster, store) = about_to_expire().await;
+    let earlier = store.copy();
+    let notes = [1, 2].map(|node| cluster.machines[node].disk.read("promised").unwrap().unwrap());
+    assert!(obeys(&cluster, open(&store).await.edition, &HOLD).await);
+    cluster.kill_all();
+    put_back(&store, &earlier);
+    for (node, note) in [1, 2].into_iter().zip(notes) {
+        cluster.machines[node].disk.replace("promised", &note).unwrap();
+        cluster.boot(node);
+    }
+    sleep(50 * SECOND).await;
+    assert_eq!(open(&store).await.policy.floor(), BatchNumber::GENESIS);
+    let detail = cluster.status(1).await.unwrap().node.detail.unwrap();
+    assert!(detail.contains("nothing expires until"), "{detail}");
+    cluster.boot(0);
+    expect_the_pin_to_outlast_its_run(&store).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pin_outlasts_a_put_back_and_the_death_of_the_node_that_has_just_confirmed_it() {
+    let (mut cluster, store) = about_to_expire().await;
+    let earlier = store.copy();
+    assert!(obeys(&cluster, open(&store).await.edition, &HOLD).await);
+    cluster.kill(0);
+    put_back(&store, &earlier);
+    // Restarts in turn do not make the others wait for the dead one.
+    for node in [1, 2] {
+        cluster.kill(node);
+        cluster.boot(node);
+        sleep(10 * SECOND).await;
+    }
+    expect_the_pin_to_outlast_its_run(&store).await;
 }
 
 #[tokio::test(start_paused = true)]

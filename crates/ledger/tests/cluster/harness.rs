@@ -15,7 +15,8 @@ use rootbook_io::{Clock, Disk, Host, MemoryDisk, Metrics};
 use rootbook_ledger::{Anchor, AnchorId, Generation, Genesis, Keys, Past, Settings, Status};
 use rootbook_objects::{AsFolder, MemoryStore, Slots};
 use rootbook_protocol::{
-    Amount, AssetList, BatchId, BatchNumber, Digest, Encoded, LedgerId, OpenRecord, SignedHeader,
+    Amount, AssetList, BatchId, BatchNumber, Digest, Encoded, LedgerId, OpenRecord, Path,
+    SignedHeader,
 };
 use rootbook_protocol::{SigningKey, SliceRange, SliceSummary, Slicing, Trust};
 use rootbook_replica::{GenesisSlice, Reader, Replica};
@@ -557,9 +558,8 @@ pub fn slicing() -> Slicing {
     Slicing::new(2).unwrap()
 }
 
-/// Gives the assets, and the summary of each slice in `range`.
-fn write_slices(disk: &MemoryDisk, range: SliceRange) -> (AssetList, Vec<SliceSummary>) {
-    let slicing = slicing();
+/// In order of path.
+pub fn genesis_entries() -> (AssetList, Vec<(Path, OpenRecord)>) {
     let mut assets = AssetList::default();
     let index = assets.insert(asset("BTC")).unwrap();
     let record = |((account, asset), amount)| {
@@ -568,6 +568,13 @@ fn write_slices(disk: &MemoryDisk, range: SliceRange) -> (AssetList, Vec<SliceSu
     };
     let mut records: Vec<_> = Books::genesis().0.into_iter().map(record).collect();
     records.sort_by_key(|(path, _)| *path);
+    (assets, records)
+}
+
+/// Gives the assets, and the summary of each slice in `range`.
+fn write_slices(disk: &MemoryDisk, range: SliceRange) -> (AssetList, Vec<SliceSummary>) {
+    let slicing = slicing();
+    let (assets, records) = genesis_entries();
     let write = |slice| {
         let own: Vec<_> =
             records.iter().copied().filter(|(path, _)| slicing.slice_of(path) == slice).collect();

@@ -190,3 +190,21 @@ fn only_a_stored_batch_is_pinned_and_the_pin_needs_no_node_after_that() {
     }
     assert_eq!(pinned(&shell, "-c c --offline"), json!([1]));
 }
+
+#[test]
+fn a_restore_keeps_a_pin_that_only_the_disk_which_it_replaces_has() {
+    let shell =
+        Shell::with_cluster("--ledgers 1 --relays 0 --provers 0 --auditors 0 --slice-bits 2");
+    let up = shell.up();
+    stream(&shell, 1..=3);
+    shell.run("pin -c c --batch 2").succeeds();
+    up.stop(Signal::TERM);
+    for edition in (1..).map(Name::Policy).take_while(|&name| is_stored(&shell, name)) {
+        for copy in ["", ".1"] {
+            fs::remove_file(shell.path(&format!("c/store/{edition}{copy}"))).unwrap();
+        }
+    }
+    assert_eq!(pinned(&shell, "-c c --offline"), json!([]));
+    shell.run("restore -c c").succeeds();
+    assert_eq!(pinned(&shell, "-c c --offline"), json!([2]));
+}

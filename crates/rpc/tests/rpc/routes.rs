@@ -82,6 +82,7 @@ const USUAL: &str = "
     ------E--- GET /v1/standby
     L--------- GET /v1/clock
     L--------- POST /v1/fence-age
+    L--------- POST /v1/promises
     L--------- GET /v1/work
     L--------- GET /v1/cells/7
     -W-------- GET /v1/blinders/7/0
