@@ -1,6 +1,6 @@
 # A Python or TypeScript auditor that replaces another and starts late skips its first batches, which never get a receipt
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the newest fixes.
 
@@ -11,6 +11,8 @@
 **Cause** With no saved header both take the ledger's piece, whatever `from-batch-N` says: clients/python/src/rootbook/joining.py (`else range(0)`) and
 clients/typescript/src/auditor/join.ts (`if (!saved) return offered`).
 
-**The right result** They join from the store at their first batch, as the Rust one does.
+**Fix** Both ask the store for pieces at [the batch that they owe](emptied-successor-skips-kept-batches.md), as the Rust one does.
 
-**Test** `testing/known/fixes/outside-successor-skips-its-first-batches.py`, expected to fail.
+**Test** The tests of a late successor in `clients/python/tests/test_follower.py` and `clients/typescript/tests/service.test.ts`.
+
+**Cost** A late successor cannot join while the store is away.

@@ -1,6 +1,6 @@
 # A receipt that is saved between `enrol --require` and the copying out of `trust.json` fails for ever under the published folder
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the core against a record of requests.
 
@@ -10,6 +10,14 @@
 
 **Cause** `publish_auditors` (`crates/admin/src/members/auditors.rs`) ends the earlier file at the newest batch when the command runs. But `trust.json` never spreads, so proof servers and users go on under the old demand. `revoke` guards against the same race, and a higher demand does not.
 
-**The right result** Each receipt that passed under the published file goes on passing. For instance, proof servers learn the higher demand through the roster before the earlier file's end is fixed, or it is fixed in a second step.
+**Fix** The command first spreads the roster, which carries the new trust file, and only then asks where the lower demand ends. Until a proof server has that file itself, it gives no cosignatures of a later batch that would pass the old demand and fail the new. So the file is to be published before it is copied to the proof servers.
 
-**Test** `testing/known/admitted/receipt-from-just-before-a-higher-demand-is-published-never-verifies.py`, expected to fail.
+| Option that was set aside | Why |
+|---|---|
+| End the lower demand some batches ahead | No number fits the time that a person takes, and [later batches would pass with too few](store-extends-a-lower-demand.md). |
+| A second command, after publishing | Whoever leaves it out has the same fault. |
+| Hold back too few cosignatures for ever | A user's own trust file may ask for less. |
+
+**Test** `no_receipt_is_given_that_a_higher_demand_would_fail_once_it_is_published` in `crates/rootbook/tests/commands/replacing_auditors.rs`. The script had demanded that those receipts be given, and now also takes "not yet cosigned".
+
+**Cost** A higher demand stops receipts that fall short of it from the command on, on every machine. A user who keeps an outdated file can still save one that only that file passes.

@@ -10,7 +10,7 @@
 
 **Failed attempt** The first fix had no such floor. After a fork, the servers showed no cosignature of a batch that the auditor had cosigned in the other history. Its successor then counted for that batch too, which two tests in `two_histories.rs` caught.
 
-**Not covered** An auditor that is down, or over 5 s behind, still counts for batches that it never cosigned.
+**An auditor that is down** or over 5 s behind at first still counted for batches that it never cosigned. If no others can give those a receipt, the command now changes nothing, and names the batch for `--last-batch`. It does not choose that itself, since an auditor that was shown another history looks the same, and its receipts would be voided. With `--stolen` it does, since a leak cannot wait.
 
 **Cost** A receipt fails if it rests on a later cosignature that only a silent relay had. Its batch can be proved again.
 

@@ -1,6 +1,6 @@
 # An auditor's successor that starts late, and gets its new `trust.json` only then, skips its first batches for good
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the newest fixes.
 
@@ -12,6 +12,8 @@
 **Cause** Crates/follower/src/auditor/backlog.rs reads `first_batch()` once, and a file that does not list the key gives genesis, so nothing is owed.
 Once anything is accepted it never goes back, even after a restart.
 
-**The right result** An empty auditor whose key is not in its trust file waits and says so, or it joins again once it learns of a first batch below its `since`.
+**Fix** In all three languages, an empty auditor waits while its trust file lists other auditors and not its key, and says so.
 
-**Test** `testing/known/fixes/successor-with-an-earlier-trust-file-skips.py`, expected to fail.
+**Test** The tests of successors in `crates/follower/tests/auditor/skipping.rs` get their file late. So does the one in `clients/typescript/tests/service.test.ts`.
+
+**Cost** An auditor that is given a trust file of other auditors alone no longer joins.

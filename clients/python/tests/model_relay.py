@@ -117,6 +117,9 @@ class _Handler(BaseHTTPRequestHandler):
             case ["headers"]:
                 batches = ledger.batches[int(query["from"]) :][: int(query["count"])]
                 self._answer(200, b"".join(batch.header for batch in batches))
+            case ["cosignatures", batch]:
+                held = relay.cosignatures.get(int(batch))
+                self._answer(200, held.message + held.signature if held else b"")
             case ["uncosigned", _, _]:
                 kept = range(int(query["from"]), int(query["to"]) + 1)
                 lacking = [batch for batch in kept if batch not in relay.cosignatures]

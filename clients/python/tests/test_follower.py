@@ -1,3 +1,4 @@
+import shutil
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -47,7 +48,7 @@ class Cluster:
             settings = Settings(
                 addresses, tls, keys, lambda: self.keyring, self.key, is_open, slices, lambda: first
             )
-            follower = Follower(settings, store)
+            follower = Follower(replace(settings, due_from=lambda: first or None), store)
             thread = threading.Thread(target=follower.run, daemon=True)
             thread.start()
             try:
@@ -156,6 +157,20 @@ def test_it_cosigns_nothing_before_its_first_batch_even_for_a_relay_that_asks(
     with cluster.auditing(first=2):
         eventually(lambda: 2 in second.cosignatures)
     assert min(first.cosignatures) == min(second.cosignatures) == 2
+
+
+def test_a_late_successor_joins_at_its_first_batch_and_once_emptied_where_it_left_off(
+    cluster: Cluster,
+) -> None:
+    for start, head in (2, 6), (7, 12):
+        cluster.grow(6)
+        for relay in cluster.relays:
+            relay.piece_batches = [head for _ in SLICES]
+            relay.stored_batches = list(range(head + 1))
+        with cluster.auditing(first=2):
+            cluster.await_cosignature(head)
+        assert cluster.relays[0].cosignatures[head].since == start
+        shutil.rmtree(cluster.folder / "data")
 
 
 def test_it_does_not_sign_again_a_header_that_it_never_replayed(

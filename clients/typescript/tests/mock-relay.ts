@@ -113,7 +113,10 @@ export class MockRelay {
       response.writeHead(410).end();
       return;
     }
-    if (call === "cosignatures") {
+    if (call === "cosignatures" && first !== undefined) {
+      for (const { batch, message, signature } of this.cosignatures)
+        if (batch === BigInt(first)) response.write(concat([message, signature]));
+    } else if (call === "cosignatures") {
       const posted = decodeJoined(body, readCosignature);
       if (posted.length > this.mostCosignaturesAtOnce) response.writeHead(413);
       else this.cosignatures.push(...posted);

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { existsSync, mkdtempSync, readFileSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
+import { existsSync, mkdtempSync, readdirSync, readFileSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
@@ -615,4 +615,32 @@ test("cosigns nothing before the first batch that the trust file gives its key",
   first.cosignatures.length = 0;
   await until(() => cosigned(first, 3n));
   assert.deepEqual(new Set(first.cosignatures.map(({ batch }) => batch)), new Set([3n]));
+});
+
+test("a late successor awaits its trust file, joins at its first batch, and once emptied where it left off", async (t) => {
+  const { ledger, first, second, dataFolder, logged, start, stop } = await setUp(t);
+  const listing = (key: Uint8Array) => ({
+    ...TRUST,
+    auditors: [{ name: "new", key, lastBatch: null, groups: ["from-batch-2"], form: "blind" as const }],
+  });
+  const stored = (first.stored = second.stored = new Map([[0, ledger.pieces()]]));
+  for (const [since, head] of [
+    [2n, 6n],
+    [7n, 12n],
+  ] as const) {
+    while (stored.size <= head) {
+      ledger.publish([[1, 100 + stored.size]]);
+      stored.set(stored.size, ledger.pieces());
+    }
+    first.pieces = second.pieces = ledger.pieces();
+    let trust = listing(new Uint8Array(32));
+    logged.length = 0;
+    start(() => trust);
+    await until(() => logged.length > 0);
+    trust = listing(identity.publicKey);
+    await until(() => cosigned(first, head));
+    assert.equal(cosigned(first, head)?.since, since);
+    await stop();
+    for (const name of readdirSync(dataFolder)) rmSync(join(dataFolder, name), { recursive: true });
+  }
 });

@@ -97,6 +97,21 @@ pub async fn uncosigned(
     Ok(numbers.as_chunks().0.iter().map(|&[first, last]| first..=last).collect())
 }
 
+/// Where the run of [`uncosigned`] batches that ends `batches` begins. With none, it is the next batch.
+pub async fn uncosigned_from(
+    server: &Peer,
+    cosigner: Cosigner,
+    batches: RangeInclusive<BatchNumber>,
+) -> Result<BatchNumber, CallError> {
+    let mut first = batches.end().saturating_add(1);
+    for gap in uncosigned(server, cosigner, batches).await?.into_iter().rev() {
+        if gap.end().saturating_add(1) == first {
+            first = *gap.start();
+        }
+    }
+    Ok(first)
+}
+
 /// Those that a feed server wants packed, of the batches up to `last`. None of them is checked.
 pub(crate) async fn unstored_cosignatures(
     server: &Peer,

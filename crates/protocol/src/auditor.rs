@@ -20,6 +20,7 @@ pub struct Auditor {
 
 /// With a number, a group that gives a key's first batch. Verifiers of 0.3.0 refuse a new field.
 const FROM_BATCH: &str = "from-batch-";
+const NEEDED_FROM: &str = "needed-from-batch-";
 const MAX_FIRST_BATCH_DIGITS: u32 = 19;
 
 impl Auditor {
@@ -45,19 +46,31 @@ impl Auditor {
 
     /// Before it, its seat was another auditor's.
     pub fn first_batch(&self) -> Option<BatchNumber> {
-        self.groups.iter().filter_map(|group| first_batch_in(group)).max()
+        self.groups.iter().filter_map(|group| batch_in(group, FROM_BATCH)).max()
     }
 
     /// Sees that it counts for no batch before `batch`.
     pub fn postpone_to(&mut self, batch: BatchNumber) {
-        let first = self.first_batch().map_or(batch, |first| first.max(batch));
-        let first = first.0.min(10u64.pow(MAX_FIRST_BATCH_DIGITS) - 1);
-        self.begin_at(BatchNumber(first));
+        self.begin_at(self.first_batch().map_or(batch, |first| first.max(batch)));
     }
 
     pub fn begin_at(&mut self, first: BatchNumber) {
-        self.groups.retain(|group| first_batch_in(group).is_none());
-        self.groups.push(format!("{FROM_BATCH}{first}"));
+        self.groups.retain(|group| batch_in(group, FROM_BATCH).is_none());
+        self.groups.push(group_with(FROM_BATCH, first));
+    }
+
+    /// The batch from which no receipt could do without it. Verifiers need not know it.
+    pub fn needed_from(&self) -> Option<BatchNumber> {
+        self.groups.iter().filter_map(|group| batch_in(group, NEEDED_FROM)).max()
+    }
+
+    pub fn need_from(&mut self, batch: BatchNumber) {
+        self.groups.push(group_with(NEEDED_FROM, batch));
+    }
+
+    /// Where it must begin, however late it starts.
+    pub fn due_from(&self) -> Option<BatchNumber> {
+        self.first_batch().filter(|&first| first > BatchNumber::GENESIS).max(self.needed_from())
     }
 
     pub fn earlier_terms(&self) -> impl Iterator<Item = EarlierTerm> {
@@ -67,7 +80,8 @@ impl Auditor {
     /// Its groups, but for those that say how it began or ended.
     pub fn plain_groups(&self) -> Vec<String> {
         let is_plain = |group: &&String| {
-            first_batch_in(group).is_none()
+            batch_in(group, FROM_BATCH).is_none()
+                && batch_in(group, NEEDED_FROM).is_none()
                 && EarlierTerm::in_group(group).is_none()
                 && *group != Self::RETIRED
         };
@@ -80,8 +94,12 @@ impl Auditor {
     }
 }
 
-fn first_batch_in(group: &str) -> Option<BatchNumber> {
-    let digits = group.strip_prefix(FROM_BATCH)?;
+fn group_with(prefix: &str, batch: BatchNumber) -> String {
+    format!("{prefix}{}", batch.0.min(10u64.pow(MAX_FIRST_BATCH_DIGITS) - 1))
+}
+
+fn batch_in(group: &str, prefix: &str) -> Option<BatchNumber> {
+    let digits = group.strip_prefix(prefix)?;
     let is_number = digits.len() <= MAX_FIRST_BATCH_DIGITS as usize
         && digits.bytes().all(|byte| byte.is_ascii_digit());
     digits.parse().ok().filter(|_| is_number).map(BatchNumber)

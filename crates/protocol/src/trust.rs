@@ -91,6 +91,14 @@ impl Trust {
         alike.map(|one| one.at_least).max().unwrap_or(0)
     }
 
+    /// Whether the auditors that `counts` picks are enough, going by their names alone.
+    pub fn can_be_met_by(&self, counts: impl Fn(&Auditor) -> bool) -> bool {
+        self.require.iter().all(|one| {
+            let able = self.auditors.iter().filter(|it| counts(it) && one.admits(it));
+            BTreeSet::from_iter(able.map(|it| &it.name)).len() >= one.at_least
+        })
+    }
+
     pub fn keyring(&self) -> Keyring {
         Keyring::new(self.ledger, self.ledger_keys.clone())
     }

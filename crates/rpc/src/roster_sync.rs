@@ -5,9 +5,12 @@
 //!
 //! A roster is only text here. Whoever keeps the member's folder checks and saves it.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use http::Method;
 use parking_lot::Mutex;
+use rootbook_protocol::Trust;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{Refusal, Request, Response, query, read_body, reply};
@@ -22,6 +25,7 @@ pub type RosterOffer = (Bytes, oneshot::Sender<Result<(), String>>);
 #[derive(Default)]
 pub struct RosterSync {
     shown: Mutex<(u64, Option<Bytes>)>,
+    announced: Mutex<Option<Arc<Trust>>>,
     offers: Mutex<Option<mpsc::Sender<RosterOffer>>>,
 }
 
@@ -37,6 +41,15 @@ impl RosterSync {
 
     pub fn text(&self) -> Option<Bytes> {
         self.shown.lock().1.clone()
+    }
+
+    pub fn announce(&self, trust: Option<Trust>) {
+        *self.announced.lock() = trust.map(Arc::new);
+    }
+
+    /// The trust file that goes with the edition in force. Nothing may be believed on its word.
+    pub fn announced(&self) -> Option<Arc<Trust>> {
+        self.announced.lock().clone()
     }
 
     pub fn offers(&self) -> mpsc::Receiver<RosterOffer> {

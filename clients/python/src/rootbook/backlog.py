@@ -7,10 +7,10 @@ from collections.abc import Callable, Iterator
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .cosignatures import cosign
+from .cosigner import Cosigner
 from .errors import Refused, require
 from .feed import FeedError, Relay
 from .headers import SignedHeader
-from .slices import form_name
 from .store import Store, Stretch
 from .wire import decode_joined
 
@@ -50,11 +50,8 @@ class Backlog(threading.Thread):
 
     def _fill(self, stretch: Stretch) -> None:
         is_open, slices, since = stretch.is_open, stretch.slices, stretch.since
-        answer = self._relay.get(
-            f"/v1/uncosigned/{form_name(is_open)}/{self._key.public_key().public_bytes_raw().hex()}"
-            f"?slices={slices[0]}-{slices[-1]}&from={since}&to={stretch.last.batch}"
-        )
-        gaps = decode_joined(lambda reader: range(reader.uint(8), reader.uint(8) + 1), answer)
+        own = Cosigner(self._key.public_key().public_bytes_raw(), is_open, slices)
+        gaps = own.gaps(self._relay, since, stretch.last.batch)
         first = self._first_batch()
         gaps = [range(max(gap.start, first), gap.stop) for gap in gaps if gap.stop > first]
         if not gaps:

@@ -149,6 +149,7 @@ def _audit(arguments: argparse.Namespace) -> int:
             is_open,
             arguments.slices,
             first_batch=lambda: trust().first_batch_of(key.public_key().public_bytes_raw()),
+            due_from=lambda: trust().due_from(key.public_key().public_bytes_raw()),
         )
         follower = Follower(settings, store)
         with suppress(KeyboardInterrupt):

@@ -8,6 +8,7 @@ from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass
+from functools import partial
 from itertools import cycle
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -16,6 +17,7 @@ from .auditor import Auditor
 from .backlog import Backlog
 from .contradictions import Contradictions
 from .cosignatures import cosign
+from .cosigner import Cosigner
 from .errors import Halted, Refused, StateDamaged, require
 from .feed import FeedError, Relay
 from .headers import SignedHeader
@@ -50,6 +52,8 @@ class Settings:
     slices: range | None = None
     first_batch: Callable[[], int] = lambda: 0
     """`Trust.first_batch_of` its key. It replays earlier batches, and cosigns none of them."""
+    due_from: Callable[[], int | None] = lambda: None
+    """`Trust.due_from` of its key."""
 
 
 class _Pace:
@@ -203,12 +207,19 @@ class Follower:
             self._store,
             self._repair_to,
             self._gone_batch,
+            partial(self._owed_from, relay),
         )
         log.info("joined at batch %d, to cosign from %d", auditor.last.header.batch, auditor.since)
         self._gone_at.clear()
         self._uncosigned.clear()
         self._cosign_last(auditor)
         return auditor
+
+    def _owed_from(self, relay: Relay, slices: range, head: int) -> int | None:
+        settings = self._settings
+        own = Cosigner(settings.key.public_key().public_bytes_raw(), settings.is_open, slices)
+        due = settings.due_from()
+        return None if due is None else own.left_off(relay, due, head)
 
     def _follow(self, relay: Relay, auditor: Auditor) -> None:
         path = (

@@ -1,5 +1,7 @@
 """Starting an auditor from a relay's snapshot pieces (spec sections 4 and 5)."""
 
+from collections.abc import Callable
+
 from .assets import assets_of
 from .auditor import Auditor
 from .chain import Chain, check_link, halt
@@ -33,10 +35,12 @@ def join(
     store: Store,
     no_later_than: int | None,
     gone: int,
+    owed_from: Callable[[range, int], int | None],
 ) -> Auditor:
     """Builds an auditor that halts unless the relay's history passes through the stored headers.
 
-    `gone` is the latest batch whose delta no relay keeps, as far as is known.
+    `gone` is the latest batch whose delta no relay keeps, as far as is known. Given its slices and
+    the newest batch, `owed_from` says where one with no stored header must begin.
     """
     chain = Chain(keyring.after_handovers(relay.handovers()), store.headers)
     # Pieces may be of any batch, however far the stored headers reach.
@@ -54,8 +58,11 @@ def join(
     states = {}
     if no_later_than is not None:
         wanted = range(no_later_than + 1)
+    elif remembered is not None:
+        wanted = range(gone, max(remembered.batch, gone) + 1)
     else:
-        wanted = range(gone, max(remembered.batch, gone) + 1) if remembered else range(0)
+        owed = owed_from(slices, head.batch)
+        wanted = range(0 if owed is None else owed + 1)
     for number in slices:
         piece = _fetch_piece(relay, is_open, number, wanted)
         require(piece.number == number, "the piece is of another slice")

@@ -13,6 +13,7 @@ from .keyring import Keyring, LedgerKey
 from .strict_json import array, boolean, fields, hex_bytes, parse, text, u64
 
 _FROM_BATCH = re.compile("from-batch-([0-9]{1,19})")
+_NEEDED_FROM = re.compile("needed-from-batch-([0-9]{1,19})")
 
 
 @dataclass(frozen=True, slots=True)
@@ -26,8 +27,16 @@ class TrustedAuditor:
     @property
     def first_batch(self) -> int:
         """Before it, its seat was another auditor's."""
-        matches = map(_FROM_BATCH.fullmatch, self.groups)
-        return max((int(match[1]) for match in matches if match), default=0)
+        return max(self._batches_in(_FROM_BATCH), default=0)
+
+    @property
+    def due_from(self) -> int | None:
+        """Where it must begin, however late it starts."""
+        stated = [*filter(None, self._batches_in(_FROM_BATCH)), *self._batches_in(_NEEDED_FROM)]
+        return max(stated, default=None)
+
+    def _batches_in(self, pattern: re.Pattern[str]) -> list[int]:
+        return [int(match[1]) for match in map(pattern.fullmatch, self.groups) if match]
 
     @property
     def is_revoked(self) -> bool:
@@ -75,6 +84,13 @@ class Trust:
     def first_batch_of(self, key: bytes) -> int:
         """The first batch that this auditor's key may cosign."""
         return self.auditors[key].first_batch if key in self.auditors else 0
+
+    def due_from(self, key: bytes) -> int | None:
+        """Refuses a file from before that key's enrolment. One with no auditors only lists keys."""
+        if not self.auditors:
+            return None
+        require(key in self.auditors, "its trust file lacks its key: copy in that of its enrolment")
+        return self.auditors[key].due_from
 
     def auditor_at(self, key: bytes, batch: int) -> TrustedAuditor | None:
         """The auditor with that key, if its cosignature counts for the batch."""

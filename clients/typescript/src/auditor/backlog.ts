@@ -1,6 +1,7 @@
-import { concat, equal, toHex } from "../verifier/bytes.js";
+import { concat, equal } from "../verifier/bytes.js";
 import { decodeJoined } from "../verifier/reader.js";
 import { demand } from "../verifier/refusal.js";
+import { Cosigner } from "./cosigner.js";
 import { readSignedHeader, type SignedHeader } from "./header.js";
 import type { Identity } from "./identity.js";
 import type { Relay } from "./relay.js";
@@ -17,9 +18,7 @@ export async function fillGaps(
   signal: AbortSignal,
 ): Promise<void> {
   const { form, since, last } = stretch;
-  const query = `slices=0-${2 ** last.sliceBits - 1}&from=${since}&to=${last.batch}`;
-  const answer = await relay.get(`/v1/uncosigned/${form}/${toHex(identity.publicKey)}?${query}`, signal);
-  const asked = decodeJoined(answer, (reader) => ({ from: reader.bigint(8), to: reader.bigint(8) }));
+  const asked = await new Cosigner(identity.publicKey, form, signal).gaps(relay, since, last);
   const gaps = asked.filter(({ to }) => to >= firstBatch);
   if (!gaps[0]) return;
   for await (const run of headersBack(relay, last, gaps[0].from > since ? gaps[0].from : since, signal)) {

@@ -1,9 +1,10 @@
 import { equal } from "../verifier/bytes.js";
 import { decode, decodeJoined } from "../verifier/reader.js";
 import { demand, Refusal } from "../verifier/refusal.js";
-import type { Form, Trust } from "../verifier/trust.js";
+import { dueFrom, type Form, type Trust } from "../verifier/trust.js";
 import { assetsOf, type Assets } from "./assets.js";
 import { Auditor } from "./auditor.js";
+import { Cosigner } from "./cosigner.js";
 import { haltFor } from "./evidence.js";
 import { follows, readSignedHeader, type SignedHeader } from "./header.js";
 import { Keyring } from "./keyring.js";
@@ -36,6 +37,8 @@ export class Join {
   private readonly batches = new Map<bigint, { published: Published; assets: Assets | null }>();
   private keyring: Keyring;
   private preferred = 0;
+  /** With no saved header, the batch that it may not join after. */
+  private owed: bigint | null = null;
 
   constructor(
     private readonly relays: readonly Relay[],
@@ -49,7 +52,7 @@ export class Join {
     this.keyring = Keyring.of(trust);
   }
 
-  async run(): Promise<Auditor> {
+  async run(key: Uint8Array): Promise<Auditor> {
     const saved = this.store.header;
     const newest = await this.fromAnyRelay(async (relay) => {
       const head = decode(await relay.get("/v1/head", this.signal), readPublished);
@@ -68,6 +71,10 @@ export class Join {
       return head;
     });
 
+    const due = saved ? null : dueFrom(this.trust, key);
+    const own = new Cosigner(key, this.form, this.signal);
+    if (due !== null) this.owed = await this.fromAnyRelay((relay) => own.leftOff(relay, due, newest.header));
+
     const pieces: Piece[] = [];
     while (pieces.length < newest.rows.length)
       pieces.push(await this.fromAnyRelay((relay) => this.fetchPiece(relay, pieces.length)));
@@ -78,13 +85,13 @@ export class Join {
     return auditor;
   }
 
-  /** A piece past the saved header skips batches, so the store is asked for an older one. */
+  /** A piece past the saved or owed batch skips batches, so the store is asked for an older one. */
   private async choosePiece(relay: Relay, slice: number): Promise<Buffer> {
     const offered = await relay.get(`/v1/pieces/${this.form}/${slice}`, this.signal);
-    const saved = this.store.header;
-    if (!saved) return offered;
+    const wanted = this.store.header?.batch ?? this.owed;
+    if (wanted === null) return offered;
     const earliest = this.store.isRepairing ? 0n : this.gone;
-    const near = saved.batch > earliest ? saved.batch : earliest;
+    const near = wanted > earliest ? wanted : earliest;
     if (batchOfSlice(offered) <= near) return offered;
     const stored = await relay.storedPiece(this.form, slice, near, this.signal);
     const batch = batchOfSlice(stored);

@@ -149,14 +149,16 @@ class Service {
   }
 
   private async audit(): Promise<void> {
-    const { form } = this.options;
+    const { form, identity } = this.options;
     const relays = this.outboxes.map(({ relay }) => relay);
     const { signal } = this.halting;
     while (!signal.aborted) {
       try {
         this.auditor = null;
         this.trust = current(this.options.trust);
-        this.auditor = await new Join(relays, this.trust, form, this.store, this.goneBatch, signal).run();
+        this.auditor = await new Join(relays, this.trust, form, this.store, this.goneBatch, signal).run(
+          identity.publicKey,
+        );
         this.show("joining", `replaying from batch ${this.auditor.header.batch}`);
         this.commit(this.auditor);
         await this.followAnyRelay(this.auditor);

@@ -45,8 +45,11 @@ export function coversBatch(key: TrustedKey, batch: bigint): boolean {
 /** A group of this name gives a key's first batch. Before that, its seat was another auditor's. */
 export const FROM_BATCH = /^from-batch-([0-9]{1,19})$/;
 
-function firstBatch({ groups }: TrustedAuditor): bigint {
-  const stated = groups.map((group) => BigInt(FROM_BATCH.exec(group)?.[1] ?? 0));
+/** Also matches the group that gives the batch from which no receipt could do without a key. */
+export const DUE_FROM = /^(?:needed-)?from-batch-([0-9]{1,19})$/;
+
+function firstBatch({ groups }: TrustedAuditor, pattern = FROM_BATCH): bigint {
+  const stated = groups.map((group) => BigInt(pattern.exec(group)?.[1] ?? 0));
   return stated.reduce((latest, batch) => (batch > latest ? batch : latest), 0n);
 }
 
@@ -54,6 +57,15 @@ function firstBatch({ groups }: TrustedAuditor): bigint {
 export function firstBatchOf(trust: Trust, key: Uint8Array): bigint {
   const listed = trust.auditors.find((auditor) => equal(auditor.key, key));
   return listed ? firstBatch(listed) : 0n;
+}
+
+/** Where this auditor must begin, however late it starts. A file with no auditors is only a list of keys. */
+export function dueFrom(trust: Trust, key: Uint8Array): bigint | null {
+  if (trust.auditors.length === 0) return null;
+  const listed = trust.auditors.find((auditor) => equal(auditor.key, key));
+  demand(listed !== undefined, "its trust file lacks its key: copy in that of its enrolment");
+  const due = firstBatch(listed, DUE_FROM);
+  return due > 0n || listed.groups.includes("needed-from-batch-0") ? due : null;
 }
 
 export function countsAt(auditor: TrustedAuditor, batch: bigint): boolean {

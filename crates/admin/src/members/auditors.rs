@@ -3,10 +3,9 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use futures::future::join_all;
+use anyhow::{Context, Result, bail, ensure};
 use rootbook_client::folder::polling;
-use rootbook_feed::calls::cosignatures_of;
+use rootbook_client::trust_files::{EarlierTrust, note_earlier_terms};
 use rootbook_io::Retry;
 use rootbook_protocol::{Auditor, BatchNumber, Form, PublicKey, Trust};
 use rootbook_rpc::newest::{PATIENCE, newest};
@@ -14,6 +13,7 @@ use rootbook_rpc::{Member, NodeKey, Part, Roster};
 use tokio::time::timeout;
 
 use super::seats;
+use super::taking_over::COSIGNING_PATIENCE;
 use crate::Cluster;
 use crate::config::Config;
 use crate::files::{self, DraftFolder, Readers};
@@ -23,7 +23,6 @@ use crate::keys::split_keys::RESERVED;
 use crate::requirements::set_requirement;
 use crate::store::DEFAULT_FOLDER;
 
-const COSIGNING_PATIENCE: Duration = Duration::from_secs(5);
 const STORE_PATIENCE: Duration = Duration::from_secs(10);
 const NEWEST_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -96,6 +95,7 @@ impl Cluster {
         let key = auditor.key;
         ensure!(key.is_sound(), "{key} is not an Ed25519 public key");
         ensure!(auditor.first_batch().is_none(), "a group may not be named from-batch-N");
+        ensure!(auditor.needed_from().is_none(), "a group may not be named needed-from-batch-N");
         ensure!(
             auditor.earlier_terms().next().is_none(),
             "a group may not be named counted-N-to-N-toward-N"
@@ -186,55 +186,31 @@ impl Cluster {
                     && self.last_delivered(&trust, &names, so_far, so_far).await?.is_none()
                     && retry.again().await
                 {}
+                let stopped_at = match self.stopped_short(&trust, &names, so_far).await {
+                    // A leak is urgent, and no cosignature by that key need be spared.
+                    found if revoking.was_stolen == Some(true) => found.unwrap_or_default(),
+                    Ok(Some(last)) => bail!(
+                        "nothing is changed: {} has cosigned no batch after {last}, so those up to \
+                         {so_far} would never get a receipt. Let it catch up, or if it has stopped \
+                         for good, add --last-batch {last} --not-stolen",
+                        revoking.name
+                    ),
+                    found => found?,
+                };
                 self.hand_out(&self.signed(&roster, None)?)?;
                 self.spread().await?;
                 // Feed servers of 0.3.0 take no push, but look at their files.
                 tokio::time::sleep(2 * polling::PERIOD).await;
                 let newest = newest().await?;
                 let (_, trust) = self.without_auditor(revoking, &names, newest)?;
-                self.last_delivered(&trust, &names, so_far, newest).await?.unwrap_or(newest)
+                let delivered = self.last_delivered(&trust, &names, so_far, newest).await?;
+                delivered.or(stopped_at).unwrap_or(newest)
             }
         };
         let (roster, trust) = self.without_auditor(revoking, &names, last_batch)?;
         let successor = revoking.successor.as_ref();
         self.publish_auditors(&roster, &trust, revoking.require, successor).await?;
         Ok(last_batch)
-    }
-
-    /// The last batch that those whom `trust` ends at `newest` have cosigned, if another auditor takes
-    /// over from them. Later ones closed while they were shut out, and only the successor can cosign those.
-    ///
-    /// It is never before `least`, the newest when they were still admitted. Up to there they may have
-    /// cosigned another history, which the exchange's servers would not show.
-    async fn last_delivered(
-        &self,
-        trust: &Trust,
-        names: &Roster,
-        least: BatchNumber,
-        newest: BatchNumber,
-    ) -> Result<Option<BatchNumber>> {
-        if trust.auditors.iter().all(|it| it.first_batch() != Some(seats::next(newest))) {
-            return Ok(Some(newest));
-        }
-        let node_of = |key: PublicKey| names.admit(&key.0).map(|node| node.name);
-        let going = trust.auditors.iter().filter(|it| it.last_batch == Some(newest));
-        let going = Vec::from_iter(going.filter_map(|it| node_of(it.key)));
-        let transport = self.transport()?;
-        let roster = transport.roster();
-        let mut servers = Vec::from_iter(roster.feed_servers().map(|it| transport.peer(&it.name)));
-        for batch in (least.0..=newest.0).rev().map(BatchNumber) {
-            let held = join_all(servers.iter().map(|server| cosignatures_of(server, batch))).await;
-            let mut answered = held.iter().map(Result::is_ok);
-            // One that is silent would cost its time-out for each batch.
-            servers.retain(|_| answered.next() == Some(true));
-            let cosigners =
-                held.into_iter().flatten().flatten().filter_map(|one| node_of(one.auditor));
-            let cosigners = Vec::from_iter(cosigners);
-            if going.iter().all(|node| cosigners.contains(node)) {
-                return Ok(Some(batch));
-            }
-        }
-        Ok(None)
     }
 
     /// Keeps the trust file that is replaced, if evidence that it passed may fail under `trust`.
@@ -253,6 +229,11 @@ impl Cluster {
             trust.demand() > old.demand() || old.auditors.iter().any(|it| is_postponed(&it));
         let start =
             trust.auditors.iter().filter(is_postponed).filter_map(Auditor::first_batch).max();
+        let ends_anew = |now: &&Auditor| {
+            old.auditors.iter().any(|it| it.key == now.key && it.last_batch != now.last_batch)
+        };
+        let new_end = trust.auditors.iter().filter(ends_anew).filter_map(|it| it.last_batch).min();
+        let mut lower_demands_end = None;
         if is_stricter || start.is_some() {
             // Auditors may be enrolled before the ledger has started.
             let newest = newest(&self.transport()?, NEWEST_PATIENCE).await.ok();
@@ -265,25 +246,13 @@ impl Cluster {
                 );
             }
             if is_stricter {
-                let is_revoking = trust.auditors.iter().any(|now| {
-                    old.auditors
-                        .iter()
-                        .any(|it| it.key == now.key && it.last_batch != now.last_batch)
-                });
-                let (last, is_exact) = match newest {
-                    Some(newest) => (newest, true),
-                    None => self.last_batch_known().await?,
+                let is_urgent = new_end.is_some();
+                let last = match newest {
+                    Some(newest) => self.announce_demand(roster, trust, newest, is_urgent).await?,
+                    None => self.end_demand_unheard(is_urgent).await?,
                 };
-                // Revoking may be urgent, so it makes do with the last batch that is known here.
-                ensure!(
-                    is_exact || is_revoking,
-                    "receipts so far would fail, since too few ledger nodes answer to say where the \
-                     lower demand ends: start them, and run this again"
-                );
-                if !is_exact {
-                    self.keep_unended_trust(&old)?;
-                }
                 self.keep_earlier_trust(&old, last)?;
+                lower_demands_end = Some(last);
             }
         }
         for now in trust.auditors.iter().filter(|it| it.form == Form::Open && !it.is_withdrawn()) {
@@ -298,7 +267,50 @@ impl Cluster {
                 files::make_private_folder(&pack)?;
             }
         }
-        self.publish_requiring(roster, &self.with_earlier_terms(trust.clone())?, require)
+        let mut trust = self.with_earlier_terms(trust.clone())?;
+        if let Some(batch) = lower_demands_end.into_iter().chain(new_end.map(seats::next)).min() {
+            seats::note_who_is_needed(&mut trust, &old, batch);
+        }
+        self.publish_requiring(roster, &trust, require)
+    }
+
+    /// Tells the proof servers of a higher demand by the roster, since `trust` reaches them only by hand.
+    /// Gives the last batch of which they may have given a receipt under the lower one.
+    async fn announce_demand(
+        &self,
+        roster: &Roster,
+        trust: &Trust,
+        so_far: BatchNumber,
+        is_urgent: bool,
+    ) -> Result<BatchNumber> {
+        ensure!(
+            is_urgent || so_far == BatchNumber::GENESIS || seats::can_be_met(trust, so_far),
+            "too few auditors count for batch {so_far}, which is the newest, so no proof would \
+             verify: submit a batch, which may be empty, and run this again"
+        );
+        let mut announced = trust.clone();
+        note_earlier_terms(&mut announced, &EarlierTrust::ending(self.trust()?, so_far));
+        self.hand_out(&self.signed(roster, Some(&announced))?)?;
+        self.spread().await?;
+        match newest(&self.transport()?, PATIENCE).await {
+            Ok(last) => Ok(last),
+            Err(_) => Ok(self.end_demand_unheard(is_urgent).await?.max(so_far)),
+        }
+    }
+
+    /// Where a lower demand ends if the ledger is silent. Revoking may be urgent, so it makes do with
+    /// the last batch that is known here.
+    async fn end_demand_unheard(&self, is_urgent: bool) -> Result<BatchNumber> {
+        let (last, is_exact) = self.last_batch_known().await?;
+        ensure!(
+            is_exact || is_urgent,
+            "receipts so far would fail, since too few ledger nodes answer to say where the lower \
+             demand ends: start them, and run this again"
+        );
+        if !is_exact {
+            self.keep_unended_trust(&self.trust()?)?;
+        }
+        Ok(last)
     }
 
     /// The last that the exchange has seen or the store shows. The ledger may be further, unless the
@@ -309,37 +321,6 @@ impl Cluster {
         let seen = self.seen()?.map(|seen| seen.header.batch);
         let last = stored.max(seen).unwrap_or(BatchNumber::GENESIS);
         Ok((last, stored.is_some() && last == BatchNumber::GENESIS))
-    }
-
-    /// `status` has one row for both of an auditor's keys, and the one that stays cosigns no batch from
-    /// before it joined.
-    async fn until_other_key_cosigns(
-        &self,
-        going: Option<PublicKey>,
-        batch: BatchNumber,
-    ) -> Result<()> {
-        let transport = self.transport()?;
-        let roster = transport.roster();
-        let Some(Member { name, key, .. }) = going.and_then(|key| roster.admit(&key.0)) else {
-            return Ok(());
-        };
-        let Some(staying) = roster.without_keys(&[key]).named(&name).map(|it| PublicKey(it.key))
-        else {
-            return Ok(());
-        };
-        let servers = Vec::from_iter(roster.feed_servers().map(|it| transport.peer(&it.name)));
-        let mut retry = Retry::every(polling::PERIOD).within(COSIGNING_PATIENCE);
-        loop {
-            let held = join_all(servers.iter().map(|server| cosignatures_of(server, batch))).await;
-            if held.into_iter().flatten().flatten().any(|one| one.auditor == staying) {
-                return Ok(());
-            }
-            ensure!(
-                retry.again().await,
-                "the other key of {name} has not cosigned batch {batch}: start its node, and run this \
-                 again once that has caught up. If this key has leaked, give --stolen --last-batch"
-            );
-        }
     }
 
     fn without_auditor(

@@ -11,6 +11,7 @@ pub(crate) mod old_copies;
 pub(crate) mod provers;
 pub(crate) mod rosters;
 pub(crate) mod seats;
+mod taking_over;
 pub(crate) mod unlisted;
 mod unstored;
 pub(crate) mod workers;

@@ -199,6 +199,7 @@ impl Membership {
     fn show(&self) {
         let authorities = self.folder.authorities().unwrap_or_default();
         let signed = self.edition.as_ref().filter(|edition| edition.is_signed_by(&authorities));
+        self.transport.roster_sync().announce(signed.and_then(SignedRoster::trust));
         self.transport.roster_sync().show(self.number(), signed.map(|it| it.text.clone().into()));
     }
 }

@@ -141,8 +141,8 @@ impl SignedRoster {
         self.roster.second_key(name).filter(|_| names.any(|next| next == name))
     }
 
-    /// The trust file that was published with it. Nobody verifies by this: it only shows that a copy
-    /// of the cluster folder has an older one.
+    /// The trust file that was published with it. Nobody verifies by this: it only shows that a
+    /// member or a copy of the cluster folder has an older one.
     pub fn trust(&self) -> Option<Trust> {
         let line = self.text.lines().find_map(|line| line.strip_prefix(TRUST))?;
         serde_json::from_slice(&hex::decode(line).ok()?).ok()

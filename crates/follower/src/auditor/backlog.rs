@@ -6,19 +6,14 @@
 
 use std::ops::RangeInclusive;
 
-use rootbook_archive::Name;
-use rootbook_feed::calls::{
-    Cosigner, MAX_COSIGNATURES, cosignatures_of, post_cosignatures, uncosigned,
-};
+use rootbook_feed::calls::{Cosigner, MAX_COSIGNATURES, post_cosignatures, uncosigned};
 use rootbook_io::{Lane, Retry, reached};
 use rootbook_protocol::{BatchNumber, Cosignature, Encoded, HeaderHash, SignedHeader};
-use rootbook_replica::{Accepted, ended_stretches, newest_accepted};
+use rootbook_replica::{Accepted, ended_stretches};
 use rootbook_rpc::{CallError, Peer, Route, StatusCode};
 use tokio::time::sleep;
 
 use crate::auditor::outbox::Outbox;
-
-const GROUPS_ASKED: u64 = 4;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -29,40 +24,6 @@ pub enum Failure {
 }
 
 impl Outbox {
-    /// A successor's first batch, if it is yet to join and has not cosigned that. Its predecessor counts
-    /// for none from there on.
-    pub async fn owed_from(&self) -> Option<BatchNumber> {
-        let first = Some(self.first_batch()).filter(|&first| first > BatchNumber::GENESIS)?;
-        let disk = self.host.disk.clone();
-        if let Ok(Some(_)) =
-            self.host.workers.run(Lane::Disk, move || newest_accepted(&*disk)).await
-        {
-            return None;
-        }
-        let slices = self.settings.replica.slices;
-        let is_own = |one: &Cosignature| {
-            one.auditor == self.key.public() && slices.is_none_or(|own| own == one.slices)
-        };
-        // A damaged pack may last, and a later group tells as well whether it has ever begun.
-        let mut asked = (0..GROUPS_ASKED).cycle().map(|it| first + it * Name::COSIGNED_BATCHES);
-        loop {
-            let batch = asked.next()?;
-            let roster = self.transport.roster();
-            for server in
-                Vec::from_iter(roster.feed_servers().map(|it| self.transport.peer(&it.name)))
-            {
-                match cosignatures_of(&server, batch).await {
-                    Ok(held) => return (!held.iter().any(is_own)).then_some(first),
-                    Err(error) if error.status() == Some(StatusCode::GONE) => return None,
-                    Err(error) => {
-                        tracing::debug!(%error, "cannot ask for its first batch's cosignatures")
-                    }
-                }
-            }
-            sleep(self.retry_pause()).await;
-        }
-    }
-
     /// Posts all that `feed_server` says it lacks, newest first.
     pub async fn fill_gaps(&self, feed_server: &Peer) -> Result<(), Failure> {
         for last in self.stretches().await.into_iter().rev() {

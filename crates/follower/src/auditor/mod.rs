@@ -5,6 +5,7 @@
 
 mod backlog;
 mod header_ring;
+mod joining;
 mod live_totals;
 mod outbox;
 mod own_history;
@@ -132,7 +133,7 @@ impl<R: StoredRecord> Auditor<R> {
         let _answering = outbox.transport.vitals().answer_from(move || ready(watched.status()));
         let uploaders = shutdown.run_until_cancelled(outbox.clone().serve_feed_servers());
         let following = async {
-            let owed_from = shutdown.run_until_cancelled(outbox.owed_from()).await.flatten();
+            let owed_from = shutdown.run_until_cancelled(outbox.owed_from(R::FORM)).await.flatten();
             follower.owing_from(owed_from).run(cosign, shutdown.clone()).await;
         };
         tokio::join!(following, uploaders);

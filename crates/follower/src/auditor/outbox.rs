@@ -20,6 +20,8 @@ const FRESH_WITHIN_BATCHES: u64 = 2;
 /// them all now.
 pub const MOST_UNSENT: usize = 8192;
 
+const UNLISTED: &str = "its trust file lacks its key: copy in the trust.json of its enrolment";
+
 /// All that the feed servers should know.
 #[derive(Clone)]
 pub struct Outbox {
@@ -40,6 +42,12 @@ impl Outbox {
     /// cosigned another history up to there.
     pub fn first_batch(&self) -> BatchNumber {
         self.trust.borrow().first_batch_of(self.key.public())
+    }
+
+    /// Whether its trust file is from before its enrolment. One with no auditors is only a list of keys.
+    pub fn is_unlisted(&self) -> bool {
+        let listed = &self.trust.borrow().auditors;
+        !listed.is_empty() && listed.iter().all(|it| it.key != self.key.public())
     }
 
     pub fn report_period(&self) -> Duration {
@@ -75,6 +83,9 @@ impl Outbox {
             self.feed.newest_seen().map_or(BatchNumber::GENESIS, |signed| signed.header.batch);
         let behind = seen.saturating_since(batch.unwrap_or(BatchNumber::GENESIS));
         let (state, detail) = match phase {
+            Phase::Joining if self.is_unlisted() => {
+                (State::Joining, detail.or(Some(UNLISTED.into())))
+            }
             Phase::Joining => (State::Joining, detail),
             Phase::Repairing => {
                 let step = detail.map_or(String::new(), |detail| format!(": {detail}"));

@@ -5,7 +5,8 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use rootbook_feed::{CosignatureStore, LiveTrust};
-use rootbook_protocol::{Attested, BatchNumber, Encoded, SignedHeader, Trust};
+use rootbook_protocol::{Attested, Auditor, BatchNumber, Encoded, SignedHeader, Trust};
+use rootbook_rpc::Transport;
 use tokio::sync::{OnceCell, watch};
 
 /// More than the provable roots, so that none of those displaces another.
@@ -29,7 +30,10 @@ pub struct Attestation {
 }
 
 impl Attestation {
-    pub fn new(attested: Attested, trust: Arc<Trust>) -> Self {
+    pub fn new(mut attested: Attested, trust: Arc<Trust>, announced: Option<Arc<Trust>>) -> Self {
+        if announced.is_some_and(|announced| would_not_last(&attested, &trust, &announced)) {
+            attested.cosignatures.clear();
+        }
         let Attested { header: SignedHeader { header, .. }, cosignatures, .. } = &attested;
         let cosigners = trust.cosigners(header, cosignatures);
         let meets_trust_file = trust.count_cosigners(header, cosignatures).is_ok();
@@ -59,9 +63,24 @@ impl Attestation {
     }
 }
 
+/// Whether a receipt would pass under `own`, and fail for ever once a higher demand that the roster
+/// has `announced` is published.
+fn would_not_last(attested: &Attested, own: &Trust, announced: &Trust) -> bool {
+    let header = &attested.header.header;
+    let terms =
+        |trust: &Trust| Vec::from_iter(trust.auditors.iter().flat_map(Auditor::earlier_terms));
+    let passes = |trust: &Trust| trust.count_cosigners(header, &attested.cosignatures).is_ok();
+    if own.require == announced.require || !passes(own) || passes(announced) {
+        return false;
+    }
+    let known = terms(own);
+    terms(announced).iter().any(|term| term.last < header.batch && !known.contains(term))
+}
+
 pub struct Attestations {
     store: CosignatureStore,
     trust: LiveTrust,
+    transport: Transport,
     arrivals: watch::Receiver<u64>,
     slots: Vec<Mutex<Option<Slot>>>,
     /// Those who wait for the same thing share a cell. One of them watches, and fills it.
@@ -77,9 +96,9 @@ struct Slot {
 }
 
 impl Attestations {
-    pub fn new(store: CosignatureStore, trust: LiveTrust) -> Self {
+    pub fn new(store: CosignatureStore, trust: LiveTrust, transport: Transport) -> Self {
         let slots = (0..SLOTS).map(|_| Mutex::default()).collect();
-        Self { arrivals: store.changes(), store, trust, slots, waits: Mutex::default() }
+        Self { arrivals: store.changes(), store, trust, transport, slots, waits: Mutex::default() }
     }
 
     /// Nothing has to clear the cache: each use holds it against all that it was made from.
@@ -100,7 +119,9 @@ impl Attestations {
                 same.map(|it| it.attestation).unwrap_or_else(|| {
                     let attested =
                         Attested { header: *signed, handovers: handovers.to_vec(), cosignatures };
-                    Arc::new(Attestation::new(attested, trust))
+                    // One that is kept from before an announcement is within the lower demand's time.
+                    let announced = self.transport.roster_sync().announced();
+                    Arc::new(Attestation::new(attested, trust, announced))
                 })
             }
         };

@@ -57,7 +57,7 @@ pub struct Prover {
     pub meters: Meters,
     /// Set while it gives its last answers.
     pub is_stopping: AtomicBool,
-    transport: Transport,
+    pub transport: Transport,
     slices: Option<SliceRange>,
     largest_batch: u64,
     long_proofs: Turns,
@@ -88,7 +88,11 @@ impl Prover {
         };
         Self {
             reader: follower.reader(),
-            attestations: Attestations::new(cosignature_store.clone(), trust.clone()),
+            attestations: Attestations::new(
+                cosignature_store.clone(),
+                trust.clone(),
+                transport.clone(),
+            ),
             cosignature_store,
             handovers: Handovers::default(),
             freshness_checker: FreshnessChecker::default(),

@@ -8,6 +8,7 @@ use rootbook_follower::auditor::Auditor;
 use rootbook_io::{Disk, MemoryDisk};
 use rootbook_protocol::{BatchNumber, BlindRecord, Form, SigningKey, Trust};
 use rootbook_rpc::StatusCode;
+use serde_json::json;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -55,40 +56,61 @@ async fn one_that_outstayed_the_retention_goes_on_from_the_oldest_kept_batch() {
 
 /// Nobody else counts for the batches since its first. If it is emptied later, it need not go back there.
 #[tokio::test(start_paused = true)]
-async fn a_successor_that_starts_late_joins_at_its_first_batch_once() {
-    succeed_late(Rig::new(Form::Blind, 1).await, &[4..=30, 60..=60]).await;
+async fn a_successor_that_starts_late_joins_at_its_first_batch_and_then_where_it_left_off() {
+    succeed_late(Rig::new(Form::Blind, 1).await, "from-batch-4", &[4..=30, 31..=60]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_that_starts_late_joins_where_receipts_began_to_need_it() {
+    succeed_late(Rig::new(Form::Blind, 1).await, "needed-from-batch-0", &[0..=30]).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_successor_joins_though_its_first_batchs_cosignatures_cannot_be_read() {
     let rig = Rig::new(Form::Blind, 1).await;
     rig.world.feed_server().refusal = Some(("/v1/cosignatures/4", StatusCode::SERVICE_UNAVAILABLE));
-    succeed_late(rig, &[4..=30]).await;
+    succeed_late(rig, "from-batch-4", &[4..=30]).await;
 }
 
-/// Each time it starts empty, 30 batches later, and must cosign just those batches.
-async fn succeed_late(rig: Rig, starts: &[RangeInclusive<u64>]) {
+#[tokio::test(start_paused = true)]
+async fn a_successor_whose_first_batch_has_expired_joins_at_the_first_that_is_kept() {
+    let rig = Rig::new(Form::Blind, 1).await;
+    rig.world.feed_server().kept_from = BatchNumber(10);
+    rig.world.feed_server().refusal = Some(("/v1/cosignatures/", StatusCode::GONE));
+    succeed_late(rig, "from-batch-4", &[10..=30]).await;
+}
+
+fn listing(key: &SigningKey, group: &str) -> Arc<Trust> {
+    let listed =
+        json!({ "name": "follower", "key": key.public(), "form": "blind", "groups": [group] });
+    let auditors = vec![serde_json::from_value(listed).unwrap()];
+    Arc::new(Trust { auditors, ..Trust::clone(&trust().borrow()) })
+}
+
+/// Each time it starts empty, 30 batches later, and must replay and cosign just those batches. Its own
+/// trust file comes only after a while.
+async fn succeed_late(rig: Rig, group: &str, starts: &[RangeInclusive<u64>]) {
     rig.world.feed_server().has_store = true;
     let key = SigningKey::from_seed([2; 32]);
-    let mut trust = Trust::clone(&trust().borrow());
-    let listed = serde_json::json!({ "name": "follower", "key": key.public(), "form": "blind", "groups": ["from-batch-4"] });
-    trust.auditors.push(serde_json::from_value(listed).unwrap());
-    let trust = watch::channel(Arc::new(trust)).1;
     let mut expected = Vec::new();
     for owed in starts.iter().cloned() {
         let head = rig.world.grow(30);
         rig.world.feed_server().pieces = vec![head; 4];
+        let (file, trust) = watch::channel(listing(&SigningKey::from_seed([3; 32]), "founders"));
         let auditor = Auditor::<BlindRecord>::new(
             host(&MemoryDisk::new()),
             rig.world.transport(),
-            trust.clone(),
+            trust,
             key.clone(),
             rig.settings.clone(),
         );
         let shutdown = CancellationToken::new();
         tokio::spawn(auditor.run(shutdown.clone()));
+        sleep(Duration::from_secs(3)).await;
+        file.send_replace(listing(&key, group));
         rig.cosigns(head).await;
         shutdown.cancel();
+        assert_eq!(rig.world.feed_server().cosignatures[&head].since.0, *owed.start());
         expected.extend(owed);
         assert_eq!(rig.cosigned(), expected);
     }

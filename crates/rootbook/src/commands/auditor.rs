@@ -150,13 +150,17 @@ impl Enrol {
         }
         let cluster = cluster.open()?;
         let files = cluster.folder(&name).path.display().to_string();
-        let first_batch = cluster.trust()?.first_batch_of(key);
+        let trust = cluster.trust()?;
+        let first_batch = trust.first_batch_of(key);
         let mut text =
             format!("Enrolled {name}. Send it the three files in {files}.\n{SPREAD_THE_FILES}");
         if first_batch > BatchNumber::GENESIS {
             text += &format!(
                 "\nIt cosigns from batch {first_batch} on, since a revoked auditor counts until then."
             );
+        }
+        if trust.auditors.iter().any(|it| it.key == key && it.needed_from().is_some()) {
+            text += "\nNew batches have no receipts until it runs.";
         }
         if let Some(old) = cluster.roster()?.named(&name).filter(|known| known.key != key.0) {
             text += &format!(

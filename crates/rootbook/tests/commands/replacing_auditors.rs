@@ -3,13 +3,15 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rootbook_protocol::{BatchId, BatchNumber, SigningKey, Trust};
+use rustix::process::Signal;
 
-use crate::shell::Shell;
+use crate::shell::{Ran, Shell, eventually};
+
+const SMALL: &str = "--ledgers 1 --provers 1 --relays 1 --auditors 1 --slice-bits 1";
 
 #[test]
 fn an_auditor_that_is_replaced_under_load_ends_at_a_batch_that_it_has_cosigned() {
-    let shell =
-        Shell::with_cluster("--ledgers 1 --provers 1 --relays 1 --auditors 1 --slice-bits 1");
+    let shell = Shell::with_cluster(SMALL);
     let _up = shell.up();
     shell.wait_for_node("auditor-1", "ready", Some(BatchNumber::GENESIS));
     let (is_done, key) = (AtomicBool::new(false), SigningKey::from_seed([7; 32]).public());
@@ -31,4 +33,84 @@ fn an_auditor_that_is_replaced_under_load_ends_at_a_batch_that_it_has_cosigned()
     let last = trust.auditors[0].last_batch.unwrap();
     assert_eq!(trust.first_batch_of(key), last + 1);
     shell.run(&format!("prove -c c 1001 BTC --batch {last}")).succeeds();
+}
+
+/// Makes the folder `name`, and gives a way to enrol it that also hands it its files.
+fn newcomer(shell: &Shell, name: &str) -> impl Fn(&str) -> Ran {
+    let made = shell.run(&format!("auditor keygen {name} --name {name} --open --json")).json(0);
+    move |flags| {
+        let key = made["key"].as_str().unwrap();
+        let ran =
+            shell.run(&format!("auditor enrol -c c --name {name} --open --key {key} {flags}"));
+        for file in ["ca.pem", "roster.toml", "trust.json"].iter().filter(|_| ran.code == Some(0)) {
+            shell.write(&format!("{name}/{file}"), shell.read(&format!("c/{name}/{file}")));
+        }
+        ran
+    }
+}
+
+fn await_receipt(shell: &Shell, flags: &str) -> String {
+    let prove = || shell.run(&format!("prove -c c 1001 BTC --from prover-1 {flags}"));
+    eventually("there is a receipt", || prove().code == Some(0));
+    prove().succeeds()
+}
+
+#[test]
+fn one_that_is_down_is_not_left_to_count_for_the_batches_that_it_missed() {
+    let shell = Shell::with_cluster(SMALL);
+    let [_ledger, _relay, _prover, auditor] = ["ledger-1", "relay-1", "prover-1", "auditor-1"]
+        .map(|node| shell.start(&format!("node c/{node}")));
+    shell.submit(BatchId(1), "1001,BTC,1").json(0);
+    await_receipt(&shell, "--batch 1");
+    auditor.stop(Signal::KILL);
+    (2..=3).for_each(|id| _ = shell.submit(BatchId(id), "1001,BTC,1").json(0));
+
+    let enrol = newcomer(&shell, "next");
+    let way_on = "--last-batch 1 --not-stolen";
+    enrol("--replaces auditor-1").fails_with(way_on);
+    enrol(&format!("--replaces auditor-1 {way_on}")).succeeds();
+    newcomer(&shell, "third")("--replaces next --stolen").succeeds();
+    let _third = shell.start("node third");
+    await_receipt(&shell, "--batch 2");
+}
+
+#[test]
+fn a_demand_is_not_raised_past_the_auditors_that_count_for_the_newest_batch() {
+    let shell = Shell::with_cluster(SMALL);
+    let _up = shell.up();
+    shell.submit(BatchId(1), "1001,BTC,1").json(0);
+    await_receipt(&shell, "--batch 1");
+    newcomer(&shell, "next")("--replaces auditor-1").succeeds();
+    let enrol = newcomer(&shell, "second");
+    enrol("--require 2").fails_with("submit a batch");
+    (2..=3).for_each(|id| _ = shell.submit(BatchId(id), "1001,BTC,1").json(0));
+    enrol("--require 2").succeeds();
+    let trust: Trust = serde_json::from_str(&shell.read("second/trust.json")).unwrap();
+    let due = Vec::from_iter(trust.auditors.iter().map(|it| it.due_from().map(|batch| batch.0)));
+    assert_eq!(due, [None, Some(2), Some(3)]);
+}
+
+#[test]
+fn no_receipt_is_given_that_a_higher_demand_would_fail_once_it_is_published() {
+    let shell = Shell::with_cluster(SMALL);
+    std::fs::create_dir(shell.path("far")).unwrap();
+    for file in shell.list("c/prover-1").iter().filter(|it| *it != "data") {
+        let [here, there] = ["c/prover-1", "far"].map(|folder| shell.path(folder).join(file));
+        std::fs::copy(here, there).unwrap();
+    }
+    let _nodes = ["c/ledger-1", "c/relay-1", "far", "c/auditor-1"]
+        .map(|folder| shell.start(&format!("node {folder}")));
+    shell.submit(BatchId(1), "1001,BTC,1").json(0);
+    await_receipt(&shell, "--batch 1");
+    newcomer(&shell, "second")("--require 2").succeeds();
+    shell.submit(BatchId(2), "1001,BTC,1").json(0);
+    shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(2)));
+    shell.wait_for_node("prover-1", "ready", Some(BatchNumber(2)));
+
+    let earlier = await_receipt(&shell, "--batch 1 --trust far/trust.json");
+    shell.pipe(&earlier, "verify - --trust c").succeeds();
+    shell.run("prove -c c 1001 BTC --trust far/trust.json").fails_with("not yet cosigned");
+    shell.write("far/trust.json", shell.read("c/prover-1/trust.json"));
+    let _second = shell.start("node second");
+    await_receipt(&shell, "--batch 2");
 }

@@ -178,7 +178,7 @@ fn assert_only_the_first_history_verifies(site: &Site) {
 #[test]
 fn an_auditor_that_replaces_another_cosigns_nothing_that_the_other_counts_for() {
     let site = forked();
-    enrol(&site, "--replaces auditor-1");
+    enrol(&site, "--replaces auditor-1 --last-batch 1 --not-stolen");
     assert!(!site.shell.read("c/relay-1/roster.toml").contains("auditor-1"));
     assert_only_the_first_history_verifies(&site);
 }
@@ -191,7 +191,8 @@ fn nor_does_one_that_is_enrolled_before_the_other_is_revoked() {
     site.shell
         .run(&format!("{revoke} --last-batch 900 --stolen"))
         .fails_with("--last-batch 1 or less");
-    site.shell.run(revoke).succeeds();
+    site.shell.run(revoke).fails_with("has cosigned no batch after 0");
+    site.shell.run(&format!("{revoke} --last-batch 1 --not-stolen")).succeeds();
     assert_only_the_first_history_verifies(&site);
 }
 

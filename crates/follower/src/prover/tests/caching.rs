@@ -20,7 +20,8 @@ async fn a_kept_root_follows_the_trust_file_and_handovers_and_each_waiter_wakes_
     let trust = watch::Sender::new(ledger.trust.borrow().clone());
     let host = Host::inline(MemoryDisk::new());
     let store = CosignatureStore::open(&host, trust.subscribe(), Default::default()).await.unwrap();
-    let cache = Arc::new(Attestations::new(store.clone(), trust.subscribe()));
+    let transport = ledger::transport(&Arc::default(), "prover-1");
+    let cache = Arc::new(Attestations::new(store.clone(), trust.subscribe(), transport));
 
     let polls = Arc::new(AtomicUsize::new(0));
     let wait = |_| {
