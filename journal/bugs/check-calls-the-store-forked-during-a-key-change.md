@@ -1,6 +1,6 @@
 # Between `signing-key use` and `retire`, `check --store` says that a sound store "has another header"
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the operator's tools.
 
@@ -10,6 +10,6 @@
 
 **Cause** `read_store` (`crates/admin/src/check.rs`) judges headers by `trust.keyring()` alone, and follows no handover, as `backup` does with `headers::keys_up_to`. `require_whole_history` (`crates/admin/src/upgrade/refill.rs`), the last step of `anchor found --lost`, has the same two lines. It is a sibling of `sound-backup-is-called-damaged-after-a-key-change`, which lacks the *old* key.
 
-**The right result** Both follow the handovers, and an unknown key is not called another header.
+**Fix** Both read the store through `verify_store`, which follows the handovers whenever it meets a key that it does not know. It does not start from the newest header, as `backup` does, since that may be the damaged one, and the key may change while it reads. If a handover cannot be read, it names that object, and not "another header".
 
-**Test** `testing/known/operator/check-calls-the-store-forked-during-a-key-change.py`, expected to fail.
+**Test** `check_passes_a_sound_store_in_the_middle_of_a_change_of_signing_key` in `crates/rootbook/tests/operations/rotation.rs`.

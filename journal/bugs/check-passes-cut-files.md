@@ -1,6 +1,6 @@
 # `check` passes files that are cut in half
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the faults that the project had admitted.
 
@@ -10,8 +10,8 @@
 
 **Cause** `damaged_spots` (`crates/admin/src/check.rs`) does not read some of them, and takes a short one for a write that a crash tore.
 
-**The right result** It names the file.
+**Fix** `blinders` had got a checksum earlier. `raft/ends` and the sums are written in place and end in unused room, so no checksum could show a cut. They now begin with their own length, which changes only when the file is replaced whole (`crates/io/src/in_place.rs`). So no crash leaves a short one. Files of earlier releases are still read, and take the new form at their next write. `accepted`, its spare and `stretches` are held against their least lengths.
 
-**A way out** Check each one's length and checksum. Where a crash can leave the same, print a note and not "No damage".
+**Left** Three cuts look like what a crash or a full disk leaves, and lose nothing that a node needs: one in `totals.log`, which is never synced and which each start begins again, and one at a slot's end among the milestones of `accepted` or in `stretches`.
 
-**Test** `testing/known/admitted/check-passes-cut-files.py`, expected to fail.
+**Test** `check_names_small_files_that_are_cut_in_half` in `crates/rootbook/tests/operations/lost_files.rs`.

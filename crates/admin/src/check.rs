@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use rootbook_archive::{History, HistoryError, Owner, Verified};
+use rootbook_archive::{History, HistoryError, Verified};
 use rootbook_follower::auditor::{HISTORY_FOLDER, TOTALS_FILE, check_headers};
 use rootbook_io::{Disk, Inline, ReadOnlyDisk};
 use rootbook_objects::StoreErrorKind;
@@ -14,6 +14,7 @@ use rootbook_replica::{ACCEPTED_FILE, AcceptedHeaders, Holder};
 use rootbook_rpc::Role;
 use serde::Serialize;
 
+use crate::backup::verify_store;
 use crate::config::Config;
 use crate::folder::{self, Folder};
 use crate::store::DEFAULT_FOLDER;
@@ -85,8 +86,8 @@ async fn read_store(path: &Path, checked: &mut Checked) -> Result<()> {
     let cluster = Cluster::open(path)?;
     let keyring = cluster.trust()?.keyring();
     let folder = cluster.own_history_folder()?.unwrap_or(DEFAULT_FOLDER.into());
-    let is_signed = |signed: &SignedHeader| keyring.check(signed).is_ok();
-    checked.stored = verify(&cluster.history()?, &is_signed, DEFAULT_FOLDER, folder, checked).await;
+    let verified = verify_store(&cluster.history()?, keyring).await;
+    checked.stored = note(verified, DEFAULT_FOLDER, folder, checked);
     Ok(())
 }
 
@@ -101,14 +102,13 @@ async fn check_own_history(folder: &Folder, node: &str, checked: &mut Checked) -
     if let Err(HistoryError::Unfounded) = history.current().await {
         return Ok(());
     }
-    verify(&history, &|_: &SignedHeader| true, node, path, checked).await;
+    note(history.verify(&|_: &SignedHeader| true).await, node, path, checked);
     Ok(())
 }
 
 /// Gives the history's last batch too, if it could be read that far.
-async fn verify(
-    history: &History,
-    owner: &dyn Owner,
+fn note(
+    verified: Result<Verified, HistoryError>,
     node: &str,
     folder: PathBuf,
     checked: &mut Checked,
@@ -119,7 +119,7 @@ async fn verify(
         offset: 0,
         problem: error.to_string(),
     };
-    match history.verify(owner).await {
+    match verified {
         Ok(Verified { through, faults, .. }) => {
             let spots =
                 faults.into_iter().map(|it| spot(folder.join(it.name.to_string()), it.error));

@@ -7,6 +7,7 @@ mod damage;
 mod descriptors;
 mod disk;
 mod driving;
+mod in_place;
 mod knowledge;
 mod least;
 #[allow(unsafe_code)]
@@ -48,6 +49,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 pub use damage::Damage;
 pub use disk::{Disk, File};
 pub use driving::drive;
+pub use in_place::InPlace;
 pub use knowledge::{Knowledge, is_there};
 pub use least::LeastTime;
 pub use linux::{close_sockets_first_at_death, writer_of};

@@ -2,7 +2,7 @@
 //!
 //! | Subject | Modules |
 //! |---|---|
-//! | Taking and checking a backup | `copy`, `place`, `age` |
+//! | Taking and checking a backup, and checking a store | `copy`, `place`, `age`, `verifying` |
 //! | The order of a restore, and a trial of one | `restore`, `drill` |
 //! | How far the lost ledger had got | `anchored`, `witnesses`, `machine` |
 //! | Which ledger nodes can carry on | `survivors` |
@@ -26,6 +26,7 @@ mod segments;
 mod start;
 mod survivors;
 mod swap;
+mod verifying;
 mod witnesses;
 mod work;
 
@@ -37,6 +38,7 @@ pub use self::copy::{BackingUp, Depth, verify_backup};
 pub use self::restore::{Restored, RestoredAs, Restoring};
 pub(crate) use self::segments::fetch_owed_segments;
 pub use self::start::SegmentsBy;
+pub(crate) use self::verifying::verify_store;
 
 /// The batch that a backup holds.
 #[derive(Clone, Copy, Debug, Serialize)]

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use rootbook_archive::{History, HistoryError, Kept, Layer, Level, Life, Name, Policy, Run, Span};
-use rootbook_protocol::{BatchNumber, SignedHeader};
+use rootbook_protocol::BatchNumber;
 use rootbook_rpc::Role;
 
 use super::fill::{footing, if_founded};
@@ -12,6 +12,7 @@ use super::send::SPANS_AT_ONCE;
 use super::work::KnownBy;
 use super::{Accepts, Source, side_by_side};
 use crate::Cluster;
+use crate::backup::verify_store;
 
 impl Cluster {
     /// Commits a gap for what no disk has, and says whether the store lacked anything. With no ledger
@@ -54,9 +55,7 @@ impl Cluster {
         if if_founded(&history).await?.is_none() {
             return Ok(());
         }
-        let keyring = self.trust()?.keyring();
-        let is_signed = |signed: &SignedHeader| keyring.check(signed).is_ok();
-        let read = history.verify(&is_signed).await;
+        let read = verify_store(&history, self.trust()?.keyring()).await;
         let faults = read.context("not all history was read: run `rootbook check --store`")?.faults;
         let policy = history.current().await?.policy;
         let holes = Vec::from_iter(faults.iter().filter(|it| is_hole(it.name, &policy)));

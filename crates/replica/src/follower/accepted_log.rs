@@ -212,21 +212,28 @@ pub fn ended_stretches(data: &dyn Disk) -> Vec<Accepted> {
     ended.into_values().collect()
 }
 
-/// The slots that are neither unused nor whole.
+/// The slots that are neither unused nor whole, and the files that were cut short.
 pub fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
-    let found = [ACCEPTED_FILE, SPARE_FILE, STRETCHES_FILE].map(|name| check_file(data, name));
+    let found =
+        [(ACCEPTED_FILE, RECENT_BYTES), (SPARE_FILE, RING_BYTES), (STRETCHES_FILE, SLOT_BYTES)]
+            .map(|(name, least_bytes)| check_file(data, name, least_bytes));
     Ok(found.into_iter().collect::<io::Result<Vec<_>>>()?.concat())
 }
 
-fn check_file(data: &dyn Disk, name: &str) -> io::Result<Vec<Damage>> {
-    let bytes = data.read(name)?.unwrap_or_default();
+fn check_file(data: &dyn Disk, name: &str, least_bytes: usize) -> io::Result<Vec<Damage>> {
+    let Some(bytes) = data.read(name)? else { return Ok(Vec::new()) };
+    let cut = (bytes.len() < least_bytes).then(|| Damage {
+        file: name.into(),
+        offset: bytes.len() as u64,
+        problem: format!("it was cut short, and had at least {least_bytes} bytes"),
+    });
     let slots = bytes.chunks(SLOT_BYTES).zip((0..).step_by(SLOT_BYTES));
     let used = slots.filter(|(slot, _)| slot.iter().any(|&byte| byte != 0));
     let damage = |(slot, offset)| {
         let problem = Accepted::from_slot(slot).err()?.to_string();
         Some(Damage { file: name.into(), offset, problem })
     };
-    Ok(used.filter_map(damage).collect())
+    Ok(used.filter_map(damage).chain(cut).collect())
 }
 
 /// Every call blocks.

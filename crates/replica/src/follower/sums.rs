@@ -5,21 +5,22 @@
 //! it takes one sync, a crash spares the other file, and a disk that has filled still takes it.
 //!
 //! ```text
-//! file  = "RBs" 1 ‖ u32 length of the batches ‖ their SHA-256 ‖ batch… ‖ anything
+//! file  = "RBs" 2 ‖ u32 length of the file ‖ u32 of the batches ‖ their SHA-256 ‖ batch… ‖ anything
 //! batch = header hash ‖ u32 count ‖ count × (u8 length ‖ asset ‖ u256 total)
 //! ```
 
 use std::io;
 use std::sync::Arc;
 
-use rootbook_io::{Damage, Disk};
+use rootbook_io::{Damage, Disk, InPlace};
 use rootbook_protocol::{Asset, Header, Owed, SliceRange, Total, Totals, sha256};
 
 use super::accepted_log::MAX_GROUP;
 use crate::batch_info::BatchInfo;
 
 const NAMES: [&str; 2] = ["sums.0", "sums.1"];
-const PREAMBLE: &[u8] = b"RBs\x01";
+const FILE: InPlace =
+    InPlace { preamble: b"RBs\x02", earlier_preamble: b"RBs\x01", room: MAX_GROUP };
 
 /// The totals at a batch of each slice that a follower holds. In the blind form they are empty.
 #[derive(Clone)]
@@ -66,29 +67,20 @@ pub(super) fn save(
     let mut batches = Vec::new();
     group.iter().for_each(|totals| totals.write(&mut batches));
     let length = (batches.len() as u32).to_be_bytes();
-    let mut bytes = [PREAMBLE, &length, &sha256(&[&batches]), &batches].concat();
+    let contents = [&length[..], &sha256(&[&batches]), &batches].concat();
 
     let is_first_needed = newest.is_some_and(|header| read(data, NAMES[0], &header).is_some());
-    let name = NAMES[usize::from(is_first_needed)];
-    match data.open(name) {
-        Ok(file) => file.write_at(0, &bytes).and_then(|()| file.sync()),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            // Takes the room for the largest group while there is some.
-            bytes.resize(bytes.len() * MAX_GROUP, 0);
-            data.replace(name, &bytes)
-        }
-        Err(error) => Err(error),
-    }
+    FILE.write_and_sync(data, NAMES[usize::from(is_first_needed)], &contents)
 }
 
 /// `newest` is the last accepted header. Blocks.
 pub fn check_sums(data: &dyn Disk, newest: Option<&Header>) -> Vec<Damage> {
-    // A crash may tear the file that lacks the newest batch, but leaves its first bytes as they are.
+    // A crash may tear the file that lacks the newest batch.
     let may_be_torn = newest.is_none_or(|header| accepted_sums(data, header).is_some());
     let check = |name: &str| {
         let problem = match data.read(name).transpose()? {
             Ok(file) if batches_in(&file).is_some() => return None,
-            Ok(file) if may_be_torn && file.starts_with(PREAMBLE) => return None,
+            Ok(file) if may_be_torn && FILE.contents(&file).is_some() => return None,
             Ok(_) => "it is cut short or damaged".to_owned(),
             Err(error) => error.to_string(),
         };
@@ -98,7 +90,7 @@ pub fn check_sums(data: &dyn Disk, newest: Option<&Header>) -> Vec<Damage> {
 }
 
 fn batches_in(file: &[u8]) -> Option<&[u8]> {
-    let mut rest = file.strip_prefix(PREAMBLE)?;
+    let mut rest = FILE.contents(file)?;
     let length = u32::from_be_bytes(take(&mut rest)?);
     let checksum = take(&mut rest)?;
     rest.get(..length as usize).filter(|it| sha256(&[it]) == checksum)

@@ -77,3 +77,26 @@ fn check_names_an_auditors_small_files_once_they_are_emptied() {
         shell.write(&file, whole);
     }
 }
+
+/// Each ends in room that it may not use yet, or is written in place, where a crash can tear it.
+#[test]
+fn check_names_small_files_that_are_cut_in_half() {
+    let site = Site::running(&format!("{SMALL} --ledgers 1"));
+    site.assert_sound();
+    site.assert_sound();
+    let shell = &site.shell;
+    eventually("it saves a checkpoint", || shell.path("c/ledger-1/data/raft/ends").exists());
+    site.stop("auditor-1", Signal::TERM);
+    site.stop("ledger-1", Signal::TERM);
+    let of_auditor = ["sums.0", "sums.1", "blinders", "accepted", "accepted.spare"];
+    let files = of_auditor.map(|name| ("auditor-1", name));
+    for (node, name) in files.into_iter().chain([("ledger-1", "raft/ends")]) {
+        shell.run(&format!("check c/{node}")).succeeds();
+        let file = format!("c/{node}/data/{name}");
+        let whole = fs::read(shell.path(&file)).unwrap();
+        shell.write(&file, &whole[..whole.len() / 2]);
+        let found = shell.run(&format!("check c/{node} --json")).json(1);
+        assert!(found["damage"][0]["file"].as_str().unwrap().ends_with(name), "{found}");
+        shell.write(&file, whole);
+    }
+}

@@ -311,3 +311,24 @@ fn a_public_certificate_whose_key_could_not_be_written_is_issued_again() {
     shell.run("certificates use -c c").succeeds();
     assert!(key.is_file());
 }
+
+/// The trust file lacks the new key until the old one is retired.
+#[test]
+fn check_passes_a_sound_store_in_the_middle_of_a_change_of_signing_key() {
+    let site = Site::running(&format!("{SMALL} --ledgers 1"));
+    site.pay(1);
+    step(&site, "signing-key add");
+    site.stop("ledger-1", Signal::TERM);
+    site.start("ledger-1");
+    site.wait_until_level();
+    step(&site, "signing-key use");
+    site.pay(3);
+    site.wait_until_stored();
+    site.shell.run("check c --store").succeeds();
+
+    site.stop("ledger-1", Signal::TERM);
+    let handover = "recent/batches/000000/000/002";
+    site.shell.write(&format!("c/store/{handover}"), "damaged");
+    let found = site.shell.run("check c --store --json").json(1).to_string();
+    assert!(found.contains(handover) && !found.contains("another header"), "{found}");
+}
