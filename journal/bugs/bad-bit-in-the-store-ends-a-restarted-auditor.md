@@ -1,7 +1,5 @@
 # A returning Python or TypeScript auditor retries a damaged stored piece for ever
 
-**Status:** open
-
 **Found by** a model that tested the newest fixes.
 
 **Trigger** One flipped bit in the snapshot under the auditor's last batch, and a stop long enough for the ledger's pieces to pass that batch.
@@ -12,7 +10,7 @@
 clients/python/src/rootbook/joining.py and clients/typescript/src/auditor/join.ts retry for ever. So does `earlier_than` in
 crates/replica/src/restore/loader.rs (KIND=rust, with lost segments).
 
-**The right result** The feed server tells lasting damage from silence, and the auditor then goes on from the ledger's pieces and says so in `since`.
-If waiting for a restore from a backup is meant, the auditor must say so, and how to give those batches up.
+**Fix** The server remembers the chunk that failed, and tries it before its next answer begins. It then treats the damage like [a lost object](lost-object-makes-a-restarted-auditor-skip.md).
+If no later batch in the store is sound, it gives the ledger's newest piece, as the specification allows. No auditor had to change.
 
-**Test** `testing/known/fixes/bad-bit-in-the-store-ends-a-restarted-auditor.py`, expected to fail.
+**Test** `the_newest_piece_stands_in_once_damage_has_lasted_under_every_stored_one` in `crates/feed/tests/feed/past.rs`. Without the fix it got no piece in 120 s.

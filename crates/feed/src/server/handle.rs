@@ -14,6 +14,7 @@ use super::Pieces;
 use super::batches::BatchSource;
 use super::inbox::Inbox;
 use super::latencies::Latencies;
+use super::obstacles::Obstacles;
 use crate::evidence_files::member_of;
 use crate::{Archive, CosignatureStore, FeedClient, LEAVE_FREE_BYTES, ServerSettings};
 
@@ -30,6 +31,7 @@ pub(super) struct Shared {
     pub(super) settings: ServerSettings,
     /// By member and kind of request. Each request under way holds a clone of its entry.
     pub(super) slots: Mutex<BTreeMap<String, Arc<()>>>,
+    pub(super) obstacles: Arc<Obstacles>,
     pub(super) streams_end: CancellationToken,
 }
 
@@ -76,6 +78,7 @@ impl FeedServer {
             pieces,
             settings,
             slots,
+            obstacles: Arc::default(),
             streams_end,
         }))
     }

@@ -9,6 +9,7 @@ mod collector;
 mod handle;
 mod inbox;
 mod latencies;
+mod obstacles;
 mod pace;
 mod precedence;
 mod routes;

@@ -97,10 +97,18 @@ impl FeedServer {
                 if slice >= source.head()?.header().slicing.count() {
                     return Err(Refusal::bad_request("the ledger has no such slice"));
                 }
-                let Some(near) = query(&uri, "near")? else {
-                    return self.limited(&caller, async { pieces.piece(form, slice).await }).await;
+                let near = query(&uri, "near")?;
+                let piece = async {
+                    if let Some(near) = near
+                        && let Some(stored) =
+                            stored_piece(&source.archive, &self.0.obstacles, form, slice, near)
+                                .await?
+                    {
+                        return Ok(stored);
+                    }
+                    pieces.piece(form, slice).await
                 };
-                self.limited(&caller, stored_piece(&source.archive, form, slice, near)).await
+                self.limited(&caller, piece).await
             }
             (Route::Cosignatures, _) => {
                 let stream =

@@ -6,33 +6,49 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::ready;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryFutureExt, stream};
 use rootbook_archive::{HistoryError, Kept, PastBatch, Prefix};
 use rootbook_io::{Lane, Workers, drive};
 use rootbook_protocol::{BatchNumber, Encoded, Form, Record, SliceHead};
 use rootbook_rpc::Refusal;
 
+use super::obstacles::{Obstacles, is_obstacle};
 use crate::{Archive, Chunks};
 
 /// A chunk takes about 20 MB while it is made.
 const CHUNK_ENTRIES: u64 = 100_000;
 
-/// At the kept batch nearest to `near`. Its reader checks it, like any piece.
+/// At the batch nearest to `near` that the store can give, or `None` if lasting damage leaves none
+/// from there on. Its reader checks it, like any piece.
 pub async fn stored_piece(
     archive: &Archive,
+    obstacles: &Arc<Obstacles>,
     form: Form,
     slice: usize,
     near: BatchNumber,
-) -> Result<Chunks, Refusal> {
+) -> Result<Option<Chunks>, Refusal> {
     let history = archive.history().ok_or_else(|| Refusal::gone("this node has no store"))?.clone();
     let workers = archive.workers().clone();
-    let opening = async move { open_nearest(&history.current().await?, near).await };
+    let known = obstacles.clone();
+    let opening = async move {
+        Opener { kept: history.current().await?, obstacles: known, slice }.nearest(near).await
+    };
     let batch =
         drive(workers.clone(), Lane::History, opening).await.map_err(Refusal::unavailable)?;
-    Ok(piece_of(workers, batch, form, slice))
+    Ok(batch.map(|batch| chunks_of(workers, batch, form, slice, obstacles.clone())))
 }
 
 pub fn piece_of(workers: Arc<dyn Workers>, batch: PastBatch, form: Form, slice: usize) -> Chunks {
+    chunks_of(workers, batch, form, slice, Arc::default())
+}
+
+fn chunks_of(
+    workers: Arc<dyn Workers>,
+    batch: PastBatch,
+    form: Form,
+    slice: usize,
+    obstacles: Arc<Obstacles>,
+) -> Chunks {
     let front = batch.front();
     let count = front.published.table[slice].subtree.count;
     let blinder = (form == Form::Open).then_some(front.slices[slice].blinder);
@@ -40,27 +56,77 @@ pub fn piece_of(workers: Arc<dyn Workers>, batch: PastBatch, form: Form, slice: 
 
     let whole = Prefix::new(front.header().slicing.bits(), slice as u64);
     let depth = whole.depth() + count.div_ceil(CHUNK_ENTRIES).next_power_of_two().ilog2() as usize;
-    let make =
-        move |prefix| drive(workers.clone(), Lane::History, chunk(batch.clone(), prefix, form));
+    let make = move |prefix| {
+        let obstacles = obstacles.clone();
+        let made = drive(workers.clone(), Lane::History, chunk(batch.clone(), prefix, form));
+        made.map_err(move |failure| {
+            obstacles.meet(&failure, Some((slice, prefix)));
+            io::Error::other(failure)
+        })
+    };
     let chunks = stream::iter(whole.at(depth)).then(make);
     stream::once(ready(Ok(head.encode().into()))).chain(chunks).boxed()
 }
 
-/// The first kept batch from `near` on, or the store's last if it ends before that.
-async fn open_nearest(kept: &Kept, near: BatchNumber) -> Result<PastBatch, HistoryError> {
-    let run = kept.policy.runs().into_iter().find(|run| run.last.is_none_or(|last| near <= last));
-    let run = run.expect("the newest run has no end");
-    let published = match kept.claimed_published(near.max(run.base)).await {
-        Err(HistoryError::Missing(_)) if run.last.is_none() => {
-            kept.claimed_published(kept.last_batch().await?).await?
-        }
-        published => published?,
-    };
-    kept.store.past_batch(run, published.header()).await
+struct Opener {
+    kept: Kept,
+    obstacles: Arc<Obstacles>,
+    slice: usize,
 }
 
-async fn chunk(batch: PastBatch, prefix: Prefix, form: Form) -> io::Result<Bytes> {
-    let cell = batch.claimed_cell(prefix).await.map_err(io::Error::other)?;
+impl Opener {
+    async fn nearest(&self, near: BatchNumber) -> Result<Option<PastBatch>, HistoryError> {
+        let mut failure = match self.first_kept_from(near).await {
+            Err(failure) if is_obstacle(&failure) => failure,
+            opened => return opened.map(Some),
+        };
+        let last = self.kept.last_batch().await?;
+        if last < near {
+            failure = match self.first_kept_from(last).await {
+                Ok(batch) => return Ok(Some(batch)),
+                Err(failure) => failure,
+            };
+        }
+        if !self.obstacles.meet(&failure, None) {
+            return Err(failure);
+        }
+        tracing::warn!(%failure, "no piece is given at batch {near}, so an auditor may skip batches");
+        self.first_sound(near, last).await
+    }
+
+    /// The batches that need one object lie in a row, so a search finds where they end.
+    async fn first_sound(
+        &self,
+        from: BatchNumber,
+        last: BatchNumber,
+    ) -> Result<Option<PastBatch>, HistoryError> {
+        let (mut untried, mut sound) = (from..last + 1, None);
+        while !untried.is_empty() {
+            let middle = untried.start.midpoint(untried.end);
+            match self.first_kept_from(middle).await {
+                Err(failure) if is_obstacle(&failure) => untried.start = middle + 1,
+                opened => (untried.end, sound) = (middle, Some(opened?)),
+            }
+        }
+        Ok(sound)
+    }
+
+    /// It tries the chunks that have failed lately, since an answer that has begun can only be cut.
+    async fn first_kept_from(&self, from: BatchNumber) -> Result<PastBatch, HistoryError> {
+        let mut runs = self.kept.policy.runs().into_iter();
+        let run = runs.find(|run| run.last.is_none_or(|last| from <= last));
+        let run = run.expect("the newest run has no end");
+        let published = self.kept.claimed_published(from.max(run.base)).await?;
+        let batch = self.kept.store.past_batch(run, published.header()).await?;
+        for prefix in self.obstacles.failed_chunks(self.slice) {
+            batch.clone().claimed_cell(prefix).await?;
+        }
+        Ok(batch)
+    }
+}
+
+async fn chunk(batch: PastBatch, prefix: Prefix, form: Form) -> Result<Bytes, HistoryError> {
+    let cell = batch.claimed_cell(prefix).await?;
     let mut bytes = Vec::with_capacity(cell.records.len() * form.record_bytes());
     match form {
         Form::Open => cell.records.iter().for_each(|record| record.write(&mut bytes)),

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use rootbook_archive::{Layer, Level, Name, Policy, Run};
+use futures::future::try_join_all;
+use rootbook_archive::{Layer, Level, Life, Name, Policy, Run};
 use rootbook_feed::*;
 use rootbook_io::{Disk, MemoryDisk};
 use rootbook_objects::{Faults, Reach};
-use rootbook_protocol::{BatchNumber, Form};
-use rootbook_rpc::{NodeStatus, State};
+use rootbook_protocol::{BatchNumber, Blinder, Encoded, Form, Reader, SliceHead};
+use rootbook_rpc::{CallError, NodeStatus, State};
 use tokio::time::{Instant, timeout};
 
 use crate::support::*;
@@ -384,4 +385,66 @@ async fn speed_of_catching_up() {
         println!("{changes} changes, {levels:?}, {unpack_mib} MiB: {rate:.0} batches a second");
         relay.stop.cancel();
     }
+}
+
+async fn with_snapshot_and_blocks() -> (Cluster, TestServer) {
+    let (mut cluster, chain) = (Cluster::new(1, 1), Chain::from_no_entries(BatchNumber(200)));
+    let (ledger, _) = forgetful(&mut cluster, &chain).await;
+    pack(&cluster, &chain, 192, &[Level::Small]).await;
+    let store = cluster.history().current().await.unwrap().store;
+    for each in &chain.batches {
+        store.put_assets(each.header(), &each.assets).await.unwrap();
+    }
+    let published = (*chain.batch(GENESIS).published).clone();
+    let snapshot =
+        store.begin_snapshot(Life::Lasting, published, &[Blinder::ZERO; 4]).await.unwrap();
+    let parts = try_join_all(snapshot.parts().map(|part| snapshot.put_part(part, &[]))).await;
+    snapshot.finish(parts.unwrap()).await.unwrap();
+    (cluster, ledger)
+}
+
+/// The batch of the piece that a relay gives for `near`, or `None` for the ledger's newest piece.
+async fn piece_near(cluster: &Cluster, near: u64) -> Result<Option<u64>, CallError> {
+    let path = format!("/v1/pieces/blind/0?near={near}");
+    let bytes = cluster.peer("auditor-2", "relay-1").get(&path).bytes(1 << 20).await?;
+    Ok(SliceHead::read(&mut Reader::new(&bytes)).ok().map(|head| head.batch.0))
+}
+
+/// The seconds until a piece is given, and its batch.
+async fn first_piece_near(cluster: &Cluster, near: u64) -> (u64, Option<u64>) {
+    for seconds in 0..120 {
+        if let Ok(batch) = piece_near(cluster, near).await {
+            return (seconds, batch);
+        }
+        pass_seconds(1).await;
+    }
+    panic!("no piece near batch {near}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_object_is_waited_for_and_then_costs_a_piece_only_the_batches_that_need_it() {
+    let (cluster, _ledger) = with_snapshot_and_blocks().await;
+    let fronts = Name::Fronts(BatchNumber(65)).to_string();
+    let bytes = cluster.store.contents()[&fronts].clone();
+    cluster.store.lose(&fronts);
+    let (seconds, batch) = first_piece_near(&cluster, 105).await;
+    assert!(seconds >= 25 && batch == Some(129), "batch {batch:?} after {seconds} s");
+
+    send_away(&cluster, AT_ONCE);
+    assert!(piece_near(&cluster, 105).await.is_err(), "silence passed for a loss");
+    cluster.store.set_store_faults(Faults::default());
+    cluster.store.overwrite(&fronts, bytes);
+    assert_eq!(first_piece_near(&cluster, 105).await.1, Some(105));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_newest_piece_stands_in_once_damage_has_lasted_under_every_stored_one() {
+    let (cluster, _ledger) = with_snapshot_and_blocks().await;
+    assert_eq!(piece_near(&cluster, 70).await.unwrap(), Some(70));
+    let part = Name::Part(Layer::Block(Level::Small, BatchNumber(1)), 0).to_string();
+    let mut bytes = cluster.store.contents()[&part].to_vec();
+    bytes.iter_mut().for_each(|byte| *byte ^= 1);
+    cluster.store.overwrite(&part, bytes.into());
+    let (seconds, batch) = first_piece_near(&cluster, 70).await;
+    assert!(seconds >= 25 && batch.is_none(), "batch {batch:?} after {seconds} s");
 }

@@ -23,6 +23,7 @@ pub struct Chain {
     more_assets: u64,
     /// The number of the key that signs the next batch.
     pub signer: u8,
+    starts_empty: bool,
 }
 
 impl Chain {
@@ -34,11 +35,18 @@ impl Chain {
     pub fn sized(newest: BatchNumber, slice_bits: u8, records_per_slice: u64) -> Self {
         let slicing = Slicing::new(slice_bits).unwrap();
         let batches = Vec::new();
-        Self { batches, slicing, records_per_slice, more_assets: 0, signer: 0 }.grown_to(newest)
+        Self { batches, slicing, records_per_slice, more_assets: 0, signer: 0, starts_empty: false }
+            .grown_to(newest)
     }
 
     pub fn with_assets(newest: BatchNumber, more_assets: u64) -> Self {
         Self { batches: Vec::new(), more_assets, ..Self::new(BatchNumber(0)) }.grown_to(newest)
+    }
+
+    /// Its genesis has a true root, so the store takes a snapshot of it.
+    pub fn from_no_entries(newest: BatchNumber) -> Self {
+        Self { batches: Vec::new(), starts_empty: true, ..Self::new(BatchNumber(0)) }
+            .grown_to(newest)
     }
 
     pub fn grown_to(mut self, newest: BatchNumber) -> Self {
@@ -68,7 +76,9 @@ impl Chain {
             assets.insert(Asset::new(format!("COIN{number}").as_bytes()).unwrap()).unwrap();
         }
         let mut table = vec![SliceSummary::default(); self.slicing.count()];
-        table[0].subtree = Subtree { hash: Hash(sha256(&[&batch.to_be_bytes()])), count: 1 };
+        if batch > 0 || !self.starts_empty {
+            table[0].subtree = Subtree { hash: Hash(sha256(&[&batch.to_be_bytes()])), count: 1 };
+        }
         let mut slices = Vec::new();
         for (slice, summary) in table.iter_mut().enumerate().filter(|_| batch > 0) {
             let tag = |draw: u64| {
