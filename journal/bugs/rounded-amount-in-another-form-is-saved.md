@@ -1,7 +1,5 @@
 # Rounded amounts in other forms, such as `123.5E+9`, `1.23E+8` and `1.23457E11`, are saved as exact
 
-**Status:** open
-
 **Found by** a model that tested the newest fixes.
 
 **Trigger** Plain use, with a less usual number format. Minor.
@@ -10,6 +8,8 @@
 
 **Cause** `is_rounded`, crates/books/src/read/number.rs, wants one digit before the mark, a plus, and two digits of exponent.
 
-**The right result** Refuse them, or have the manual give the exact form that is refused. `1.23E+8` is let through on purpose, as decimal types print it. Those never print `123.5E+9` unasked.
+**Fix** An amount of nine digits or more is refused in any form, if it shows several digits and stops short of the units.
 
-**Test** `testing/known/statements/rounded-amount-in-another-form-is-saved.py`, expected to fail.
+**Cost** A decimal type's exact `1.23E+8` looks the same, and is refused in CSV too. `1.2E+3` and `5e9` still pass, as does everything in JSON Lines.
+
+**Test** `an_amount_that_a_spreadsheet_rounded_is_refused` in `crates/books/tests/readings.rs`, seen to fail without the fix.

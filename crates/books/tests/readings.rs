@@ -283,6 +283,10 @@ fn an_amount_that_a_spreadsheet_rounded_is_refused() {
     for amount in ["1.23457E+11", "-1,23457E+11", "1E+11", "(1.23E+08)", "\"1.745e+018\""] {
         assert_refused(read(amount), 2, "rounded");
     }
+    for amount in ["123.5E+9", "123.46E+09", "1.23E+8", "1.23457E11", "12E7"] {
+        assert_refused(read(amount), 2, "rounded");
+    }
+    assert_eq!(read("5e9"), "kim=5000000000");
     assert_eq!(read("1E-8"), "kim=0.00000001");
     assert_eq!(read("1.23456789012E+11"), "kim=123456789012");
     assert_eq!(read("1.2E+3"), "kim=1200", "as a decimal type prints an exact amount");

@@ -8,6 +8,9 @@ use rootbook_protocol::Amount;
 
 use crate::Cause;
 
+/// A spreadsheet's column of the usual width shows whole any amount with fewer digits.
+const LARGE_DIGITS: usize = 9;
+
 /// What stands between the whole units and the fraction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DecimalMark {
@@ -90,19 +93,21 @@ impl Notation {
 /// Whether it is a large amount as a spreadsheet shows one, with too few digits to reach the units.
 /// Spreadsheets write `1.23457E+11` for 123456789012, and `1E+11` for 100000000001.
 pub(super) fn is_rounded(text: &str) -> bool {
-    // This is asked of every row, and nearly none has a plus.
-    if !text.bytes().fold(false, |has_plus, byte| has_plus | (byte == b'+')) {
+    // This is asked of every row, and nearly none has an exponent.
+    if !text.bytes().fold(false, |has_e, byte| has_e | byte.eq_ignore_ascii_case(&b'e')) {
         return false;
     }
     let size = split_sign(text.trim()).1;
     let Some((digits, exponent)) = size.split_once(['e', 'E']) else { return false };
-    let fraction = match digits.as_bytes() {
-        [b'1'..=b'9'] => &[][..],
-        [b'1'..=b'9', b'.' | b',', fraction @ ..] => fraction,
-        _ => return false,
-    };
-    let exponent = exponent.strip_prefix('+').filter(|digits| digits.len() >= 2);
-    exponent.and_then(|it| it.parse::<usize>().ok()).is_some_and(|places| places > fraction.len())
+    let (whole, fraction) = digits.split_once(['.', ',']).unwrap_or((digits, ""));
+    let places = exponent.parse::<u8>().map_or(0, usize::from);
+    let unwritten = places.saturating_sub(fraction.len());
+    let written = [whole, fraction].concat();
+    let written = written.trim_start_matches('0');
+    // Decimal types and people write exact amounts as `1.2E+3` or `5e9`.
+    let is_padded = exponent.starts_with('+') && exponent.len() > 2;
+    let is_large = written.len() > 1 && written.len() + unwritten >= LARGE_DIGITS;
+    !written.is_empty() && all_digits(written) && unwritten > 0 && (is_padded || is_large)
 }
 
 /// Accounting programs write a debit as `(5)` or `5-`.
