@@ -22,8 +22,6 @@ const LOG_PAUSE: Duration = Duration::from_millis(50);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const TIMEOUT: Duration = Duration::from_secs(10);
 const MOST_ANSWER_BYTES: usize = 32 << 20;
-/// All are asked at once, so that a silent one delays nothing.
-const SERVERS_PER_RANGE: usize = 3;
 /// Time for a roster and new certificates to arrive.
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(15);
 
@@ -110,7 +108,8 @@ fn answers_of_range(
     servers: Vec<Peer>,
     last: Option<BatchNumber>,
 ) -> BoxStream<'static, Result<Vec<Sums>>> {
-    let chosen = servers.into_iter().take(SERVERS_PER_RANGE).map(|it| answers_of(it, last));
+    // All are asked at once, so that a silent one delays nothing.
+    let all = servers.into_iter().map(|it| answers_of(it, last));
     let judge = |refused_since: &mut Option<Instant>, answer| match answer {
         Ok(found) => {
             *refused_since = None;
@@ -126,7 +125,7 @@ fn answers_of_range(
         }
         Err(_) => Ok(Vec::new()),
     };
-    stream::select_all(chosen).scan(None, move |since, it| ready(Some(judge(since, it)))).boxed()
+    stream::select_all(all).scan(None, move |since, it| ready(Some(judge(since, it)))).boxed()
 }
 
 fn is_about_keys(error: &CallError) -> bool {

@@ -117,3 +117,11 @@ fn missed_batches_make_no_jump() {
     assert!(lines.len() < 1199, "none was missed");
     lines.iter().for_each(|line| assert_eq!(line["alerts"], json!([]), "{line}"));
 }
+
+#[test]
+fn totals_come_from_the_last_proof_server_while_all_others_are_down() {
+    let shell = cluster(4, "--auditors 0");
+    let _running = ["ledger-1", "prover-4"].map(|node| start(&shell, node));
+    let follower = shell.start("totals -c c --follow --json");
+    assert_eq!(next(&follower)["batch"], 0);
+}
