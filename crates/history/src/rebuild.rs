@@ -11,7 +11,7 @@ use rootbook_archive::PastBatch;
 use rootbook_protocol::{AssetList, Header, OpenRecord, Path, Published};
 
 use crate::error::PastError;
-use crate::past::Past;
+use crate::past::{Past, Source};
 
 /// This bounds the memory. A piece has up to half a million entries, however large its slice is.
 const PIECES_AT_ONCE: usize = 8;
@@ -47,6 +47,18 @@ pub struct Rebuild {
 }
 
 impl Past {
+    /// The store is asked only if no feed server gives it, since they have recent ones at hand.
+    pub async fn published(&self, header: &Header) -> Result<Arc<Published>, PastError> {
+        if let Source::Nodes { feed, .. } = &self.source
+            && let Ok(published) = feed.published(header.batch).await
+            && published.header() == header
+            && published.is_coherent()
+        {
+            return Ok(published);
+        }
+        Ok(Arc::new(self.rebuild(header).await?.published().clone()))
+    }
+
     pub async fn rebuild(&self, header: &Header) -> Result<Rebuild, PastError> {
         let batch = self.open(header).await?;
         if !batch.front().published.is_coherent() {

@@ -20,8 +20,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures::TryStreamExt;
 use rootbook_books::{Dump, Input, Loading, Sorted};
-use rootbook_history::Rebuild;
-use rootbook_protocol::{BatchId, BatchNumber, Header, Root, Secret, Subtree, TopTree};
+use rootbook_history::Past;
+use rootbook_protocol::{BatchId, BatchNumber, Header, Published, Root, Secret, Subtree, TopTree};
 use rootbook_store::SubtreeHasher;
 use tokio::task::spawn_blocking;
 
@@ -47,14 +47,16 @@ pub struct Reconciled {
     pub dump_entries: u64,
     dump: Arc<DumpFile>,
     secret: Secret,
-    rebuild: Rebuild,
+    past: Past,
+    published: Arc<Published>,
     /// The dump's side of each slice that differs.
     differing: BTreeMap<usize, Spill>,
     scratch: PathBuf,
 }
 
 impl Cluster {
-    /// Compares the roots. That needs no entry from the ledger, and batches may go on meanwhile.
+    /// Compares the roots. That needs no entry from the ledger, nor the store for a recent batch,
+    /// and batches may go on meanwhile.
     pub async fn reconcile(
         &self,
         dump: DumpFile,
@@ -68,15 +70,21 @@ impl Cluster {
             At::Batch(batch) => past.header(batch).await?.header,
             At::Newest => past.newest().await?,
         };
-        let rebuild = past.rebuild(&header).await?;
+        let published = past.published(&header).await?;
         let secret = self.secret()?;
-        spawn_blocking(move || Reconciled::new(dump, secret, rebuild, loading)).await?
+        spawn_blocking(move || Reconciled::new(dump, secret, past, published, loading)).await?
     }
 }
 
 impl Reconciled {
-    fn new(dump: DumpFile, secret: Secret, rebuild: Rebuild, loading: Loading) -> Result<Self> {
-        let (published, header) = (rebuild.published(), *rebuild.published().header());
+    fn new(
+        dump: DumpFile,
+        secret: Secret,
+        past: Past,
+        published: Arc<Published>,
+        loading: Loading,
+    ) -> Result<Self> {
+        let header = *published.header();
         let sorted = Sorted::new(Dump::File(dump.read()?), &secret, &loading)?;
         let assets = sorted.assets().clone();
         let slices: Vec<(Subtree, _)> = sorted.slices(header.slicing, |slice, runs| {
@@ -104,7 +112,8 @@ impl Reconciled {
             dump: Arc::new(dump),
             secret,
             differing: differing.collect(),
-            rebuild,
+            past,
+            published,
             scratch: loading.scratch,
         })
     }
@@ -114,7 +123,7 @@ impl Reconciled {
     }
 
     pub fn ledger_entries(&self) -> u64 {
-        self.rebuild.published().top_tree().entries()
+        self.published.top_tree().entries()
     }
 
     /// Hands `take` every difference, on another thread: first those that have a line, in the
@@ -130,12 +139,13 @@ impl Reconciled {
         if self.differing.is_empty() {
             return Ok(state);
         }
+        let rebuild = self.past.rebuild(&self.header).await?;
         let slices = self.differing.keys().copied().collect();
         let (differing, scratch) = (Arc::new(self.differing), self.scratch.clone());
         let start = move |slice| Comparison::new(differing[&slice].clone().read(), &scratch);
-        let compared: Vec<_> = self.rebuild.slices(slices, start).try_collect().await?;
+        let compared: Vec<_> = rebuild.slices(slices, start).try_collect().await?;
 
-        let assets = self.rebuild.assets().clone();
+        let assets = rebuild.assets().clone();
         let name = move || {
             let mut findings = Findings::new(&self.scratch, assets);
             (compared.into_iter())

@@ -8,7 +8,7 @@ use rootbook_exchange::spool::{Format, Name, Spool};
 use rootbook_protocol::BatchId;
 use serde_json::{Value, json};
 
-use crate::shell::Shell;
+use crate::shell::{BOOKS, Shell};
 
 #[test]
 fn it_lists_each_difference_at_a_batch_that_has_left_the_window() {
@@ -137,4 +137,16 @@ fn rebuild_marks_an_asset_as_text_where_reconcile_does() {
     shell.submit(BatchId(1), "kim,1E5,3").json(0);
     let entries = shell.run("rebuild -c c --id 1 --out -").succeeds();
     assert!(entries.contains(",'1E5,3\n") && entries.contains(",BTC,2\n"), "{entries}");
+}
+
+/// The PostgreSQL recipe may ask this before it sends a batch, and roots go on without the store.
+#[test]
+fn a_dump_agrees_with_a_recent_batch_that_the_store_cannot_give() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
+    let _up = shell.up();
+    std::fs::remove_dir_all(shell.path("c/store/recent")).ok();
+    shell.write("c/store/recent", "no folder");
+    shell.submit(BatchId(1), "kim,ETH,3").json(0);
+    let books = format!("{BOOKS}kim,ETH,3\n");
+    assert_eq!(shell.pipe(&books, "reconcile -c c - --id 1 --json").json(0)["outcome"], "agrees");
 }
