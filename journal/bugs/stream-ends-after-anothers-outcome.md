@@ -1,7 +1,5 @@
 # `stream` exits 2 at a restart, if another machine has asked about its next id
 
-**Status:** open
-
 **Found by** a model that tested the faults that the project had admitted.
 
 **Trigger** `outcome` from the operator's folder, and two seconds later a restart of the ledger nodes, as `stream` is given that batch.
@@ -10,8 +8,10 @@
 
 **Cause** A restarted leader cannot date the fence, and only the asker's folder has a note of it (`crates/client/src/folder/fence_notes.rs`).
 
-**The right result** It "waits out any outage".
+**Fix** An idle `stream` asks twice a second whether the id after its last is fenced, and notes the fence as the asker's machine does.
 
-**A way out** Have an idle `stream` renew its ticket every second or so. A batch that is written later then holds a ticket from after the fence, with no clock. If the question falls between the last ticket and the crash, nothing shows which came first, and it must stop.
+**What remains** It still stops if the ledger goes down within half a second of the question, since the batch may then have begun first. So it does if the writer skips ids.
 
-**Test** `testing/known/admitted/stream-ends-after-anothers-outcome.py`, expected to fail.
+**Cost** Two small calls a second while idle.
+
+**Test** `an_idle_stream_dates_the_fence_that_another_machine_raised` in `crates/rootbook/tests/commands/stream.rs`, seen to fail without the fix.

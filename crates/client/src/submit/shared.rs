@@ -100,9 +100,10 @@ impl Shared {
         }
     }
 
-    async fn note_fence(&self, id: BatchId) {
+    pub async fn note_fence(&self, id: BatchId) {
         if let Some(keeper) = self.fence_keeper.get()
             && let Some(fence) = self.finder.find(id).await.ticket.fence
+            && keeper.least_age(id, fence).is_none()
         {
             keeper.note(id, fence);
             // The same margin, from the note.

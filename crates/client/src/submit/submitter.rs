@@ -233,6 +233,16 @@ impl Submitter {
         self.0.fence_keeper.get_or_init(|| keeper);
     }
 
+    /// Notes each fence that anybody raises on `id`, and never ends. A submit that begins after a
+    /// note is known to be later than its fence, even once the ledger has restarted.
+    pub async fn keep_noting_fences(&self, id: BatchId) {
+        const PERIOD: Duration = Duration::from_millis(500);
+        loop {
+            sleep(PERIOD).await;
+            self.0.note_fence(id).await;
+        }
+    }
+
     /// Says that the ledger may have been restored, which loses its fences. A later
     /// [`Self::submit_since`] that began before now is not sent, and its outcome is unknown.
     pub fn note_restore(&self) {

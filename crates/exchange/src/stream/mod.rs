@@ -17,6 +17,7 @@ use futures::future::BoxFuture;
 use rootbook_books::{Mark, RowLines, StreamReader};
 use rootbook_client::folder::ClusterFolder;
 use rootbook_client::submit::{CloseTime, Kind, Outcome, SubmitterSettings};
+use rootbook_protocol::BatchId;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{Exchange, OpenBatch};
@@ -124,11 +125,13 @@ impl Stream {
                     Some(end) => return Ok(end),
                     None => {}
                 }
+                let next_id = BatchId(saved_id.saturating_add(1));
                 tokio::select! {
                     biased;
                     id = stored.next(saved_id) => tell(Event::Stored { id }),
                     block = backlog.next(), if end.is_none() => pipeline.take(block)?,
                     () = sleep_until(report_at), if self.tells_stored => pipeline.require_key()?,
+                    () = pipeline.exchange.submitter().keep_noting_fences(next_id) => {}
                 }
                 continue;
             };

@@ -8,7 +8,7 @@ use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 use serde_json::{Value, json};
 
-use crate::shell::{BOOKS, Ran, Running, Shell};
+use crate::shell::{BOOKS, Ran, Running, Shell, eventually};
 
 const ALONE: &str = "--ledgers 1 --provers 0 --relays 0 --auditors 0";
 
@@ -252,6 +252,24 @@ fn a_batch_that_is_written_after_an_outcome_is_saved_though_the_ledger_restarts(
     up.stop(Signal::TERM);
     let (stream, mut input) = shell.start_piped("stream -c c --after 0 --json");
     // More than a pipe holds, so the batch has begun before the ledger starts.
+    input.write_all(leg(1, 30_000).as_bytes()).unwrap();
+    let _up = shell.up();
+    expect_saved(&stream, 1..=1);
+}
+
+#[test]
+fn an_idle_stream_dates_the_fence_that_another_machine_raised() {
+    let shell = Shell::with_cluster(ALONE);
+    let up = shell.up();
+    shell.run("outcome -c c --id 1 --json").json(1);
+    // The note stays on the machine that asked.
+    let notes = shell.path("c/exchange/.fences");
+    std::fs::remove_file(&notes).unwrap();
+    let (stream, mut input) = shell.start_piped("stream -c c --after 0 --json");
+    eventually("the stream notes the fence", || notes.metadata().is_ok_and(|it| it.len() > 0));
+    up.stop(Signal::TERM);
+    // Input may have been written at any time since the pipe was last seen empty.
+    std::thread::sleep(Duration::from_secs(1));
     input.write_all(leg(1, 30_000).as_bytes()).unwrap();
     let _up = shell.up();
     expect_saved(&stream, 1..=1);
