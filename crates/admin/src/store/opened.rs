@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rootbook_archive::History;
 use rootbook_io::{Retry, Workers, reached};
 use rootbook_ledger::{Anchor, AnchorId, Generation, Past};
-use rootbook_objects::{Access, Location, Objects, Patient, Purpose};
+use rootbook_objects::{Access, Location, Objects, Patient, Purpose, StoreError, StoreErrorKind};
 use rootbook_protocol::{Digest, LedgerId};
 
 use super::section::FIRST;
@@ -18,7 +18,8 @@ use crate::folder::TRUST;
 
 /// Holds the id of the ledger whose store this is, wherever that ledger's anchor is by now.
 pub(crate) const OWNER: &str = "ledger-id";
-/// Beside a closed anchor. It has a line with the next one's `--store`, and one with its `--anchor`.
+/// Beside an anchor that was replaced. It has a line with the next one's `--store`, and one with its
+/// `--anchor`. If that one is given up for another, `successor-1` names the other, and so on.
 const SUCCESSOR: &str = "successor";
 /// In a store that the history has left, an object named by the last generation that used it.
 const LEFT: &str = "left/";
@@ -101,22 +102,44 @@ impl Store {
         Ok(StoreSection::new(self.places.clone(), anchor.id()))
     }
 
-    /// Fails unless `next` is the one place where the ledger goes on from its closed anchor of that
-    /// generation. A cluster folder that was put back could otherwise found a rival.
-    pub async fn name_successor(&self, closed: Generation, next: &Places) -> Result<()> {
-        let objects =
-            Patient(self.platform.objects(&self.places.of_anchor(closed)?, &self.access)?);
-        let own = format!("{}\n{}\n", next.store, next.anchor.as_ref().unwrap_or(&next.store));
-        let _taken_by_an_earlier_run = objects.create(SUCCESSOR, own.clone().into()).await?;
-        let named = objects.read(SUCCESSOR).await?.unwrap_or_default();
-        let named = String::from_utf8_lossy(&named);
-        let (store, anchor) = (named.trim_end().split_once('\n'))
-            .with_context(|| format!("the old anchor's `{SUCCESSOR}` is damaged"))?;
+    /// Where the ledger has gone on from its anchor of that generation, oldest first. A note that is
+    /// damaged gives `None`.
+    pub async fn successors(&self, replaced: Generation) -> Result<Vec<Option<Places>>> {
+        let objects = self.beside_anchor(replaced)?;
+        let mut named = Vec::new();
+        while let Some(note) = objects.read(&successor_name(named.len())).await? {
+            named.push(places_in(&note));
+        }
+        Ok(named)
+    }
+
+    /// Fails if the anchor has other [successors](Self::successors) than the `earlier` ones by now.
+    pub async fn name_successor(
+        &self,
+        replaced: Generation,
+        earlier: usize,
+        next: &Places,
+    ) -> Result<()> {
+        let objects = self.beside_anchor(replaced)?;
+        let name = successor_name(earlier);
+        let own = format!("{}\n{}\n", next.store, next.anchor_place());
+        let _taken_if_it_was_sent_twice = objects.create(&name, own.clone().into()).await?;
         ensure!(
-            named == own,
-            "the anchor was moved before, and may have taken batches since. Run this again with `--store {store} --anchor {anchor}`, or if that is gone for good, add --lost"
+            objects.read(&name).await?.is_some_and(|named| named == own),
+            "another command has just replaced the anchor. Run this again, to be led to the next"
         );
         Ok(())
+    }
+
+    fn beside_anchor(&self, generation: Generation) -> Result<impl Objects> {
+        Ok(Patient(self.platform.objects(&self.places.of_anchor(generation)?, &self.access)?))
+    }
+
+    /// Why the store cannot be believed when it lacks an object. MinIO says "no such key" when too few
+    /// of its servers answer, and only a write shows that they are too few.
+    pub async fn lack_of_quorum(&self) -> Result<Option<StoreError>> {
+        let tried = self.platform.slots(&self.places.store, &self.access)?.try_writing().await;
+        Ok(tried.err().filter(|error| error.kind == StoreErrorKind::Unreachable))
     }
 
     /// A store that takes no writes is a reason to move, so a failure stops nothing.
@@ -188,6 +211,16 @@ impl Store {
     fn owner_line(&self) -> String {
         format!("{}\n", self.ledger)
     }
+}
+
+fn successor_name(earlier: usize) -> String {
+    if earlier == 0 { SUCCESSOR.into() } else { format!("{SUCCESSOR}-{earlier}") }
+}
+
+fn places_in(note: &[u8]) -> Option<Places> {
+    let (store, anchor) = str::from_utf8(note).ok()?.strip_suffix('\n')?.split_once('\n')?;
+    let anchor = if anchor == store { None } else { Some(anchor.parse().ok()?) };
+    Some(Places { store: store.parse().ok()?, anchor })
 }
 
 fn cannot_use(place: &Location) -> String {

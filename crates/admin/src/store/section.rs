@@ -27,6 +27,10 @@ impl Places {
         std::iter::once(&self.store).chain(&self.anchor)
     }
 
+    pub(crate) fn anchor_place(&self) -> &Location {
+        self.anchor.as_ref().unwrap_or(&self.store)
+    }
+
     fn relative_folder(&self) -> Option<&Path> {
         self.all().find_map(|place| match place {
             Location::Folder(path) if path.is_relative() => Some(&**path),
@@ -37,7 +41,7 @@ impl Places {
     /// Each later anchor has a prefix of its own, since no slot may ever be taken twice.
     pub fn of_anchor(&self, generation: Generation) -> Result<Location> {
         let own = format!("generation-{}", generation.0);
-        Ok(match self.anchor.as_ref().unwrap_or(&self.store) {
+        Ok(match self.anchor_place() {
             first if generation == FIRST => first.clone(),
             Location::Folder(path) => Location::Folder(path.join(own)),
             url => format!("{url}/{own}").parse()?,

@@ -54,6 +54,11 @@ impl AnchorError {
         )
     }
 
+    /// Whether the place holds what is left of this very anchor.
+    pub fn is_harm(&self) -> bool {
+        self.is_damage() || matches!(self, Self::Missing(_) | Self::LacksBatch(_))
+    }
+
     /// With the way on, if the anchor may be beyond mending.
     pub fn with_advice(&self) -> String {
         let flags = match self {
@@ -180,20 +185,12 @@ impl Anchor {
     /// number of the roster that shuts that ledger out, and `known` a slot past any gap.
     pub async fn mark_restore(&self, known: u64, edition: u64) -> Result<Slot, AnchorError> {
         let term = Term(edition.saturating_mul(TERMS_A_MILLISECOND).min(u64::MAX / 2));
-        let marker = |last: &Slot| match last.content {
-            Content::Closing => Err(AnchorError::Closed),
-            _ => Ok(last.next_restore(term)),
-        };
-        self.append(known, marker).await
+        self.mark(known, |last| last.next_restore(term)).await
     }
 
     /// Ends every term and removes nobody, so a later slot with results shows that a majority runs.
     pub async fn call_for_leader(&self, known: u64, heard: Term) -> Result<Slot, AnchorError> {
-        let marker = |last: &Slot| match last.content {
-            Content::Closing => Err(AnchorError::Closed),
-            _ => Ok(last.next_call(heard)),
-        };
-        self.append(known, marker).await
+        self.mark(known, |last| last.next_call(heard)).await
     }
 
     /// Takes the next slot, so that no ledger node but the `survivors` can release anything more.
@@ -202,11 +199,7 @@ impl Anchor {
         known: u64,
         survivors: &Survivors,
     ) -> Result<Slot, AnchorError> {
-        let marker = |last: &Slot| match last.content {
-            Content::Closing => Err(AnchorError::Closed),
-            _ => Ok(last.next_succession(survivors)),
-        };
-        self.append(known, marker).await
+        self.mark(known, |last| last.next_succession(survivors)).await
     }
 
     /// Takes the next slot, so that nothing more is released through this anchor. The ledger goes on
@@ -214,26 +207,48 @@ impl Anchor {
     pub async fn close(&self, known: u64) -> Result<Slot, AnchorError> {
         let is_whole = self.is_outside() && !self.slots.has_lost_its_servers().await?;
         let marker = |last: &Slot| match is_whole {
-            true => Ok(last.next_closing()),
-            false => Ok(last.next_closing().doubted()),
+            true => last.next_closing(),
+            false => last.next_closing().doubted(),
         };
         self.append(known, marker).await
     }
 
-    /// Moves up for as long as a running ledger wins the race.
-    async fn append(
-        &self,
-        known: u64,
-        next: impl Fn(&Slot) -> Result<Slot, AnchorError>,
-    ) -> Result<Slot, AnchorError> {
+    /// Closes an anchor that has lost slots, since it would look whole to machines that go back to
+    /// before those. One that ends in damage looks whole to nobody.
+    pub async fn close_short(&self) -> Result<(), AnchorError> {
+        let mut known = Some(FOUNDING_SLOT);
+        while let Some(slot) = known {
+            known = match self.append(slot, Slot::next_short_closing).await {
+                Ok(marker) => self.slots.listed_past_gap(marker.number + 1).await?,
+                Err(error) if error.is_harm() => None,
+                Err(error) => return Err(error),
+            };
+        }
+        Ok(())
+    }
+
+    /// Fails if this handle could not write a slot. It takes none.
+    pub async fn try_writing(&self) -> Result<(), StoreError> {
+        self.slots.try_writing().await
+    }
+
+    async fn mark(&self, known: u64, next: impl Fn(&Slot) -> Slot) -> Result<Slot, AnchorError> {
+        let last = self.append(known, next).await?;
+        if last.content == Content::Closing { Err(AnchorError::Closed) } else { Ok(last) }
+    }
+
+    /// Moves up for as long as a running ledger wins the race. Nothing follows a closing marker, so it
+    /// gives that one if it meets it.
+    async fn append(&self, known: u64, next: impl Fn(&Slot) -> Slot) -> Result<Slot, AnchorError> {
         let mut last = self.last(known).await?;
-        loop {
-            let own = next(&last)?;
+        while last.content != Content::Closing {
+            let own = next(&last);
             last = self.claim(own.clone()).await?;
             if last == own {
-                return Ok(own);
+                break;
             }
         }
+        Ok(last)
     }
 
     /// Gives what that slot now holds, which may be another writer's.

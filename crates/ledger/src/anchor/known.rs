@@ -249,7 +249,7 @@ impl KnownAnchor {
 
     /// Why this node could not write a slot if it led. A follower has no other way to find out.
     pub async fn trouble_with_writing(&self) -> Option<String> {
-        match timeout(TRIAL_PATIENCE, self.anchor.slots().try_writing()).await {
+        match timeout(TRIAL_PATIENCE, self.anchor.try_writing()).await {
             Ok(tried) => tried.err().map(|error| error.to_string()),
             Err(_) => Some("it does not answer".into()),
         }

@@ -66,6 +66,9 @@ pub struct Slot {
     /// On a start's marker: the next leader is to write a slot at once, to show that there is one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub calls_for_leader: bool,
+    /// On a closing marker: the anchor had lost slots, so this is not where the ledger ended.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_short: bool,
     pub previous: Link,
     pub content: Content,
 }
@@ -151,10 +154,11 @@ impl Slot {
             max_rows_before: None,
             carried: Vec::new(),
             calls_for_leader: false,
+            is_short: false,
             previous: Link(anchor.nonce),
             content: Content::Founding,
         };
-        let Past::Closed(closing) = past else { return first };
+        let Past::Closed(closing @ Self { is_short: false, .. }) = past else { return first };
         // The chain goes on from just before the marker, so only a log that gets there can add to it.
         let Self { place, number, content, .. } = first;
         Self { anchor, place, number, content, ..closing.clone() }
@@ -173,6 +177,7 @@ impl Slot {
             max_rows_before: self.max_rows(),
             carried: Vec::new(),
             calls_for_leader: false,
+            is_short: false,
             previous: self.link(),
             content,
             ..*self
@@ -189,8 +194,9 @@ impl Slot {
         Self { knows_all: self.knows_all || has_batch, ..self }
     }
 
-    /// For a folder's marker. It may have gone back, and must not pass for more in a bucket.
-    pub(crate) fn doubted(self) -> Self {
+    /// For a slot after which the ledger may have gone on, as a folder's, which may have been put back.
+    #[must_use]
+    pub fn doubted(self) -> Self {
         Self { knows_all: false, ..self }
     }
 
@@ -217,9 +223,12 @@ impl Slot {
         Self { epoch: self.epoch_after(survivors.term), ..self.next(content) }
     }
 
-    /// An anchor is closed only once.
     pub(crate) fn next_closing(&self) -> Self {
-        if self.content == Content::Closing { self.clone() } else { self.next(Content::Closing) }
+        self.next(Content::Closing)
+    }
+
+    pub(crate) fn next_short_closing(&self) -> Self {
+        Self { is_short: true, ..self.next_closing().doubted() }
     }
 
     fn epoch_after(&self, heard: Term) -> Term {

@@ -72,9 +72,11 @@ impl Init {
         } else {
             format!("Start it with: rootbook up {path}")
         };
+        let apart = places.anchor.as_ref().map(|it| it.under(&self.path));
+        let anchor = apart.map(|place| format!("\n  anchor  {place}")).unwrap_or_default();
         let text = format!(
             "Wrote {path}, with {} as batch {batch}.\n  root    {root}\n  proofs  {}\n  \
-             store   {}{goes_along}\n{next}",
+             store   {}{goes_along}{anchor}\n{next}",
             counted(entries, "entry", "entries"),
             if urls.is_empty() { "no servers".to_owned() } else { urls.join(" ") },
             places.store.under(&self.path),

@@ -1,15 +1,19 @@
 //! A bucket's anchor that is emptied, copied, shortened or left behind. The operator does only what
 //! the messages say.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rootbook_objects::{Creation, Objects, S3Server};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 
 use crate::anchor::{PREFIX, assert_held_up, put_everything_back, running_on};
 use crate::backup::{restore, resume};
 use crate::lost_majority::kill;
+use crate::shell::{Shell, own_ports};
 use crate::site::{LEDGERS, SMALL, Site};
 use crate::stores::{start_ledger, stop_ledger, wait_for_checkpoints, wait_until_ledger_says};
 
@@ -108,6 +112,53 @@ fn a_shortened_anchor_is_given_up_on_a_nodes_word() {
     do_as_the_status_says(&site);
     stop_ledger(&site);
     site.shell.run("anchor found -c c --lost --lacks 2").fails_with("it has slot 2");
+}
+
+/// As MinIO with half of its servers, it takes no write, and hides the objects in `unseen`.
+fn without_a_quorum(server: &S3Server, runtime: &Runtime, unseen: &'static str) -> SocketAddr {
+    let port = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+    let (address, server) = (port.local_addr().unwrap(), server.address());
+    let serve = move |near: TcpStream| async move {
+        let (mut near, mut head) = (BufReader::new(near), String::new());
+        while near.read_line(&mut head).await? > 2 {}
+        let (status, code) = match head.starts_with("GET") {
+            false => (503, "SlowDownWrite"),
+            true if head.contains(unseen) => (404, "NoSuchKey"),
+            true => {
+                let mut far = TcpStream::connect(server).await?;
+                let head = head.replacen("\r\n", "\r\nconnection: close\r\n", 1);
+                far.write_all(head.as_bytes()).await?;
+                return tokio::io::copy(&mut far, &mut near).await.map(drop);
+            }
+        };
+        let body = format!("<Error><Code>{code}</Code></Error>");
+        let fields = format!("connection: close\r\ncontent-length: {}", body.len());
+        near.write_all(format!("HTTP/1.1 {status} X\r\n{fields}\r\n\r\n{body}").as_bytes()).await
+    };
+    runtime.spawn(async move {
+        while let Ok((near, _)) = port.accept().await {
+            tokio::spawn(serve(near));
+        }
+    });
+    address
+}
+
+#[test]
+fn a_bucket_that_takes_no_write_is_not_believed_to_lack_anything() {
+    let (server, runtime) = (S3Server::start(), Runtime::new().unwrap());
+    for (prefix, init, unseen, flags, doubted) in [
+        ("one", "", "/anchor/", "--lost", "may still have the anchor"),
+        ("two", "--anchor apart", "/recent/", "", "may still have more history"),
+    ] {
+        let mut shell = Shell::new();
+        shell.set_variables(server.variables());
+        let store = server.location(prefix);
+        let init = format!("--store {store} --base-port {} {init}", own_ports());
+        shell.run(&format!("init c --genesis books.csv {SMALL} {init}")).succeeds();
+        let proxy = without_a_quorum(&server, &runtime, unseen);
+        shell.set_variables(S3Server::variables_through(proxy));
+        shell.run(&format!("anchor found -c c --store next {flags}")).fails_with(doubted);
+    }
 }
 
 #[test]

@@ -20,6 +20,7 @@ mod etcd;
 mod from_the_store;
 mod gateway;
 mod harmed_anchors;
+mod killed_replacements;
 mod known_later;
 mod leaked_keys;
 mod lost_files;

@@ -52,16 +52,32 @@ fn restore_after_two_moves(unstore: impl FnOnce(&Site)) {
     assert_eq!(shell.run(&line).json(0)["root"], root);
 }
 
-#[test]
-fn an_anchor_that_lacks_a_stored_batch_is_not_moved_as_a_sound_one() {
+/// It ends at batch 1, and the store has `later` batches more.
+fn with_a_short_anchor(later: u64) -> Site {
     let site = Site::running(&format!("{SMALL} --ledgers 1"));
     site.pay(1);
     site.copy("c/store/anchor", "early-anchor");
-    site.pay(1);
+    site.pay(later);
     site.wait_until_stored();
     lose_every_disk(&site);
     fs::remove_dir_all(site.shell.path("c/store/anchor")).unwrap();
     site.rename("early-anchor", "c/store/anchor");
+    site
+}
+
+#[test]
+fn an_anchor_that_lacks_a_stored_batch_is_not_moved_as_a_sound_one() {
+    let site = with_a_short_anchor(1);
     site.shell.run("anchor found -c c").fails_with("the anchor lacks batch 2");
     site.shell.run("anchor found -c c --lost").succeeds();
+}
+
+/// One damaged object once hid every header in the store.
+#[test]
+fn a_damaged_newest_batch_does_not_hide_that_the_anchor_is_short() {
+    let site = with_a_short_anchor(2);
+    let newest = format!("c/store/{}", Name::Batch(BatchNumber(3)));
+    fs::remove_file(site.shell.path(&newest)).unwrap();
+    site.shell.write(&newest, "damaged");
+    site.shell.run("anchor found -c c").fails_with("the anchor lacks batch 2");
 }

@@ -9,8 +9,8 @@ use crate::shell::{Shell, eventually};
 use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
 use crate::stores::{start_ledger, stop_ledger};
 
-#[test]
-fn an_etcd_that_is_rebuilt_from_one_member_stands_in_for_no_witness() {
+/// At batch 4, with every disk lost. The last member of etcd has missed two batches.
+fn lost_with_a_lagging_member() -> (EtcdCluster, Site) {
     let mut etcd = EtcdCluster::start();
     let site = Site::running(&format!("{SMALL} --anchor {}", etcd.location("books")));
     site.pay(1);
@@ -24,6 +24,20 @@ fn an_etcd_that_is_rebuilt_from_one_member_stands_in_for_no_witness() {
         site.stop(&name, Signal::KILL);
         fs::remove_dir_all(site.shell.path(&format!("c/{name}/data"))).unwrap();
     }
+    (etcd, site)
+}
+
+/// The doubt about its members once excused the batches that it lacked, so it was called sound.
+#[test]
+fn a_rebuilt_etcd_that_lacks_stored_batches_can_be_called_lost() {
+    let (mut etcd, site) = lost_with_a_lagging_member();
+    etcd.rebuild_from(2);
+    site.shell.run("anchor found -c c --lost").succeeds();
+}
+
+#[test]
+fn an_etcd_that_is_rebuilt_from_one_member_stands_in_for_no_witness() {
+    let (mut etcd, site) = lost_with_a_lagging_member();
     fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
     site.unstore_after(1);
     etcd.rebuild_from(2);

@@ -15,7 +15,7 @@ use crate::shell::{Shell, eventually};
 use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
 use crate::upgrade::founded_by_the_release;
 
-const ALONE: &str = "--ledgers 1 --provers 1 --relays 0 --auditors 1 --slice-bits 0";
+pub const ALONE: &str = "--ledgers 1 --provers 1 --relays 0 --auditors 1 --slice-bits 0";
 
 pub fn stop_ledger(site: &Site) {
     LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
@@ -31,7 +31,7 @@ pub fn wait_until_ledger_says(site: &Site, words: &str) {
     });
 }
 
-fn last_slot(shell: &Shell, cluster: &str) -> Slot {
+pub fn last_slot(shell: &Shell, cluster: &str) -> Slot {
     let anchor = Cluster::open(&shell.path(cluster)).unwrap().anchor().unwrap();
     Runtime::new().unwrap().block_on(anchor.last(0)).unwrap()
 }
@@ -56,7 +56,7 @@ fn stopped_after_a_checkpoint() -> Site {
 }
 
 /// Kills `line` before each file is synced or named, each time on a new copy of `c`, and then calls `check`.
-fn kill_at_each_file(shell: &Shell, line: &str, check: impl Fn()) {
+pub fn kill_at_each_file(shell: &Shell, line: &str, check: impl Fn()) {
     let script = |text: &str| {
         Command::new("sh").args(["-c", text, THIS_BUILD]).current_dir(shell.path("")).output()
     };
@@ -76,7 +76,7 @@ fn kill_at_each_file(shell: &Shell, line: &str, check: impl Fn()) {
     }
 }
 
-fn assert_all_name_one_open_anchor(shell: &Shell) {
+pub fn assert_all_name_one_open_anchor(shell: &Shell) {
     let section = |file| shell.read(file).parse::<toml::Table>().unwrap()["store"].clone();
     assert_eq!(section("c/ledger-1/node.toml"), section("c/exchange/store.toml"));
     assert_eq!(last_slot(shell, "c").content, Content::Founding);
@@ -120,6 +120,8 @@ fn an_anchor_may_be_apart_from_the_store_and_neither_place_takes_a_second_ledger
         let init = site.shell.run(&format!("init d --genesis books.csv {flags}"));
         init.fails_with("another ledger's store");
     }
+    let said = site.shell.run("init e --genesis books.csv --anchor e/apart").succeeds();
+    assert!(said.contains("\n  anchor  e/apart\n"), "{said}");
 }
 
 #[test]
