@@ -3,6 +3,7 @@
 //! | Key | Holds |
 //! |---|---|
 //! | `last` | The number of the last slot |
+//! | `members`, `other-entries` | What shows that etcd was [made again](rebuilding) |
 //! | `slots/NUMBER` | A slot, as a [record](record) |
 //! | `objects/NAME` | One of the few objects that stand beside an anchor, likewise |
 //! | `parts/KEY#…` | What a record has beyond its first part |
@@ -11,6 +12,7 @@ mod client;
 mod member;
 mod messages;
 mod objects;
+mod rebuilding;
 mod record;
 mod slots;
 

@@ -36,6 +36,9 @@ use crate::slots::{Claim, Place, Sighting, Slots, check_size};
 const RECENT: Duration = Duration::from_secs(10);
 /// One page.
 const NAMES_LISTED: usize = 1000;
+/// An anchor that was founded without slot 0's version cannot name it in its slots. Once the bucket
+/// has given one, this object says so, and each origin that a leader has relied on has an object too.
+const ORIGINS_ARE_NOTED: &str = "origins/noted";
 
 /// Objects kept outside the ledger's machines. Reads are linearizable, and give only durable bytes.
 #[async_trait]
@@ -49,6 +52,7 @@ pub struct LinkedSlots {
     service: Arc<dyn Service>,
     entropy: Arc<dyn Entropy>,
     newest_seen: Mutex<Option<(Link, Instant)>>,
+    noted_origin: Mutex<Option<String>>,
 }
 
 /// What was found of some neighbouring slots.
@@ -90,13 +94,27 @@ impl View {
     }
 }
 
+fn origin_name(origin: &str) -> String {
+    format!("origins/{:08x}", crc32fast::hash(origin.as_bytes()))
+}
+
 fn around(slot: u64, before: u64, after: u64) -> RangeInclusive<u64> {
     slot.saturating_sub(before)..=slot.saturating_add(after)
 }
 
 impl LinkedSlots {
     pub fn new(service: Arc<dyn Service>, entropy: Arc<dyn Entropy>) -> Self {
-        Self { service, entropy, newest_seen: Mutex::default() }
+        Self { service, entropy, newest_seen: Mutex::default(), noted_origin: Mutex::default() }
+    }
+
+    async fn origin(&self) -> Result<String, StoreError> {
+        let name = slot_name(0);
+        let lacking = || StoreError::damaged(format!("the anchor lacks its first slot, {name}"));
+        self.service.origin(&name).await?.ok_or_else(lacking)
+    }
+
+    async fn has(&self, name: &str) -> Result<bool, StoreError> {
+        Ok(self.service.read(name).await?.is_some())
     }
 
     fn recently_seen(&self) -> Option<Link> {
@@ -253,11 +271,29 @@ impl Slots for LinkedSlots {
     }
 
     async fn place(&self) -> Result<Place, StoreError> {
-        let name = slot_name(0);
-        let origin = self.service.origin(&name).await?;
-        origin
-            .map(Place::Outside)
-            .ok_or_else(|| StoreError::damaged(format!("the anchor lacks its first slot, {name}")))
+        self.origin().await.map(Place::Outside)
+    }
+
+    async fn was_rebuilt(&self) -> Result<bool, StoreError> {
+        Ok(self.has(ORIGINS_ARE_NOTED).await?
+            && !self.has(&origin_name(&self.origin().await?)).await?)
+    }
+
+    async fn note_servers(&self, newest: u64) -> Result<(), StoreError> {
+        let origin = self.origin().await?;
+        if self.noted_origin.lock().as_ref() == Some(&origin) {
+            return Ok(());
+        }
+        if origin.lines().count() > 1 || self.has(ORIGINS_ARE_NOTED).await? {
+            if !self.has(&slot_name(newest)).await? {
+                return Ok(());
+            }
+            for name in [&origin_name(&origin), ORIGINS_ARE_NOTED] {
+                let _or_by_a_peer = self.service.create(name, format!("{origin}\n").into()).await?;
+            }
+        }
+        *self.noted_origin.lock() = Some(origin);
+        Ok(())
     }
 
     fn is_outside(&self) -> bool {

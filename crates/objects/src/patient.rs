@@ -86,8 +86,8 @@ impl Slots for Patient<dyn Slots> {
         repeat(|| self.0.place()).await
     }
 
-    async fn has_lost_its_servers(&self) -> Result<bool, StoreError> {
-        repeat(|| self.0.has_lost_its_servers()).await
+    async fn was_rebuilt(&self) -> Result<bool, StoreError> {
+        repeat(|| self.0.was_rebuilt()).await
     }
 
     async fn note_servers(&self, newest: u64) -> Result<(), StoreError> {

@@ -64,15 +64,20 @@ pub trait Slots: Send + Sync {
         Ok(())
     }
 
-    /// Whether most of the servers that were [noted](Self::note_servers) have left the service. Those
-    /// that remain may lack its last slots.
-    async fn has_lost_its_servers(&self) -> Result<bool, StoreError> {
+    /// Whether the service was made again since its servers were [noted](Self::note_servers), from few of
+    /// them or from a copy. It may then lack its last slots.
+    async fn was_rebuilt(&self) -> Result<bool, StoreError> {
         Ok(false)
     }
 
     /// Notes which servers keep the slots now, provided that they have the slot `newest`.
     async fn note_servers(&self, _newest: u64) -> Result<(), StoreError> {
         Ok(())
+    }
+
+    /// Why the service would not let this handle free the room of old slots. Each refusal is given once.
+    fn refused_upkeep(&self) -> Option<StoreError> {
+        None
     }
 
     fn newest_sighting(&self) -> Option<Sighting> {

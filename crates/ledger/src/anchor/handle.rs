@@ -152,7 +152,7 @@ impl Anchor {
 
     /// Whether nothing was released after the results of `last`, which is the last slot.
     pub(super) async fn knows_all(&self, last: &Slot) -> Result<bool, AnchorError> {
-        Ok(last.knows_all && !self.slots.has_lost_its_servers().await?)
+        Ok(last.knows_all && !self.slots.was_rebuilt().await?)
     }
 
     /// The anchored batches after `batch`, up to the end of `last`, oldest first. Of those before
@@ -205,7 +205,7 @@ impl Anchor {
     /// Takes the next slot, so that nothing more is released through this anchor. The ledger goes on
     /// with one that is founded on the marker.
     pub async fn close(&self, known: u64) -> Result<Slot, AnchorError> {
-        let is_whole = self.is_outside() && !self.slots.has_lost_its_servers().await?;
+        let is_whole = self.is_outside() && !self.slots.was_rebuilt().await?;
         let marker = |last: &Slot| match is_whole {
             true => last.next_closing(),
             false => last.next_closing().doubted(),

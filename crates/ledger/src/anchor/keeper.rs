@@ -23,6 +23,7 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// This only finds trouble sooner. Nothing is released on the strength of it.
 const WATCH_EVERY: Duration = Duration::from_secs(2);
 const MEASURE_EVERY: Duration = Duration::from_millis(4300);
+const REPORT_UPKEEP_EVERY: Duration = Duration::from_secs(60);
 const NOTE_SERVERS_EVERY: Duration = Duration::from_secs(10);
 
 pub async fn keep(node: &Node) -> Infallible {
@@ -32,7 +33,17 @@ pub async fn keep(node: &Node) -> Infallible {
         never = watch(node) => never,
         never = hindrance::watch(node) => never,
         never = measure(node), if node.anchor.is_outside() => never,
+        never = report_upkeep(node), if node.anchor.is_outside() => never,
         never = follow_servers(node), if node.anchor.is_outside() => never,
+    }
+}
+
+async fn report_upkeep(node: &Node) -> Infallible {
+    loop {
+        sleep(REPORT_UPKEEP_EVERY).await;
+        if let Some(refusal) = node.anchor.refused_upkeep() {
+            tracing::warn!("{refusal}");
+        }
     }
 }
 

@@ -116,7 +116,26 @@ impl Outcome {
 pub struct Origin {
     #[prost(uint64, tag = "1")]
     pub cluster: u64,
+    #[prost(int64, tag = "3")]
+    pub revision: i64,
 }
+
+/// Every answer begins with its origin.
+pub trait Reply: Message + Default {
+    fn origin(&self) -> &Origin;
+}
+
+macro_rules! replies {
+    ($($reply:ty),*) => {$(
+        impl Reply for $reply {
+            fn origin(&self) -> &Origin {
+                &self.origin
+            }
+        }
+    )*};
+}
+
+replies!(Outcome, MemberList, MemberStatus, Compacted);
 
 #[derive(Clone, Message)]
 pub struct Answer {
@@ -141,7 +160,18 @@ pub struct Entry {
 }
 
 #[derive(Clone, Message)]
+pub struct MemberStatus {
+    #[prost(message, required, tag = "1")]
+    pub origin: Origin,
+    /// How much of its log is committed. It is read after the revision.
+    #[prost(int64, tag = "5")]
+    pub entries: i64,
+}
+
+#[derive(Clone, Message)]
 pub struct MemberList {
+    #[prost(message, required, tag = "1")]
+    pub origin: Origin,
     #[prost(message, repeated, tag = "2")]
     pub members: Vec<ListedMember>,
 }
@@ -156,6 +186,12 @@ pub struct ListedMember {
 pub struct Compaction {
     #[prost(int64, tag = "1")]
     pub revision: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct Compacted {
+    #[prost(message, required, tag = "1")]
+    pub origin: Origin,
 }
 
 #[derive(Clone, Message)]

@@ -3,8 +3,11 @@
 //! A claim moves the key `last` up by one in the transaction that writes the slot. That key alone
 //! says which slots are taken, so old ones can be dropped and still never be taken again.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 use super::Etcd;
 use super::messages::{Condition, Operation, Outcome, Transaction};
@@ -18,14 +21,13 @@ const SLOTS_KEPT: u64 = 200_000;
 const FIRST_TO_DROP: u64 = 2;
 /// Slots are dropped this many times while all that are kept are replaced.
 const DROPS_IN_A_TURN: u64 = 1000;
-const LAST: &str = "last";
-/// The ids of etcd's members. A member that is made a cluster of its own keeps the cluster's id.
-const MEMBERS: &str = "members";
+pub(super) const LAST: &str = "last";
 const TRIAL: &str = "trial";
 
 pub struct EtcdSlots {
     etcd: Etcd,
     kept: u64,
+    refused_upkeep: Arc<Mutex<Option<StoreError>>>,
 }
 
 fn slot_name(slot: u64) -> String {
@@ -38,7 +40,7 @@ impl EtcdSlots {
     }
 
     pub fn keeping(kept: u64, etcd: Etcd) -> Self {
-        Self { etcd, kept }
+        Self { etcd, kept, refused_upkeep: Arc::default() }
     }
 
     fn look_at(&self, slot: u64) -> Vec<Operation> {
@@ -88,7 +90,7 @@ async fn drop_up_to(etcd: Etcd, slot: u64) -> Result<(), StoreError> {
 impl Slots for EtcdSlots {
     async fn claim(&self, slot: u64, bytes: Bytes) -> Result<Claim, StoreError> {
         check_size(&bytes)?;
-        let Self { etcd, kept } = self;
+        let Self { etcd, kept, .. } = self;
         let name = slot_name(slot);
         let value = etcd.prepare(&name, &bytes).await?;
         let is_next = match slot.checked_sub(1) {
@@ -112,7 +114,12 @@ impl Slots for EtcdSlots {
         }
         if slot >= kept + FIRST_TO_DROP && slot.is_multiple_of(kept.div_ceil(DROPS_IN_A_TURN)) {
             // No root waits for this. If it fails, the next does its work too.
-            tokio::spawn(drop_up_to(etcd.clone(), slot - kept));
+            let dropping = drop_up_to(etcd.clone(), slot - kept);
+            let refused = self.refused_upkeep.clone();
+            tokio::spawn(async move {
+                let failure = dropping.await.err();
+                *refused.lock() = failure.filter(|it| it.kind != StoreErrorKind::Unreachable);
+            });
         }
         Ok(Claim::Won)
     }
@@ -133,24 +140,20 @@ impl Slots for EtcdSlots {
         Ok(Place::Outside(format!("etcd {} {} {key}", outcome.origin.cluster, first.created_at)))
     }
 
-    async fn has_lost_its_servers(&self) -> Result<bool, StoreError> {
-        let outcome = self.etcd.get(vec![Operation::get(self.etcd.key(MEMBERS))]).await?;
-        let Some(noted) = outcome.found(0).first() else { return Ok(false) };
-        let (noted, now) = (String::from_utf8_lossy(&noted.value), self.etcd.member_ids().await?);
-        let remaining = noted.split(' ').filter(|id| now.iter().any(|it| it == id));
-        Ok(2 * remaining.count() <= noted.split(' ').count())
+    async fn was_rebuilt(&self) -> Result<bool, StoreError> {
+        self.etcd.was_rebuilt().await
     }
 
     async fn note_servers(&self, newest: u64) -> Result<(), StoreError> {
-        let Self { etcd, .. } = self;
-        let now = etcd.member_ids().await?.join(" ");
-        let outcome =
-            etcd.get([LAST, MEMBERS].map(|it| Operation::get(etcd.key(it))).into()).await?;
-        let is_noted = outcome.found(1).iter().any(|noted| noted.value == now);
-        if !is_noted && !now.is_empty() && last_in(&outcome)? >= Some(newest) {
-            etcd.apply(vec![Operation::put(etcd.key(MEMBERS), now.into())]).await?;
+        let servers = self.etcd.servers().await?;
+        if self.last(newest).await? >= Some(newest) {
+            self.etcd.note(servers).await?;
         }
         Ok(())
+    }
+
+    fn refused_upkeep(&self) -> Option<StoreError> {
+        self.refused_upkeep.lock().take()
     }
 
     fn is_outside(&self) -> bool {

@@ -55,16 +55,26 @@ impl EtcdCluster {
         cluster
     }
 
+    fn peer_url(&self, member: usize) -> String {
+        format!("http://{}", self.addresses[MEMBERS + member])
+    }
+
+    fn founding_flags(&self, member: usize) -> String {
+        let peers = Vec::from_iter((0..MEMBERS).map(|it| format!("{it}={}", self.peer_url(it))));
+        format!(
+            "--name {member} --initial-cluster {} --initial-advertise-peer-urls {}",
+            peers.join(","),
+            self.peer_url(member)
+        )
+    }
+
     pub fn start_member(&mut self, member: usize) {
         let client_url = format!("{}://{}", self.scheme, self.addresses[member]);
-        let peer_url = |member: usize| format!("http://{}", self.addresses[MEMBERS + member]);
-        let peers = Vec::from_iter((0..MEMBERS).map(|peer| format!("{peer}={}", peer_url(peer))));
         let log = File::create(self.folder.path().join(format!("{member}.log")));
         let process = Command::new("etcd")
-            .args(["--name", &member.to_string(), "--initial-cluster", &peers.join(",")])
+            .args(self.founding_flags(member).split(' '))
             .args(["--listen-client-urls", &client_url, "--advertise-client-urls", &client_url])
-            .args(["--listen-peer-urls", &peer_url(member)])
-            .args(["--initial-advertise-peer-urls", &peer_url(member)])
+            .args(["--listen-peer-urls", &self.peer_url(member)])
             .args(&self.flags)
             .current_dir(&self.folder)
             .stdin(Stdio::null())
@@ -85,6 +95,22 @@ impl EtcdCluster {
         (0..MEMBERS).for_each(|member| self.kill_member(member));
         self.flags.push("--force-new-cluster".into());
         self.start_member(member);
+    }
+
+    pub fn save_snapshot(&self) {
+        let output = self.try_control_at(&self.addresses()[..1], "snapshot save snapshot");
+        assert!(output.status.success(), "{output:?}");
+    }
+
+    /// With the old token, so that the cluster and its members keep their ids.
+    pub fn restore_snapshot(&mut self) {
+        for member in 0..MEMBERS {
+            self.kill_member(member);
+            let data = self.folder.path().join(format!("{member}.etcd"));
+            fs::remove_dir_all(data).expect("the member has run");
+            self.control(&format!("snapshot restore snapshot {}", self.founding_flags(member)));
+        }
+        (0..MEMBERS).for_each(|member| self.start_member(member));
     }
 
     /// For a test that pauses a member.
@@ -108,11 +134,16 @@ impl EtcdCluster {
     }
 
     fn try_control(&self, words: &str) -> Output {
-        let urls = self.addresses().iter().map(|address| format!("{}://{address}", self.scheme));
+        self.try_control_at(self.addresses(), words)
+    }
+
+    fn try_control_at(&self, addresses: &[String], words: &str) -> Output {
+        let urls = addresses.iter().map(|address| format!("{}://{address}", self.scheme));
         Command::new("etcdctl")
             .args(["--endpoints", &Vec::from_iter(urls).join(",")])
             .args(["--command-timeout=30s", "--dial-timeout=30s"])
             .args(words.split_whitespace())
+            .current_dir(&self.folder)
             .output()
             .expect("etcdctl is installed: run scripts/install")
     }

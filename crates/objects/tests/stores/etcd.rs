@@ -123,6 +123,73 @@ async fn members_of_two_clusters_are_not_taken_for_one() {
     assert_eq!(anchor.last(0).await.unwrap_err().kind, Misconfigured);
 }
 
+/// Whichever cluster answered first was once the only one to be heard, for good.
+#[tokio::test]
+async fn a_stray_member_that_answers_first_does_not_shut_out_the_others() {
+    let (mut sound, stray) = (EtcdCluster::start(), EtcdCluster::start());
+    fill(&*patient(&sound.location("books")), 0..2).await;
+    let members = [&stray.addresses()[..1], &sound.addresses()[1..]].concat().join(",");
+    let mixed: Location = format!("etcd://{members}/books").parse().unwrap();
+    let early = patient(&mixed);
+    (1..3).for_each(|member| sound.kill_member(member));
+    assert!(early.place().await.is_err());
+    (1..3).for_each(|member| sound.start_member(member));
+    fill(&*patient(&sound.location("books")), 2..3).await;
+    sound.control("endpoint health");
+    fill(&*early, 3..6).await;
+    fill(&*patient(&mixed), 6..9).await;
+}
+
+#[tokio::test]
+async fn a_snapshot_that_is_restored_with_the_old_token_is_told_from_a_restart() {
+    let mut etcd = EtcdCluster::start();
+    let anchor = patient(&etcd.location("books"));
+    let note = async |newest| while anchor.note_servers(newest).await.is_err() {};
+    fill(&*anchor, 0..2).await;
+    note(1).await;
+    fill(&*anchor, 2..60).await;
+    etcd.save_snapshot();
+    fill(&*anchor, 60..62).await;
+    (0..3).for_each(|member| etcd.kill_member(member));
+    (0..3).for_each(|member| etcd.start_member(member));
+    assert_eq!(anchor.was_rebuilt().await, Ok(false));
+
+    etcd.restore_snapshot();
+    assert_eq!(anchor.was_rebuilt().await, Ok(true));
+    note(61).await;
+    assert_eq!(anchor.was_rebuilt().await, Ok(true));
+    note(1).await;
+    assert_eq!(anchor.was_rebuilt().await, Ok(false));
+}
+
+/// etcd 3.4 lets anybody compact, so here it is the removal that is denied.
+#[tokio::test]
+async fn a_refusal_to_free_old_slots_is_reported() {
+    let etcd = EtcdCluster::start_with(&["--bcrypt-cost=4".into()], &[]);
+    for words in [
+        "user add root:madeuproot",
+        "user add ledger:madeupword",
+        "role add books",
+        "role grant-permission books readwrite books/last",
+        "role grant-permission books --prefix readwrite books/slots/",
+        "user grant-role ledger books",
+        "auth enable",
+    ] {
+        etcd.control(words);
+    }
+    let Location::Etcd(url) = etcd.location("books") else { unreachable!() };
+    let client = url.open(&access(&[("ETCDCTL_USER", "ledger:madeupword")])).unwrap();
+    let anchor: Arc<dyn Slots> = Arc::new(EtcdSlots::keeping(2, client));
+    fill(&Patient(anchor.clone()), 0..6).await;
+    let refusal = loop {
+        match anchor.refused_upkeep() {
+            Some(refusal) => break refusal,
+            None => tokio::time::sleep(Duration::from_millis(20)).await,
+        }
+    };
+    assert_eq!(refusal.kind, Denied);
+}
+
 #[tokio::test]
 async fn a_full_etcd_says_so() {
     let etcd = EtcdCluster::start_with(&["--quota-backend-bytes=500000".into()], &[]);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rootbook_io::Inline;
-use rootbook_objects::{Access, Location, Place, S3Server};
+use rootbook_objects::{Access, Claim, Location, Place, S3Server, slot_name};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
 
@@ -35,4 +35,22 @@ async fn a_replica_or_a_copy_that_keeps_the_time_is_another_place() {
     let replica = "x-amz-version-id: one\r\nx-amz-replication-status: REPLICA\r\n";
     assert_ne!(place_with(replica).await, original);
     assert_ne!(place_with("x-amz-version-id: two\r\n").await, original);
+}
+
+/// The slots of an anchor that an earlier release founded name only the time.
+#[tokio::test]
+async fn a_version_that_a_leader_has_noted_tells_a_copy() {
+    let server = S3Server::start();
+    let location = server.locked_location();
+    let slots = location.slots(&server.access()).unwrap();
+    assert_eq!(slots.claim(0, "first".into()).await, Ok(Claim::Won));
+    slots.note_servers(0).await.unwrap();
+    assert_eq!(slots.was_rebuilt().await, Ok(false));
+
+    location.objects(&server.access()).unwrap().remove(&slot_name(0)).await.unwrap();
+    assert_eq!(slots.claim(0, "first".into()).await, Ok(Claim::Won));
+    slots.note_servers(1).await.unwrap();
+    assert_eq!(slots.was_rebuilt().await, Ok(true));
+    slots.note_servers(0).await.unwrap();
+    assert_eq!(slots.was_rebuilt().await, Ok(false));
 }
