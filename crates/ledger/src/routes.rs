@@ -144,7 +144,9 @@ impl Routes {
                 order.obey(node, &self.store).await.map(|()| reply::empty())
             }
             Route::Retention => {
-                tending::obey(node, &self.store, read_json(request, MAX_JSON_BYTES).await?).await
+                let asked = read_json(request, MAX_JSON_BYTES).await?;
+                let answer = tending::obey(node, &self.store, asked).await?;
+                node.anchor.require_open().await.map(|()| answer).map_err(Refusal::unavailable)
             }
             Route::Promises => {
                 let word = read_json(request, MAX_JSON_BYTES).await?;
@@ -228,6 +230,7 @@ async fn newest_seal(
 /// For a node that cannot read the anchor itself. Any lease of this ledger will do, if it holds after
 /// the question came. A restored ledger does not answer this node's key.
 async fn under_a_peers_lease(node: &Node, members: &Members) -> Option<BatchNumber> {
+    node.lease.until_overdue().await;
     let path = seal_path(members.voters());
     let ask = |peer: Peer| peer.get(&path).timeout(PEER_PATIENCE).bytes(size_of::<u64>());
     let peers = node.transport.peers(Role::Ledger).into_iter();

@@ -242,6 +242,10 @@ impl Slots for LinkedSlots {
         Ok(view.contents)
     }
 
+    async fn glance_at(&self, slot: u64) -> Result<Option<Bytes>, StoreError> {
+        Ok(self.view(slot..=slot, Some(slot)).await?.contents)
+    }
+
     async fn last(&self, at_least: u64) -> Result<Option<u64>, StoreError> {
         let mut search = Search::near(at_least);
         while let Some(slot) = search.question() {

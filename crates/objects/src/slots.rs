@@ -44,6 +44,11 @@ pub trait Slots: Send + Sync {
     /// `None` if the slot is free.
     async fn read(&self, slot: u64) -> Result<Option<Bytes>, StoreError>;
 
+    /// [`Self::read`] in one request, which may give a stray, or take a lost slot for a free one.
+    async fn glance_at(&self, slot: u64) -> Result<Option<Bytes>, StoreError> {
+        self.read(slot).await
+    }
+
     /// The highest slot that is taken. `at_least` is only a hint: the cost grows with the logarithm
     /// of its distance from the answer, which may be below it.
     async fn last(&self, at_least: u64) -> Result<Option<u64>, StoreError>;

@@ -43,7 +43,11 @@ fn newest_in(slot: &Slot) -> BatchNumber {
 }
 
 /// Fails if closing the anchor after `last` would leave more behind than the next can be given.
-pub(super) fn require_few(last: &Slot, tip: Option<Tip>, stored: Option<BatchNumber>) -> Result<()> {
+pub(super) fn require_few(
+    last: &Slot,
+    tip: Option<Tip>,
+    stored: Option<BatchNumber>,
+) -> Result<()> {
     let newest = newest_in(last);
     let tip = tip.and_then(|tip| Tip::within(last.anchor, Some(tip)).ok());
     let slots_past_disks = tip.map(|tip| last.number.saturating_sub(tip.slot));

@@ -139,14 +139,29 @@ impl Anchor {
 
     /// [`Self::last`], for a caller who knows of no recent slot, and so could take a run of lost ones
     /// for the end.
-    pub async fn last_past_gaps(&self, mut known: u64) -> Result<Slot, AnchorError> {
-        loop {
-            let last = self.last(known).await?;
-            match self.slots.listed_past_gap(last.number + 1).await? {
-                Some(later) => known = later,
-                None if self.knows_all(&last).await? => return Ok(last),
-                None => return Ok(last.doubted()),
+    pub async fn last_past_gaps(&self, known: u64) -> Result<Slot, AnchorError> {
+        let last = self.past_gaps(self.last(known).await?).await?;
+        Ok(if self.knows_all(&last).await? { last } else { last.doubted() })
+    }
+
+    pub(super) async fn past_gaps(&self, mut last: Slot) -> Result<Slot, AnchorError> {
+        while let Some(later) = self.slots.listed_past_gap(last.number + 1).await? {
+            last = self.last(later).await?;
+        }
+        Ok(last)
+    }
+
+    /// The last slot, unless that is still `known`. For a node that keeps up it takes one round trip, and
+    /// so shows nothing of whether the anchor is sound.
+    pub(super) async fn last_after(&self, known: u64) -> Result<Option<Slot>, AnchorError> {
+        let glance = |number| self.slots.glance_at(number);
+        match try_join(glance(known + 1), glance(known + 2)).await? {
+            (_, Some(_)) => self.last(known + 2).await.map(Some),
+            (Some(bytes), None) => {
+                let slot = decode(known + 1, &bytes)?;
+                self.check(&slot).await.map(|()| Some(slot))
             }
+            (None, None) => Ok(None),
         }
     }
 

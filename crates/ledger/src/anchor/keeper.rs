@@ -208,7 +208,7 @@ async fn watch(node: &Node) -> Infallible {
 /// Gives the anchor's last slot, once all its results have taken effect here. Stops the node if the
 /// log lacks one. It also fails if it cannot tell yet.
 pub async fn confirm(node: &Node) -> Result<Arc<Slot>, Refusal> {
-    let last = node.anchor.last().await.map_err(Refusal::unavailable)?;
+    let last = node.anchor.last_past_gaps().await.map_err(Refusal::unavailable)?;
     let has_all = |view: &View| {
         Tip::within(last.anchor, view.state.anchored).is_ok_and(|tip| tip.has_passed(&last))
             && last.newest().is_none_or(|newest| newest.batch <= view.state.batch)

@@ -276,6 +276,29 @@ impl KnownAnchor {
         Ok(last)
     }
 
+    /// [`Self::last`], for a node whose disk may be old, and end just where a run of lost slots begins.
+    pub(super) async fn last_past_gaps(&self) -> Result<Arc<Slot>, AnchorError> {
+        let last = Arc::unwrap_or_clone(self.last().await?);
+        let last = Arc::new(self.noted(Call::Read, self.anchor.past_gaps(last).await)?);
+        self.learn(last.clone());
+        Ok(last)
+    }
+
+    /// [`Self::last`], for a node that has lately found the anchor sound. It may be a stray, so it is
+    /// only a bound, and must not be learnt: that would release its results.
+    pub(super) async fn last_at_a_glance(&self) -> Result<Arc<Slot>, AnchorError> {
+        let newest = self.slots.borrow().values().next_back().cloned();
+        let Some(newest) = newest else { return self.last().await };
+        Ok(self.anchor.last_after(newest.number).await?.map_or(newest, Arc::new))
+    }
+
+    /// `anchor found` copies the store for the last time after it has closed the anchor. So what was
+    /// written there before this succeeds is not left behind.
+    pub async fn require_open(&self) -> Result<(), AnchorError> {
+        let is_closed = self.last().await?.content == Content::Closing;
+        if is_closed { Err(AnchorError::Closed) } else { Ok(()) }
+    }
+
     /// Whether it can stand in for those who are silent, if it ends with `last`.
     pub async fn knows_all(&self, last: &Slot) -> Result<bool, AnchorError> {
         self.anchor.knows_all(last).await
@@ -315,7 +338,7 @@ impl KnownAnchor {
 
     /// The last slot, if a log that ends at `log_end` has all that it needs. Else what to wait for.
     async fn last_within(&self, log_end: LogId) -> Result<Arc<Slot>, String> {
-        let last = self.last().await.map_err(awaited)?;
+        let last = self.last_past_gaps().await.map_err(awaited)?;
         if log_end >= last.committed {
             return Ok(last);
         }

@@ -2,7 +2,12 @@
 //!
 //! Any two majorities of one ledger share a node, but a restore makes a ledger that shares none with the
 //! old one. Only the anchor is common to both. `restore` marks it, and outwaits [`LEASE`].
+//!
+//! A machine that is resumed with its memory resumes its lease too. So an anchor outside must also have
+//! been [glanced at](glances) since the question came. A folder would have gone back with the machine.
 //! `journal/freshness.md` has the argument.
+
+mod glances;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +20,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use self::glances::Glances;
 use super::KnownAnchor;
 use crate::rules::slot::{Content, Slot};
 
@@ -24,6 +30,8 @@ pub const LEASE: Duration = Duration::from_secs(10);
 const RENEW_AFTER: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
 const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
+/// It leaves a peer time to answer within a proof server's round.
+const GLANCE_IS_OVERDUE: Duration = Duration::from_millis(150);
 
 pub struct Lease {
     anchor: Arc<KnownAnchor>,
@@ -31,6 +39,7 @@ pub struct Lease {
     reading: watch::Sender<Option<Reading>>,
     /// It outlives the question that began it, which does not wait while the last read holds.
     renewal: Mutex<Option<AbortOnDropHandle<()>>>,
+    glances: Glances,
 }
 
 /// Neither a peer's word nor a write makes one. A write can find its own bytes in a slot that a peer
@@ -44,7 +53,14 @@ struct Reading {
 
 impl Lease {
     pub fn new(anchor: Arc<KnownAnchor>, clock: Arc<dyn Clock>) -> Self {
-        Self { anchor, clock, reading: watch::Sender::default(), renewal: Mutex::default() }
+        let glances = Glances::new(anchor.clone());
+        Self {
+            anchor,
+            clock,
+            reading: watch::Sender::default(),
+            renewal: Mutex::default(),
+            glances,
+        }
     }
 
     /// The stopwatch stands still while a machine is suspended, but its wall clock is soon put right.
@@ -54,44 +70,63 @@ impl Lease {
     }
 
     /// A marker that the node has not got past may be the one that ends it.
-    fn holds(&self, reading: &Reading) -> bool {
+    fn is_in_force_at(&self, last: &Slot) -> bool {
         let reached = self.anchor.standing.borrow().slot();
-        self.age(reading) < LEASE
-            && reading.last.content != Content::Closing
-            && self.anchor.slot(reached).is_some_and(|slot| slot.epoch >= reading.last.epoch)
+        last.content != Content::Closing
+            && self.anchor.slot(reached).is_some_and(|slot| slot.epoch >= last.epoch)
     }
 
-    /// The newest batch that the anchor had at the last read. Fails unless that read still holds.
+    /// The last slot by the last read, if that still holds.
+    fn held(&self) -> Option<Arc<Slot>> {
+        let reading = self.reading.borrow();
+        let holds = |it: &&Reading| self.age(it) < LEASE && self.is_in_force_at(&it.last);
+        reading.as_ref().filter(holds).map(|it| it.last.clone())
+    }
+
+    /// The newest batch that an anchor outside had when this was called, or a folder at the last read.
     pub async fn newest_anchored(&self) -> Result<BatchNumber, Refusal> {
         if self.reading.borrow().as_ref().is_none_or(|it| self.age(it) >= RENEW_AFTER) {
             self.renew();
         }
-        let newest = |reading: &Option<Reading>| {
-            let last = &reading.as_ref().filter(|it| self.holds(it))?.last;
-            Some(last.newest().map_or(BatchNumber::GENESIS, |saved| saved.batch))
-        };
-        if let Some(batch) = newest(&self.reading.borrow()) {
-            return Ok(batch);
-        }
-        let renewed = async {
-            let (mut reading, mut standing) =
-                (self.reading.subscribe(), self.anchor.standing.subscribe());
-            loop {
-                if let Some(batch) = newest(&reading.borrow_and_update()) {
-                    return batch;
-                }
-                tokio::select! {
-                    biased;
-                    _ = reading.changed() => {}
-                    _ = standing.changed() => {}
-                }
-            }
-        };
-        timeout(ANSWER_PATIENCE, renewed).await.map_err(|_| {
+        let last = timeout(ANSWER_PATIENCE, self.last_in_force()).await.map_err(|_| {
             Refusal::unavailable(
                 "the anchor has not lately shown that this ledger is still in force",
             )
-        })
+        })?;
+        Ok(last.newest().map_or(BatchNumber::GENESIS, |saved| saved.batch))
+    }
+
+    async fn last_in_force(&self) -> Arc<Slot> {
+        let glanced = if self.anchor.is_outside() { Some(self.glances.next().await) } else { None };
+        let last = || {
+            let read = self.held()?;
+            match glanced.as_ref().filter(|it| it.number > read.number) {
+                Some(later) => self.is_in_force_at(later).then(|| later.clone()),
+                None => Some(read),
+            }
+        };
+        if let Some(last) = last() {
+            return last;
+        }
+        let mut reading = self.reading.subscribe();
+        let mut standing = self.anchor.standing.subscribe();
+        loop {
+            if let Some(last) = last() {
+                return last;
+            }
+            tokio::select! {
+                biased;
+                _ = reading.changed() => {}
+                _ = standing.changed() => {}
+            }
+        }
+    }
+
+    /// Ends when a question that has just come had better go to the peers too.
+    pub async fn until_overdue(&self) {
+        if self.held().is_some() {
+            sleep(GLANCE_IS_OVERDUE).await;
+        }
     }
 
     /// Only a question begins a read, since a bucket charges for each request.

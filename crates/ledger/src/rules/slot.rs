@@ -200,9 +200,10 @@ impl Slot {
         Self { knows_all: false, ..self }
     }
 
-    /// `heard` is the highest term that the writer has heard of.
+    /// `heard` is the highest term that the writer has heard of. A call stands until a leader answers it.
     pub(crate) fn next_start(&self, heard: Term) -> Self {
-        Self { epoch: self.epoch_after(heard), ..self.next(Content::Start) }
+        let calls_for_leader = self.calls_for_leader;
+        Self { epoch: self.epoch_after(heard), calls_for_leader, ..self.next(Content::Start) }
     }
 
     pub(crate) fn next_call(&self, heard: Term) -> Self {

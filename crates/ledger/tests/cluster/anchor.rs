@@ -2,16 +2,18 @@
 
 use std::time::Duration;
 
+use rootbook_archive::{Command, Name};
 use rootbook_client::submit::{Batch, Outcome};
 use rootbook_io::MemoryDisk;
 use rootbook_ledger::{AnchorId, Generation, Past, Status};
-use rootbook_objects::{Faults, Reach, StoreErrorKind};
+use rootbook_objects::{Faults, Reach, StoreErrorKind, slot_name};
 use rootbook_protocol::{BatchId, BatchNumber, Digest};
-use rootbook_rpc::State;
+use rootbook_rpc::{Route, State};
 use tokio::time::{Instant, sleep};
 
 use crate::books::changes;
 use crate::harness::{AnchorKind, Cluster};
+use crate::storing::{expect_all_stored, open, start};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -140,6 +142,22 @@ async fn disks_that_all_went_back_with_no_witness_release_nothing() {
             assert!(in_that_state >= 2);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn disks_that_went_back_do_not_take_a_run_of_lost_slots_for_the_end() {
+    let mut cluster = with_bucket(3).await;
+    put_back_after(&mut cluster, async |cluster| {
+        let kept = cluster.anchor().last(0).await.unwrap().number;
+        cluster.trade(16).await;
+        (kept + 1..kept + 13).for_each(|slot| cluster.store.lose(&slot_name(slot)));
+        // Otherwise the store would object, as a witness.
+        expect_all_stored(cluster, &cluster.store).await;
+        (3..=18).for_each(|it| cluster.store.lose(&Name::Batch(BatchNumber(it)).to_string()));
+    })
+    .await;
+    expect_all_say(&cluster, State::Joining, "up to batch 18").await;
+    expect_nothing_saved(&cluster).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -332,4 +350,19 @@ async fn a_new_leaders_first_write_takes_one_round_trip() {
     let began = Instant::now();
     cluster.pipeline(1).await;
     assert!(began.elapsed() < 2 * delay, "{:?}", began.elapsed());
+}
+
+/// `anchor found` closes the anchor, and then copies the store for the last time.
+#[tokio::test(start_paused = true)]
+async fn no_pin_is_confirmed_once_the_anchor_is_closed() {
+    let (mut cluster, store) = start(Cluster::found(1)).await;
+    cluster.trade(3).await;
+    expect_all_stored(&cluster, &store).await;
+    let pin = async |batch| {
+        let asked = (open(&store).await.edition, Command::Hold { batch, term: None });
+        cluster.peer(0).post_json(Route::Retention.path(), &asked).send().await.map(drop)
+    };
+    pin(BatchNumber(1)).await.unwrap();
+    cluster.anchor().close(0).await.unwrap();
+    pin(BatchNumber(2)).await.unwrap_err();
 }

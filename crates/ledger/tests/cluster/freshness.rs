@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use rootbook_io::Clock;
-use rootbook_ledger::{LEASE, Past};
+use rootbook_ledger::{Content, LEASE, Past};
 use rootbook_objects::{Faults, Reach};
 use rootbook_rpc::newest::{ask_for_seal, seal_path};
 use tokio::time::sleep;
@@ -42,9 +42,6 @@ async fn nodes_vouch_only_while_one_of_them_reads_the_anchor() {
     assert!(vouches(&cluster, cut).await);
 
     cluster.store.set_store_faults(away());
-    sleep(LEASE / 2).await;
-    assert!(vouches(&cluster, cut).await);
-    sleep(LEASE / 2).await;
     assert!(!vouches(&cluster, cut).await && !vouches(&cluster, other).await);
 
     cluster.store.set_store_faults(Faults::default());
@@ -63,6 +60,17 @@ async fn a_read_that_finds_a_restores_marker_renews_nothing() {
     }
 }
 
+/// To a machine that is resumed with its memory, all that happened since has taken no time.
+#[tokio::test(start_paused = true)]
+async fn a_slot_that_was_taken_just_before_the_question_counts() {
+    let mut cluster = with_bucket(1);
+    cluster.start_all().await;
+    cluster.trade(1).await;
+    assert!(vouches(&cluster, 0).await);
+    cluster.anchor().mark_restore(0, 1).await.unwrap();
+    assert!(!vouches(&cluster, 0).await);
+}
+
 #[tokio::test(start_paused = true)]
 async fn time_that_only_the_wall_clock_has_counted_ends_a_lease() {
     struct SetClock(AtomicU64);
@@ -71,7 +79,10 @@ async fn time_that_only_the_wall_clock_has_counted_ends_a_lease() {
             self.0.load(Relaxed)
         }
     }
-    let (mut cluster, clock) = (with_bucket(1), Arc::new(SetClock(AtomicU64::new(0))));
+    // With a bucket, the question itself would find the store away.
+    let mut cluster = Cluster::found(1);
+    cluster.found_anchor(AnchorKind::Folder, Past::Nothing);
+    let clock = Arc::new(SetClock(AtomicU64::new(0)));
     cluster.machines[0].clock = Some(clock.clone());
     cluster.start_all().await;
     assert!(vouches(&cluster, 0).await);
@@ -94,4 +105,34 @@ async fn only_a_majority_answers_a_restores_call_for_a_leader() {
     cluster.trade(1).await;
     cluster.others(cluster.leader().await).into_iter().for_each(|node| cluster.kill(node));
     assert_eq!(answers(&cluster).await, 0);
+}
+
+/// The marker of a majority that was just starting once hid the call, so `restore` gave that up.
+#[tokio::test(start_paused = true)]
+async fn a_majority_that_starts_after_the_call_answers_it() {
+    let mut cluster = with_bucket(3);
+    cluster.start_all().await;
+    cluster.trade(1).await;
+    cluster.kill_all();
+    let call = cluster.anchor().call_for_leader(0, rootbook_raft::Term(0)).await.unwrap();
+    (0..2).for_each(|node| cluster.boot(node));
+    sleep(Duration::from_secs(7)).await;
+    let last = cluster.anchor().last(call.number).await.unwrap();
+    assert!(matches!(last.content, Content::Results(_)), "{last:?}");
+}
+
+/// The write that finds its predecessor gone leaves an object behind, which a glance can see.
+#[tokio::test(start_paused = true)]
+async fn a_question_releases_nothing_that_was_written_past_a_shortened_end() {
+    let mut cluster = with_bucket(1);
+    cluster.start_all().await;
+    cluster.trade(1).await;
+    assert!(vouches(&cluster, 0).await);
+    cluster.store.cut_tail(cluster.anchor().last(0).await.unwrap().number);
+    let saving = tokio::spawn(cluster.pipeline(1));
+    for _ in 0..5 {
+        sleep(Duration::from_millis(200)).await;
+        vouches(&cluster, 0).await;
+    }
+    assert!(!saving.is_finished());
 }

@@ -14,6 +14,9 @@ const NO_HALT: &str = "nobody halts";
 const ONE_ENTRY: &str = "a log id names one entry";
 const FRESH: &str = "every running majority has all that is released";
 const CHECKPOINTS_STAND: &str = "the newest log agrees with every checkpoint";
+const ANSWER_IS_TRUE: &str = "only a leader that was elected after a call answers it";
+const CALL_IS_HEARD: &str = "a call is answered once such a leader has committed an entry";
+const ANSWERED: &str = "a call is answered";
 const GOES_ON: &str = "a result is released after a marker, with a voter still away";
 
 const NODES: usize = 3;
@@ -44,6 +47,10 @@ enum Rule {
     CheckpointUnanchored,
     FencedNodeHalts,
     RestoreOnlyReads,
+    CallKeepsTerm,
+    /// A call for a leader is a start's marker like any other.
+    CallAsksNothing,
+    StartDropsCall,
 }
 
 #[derive(Clone, Copy, Debug, Hash, PartialEq, Eq)]
@@ -84,6 +91,7 @@ struct Slot {
     /// From the beginning, as the chain's hash implies.
     results: Vec<u8>,
     is_restore: bool,
+    calls_for_leader: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq)]
@@ -94,8 +102,17 @@ struct Budget {
     changes: u8,
     restarts: u8,
     old_disks: u8,
+    /// By a restore, which then finds a leader and gives up.
+    calls: u8,
     /// Machines put back with their memory, and restores. Only [`ONE_CHAIN`] outlasts these.
     disasters: u8,
+}
+
+/// What has happened since a call for a leader.
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq)]
+struct Call {
+    has_elected: bool,
+    is_answered: bool,
 }
 
 #[derive(Clone, Debug, Hash, PartialEq, Eq)]
@@ -107,6 +124,7 @@ struct World {
     flying: Option<Slot>,
     released: Vec<u8>,
     is_forked: bool,
+    call: Option<Call>,
     left: Budget,
 }
 
@@ -124,6 +142,7 @@ enum Step {
     Copy { node: usize, heard: Names },
     Mark { node: usize },
     Resume { node: usize, kept: usize },
+    Call,
     Restore,
 }
 
@@ -268,7 +287,13 @@ impl Anchored {
         }
         let may_write = !is_fenced && !last.is_restore && results.starts_with(&last.results);
         let slot = Slot { committed: committed.max(last.committed), results, ..last.clone() };
-        (may_write && slot != *last).then_some(slot)
+        (may_write && slot != *last).then_some(Slot { calls_for_leader: false, ..slot })
+    }
+
+    /// A node may write at any time, but it is sure to only for a result or a call.
+    fn must_write(&self, node: &Node, last: &Slot) -> bool {
+        let is_needed = |slot: Slot| last.calls_for_leader || slot.results != last.results;
+        self.slot_of(node, last).is_some_and(is_needed)
     }
 
     fn read(&self, world: &mut World, index: usize) {
@@ -314,10 +339,22 @@ impl Anchored {
             _ => known + TERMS_IN_AN_EPOCH,
         };
         if self.rule != Rule::StartOnlyReads {
-            world.take_slot(Slot { epoch, ..world.last.clone() });
+            let calls_for_leader = world.last.calls_for_leader && self.rule != Rule::StartDropsCall;
+            world.take_slot(Slot { epoch, calls_for_leader, ..world.last.clone() });
         }
         world.nodes[node].term = epoch;
         world.nodes[node].role = Role::Follower;
+    }
+
+    /// The caller hears no node, which is the worst case.
+    fn call(&self, world: &mut World) {
+        let epoch = match self.rule {
+            Rule::CallKeepsTerm => world.last.epoch,
+            _ => world.last.epoch.max(world.last.committed.0) + TERMS_IN_AN_EPOCH,
+        };
+        let calls_for_leader = self.rule != Rule::CallAsksNothing;
+        world.take_slot(Slot { epoch, calls_for_leader, ..world.last.clone() });
+        world.call = Some(Call::default());
     }
 
     fn leaders_steps(&self, world: &World, node: usize, steps: &mut Vec<Step>) {
@@ -347,12 +384,13 @@ impl Model for Anchored {
             flying: None,
             released: Vec::new(),
             is_forked: false,
+            call: None,
             left: self.budget,
         }]
     }
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
-        steps.push(Step::Land);
+        steps.extend([Step::Land, Step::Call]);
         steps.extend((!world.last.is_restore).then_some(Step::Restore));
         for (node, own) in world.nodes.iter().enumerate() {
             let groups = (0..=EVERYONE).filter(|names| names & (1 << node) != 0);
@@ -404,6 +442,7 @@ impl Model for Anchored {
                     world.nodes[voter].role = Role::Follower;
                 }
                 world.nodes[node].role = Role::Leader { acknowledged: [0; NODES] };
+                world.call = before.call.map(|call| Call { has_elected: true, ..call });
             }
             Step::Log { node, content } => {
                 spend(match content {
@@ -430,7 +469,10 @@ impl Model for Anchored {
             Step::Write { node } => {
                 world.flying = Some(self.slot_of(&world.nodes[node], &world.last)?);
             }
-            Step::Land => world.take_slot(before.flying.clone()?),
+            Step::Land => {
+                world.take_slot(before.flying.clone()?);
+                world.call = before.call.map(|call| Call { is_answered: true, ..call });
+            }
             Step::Read { node } => self.read(&mut world, node),
             Step::Restart { node } => {
                 spend(&mut world.left.restarts)?;
@@ -455,6 +497,10 @@ impl Model for Anchored {
                 world.nodes[node].go_back(kept);
                 world.nodes[node].role = Role::Follower;
             }
+            Step::Call => {
+                spend(&mut world.left.calls)?;
+                self.call(&mut world);
+            }
             Step::Restore => {
                 spend(&mut world.left.disasters)?;
                 if self.rule != Rule::RestoreOnlyReads {
@@ -476,7 +522,7 @@ impl Model for Anchored {
         if self.budget.disasters > 0 {
             return vec![one_chain];
         }
-        vec![
+        let mut properties = vec![
             one_chain,
             Property::always(ROWS_KEPT, |_, world: &World| {
                 world.nodes.iter().any(|node| results(&node.log).starts_with(&world.last.results))
@@ -510,8 +556,28 @@ impl Model for Anchored {
                     && !world.released.is_empty()
                     && world.nodes.iter().any(|node| node.term < world.last.epoch)
             }),
-        ]
+        ];
+        if self.budget.calls > 0 {
+            properties.extend(properties_of_calls());
+        }
+        properties
     }
+}
+
+fn properties_of_calls() -> [Property<Anchored>; 3] {
+    [
+        Property::always(ANSWER_IS_TRUE, |_, world: &World| {
+            world.call.is_none_or(|call| call.has_elected || !call.is_answered)
+        }),
+        Property::always(CALL_IS_HEARD, |model: &Anchored, world: &World| {
+            let leads = |node: &Node| node.term > world.last.epoch && world.passes_barrier(node);
+            world.call.is_none_or(|call| call.is_answered)
+                || world.all(EVERYONE, |node| !leads(node) || model.must_write(node, &world.last))
+        }),
+        Property::sometimes(ANSWERED, |_, world: &World| {
+            world.call.is_some_and(|call| call.is_answered)
+        }),
+    ]
 }
 
 const NOTHING: Budget = Budget {
@@ -521,12 +587,14 @@ const NOTHING: Budget = Budget {
     changes: 0,
     restarts: 0,
     old_disks: 0,
+    calls: 0,
     disasters: 0,
 };
 const OLD_DISK: Budget = Budget { elections: 2, results: 2, old_disks: 1, ..NOTHING };
 const RESTART_TOO: Budget = Budget { elections: 1, restarts: 1, ..OLD_DISK };
 const CHECKPOINTS: Budget = Budget { elections: 1, results: 1, nothings: 1, ..OLD_DISK };
 const VOTERS: Budget = Budget { elections: 1, results: 1, changes: 2, ..OLD_DISK };
+const CALL: Budget = Budget { calls: 1, ..CHECKPOINTS };
 const DISASTERS: Budget = Budget { elections: 1, results: 2, disasters: 2, ..NOTHING };
 
 #[test]
@@ -546,6 +614,11 @@ fn the_anchor_keeps_every_promise_through_checkpoints_and_changes_of_voters() {
 }
 
 #[test]
+fn a_call_for_a_leader_is_answered_truly_and_breaks_no_promise() {
+    assert_keeps_every_promise(Anchored { rule: Rule::Whole, budget: CALL });
+}
+
+#[test]
 fn the_anchor_allows_one_chain_through_any_disaster() {
     assert_keeps_every_promise(Anchored { rule: Rule::Whole, budget: DISASTERS });
 }
@@ -561,6 +634,9 @@ fn each_weaker_anchor_breaks_a_promise_within_the_same_bounds() {
         (Rule::MarkerKeepsTerm, OLD_DISK, ONE_ENTRY),
         (Rule::FencedNodeHalts, OLD_DISK, NO_HALT),
         (Rule::CheckpointUnanchored, CHECKPOINTS, CHECKPOINTS_STAND),
+        (Rule::CallKeepsTerm, CALL, ANSWER_IS_TRUE),
+        (Rule::CallAsksNothing, CALL, CALL_IS_HEARD),
+        (Rule::StartDropsCall, CALL, CALL_IS_HEARD),
     ] {
         assert_breaks(Anchored { rule, budget }, promise);
     }

@@ -112,7 +112,8 @@ impl Etcd {
         if let Some(known) = cluster.get() {
             return Ok(*known);
         }
-        let look = &Transaction { then: vec![Operation::get(self.key(LAST))], ..Default::default() };
+        let look =
+            &Transaction { then: vec![Operation::get(self.key(LAST))], ..Default::default() };
         let ask = |member| async move {
             self.whole(look, self.ask(member..member + 1, None, "KV/Txn", look, 1).await?)
         };
@@ -166,10 +167,10 @@ impl Etcd {
     ) -> Result<T, StoreError> {
         let Shared { url, members, quickest, .. } = &*self.0;
         let request = &framed(request);
-        let mut turns = among.clone()
-            .cycle()
-            .skip(quickest.load(Ordering::Relaxed))
-            .map(|member| async move { (member, members[member].call::<T>(method, request).await) });
+        let mut turns =
+            among.clone().cycle().skip(quickest.load(Ordering::Relaxed)).map(|member| async move {
+                (member, members[member].call::<T>(method, request).await)
+            });
         let mut asked: FuturesUnordered<_> = turns.by_ref().take(at_once).collect();
         let start = Instant::now();
         let mut repeat_at = start + REPEAT_AFTER;

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use super::Etcd;
 use super::messages::{Condition, Operation, Outcome, Transaction};
-use crate::error::StoreError;
+use crate::error::{StoreError, StoreErrorKind};
 use crate::slots::{Claim, Place, Slots, check_size};
 
 /// Twice the entries of the longest log by default. A node that lacks more slots than that gets a

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use rootbook_io::Retry;
-use rootbook_ledger::{Content, LEASE, Slot, Why};
+use rootbook_ledger::{LEASE, Slot, Why};
 use rootbook_protocol::BatchNumber;
 use rootbook_raft::Term;
 use rootbook_rpc::{Member, NodeStatus, Role, State};
@@ -74,7 +74,7 @@ impl Restore<'_> {
         let mut retry = Retry::every(RETRY_PAUSE).within(LEADER_PATIENCE);
         while retry.again().await {
             ensure!(
-                !matches!(anchor.last(call.number).await?.content, Content::Results(_)),
+                anchor.last(call.number).await?.committed == call.committed,
                 "the old ledger is still saving batches, or ready to, out of this machine's reach: mend that, or stop its nodes and run this again"
             );
         }
