@@ -14,19 +14,11 @@ use rootbook_objects::Location;
 use rootbook_protocol::BatchNumber;
 use rootbook_rpc::Role;
 
+pub use self::old_places::OldAnchor;
 use self::old_places::{AnchorState, OldPlaces, StoreState};
 use crate::Cluster;
 use crate::store::{Anchoring, StoreFlags, StoreSection};
 use crate::upgrade::if_founded;
-
-/// What the operator says of the anchor that is replaced.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum OldAnchor {
-    Readable,
-    Lost,
-    /// Lost, since it lacks this slot, of which the cluster folder may know nothing.
-    Lacking(u64),
-}
 
 impl Cluster {
     /// After a kill or a failure, call it again. A place that cannot be read is given up only if the

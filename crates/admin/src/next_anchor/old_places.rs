@@ -10,13 +10,21 @@ use rootbook_objects::{Folder, Location, StoreError, StoreErrorKind};
 use rootbook_protocol::BatchNumber;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::OldAnchor;
 use crate::store::{Places, Store, StoreSection, seen_from};
 use crate::{Cluster, files};
 
 /// How long a place that is said to be lost may take to show that it is not. Silence proves nothing.
 const TIME_TO_ANSWER: Duration = Duration::from_secs(15);
 const PAUSE: Duration = Duration::from_millis(500);
+
+/// What the operator says of the anchor that is replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OldAnchor {
+    Readable,
+    Lost,
+    /// Lost, since it lacks this slot, of which the cluster folder may know nothing.
+    Lacking(u64),
+}
 
 /// What the cluster folder names, and the operator's word on it.
 pub(super) struct OldPlaces<'a> {

@@ -15,11 +15,12 @@ use super::member::{Member, framed};
 use super::messages::{
     Compacted, Compaction, MemberList, MemberStatus, Operation, Outcome, Reply, Transaction,
 };
-use super::slots::LAST;
 use crate::bucket::Variables;
 use crate::error::{StoreError, StoreErrorKind};
 use crate::location::EtcdUrl;
 
+/// Every anchor has this key.
+pub(super) const LAST: &str = "last";
 const PATIENCE: Duration = Duration::from_secs(8);
 /// A member drops a write without a word if its leader has just been lost. So every request is safe
 /// to repeat, and goes to the next member too once it has waited this long.

@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::Etcd;
+use super::client::{Etcd, LAST};
 use super::messages::{Condition, Operation, Outcome, Transaction};
 use crate::error::{StoreError, StoreErrorKind};
 use crate::slots::{Claim, Place, Slots, check_size};
@@ -21,7 +21,6 @@ const SLOTS_KEPT: u64 = 200_000;
 const FIRST_TO_DROP: u64 = 2;
 /// Slots are dropped this many times while all that are kept are replaced.
 const DROPS_IN_A_TURN: u64 = 1000;
-pub(super) const LAST: &str = "last";
 const TRIAL: &str = "trial";
 
 pub struct EtcdSlots {
