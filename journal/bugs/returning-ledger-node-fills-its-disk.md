@@ -1,6 +1,6 @@
 # A returning ledger node never compacts while it catches up, fills its disk and stays `joining`
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested peak loads.
 
@@ -10,6 +10,8 @@
 
 **Cause** The compaction limit starts at genesis (`crates/ledger/src/run.rs`). It and the cache's floor rise only in `crates/ledger/src/commit/checkpoints.rs`, which waits for the restore to end. Nor does a ledger node skip ahead while peers have the deltas (`crates/replica/src/restore/mod.rs`). Those keep 4 GiB, and up to 72 GB while the store is away.
 
-**The right result** It compacts as it goes, like a returning proof server, or takes new pieces.
+**Fix** A task of its own (`crates/ledger/src/storing/room.rs`) raises the compaction limit during a restore, as far as the archive has synced, and moves the cache's floor behind the segments. A merged replay also ends once the deltas that it has fetched are a third of the disk's room.
 
-**Test** `testing/known/peak/returning-ledger-node-fills-its-disk.py`, expected to fail.
+**Cost** Shorter merged replays on a short disk.
+
+**Test** `crates/ledger/tests/cluster/short_disks.rs`: `a_returning_node_catches_up_on_more_than_its_disk_holds`.

@@ -27,7 +27,7 @@ use crate::node::{Keys, Node, PublishedBatches};
 use crate::offline::restore::require_unmixed;
 use crate::rollback::{self, Memory};
 use crate::split::WorkersPieces;
-use crate::storing::{cells, queue, tending, uploader};
+use crate::storing::{cells, queue, room, tending, uploader};
 use crate::{Settings, routes, status};
 
 #[derive(Debug, thiserror::Error)]
@@ -246,7 +246,8 @@ async fn commit_until_halted(
         },
         never = keeper::keep(&node) => match never {},
         never = node.leadership.watch(&node.log) => match never {},
-        never = checkpoints::run(&node, reader, fold_limit) => match never {},
+        never = checkpoints::run(&node, fold_limit.clone()) => match never {},
+        never = room::keep(&node, reader, fold_limit) => match never {},
         never = slow_archive::watch(&node) => match never {},
         never = rollback::rollback_check(&node, &store) => match never {},
         never = node.clocks.watch() => match never {},

@@ -57,6 +57,7 @@ pub use stage::{
     Hurry, Part, PartitionedRows, Partitioner, RowKeys, RowsDigest, StageError, Staged, Tagger,
 };
 pub use totals::StoredRecord;
+pub use upkeep::Compaction;
 
 /// The folder under a node's `data/` that holds its segments.
 pub const SEGMENTS_FOLDER: &str = "segments";

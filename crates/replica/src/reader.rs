@@ -12,6 +12,7 @@ use tokio::sync::watch;
 
 use crate::batch_info::BatchInfo;
 use crate::totals::StoredRecord;
+use crate::upkeep::Compaction;
 
 /// What readers see. The writer swaps in a new one for each batch.
 pub(crate) struct View<R> {
@@ -37,6 +38,7 @@ struct Shared<R> {
     newest: watch::Sender<Option<BatchNumber>>,
     damaged: watch::Sender<BTreeSet<usize>>,
     is_out_of_room: watch::Sender<bool>,
+    compaction: Compaction,
     damaged_count: Counter,
     repaired_count: Counter,
 }
@@ -64,6 +66,7 @@ impl<R: StoredRecord> Reader<R> {
             newest,
             damaged,
             is_out_of_room,
+            compaction: Compaction::default(),
             damaged_count: metrics.counter("damaged_slices", "Slices of the tree found damaged"),
             repaired_count: metrics.counter("repaired_slices", "Damaged slices restored"),
         }))
@@ -154,6 +157,10 @@ impl<R: StoredRecord> Reader<R> {
     pub async fn out_of_room(&self) {
         let mut is_out_of_room = self.0.is_out_of_room.subscribe();
         is_out_of_room.wait_for(|is_out| *is_out).await.expect("we hold the sender");
+    }
+
+    pub fn compaction(&self) -> &Compaction {
+        &self.0.compaction
     }
 
     pub(crate) fn set_out_of_room(&self, is_out: bool) {

@@ -1,10 +1,12 @@
 //! Which deltas the cache drops. Each is in the store, so no choice here can lose one.
 
 use std::io;
+use std::ops::Range;
 
 use rootbook_io::Disk;
 use rootbook_protocol::BatchNumber;
 
+use super::Archive;
 use super::state::State;
 
 /// Half an hour of batches. A start opens each file.
@@ -31,7 +33,26 @@ impl Free {
     }
 }
 
+impl Archive {
+    /// What the files of these `batches` take. The cost grows with their number.
+    pub fn bytes_in(&self, batches: Range<BatchNumber>) -> u64 {
+        self.0.state.lock().bytes_in(batches)
+    }
+
+    /// How much more the disk could take, once the backlog is written and all is dropped that may be.
+    pub fn room_bytes(&self) -> u64 {
+        let state = self.0.state.lock();
+        let droppable = state.bytes_in(BatchNumber::GENESIS..state.floor.unwrap_or_default());
+        let free = state.free.unwrap_or(Free::PLENTY).bytes;
+        free.saturating_add(droppable).saturating_sub(state.backlog_bytes)
+    }
+}
+
 impl State {
+    pub(super) fn bytes_in(&self, batches: Range<BatchNumber>) -> u64 {
+        self.stored.range(batches.start.min(batches.end)..batches.end).map(|(_, size)| size).sum()
+    }
+
     /// Of the files `before` a batch: the damaged ones, and the oldest while there are too many.
     pub(super) fn surplus(
         &self,

@@ -8,6 +8,7 @@ use rootbook_io::{Disk, Lane, Workers};
 use rootbook_protocol::{AssetList, BatchNumber, SignedHeader};
 
 use super::batch_file::{self, Wanted};
+use super::bounds::Free;
 use super::{Held, WriteError, asset_file, same_header};
 use crate::Batch;
 use crate::Failures;
@@ -60,6 +61,8 @@ pub(super) struct State {
     /// The changes of key among the headers that have been appended or read since the start.
     pub(super) handovers: BTreeMap<BatchNumber, SignedHeader>,
 
+    /// As the writer last found it.
+    pub(super) free: Option<Free>,
     pub(super) trouble: Option<String>,
     pub(super) is_out_of_inodes: bool,
     pub(super) stopped: Option<String>,

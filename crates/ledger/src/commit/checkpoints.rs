@@ -9,17 +9,12 @@ use std::time::Duration;
 
 use rootbook_protocol::BatchNumber;
 use rootbook_raft::Checkpoint;
-use rootbook_replica::Reader;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::node::Node;
 
-pub async fn run(
-    node: &Node,
-    reader: Reader,
-    fold_limit: watch::Sender<BatchNumber>,
-) -> Infallible {
+pub async fn run(node: &Node, fold_limit: watch::Sender<BatchNumber>) -> Infallible {
     let settings = &node.settings;
     let mut saved = None;
     loop {
@@ -38,9 +33,7 @@ pub async fn run(
         }
         saved = Some(view.applied);
         fold_limit.send_replace(view.state.batch);
-        if let Some(batch) =
-            reader.oldest_segment().or(node.workers.oldest_segment(view.state.batch))
-        {
+        if let Some(batch) = node.workers.oldest_segment(view.state.batch) {
             node.history.keep_for_restart(batch);
         }
         node.log.keep_behind_checkpoint(settings.log_kept_entries, settings.log_kept_bytes);

@@ -29,6 +29,7 @@ pub struct PublishedBatches {
     has_peers: bool,
     retry: Duration,
     floors: Mutex<Floors>,
+    restored_to: Mutex<Option<BatchNumber>>,
 }
 
 /// The cache drops nothing until both are known.
@@ -51,25 +52,32 @@ impl PublishedBatches {
         let archive = Archive::open_over(host, settings.feed.archive, store).await?;
         // Its log would pass for this ledger's, and could replace that of the sound nodes.
         archive.require_ledger(trust.borrow().ledger)?;
-        let mut floors = Floors::default();
-        // On a full disk the log cannot start until old deltas give way, nor the tree before the log.
-        if let Some(head) = archive.head().filter(|_| settings.workers.is_empty()) {
-            let data = host.disk.clone();
-            let find = move || oldest_segment(&*data, head.header().slicing);
-            match host.workers.run(Lane::Disk, find).await {
-                Ok(batch) => floors.restart = Some(batch),
-                Err(error) => {
-                    tracing::info!(%error, "no delta is pruned until the tree is restored")
-                }
-            }
-        }
-        Ok(Self {
+        let batches = Self {
             archive,
             peers: FeedClient::new(host, transport.clone(), trust, Sources::Ledgers, client),
             has_peers: !transport.peers(Role::Ledger).is_empty(),
             retry: Duration::from_millis(client.retry_ms),
-            floors: Mutex::new(floors),
-        })
+            floors: Mutex::default(),
+            restored_to: Mutex::default(),
+        };
+        // On a full disk the log cannot start until old deltas give way, nor the tree before the log.
+        if settings.workers.is_empty() {
+            let oldest = batches.oldest_segment_on_disk(host).await;
+            batches.floors.lock().restart = oldest;
+        }
+        Ok(batches)
+    }
+
+    /// `None` unless every slice has a segment that can be read.
+    pub async fn oldest_segment_on_disk(&self, host: &Host) -> Option<BatchNumber> {
+        let slicing = self.archive.head()?.header().slicing;
+        let data = host.disk.clone();
+        host.workers.run(Lane::Disk, move || oldest_segment(&*data, slicing)).await.ok()
+    }
+
+    /// The goal of the latest restore, which may be under way.
+    pub fn restored_to(&self) -> Option<BatchNumber> {
+        *self.restored_to.lock()
     }
 
     /// A restart would replay the deltas from `batch` on.
@@ -129,6 +137,7 @@ impl PublishedBatches {
         replica: &mut Replica,
         at_least: BatchNumber,
     ) -> Result<SignedHeader, Halt> {
+        *self.restored_to.lock() = Some(at_least);
         let newest =
             replica.restore(&self.peers, Some(&self.archive), at_least).await?.published().signed;
         self.keep_for_restart(replica.reader().oldest_segment().unwrap_or(BatchNumber::GENESIS));

@@ -22,6 +22,7 @@ use self::clocks::Clocks;
 pub use self::fence_ages::{FenceAge, FenceAges};
 pub use self::history::PublishedBatches;
 use self::reports::Reports;
+pub use self::stored::Crowding;
 use self::stored::Stored;
 use self::timings::{Stage, Timings};
 pub use self::views::{Applied, View, Views};

@@ -55,6 +55,15 @@ pub struct StoreStanding {
     pub stall: Duration,
     /// Whether batches wait, and the disk can take few more files.
     pub lacks_inodes: bool,
+    pub crowding: Option<Crowding>,
+}
+
+/// Why deltas that are stored stay on the disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Crowding {
+    /// They have nearly filled it.
+    CompactionLags,
+    CompactionFails,
 }
 
 impl StoreStanding {
@@ -108,6 +117,10 @@ impl Stored {
 
     pub fn set_lacks_inodes(&self, lacks_inodes: bool) {
         self.standing.lock().lacks_inodes = lacks_inodes;
+    }
+
+    pub fn set_crowding(&self, crowding: Option<Crowding>) {
+        self.standing.lock().crowding = crowding;
     }
 
     pub fn set_queue(&self, bytes: u64, stall: Duration) {

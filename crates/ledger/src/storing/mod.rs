@@ -6,6 +6,7 @@ pub mod cells;
 pub mod promises;
 pub mod queue;
 mod queue_note;
+pub mod room;
 mod snapshot;
 pub mod tending;
 mod turns;

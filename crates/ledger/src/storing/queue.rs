@@ -13,7 +13,7 @@ use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::queue_note::QueueNote;
-use crate::node::Node;
+use crate::node::{Crowding, Node};
 
 const PERIOD: Duration = Duration::from_millis(100);
 const ASKING_PERIOD: Duration = Duration::from_secs(1);
@@ -156,15 +156,27 @@ pub async fn give_way(node: &Node) -> Infallible {
 
 /// Refuses a batch while the queue is full. A client would take a 507 for a full disk, and give up.
 pub fn require_room(node: &Node) -> Result<(), Refusal> {
-    why_full(node).map_or(Ok(()), |why| Err(Refusal::unavailable(why)))
+    why_full(node)
+        .or_else(|| why_crowded(node))
+        .map_or(Ok(()), |why| Err(Refusal::unavailable(why)))
 }
 
 /// What an operator should know of the queue and the store, if anything.
 pub fn trouble(node: &Node) -> Option<String> {
     let failure = || node.stored.standing().hindrance();
+    let cannot_compact = node.stored.standing().crowding == Some(Crowding::CompactionFails);
     why_full(node)
         .or_else(|| failure().map(|why| format!("batches wait for the store: {why}")))
+        .or_else(|| why_crowded(node))
+        .or_else(|| {
+            cannot_compact.then(|| "its disk takes no new segment, so deltas pile up".into())
+        })
         .or_else(|| super::promises::trouble(node))
+}
+
+fn why_crowded(node: &Node) -> Option<String> {
+    let lags = node.stored.standing().crowding == Some(Crowding::CompactionLags);
+    lags.then(|| "its disk is nearly full, so no batch is taken until it has compacted".into())
 }
 
 fn why_full(node: &Node) -> Option<String> {

@@ -24,6 +24,7 @@ mod reasons;
 mod retaken_slots;
 mod rollback;
 mod rules;
+mod short_disks;
 mod slow_disks;
 mod split;
 mod storing;

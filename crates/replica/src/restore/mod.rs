@@ -37,7 +37,7 @@ use loader::SliceLoader;
 use merged::Stride;
 pub use piece::PieceReader;
 pub use sources::Sources;
-use sources::contradiction;
+use sources::{Deltas, contradiction};
 
 use crate::batch_info::{BatchInfo, require_same};
 use crate::replica::Layout;
@@ -323,7 +323,7 @@ impl<R: StoredRecord> Restore<'_, R> {
             let batch = deltas.next().await?;
             let info = self.admit(&batch).map_err(contradiction)?;
             stride.push(&batch, &info, behind.iter().map(|(&slice, &at)| (slice, at)));
-            if stride.is_full(room) {
+            if stride.is_full(room) || deltas.must_be_applied() {
                 break;
             }
         }
@@ -388,15 +388,7 @@ impl<R: StoredRecord> Restore<'_, R> {
         let mut stride = Stride::default();
         for number in BatchNumber::each(oldest.batch() + 1..=target) {
             (self.tell)(format!("replaying batch {number} of {target}"));
-            let mut next = pin!(deltas.next());
-            let next = match timeout(STOPGAP_AFTER, &mut next).await {
-                Ok(next) => next,
-                Err(_) => {
-                    self.show_stopgap();
-                    next.await
-                }
-            };
-            let batch = match next {
+            let batch = match self.next_or_stopgap(&mut deltas).await {
                 Ok(batch) => batch,
                 Err(error) => {
                     self.apply_stride(stride).await?;
@@ -412,11 +404,23 @@ impl<R: StoredRecord> Restore<'_, R> {
             }
             let slices = self.replica.slices.values().map(|slice| (slice.number(), slice.batch()));
             stride.push(&batch, &self.admit(&batch)?, slices);
-            if must_land || stride.is_full(room) {
+            if must_land || stride.is_full(room) || deltas.must_be_applied() {
                 self.apply_stride(std::mem::take(&mut stride)).await?;
             }
         }
         Ok(())
+    }
+
+    async fn next_or_stopgap(
+        &mut self,
+        deltas: &mut Deltas<'_>,
+    ) -> Result<rootbook_feed::Batch, FeedError> {
+        let mut next = pin!(deltas.next());
+        if let Ok(next) = timeout(STOPGAP_AFTER, &mut next).await {
+            return next;
+        }
+        self.show_stopgap();
+        next.await
     }
 
     fn show_stopgap(&mut self) {

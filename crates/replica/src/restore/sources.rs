@@ -118,7 +118,8 @@ impl<'a> Sources<'a> {
 
     /// The batches after `last`, with at least the slices in `range`.
     pub fn after(&self, last: SignedHeader, range: SliceRange) -> Deltas<'_> {
-        Deltas { sources: self, last, range, stream: None, ahead: FuturesOrdered::new() }
+        let ahead = FuturesOrdered::new();
+        Deltas { sources: self, last, range, stream: None, ahead, fetched_bytes: 0 }
     }
 
     /// Makes sure that the archive, if there is one, has `batch`.
@@ -148,6 +149,7 @@ pub struct Deltas<'a> {
     stream: Option<Follower>,
     /// Reads of the archive's next batches.
     ahead: FuturesOrdered<BoxFuture<'a, Option<Batch>>>,
+    fetched_bytes: u64,
 }
 
 impl Deltas<'_> {
@@ -164,10 +166,22 @@ impl Deltas<'_> {
             let batch =
                 self.sources.unless_skipped(self.last.header.batch + 1, stream.next()).await?;
             self.sources.keep(&batch).await?;
+            self.fetched_bytes += batch.bytes();
             batch
         };
         self.last = batch.published.signed;
         Ok(batch)
+    }
+
+    /// Whether those that were fetched since it last said so are a third of the archive's room. They
+    /// can leave it only once they have been applied, and compacted.
+    pub fn must_be_applied(&mut self) -> bool {
+        let archive = self.sources.archive.filter(|_| self.fetched_bytes > 0);
+        let are_many = archive.is_some_and(|it| 2 * self.fetched_bytes > it.room_bytes());
+        if are_many {
+            self.fetched_bytes = 0;
+        }
+        are_many
     }
 
     async fn next_kept(&mut self) -> Option<Batch> {

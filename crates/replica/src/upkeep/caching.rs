@@ -42,7 +42,7 @@ impl<R: StoredRecord> Upkeep<R> {
                 let limit = compaction_limit.as_ref().map_or(BatchNumber::MAX, |it| *it.borrow());
                 // In a flood of changes, compaction needs the disk and the cores more.
                 let is_flooded = Compactor::is_behind(&self.0.sound_slices(), limit)
-                    && !self.0.is_compaction_failing.load(Relaxed);
+                    && !self.0.reader.compaction().is_failing();
                 if !is_flooded {
                     self.save(Occasion::Step).await;
                 }

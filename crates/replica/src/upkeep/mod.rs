@@ -39,7 +39,25 @@ struct Shared<R> {
     /// Held through each step.
     jobs: Arc<tokio::sync::Mutex<Jobs<R>>>,
     saving: Arc<tokio::sync::Mutex<Saving>>,
-    is_compaction_failing: AtomicBool,
+}
+
+/// What a tree's owner and its compaction tell each other.
+#[derive(Default)]
+pub struct Compaction {
+    is_failing: AtomicBool,
+    is_urgent: AtomicBool,
+}
+
+impl Compaction {
+    /// Whether the disk refused the last segment.
+    pub fn is_failing(&self) -> bool {
+        self.is_failing.load(Relaxed)
+    }
+
+    /// While it is, all that can be compacted is, whether or not batches bring that due.
+    pub fn set_urgent(&self, is_urgent: bool) {
+        self.is_urgent.store(is_urgent, Relaxed);
+    }
 }
 
 #[derive(Default)]
@@ -86,7 +104,6 @@ impl<R: StoredRecord> Upkeep<R> {
             assets: Mutex::default(),
             jobs: Arc::new(jobs.into()),
             saving: Arc::default(),
-            is_compaction_failing: AtomicBool::new(false),
         }))
     }
 
@@ -134,7 +151,9 @@ impl<R: StoredRecord> Upkeep<R> {
                 if shared.compacts_by_time.load(Relaxed) {
                     jobs.compactor.age(std::mem::replace(&mut last, Instant::now()).elapsed());
                 }
-                let (effort, lane) = if Compactor::is_behind(&shared.sound_slices(), limit) {
+                let is_urgent = shared.reader.compaction().is_urgent.load(Relaxed)
+                    || Compactor::is_behind(&shared.sound_slices(), limit);
+                let (effort, lane) = if is_urgent {
                     (Effort::CatchingUp, Lane::UrgentUpkeep)
                 } else {
                     (if may_rest { Effort::Even } else { Effort::KeepingUp }, Lane::Upkeep)
@@ -177,10 +196,11 @@ impl<R: StoredRecord> Shared<R> {
         };
         self.reader.set_out_of_room(jobs.compactor.is_stuck());
         let has_compacted = compacted.as_ref().is_ok_and(|compacted| compacted.segments > 0);
+        let is_failing = &self.reader.compaction().is_failing;
         match compacted {
-            Ok(_) => _ = self.is_compaction_failing.fetch_and(!has_compacted, Relaxed),
+            Ok(_) => _ = is_failing.fetch_and(!has_compacted, Relaxed),
             Err((slice, Error::Io(error))) => {
-                if !self.is_compaction_failing.swap(true, Relaxed) {
+                if !is_failing.swap(true, Relaxed) {
                     tracing::warn!(slice, %error, "cannot compact: changes pile up in memory");
                 }
             }
