@@ -1,6 +1,6 @@
 # With the store away, roots stop at 2% of `max_unstored_bytes` for want of inodes
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the faults that the project had admitted.
 
@@ -10,8 +10,10 @@
 
 **Cause** The cache has a file for each delta, and `why_full` (`crates/ledger/src/storing/queue.rs`) then refuses.
 
-**The right result** They go on until the limit.
+**Fix** With under 1,024 inodes free and nothing to drop, the cache moves each 64 deltas that must stay into one `.batches` file (`crates/feed/src/archive/bundle.rs`). Nothing changes on other disks. Hard links to one file would have needed no new name, but tmpfs counts each as an inode.
 
-**A way out** Append small waiting deltas to shared files, of 64 batches each. Failing that, state the limit in batches too, and warn at the start if free inodes are short of it.
+**What is left** A queue still needs an inode for each 64 batches.
 
-**Test** `testing/known/admitted/queue-runs-out-of-inodes.py`, expected to fail.
+**Cost** Those deltas are written twice. Earlier releases do not read bundles.
+
+**Test** `crates/ledger/tests/cluster/short_disks.rs`: `a_queue_has_more_batches_than_its_disk_has_inodes`.

@@ -8,6 +8,7 @@
 //! Version 2 is for a batch whose list is the start of the one that [`super::asset_file`] keeps.
 //! The slices need no checksum of their own: the signed table has their digests.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use rootbook_protocol::{
     AssetList, BatchNumber, DecodeError, Digest, Encoded, Published, Reader, SliceRange,
 };
 
-use super::FOLDER;
+use super::{FOLDER, bundle};
 use crate::batch::slice_count;
 use crate::{Batch, Damage};
 
@@ -38,8 +39,39 @@ pub(super) fn draft_name(batch: BatchNumber) -> String {
 }
 
 /// A number so large that counting on from it could overflow is no batch's.
-pub(super) fn number(name: &str) -> Option<BatchNumber> {
+fn number(name: &str) -> Option<BatchNumber> {
     name.strip_suffix(".batch")?.parse().ok().filter(|&batch| batch < 1 << 63)
+}
+
+/// The batches that have a file or a part of a bundle, in order.
+pub(super) fn listed(names: &[String]) -> Vec<BatchNumber> {
+    let bundled = names.iter().filter_map(|name| bundle::batches_of(name));
+    let own = names.iter().filter_map(|name| number(name));
+    BTreeSet::from_iter(own.chain(bundled.flat_map(BatchNumber::each))).into_iter().collect()
+}
+
+/// The file that has the batch, and its place there.
+pub(super) fn open(disk: &dyn Disk, batch: BatchNumber) -> io::Result<(Arc<dyn File>, Range<u64>)> {
+    match disk.open(&name(batch)) {
+        Ok(own) => own.size().map(|size| (own, 0..size)),
+        Err(absent) if absent.kind() == ErrorKind::NotFound => {
+            match disk.open(&bundle::name(batch)) {
+                Ok(shared) => bundle::place(&*shared, batch).map(|place| (shared, place)),
+                Err(error) if error.kind() == ErrorKind::NotFound => Err(absent),
+                Err(error) => Err(error),
+            }
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// Moves the files of all of a bundle's `batches` into it. A crash may leave both.
+pub(super) fn bundle_up(disk: &dyn Disk, batches: Range<BatchNumber>) -> io::Result<()> {
+    let names = Vec::from_iter(BatchNumber::each(batches.clone()).map(name));
+    let read = |name: &String| disk.read(name)?.ok_or(ErrorKind::NotFound.into());
+    let files = names.iter().map(read).collect::<io::Result<Vec<_>>>()?;
+    disk.replace(&bundle::name(batches.start), &bundle::encode(&files))?;
+    names.iter().try_for_each(|name| disk.remove(name))
 }
 
 /// Writes the draft, without syncing it, and gives its size. The `filed` list is durable already.
@@ -98,8 +130,9 @@ pub(super) fn read(
         ),
         damage: Damage::new(FOLDER, &name, offset, error),
     };
-    let file = disk.open(&name).map_err(|error| failed(0, error))?;
-    let (mut read, places) = read_front(&*file, filed).map_err(|error| failed(0, error))?;
+    let (file, extent) = open(disk, batch).map_err(|error| failed(0, error))?;
+    let (mut read, places) =
+        read_front(&*file, extent.start, filed).map_err(|error| failed(0, error))?;
     if read.number() != batch {
         return Err(failed(0, wrong(format!("it holds batch {}", read.number()))));
     }
@@ -108,10 +141,9 @@ pub(super) fn read(
         Wanted::Range(range) => read.range = range,
         Wanted::Whole => {}
     }
-    let size = file.size().map_err(|error| failed(0, error))?;
     for (slice, place) in places.iter().enumerate().filter(|(slice, _)| read.range.contains(*slice))
     {
-        if place.end > size {
+        if place.end > extent.end {
             return Err(failed(
                 place.start,
                 wrong(format!("the file ends before slice {slice} does")),
@@ -128,22 +160,26 @@ pub(super) fn read(
 }
 
 /// The batch without its slices, and where they lie.
-fn read_front(file: &dyn File, filed: &AssetList) -> io::Result<(Batch, Vec<Range<u64>>)> {
+fn read_front(
+    file: &dyn File,
+    offset: u64,
+    filed: &AssetList,
+) -> io::Result<(Batch, Vec<Range<u64>>)> {
     let mut lead = [0; LEAD_BYTES];
-    file.read_at(0, &mut lead)?;
+    file.read_at(offset, &mut lead)?;
     let [preamble @ .., a, b, c, d] = lead;
     let length = u32::from_be_bytes([a, b, c, d]) as usize;
     if ![WITH_LIST, WITHOUT_LIST].contains(&preamble) || length > MAX_FRONT_BYTES {
         return Err(wrong("it is not a batch file of a version that this release reads"));
     }
     let mut start = vec![0; LEAD_BYTES + length + CHECKSUM_BYTES];
-    file.read_at(0, &mut start)?;
+    file.read_at(offset, &mut start)?;
     let (summed, checksum) = start.split_at(LEAD_BYTES + length);
     if crc32fast::hash(summed).to_be_bytes() != checksum {
         return Err(wrong("its header and table fail their checksum"));
     }
     let filed = (preamble == WITHOUT_LIST).then_some(filed);
-    decode_front(&summed[LEAD_BYTES..], start.len() as u64, filed).map_err(wrong)
+    decode_front(&summed[LEAD_BYTES..], offset + start.len() as u64, filed).map_err(wrong)
 }
 
 fn wrong(problem: impl ToString) -> io::Error {

@@ -6,14 +6,16 @@ use std::ops::Range;
 use rootbook_io::Disk;
 use rootbook_protocol::BatchNumber;
 
-use super::Archive;
 use super::state::State;
+use super::{Archive, bundle};
 
 /// Half an hour of batches. A start opens each file.
 pub(super) const MOST_FILES: u64 = 4096;
 /// On a disk that is too small for it, the cache leaves this to what a node cannot do without.
 pub const LEAVE_FREE_BYTES: u64 = 512 << 20;
 const LEAVE_FREE_FILES: u64 = 1024;
+/// Larger deltas fill any disk before they use up its inodes.
+const MOST_BUNDLE_BYTES: u64 = 256 << 20;
 /// Files removed between two writes, so that a lowered limit does not hold the writes up.
 const DROPPED_AT_ONCE: usize = 64;
 
@@ -51,6 +53,30 @@ impl Archive {
 impl State {
     pub(super) fn bytes_in(&self, batches: Range<BatchNumber>) -> u64 {
         self.stored.range(batches.start.min(batches.end)..batches.end).map(|(_, size)| size).sum()
+    }
+
+    /// On a disk that is short of inodes: batches `before` one that must stay, and can share a file.
+    pub(super) fn next_bundle(
+        &self,
+        before: BatchNumber,
+        free: Free,
+    ) -> Option<Range<BatchNumber>> {
+        if free.files >= LEAVE_FREE_FILES {
+            return None;
+        }
+        let mut next = self.floor?;
+        loop {
+            let batches = bundle::around(*self.stored.range(next..).next()?.0);
+            if batches.end > before {
+                return None;
+            } else if !self.bundles.contains(&batches.start)
+                && self.stored.range(batches.clone()).count() as u64 == bundle::BATCHES
+                && self.bytes_in(batches.clone()) <= MOST_BUNDLE_BYTES.min(free.bytes / 2)
+            {
+                return Some(batches);
+            }
+            next = batches.end;
+        }
     }
 
     /// Of the files `before` a batch: the damaged ones, and the oldest while there are too many.

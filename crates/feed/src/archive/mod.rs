@@ -14,6 +14,7 @@
 mod asset_file;
 mod batch_file;
 mod bounds;
+mod bundle;
 mod fetch;
 mod handle;
 mod header_file;

@@ -13,8 +13,7 @@ use crate::{Damage, MAX_HEADERS};
 /// Drafts, and headers past the newest batch, are what a crash leaves, and not damage.
 pub(crate) fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
     let disk = &*data.folder(FOLDER)?;
-    let mut batches: Vec<_> = disk.list()?.iter().filter_map(|n| batch_file::number(n)).collect();
-    batches.sort_unstable();
+    let batches = batch_file::listed(&disk.list()?);
     let asset_file::Filed { list, damage: mut found, .. } = asset_file::read(disk);
     let damage = |&batch: &BatchNumber| match batch_file::read(disk, batch, Wanted::Whole, &list) {
         Ok(whole) => {
@@ -34,8 +33,7 @@ pub(crate) fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
 /// Names the first of each run of batch files that is missing between `after` and the newest. With
 /// no `after`, only the newest must be there, since a cache may have gaps. Blocks.
 pub fn missing_deltas(data: &dyn Disk, after: Option<BatchNumber>) -> io::Result<Vec<Damage>> {
-    let names = data.folder(FOLDER)?.list()?;
-    let mut batches = Vec::from_iter(names.iter().filter_map(|name| batch_file::number(name)));
+    let mut batches = batch_file::listed(&data.folder(FOLDER)?.list()?);
     // The newest is never pruned.
     if batches.is_empty() {
         let first = newest_headers(data)?.first().map(|signed| signed.header.batch);
@@ -65,7 +63,7 @@ fn in_batch_file(batch: BatchNumber, problem: String) -> Damage {
 /// so a crash can leave one that was signed without its batch. No signature is checked. Blocks.
 pub fn newest_headers(data: &dyn Disk) -> io::Result<Vec<SignedHeader>> {
     let disk = &*data.folder(FOLDER)?;
-    let newest = disk.list()?.iter().filter_map(|name| batch_file::number(name)).max();
+    let newest = batch_file::listed(&disk.list()?).pop();
     let first = newest.unwrap_or(BatchNumber::GENESIS);
     let mut extents = header_file::extents(disk)?;
     extents.sort_by_key(|extent| extent.start);

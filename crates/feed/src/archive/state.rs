@@ -9,7 +9,7 @@ use rootbook_protocol::{AssetList, BatchNumber, SignedHeader};
 
 use super::batch_file::{self, Wanted};
 use super::bounds::Free;
-use super::{Held, WriteError, asset_file, same_header};
+use super::{Held, WriteError, asset_file, bundle, same_header};
 use crate::Batch;
 use crate::Failures;
 use crate::short::RecentInserts;
@@ -37,6 +37,8 @@ pub(super) struct State {
     /// Each batch file's size.
     pub(super) stored: BTreeMap<BatchNumber, u64>,
     pub(super) stored_bytes: u64,
+    /// The first batch of each bundle that has been made, or tried.
+    pub(super) bundles: BTreeSet<BatchNumber>,
     /// The list that the asset files hold. Empty for as long as batches hold their own.
     pub(super) filed_assets: AssetList,
     /// Whether one of those files is damaged or behind.
@@ -71,13 +73,19 @@ pub(super) struct State {
 impl State {
     pub(super) fn recover(disk: &dyn Disk) -> io::Result<Self> {
         let mut state = Self::default();
-        for name in disk.list()? {
-            if let Some(batch) = batch_file::number(&name) {
-                match disk.open(&name) {
-                    // A command may read the folder while its owner prunes it.
-                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                    opened => state.note_stored(batch, opened?.size()?),
-                }
+        let names = disk.list()?;
+        for batch in batch_file::listed(&names) {
+            match batch_file::open(disk, batch) {
+                // A command may read the folder while its owner prunes it.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                // A read will have it repaired.
+                Err(_) if names.contains(&bundle::name(batch)) => state.note_stored(batch, 0),
+                opened => state.note_stored(batch, opened.map(|(_, it)| it.end - it.start)?),
+            }
+        }
+        for name in names {
+            if let Some(batches) = bundle::batches_of(&name) {
+                state.bundles.insert(batches.start);
             } else if name.ends_with(".draft") {
                 match disk.remove(&name) {
                     Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {}

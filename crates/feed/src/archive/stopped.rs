@@ -24,9 +24,7 @@ pub struct ArchiveFiles {
 
 impl ArchiveFiles {
     pub fn open(folder: Arc<dyn Disk>) -> io::Result<Self> {
-        let mut batches =
-            Vec::from_iter(folder.list()?.iter().filter_map(|name| batch_file::number(name)));
-        batches.sort_unstable();
+        let batches = batch_file::listed(&folder.list()?);
         let slots = header_file::extents(&*folder)?;
         Ok(Self { assets: asset_file::read(&*folder).list, folder, batches, slots })
     }

@@ -11,7 +11,9 @@ use tokio_util::sync::CancellationToken;
 
 use super::bounds::Free;
 use super::state::State;
-use super::{Archive, FOLDER, WriteError, asset_file, batch_file, header_file, same_header};
+use super::{
+    Archive, FOLDER, WriteError, asset_file, batch_file, bundle, header_file, same_header,
+};
 use crate::Batch;
 
 /// Small enough that a long backlog shows progress, and has few files open.
@@ -176,8 +178,8 @@ impl Archive {
         loop {
             match self.write_group().await {
                 Ok(wrote) => {
-                    let free = self.on_disk(Lane::Disk, Free::on).await;
-                    if self.prune(free.unwrap_or(Free::PLENTY)).await || wrote {
+                    let free = self.on_disk(Lane::Disk, Free::on).await.unwrap_or(Free::PLENTY);
+                    if self.prune(free).await || self.bundle(free).await || wrote {
                         continue;
                     }
                     self.count_inodes().await;
@@ -258,6 +260,18 @@ impl Archive {
         self.0.state.lock().is_out_of_inodes = free.is_ok_and(|free| free < FEWEST_INODES);
     }
 
+    /// Says whether there was a bundle to make.
+    async fn bundle(&self, free: Free) -> bool {
+        let durable = self.0.durable.borrow().unwrap_or_default();
+        let Some(batches) = self.0.state.lock().next_bundle(durable, free) else { return false };
+        self.0.state.lock().bundles.insert(batches.start);
+        let made = self.on_disk(Lane::Disk, |disk| batch_file::bundle_up(disk, batches)).await;
+        if let Err(error) = made {
+            tracing::warn!(%error, "some deltas keep their own files, though inodes are short");
+        }
+        true
+    }
+
     /// Removes some of the files that the cache has no use or room for. Says whether there were any.
     async fn prune(&self, free: Free) -> bool {
         let durable = *self.0.durable.borrow();
@@ -268,17 +282,26 @@ impl Archive {
             state.free = Some(free);
             let Some(before) = state.floor.min(durable) else { return false };
             for batch in state.surplus(before, self.0.settings.keep_bytes, free) {
-                doomed.extend(state.stored.contains_key(&batch).then_some(batch));
+                doomed.extend(state.stored.contains_key(&batch).then(|| batch_file::name(batch)));
                 state.forget(batch);
+                let sharers = bundle::around(batch);
+                if state.stored.range(sharers.clone()).next().is_none()
+                    && state.bundles.remove(&sharers.start)
+                {
+                    doomed.push(bundle::name(batch));
+                }
             }
         }
         if doomed.is_empty() {
             return false;
         }
         let remove = move |disk: &dyn Disk| {
-            for batch in &doomed {
-                if let Err(error) = disk.remove(&batch_file::name(*batch)) {
-                    tracing::warn!(batch = batch.0, %error, "an old batch stays on disk until the next start");
+            for name in doomed {
+                // A batch that is in a bundle has no file.
+                if let Err(error) = disk.remove(&name)
+                    && error.kind() != io::ErrorKind::NotFound
+                {
+                    tracing::warn!(name, %error, "an old batch stays on disk until the next start");
                 }
             }
         };

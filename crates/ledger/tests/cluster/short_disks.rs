@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use rootbook_objects::Faults;
 use rootbook_protocol::BatchId;
 use tokio::time::{sleep, timeout};
 
 use crate::harness::Cluster;
+use crate::storing::{expect_all_stored, full, start};
 
 /// Each batch's delta has about 25 kB.
 async fn save_large(cluster: &mut Cluster, count: u64) {
@@ -52,4 +54,24 @@ async fn a_cycle_of_compaction_is_as_short_as_the_disk_needs() {
     cluster.start_all().await;
     leave_room(&cluster, 0, 3 << 20);
     save_large(&mut cluster, 200).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_queue_has_more_batches_than_its_disk_has_inodes() {
+    let (mut cluster, store) = start(Cluster::found(1)).await;
+    let disk = &cluster.machines[0].disk;
+    disk.set_file_capacity(Some(disk.files().len() + 400));
+    store.set_store_faults(full());
+    for id in (1..=420).map(BatchId) {
+        let saving = cluster.save(id, &[(1, "BTC", 1)]);
+        let _saved = timeout(Duration::from_secs(30), saving).await.expect("roots go on");
+        sleep(Duration::from_millis(10)).await;
+    }
+    cluster.kill_all();
+    cluster.start_all().await;
+    store.set_store_faults(Faults::default());
+    expect_all_stored(&cluster, &store).await;
+    sleep(Duration::from_secs(2)).await;
+    let files = cluster.machines[0].disk.files();
+    assert!(!files.iter().any(|(name, _)| name.ends_with(".batches")), "{files:?}");
 }
