@@ -1,6 +1,6 @@
 # After a power cut with the store away, one bad bit keeps ledger nodes `joining` for a delta that was stored long ago
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the newest fixes.
 
@@ -10,6 +10,8 @@
 
 **Cause** Crates/ledger/src/storing/queue.rs: `stored.unwrap_or(GENESIS)`. Nobody knows `stored` after a restart, and the queue's note, which `watch` uses for this very case, is not asked.
 
-**The right result** Begin at the note's batch (own or a peer's), and do not wait for a delta that no peer can give.
+**Fix** While the store fails, a node waits only for the deltas that a peer says it has. Each node also notes the last stored batch in `data/stored-earlier` every 30 s, and after a restart copies nothing from before its own or a peer's note.
 
-**Test** `testing/known/operator/restart-in-an-outage-waits-for-stored-deltas.py`, expected to fail.
+**Cost** One small synced file every 30 s while batches come.
+
+**Test** `crates/ledger/tests/cluster/forgetful_store.rs`: `a_restart_in_an_outage_waits_for_no_damaged_delta_and_copies_none_from_long_ago`.

@@ -27,6 +27,9 @@ pub struct Status {
     /// Why it cannot store batches, if it cannot.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub store_trouble: Option<String>,
+    /// Until the store has answered: a batch that it had some time before.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stored_earlier: Option<BatchNumber>,
     /// Whether it takes no batch, since those that wait for the store have used up its inodes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub queue_lacks_inodes: bool,
@@ -161,6 +164,7 @@ pub fn status(node: &Node) -> Status {
         },
         term: log.term,
         archived: node.history.durable(),
+        stored_earlier: store.presumed,
         queue_lacks_inodes: store.lacks_inodes,
         store_trouble: store.hindrance(),
         signing_keys: node.keys.signing.iter().map(|key| key.public()).collect(),

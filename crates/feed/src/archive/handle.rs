@@ -185,6 +185,11 @@ impl Archive {
         }
     }
 
+    /// While the store fails, [`Self::uncopied`] waits for no delta but these, which peers have.
+    pub fn set_on_offer(&self, deltas: Option<Vec<Range<BatchNumber>>>) {
+        self.0.state.lock().on_offer = deltas;
+    }
+
     /// Whether the backlog is full, so that [`Self::append`] would wait.
     pub fn is_full(&self) -> bool {
         self.0.state.lock().backlog_bytes >= self.0.settings.backlog_bytes.max(1)

@@ -1,6 +1,7 @@
 //! Finding damage and gaps in the background, and filling them from the store or from peers.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
@@ -172,11 +173,16 @@ impl Archive {
             return Some("older headers");
         }
         let needed = unbroken_from(&state, durable)..durable;
-        let lost =
-            state.unrepaired.range(needed.clone()).filter(|it| !state.stored.contains_key(it));
-        let settled = state.stored.range(needed.clone()).count() + lost.count();
-        ((settled as u64) < needed.end - needed.start)
-            .then_some("the deltas that a restart or the store needs")
+        let lacks_some = |offered: &Range<BatchNumber>| {
+            let end = offered.end.min(needed.end);
+            let wanted = offered.start.max(needed.start).min(end)..end;
+            let lost =
+                state.unrepaired.range(wanted.clone()).filter(|it| !state.stored.contains_key(it));
+            let settled = state.stored.range(wanted.clone()).count() + lost.count();
+            (settled as u64) < wanted.end - wanted.start
+        };
+        let offered = state.on_offer.as_deref().unwrap_or(std::slice::from_ref(&needed));
+        offered.iter().any(lacks_some).then_some("the deltas that a restart or the store needs")
     }
 
     /// The newest files may have failed at the start through a passing fault, and so may the peers'.

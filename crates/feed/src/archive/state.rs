@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use rootbook_io::{Disk, Lane, Workers};
@@ -46,6 +47,8 @@ pub(super) struct State {
     pub(super) floor: Option<BatchNumber>,
     /// From this batch on, only peers can give a delta.
     pub(super) queue_start: Option<BatchNumber>,
+    /// While the store fails: the deltas that peers have.
+    pub(super) on_offer: Option<Vec<Range<BatchNumber>>>,
 
     /// Batches whose files failed a read, or are missing above the floor.
     pub(super) suspects: BTreeSet<BatchNumber>,

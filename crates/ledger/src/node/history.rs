@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::TryFutureExt;
@@ -91,8 +92,12 @@ impl PublishedBatches {
         self.move_floor(|floors| floors.unstored = first);
     }
 
-    /// Copies each delta from `start` on from its peers. Until then it is not ready.
-    pub fn copy_queue(&self, start: Option<BatchNumber>) {
+    /// While the store fails, copies those of the deltas `on_offer` that are from `first` on. Until
+    /// then it is not ready.
+    pub fn copy_queue(&self, first: BatchNumber, on_offer: Option<Vec<Range<BatchNumber>>>) {
+        let queued = on_offer.iter().flatten().filter(|it| it.end > first);
+        let start = queued.map(|it| it.start.max(first)).min();
+        self.archive.set_on_offer(on_offer);
         self.archive.set_queue_start(start);
         self.move_floor(|floors| floors.queue = start);
     }

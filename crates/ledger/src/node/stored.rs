@@ -47,6 +47,9 @@ pub struct StoreStanding {
     /// The store has every batch up to this one. `None` until it has answered, and once it has
     /// turned out to hold no history of this ledger.
     pub newest: Option<(BatchNumber, BatchId)>,
+    /// Until the store first answers: how far it reached by a note's or a peer's word.
+    pub presumed: Option<BatchNumber>,
+    has_answered: bool,
     /// Why the last upload or check failed, until one succeeds.
     trouble: Option<String>,
     /// Of the deltas that wait for the store.
@@ -98,8 +101,19 @@ impl Stored {
         self.standing.lock().clone()
     }
 
+    pub fn presume(&self, batch: Option<BatchNumber>) {
+        let mut standing = self.standing.lock();
+        if !standing.has_answered {
+            standing.presumed = batch.max(standing.presumed);
+        }
+    }
+
     pub fn set(&self, newest: Option<&Header>) {
-        self.standing.lock().newest = newest.map(|header| (header.batch, header.id));
+        let mut standing = self.standing.lock();
+        standing.newest = newest.map(|header| (header.batch, header.id));
+        standing.presumed = None;
+        standing.has_answered = true;
+        drop(standing);
         let batch = newest.map(|header| header.batch);
         self.batch_gauge.set(batch.map_or(0.0, |batch| batch.0 as f64));
         self.batch.send_if_modified(|old| std::mem::replace(old, batch) != batch);

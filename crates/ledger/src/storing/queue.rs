@@ -12,11 +12,12 @@ use rootbook_rpc::{Peer, Refusal, Role, Route};
 use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::queue_note::QueueNote;
+use super::queue_note::{QUEUED_AFTER, QueueNote, STORED_EARLIER};
 use crate::node::{Crowding, Node};
 
 const PERIOD: Duration = Duration::from_millis(100);
 const ASKING_PERIOD: Duration = Duration::from_secs(1);
+const NOTING_PERIOD: Duration = Duration::from_secs(30);
 /// After this a node stops waiting for a queue that no peer can give it.
 const MOST_SILENT_ROUNDS: u64 = 10;
 /// A queue leaves these to the log and the segments. The cache has dropped all that it can by then.
@@ -24,13 +25,23 @@ const FEWEST_FREE_FILES: u64 = 256;
 
 /// Keeps the cache's floor below the queue, and measures the queue.
 pub async fn watch(node: &Node) -> Infallible {
-    let note = QueueNote::read(&node.host).await;
+    let note = QueueNote::read(&node.host, QUEUED_AFTER).await;
     let at_start = note.batch().or(node.history.archive.head().map(|head| head.batch()));
     let queued_after = Mutex::new(at_start);
     tokio::select! {
         biased;
         never = measure(node, &queued_after) => never,
         never = tend_disk(node, note, &queued_after) => never,
+        never = note_stored(node) => never,
+    }
+}
+
+async fn note_stored(node: &Node) -> Infallible {
+    let mut note = QueueNote::read(&node.host, STORED_EARLIER).await;
+    node.stored.presume(note.batch());
+    loop {
+        sleep(NOTING_PERIOD).await;
+        note.set(node.stored.batch().or(node.stored.standing().presumed)).await;
     }
 }
 
@@ -98,19 +109,21 @@ pub async fn fetch_missing(node: &Node) -> Infallible {
     loop {
         let standing = node.stored.standing();
         if standing.newest.is_some() && standing.hindrance().is_none() {
-            node.history.copy_queue(None);
+            node.history.copy_queue(BatchNumber::MAX, None);
         } else {
             let peers = node.transport.peers(Role::Ledger).into_iter();
             let answers =
                 Vec::from_iter(join_all(peers.map(holdings_of)).await.into_iter().flatten());
             silent_rounds = if answers.is_empty() { silent_rounds + 1 } else { 0 };
-            // A node that starts during the outage has only its peers' word for where the queue begins.
-            let stored =
-                answers.iter().map(|(stored, _)| *stored).fold(node.stored.batch(), Ord::max);
-            let first = stored.unwrap_or(BatchNumber::GENESIS) + 1;
-            let held = answers.iter().flat_map(|(_, held)| held).filter(|it| it.end > first);
+            // A node that starts during the outage has only its peers' word, and the notes, for
+            // where the queue begins.
+            let queues = || answers.iter().map(|(queue, _)| queue);
+            let stored = queues().map(|it| it.stored).fold(node.stored.batch(), Ord::max);
+            node.stored.presume(stored.or(queues().filter_map(|it| it.stored_earlier).max()));
+            let first = stored.or(node.stored.standing().presumed).unwrap_or_default() + 1;
             if silent_rounds == 0 || silent_rounds > MOST_SILENT_ROUNDS {
-                node.history.copy_queue(held.map(|it| it.start.max(first)).min());
+                let held = answers.into_iter().flat_map(|(_, held)| held).collect();
+                node.history.copy_queue(first, Some(held));
             }
         }
         sleep(ASKING_PERIOD).await;
@@ -118,16 +131,17 @@ pub async fn fetch_missing(node: &Node) -> Infallible {
 }
 
 /// How far a peer knows the store to reach, and which deltas it has.
-async fn holdings_of(peer: Peer) -> Option<(Option<BatchNumber>, Vec<Range<BatchNumber>>)> {
+async fn holdings_of(peer: Peer) -> Option<(PeersQueue, Vec<Range<BatchNumber>>)> {
     let get = |route: Route| peer.get(route.path()).timeout(ASKING_PERIOD);
     let answers = try_join(get(Route::Status).json::<PeersQueue>(), get(Route::Deltas).json());
-    answers.await.ok().map(|(queue, held)| (queue.stored, held))
+    answers.await.ok()
 }
 
 /// A part of a ledger node's status.
 #[derive(Deserialize)]
 struct PeersQueue {
     stored: Option<BatchNumber>,
+    stored_earlier: Option<BatchNumber>,
     #[serde(default)]
     queue_lacks_inodes: bool,
 }

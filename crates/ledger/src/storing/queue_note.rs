@@ -1,24 +1,27 @@
-//! `data/queued-after`: the last stored batch, while the store is in trouble.
+//! Notes of the last stored batch, for a node that restarts while it cannot ask the store.
 //!
-//! A node that restarts meanwhile cannot ask the store how long its queue is. Only that measure goes
-//! by this note, and nothing is dropped on its word.
+//! Nothing is dropped on their word.
 
 use rootbook_io::{Host, Lane};
 use rootbook_protocol::BatchNumber;
 
-const FILE: &str = "queued-after";
+/// Exact, but only there while the store is in trouble. The queue is measured from it.
+pub const QUEUED_AFTER: &str = "queued-after";
+/// Written now and then. No delta up to it is copied from peers.
+pub const STORED_EARLIER: &str = "stored-earlier";
 
 pub struct QueueNote<'a> {
     host: &'a Host,
+    file: &'static str,
     noted: Option<BatchNumber>,
 }
 
 impl<'a> QueueNote<'a> {
-    pub async fn read(host: &'a Host) -> Self {
+    pub async fn read(host: &'a Host, file: &'static str) -> Self {
         let disk = host.disk.clone();
         let read =
-            move || Some(BatchNumber::from_be_bytes(disk.read(FILE).ok()??.try_into().ok()?));
-        Self { host, noted: host.workers.run(Lane::Disk, read).await }
+            move || Some(BatchNumber::from_be_bytes(disk.read(file).ok()??.try_into().ok()?));
+        Self { host, file, noted: host.workers.run(Lane::Disk, read).await }
     }
 
     pub fn batch(&self) -> Option<BatchNumber> {
@@ -27,10 +30,10 @@ impl<'a> QueueNote<'a> {
 
     /// After a failure, the next call tries again.
     pub async fn set(&mut self, batch: Option<BatchNumber>) {
-        let disk = self.host.disk.clone();
+        let (disk, file) = (self.host.disk.clone(), self.file);
         let write = move || match batch {
-            Some(batch) => disk.replace(FILE, &batch.to_be_bytes()),
-            None => disk.remove(FILE),
+            Some(batch) => disk.replace(file, &batch.to_be_bytes()),
+            None => disk.remove(file),
         };
         if batch != self.noted && self.host.workers.run(Lane::Disk, write).await.is_ok() {
             self.noted = batch;

@@ -187,3 +187,24 @@ async fn disks_that_are_lost_in_turn_while_the_store_is_away_lose_none_of_its_qu
     store.set_store_faults(Faults::default());
     expect_all_stored(&cluster, &store).await;
 }
+
+/// With no word from the store, each once took every delta that any peer had for its queue.
+#[tokio::test(start_paused = true)]
+async fn a_restart_in_an_outage_waits_for_no_damaged_delta_and_copies_none_from_long_ago() {
+    for is_long_ago in [false, true] {
+        let mut cluster = Cluster::found(3);
+        cluster.machines[2].settings.feed.archive.keep_bytes = u64::MAX;
+        let (mut cluster, store) = start(cluster).await;
+        cluster.trade(40).await;
+        expect_all_stored(&cluster, &store).await;
+        sleep(if is_long_ago { 35 * SECOND } else { SECOND }).await;
+        cluster.kill_all();
+        cluster.machines[2].disk.flip_bit("archive/000000000010.batch", 100);
+        store.set_store_faults(Faults { reach: Reach::Away(SECOND), ..Faults::default() });
+        cluster.start_all().await;
+        sleep(5 * SECOND).await;
+        cluster.expect_all_level().await;
+        let files = cluster.machines[0].disk.files();
+        assert_eq!(files.iter().any(|(name, _)| name.ends_with("011.batch")), !is_long_ago);
+    }
+}
