@@ -10,7 +10,7 @@
 
 **Cause** The compaction limit starts at genesis (`crates/ledger/src/run.rs`). It and the cache's floor rise only in `crates/ledger/src/commit/checkpoints.rs`, which waits for the restore to end. Nor does a ledger node skip ahead while peers have the deltas (`crates/replica/src/restore/mod.rs`). Those keep 4 GiB, and up to 72 GB while the store is away.
 
-**Fix** A task of its own (`crates/ledger/src/storing/room.rs`) raises the compaction limit during a restore, as far as the archive has synced, and moves the cache's floor behind the segments. A merged replay also ends once the deltas that it has fetched are a third of the disk's room.
+**Fix** A task of its own (`crates/ledger/src/storing/room.rs`) raises the compaction limit during a restore, as far as the archive has synced, and moves the cache's floor behind the segments. A merged replay also ends once the deltas that it has fetched are a third of the disk's room, and the restore then lets compaction catch up. Without that wait the replay still filled the disk first.
 
 **Cost** Shorter merged replays on a short disk.
 

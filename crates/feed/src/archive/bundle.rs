@@ -10,7 +10,7 @@
 use std::io;
 use std::ops::Range;
 
-use rootbook_io::{Disk, File};
+use rootbook_io::File;
 use rootbook_protocol::BatchNumber;
 
 pub(super) const BATCHES: u64 = 64;

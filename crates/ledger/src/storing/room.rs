@@ -7,13 +7,12 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use rootbook_protocol::BatchNumber;
-use rootbook_replica::Reader;
+use rootbook_replica::{Compaction, Reader};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::node::{Crowding, Node};
 
-const LONGEST_PERIOD: Duration = Duration::from_millis(250);
 /// Batches wait while compaction could free this many times the room that is left.
 const MOST_TIMES_THE_ROOM: u64 = 4;
 
@@ -24,7 +23,7 @@ pub async fn keep(
 ) -> Infallible {
     let history = &node.history;
     loop {
-        sleep(LONGEST_PERIOD.min(Duration::from_millis(node.settings.checkpoint_ms))).await;
+        sleep(Compaction::LOOK.min(Duration::from_millis(node.settings.checkpoint_ms))).await;
         // A head restores no tree, and so ends here.
         let Some(archived) = history.restored_to().min(history.durable()) else { continue };
         fold_limit.send_modify(|limit| *limit = archived.max(*limit));

@@ -198,6 +198,8 @@ async fn a_restart_in_an_outage_waits_for_no_damaged_delta_and_copies_none_from_
         cluster.trade(40).await;
         expect_all_stored(&cluster, &store).await;
         sleep(if is_long_ago { 35 * SECOND } else { SECOND }).await;
+        // Its sync keeps the power cut from bringing dropped deltas back.
+        cluster.trade(2).await;
         cluster.kill_all();
         cluster.machines[2].disk.flip_bit("archive/000000000010.batch", 100);
         store.set_store_faults(Faults { reach: Reach::Away(SECOND), ..Faults::default() });

@@ -59,10 +59,11 @@ async fn a_cycle_of_compaction_is_as_short_as_the_disk_needs() {
 #[tokio::test(start_paused = true)]
 async fn a_queue_has_more_batches_than_its_disk_has_inodes() {
     let (mut cluster, store) = start(Cluster::found(1)).await;
+    cluster.trade(1).await;
     let disk = &cluster.machines[0].disk;
     disk.set_file_capacity(Some(disk.files().len() + 400));
     store.set_store_faults(full());
-    for id in (1..=420).map(BatchId) {
+    for id in (2..=420).map(BatchId) {
         let saving = cluster.save(id, &[(1, "BTC", 1)]);
         let _saved = timeout(Duration::from_secs(30), saving).await.expect("roots go on");
         sleep(Duration::from_millis(10)).await;

@@ -388,6 +388,11 @@ impl<R: StoredRecord> Restore<'_, R> {
         let mut stride = Stride::default();
         for number in BatchNumber::each(oldest.batch() + 1..=target) {
             (self.tell)(format!("replaying batch {number} of {target}"));
+            if deltas.must_be_applied() {
+                self.apply_stride(std::mem::take(&mut stride)).await?;
+                self.sources.flush().await;
+                self.replica.reader.compaction().give_way().await;
+            }
             let batch = match self.next_or_stopgap(&mut deltas).await {
                 Ok(batch) => batch,
                 Err(error) => {
@@ -404,7 +409,7 @@ impl<R: StoredRecord> Restore<'_, R> {
             }
             let slices = self.replica.slices.values().map(|slice| (slice.number(), slice.batch()));
             stride.push(&batch, &self.admit(&batch)?, slices);
-            if must_land || stride.is_full(room) || deltas.must_be_applied() {
+            if must_land || stride.is_full(room) {
                 self.apply_stride(std::mem::take(&mut stride)).await?;
             }
         }

@@ -132,6 +132,12 @@ impl<'a> Sources<'a> {
         }
     }
 
+    pub async fn flush(&self) {
+        if let Some(archive) = self.archive {
+            let _or_the_next_append_fails = archive.flush().await;
+        }
+    }
+
     async fn keep(&self, batch: &Batch) -> Result<(), FeedError> {
         let Some(archive) = self.archive else { return Ok(()) };
         archive.append(batch.clone()).await.map_err(|error| match error {

@@ -1,6 +1,5 @@
 //! Keeping the slices' caches current, and warming the segments behind a start from them.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
