@@ -1,6 +1,6 @@
 # Copies of a proof server with a key range run out of connections to the other range
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the followers.
 
@@ -10,6 +10,6 @@
 
 **Cause** `crates/follower/src/prover/routing/holders.rs` keeps one connection to each holder for each thread, and never closes an idle one. The copies share one key, and so one member's 256 connections (`crates/rpc/src/server.rs`). The manual counts only those to ledger nodes.
 
-**The right result** Every copy proves every range.
+**Fix** On a proof server's members' port, a proof server's key may hold half of the connections, which is 8,192: 128 copies with 64 event loops each. The port's last quarter is still kept for members that hold few. One connection for each copy would also do, but each answer would then wake another thread.
 
-**Test** `testing/known/followers/copies-of-a-key-range-are-shut-out.py`, expected to fail.
+**Test** `crates/follower/src/prover/tests/ranges.rs`: `a_holder_has_connections_for_many_copies_of_another_server`.

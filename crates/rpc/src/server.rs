@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use crate::connection::{Http, accept_all, listen, speak_http, turn_away};
 use crate::guarded::Guarded;
 use crate::slots::{Newcomer, Slots};
-use crate::{Limits, Member, PortKind, Probe, Refusal, Request, Response, Route, Transport};
+use crate::{Limits, Member, PortKind, Probe, Refusal, Request, Response, Role, Route, Transport};
 
 /// The member that sent a request, as the roster lists it.
 pub type Caller = Arc<Member>;
@@ -38,6 +38,7 @@ pub struct Server {
     transport: Transport,
     limits: Limits,
     kind: PortKind,
+    copied: Option<Role>,
 }
 
 impl Transport {
@@ -45,7 +46,13 @@ impl Transport {
     pub async fn listen(&self) -> io::Result<Server> {
         let listener = listen(&**self.network(), &self.own_address()?).await?;
         let limits = Limits { idle_timeout_ms: IDLE_TIMEOUT_MS, ..Limits::default() };
-        Ok(Server { listener, transport: self.clone(), limits, kind: PortKind::Usual })
+        Ok(Server {
+            listener,
+            transport: self.clone(),
+            limits,
+            kind: PortKind::Usual,
+            copied: None,
+        })
     }
 }
 
@@ -57,6 +64,11 @@ impl Server {
     /// A worker's port admits fewer callers to some routes.
     pub fn with_kind(self, kind: PortKind) -> Self {
         Self { kind, ..self }
+    }
+
+    /// A member of this role may hold half of the port, since its many copies share one key.
+    pub fn with_room_for_copies_of(self, role: Role) -> Self {
+        Self { copied: Some(role), ..self }
     }
 
     pub fn port(&self) -> io::Result<u16> {
@@ -72,12 +84,19 @@ impl Server {
         H: Fn(Caller, Request) -> F + Send + Sync + 'static,
         F: Future<Output = Result<Response, Refusal>> + Send + 'static,
     {
-        let Self { listener, transport, limits, kind } = self;
+        let Self { listener, transport, limits, kind, copied } = self;
         let mut slots = Slots::new(limits.connections, listener.room());
         let limits = Limits { connections: slots.count(), ..limits };
         let strangers = Semaphore::new(STRANGERS_AT_ONCE);
-        let port =
-            Arc::new(Port { transport, limits, kind, handler, slots: Mutex::default(), strangers });
+        let port = Arc::new(Port {
+            transport,
+            limits,
+            kind,
+            copied,
+            handler,
+            slots: Mutex::default(),
+            strangers,
+        });
         let serve = |stream, room| port.clone().serve_connection(stream, room);
         accept_all(&*listener, &mut slots, limits, &shutdown, serve).await.shutdown().await;
     }
@@ -87,6 +106,7 @@ struct Port<H> {
     transport: Transport,
     limits: Limits,
     kind: PortKind,
+    copied: Option<Role>,
     handler: H,
     /// Each of a member's connections holds a clone of its entry.
     slots: Mutex<BTreeMap<String, Arc<()>>>,
@@ -165,7 +185,10 @@ where
 
     fn admit(&self, member: Option<Member>) -> Result<(Caller, Arc<()>), Refusal> {
         let member = member.ok_or_else(not_listed)?;
-        let limit = self.limits.connections_per_member;
+        let mut limit = self.limits.connections_per_member;
+        if self.copied == Some(member.role) {
+            limit = limit.max(self.limits.connections / 2);
+        }
         let mut slots = self.slots.lock();
         let held = |slot: &Arc<()>| Arc::strong_count(slot) - 1;
         let is_crowded = slots.values().map(held).sum::<usize>() >= self.limits.connections / 4 * 3;

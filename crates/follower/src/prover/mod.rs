@@ -69,7 +69,7 @@ pub async fn run(
     settings: Settings,
     shutdown: CancellationToken,
 ) -> io::Result<()> {
-    let members = transport.listen().await?;
+    let members = transport.listen().await?.with_room_for_copies_of(Role::Prover);
     let users =
         PublicServer::listen(&*host.network, &settings.public_address, &exposure, settings.limits)
             .await?

@@ -400,3 +400,15 @@ async fn the_only_holder_is_given_up_on_once_it_is_silent() {
     let refused = front.server.fetch(&request(Some(BatchNumber(0)), 0..20)).await;
     assert!(matches!(refused, Err(FetchError::Unavailable(_))));
 }
+
+/// They share one key, and each keeps a connection for every event loop.
+#[tokio::test]
+async fn a_holder_has_connections_for_many_copies_of_another_server() {
+    let ledger = Ledger::start().await;
+    let _holder = start(&ledger, 2, patient()).await;
+    let holder = ranged(&ledger, "prover-1").peer("prover-2");
+    let mut links = Vec::new();
+    for _ in 0..20 * 16 {
+        links.push(connect(&holder).await.expect("it is let in"));
+    }
+}
