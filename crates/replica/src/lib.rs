@@ -23,6 +23,7 @@
 
 mod batch_info;
 mod check;
+mod compaction;
 mod comparison;
 mod dispute;
 mod follower;
@@ -40,6 +41,7 @@ mod totals;
 mod upkeep;
 
 pub use check::{Holder, check, check_complete};
+pub use compaction::Compaction;
 pub use comparison::{AcceptedHeaders, Comparison};
 pub use follower::accepted_log::{ended_stretches, newest_accepted};
 pub use follower::{
@@ -57,7 +59,6 @@ pub use stage::{
     Hurry, Part, PartitionedRows, Partitioner, RowKeys, RowsDigest, StageError, Staged, Tagger,
 };
 pub use totals::StoredRecord;
-pub use upkeep::Compaction;
 
 /// The folder under a node's `data/` that holds its segments.
 pub const SEGMENTS_FOLDER: &str = "segments";

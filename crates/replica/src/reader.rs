@@ -11,8 +11,8 @@ use rootbook_store::Error;
 use tokio::sync::watch;
 
 use crate::batch_info::BatchInfo;
+use crate::compaction::Compaction;
 use crate::totals::StoredRecord;
-use crate::upkeep::Compaction;
 
 /// What readers see. The writer swaps in a new one for each batch.
 pub(crate) struct View<R> {

@@ -6,8 +6,8 @@ use std::ops::Range;
 use rootbook_io::Disk;
 use rootbook_protocol::BatchNumber;
 
+use super::bundle;
 use super::state::State;
-use super::{Archive, bundle};
 
 /// Half an hour of batches. A start opens each file.
 pub(super) const MOST_FILES: u64 = 4096;
@@ -21,7 +21,7 @@ const DROPPED_AT_ONCE: usize = 64;
 
 #[derive(Clone, Copy)]
 pub(super) struct Free {
-    bytes: u64,
+    pub(super) bytes: u64,
     files: u64,
 }
 
@@ -32,21 +32,6 @@ impl Free {
     /// Blocks.
     pub(super) fn on(disk: &dyn Disk) -> io::Result<Self> {
         Ok(Self { bytes: disk.free_bytes()?, files: disk.free_files()? })
-    }
-}
-
-impl Archive {
-    /// What the files of these `batches` take. The cost grows with their number.
-    pub fn bytes_in(&self, batches: Range<BatchNumber>) -> u64 {
-        self.0.state.lock().bytes_in(batches)
-    }
-
-    /// How much more the disk could take, once the backlog is written and all is dropped that may be.
-    pub fn room_bytes(&self) -> u64 {
-        let state = self.0.state.lock();
-        let droppable = state.bytes_in(BatchNumber::GENESIS..state.floor.unwrap_or_default());
-        let free = state.free.unwrap_or(Free::PLENTY).bytes;
-        free.saturating_add(droppable).saturating_sub(state.backlog_bytes)
     }
 }
 

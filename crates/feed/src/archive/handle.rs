@@ -168,6 +168,19 @@ impl Archive {
         written.chain(unwritten.map(Batch::bytes)).sum()
     }
 
+    /// What the files of these `batches` take. The cost grows with their number.
+    pub fn bytes_in(&self, batches: Range<BatchNumber>) -> u64 {
+        self.0.state.lock().bytes_in(batches)
+    }
+
+    /// How much more the disk could take, once the backlog is written and all is dropped that may be.
+    pub fn room_bytes(&self) -> u64 {
+        let state = self.0.state.lock();
+        let droppable = state.bytes_in(BatchNumber::GENESIS..state.floor.unwrap_or_default());
+        let free = state.free_bytes.unwrap_or(u64::MAX);
+        free.saturating_add(droppable).saturating_sub(state.backlog_bytes)
+    }
+
     /// Keeps this batch and all later ones whatever the settings say, and has [`Self::mend`] fetch
     /// any that are missing. `BatchNumber::MAX` leaves it all to the settings.
     pub fn set_floor(&self, batch: BatchNumber) {

@@ -9,7 +9,6 @@ use rootbook_io::{Disk, Lane, Workers};
 use rootbook_protocol::{AssetList, BatchNumber, SignedHeader};
 
 use super::batch_file::{self, Wanted};
-use super::bounds::Free;
 use super::{Held, WriteError, asset_file, bundle, same_header};
 use crate::Batch;
 use crate::Failures;
@@ -67,7 +66,7 @@ pub(super) struct State {
     pub(super) handovers: BTreeMap<BatchNumber, SignedHeader>,
 
     /// As the writer last found it.
-    pub(super) free: Option<Free>,
+    pub(super) free_bytes: Option<u64>,
     pub(super) trouble: Option<String>,
     pub(super) is_out_of_inodes: bool,
     pub(super) stopped: Option<String>,

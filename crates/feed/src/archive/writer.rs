@@ -279,7 +279,7 @@ impl Archive {
         {
             // Forgotten before they are removed, so that no reader takes the loss for damage.
             let mut state = self.0.state.lock();
-            state.free = Some(free);
+            state.free_bytes = Some(free.bytes);
             let Some(before) = state.floor.min(durable) else { return false };
             for batch in state.surplus(before, self.0.settings.keep_bytes, free) {
                 doomed.extend(state.stored.contains_key(&batch).then(|| batch_file::name(batch)));

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_io::{Counter, Disk, Host, Lane, Retry, Workers};
+use rootbook_io::{Counter, Disk, Host, Lane, Workers};
 use rootbook_protocol::{AssetList, BatchNumber};
 use rootbook_store::{Compactor, Error, Saver, Scrubber};
 use tokio::sync::watch;
@@ -39,35 +39,6 @@ struct Shared<R> {
     /// Held through each step.
     jobs: Arc<tokio::sync::Mutex<Jobs<R>>>,
     saving: Arc<tokio::sync::Mutex<Saving>>,
-}
-
-/// What a tree's owner and its compaction tell each other.
-#[derive(Default)]
-pub struct Compaction {
-    is_failing: AtomicBool,
-    is_urgent: AtomicBool,
-}
-
-impl Compaction {
-    /// An owner says at least this often whether it is urgent.
-    pub const LOOK: Duration = Duration::from_millis(250);
-    const LONGEST_WAIT: Duration = Duration::from_secs(60);
-
-    /// For a replay that would otherwise fill the disk faster than compaction frees it.
-    pub(crate) async fn give_way(&self) {
-        let mut retry = Retry::every(2 * Self::LOOK).within(Self::LONGEST_WAIT);
-        while retry.again().await && self.is_urgent.load(Relaxed) && !self.is_failing() {}
-    }
-
-    /// Whether the disk refused the last segment.
-    pub fn is_failing(&self) -> bool {
-        self.is_failing.load(Relaxed)
-    }
-
-    /// While it is, all that can be compacted is, whether or not batches bring that due.
-    pub fn set_urgent(&self, is_urgent: bool) {
-        self.is_urgent.store(is_urgent, Relaxed);
-    }
 }
 
 #[derive(Default)]
