@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Found by** a model that read the code.
+**Found by** a model that read the code. One that tested the operator's tools then showed it on real processes, with the `--require 2` that `enrol` advises.
 
 **How it showed** In a test, such a newcomer cosigned nothing before the pieces that it was offered.
 

@@ -6,7 +6,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use rootbook_client::trust_files::{EarlierTrust, in_light_of, note_earlier_terms};
+use rootbook_client::trust_files::{EarlierTrust, ends_of_keys, in_light_of, note_earlier_terms};
 use rootbook_protocol::{Auditor, BatchNumber, Trust};
 
 use crate::Cluster;
@@ -103,11 +103,10 @@ impl Cluster {
         Ok(newest)
     }
 
-    /// Keeps a file for each retired signing key, and brings all of them into line with `newest`.
+    /// Keeps a file for each retired key, and brings all of them into line with `newest`.
     pub(crate) fn update_earlier_trust(&self, newest: &Trust) -> Result<()> {
         let folder = self.folder(EARLIER_TRUST);
-        let retired = newest.ledger_keys.iter().filter(|known| known.is_retired_signer());
-        for last in retired.filter_map(|known| known.last_batch) {
+        for last in ends_of_keys(newest) {
             if !folder.has(&name_of(last, 1))? {
                 self.keep_earlier_trust(newest, last)?;
             }

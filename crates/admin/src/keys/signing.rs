@@ -8,13 +8,15 @@ use futures::future::join_all;
 use rootbook_archive::Document;
 use rootbook_client::folder::SignedRoster;
 use rootbook_ledger::Status;
-use rootbook_protocol::{BatchNumber, Encoded, LedgerKey, PublicKey, SignedHeader, SigningKey};
+use rootbook_protocol::{
+    BatchNumber, Encoded, LedgerKey, PublicKey, SignedHeader, SigningKey, Trust,
+};
 use rootbook_rpc::newest::{PATIENCE, newest};
 use rootbook_rpc::{Peer, Role, Route};
 use tokio::time::timeout;
 
 use crate::cluster::EXCHANGE;
-use crate::folder::{Folder, Purpose};
+use crate::folder::{Folder, Purpose, TRUST, read_trust};
 use crate::{Cluster, Way};
 
 /// A spare of the signing keys, for the day when the ledger nodes' folders are lost.
@@ -169,8 +171,21 @@ impl Cluster {
                 || trust.without_retired_signers() != before.without_retired_signers(),
             "trust.json would not show the theft: run `rootbook split-keys`, and then this again"
         );
+        if self.drops_a_certifier(&trust)? {
+            self.keep_earlier_trust(&trust, newest(&self.transport()?, PATIENCE).await?)?;
+        }
         self.publish_retired_keys(&trust, &in_force)?;
         Ok(Retired { last_batch: last, unfinished })
+    }
+
+    /// Whether publishing `trust` takes out a key that evidence past its handover may rest on. Under
+    /// 0.3.0 the signing key also certified users' keys, and until `split-keys` it signs statements.
+    fn drops_a_certifier(&self, trust: &Trust) -> Result<bool> {
+        let published = read_trust(&self.top().file(TRUST))?.ledger_keys;
+        let mut retired =
+            trust.ledger_keys.iter().filter(|it| it.is_retired_signer() && it.certifies);
+        Ok(retired.any(|old| published.iter().any(|it| it.key == old.key))
+            && self.newest_section()?.is_none_or(|section| section.is_upgraded()))
     }
 
     /// The keys that proof servers and the desk had before their present ones, and why some may be

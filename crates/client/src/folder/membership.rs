@@ -17,7 +17,8 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rootbook_io::reached;
 use rootbook_rpc::{
-    CallError, Credentials, Member, NodeKey, Peer, Role, Roster, Route, StatusCode, Transport,
+    CallError, Credentials, MONITOR, Member, NodeKey, Peer, Role, Roster, Route, StatusCode,
+    Transport,
 };
 use tokio::time::{sleep, timeout};
 
@@ -127,7 +128,7 @@ impl Membership {
         }
         require_whole(&offered.roster, self.transport.name())?;
         // With a folder that cannot be written, it is fetched again after a restart.
-        let saved = self.folder.advance_roster(&offered);
+        let saved = self.save(&offered);
         if self.edition.as_ref().is_none_or(|held| !held.follows(&offered)) {
             reached!("roster: a later one comes from another machine");
             let _reading_the_files_says_why = self.renew_credentials(&offered.roster);
@@ -141,13 +142,24 @@ impl Membership {
         let mut saved = Ok(());
         if let Some(later) = self.edition.clone().filter(|held| !edition.follows(held)) {
             let older = || format!("{} does not follow the roster in force", member::ROSTER);
-            saved = self.folder.advance_roster(&later).with_context(older);
+            saved = self.save(&later).with_context(older);
             edition = later;
         }
         require_whole(&edition.roster, self.transport.name())?;
         // Credentials go first, so that whoever accepts a new key knows its authority too.
         let renewed = self.renew_credentials(&edition.roster);
         self.put_in_force(edition).and(renewed).and(saved)
+    }
+
+    /// The monitor may have a read-only folder. It admits nobody, so nothing rests on its file.
+    fn save(&self, edition: &SignedRoster) -> Result<()> {
+        match self.folder.advance_roster(edition) {
+            Err(error) if self.transport.name() == MONITOR && error.is::<std::io::Error>() => {
+                tracing::info!("the roster is kept in memory only: {error:#}");
+                Ok(())
+            }
+            saved => saved,
+        }
     }
 
     fn renew_credentials(&mut self, roster: &Roster) -> Result<()> {
@@ -398,6 +410,35 @@ mod tests {
         assert!(own.take(offered.text.as_bytes()).is_err());
         assert_eq!(own.folder.signed_roster().unwrap().text, written.text);
         assert_eq!(*own.transport.roster(), written.roster);
+    }
+
+    #[test]
+    fn only_the_monitor_is_content_with_a_roster_that_it_cannot_save() {
+        let authority = Authority::new(NodeKey::from_seed([9; 32]));
+        let keys = [(EXCHANGE, 1), (MONITOR, 2)]
+            .map(|(name, seed)| (name, NodeKey::from_seed([seed; 32])));
+        let members = keys.iter().map(|(name, key)| {
+            let (name, role, key) = (name.to_string(), Role::Exchange, key.public());
+            Member { name, role, key, address: None, public_url: None, part: None }
+        });
+        let roster = Roster::new(members.collect()).unwrap();
+        let first = SignedRoster::sign(&roster, 1, None, authority.key()).unwrap();
+        let later = SignedRoster::sign(&roster, 2, Some(&first), authority.key()).unwrap();
+        for (name, key) in keys {
+            let place = tempfile::tempdir().unwrap();
+            let folder = Folder::at(place.path().into());
+            folder.write_credentials(&authority.issue(name, &[], &key).unwrap()).unwrap();
+            folder.write_roster(&first).unwrap();
+            // Permissions do not bind root, but nobody can write under a file.
+            let folder = folder.with_data(Some(&place.path().join(member::KEY)));
+            let transport = Transport::plain(Arc::new(Dials::default()), name, roster.clone());
+            let mut own =
+                Membership { folder, transport, credentials: None, edition: Some(first.clone()) };
+
+            assert_eq!(own.take(later.text.as_bytes()).is_ok(), name == MONITOR);
+            assert_eq!(own.read_files().is_ok(), name == MONITOR);
+            assert_eq!(own.number(), 2);
+        }
     }
 
     #[test]

@@ -39,6 +39,13 @@ impl EarlierTrust {
     }
 }
 
+/// The last batch of each retired signing key and open auditor. What they signed needs a file that ends there.
+pub fn ends_of_keys(trust: &Trust) -> impl Iterator<Item = BatchNumber> {
+    let signers = trust.ledger_keys.iter().filter(|known| known.is_retired_signer());
+    let auditors = trust.auditors.iter().filter(|it| it.form == Form::Open && !it.is_withdrawn());
+    signers.map(|it| it.last_batch).chain(auditors.map(|it| it.last_batch)).flatten()
+}
+
 /// Carries into `earlier` what `newest` knows of keys that have leaked, come later or share a name.
 pub fn in_light_of(newest: &Trust, mut earlier: Trust) -> Trust {
     // The published file lacks retired signers. Only a file of the same age knows which are stolen.

@@ -5,9 +5,9 @@
 mod earlier;
 mod terms;
 
-use rootbook_protocol::{BatchNumber, Header, Trust};
+use rootbook_protocol::{BatchNumber, Header, Keyring, Trust};
 
-pub use self::earlier::{EarlierTrust, asks_otherwise, in_light_of};
+pub use self::earlier::{EarlierTrust, asks_otherwise, ends_of_keys, in_light_of};
 pub use self::terms::note_earlier_terms;
 
 /// The newest trust file, and those before it.
@@ -35,6 +35,12 @@ impl TrustFiles {
     pub fn of_member(own: Trust, mut earlier: Vec<EarlierTrust>) -> Self {
         earlier.extend(terms::files_implied_by(&own));
         Self { newest: own.without_retired_signers(), whole: own, earlier }
+    }
+
+    /// The ledger's keys, with all the retired ones that the files show.
+    pub fn keyring(&self) -> Keyring {
+        let files = self.reaching(BatchNumber::GENESIS);
+        files.iter().max_by_key(|file| file.ledger_keys.len()).unwrap_or(&self.newest).keyring()
     }
 
     /// Those that reach `batch`, oldest first, and then the newest.

@@ -2,9 +2,9 @@
 //!
 //! So a member can make the earlier files again, and believes no copy that others could have written.
 
-use rootbook_protocol::{Auditor, BatchNumber, EarlierTerm, Form, Trust};
+use rootbook_protocol::{Auditor, BatchNumber, EarlierTerm, Trust};
 
-use super::earlier::EarlierTrust;
+use super::earlier::{EarlierTrust, ends_of_keys};
 
 /// Records in `newest` who counted in `file` and how many were needed, if `newest` asks for more.
 pub fn note_earlier_terms(newest: &mut Trust, file: &EarlierTrust) {
@@ -32,10 +32,7 @@ pub fn note_earlier_terms(newest: &mut Trust, file: &EarlierTrust) {
 
 /// One for each set of earlier terms, each retired signing key and each retired open auditor.
 pub(super) fn files_implied_by(own: &Trust) -> Vec<EarlierTrust> {
-    let signers = own.ledger_keys.iter().filter(|known| known.is_retired_signer());
-    let auditors = own.auditors.iter().filter(|it| it.form == Form::Open && !it.is_withdrawn());
-    let ends = signers.map(|it| it.last_batch).chain(auditors.map(|it| it.last_batch)).flatten();
-    let of_keys = ends.map(|end| EarlierTrust::ending(own.clone(), end));
+    let of_keys = ends_of_keys(own).map(|end| EarlierTrust::ending(own.clone(), end));
 
     let mut terms = Vec::new();
     for EarlierTerm { last, require, .. } in own.auditors.iter().flat_map(Auditor::earlier_terms) {

@@ -261,3 +261,21 @@ fn a_theft_is_not_declared_in_a_way_that_old_copies_of_the_earlier_files_undo() 
     shell.write(earlier, old_copy);
     shell.run("verify receipt-first-key.json --trust c").fails_with("not signed");
 }
+
+#[test]
+fn an_absence_that_a_signing_key_of_0_3_0_certified_outlasts_that_key() {
+    let shell = fixture("0.3.0");
+    shell.write("key", shell.run("key -c c 1001").succeeds());
+    shell.run("split-keys -c c").succeeds();
+    shell.run("signing-key add -c c").succeeds();
+    let _up = shell.up();
+    shell.run("signing-key use -c c").succeeds();
+    (2001..=2002).for_each(|id| _ = shell.submit(BatchId(id), "1001,BTC,1").json(0));
+    let prove = || shell.run("prove -c c 1001 NONE --id 2002 --proof-key key");
+    eventually("it is cosigned", || prove().code == Some(0));
+    let absence = prove().succeeds();
+    shell.run("signing-key retire -c c").succeeds();
+    shell.pipe(&absence, "verify - --trust c").succeeds();
+    shell.run("signing-key retire -c c --stolen").succeeds();
+    shell.pipe(&absence, "verify - --trust c").fails_with("does not hold");
+}

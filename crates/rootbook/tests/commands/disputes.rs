@@ -1,8 +1,8 @@
 //! `explain` on a real auditor's evidence, and auditors comparing heads.
 
-use rootbook_model::{LEDGER_SEEDS, Model, SECRET, Write, trust};
+use rootbook_model::{LEDGER_SEEDS, Model, SECRET, Write, key, trust};
 use rootbook_protocol::{
-    Amount, BatchId, BatchNumber, Encoded, Form, Header, Path, SignedHeader, SigningKey,
+    Amount, BatchId, BatchNumber, Encoded, Form, Header, LedgerKey, Path, SignedHeader, SigningKey,
 };
 use rootbook_rpc::NodeKey;
 use rustix::process::Signal;
@@ -68,6 +68,18 @@ fn difference(shell: &Shell, flags: &str) -> Value {
     let found = shell.run(&line).json(0);
     assert_eq!((&found["batch"], &found["tree"]["is_signed"]), (&json!(3), &json!(true)));
     found["tree"]["difference"].clone()
+}
+
+#[test]
+fn evidence_under_a_retired_key_is_judged_by_the_published_folder() {
+    let (shell, mut whole) = (lie(Form::Blind, row(7, 8)), trust());
+    let [old, new] = [LEDGER_SEEDS[2], 99].map(|seed| LedgerKey::new(key(seed).public()));
+    whole.ledger_keys = vec![LedgerKey { last_batch: Some(BatchNumber(5)), ..old }, new];
+    std::fs::create_dir(shell.path("earlier-trust")).unwrap();
+    shell.write("earlier-trust/up-to-batch-5.json", json!(whole).to_string());
+    shell.write("trust.json", json!(whole.without_retired_signers()).to_string());
+    assert_eq!(shell.run("explain evidence --trust . --json").json(0)["wrong"], "ledger");
+    shell.run("explain evidence --trust trust.json").fails_with("earlier-trust/");
 }
 
 #[test]

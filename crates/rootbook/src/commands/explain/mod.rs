@@ -13,6 +13,7 @@ use rootbook_admin::read_trust_with_retired_keys;
 use rootbook_protocol::{Encoded, Evidence, Fault, Finding, Keyring, Unfounded};
 use serde_json::json;
 
+use super::earlier_trust::trust_files_at;
 use crate::input::{name_of, read_headers, read_whole};
 use crate::output::Output;
 use locate::Trees;
@@ -21,8 +22,9 @@ use locate::Trees;
 pub struct Explain {
     /// What a halted auditor wrote in its data/ folder; - for standard input
     evidence: PathBuf,
-    /// Your own trust file. Anyone can forge evidence that holds by a trust file of theirs
-    #[arg(long, value_name = "FILE")]
+    /// Your own trust file, or a folder with trust.json and earlier-trust/. Anyone can forge evidence
+    /// that holds by a trust file of theirs
+    #[arg(long, value_name = "PATH")]
     trust: PathBuf,
     /// The ledger's changes of key since the trust file: the feed's /v1/handovers, or any receipt
     #[arg(long, value_name = "FILE")]
@@ -42,8 +44,10 @@ impl Explain {
             // A key that we do not know says nothing for or against anyone.
             Err(error @ (Unfounded::Untrusted(_) | Unfounded::Uncertified)) => {
                 let trust = self.trust.display();
-                let hint =
-                    format!("cannot judge by {trust} (after a change of key, give --handovers)");
+                let hint = format!(
+                    "cannot judge by {trust} (for a later key give --handovers, and for a retired one \
+                     give --trust the folder that also has earlier-trust/)"
+                );
                 return Err(error).context(hint);
             }
             // Nobody signs evidence, so one bad bit in a true file looks just like this.
@@ -83,7 +87,10 @@ impl Explain {
     }
 
     fn keyring(&self) -> Result<Keyring> {
-        let keyring = read_trust_with_retired_keys(&self.trust)?.keyring();
+        let keyring = match self.trust.metadata().is_ok_and(|it| it.is_dir()) {
+            true => trust_files_at(&self.trust)?.keyring(),
+            false => read_trust_with_retired_keys(&self.trust)?.keyring(),
+        };
         let Some(file) = &self.handovers else { return Ok(keyring) };
         let mut headers = read_headers(file)?;
         headers.retain(|signed| signed.header.hands_over());
