@@ -4,7 +4,8 @@
 //! a backup swept. So a pass that fails or is killed leaves all that the copy had, and the copy's own
 //! policy says where the next one starts.
 //!
-//! Damage in the source that no other object makes up for fails a pass only after it has copied the rest.
+//! Damage in the source that no other object makes up for fails a backup only after it has the rest.
+//! A store takes that damage along: it is no worse off than before, and must not stay down for it.
 
 mod checking;
 mod choosing;
@@ -14,16 +15,18 @@ mod regaining;
 mod sparing;
 
 use std::collections::{BTreeSet, HashSet};
-use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rootbook_protocol::{BatchNumber, Published};
 
 pub use self::holdings::BackupFaults;
 use self::notes::{Note, Notes};
-use crate::error::HistoryError;
+pub use self::regaining::BackupEditions;
+use crate::error::{HistoryError, is_sound};
 use crate::history::{History, Kept};
 use crate::names::{Layer, Life, Name};
+use crate::reach::UPLOADS_AT_ONCE;
 use crate::spans::{Level, Run};
 use crate::store::HistoryStore;
 
@@ -55,7 +58,7 @@ pub struct Copied {
     /// The copy has every kept batch up to this one. Its signature is not checked.
     pub newest: Published,
     pub objects: u64,
-    /// Damage in the source that no batch's entries or changes depend on.
+    /// Damage in the source. For a backup, no batch's entries or changes depend on it.
     pub passed_over: Vec<HistoryError>,
     /// The copy removes nothing, since the source has let batches go early, or was about to.
     pub is_spared: bool,
@@ -110,11 +113,9 @@ impl Copier {
     }
 
     fn begin<'a>(&'a self, source: &'a Kept) -> Pass<'a> {
-        let to = self.to.unfounded(source.store.slicing);
-        // A store is no worse off than before, and must not stay down for one.
-        let need_of_papers = if self.retention.is_some() { Need::Lasting } else { Need::Optional };
-        let (doubted, progress) = Default::default();
-        Pass { history: &self.from, source, to, need_of_papers, doubted, progress }
+        let to = Arc::new(self.to.unfounded(source.store.slicing));
+        let is_backup = self.retention.is_some();
+        Pass { history: &self.from, source, to, is_backup, progress: Mutex::default() }
     }
 
     async fn pass_under(
@@ -144,7 +145,7 @@ impl Copier {
         };
 
         let packed = source.last_packed().await?;
-        let last = source.last_batch().await?;
+        let last = source.last_listed().await?;
         if self.packed.is_none() {
             pass.owed(notes.owed()).await?;
             pass.bare_deltas().await?;
@@ -153,15 +154,15 @@ impl Copier {
         let mut first_lacking = first_new;
         if let Some(copy) = copy {
             let Run { base, origin, .. } = source.policy.newest_run();
-            let footing = base.max(source.policy.merged());
-            // What rests on a lost base would hide the newest batch that the copy can rebuild.
-            if let Some(failure) = pass.loss_of_base(base).filter(|_| base == footing) {
-                return Err(failure);
+            let footing = source.policy.footing();
+            if let Some(failure) = pass.base(footing).await?.filter(|_| base == footing) {
+                // What rests on a lost base would hide the newest batch that the backup can rebuild.
+                if !pass.derive_base(base, copy, reached).await? && pass.is_backup {
+                    return Err(failure);
+                }
             }
             // So would what lies past a gap or a block of which the copy's policy knows nothing.
             if base > reached || (footing > reached && origin != copy.policy.newest_run().origin) {
-                let snapshot = Name::Manifest(Layer::Snapshot(Life::Lasting, footing));
-                pass.offer_if_lacking(snapshot, Need::Lasting).await?;
                 pass.packed(since, merged, footing).await?;
                 pass.listed(since.saturating_sub(late)).await?;
                 pass.policy(first_new, &mut notes).await?;
@@ -175,13 +176,16 @@ impl Copier {
 
         let Progress { objects, lost, passed_over, .. } = pass.progress.into_inner();
         // Another run may have brought a later edition, which this one has not judged.
-        let judged = Kept { store: pass.to.into(), ..source.clone() };
+        let judged = Kept { store: pass.to, ..source.clone() };
         if self.retention.is_some() && (self.packed.is_none() || source.edition >= first_new) {
             notes.sweep(&judged, packed, overruled).await?;
         }
         if let Some(first) = lost.first() {
             let first = Box::new(first.failure.clone());
             return Err(HistoryError::CopiedAllBut { count: lost.len(), first });
+        }
+        if self.retention.is_some() && self.packed.is_none() && last - newest > UPLOADS_AT_ONCE {
+            return Err(HistoryError::Missing(Name::Batch(newest + 1)));
         }
         self.packed = Some(packed);
         let mut unpinned = notes.unpinned();
@@ -197,6 +201,26 @@ impl Copier {
 }
 
 impl Pass<'_> {
+    /// Makes a snapshot that the source has lost from the copy's earlier batches, if it can.
+    async fn derive_base(
+        &self,
+        batch: BatchNumber,
+        copy: &Kept,
+        reached: BatchNumber,
+    ) -> Result<bool, HistoryError> {
+        let Some(run) = copy.policy.run_of(batch).filter(|_| batch <= reached) else {
+            return Ok(false);
+        };
+        let derive = async {
+            let front = self.to.claimed_front(run, batch).await?;
+            self.to.derive_snapshot(run, Life::Lasting, front.header()).await
+        };
+        let is_made = is_sound(derive.await)?;
+        let name = Name::Manifest(Layer::Snapshot(Life::Lasting, batch));
+        self.progress.lock().lost.retain(|lost| !is_made || lost.name != name);
+        Ok(is_made)
+    }
+
     /// Notes what is owed, and then copies the editions from `first` on.
     async fn policy(&self, first: u64, notes: &mut Notes<'_>) -> Result<(), HistoryError> {
         let lost = self.progress.lock().lost.clone();
@@ -255,18 +279,16 @@ struct Progress {
 }
 
 impl Progress {
-    fn has_given_up(&self, name: Name) -> bool {
-        self.lost.iter().chain(&self.passed_over).any(|lost| lost.name == name)
+    fn failure_of(&self, name: Name) -> Option<HistoryError> {
+        let mut all = self.lost.iter().chain(&self.passed_over);
+        Some(all.find(|lost| lost.name == name)?.failure.clone())
     }
 }
 
 struct Pass<'a> {
     history: &'a History,
     source: &'a Kept,
-    to: HistoryStore,
-    /// Headers, cosignatures, rosters, trust files and evidence.
-    need_of_papers: Need,
-    /// The copy's objects for these batches may be damaged, so each is copied again.
-    doubted: Vec<RangeInclusive<BatchNumber>>,
+    to: Arc<HistoryStore>,
+    is_backup: bool,
     progress: Mutex<Progress>,
 }

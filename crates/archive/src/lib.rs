@@ -10,7 +10,7 @@
 //!
 //! | Subject | Modules |
 //! |---|---|
-//! | The way in | `history`, `reach`, `search` |
+//! | The way in | `history`, `reach`, `listing`, `search` |
 //! | A second store | `copying` |
 //! | Where things are | `spans`, `prefix`, `names` |
 //! | Their bytes | `checksum`, `front`, `versions`, `part` |
@@ -38,6 +38,7 @@ mod history;
 mod keeper;
 mod layers;
 mod listed_changes;
+mod listing;
 mod marks;
 mod names;
 mod owner;
@@ -62,7 +63,7 @@ mod versions;
 
 pub use batches::BatchObject;
 pub use cells::{MAX_DEPTH as MAX_CELL_DEPTH, cell_depth};
-pub use copying::{BackupFaults, Copied, Copier, CopyRetention};
+pub use copying::{BackupEditions, BackupFaults, Copied, Copier, CopyRetention};
 pub use cosignatures::{Cosigned, cosignature_pack_name};
 pub use coverage::{CosignedRun, Cosigner, Coverage};
 pub use error::{HistoryError, is_sound};
@@ -77,6 +78,7 @@ pub use pacing::Pace;
 pub use past_batch::{Cell, PastBatch};
 pub use prefix::Prefix;
 pub use proving::Proven;
+pub use reach::UPLOADS_AT_ONCE;
 pub use retention::{Command, Policy, Refusal, Term};
 pub use search::last_where;
 pub use snapshots::{Snapshot, WrittenPart};

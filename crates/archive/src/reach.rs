@@ -2,7 +2,10 @@
 
 mod overruling;
 
+use std::time::Duration;
+
 use futures::future::try_join;
+use rootbook_io::Retry;
 use rootbook_objects::Search;
 use rootbook_protocol::BatchNumber;
 
@@ -11,6 +14,11 @@ use crate::history::Kept;
 use crate::names::{Layer, Name};
 use crate::retention::Policy;
 use crate::spans::{Level, Run};
+
+/// A ledger node stores no batch this far past one that it has yet to.
+pub const UPLOADS_AT_ONCE: u64 = 32;
+const UPLOAD_PATIENCE: Duration = Duration::from_secs(5);
+const UPLOAD_LOOK: Duration = Duration::from_millis(100);
 
 impl Policy {
     /// `batch` if it is kept, or else the next that is, with what to read it from.
@@ -53,6 +61,25 @@ impl Kept {
         let packed = self.last_packed().await?;
         Ok(packed
             + self.count_in_a_row(u64::MAX, |place| Name::Batch(packed + (place + 1))).await?)
+    }
+
+    /// The last batch that has an object. It may lie past a hole.
+    pub(crate) async fn last_listed(&self) -> Result<BatchNumber, HistoryError> {
+        let packed = self.last_packed().await?;
+        Ok(self.store.own_objects_after(packed).await?.last().map_or(packed, |it| *it.end()))
+    }
+
+    /// The same, once the uploads that it has overtaken have had time to land.
+    pub(crate) async fn last_settled(&self) -> Result<BatchNumber, HistoryError> {
+        let packed = self.last_packed().await?;
+        let last = self.last_listed().await?;
+        let mut retry = Retry::every(UPLOAD_LOOK).within(UPLOAD_PATIENCE);
+        let overtaken = (packed.max(last.saturating_sub(UPLOADS_AT_ONCE)) + 1).through(last);
+        let overtaken = Vec::from_iter(overtaken);
+        while !self.store.lacking_batches(overtaken.clone()).await?.is_empty()
+            && retry.again().await
+        {}
+        Ok(last)
     }
 
     async fn count_in_a_row(

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::marks::{GRAIN, Marks};
 use crate::names::{Document, Layer, Life, Name};
-use crate::spans::{Level, Run};
+use crate::spans::{Level, Run, without_overlaps};
 
 const SECOND_MS: u64 = 1000;
 const HOUR_MS: u64 = 3600 * SECOND_MS;
@@ -104,8 +104,8 @@ pub enum Command {
         to: BatchNumber,
         snapshots: BTreeSet<BatchNumber>,
     },
-    /// Takes back the holds, retention and batches of a backup that ends at `last`. The proposer is a
-    /// restore, which has copied their objects.
+    /// Takes on the runs, holds and retention of a policy that joins this one with a backup's. The
+    /// proposer is a restore, which has put their objects in a store whose own batches end at `last`.
     Regain {
         backup: Box<Policy>,
         last: BatchNumber,
@@ -237,12 +237,7 @@ impl Policy {
         let runs = self.runs.iter().map(|run| (run.base, run.last.unwrap_or(BatchNumber::MAX)));
         let held =
             self.holds.keys().map(|&batch| (batch, batch.saturating_add(COSIGNED_AFTER_HOLD)));
-        let mut stretches = Vec::<RangeInclusive<BatchNumber>>::new();
-        for (first, last) in BTreeSet::from_iter(runs.chain(held)) {
-            let joined = stretches.pop_if(|stretch| first <= *stretch.end());
-            stretches.push(joined.map_or(first..=last, |it| *it.start()..=last.max(*it.end())));
-        }
-        stretches
+        without_overlaps(runs.chain(held).collect())
     }
 
     /// Those that are in no run.
@@ -281,17 +276,20 @@ impl Policy {
 
     fn hold(&mut self, batch: BatchNumber, term: Option<Term>) -> Result<(), Refusal> {
         self.run_of(batch).ok_or(Refusal::Gone(batch))?;
-        let left = match self.holds.get(&batch) {
-            Some(hold) => hold.term(),
-            None if self.holds.len() >= Self::MOST_HOLDS => return Err(Refusal::TooManyHolds),
-            None => term,
-        };
+        if self.holds.len() >= Self::MOST_HOLDS && !self.holds.contains_key(&batch) {
+            return Err(Refusal::TooManyHolds);
+        }
+        self.lengthen_hold(batch, term);
+        Ok(())
+    }
+
+    fn lengthen_hold(&mut self, batch: BatchNumber, term: Option<Term>) {
+        let left = self.holds.get(&batch).map_or(term, |hold| hold.term());
         let longer = left.zip(term).map(|(left, asked)| Term {
             for_ms: left.for_ms.max(asked.for_ms),
             until_ms: left.until_ms.max(asked.until_ms),
         });
         self.holds.insert(batch, longer.map_or(Hold::UntilReleased, Hold::New));
-        Ok(())
     }
 
     fn start_run(&mut self, last: BatchNumber, base: BatchNumber) -> Result<(), Refusal> {
@@ -436,6 +434,11 @@ impl Policy {
     /// It may be up to a small span below the floor.
     pub fn merged(&self) -> BatchNumber {
         self.merged
+    }
+
+    /// The batch of the last snapshot that it relies on. All later batches rest on it.
+    pub fn footing(&self) -> BatchNumber {
+        self.newest_run().base.max(self.merged)
     }
 
     /// What to read `batch` from. `None` is the only certain sign that it is gone for good.

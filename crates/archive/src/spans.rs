@@ -1,5 +1,6 @@
 //! The fixed bounds of blocks. They are part of the stored format.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use rootbook_protocol::BatchNumber;
@@ -64,6 +65,12 @@ impl Run {
         Self { base, last, origin: base }
     }
 
+    /// With the deltas before its base that its first blocks still have. Its spans are the same, but
+    /// its base may have no snapshot.
+    pub(crate) fn with_cut_deltas(self) -> Self {
+        Self::new(self.origin.max(self.base.round_down(Level::Large.batches())), self.last)
+    }
+
     pub fn contains(self, batch: BatchNumber) -> bool {
         self.base <= batch && self.last.is_none_or(|last| batch <= last)
     }
@@ -108,6 +115,18 @@ impl Span {
         assert!(level.batches() <= self.level.batches());
         Run::new(self.first - 1, Some(self.last)).spans(level, self.batches())
     }
+}
+
+/// Joins those of the stretches that share a batch.
+pub(crate) fn without_overlaps(
+    ends: BTreeSet<(BatchNumber, BatchNumber)>,
+) -> Vec<RangeInclusive<BatchNumber>> {
+    let mut stretches = Vec::<RangeInclusive<BatchNumber>>::new();
+    for (first, last) in ends {
+        let joined = stretches.pop_if(|stretch| first <= *stretch.end());
+        stretches.push(joined.map_or(first..=last, |it| *it.start()..=last.max(*it.end())));
+    }
+    stretches
 }
 
 #[cfg(test)]

@@ -126,7 +126,10 @@ impl History {
     /// Reads the whole store once, and writes nothing. It may be in use meanwhile.
     pub async fn verify(&self, owner: &dyn Owner) -> Result<Verified, HistoryError> {
         let kept = &self.current().await?;
-        let through = owner.stored_or_last(kept).await?;
+        let through = match owner.stored() {
+            Some(stored) => stored,
+            None => kept.last_settled().await?,
+        };
         self.read(kept, through, kept.chapters(through), owner).await
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
-use rootbook_archive::{Copier, History, HistoryError, Kept, Level, Name};
+use rootbook_archive::{BackupEditions, Copier, History, HistoryError, Kept, Level, Name};
 use rootbook_feed::{Batch, FeedClient, Sources};
 use rootbook_io::Host;
 use rootbook_objects::Objects;
@@ -36,7 +36,7 @@ pub struct Chain {
     cluster: Cluster,
     store: History,
     overlay: Arc<Overlay>,
-    has_backup: bool,
+    editions: BackupEditions,
     /// The backup, if it is a copy of a store.
     copy: Option<History>,
     keyring: Keyring,
@@ -52,9 +52,8 @@ pub async fn scratch(platform: &dyn Platform, path: &Path) -> Result<(Host, Arc<
     Ok((host, Arc::new(objects)))
 }
 
-/// Fails unless the two are one history. Says whether the backup's policy follows on from the store's.
-async fn has_later_policy(backup: &History, store: &History) -> Result<bool> {
-    let Some(stored) = if_founded(store).await? else { return Ok(true) };
+async fn require_one_history(backup: &History, store: &History) -> Result<()> {
+    let Some(stored) = if_founded(store).await? else { return Ok(()) };
     let copied = backup.current().await?;
     let shared = stored.last_batch().await?.min(copied.last_batch().await?);
     // If either has lost it, the links between the headers that are read must do.
@@ -66,9 +65,7 @@ async fn has_later_policy(backup: &History, store: &History) -> Result<bool> {
             "the backup has another header for batch {shared} than the store. If it is from before an earlier restore, leave it out"
         );
     }
-    let name = Name::Policy(stored.edition).to_string();
-    Ok(copied.edition > stored.edition
-        && backup.objects().read(&name).await? == store.objects().read(&name).await?)
+    Ok(())
 }
 
 impl Chain {
@@ -84,10 +81,16 @@ impl Chain {
         let store = cluster.history()?.patient();
         let mut layers = vec![(scratch, Gives::All), (store.objects().clone(), Gives::All)];
         let mut copy = None;
+        let mut editions = BackupEditions::Ignored;
         if let Some(Held::Copy(backup)) = backup {
             let backup = copy.insert(backup.patient());
-            let is_later = has_later_policy(backup, &store).await?;
-            let gives = if is_later { Gives::All } else { Gives::NoPolicy };
+            require_one_history(backup, &store).await?;
+            editions = Copier::new(backup.clone(), store.clone()).use_of_editions().await?;
+            let gives =
+                if editions == BackupEditions::Ignored { Gives::NoPolicy } else { Gives::All };
+            if editions == BackupEditions::OnlyRead {
+                layers[1].1 = Gives::NoPolicy;
+            }
             layers.push((backup.objects().clone(), gives));
         }
         let overlay = Arc::new(Overlay::new(layers));
@@ -105,10 +108,9 @@ impl Chain {
         let newest = Arc::new(kept.claimed_published(kept.last_packed().await?).await?);
         let keyring =
             headers::keys_up_to(&kept, own_keys(cluster, &trust)?, &newest.signed).await?;
-        let has_backup = backup.is_some();
         let cluster = cluster.clone();
         let mut chain =
-            Self { host, kept, cluster, store, overlay, has_backup, copy, keyring, newest };
+            Self { host, kept, cluster, store, overlay, editions, copy, keyring, newest };
         chain.read_on().await?;
         Ok(chain)
     }
@@ -242,7 +244,7 @@ impl Chain {
         {
             copier.mend(name).await?;
         }
-        if self.has_backup {
+        if self.editions == BackupEditions::Copied {
             copy_what_is_sound(&mut copier).await?;
         }
         for name in names {
@@ -264,7 +266,7 @@ impl Chain {
         for batches in regained {
             let (first, last) = batches.into_inner();
             tracing::warn!(
-                "cannot take back batches {first} to {last}, since the store has gone on too long, has earlier ones that they would displace, or the backup is damaged. Keep the backup, which alone has them"
+                "cannot take back batches {first} to {last}, since an object that they need is lost or damaged. Keep the backup"
             );
         }
         Ok(())

@@ -63,6 +63,17 @@ impl Pass<'_> {
         Ok(())
     }
 
+    /// With its damage, since the rest of a layer or of fronts still proves accounts.
+    pub(super) async fn copy_as_it_is(&self, name: Name) -> Result<(), HistoryError> {
+        let from = &*self.source.store;
+        for text in from.objects_of(name).await?.into_iter().rev() {
+            if let Some(bytes) = from.objects.read(&text).await? {
+                let _or_copied_before = self.to.objects.create(&text, bytes).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// In place of a pack that is harmed, the copy gets what the source still has of its group.
     async fn pack(&self, name: Name, first: BatchNumber) -> Result<(), HistoryError> {
         let from = &*self.source.store;
@@ -95,7 +106,7 @@ impl Pass<'_> {
         span.filter(|span| span.first == first)
     }
 
-    async fn assets(&self, header: &Header) -> Result<(), HistoryError> {
+    pub(super) async fn assets(&self, header: &Header) -> Result<(), HistoryError> {
         if !self.progress.lock().asset_lists.contains(&header.asset_count) {
             if self.to.assets(header).await.is_err() {
                 self.to.put_assets(header, &self.source.store.assets(header).await?).await?;

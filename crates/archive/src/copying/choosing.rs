@@ -1,6 +1,5 @@
 //! What a pass copies, and in which order.
 
-use std::collections::HashSet;
 use std::ops::{Range, RangeInclusive};
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -9,10 +8,9 @@ use rootbook_protocol::BatchNumber;
 use super::{Lost, Need, OBJECTS_AT_ONCE, Pass};
 use crate::error::{HistoryError, unless_missing};
 use crate::history::Kept;
+use crate::listing::{PAGE_NAMES, just_before};
 use crate::names::{Document, Layer, Life, Name, Traced};
 use crate::spans::{Level, Run, SNAPSHOT_BATCHES, Span};
-
-const PAGE_NAMES: usize = 1000;
 
 impl Pass<'_> {
     /// `batch` is the copy's newest.
@@ -63,7 +61,7 @@ impl Pass<'_> {
 
     pub(super) async fn bare_deltas(&self) -> Result<(), HistoryError> {
         for batches in self.source.policy.bare_deltas() {
-            self.own_objects(batches.clone(), Need::Optional).await?;
+            self.own_objects(batches.clone()).await?;
         }
         Ok(())
     }
@@ -80,7 +78,7 @@ impl Pass<'_> {
             for large in run.spans(Level::Large, run.base.max(since) + 1..=end) {
                 let batches = large.first.max(since + 1)..=large.last.min(end);
                 self.changes(large, batches.clone()).await?;
-                self.own_objects(batches, Need::Optional).await?;
+                self.own_objects(batches).await?;
             }
             self.snapshots(run.base.max(merged), end).await?;
         }
@@ -90,26 +88,47 @@ impl Pass<'_> {
     /// The snapshots that nothing else could give again.
     pub(super) async fn bases(&self) -> Result<(), HistoryError> {
         for batch in self.source.policy.bases() {
-            let snapshot = Name::Manifest(Layer::Snapshot(Life::Lasting, batch));
-            self.offer_if_lacking(snapshot, Need::Lasting).await?;
+            self.base(batch).await?;
         }
         Ok(())
     }
 
-    /// Why the source could not give that one of its bases.
-    pub(super) fn loss_of_base(&self, batch: BatchNumber) -> Option<HistoryError> {
-        let name = Name::Manifest(Layer::Snapshot(Life::Lasting, batch));
-        let progress = self.progress.lock();
-        Some(progress.lost.iter().find(|lost| lost.name == name)?.failure.clone())
+    /// In place of one that is harmed, it takes the next that is sound. A ledger node writes one at
+    /// any batch to make up for that. Gives the harm, if its run has none.
+    pub(super) async fn base(
+        &self,
+        batch: BatchNumber,
+    ) -> Result<Option<HistoryError>, HistoryError> {
+        let snapshot = |batch| Name::Manifest(Layer::Snapshot(Life::Lasting, batch));
+        self.offer_if_lacking(snapshot(batch), Need::Lasting).await?;
+        let Some(harm) = self.progress.lock().failure_of(snapshot(batch)) else { return Ok(None) };
+        let Some(run) = self.source.policy.run_of(batch) else { return Ok(Some(harm)) };
+        let later = self.source.store.snapshots_after(batch).await?;
+        for next in later.into_iter().filter(|&next| next > batch && run.contains(next)) {
+            if self.to.has(snapshot(next)).await?
+                || self.offer(snapshot(next), Need::Optional).await?
+            {
+                return Ok(None);
+            }
+        }
+        Ok(Some(harm))
     }
 
-    async fn snapshots(&self, after: BatchNumber, last: BatchNumber) -> Result<(), HistoryError> {
+    pub(super) async fn snapshots(
+        &self,
+        after: BatchNumber,
+        last: BatchNumber,
+    ) -> Result<(), HistoryError> {
         let mut batch = after.round_down(SNAPSHOT_BATCHES) + SNAPSHOT_BATCHES;
         while batch <= last {
             let lasts = batch % Level::Large.batches() == 0;
             let life = if lasts { Life::Lasting } else { Life::Interim };
             let name = Name::Manifest(Layer::Snapshot(life, batch));
-            self.offer_if_lacking(name, self.once_merged(batch)).await?;
+            if lasts && self.once_merged(batch) == Need::Lasting {
+                self.base(batch).await?;
+            } else {
+                self.offer_if_lacking(name, Need::Optional).await?;
+            }
             batch += SNAPSHOT_BATCHES;
         }
         Ok(())
@@ -126,7 +145,7 @@ impl Pass<'_> {
         Ok(())
     }
 
-    fn once_merged(&self, batch: BatchNumber) -> Need {
+    pub(super) fn once_merged(&self, batch: BatchNumber) -> Need {
         if batch <= self.source.policy.merged() { Need::Lasting } else { Need::Optional }
     }
 
@@ -160,36 +179,40 @@ impl Pass<'_> {
                 } else if level == Level::Small
                     && !blocks.iter().any(|block| block.batches().contains(&span.first))
                 {
-                    self.own_objects(span.batches(), Need::Required).await?;
+                    for batch in span.first.through(span.last) {
+                        self.offer_if_lacking(Name::Batch(batch), Need::Required).await?;
+                    }
                 }
             }
         }
         Ok(())
     }
 
-    /// Gives those that the source cannot.
-    pub(super) async fn own_objects(
-        &self,
-        batches: RangeInclusive<BatchNumber>,
-        need: Need,
-    ) -> Result<Vec<Name>, HistoryError> {
+    async fn own_objects(&self, batches: RangeInclusive<BatchNumber>) -> Result<(), HistoryError> {
         let names = batches.start().through(*batches.end()).map(Name::Batch).collect();
-        self.offer_all(self.lacking(names).await?, need).await
+        self.offer_all(self.lacking(names).await?, Need::Optional).await.map(drop)
     }
 
-    /// Copies in order, and gives the last before any gap, since uploads overlap.
+    /// Copies in order, and gives the last before any hole, since uploads overlap. A backup ends there,
+    /// so that it can give its newest batch. A store must keep what follows too.
     pub(super) async fn unpacked(
         &self,
         packed: BatchNumber,
         last: BatchNumber,
     ) -> Result<BatchNumber, HistoryError> {
+        let mut unbroken = last;
         for name in self.lacking((packed + 1).through(last).map(Name::Batch).collect()).await? {
             match self.copy(name).await {
-                Err(HistoryError::Missing(Name::Batch(batch))) => return Ok(batch - 1),
+                Err(HistoryError::Missing(Name::Batch(batch))) => {
+                    unbroken = unbroken.min(batch - 1)
+                }
                 answer => answer?,
             }
+            if unbroken < last && self.is_backup {
+                break;
+            }
         }
-        Ok(last)
+        Ok(unbroken)
     }
 
     /// Those whose names cannot be worked out, or that often do not exist.
@@ -223,33 +246,21 @@ impl Pass<'_> {
     /// Whatever has a trace has it because nothing else could give it again.
     pub(super) fn need_of_listed(&self, name: Name) -> Need {
         let is_traced = Traced::of(name).is_some() && name == name.subject();
-        if is_traced { self.need_of_papers } else { Need::Optional }
+        if is_traced && self.is_backup { Need::Lasting } else { Need::Optional }
     }
 
     /// Of `names`, which are in order and in one folder, those that are kept and not in the copy.
-    async fn lacking(&self, mut names: Vec<Name>) -> Result<Vec<Name>, HistoryError> {
+    pub(super) async fn lacking(&self, mut names: Vec<Name>) -> Result<Vec<Name>, HistoryError> {
         names.retain(|&name| self.source.policy.keeps(name));
-        let (Some(&first), Some(last)) = (names.first(), names.last()) else { return Ok(names) };
-        let last = last.to_string();
-        let mut after = just_before(first);
-        let mut held = HashSet::new();
-        while after < last {
-            let mut page = self.to.objects.list(first.folder(), Some(&after), PAGE_NAMES).await?;
-            held.extend(page.iter().filter_map(|text| Some(Name::parse(text)?.to_string())));
-            if page.len() < PAGE_NAMES {
-                break;
-            }
-            after = page.pop().expect("the page is full");
-        }
-        let is_doubted = |batch| self.doubted.iter().any(|batches| batches.contains(&batch));
-        names.retain(|name| {
-            !held.contains(&name.to_string()) || name.batch().is_some_and(is_doubted)
-        });
-        Ok(names)
+        self.to.lacking(names).await
     }
 
     /// Gives those that the source cannot.
-    async fn offer_all(&self, names: Vec<Name>, need: Need) -> Result<Vec<Name>, HistoryError> {
+    pub(super) async fn offer_all(
+        &self,
+        names: Vec<Name>,
+        need: Need,
+    ) -> Result<Vec<Name>, HistoryError> {
         let offers = stream::iter(names).map(|name| async move {
             Ok::<_, HistoryError>((!self.offer(name, need).await?).then_some(name))
         });
@@ -259,7 +270,7 @@ impl Pass<'_> {
 
     /// False if the source has no sound copy, and need not.
     pub(super) async fn offer(&self, name: Name, need: Need) -> Result<bool, HistoryError> {
-        if self.progress.lock().has_given_up(name) {
+        if self.progress.lock().failure_of(name).is_some() {
             return Ok(false);
         }
         let failure = match self.copy(name).await {
@@ -276,9 +287,12 @@ impl Pass<'_> {
                 return Ok(false);
             }
         }
+        if need == Need::Lasting && !self.is_backup {
+            self.copy_as_it_is(name).await?;
+        }
         let progress = &mut *self.progress.lock();
-        let list =
-            if need == Need::Lasting { &mut progress.lost } else { &mut progress.passed_over };
+        let is_owed = need == Need::Lasting && self.is_backup;
+        let list = if is_owed { &mut progress.lost } else { &mut progress.passed_over };
         list.push(Lost { name, failure });
         Ok(false)
     }
@@ -293,18 +307,9 @@ impl Pass<'_> {
 
     pub(super) async fn editions(&self, numbers: Range<u64>) -> Result<(), HistoryError> {
         for number in numbers {
-            let is_end = number == 0 || number == self.source.edition;
-            let need = if is_end { Need::Required } else { Need::Optional };
+            let need = if number == self.source.edition { Need::Required } else { Need::Optional };
             self.offer(Name::Policy(number), need).await?;
         }
         Ok(())
     }
-}
-
-/// A listing after this text starts at most nine batches before `name`.
-fn just_before(name: Name) -> String {
-    let mut text = name.to_string();
-    text.truncate(name.folder().len() + "000000/000/000".len());
-    text.pop();
-    text
 }

@@ -2,21 +2,18 @@
 //! reads just what a restore would take.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 
 use rootbook_protocol::BatchNumber;
 
 use super::notes::{Notes, Stage};
-use crate::error::{HistoryError, is_sound};
+use crate::error::HistoryError;
 use crate::history::{History, Kept};
-use crate::names::{Layer, Life, Name};
+use crate::names::{Layer, Name};
 use crate::owner::Owner;
 use crate::retention::{Command, Policy};
 use crate::spans::{Level, Run};
 use crate::store::HistoryStore;
 use crate::verifying::{Chapter, Fault};
-
-const PAGE_NAMES: usize = 1000;
 
 pub(super) struct Holdings {
     /// What the store kept at the last run.
@@ -80,9 +77,9 @@ impl Holding {
         Stage { packed, .. }: Stage,
     ) -> Result<Self, HistoryError> {
         let store = &*newest.store;
-        let snapshots = snapshots_after(store, packed).await?;
+        let snapshots = store.snapshots_after(packed).await?;
         let mut last = end_of_blocks(store, policy.newest_run(), packed).await?;
-        for batches in own_objects_after(store, packed).await? {
+        for batches in store.own_objects_after(packed).await? {
             let (first, end) = batches.into_inner();
             let is_taken = first <= last + 1
                 || (snapshots.range(first - 1..=end).next())
@@ -151,14 +148,14 @@ impl Holding {
 }
 
 impl Kept {
-    /// The [last batch](Self::last_batch) of a copy. A pass that was killed may have left batches
+    /// The last batch of a copy, which is made in order. A pass that was killed may have left batches
     /// past a gap, but only after the snapshot at their end.
     pub async fn last_copied(&self) -> Result<BatchNumber, HistoryError> {
-        let (packed, last) = (self.last_packed().await?, self.last_batch().await?);
-        if snapshots_after(&self.store, packed).await?.last() < Some(&last) {
+        let (packed, last) = (self.last_packed().await?, self.last_listed().await?);
+        if self.store.snapshots_after(packed).await?.last() < Some(&last) {
             return Ok(last);
         }
-        let stretches = own_objects_after(&self.store, packed).await?;
+        let stretches = self.store.own_objects_after(packed).await?;
         Ok(stretches.first().filter(|it| *it.start() == packed + 1).map_or(packed, |it| *it.end()))
     }
 }
@@ -234,53 +231,9 @@ async fn end_of_blocks(
 ) -> Result<BatchNumber, HistoryError> {
     while let Some(span) = run.span_of(Level::Small, last + 1)
         && !store.has(Name::Batch(last + 1)).await?
-        && store.has(Name::Manifest(Layer::of(span))).await?
-        && is_sound(store.packed_fronts(span, span.last, span.last).await)?
+        && store.has_small_block(span).await?
     {
         last = span.last;
     }
     Ok(last)
-}
-
-async fn snapshots_after(
-    store: &HistoryStore,
-    packed: BatchNumber,
-) -> Result<BTreeSet<BatchNumber>, HistoryError> {
-    let mut snapshots = BTreeSet::new();
-    for_each_after(store, Name::Manifest(Layer::Snapshot(Life::Lasting, packed)), |name| {
-        if let Name::Manifest(Layer::Snapshot(_, batch)) = name {
-            snapshots.insert(batch);
-        }
-    })
-    .await?;
-    Ok(snapshots)
-}
-
-async fn own_objects_after(
-    store: &HistoryStore,
-    packed: BatchNumber,
-) -> Result<Vec<RangeInclusive<BatchNumber>>, HistoryError> {
-    let mut stretches = Vec::<RangeInclusive<BatchNumber>>::new();
-    for_each_after(store, Name::Batch(packed), |name| {
-        let Some(batch) = name.batch().filter(|&batch| batch > packed) else { return };
-        let joined = stretches.pop_if(|stretch| batch <= *stretch.end() + 1);
-        stretches.push(joined.map_or(batch, |stretch| *stretch.start())..=batch);
-    })
-    .await?;
-    Ok(stretches)
-}
-
-/// Goes through the rest of the folder of `start`, in order.
-async fn for_each_after(
-    store: &HistoryStore,
-    start: Name,
-    mut visit: impl FnMut(Name),
-) -> Result<(), HistoryError> {
-    let mut after = Some(start.to_string());
-    while after.is_some() {
-        let mut page = store.objects.list(start.folder(), after.as_deref(), PAGE_NAMES).await?;
-        page.iter().filter_map(|text| Name::parse(text)).for_each(&mut visit);
-        after = page.pop();
-    }
-    Ok(())
 }

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 
 use rootbook_protocol::BatchNumber;
 
-use super::{Hold, Policy, Refusal};
-use crate::spans::Run;
+use super::{Hold, Policy, Refusal, are_in_order};
+use crate::spans::{Level, Run};
 
 impl Policy {
     /// Its newest batch that is known to be `keep_ms` old by the time of `later`, or else its floor.
@@ -63,40 +63,71 @@ impl Policy {
         found
     }
 
-    /// The backup's runs, carried on by these. `None` if that gains no batch, or loses one from the
-    /// backup's floor on, or if the blocks after `last` could not be made again.
-    pub(crate) fn runs_after(&self, backup: &Self, last: BatchNumber) -> Option<Vec<Run>> {
-        let gains = !backup.batches_not_in(self, last).is_empty();
-        let loses = self.batches_not_in(backup, last).iter().any(|it| *it.end() >= backup.floor());
-        if !gains || loses || self.own_objects_floor > last.max(self.floor()) {
-            return None;
-        }
-        let mut runs = backup.runs();
-        let joined = self.runs.iter().find(|run| run.contains(last));
-        runs.last_mut()?.last = joined.map_or(Some(last), |run| run.last);
-        // Only the first run's blocks may start before its base.
-        let later = self.runs.iter().filter(|run| run.base > last);
-        runs.extend(later.map(|run| Run::new(run.base, run.last)));
-        Some(runs)
+    /// Whether `later` has a shorter retention, or lacks a batch up to `last` whose time is not up.
+    pub(crate) fn keeps_more_than(&self, later: &Self, last: BatchNumber) -> bool {
+        self.batches_not_in(later, last).iter().any(|gap| *gap.start() > later.floor())
+            || later.keep_ms < self.keep_ms
+            || self.has_young_batches_lost_to(later, later.keep_ms)
+            || !self.holds_lost_early_to(later).is_empty()
     }
 
-    pub(super) fn regain(&mut self, backup: &Self, last: BatchNumber) -> Result<(), Refusal> {
-        let mut next = self.clone();
-        if let Some(runs) = self.runs_after(backup, last).filter(|_| last > BatchNumber::GENESIS) {
-            next.runs = runs;
-            next.merged = backup.merged;
-            next.own_objects_floor = backup.own_objects_floor;
-            next.bare_deltas.retain(|batches| !backup.bare_deltas.contains(batches));
-            next.bare_deltas.extend_from_slice(&backup.bare_deltas);
-        }
-        next.keep_ms = self.keep_ms.max(backup.keep_ms);
-        for (&batch, &hold) in &backup.holds {
-            if next.run_of(batch).is_some() {
-                next.hold(batch, hold.term())?;
-            } else if backup.run_of(batch).is_some_and(|run| run.base == batch) {
-                // It has a snapshot of its own.
-                next.holds.insert(batch, hold);
+    /// With `runs` for its own, and all else that `backups` keep. Of their holds outside those runs, it
+    /// takes the ones that have `snapshots`.
+    pub(crate) fn joined_with(
+        &self,
+        backups: &[&Self],
+        runs: Vec<Run>,
+        snapshots: &BTreeSet<BatchNumber>,
+    ) -> Self {
+        assert!(are_in_order(&runs));
+        // One that is no further than its floor says only where its history starts.
+        let furthest = |bound: fn(&Self) -> BatchNumber| {
+            let policies = backups.iter().copied().chain([self]);
+            policies.filter(|it| bound(it) > it.floor()).map(bound).max().unwrap_or_default()
+        };
+        let mut joined = Self { runs, ..self.clone() };
+        // What either has merged stays so, since its smaller objects may be gone.
+        joined.merged = joined.milestone_by(furthest(|it| it.merged));
+        joined.own_objects_floor =
+            furthest(|it| it.own_objects_floor).max(joined.floor()).min(joined.merged);
+        for backup in backups {
+            joined.keep_ms = joined.keep_ms.max(backup.keep_ms);
+            joined.bare_deltas.retain(|batches| !backup.bare_deltas.contains(batches));
+            joined.bare_deltas.extend_from_slice(&backup.bare_deltas);
+            for (&batch, &hold) in &backup.holds {
+                if joined.run_of(batch).is_some() || snapshots.contains(&batch) {
+                    joined.lengthen_hold(batch, hold.term());
+                }
             }
+        }
+        joined
+    }
+
+    /// The last batch up to `most` at which merging can stand, or else the first.
+    fn milestone_by(&self, most: BatchNumber) -> BatchNumber {
+        let run = self.runs.iter().rfind(|run| run.base <= most).unwrap_or(&self.runs[0]);
+        let last = run.last.unwrap_or(most).min(most);
+        last.round_down(Level::Large.batches()).max(run.with_cut_deltas().base)
+    }
+
+    pub(super) fn regain(&mut self, joined: &Self, last: BatchNumber) -> Result<(), Refusal> {
+        if !self.batches_not_in(joined, last).is_empty() {
+            return Err(Refusal::Overtaken);
+        }
+        // A node that the restore replaces may have counted time, or taken a command.
+        let mut next = Self {
+            keep_ms: self.keep_ms.max(joined.keep_ms),
+            running_ms: self.running_ms,
+            marks: self.marks.clone(),
+            ..joined.clone()
+        };
+        for (&batch, hold) in &self.holds {
+            if next.holds.get(&batch) != Some(hold) {
+                next.lengthen_hold(batch, hold.term());
+            }
+        }
+        if next.holds.len() > Self::MOST_HOLDS {
+            return Err(Refusal::TooManyHolds);
         }
         *self = next;
         Ok(())

@@ -196,7 +196,7 @@ async fn damage_is_not_copied_and_a_policy_that_relies_on_it_sweeps_nothing() {
 }
 
 #[tokio::test]
-async fn a_first_copy_takes_all_but_a_damaged_large_block_and_fails_until_it_has_that() {
+async fn a_first_backup_takes_all_but_a_damaged_large_block_and_fails_until_it_has_that() {
     let ledger = Ledger::around_the_bound(6, 1, 30);
     let source = young(&ledger).await;
     ledger.write_everything(&ledger.open(source.objects())).await;
@@ -210,11 +210,16 @@ async fn a_first_copy_takes_all_but_a_damaged_large_block_and_fails_until_it_has
     let copy = MemoryStore::new(2);
     for held in [BOUND + 1, BOUND + 2] {
         history(&source).change(&Command::Hold { batch: held, term: None }).await.unwrap().unwrap();
-        let failure = copier(&source, &copy).pass().await.err().unwrap();
+        let failure = sweeping_copier(&source, &copy).pass().await.err().unwrap();
         assert!(failure.to_string().contains(&part), "{failure}");
         assert_eq!(newest(&ledger, &copy).await, ledger.last());
         assert_eq!(history(&copy).current().await.unwrap().policy.holds().last().unwrap().0, held);
     }
+    // A store that is moved takes the damage along, with all that is sound of that block.
+    let moved = MemoryStore::new(3);
+    assert_eq!(copier(&source, &moved).pass().await.unwrap().passed_over.len(), 1);
+    assert_eq!(moved.contents(), source.contents());
+
     source.overwrite(&part, sound[&part].clone());
     copier(&source, &copy).pass().await.unwrap();
     let copied = copy.contents();
@@ -277,7 +282,7 @@ async fn a_hold_below_a_backups_floor_is_taken_back_too() {
 }
 
 #[tokio::test]
-async fn a_store_that_has_dropped_its_batches_own_objects_names_what_it_cannot_take_back() {
+async fn a_store_that_has_dropped_its_batches_own_objects_takes_older_ones_back_all_the_same() {
     let ledger = Ledger::around_the_bound(7, 1, 30);
     let backup = young(&ledger).await;
     let base = ledger.run.base + 5;
@@ -287,11 +292,11 @@ async fn a_store_that_has_dropped_its_batches_own_objects_names_what_it_cannot_t
         let tick = Command::Tick { running_ms: hours * 3_600_000, stored: BOUND + 100 };
         history.change(&tick).await.unwrap().unwrap();
     }
-    assert_eq!(copier(&backup, &store).regain().await, Ok(Ok(vec![ledger.run.base..=base - 1])));
+    assert_eq!(copier(&backup, &store).regain().await, Ok(Ok(Vec::new())));
     let kept = history.current().await.unwrap();
     Sweeper::default().sweep(&kept.store, &kept.policy).await.unwrap();
-    assert_eq!(kept.policy.runs(), [Run::new(base, None)]);
-    for batch in base.through(ledger.last()) {
+    assert_eq!(kept.policy.runs(), [ledger.run]);
+    for batch in ledger.run.base.through(ledger.last()) {
         ledger.check_batch(&kept.store, kept.policy.newest_run(), batch).await.unwrap();
     }
 }

@@ -1,6 +1,7 @@
 //! Copying, sweeping, verifying and restoring once each had their own idea of what a backup keeps.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,30 +23,30 @@ use crate::ledger::{BOUND, Ledger};
 use crate::papers::cosignatures;
 use crate::tended::{NO_SCRUB, QUICK_SCRUB, SECOND, Tended};
 
-const BASE: BatchNumber = BatchNumber(BOUND.0 - 400);
-const SHORT_MS: u64 = 5000;
-const LONG_MS: u64 = Policy::DEFAULT_KEEP_MS;
-const REQUEST: Duration = Duration::from_millis(2);
+pub const BASE: BatchNumber = BatchNumber(BOUND.0 - 400);
+pub const SHORT_MS: u64 = 5000;
+pub const LONG_MS: u64 = Policy::DEFAULT_KEEP_MS;
+pub const REQUEST: Duration = Duration::from_millis(2);
 
 type Passing = LocalBoxFuture<'static, Result<Copied, HistoryError>>;
 
-struct Site {
-    tended: Tended,
-    store: MemoryStore,
-    backup: MemoryStore,
+pub struct Site {
+    pub tended: Tended,
+    pub store: MemoryStore,
+    pub backup: MemoryStore,
 }
 
-fn history(store: &MemoryStore) -> History {
+pub fn history(store: &MemoryStore) -> History {
     History::new(store.objects(), LEDGER)
 }
 
-fn snapshot_part(batch: BatchNumber) -> String {
+pub fn snapshot_part(batch: BatchNumber) -> String {
     Name::Part(Layer::Snapshot(Life::Lasting, batch), 0).to_string()
 }
 
 impl Site {
     /// With 20 batches, all backed up.
-    async fn new(keep_ms: u64) -> Self {
+    pub async fn new(keep_ms: u64) -> Self {
         let ledger = Arc::new(Ledger::new(1, 1, 12, BASE, BOUND + 300));
         let store = MemoryStore::new(1);
         let tended = Tended::found(&ledger, store.objects(), keep_ms).await;
@@ -55,12 +56,12 @@ impl Site {
         site
     }
 
-    fn stored(&self) -> BatchNumber {
+    pub fn stored(&self) -> BatchNumber {
         *self.tended.stored.lock()
     }
 
     /// Stores more batches, and has a keeper do all that is then due.
-    async fn go_on(&self, batches: u64) {
+    pub async fn go_on(&self, batches: u64) {
         self.tended
             .store_through((self.stored() + batches).min(self.tended.ledger.last() - 1))
             .await;
@@ -68,20 +69,20 @@ impl Site {
         sleep(20 * SECOND).await;
     }
 
-    async fn keep(&self, ms: u64) {
+    pub async fn keep(&self, ms: u64) {
         self.tended.change(Command::Keep { ms }).await;
     }
 
-    async fn pin(&self, batch: BatchNumber) {
+    pub async fn pin(&self, batch: BatchNumber) {
         self.tended.change(Command::Hold { batch, term: None }).await;
     }
 
-    fn back_up(&self) -> Passing {
+    pub fn back_up(&self) -> Passing {
         self.back_up_by(CopyRetention::Own)
     }
 
     /// Each request takes a moment, so that the run can be paused or killed at any.
-    fn back_up_by(&self, retention: CopyRetention) -> Passing {
+    pub fn back_up_by(&self, retention: CopyRetention) -> Passing {
         let slow = self.backup.handle();
         slow.set_faults(Faults { delay: REQUEST, jitter: REQUEST, ..Faults::default() });
         let mut copier = Copier::new(history(&self.store), history(&slow));
@@ -89,13 +90,13 @@ impl Site {
         async move { copier.pass().await }.boxed_local()
     }
 
-    fn with_a_copy_of_each(&self) -> Self {
+    pub fn with_a_copy_of_each(&self) -> Self {
         let mut site = self.with_store(self.store.copy());
         site.backup = self.backup.copy();
         site
     }
 
-    fn with_store(&self, store: MemoryStore) -> Self {
+    pub fn with_store(&self, store: MemoryStore) -> Self {
         let mut tended = self.tended.clone();
         tended.history = history(&store);
         tended.stored = Arc::new(self.stored().into());
@@ -103,19 +104,19 @@ impl Site {
     }
 
     /// As the nodes' disks refill a lost store: from their newest batch on.
-    async fn with_a_refilled_store(&self) -> Self {
+    pub async fn with_a_refilled_store(&self) -> Self {
         let store = MemoryStore::new(3);
         Tended::found(&self.newest_tree(), store.objects(), SHORT_MS).await;
         self.with_store(store)
     }
 
-    fn newest_tree(&self) -> Arc<Ledger> {
+    pub fn newest_tree(&self) -> Arc<Ledger> {
         let batches = self.tended.ledger.batches.range(self.stored()..=self.stored());
         let batches = batches.map(|(&batch, made)| (batch, made.clone())).collect();
         Arc::new(Ledger { run: Run::new(self.stored(), None), batches })
     }
 
-    async fn faults(&self) -> Vec<Name> {
+    pub async fn faults(&self) -> Vec<Name> {
         let ledger = &self.tended.ledger;
         let is_true = |signed: &rootbook_protocol::SignedHeader| {
             *ledger.header(signed.header.batch) == signed.header
@@ -124,14 +125,23 @@ impl Site {
         checked.faults.iter().chain(&checked.owed).map(|fault| fault.name).collect()
     }
 
+    pub async fn sweep(&self) {
+        let kept = self.tended.kept().await;
+        Sweeper::default().sweep(&kept.store, &kept.policy).await.unwrap();
+    }
+
+    pub async fn restore(&self) -> Arc<Policy> {
+        self.restore_all_but(Vec::new()).await
+    }
+
     /// Takes the backup back, sweeps, and checks the ends of every run and each hold.
-    async fn restore(&self) -> Arc<Policy> {
+    pub async fn restore_all_but(&self, lost: Vec<RangeInclusive<BatchNumber>>) -> Arc<Policy> {
         let copier = Copier::new(history(&self.backup), history(&self.store));
-        assert_eq!(copier.regain().await, Ok(Ok(Vec::new())));
+        assert_eq!(copier.regain().await, Ok(Ok(lost)));
         self.tended.store_through(self.stored() + 1).await;
         self.tended.catch_up().await;
         let kept = self.tended.kept().await;
-        Sweeper::default().sweep(&kept.store, &kept.policy).await.unwrap();
+        self.sweep().await;
         self.tended.check_ends().await;
         // After a killed run, a backup may have some batches only in blocks.
         if !self.tended.history.verify(&self.tended).await.unwrap().faults.is_empty() {
@@ -144,7 +154,7 @@ impl Site {
     }
 }
 
-fn pins(policy: &Policy) -> BTreeSet<BatchNumber> {
+pub fn pins(policy: &Policy) -> BTreeSet<BatchNumber> {
     policy.holds().map(|(batch, _)| batch).collect()
 }
 
@@ -403,12 +413,8 @@ async fn a_store_that_was_put_back_to_before_the_floor_loses_no_batch_to_a_backu
     site.newest_tree().put_base(&site.tended.kept().await.store).await.unwrap();
     site.tended.change(Command::NewRun { last: BASE + 20, base: site.stored() }).await;
     site.pin(BASE + 9).await;
-    let before = site.tended.kept().await.policy.runs();
-    let left =
-        Copier::new(history(&site.backup), history(&site.store)).regain().await.unwrap().unwrap();
-    let policy = site.tended.kept().await.policy;
-    assert_eq!(policy.runs(), before);
-    assert!(!left.is_empty(), "it must name what stays in the backup");
+    let policy = site.restore().await;
+    assert_eq!(policy.runs(), [Run::new(BASE, Some(BASE + 20)), Run::new(BASE + 120, None)]);
     assert_eq!(pins(&policy), [BASE + 9].into());
 }
 
@@ -419,6 +425,6 @@ async fn a_floor_inside_a_large_block_and_past_the_backups_end_keeps_no_batch_ou
     site.keep(SHORT_MS).await;
     site.go_on(0).await;
     site.keep(LONG_MS).await;
-    let runs = [Run::new(BASE, Some(BASE + 20)), Run::new(BASE + 350, None)];
-    assert_eq!(site.restore().await.runs(), runs);
+    // The store's block still has the deltas between the two.
+    assert_eq!(site.restore().await.runs(), [Run::new(BASE, None)]);
 }

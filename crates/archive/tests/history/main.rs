@@ -13,6 +13,7 @@ mod pacing;
 mod papers;
 mod power_cuts;
 mod reading;
+mod regaining;
 mod retention;
 mod scrubbing;
 mod sparing;

@@ -27,7 +27,7 @@ use crate::rollback::{contradicts, examine};
 const TURN: Duration = Duration::from_millis(250);
 /// The root's own syncs go first. It also keeps the last turn off the next close, at two batches a second.
 const HOLD: Duration = Duration::from_millis(40);
-const BATCHES_AT_ONCE: usize = 32;
+const BATCHES_AT_ONCE: usize = rootbook_archive::UPLOADS_AT_ONCE as usize;
 const BYTES_AT_ONCE: usize = 128 << 20;
 const RETRY: Duration = Duration::from_millis(500);
 /// With no batch to store, it still looks this often for the newest.
