@@ -146,7 +146,8 @@ impl HistoryStore {
                         let remains = self.remains_of_pack(name).await.into_iter();
                         all.found.extend(remains.filter(Cosignature::is_signed));
                     }
-                    all.doubt.get_or_insert(failure);
+                    all.doubt =
+                        [Some(failure), all.doubt].into_iter().flatten().reduce(HistoryError::then);
                 }
             }
         }

@@ -55,7 +55,7 @@ impl HistoryError {
     }
 
     /// Whether a reader should look for the same history in another object.
-    pub(crate) fn calls_for_another_copy(&self) -> bool {
+    pub fn calls_for_another_copy(&self) -> bool {
         self.is_of_one_object() || self.is_unreadable()
     }
 
@@ -78,8 +78,9 @@ impl HistoryError {
     }
 
     pub(crate) fn object(&self) -> Option<Name> {
-        match *self {
-            Self::Missing(name) | Self::Damaged { name, .. } => Some(name),
+        match self {
+            Self::Missing(name) | Self::Damaged { name, .. } => Some(*name),
+            Self::Unknown(error) => Name::parse(error.object.as_ref()?),
             _ => None,
         }
     }

@@ -10,6 +10,8 @@ pub struct StoreError {
     pub kind: StoreErrorKind,
     /// Names the missing setting or right, where there is one. It never holds a key.
     pub message: String,
+    /// The one that is [unreadable](StoreErrorKind::Unreadable).
+    pub object: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +31,13 @@ pub enum StoreErrorKind {
 
 impl StoreError {
     pub fn new(kind: StoreErrorKind, message: impl Into<String>) -> Self {
-        Self { kind, message: message.into() }
+        Self { kind, message: message.into(), object: None }
+    }
+
+    /// The same failure, now known to be of this object alone.
+    #[must_use]
+    pub fn only_of(self, name: &str) -> Self {
+        Self { kind: StoreErrorKind::Unreadable, object: Some(name.to_owned()), ..self }
     }
 
     pub fn damaged(message: impl Into<String>) -> Self {

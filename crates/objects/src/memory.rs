@@ -3,7 +3,7 @@
 //! It starts no thread or task, sleeps only on tokio's clock, and draws every choice from its seed. Its
 //! slots are the code that runs on a real bucket, so faults strike each request of a claim.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
@@ -86,6 +86,7 @@ struct State {
     faults: Faults,
     random: SmallRng,
     requests: u64,
+    unreadable: BTreeSet<String>,
 }
 
 struct Object {
@@ -150,6 +151,7 @@ impl MemoryStore {
             faults: Faults::default(),
             random: SmallRng::seed_from_u64(seed),
             requests: 0,
+            unreadable: BTreeSet::new(),
         };
         Self {
             state: Arc::new(Mutex::new(state)),
@@ -207,6 +209,11 @@ impl MemoryStore {
             bytes[bit / 8] ^= 1 << (bit % 8);
             object.bytes = bytes.into();
         }
+    }
+
+    /// Its reads fail as in an outage, which is how a disk or MinIO reports a flipped bit.
+    pub fn make_unreadable(&self, name: &str) {
+        self.now().unreadable.insert(name.into());
     }
 
     pub fn lose(&self, name: &str) {
@@ -323,7 +330,11 @@ impl Objects for MemoryStore {
 
     async fn read(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
         check_name(name)?;
-        self.look(|state, _| state.objects.get(name).map(|object| object.bytes.clone())).await
+        let read = |state: &State, _: &Faults| match state.objects.get(name) {
+            Some(_) if state.unreadable.contains(name) => Err(StoreError::unreachable("503")),
+            found => Ok(found.map(|object| object.bytes.clone())),
+        };
+        self.look(read).await?
     }
 
     async fn read_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, StoreError> {

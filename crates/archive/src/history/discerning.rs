@@ -48,20 +48,25 @@ impl Discerning {
                 Some(range) => self.objects.read_range(name, range).await,
                 None => self.objects.read(name).await,
             };
-            let error = match answer {
+            let (error, has_spare) = match answer {
                 Err(error)
                     if error.kind == StoreErrorKind::Unreachable
-                        && self.answers_beside(name).await =>
+                        && let Some(has_spare) = self.has_spare(name).await =>
                 {
-                    error
+                    (error, has_spare)
+                }
+                // A node that serves the store has found this out.
+                Err(error) if error.kind == StoreErrorKind::Unreadable => {
+                    return Err(error.only_of(name));
                 }
                 answer => {
                     self.failures.lock().remove(&question);
                     return answer;
                 }
             };
-            if self.count_failure(&question) >= FAILURES {
-                return Err(StoreError { kind: StoreErrorKind::Unreadable, ..error });
+            // A spare is written only when the copy before it has failed.
+            if has_spare || self.count_failure(&question) >= FAILURES {
+                return Err(error.only_of(name));
             } else if start.elapsed() >= RETRY_WITHIN {
                 return Err(error);
             }
@@ -69,14 +74,14 @@ impl Discerning {
         }
     }
 
-    async fn answers_beside(&self, text: &str) -> bool {
-        let Some(name) = Name::parse(text) else { return false };
-        let neighbour = (0..COPIES).map(|copy| name.of_copy(copy)).rfind(|other| other != text);
-        let neighbour = neighbour.expect("each object has several names");
-        matches!(
-            timeout(NEIGHBOURS_TIME, self.objects.read_range(&neighbour, 0..1)).await,
-            Ok(Ok(_))
-        )
+    /// `None` if the store does not answer for the name beside it either.
+    async fn has_spare(&self, text: &str) -> Option<bool> {
+        let name = Name::parse(text)?;
+        let copy = (0..COPIES).find(|&copy| name.of_copy(copy) == text)?;
+        let next = (copy + 1) % COPIES;
+        let neighbour = name.of_copy(next);
+        let found = timeout(NEIGHBOURS_TIME, self.objects.read_range(&neighbour, 0..1)).await;
+        Some(found.ok()?.ok()?.is_some() && next > copy)
     }
 
     fn count_failure(&self, question: &Question) -> u32 {

@@ -117,6 +117,15 @@ async fn an_unreadable_object_that_no_other_can_give_is_named_and_never_called_l
     }
 }
 
+/// A keeper has its owner write again the objects that a pass names.
+#[tokio::test(start_paused = true)]
+async fn an_unreadable_batch_that_is_not_packed_is_the_object_that_is_named() {
+    let (memory, tended) = packed(BatchNumber(0), BatchNumber(5)).await;
+    let batch = Name::Batch(BatchNumber(3));
+    memory.make_unreadable(&batch.to_string());
+    assert_eq!(faults(&tended).await, [batch]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn no_run_of_failed_reads_removes_or_replaces_anything_or_leaves_it_out_of_a_backup() {
     let (sound, tended) = pinned().await;

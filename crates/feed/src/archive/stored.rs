@@ -177,16 +177,16 @@ impl StoreReader {
         let turn = self.turns.acquire().await;
         let of_own_object = match kept.store.batch(header, header.slicing.all()).await {
             Ok((front, slices)) => return Ok(Unpacked { published: front.published, slices }),
-            Err(failure) => Unstored::from(failure),
+            Err(failure) => failure,
         };
         drop(turn);
         let run = match place {
-            Place::In(run) if of_own_object.is_lack() => run,
-            _ => return Err(of_own_object),
+            Place::In(run) if of_own_object.calls_for_another_copy() => run,
+            _ => return Err(of_own_object.into()),
         };
         let unpacking = self.stretches.unpack(&kept.store, run, header.batch);
         match timeout(UNPACKING_PATIENCE, unpacking).await.map_err(|_| Unstored::Unpacking)? {
-            Err(HistoryError::Missing(Name::Fronts(_))) => Err(of_own_object),
+            Err(HistoryError::Missing(Name::Fronts(_))) => Err(of_own_object.into()),
             unpacked => Ok(unpacked?),
         }
     }

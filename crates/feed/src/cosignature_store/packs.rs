@@ -300,8 +300,10 @@ impl CosignatureStore {
         first: BatchNumber,
         Cosigned { found, doubt }: Cosigned,
     ) -> Result<Packed, HistoryError> {
-        if let Some(silence @ HistoryError::Unknown(_)) = doubt {
-            return Err(silence);
+        if let Some(silence @ HistoryError::Unknown(_)) = &doubt
+            && !silence.is_unreadable()
+        {
+            return Err(silence.clone());
         }
         let mut packed = Packed { sound: BTreeMap::new(), damage: doubt };
         found.into_iter().for_each(|one| packed.add(one));

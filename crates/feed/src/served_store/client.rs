@@ -16,7 +16,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, timeout};
 
 use super::ranges::{self, MOST_ANSWER_BYTES, MOST_RANGE_BYTES, MOST_RANGES, Piece};
-use super::{MOST_BYTES, MOST_NAMES, Page};
+use super::{MOST_BYTES, MOST_NAMES, Page, UNREADABLE};
 
 /// In order of preference. Roots wait for ledger nodes.
 const SERVING_ROLES: [Role; 3] = [Role::Relay, Role::Prover, Role::Ledger];
@@ -114,6 +114,9 @@ impl ServedStore {
                 }
                 Err(error) => causes.push((servers[place].name(), error)),
             }
+        }
+        if let Some((name, error)) = causes.iter().find(|it| it.1.status() == Some(UNREADABLE)) {
+            return Err(StoreError::new(StoreErrorKind::Unreadable, format!("{name}: {error}")));
         }
         // One that tried its store knows most.
         causes.sort_by_key(|(_, error)| error.status() != Some(StatusCode::SERVICE_UNAVAILABLE));

@@ -14,12 +14,15 @@ mod ranges;
 mod routes;
 
 pub use client::ServedStore;
+use rootbook_rpc::StatusCode;
 pub use routes::StoreRoutes;
 use serde::{Deserialize, Serialize};
 
 /// In one answer.
 const MOST_BYTES: u64 = 8 << 20;
 const MOST_NAMES: usize = 1000;
+/// The store answers, but keeps failing for this object.
+const UNREADABLE: StatusCode = StatusCode::BAD_GATEWAY;
 
 #[derive(Serialize, Deserialize)]
 struct Page {

@@ -8,7 +8,7 @@ use futures::future::{BoxFuture, Either, try_join_all};
 use futures::{FutureExt, stream};
 use parking_lot::Mutex;
 use rootbook_archive::{Document, History, Name};
-use rootbook_objects::check_name;
+use rootbook_objects::{StoreError, StoreErrorKind, check_name};
 use rootbook_rpc::{Caller, Refusal, Request, Response, Role, Route, query, read_json, reply};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::yield_now;
@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::ranges::{self, MOST_RANGE_BYTES, MOST_RANGES, Piece};
-use super::{MOST_BYTES, MOST_NAMES, Page};
+use super::{MOST_BYTES, MOST_NAMES, Page, UNREADABLE};
 
 /// A request takes one turn, and one more for each [`BYTES_PER_TURN`], until its answer is sent.
 const TURNS: usize = 256;
@@ -82,7 +82,7 @@ impl StoreRoutes {
         }
         let turns = self.take_turns(&caller, count).await?;
         let found = self.history.objects().read_range(&name, from..from.saturating_add(count));
-        let Some(bytes) = found.await.map_err(Refusal::unavailable)? else {
+        let Some(bytes) = found.await.map_err(refusal_of)? else {
             return Ok(reply::empty());
         };
         if bytes.len() <= STRETCH_BYTES {
@@ -171,6 +171,13 @@ impl StoreRoutes {
         let turns = [take(own).await?, take(self.turns.clone()).await?];
         // A node that was given the wrong store must not say that this ledger's lacks something.
         self.known_edition().await.map(|_| turns)
+    }
+}
+
+fn refusal_of(failure: StoreError) -> Refusal {
+    match failure.kind {
+        StoreErrorKind::Unreadable => Refusal::new(UNREADABLE, failure),
+        _ => Refusal::unavailable(failure),
     }
 }
 

@@ -519,6 +519,23 @@ async fn what_a_lost_pack_had_comes_back_from_a_relay_or_is_asked_of_its_auditor
     assert_eq!(*site.gaps().await[0].start(), 192);
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_unreadable_pack_is_collected_again_and_keeps_no_later_cosignature_out() {
+    let site = Site::new(BatchNumber(200)).await;
+    site.post(batches(0..=195)).await.unwrap();
+    site.collect_for_a_while().await;
+    site.store.make_unreadable(site.packs().last().unwrap());
+    site.post(batches(196..=200)).await.unwrap();
+    site.ledger_node(1).await.collect_again(BatchNumber(192)).await;
+    site.collect_for_a_while().await;
+    let stored = async |batch| site.founded.store.cosignatures(BatchNumber(batch)).await.found;
+    assert_eq!(stored(200).await, [site.cosign(BatchNumber(200))]);
+    assert_eq!(site.gaps().await, [batches(192..=195)]);
+    site.post(batches(192..=195)).await.unwrap();
+    site.collect_for_a_while().await;
+    assert_eq!(stored(193).await, [site.cosign(BatchNumber(193))]);
+}
+
 /// The relay once could not start.
 #[tokio::test(start_paused = true)]
 async fn a_bad_sector_among_the_newest_does_not_stop_a_relay() {

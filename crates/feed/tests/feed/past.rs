@@ -387,6 +387,16 @@ async fn speed_of_catching_up() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_block_gives_a_batch_whose_own_object_is_unreadable() {
+    let (mut cluster, chain) = (Cluster::new(1, 1), Chain::new(BatchNumber(70)));
+    let _servers = forgetful(&mut cluster, &chain).await;
+    pack(&cluster, &chain, 64, &[Level::Small]).await;
+    cluster.store.overwrite(&own_object(5), "not yet swept".into());
+    cluster.store.make_unreadable(&own_object(5));
+    assert_eq!(statuses(&cluster, "relay-1", 5).await, [200; 3]);
+}
+
 async fn with_snapshot_and_blocks() -> (Cluster, TestServer) {
     let (mut cluster, chain) = (Cluster::new(1, 1), Chain::from_no_entries(BatchNumber(200)));
     let (ledger, _) = forgetful(&mut cluster, &chain).await;

@@ -9,7 +9,7 @@ use rootbook_archive::{Document, History, Name, Policy, Run};
 use rootbook_feed::{ServedStore, StoreRoutes};
 use rootbook_io::Pipes;
 use rootbook_model::LEDGER;
-use rootbook_objects::{Faults, MemoryStore, Objects};
+use rootbook_objects::{Faults, MemoryStore, Objects, StoreErrorKind};
 use rootbook_protocol::{BatchNumber, Digest, Slicing};
 use rootbook_rpc::{Member, Refusal, Role, Roster, Transport};
 use tokio::time::{Instant, sleep};
@@ -189,4 +189,21 @@ async fn small_reads_that_outnumber_the_connections_share_calls_and_keep_their_o
     let began = Instant::now();
     join_all((0..2048).map(read)).await;
     assert!(began.elapsed() < 10 * delay, "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unreadable_object_is_told_from_an_outage_and_its_spare_is_read_however_slowly_it_fails()
+{
+    let world = World::new().await;
+    world.start("relay", Some(&world.memory)).await;
+    let history = || History::new(Arc::new(ServedStore::new(world.transport("exchange"))), LEDGER);
+    world.memory.make_unreadable(&name(1));
+    let failure = history().objects().read(&name(1)).await.unwrap_err();
+    assert_eq!(failure.kind, StoreErrorKind::Unreadable);
+
+    let edition = Name::Policy(0).to_string();
+    world.put(&format!("{edition}.1"), world.memory.contents()[&edition].clone()).await;
+    world.memory.make_unreadable(&edition);
+    world.memory.set_faults(Faults { delay: Duration::from_millis(700), ..Faults::default() });
+    assert_eq!(history().current().await.unwrap().edition, 0);
 }
