@@ -112,6 +112,10 @@ impl ClockRecord {
         self.slow_clock
     }
 
+    pub fn agreed(&self) -> Option<CloseTime> {
+        self.agreed
+    }
+
     /// The time to send. One that was read while the clock was slow moves forward as the clock did.
     pub fn date(&self, time: CloseTime) -> u64 {
         self.agreed.map_or(time.unix_ms(), |right| time.corrected_ms(right))

@@ -19,7 +19,7 @@ use super::outbox::{Chunks, Outbox};
 use super::shared::Shared;
 use super::sleep::SleepWatch;
 use super::{
-    Dated, FenceKeeper, HeaderKeeper, Kind, OpenBatch, Outcome, Pending, SlowClock,
+    CloseTime, Dated, FenceKeeper, HeaderKeeper, Kind, OpenBatch, Outcome, Pending, SlowClock,
     SubmitterSettings,
 };
 
@@ -199,6 +199,19 @@ impl Submitter {
             leader.peer.post_json(Route::Stopped.path(), &StopNotice { reason }).send().await
         };
         let _may_go_untold = timeout(self.0.settings.ticket_timeout, report).await;
+    }
+
+    /// A reading of this machine's clock that is not ahead of the ledger's, by which marked times
+    /// are corrected. It asks the ledger, briefly, only if it has none.
+    pub async fn checked_time(&self) -> Option<CloseTime> {
+        let agreed = || self.0.clock_record.lock().agreed();
+        if agreed().is_none()
+            && let Ok(leader) =
+                timeout(self.0.settings.ticket_timeout, self.0.finder.find(NO_ID)).await
+        {
+            self.0.compare_clock(leader.ticket.now_ms);
+        }
+        agreed()
     }
 
     /// Whether this machine's clock was slow when it was last compared with the ledger's.

@@ -32,6 +32,8 @@ const POLL: Duration = Duration::from_millis(5);
 /// A folder that once held many files may stay slow to list. While it shows no change, listing it takes
 /// one part in this many of the time.
 const IDLE_SHARE: u32 = 200;
+/// How often the folder is listed while batches wait for the ledger.
+const ARRIVALS_PERIOD: Duration = Duration::from_secs(1);
 /// How many later batches limit the close time of one that states none.
 const LOOK_AHEAD: usize = 64;
 const STOPPED_POLL: Duration = Duration::from_millis(200);
@@ -141,6 +143,7 @@ impl Drain {
             later_times: BTreeMap::new(),
             boot: Boot::of(&*self.cluster.platform().clock()),
             first_seen: BTreeMap::new(),
+            next_listing: Instant::now(),
             ignored: BTreeSet::new(),
             may_be_flagged: true,
         };
@@ -225,6 +228,7 @@ struct Run<'a> {
     boot: Option<Boot>,
     /// When the waiting batches up to each id were first listed. Other programs leave no mark of their own.
     first_seen: BTreeMap<u64, CloseTime>,
+    next_listing: Instant,
     ignored: BTreeSet<String>,
     may_be_flagged: bool,
 }
@@ -300,6 +304,7 @@ impl Run<'_> {
                 if waiting.is_empty() {
                     continue 'filling;
                 }
+                self.note_arrivals();
             };
             let oldest = sent.pop_front().expect("the oldest");
             report_at = Instant::now() + PATIENCE;
@@ -350,9 +355,11 @@ impl Run<'_> {
         let (file, max_rows, platform) =
             (name.clone(), self.drain.cluster.max_rows()?, self.drain.cluster.platform());
         let mut later_times = std::mem::take(&mut self.later_times);
+        let checked = self.exchange.submitter().checked_time().await;
         let slow_clock = self.exchange.submitter().slow_clock();
         let present = Present {
             now: CloseTime::now(&*platform.clock()),
+            checked,
             boot: self.boot,
             behind_ms: slow_clock.map_or(0, |slow| slow.behind_ms),
             saved_ms: self.ledger_ms,
@@ -459,6 +466,7 @@ impl Run<'_> {
     async fn is_in_genesis(&mut self, name: &Name) -> bool {
         let mut since = Instant::now();
         while let Genesis::Unknown = self.genesis {
+            self.note_arrivals();
             let nodes = status(&self.exchange.transport).await.nodes;
             let leaders = nodes.iter().filter(|node| node.leader);
             self.ledger_ms = leaders.clone().filter_map(|it| it.time_ms).max().unwrap_or(0);
@@ -529,8 +537,18 @@ impl Run<'_> {
         }
     }
 
+    /// Only a batch that is seen soon after it came can be redated if the clock proves to be slow.
+    fn note_arrivals(&mut self) {
+        if Instant::now() >= self.next_listing {
+            let _fails_again_when_it_is_needed = self.list();
+        }
+    }
+
     fn list(&mut self) -> Result<BTreeSet<Name>> {
-        let mut listing = self.drain.spool.list()?;
+        let began = Instant::now();
+        let listing = self.drain.spool.list();
+        self.next_listing = began + ARRIVALS_PERIOD.max(10 * began.elapsed());
+        let mut listing = listing?;
         for file in listing.strays {
             if !self.ignored.contains(&file) {
                 (self.tell)(Event::Ignored { file: &file });

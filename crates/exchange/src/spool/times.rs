@@ -42,6 +42,8 @@ impl Boot {
 #[derive(Clone, Copy)]
 pub(super) struct Present {
     pub now: CloseTime,
+    /// A reading that the ledger has confirmed. This machine's clock may have jumped ahead.
+    pub checked: Option<CloseTime>,
     pub boot: Option<Boot>,
     /// How far the ledger's clock is ahead, if this machine's is known to be slow.
     pub behind_ms: u64,
@@ -110,7 +112,8 @@ impl Times {
     /// But the clock that spooled it may have been slow. So a later stated time stands, unless it is
     /// still to come or a follower states an earlier one.
     pub fn close_time(self, followers: &[Self], present: Present) -> CloseTime {
-        let corrected_ms = |time: &CloseTime| time.corrected_ms(present.now);
+        let corrected_ms =
+            |time: &CloseTime| time.corrected_ms(present.checked.unwrap_or(present.now));
         let spooled = self.spooled(present);
         let stated = followers.iter().filter_map(|it| it.closed_ms);
         let first_stated_ms = stated.filter(|&ms| ms >= present.saved_ms).min();

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rootbook_client::folder::{ClusterFolder, Platform};
 use rootbook_client::submit::{Kind, Outcome, SubmitterSettings};
 use rootbook_exchange::Exchange;
-use rootbook_exchange::spool::{Drain, Spool, Until};
+use rootbook_exchange::spool::{Drain, Event, Spool, Until};
 use rootbook_exchange::stream::{End, Stream};
 use rootbook_io::{Clock, SystemClock, Uptime};
 use rootbook_protocol::BatchId;
@@ -28,7 +28,7 @@ struct SlowMachine {
 
 impl Clock for SlowMachine {
     fn unix_ms(&self) -> u64 {
-        SystemClock.unix_ms() - self.behind_ms.load(Relaxed)
+        SystemClock.unix_ms().wrapping_sub(self.behind_ms.load(Relaxed))
     }
 
     fn uptime(&self) -> Option<Uptime> {
@@ -190,4 +190,47 @@ fn a_clock_that_falls_back_while_a_batch_is_open_and_is_then_slewed_misdates_not
     });
     let early_ms = true_ms as i64 - time_of(&shell, BatchId(1)).as_millisecond();
     assert!(early_ms < 8000, "it is dated {early_ms} ms early");
+}
+
+#[test]
+fn a_clock_that_jumps_ahead_gives_no_waiting_batch_a_later_ones_time() {
+    let shell = Shell::with_cluster(&format!("{SMALL} {LONG_AGO}"));
+    let _up = shell.up();
+    shell.pipe("account,asset,change\n", "spool add s - --id 1").succeeds();
+    let later = jiff::Timestamp::now() + Duration::from_secs(2);
+    fill(&shell, BatchId(2), &format!("# closed-at {later}\n"), later);
+    let (machine, cluster) = SlowMachine::with_folder_of(&shell);
+    machine.behind_ms.store(HOUR_MS.wrapping_neg(), Relaxed);
+    let spool = Spool::create(shell.path("s")).unwrap();
+    let drain = Drain { cluster, spool, until: Until::Empty, delete: false };
+    assert_eq!(Runtime::new().unwrap().block_on(drain.run(|_| {})).unwrap(), None);
+    assert!(time_of(&shell, BatchId(1)) < later - Duration::from_secs(1));
+}
+
+#[test]
+fn a_spool_watches_its_clock_while_the_ledger_is_away() {
+    let shell = Shell::with_cluster(&format!("{SMALL} {LONG_AGO}"));
+    let (machine, cluster) = SlowMachine::with_folder_of(&shell);
+    let spool = Spool::create(shell.path("s")).unwrap();
+    let (tell, strays) = std::sync::mpsc::channel();
+    let note =
+        move |event: Event| _ = matches!(event, Event::Ignored { .. }).then(|| tell.send(()));
+    let add = |id| {
+        fill(&shell, BatchId(id), "", machine.now());
+        shell.write(&format!("s/stray-{id}"), "");
+        strays.recv_timeout(Duration::from_secs(60)).expect("the folder is listed");
+    };
+    let runtime = Runtime::new().unwrap();
+    runtime.spawn(Drain { cluster, spool, until: Until::Forever, delete: false }.run(note));
+    // It waits first for any leader, and then for an outcome.
+    for ids in [1..=3, 4..=6] {
+        machine.behind_ms.store(HOUR_MS, Relaxed);
+        let true_ms = SystemClock.unix_ms();
+        ids.clone().for_each(add);
+        machine.behind_ms.store(0, Relaxed);
+        let up = shell.up();
+        eventually("all are saved", || shell.path(&format!("s/saved/{}.csv", ids.end())).exists());
+        assert_dated_truly(&shell, *ids.end(), true_ms);
+        up.stop(rustix::process::Signal::TERM);
+    }
 }
