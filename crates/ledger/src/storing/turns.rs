@@ -17,6 +17,8 @@ const LONGEST_UPLOAD_AWAITED: Duration = Duration::from_secs(2);
 pub struct Turns {
     most_at_once: u64,
     at_once: u64,
+    under_way: u64,
+    /// Since the last upload that had the line to itself, which shows what the store now takes at best.
     quickest: Duration,
     /// When this node last sent what another had sent, and how long that took.
     in_vain: Option<(Instant, Duration)>,
@@ -24,11 +26,16 @@ pub struct Turns {
     found_at: Instant,
 }
 
+pub struct Upload {
+    pub began: Instant,
+    is_alone: bool,
+}
+
 impl Turns {
     /// It begins with one at a time, since on a thin line many at once might all time out.
     pub fn new(most_at_once: u64) -> Self {
         let (quickest, found_at) = (Duration::MAX, Instant::now());
-        Self { most_at_once, at_once: 1, quickest, in_vain: None, found_at }
+        Self { most_at_once, at_once: 1, under_way: 0, quickest, in_vain: None, found_at }
     }
 
     pub fn at_once(&self) -> u64 {
@@ -47,8 +54,15 @@ impl Turns {
         self.found_at = Instant::now();
     }
 
-    pub fn wrote(&mut self, creation: Creation, took: Duration) {
-        self.quickest = self.quickest.min(took);
+    pub fn begin(&mut self) -> Upload {
+        self.under_way += 1;
+        Upload { began: Instant::now(), is_alone: self.under_way == 1 && self.at_once == 1 }
+    }
+
+    pub fn wrote(&mut self, upload: &Upload, creation: Creation) {
+        let took = upload.began.elapsed();
+        self.under_way -= 1;
+        self.quickest = if upload.is_alone { took } else { self.quickest.min(took) };
         if creation == Creation::Taken {
             self.found();
             self.in_vain = Some((Instant::now(), took));
@@ -61,6 +75,7 @@ impl Turns {
     }
 
     pub fn failed(&mut self) {
+        self.under_way -= 1;
         self.at_once = self.at_once.div_ceil(2);
     }
 }

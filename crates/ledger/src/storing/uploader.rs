@@ -284,7 +284,7 @@ impl Uploader<'_> {
         turns: &Mutex<Turns>,
         batch: BatchNumber,
     ) -> Result<Option<usize>, Failure> {
-        let began = Instant::now();
+        let own = turns.lock().begin();
         let (bytes, creation) = match upload(self.node, kept, batch).await {
             Err(Failure::Store(HistoryError::Unknown(error)))
                 if error.kind == StoreErrorKind::Unreachable =>
@@ -296,9 +296,9 @@ impl Uploader<'_> {
             written => written?,
         };
         reached!("store: a batch is written");
-        turns.lock().wrote(creation, began.elapsed());
+        turns.lock().wrote(&own, creation);
         self.written.inc();
-        self.write_times.observe(began.elapsed().as_secs_f64());
+        self.write_times.observe(own.began.elapsed().as_secs_f64());
         Ok(Some(bytes))
     }
 }

@@ -210,3 +210,18 @@ async fn a_restart_in_an_outage_waits_for_no_damaged_delta_and_copies_none_from_
         assert_eq!(files.iter().any(|(name, _)| name.ends_with("011.batch")), !is_long_ago);
     }
 }
+
+/// Each was held against the quickest ever, so they went one at a time for good.
+#[tokio::test(start_paused = true)]
+async fn uploads_keep_up_with_a_store_that_has_become_slower_to_answer() {
+    let (mut cluster, store) = start(Cluster::found(1)).await;
+    cluster.trade(3).await;
+    expect_all_stored(&cluster, &store).await;
+    store.set_store_faults(slow(SECOND * 6 / 5));
+    for _ in 0..80 {
+        cluster.trade(1).await;
+        sleep(SECOND / 2).await;
+    }
+    let stored = cluster.status(0).await.unwrap().node.stored.unwrap();
+    assert!(cluster.batch - stored < 25, "it has stored {stored}");
+}
