@@ -1,6 +1,6 @@
 # The scrub begins each large span anew at every start, so it may never mend the span's end
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the operator's tools.
 
@@ -10,6 +10,8 @@
 
 **Cause** `Scrub::plan` (`crates/archive/src/keeper/scrubbing.rs`) rotates only whole chapters, and `Pass::read_deltas` (`crates/archive/src/verifying.rs`) reads a chapter in one fixed order, with the large block and snapshots last.
 
-**The right result** A kept position, or a random start within the chapter too.
+**Fix** A process's first pass begins each large span at a random small span, block or snapshot, and goes round. A kept position would be surer, but the keeper keeps no state.
 
-**Test** `testing/known/operator/restarts-keep-the-scrub-from-a-spans-end.py`, expected to fail.
+**What is left** One block or snapshot is still read from its start, which takes hours for a large block at full load.
+
+**Test** `crates/archive/tests/history/scrubbing.rs`: `passes_that_restarts_cut_short_still_come_to_the_end_of_a_span`.

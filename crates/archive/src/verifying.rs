@@ -67,6 +67,13 @@ enum Item<'a> {
     Edition(u64),
 }
 
+/// Of the reading of a large span.
+enum Step {
+    Batches(Span),
+    Block(Span),
+    Snapshot(BatchNumber),
+}
+
 /// The last batch of the newest layer of each kind that a keeper has found in the store. It does not
 /// look for these again, and the store alone cannot tell their loss from their not being made yet.
 #[derive(Clone, Copy, Default)]
@@ -102,6 +109,8 @@ pub(crate) struct Pass<'a> {
     /// The way in for writing, if this pass mends.
     pub mender: Option<&'a Kept>,
     pub seen: Seen,
+    /// A large span is read from this step, counted round.
+    pub start: usize,
     pub found: Mutex<Verified>,
 }
 
@@ -142,7 +151,15 @@ impl History {
         owner: &dyn Owner,
     ) -> Result<Verified, HistoryError> {
         let found = Mutex::new(Verified { through, ..Verified::default() });
-        let pass = Pass { history: self, kept, owner, mender: None, seen: Seen::default(), found };
+        let pass = Pass {
+            history: self,
+            kept,
+            owner,
+            mender: None,
+            seen: Seen::default(),
+            start: 0,
+            found,
+        };
         for chapter in chapters {
             pass.read(&chapter).await?;
         }
@@ -221,23 +238,30 @@ impl Pass<'_> {
     async fn read_deltas(&self, run: Run, large: Span) -> Result<(), HistoryError> {
         let last = run.last.unwrap_or(self.found.lock().through).min(large.last);
         let batches = large.first.max(run.base + 1)..=last;
-        for span in run.spans(Level::Small, batches.clone()) {
-            self.read_batches(run, span, span.last.min(last)).await?;
-        }
+        let small = run.spans(Level::Small, batches.clone());
+        let mut steps = Vec::from_iter(small.into_iter().map(Step::Batches));
         // Each is mended from those before it.
         for level in [Level::Small, Level::Medium, Level::Large] {
-            for span in run.spans(level, batches.clone()) {
-                if span.last <= last {
+            let spans = run.spans(level, batches.clone()).into_iter();
+            steps.extend(spans.filter(|span| span.last <= last).map(Step::Block));
+        }
+        let first = BatchNumber(batches.start().0.next_multiple_of(SNAPSHOT_BATCHES));
+        steps.extend(first.through(last).step_by(SNAPSHOT_BATCHES as usize).map(Step::Snapshot));
+        let start = self.start.checked_rem(steps.len()).unwrap_or(0);
+        steps.rotate_left(start);
+        for step in steps {
+            match step {
+                Step::Batches(span) => self.read_batches(run, span, span.last.min(last)).await?,
+                Step::Block(span) => {
                     self.visit(Item::Block(run, span)).await?;
                     self.require_headers_before(run, span).await?;
                 }
+                Step::Snapshot(batch) => {
+                    let is_bound = batch.0.is_multiple_of(Level::Large.batches());
+                    let life = if is_bound { Life::Lasting } else { Life::Interim };
+                    self.visit(Item::Snapshot(run, life, batch)).await?;
+                }
             }
-        }
-        let first = batches.start().0.next_multiple_of(SNAPSHOT_BATCHES);
-        for batch in (first..=last.0).step_by(SNAPSHOT_BATCHES as usize) {
-            let is_bound = batch.is_multiple_of(Level::Large.batches());
-            let life = if is_bound { Life::Lasting } else { Life::Interim };
-            self.visit(Item::Snapshot(run, life, BatchNumber(batch))).await?;
         }
         Ok(())
     }

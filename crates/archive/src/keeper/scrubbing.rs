@@ -83,6 +83,8 @@ struct Scrub<'a> {
     paced: History,
     /// With how many faults each had.
     faulty: Vec<(Chapter, usize)>,
+    /// Where the first pass begins each large span, which may take longer than the process lasts.
+    start: usize,
 }
 
 impl Scrub<'_> {
@@ -109,6 +111,8 @@ impl Scrub<'_> {
             owner: &*keeper.owner,
             mender: Some(&mender),
             seen,
+            // What mends a fault may come before it.
+            start: if self.faulty.iter().any(|(it, _)| it == chapter) { 0 } else { self.start },
             found: Mutex::new(Verified { through, ..Verified::default() }),
         };
         let answer = pass.read(chapter).await;
@@ -137,7 +141,8 @@ impl Keeper {
         let next = Mutex::new(Instant::now());
         let paced = Arc::new(Paced { objects, owner: self.owner.clone(), bytes_per_s, next });
         let paced = History::new(paced, self.history.ledger());
-        let mut scrub = Scrub { keeper: self, paced, faulty: Vec::new() };
+        let start = self.host.entropy.next_u64() as usize;
+        let mut scrub = Scrub { keeper: self, paced, faulty: Vec::new(), start };
         let pause = Duration::from_millis(self.settings.scrub_pause_ms).max(SECOND);
         let mut rechecked = Instant::now();
         // A start has more pressing reads.
@@ -162,6 +167,7 @@ impl Keeper {
                     rechecked = Instant::now();
                 }
             }
+            scrub.start = 0;
             sleep(pause).await;
         }
     }

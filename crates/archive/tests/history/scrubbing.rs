@@ -212,3 +212,16 @@ async fn a_store_that_is_emptied_during_a_scrub_gets_no_edition_back() {
         assert!(editions.is_empty(), "{editions:?} at moment {moment}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn passes_that_restarts_cut_short_still_come_to_the_end_of_a_span() {
+    let (memory, mut tended) = packed(BatchNumber::GENESIS, BatchNumber(640)).await;
+    spoil(&memory, &Name::Batch(BatchNumber(600)).to_string());
+    for luck in 0..20 {
+        tended.luck = luck;
+        let settings = KeeperSettings { scrub_pause_ms: 1000, ..KeeperSettings::default() };
+        let _keeper = tended.start(memory.objects(), 0, settings);
+        sleep(7 * SECOND).await;
+    }
+    assert_eq!(faults(&tended).await, []);
+}

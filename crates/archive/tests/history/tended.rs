@@ -27,6 +27,8 @@ pub struct Tended {
     /// With no faults of its own.
     pub history: History,
     pub stored: Arc<Mutex<BatchNumber>>,
+    /// Added to each of its keeper's random numbers.
+    pub luck: u64,
     rank: u32,
 }
 
@@ -53,7 +55,7 @@ impl Owner for Tended {
 
 impl Entropy for Tended {
     fn next_u64(&self) -> u64 {
-        self.stored.lock().0
+        self.stored.lock().0 + self.luck
     }
 }
 
@@ -63,7 +65,13 @@ impl Tended {
         let slicing = ledger.header(ledger.run.base).slicing;
         ledger.put_base(&history.unfounded(slicing)).await.unwrap();
         history.found(slicing, Policy::new(vec![ledger.run], keep_ms)).await.unwrap();
-        Self { ledger: ledger.clone(), history, stored: Arc::new(ledger.run.base.into()), rank: 0 }
+        Self {
+            ledger: ledger.clone(),
+            history,
+            stored: Arc::new(ledger.run.base.into()),
+            luck: 0,
+            rank: 0,
+        }
     }
 
     pub async fn kept(&self) -> Kept {
