@@ -1,6 +1,6 @@
 # A full bucket takes no shorter retention, so it never frees room
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the faults that the project had admitted.
 
@@ -10,8 +10,12 @@
 
 **Cause** Removing anything needs a new edition and a snapshot first, and only a folder has a reserve (`crates/objects/src/folder/reserve.rs`).
 
-**The right result** The retention is taken, and room comes back.
+**Fix** The keeper holds room back as filler objects under `recent/reserve/` (`crates/archive/src/reserve.rs`): 1.5 MiB for editions and headers, and 56 bytes an entry for a snapshot. It does so in any bucket with an endpoint of its own. An operator's command, a tick near an expiry and a rise of the floor remove pieces when they are refused for room. A process that has found the store full puts every piece back before it uploads anything else.
 
-**A way out** Keep a filler object under `recent/`, where deleting is allowed, and remove it when an edition or the floor's snapshot is refused for room. It must be as large as a snapshot: see `full-store-frees-no-room`.
+Giving up room just before each write, as a folder does, cannot work here. MinIO notices freed room only after a second, in which waiting uploads would take it.
 
-**Test** `testing/known/admitted/full-bucket-takes-no-shorter-retention.py`, expected to fail.
+**What is left** A bucket that was full before this release has no reserve. With versions or a lock, removing a piece frees nothing. A quota that the server counts lazily was not tried.
+
+**Cost** One more snapshot's room, written once at a tenth of the line's speed.
+
+**Test** `crates/archive/tests/history/full_bucket.rs`.

@@ -22,6 +22,7 @@ use self::discerning::Discerning;
 pub use self::promises::Promised;
 use crate::error::HistoryError;
 use crate::names::{COPIES, Layer, Life, Name};
+use crate::reserve::{Reserve, Spending};
 use crate::retention::{Command, Policy, Refusal};
 use crate::store::{HistoryStore, any_copy};
 
@@ -36,6 +37,7 @@ pub struct History {
     ledger: LedgerId,
     known: Arc<Mutex<Option<Kept>>>,
     promises: Arc<tokio::sync::Mutex<Promises>>,
+    pub(crate) reserve: Option<Arc<Reserve>>,
 }
 
 /// A store that is known to be this ledger's, and what it keeps.
@@ -104,7 +106,18 @@ impl Edition {
 impl History {
     pub fn new(objects: Arc<dyn Objects>, ledger: LedgerId) -> Self {
         let objects = Arc::new(Discerning::new(objects));
-        Self { objects, ledger, known: Arc::default(), promises: Arc::default() }
+        Self { objects, ledger, known: Arc::default(), promises: Arc::default(), reserve: None }
+    }
+
+    /// For a process that fills the store and runs a keeper, which then holds room back in it.
+    pub fn with_reserve(objects: Arc<dyn Objects>, ledger: LedgerId) -> Self {
+        let reserve = Arc::new(Reserve::new(objects));
+        Self { reserve: Some(reserve.clone()), ..Self::new(reserve, ledger) }
+    }
+
+    /// To be held through a step that may lead to room in a full store.
+    pub fn spending(&self) -> Spending {
+        Spending::of(self.reserve.as_deref())
     }
 
     /// The same history, through a store that is [waited for](Patient).

@@ -4,6 +4,7 @@
 //! may be killed anywhere, and any number may run. Ranks only save them from doing the same work.
 
 mod jobs;
+mod reserving;
 mod scrubbing;
 mod sweeping;
 mod ticking;
@@ -133,6 +134,7 @@ impl Keeper {
             apart(|it| it.work_on(&[Floor, LargeBlocks, Snapshots]).boxed()),
             apart(|it| it.scrub().boxed()),
             apart(|it| it.sweep().boxed()),
+            apart(|it| it.hold_room_back().boxed()),
             keeper.keep_time().boxed(),
         ];
         select_all(tasks).await.0

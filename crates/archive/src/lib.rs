@@ -17,7 +17,7 @@
 //! | Writing and reading each kind | `store`, `pacing`, `batches`, `layers`, `cells`, `headers`, `documents`, `cosignatures`, `coverage`, `evidence`, `traces` |
 //! | The past | `changes`, `snapshots`, `packing`, `unpacking`, `entries`, `remembered`, `past_batch`, `proving` |
 //! | Statements | `listed_changes`, `dates` |
-//! | What may go | `marks`, `retention`, `sweep` |
+//! | What may go | `marks`, `retention`, `sweep`, `reserve` |
 //! | Tending a store | `owner`, `verifying`, `keeper` |
 
 mod batches;
@@ -50,6 +50,7 @@ mod prefix;
 mod proving;
 mod reach;
 mod remembered;
+mod reserve;
 mod retention;
 mod search;
 mod snapshots;
@@ -79,6 +80,7 @@ pub use past_batch::{Cell, PastBatch};
 pub use prefix::Prefix;
 pub use proving::Proven;
 pub use reach::UPLOADS_AT_ONCE;
+pub use reserve::Spending;
 pub use retention::{Command, Policy, Refusal, Term};
 pub use search::last_where;
 pub use snapshots::{Snapshot, WrittenPart};

@@ -30,6 +30,11 @@ pub trait Owner: Send + Sync {
         Ok(())
     }
 
+    /// How many the ledger now has, for the size of the store's reserve.
+    fn entries(&self) -> u64 {
+        0
+    }
+
     /// The keeper of rank 0 works at once. Each higher rank waits longer for the others.
     fn rank(&self) -> u32 {
         0

@@ -381,10 +381,20 @@ impl Policy {
     /// How far the floor could rise at the first tick under a shorter `keep_ms`, if that is further
     /// than it is due to. That tick adds the time since the last one, which the policy does not know.
     pub fn floor_under(&self, keep_ms: u64, stored: BatchNumber) -> Option<BatchNumber> {
+        self.floor_soon(keep_ms, stored)
+            .filter(|&to| keep_ms < self.keep_ms && Some(to) > self.due_floor())
+    }
+
+    /// Whether the floor will be due to rise within two hours.
+    pub(crate) fn expires_soon(&self, stored: BatchNumber) -> bool {
+        self.floor_soon(self.keep_ms, stored).is_some()
+    }
+
+    fn floor_soon(&self, keep_ms: u64, stored: BatchNumber) -> Option<BatchNumber> {
         let running_ms = self.running_ms + Self::LONGEST_TICK_MS;
         let mut soon = Self { keep_ms, running_ms, ..self.clone() };
         soon.marks.add(stored, self.running_ms);
-        soon.due_floor().filter(|&to| keep_ms < self.keep_ms && Some(to) > self.due_floor())
+        soon.due_floor()
     }
 
     /// The floor's own, and one for each hold that it would pass.

@@ -25,7 +25,7 @@ pub use self::settings::Variables;
 use crate::error::{StoreError, StoreErrorKind};
 use crate::linked::Service;
 use crate::location::BucketUrl;
-use crate::objects::{Creation, Objects, check_name, check_prefix};
+use crate::objects::{Creation, Objects, Room, check_name, check_prefix};
 
 /// Before each retry. They get past a connection that had closed and a 409 in a race. Waiting out
 /// anything longer is the caller's choice.
@@ -137,6 +137,11 @@ impl Bucket {
 
 #[async_trait]
 impl Objects for Bucket {
+    async fn room(&self) -> Result<Room, StoreError> {
+        let may_be_own_server = self.variables.names_an_endpoint(self.url.provider);
+        Ok(if may_be_own_server { Room::Unknown } else { Room::Endless })
+    }
+
     async fn create(&self, name: &str, bytes: Bytes) -> Result<Creation, StoreError> {
         let path = self.path(name)?;
         self.persist(Action::Create, name, || self.put(&path, &bytes)).await

@@ -34,7 +34,7 @@ pub use linked::{LinkedSlots, Service, slot_name};
 pub use location::{BucketUrl, EtcdUrl, Location, LocationError, Provider};
 #[cfg(feature = "in-memory")]
 pub use memory::{Faults, MemoryStore, Reach};
-pub use objects::{Creation, Objects, check_name};
+pub use objects::{Creation, Objects, Room, check_name};
 pub use patient::Patient;
 pub use search::Search;
 pub use slots::{Claim, MAX_SLOT_BYTES, Place, Sighting, Slots};

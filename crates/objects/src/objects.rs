@@ -18,6 +18,19 @@ pub enum Creation {
     Taken,
 }
 
+/// How much more a store can take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Room {
+    Endless,
+    /// It can fill, and does not say when.
+    Unknown,
+    Free {
+        bytes: u64,
+        /// On top of those, for the objects that a rise of the history's floor needs.
+        held_back: u64,
+    },
+}
+
 /// A name is parts joined by `/`. A part is made of `a-z`, `0-9`, `-`, `_` and `.`, and does not
 /// start with a dot. No object's name may be the leading parts of another's, which a folder could
 /// not hold.
@@ -47,6 +60,10 @@ pub trait Objects: Send + Sync {
 
     /// Succeeds also if there was no such object.
     async fn remove(&self, name: &str) -> Result<(), StoreError>;
+
+    async fn room(&self) -> Result<Room, StoreError> {
+        Ok(Room::Endless)
+    }
 }
 
 /// These names mean the same in every bucket and file system, and none leads out of the store.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rootbook_objects::{Creation, Objects, StoreError, async_trait};
+use rootbook_objects::{Creation, Objects, Room, StoreError, async_trait};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -50,5 +50,9 @@ impl Objects for AfterSync {
 
     async fn remove(&self, name: &str) -> Result<(), StoreError> {
         self.synced().await?.remove(name).await
+    }
+
+    async fn room(&self) -> Result<Room, StoreError> {
+        self.synced().await?.room().await
     }
 }

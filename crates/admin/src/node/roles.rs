@@ -199,7 +199,7 @@ impl Prepared {
                 if let Some(sync) = store_sync {
                     objects = Arc::new(AfterSync(objects, sync));
                 }
-                let store = (anchor, History::new(objects, ledger));
+                let store = (anchor, History::with_reserve(objects, ledger));
                 tokio::spawn(editions::keep(
                     platform.clone(),
                     (holder_of(&folder.path)?, folder.clone()),

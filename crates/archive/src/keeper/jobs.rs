@@ -179,6 +179,7 @@ impl Keeper {
             Work::RaiseFloor(to) => {
                 // Also first, or each try would leave another snapshot behind.
                 self.owner.gather_promises().await?;
+                let _spending = self.history.spending();
                 let answer = self.raise_floor(kept, to).await;
                 // This one has its snapshot, so it takes no room in a store that is full.
                 let bound = to.min(kept.policy.merged()).round_down(Level::Large.batches());

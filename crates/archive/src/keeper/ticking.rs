@@ -77,6 +77,9 @@ impl Ticker<'_> {
                 // If this brings a command back, the tick's number is taken.
                 self.keeper.owner.gather_promises().await?;
             }
+            // Otherwise hourly ticks would use up the reserve before anybody needs it.
+            let stored = self.keeper.owner.stored().unwrap_or_default();
+            let _spending = kept.policy.expires_soon(stored).then(|| history.spending());
             if let Some(Ok(_)) = history.change_after(&kept, &tick).await? {
                 self.seen = Some(seen);
             }

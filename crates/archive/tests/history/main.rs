@@ -5,6 +5,7 @@ mod copying;
 mod editions;
 mod faults;
 mod formats;
+mod full_bucket;
 mod gone_back;
 mod holdings;
 mod keeping;

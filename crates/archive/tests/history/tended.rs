@@ -99,7 +99,7 @@ impl Tended {
     pub fn start(&self, way: Arc<dyn Objects>, rank: u32, settings: KeeperSettings) -> Running {
         let owner = Arc::new(Self { rank, ..self.clone() });
         let host = Host { entropy: owner.clone(), ..Host::inline(NoDisk) };
-        let keeper = Keeper::new(&host, History::new(way, LEDGER), owner, settings);
+        let keeper = Keeper::new(&host, History::with_reserve(way, LEDGER), owner, settings);
         Running { metrics: host.metrics, _task: JoinSet::from_iter([keeper.run()]) }
     }
 

@@ -106,6 +106,11 @@ impl Owner for Tender {
         promises::gather(&self.node, &self.history).await
     }
 
+    fn entries(&self) -> u64 {
+        let head = self.node.history.archive.head();
+        head.map_or(0, |head| head.table.iter().map(|slice| slice.subtree.count).sum())
+    }
+
     fn rank(&self) -> u32 {
         self.node.turn() as u32
     }
@@ -138,6 +143,7 @@ pub async fn obey(
         }
         _ => return Err(Refusal::forbidden("only a keep, a hold or a release can be asked for")),
     }
+    let _spending = history.spending();
     history.upheld(&node.host).await.map_err(Refusal::unavailable)?;
     match history.change_since(seen, &command).await.map_err(Refusal::unavailable)? {
         Ok(kept) => {

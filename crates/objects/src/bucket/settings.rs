@@ -25,6 +25,14 @@ pub struct Variables(BTreeMap<String, String>);
 
 /// Amazon keeps this ending for the buckets of S3 Express One Zone.
 const DIRECTORY_BUCKET: &str = "--x-s3";
+const ENDPOINTS: [&str; 6] = [
+    "AWS_ENDPOINT",
+    "AWS_ENDPOINT_URL",
+    "AWS_ENDPOINT_URL_S3",
+    "GOOGLE_BASE_URL",
+    "AZURE_ENDPOINT",
+    "AZURE_STORAGE_ENDPOINT",
+];
 
 impl Provider {
     fn variable_prefix(self) -> &'static str {
@@ -115,16 +123,12 @@ impl Variables {
             .is_some_and(|value| ["1", "true", "on", "yes", "y"].contains(&&*value.to_lowercase()))
     }
 
+    pub(super) fn names_an_endpoint(&self, provider: Provider) -> bool {
+        self.of(provider).any(|(name, _)| ENDPOINTS.contains(&name.as_str()))
+    }
+
     /// The client would report these only at the first request, and without naming the variable.
     fn check(&self, provider: Provider) -> Result<(), String> {
-        const ENDPOINTS: [&str; 6] = [
-            "AWS_ENDPOINT",
-            "AWS_ENDPOINT_URL",
-            "AWS_ENDPOINT_URL_S3",
-            "GOOGLE_BASE_URL",
-            "AZURE_ENDPOINT",
-            "AZURE_STORAGE_ENDPOINT",
-        ];
         const IN_HEADERS: [&str; 3] = ["AWS_ACCESS_KEY_ID", "AWS_SESSION_TOKEN", "AWS_REGION"];
         let allow_http = format!("{}ALLOW_HTTP", provider.variable_prefix());
         for (name, value) in self.of(provider) {

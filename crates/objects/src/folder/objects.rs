@@ -15,7 +15,7 @@ use rootbook_io::Disk;
 use super::reserve;
 use super::root::{Folder, if_there};
 use crate::error::StoreError;
-use crate::objects::{Creation, Objects, check_name, check_prefix, within};
+use crate::objects::{Creation, Objects, Room, check_name, check_prefix, within};
 
 #[async_trait]
 impl Objects for Folder {
@@ -94,6 +94,14 @@ impl Objects for Folder {
             Ok(())
         })
         .await
+    }
+
+    async fn room(&self) -> Result<Room, StoreError> {
+        if !self.is_on_a_real_disk() {
+            return Ok(Room::Endless);
+        }
+        let bytes = self.run(|root| root.free_bytes()).await?;
+        Ok(Room::Free { bytes, held_back: reserve::MOST_BYTES })
     }
 }
 

@@ -11,7 +11,7 @@ use super::root::if_there;
 /// No object has this name.
 const RESERVE: &str = "ROOTBOOK-RESERVE";
 /// Enough for about a week of the policy's hourly editions.
-const MOST_BYTES: u64 = 4 << 20;
+pub(super) const MOST_BYTES: u64 = 4 << 20;
 /// For the folders that a name needs, and the rest of its last block.
 const SLACK_BYTES: u64 = 8 << 10;
 /// A snapshot leaves this much, so that commands are still taken if it does not fit.

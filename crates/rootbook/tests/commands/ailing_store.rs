@@ -125,6 +125,17 @@ fn a_full_store_has_room_for_a_snapshot_of_a_megabyte() {
 }
 
 #[test]
+fn a_full_store_has_room_for_a_snapshot_that_outgrows_a_folders_own_reserve() {
+    let (shell, _node, store) = on_a_small_disk(100_000);
+    eventually("room is held back", || {
+        let pieces = fs::read_dir(store.join("recent/reserve")).into_iter().flatten().flatten();
+        pieces.filter_map(|piece| Some(piece.metadata().ok()?.len())).sum::<u64>() > 6 << 20
+    });
+    fill(&store);
+    expect_room_from_a_shorter_retention(&shell, &store);
+}
+
+#[test]
 fn a_full_store_whose_pins_do_not_fit_passes_some_and_still_takes_commands() {
     let (shell, _node, store) = on_a_small_disk(5000);
     (1..=30).for_each(|batch| drop(shell.run(&format!("pin -c c --batch {batch}")).succeeds()));
