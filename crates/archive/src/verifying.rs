@@ -68,8 +68,10 @@ enum Item<'a> {
 }
 
 /// Of the reading of a large span.
+#[derive(Clone, Copy)]
 enum Step {
-    Batches(Span),
+    /// Up to this one.
+    Batches(Span, BatchNumber),
     Block(Span),
     Snapshot(BatchNumber),
 }
@@ -239,7 +241,8 @@ impl Pass<'_> {
         let last = run.last.unwrap_or(self.found.lock().through).min(large.last);
         let batches = large.first.max(run.base + 1)..=last;
         let small = run.spans(Level::Small, batches.clone());
-        let mut steps = Vec::from_iter(small.into_iter().map(Step::Batches));
+        let mut steps =
+            Vec::from_iter(small.into_iter().map(|span| Step::Batches(span, span.last.min(last))));
         // Each is mended from those before it.
         for level in [Level::Small, Level::Medium, Level::Large] {
             let spans = run.spans(level, batches.clone()).into_iter();
@@ -248,22 +251,37 @@ impl Pass<'_> {
         let first = BatchNumber(batches.start().0.next_multiple_of(SNAPSHOT_BATCHES));
         steps.extend(first.through(last).step_by(SNAPSHOT_BATCHES as usize).map(Step::Snapshot));
         let start = self.start.checked_rem(steps.len()).unwrap_or(0);
-        steps.rotate_left(start);
-        for step in steps {
-            match step {
-                Step::Batches(span) => self.read_batches(run, span, span.last.min(last)).await?,
-                Step::Block(span) => {
-                    self.visit(Item::Block(run, span)).await?;
-                    self.require_headers_before(run, span).await?;
-                }
-                Step::Snapshot(batch) => {
-                    let is_bound = batch.0.is_multiple_of(Level::Large.batches());
-                    let life = if is_bound { Life::Lasting } else { Life::Interim };
-                    self.visit(Item::Snapshot(run, life, batch)).await?;
-                }
+        let faults = || self.found.lock().faults.len();
+        let (earlier, later) = steps.split_at(start);
+        let known = faults();
+        let mut doubtful = Vec::new();
+        for &step in later {
+            self.take(run, step).await?;
+            // What mends it may be among the earlier ones.
+            if !earlier.is_empty() && faults() > known {
+                self.found.lock().faults.truncate(known);
+                doubtful.push(step);
             }
         }
+        for step in [earlier, &doubtful].concat() {
+            self.take(run, step).await?;
+        }
         Ok(())
+    }
+
+    async fn take(&self, run: Run, step: Step) -> Result<(), HistoryError> {
+        match step {
+            Step::Batches(span, last) => self.read_batches(run, span, last).await,
+            Step::Block(span) => {
+                self.visit(Item::Block(run, span)).await?;
+                self.require_headers_before(run, span).await
+            }
+            Step::Snapshot(batch) => {
+                let is_bound = batch.0.is_multiple_of(Level::Large.batches());
+                let life = if is_bound { Life::Lasting } else { Life::Interim };
+                self.visit(Item::Snapshot(run, life, batch)).await
+            }
+        }
     }
 
     /// A group is joined before its medium block is made. No listing would show that it is lost.

@@ -111,8 +111,7 @@ impl Scrub<'_> {
             owner: &*keeper.owner,
             mender: Some(&mender),
             seen,
-            // What mends a fault may come before it.
-            start: if self.faulty.iter().any(|(it, _)| it == chapter) { 0 } else { self.start },
+            start: self.start,
             found: Mutex::new(Verified { through, ..Verified::default() }),
         };
         let answer = pass.read(chapter).await;

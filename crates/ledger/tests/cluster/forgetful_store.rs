@@ -218,10 +218,14 @@ async fn uploads_keep_up_with_a_store_that_has_become_slower_to_answer() {
     cluster.trade(3).await;
     expect_all_stored(&cluster, &store).await;
     store.set_store_faults(slow(SECOND * 6 / 5));
-    for _ in 0..80 {
-        cluster.trade(1).await;
-        sleep(SECOND / 2).await;
+    let mut queues = Vec::new();
+    for _ in 0..3 {
+        for _ in 0..40 {
+            cluster.trade(1).await;
+            sleep(SECOND / 2).await;
+        }
+        let stored = store.contents().keys().filter(|it| it.starts_with("recent/batches/")).count();
+        queues.push(cluster.batch.0 - stored as u64);
     }
-    let stored = cluster.status(0).await.unwrap().node.stored.unwrap();
-    assert!(cluster.batch - stored < 25, "it has stored {stored}");
+    assert!(queues[2] < 20, "{queues:?}");
 }
