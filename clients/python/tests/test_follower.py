@@ -48,7 +48,9 @@ class Cluster:
             settings = Settings(
                 addresses, tls, keys, lambda: self.keyring, self.key, is_open, slices, lambda: first
             )
-            follower = Follower(replace(settings, due_from=lambda: first or None), store)
+            follower = Follower(
+                replace(settings, due_from=lambda: first or None, is_needed=lambda: True), store
+            )
             thread = threading.Thread(target=follower.run, daemon=True)
             thread.start()
             try:
@@ -159,15 +161,17 @@ def test_it_cosigns_nothing_before_its_first_batch_even_for_a_relay_that_asks(
     assert min(first.cosignatures) == min(second.cosignatures) == 2
 
 
-def test_a_late_successor_joins_at_its_first_batch_and_once_emptied_where_it_left_off(
-    cluster: Cluster,
+@pytest.mark.parametrize("first", [2, 0])
+def test_a_late_auditor_joins_at_any_first_batch_and_once_emptied_where_it_left_off(
+    cluster: Cluster, first: int
 ) -> None:
-    for start, head in (2, 6), (7, 12):
-        cluster.grow(6)
+    for start, head in (first or 110, 110), (111, 220):
+        for balance in range(head, head + 110):
+            cluster.ledger.publish({1: balance})
         for relay in cluster.relays:
             relay.piece_batches = [head for _ in SLICES]
             relay.stored_batches = list(range(head + 1))
-        with cluster.auditing(first=2):
+        with cluster.auditing(first=first):
             cluster.await_cosignature(head)
         assert cluster.relays[0].cosignatures[head].since == start
         shutil.rmtree(cluster.folder / "data")

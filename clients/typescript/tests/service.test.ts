@@ -617,30 +617,35 @@ test("cosigns nothing before the first batch that the trust file gives its key",
   assert.deepEqual(new Set(first.cosignatures.map(({ batch }) => batch)), new Set([3n]));
 });
 
-test("a late successor awaits its trust file, joins at its first batch, and once emptied where it left off", async (t) => {
-  const { ledger, first, second, dataFolder, logged, start, stop } = await setUp(t);
-  const listing = (key: Uint8Array) => ({
-    ...TRUST,
-    auditors: [{ name: "new", key, lastBatch: null, groups: ["from-batch-2"], form: "blind" as const }],
-  });
-  const stored = (first.stored = second.stored = new Map([[0, ledger.pieces()]]));
-  for (const [since, head] of [
-    [2n, 6n],
-    [7n, 12n],
-  ] as const) {
-    while (stored.size <= head) {
-      ledger.publish([[1, 100 + stored.size]]);
-      stored.set(stored.size, ledger.pieces());
+for (const [group, joinsAt] of [
+  ["from-batch-2", 2n],
+  ["founders", 110n],
+] as const)
+  test(`a late auditor in ${group} awaits its trust file, and once emptied goes on where it left off`, async (t) => {
+    const { ledger, first, second, dataFolder, logged, start, stop } = await setUp(t);
+    const listing = (key: Uint8Array) => ({
+      ...TRUST,
+      require: [{ atLeast: 1n, open: false, group: null }],
+      auditors: [{ name: "new", key, lastBatch: null, groups: [group], form: "blind" as const }],
+    });
+    const stored = (first.stored = second.stored = new Map([[0, ledger.pieces()]]));
+    for (const [since, head] of [
+      [joinsAt, 110n],
+      [111n, 220n],
+    ] as const) {
+      while (stored.size <= head) {
+        ledger.publish([[1, 100 + stored.size]]);
+        stored.set(stored.size, ledger.pieces());
+      }
+      first.pieces = second.pieces = ledger.pieces();
+      let trust = listing(new Uint8Array(32));
+      logged.length = 0;
+      start(() => trust);
+      await until(() => logged.length > 0);
+      trust = listing(identity.publicKey);
+      await until(() => cosigned(first, head));
+      assert.equal(cosigned(first, head)?.since, since);
+      await stop();
+      for (const name of readdirSync(dataFolder)) rmSync(join(dataFolder, name), { recursive: true });
     }
-    first.pieces = second.pieces = ledger.pieces();
-    let trust = listing(new Uint8Array(32));
-    logged.length = 0;
-    start(() => trust);
-    await until(() => logged.length > 0);
-    trust = listing(identity.publicKey);
-    await until(() => cosigned(first, head));
-    assert.equal(cosigned(first, head)?.since, since);
-    await stop();
-    for (const name of readdirSync(dataFolder)) rmSync(join(dataFolder, name), { recursive: true });
-  }
-});
+  });

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 pub use rootbook_archive::Cosigner;
-use rootbook_protocol::{Account, Credential, Header};
+use rootbook_protocol::{Account, Credential, Header, PROVABLE_ROOTS};
 use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Evidence, Mandate, Root, SignedHeader};
-use rootbook_rpc::{Call, CallError, Peer, Refusal, Route, State};
+use rootbook_rpc::{Call, CallError, Peer, Refusal, Route, State, StatusCode};
 use serde::{Deserialize, Serialize};
 
 use crate::cosignature_store::{Due, MOST_OFFERED};
@@ -110,6 +110,27 @@ pub async fn uncosigned_from(
         }
     }
     Ok(first)
+}
+
+/// The batch after the last of `batches` that `cosigner` has cosigned, if that one is kept.
+pub async fn left_off(
+    server: &Peer,
+    cosigner: Cosigner,
+    batches: RangeInclusive<BatchNumber>,
+) -> Result<Option<BatchNumber>, CallError> {
+    let found = async {
+        let next = uncosigned_from(server, cosigner, batches.clone()).await?;
+        // A server may not know of older gaps. To ask about a batch takes the store.
+        let is_sure = batches.end().saturating_since(next) < PROVABLE_ROOTS;
+        let is_own = |one: &Cosignature| Cosigner::of(one) == cosigner;
+        let has_begun = next > *batches.start()
+            && (is_sure || cosignatures_of(server, next - 1).await?.iter().any(is_own));
+        Ok::<_, CallError>(has_begun.then_some(next))
+    };
+    found.await.or_else(|error| match error.status() {
+        Some(StatusCode::NOT_FOUND | StatusCode::GONE) => Ok(None),
+        _ => Err(error),
+    })
 }
 
 /// Those that a feed server wants packed, of the batches up to `last`. None of them is checked.

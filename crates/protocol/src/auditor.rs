@@ -59,7 +59,7 @@ impl Auditor {
         self.groups.push(group_with(FROM_BATCH, first));
     }
 
-    /// The batch from which no receipt could do without it. Verifiers need not know it.
+    /// The batch from which receipts may need it. Verifiers need not know it.
     pub fn needed_from(&self) -> Option<BatchNumber> {
         self.groups.iter().filter_map(|group| batch_in(group, NEEDED_FROM)).max()
     }

@@ -99,6 +99,11 @@ impl Trust {
         })
     }
 
+    /// Whether no new batch can have a receipt without the auditor of this name.
+    pub fn needs(&self, name: &str) -> bool {
+        !self.can_be_met_by(|it| it.last_batch.is_none() && it.name != name)
+    }
+
     pub fn keyring(&self) -> Keyring {
         Keyring::new(self.ledger, self.ledger_keys.clone())
     }

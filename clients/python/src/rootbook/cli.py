@@ -135,6 +135,7 @@ def _audit(arguments: argparse.Namespace) -> int:
     logging.basicConfig(level=logging.INFO, format=line, handlers=[Outlet(sys.stderr.fileno())])
     trust = Watched(arguments.trust, lambda content: Trust.from_json(parse(content)))
     key = load_key(arguments.key)
+    public_key = key.public_key().public_bytes_raw()
     relax_cycle_collector()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with closing(Store(arguments.data)) as store:
@@ -148,8 +149,9 @@ def _audit(arguments: argparse.Namespace) -> int:
             key,
             is_open,
             arguments.slices,
-            first_batch=lambda: trust().first_batch_of(key.public_key().public_bytes_raw()),
-            due_from=lambda: trust().due_from(key.public_key().public_bytes_raw()),
+            first_batch=lambda: trust().first_batch_of(public_key),
+            due_from=lambda: trust().due_from(public_key),
+            is_needed=lambda: trust().needs(public_key),
         )
         follower = Follower(settings, store)
         with suppress(KeyboardInterrupt):

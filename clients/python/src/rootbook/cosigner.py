@@ -8,6 +8,8 @@ from .feed import FeedError, Relay
 from .slices import form_name
 from .wire import decode_joined
 
+_PROVABLE_ROOTS = 100
+
 
 @dataclass(frozen=True, slots=True)
 class Cosigner:
@@ -23,23 +25,24 @@ class Cosigner:
         )
         return decode_joined(lambda reader: range(reader.uint(8), reader.uint(8) + 1), answer)
 
-    def left_off(self, relay: Relay, due: int, head: int) -> int:
-        """The batch after the last that it has cosigned, or else `due`."""
-        if head <= due:
-            return due
+    def left_off(self, relay: Relay, first: int, head: int) -> int | None:
+        """The batch after the last from `first` on that it has cosigned, if that one is kept."""
+        # The ledger's own pieces are that old.
+        if head - first < _PROVABLE_ROOTS:
+            return None
         following = head + 1
         try:
-            for gap in reversed(self.gaps(relay, due, head)):
+            for gap in reversed(self.gaps(relay, first, head)):
                 if gap.stop == following:
                     following = gap.start
-            # A relay names only the gaps that it knows of.
-            return following if following > due and self._has(relay, following - 1) else due
-        except FeedError as error:
-            if error.status == HTTPStatus.GONE:
+            # A relay may not know of older gaps. To ask about a batch takes the store.
+            is_sure = head - following < _PROVABLE_ROOTS
+            if following > first and (is_sure or self._has(relay, following - 1)):
                 return following
-            if error.status == HTTPStatus.NOT_FOUND:
-                return due
-            raise
+        except FeedError as error:
+            if error.status not in (HTTPStatus.NOT_FOUND, HTTPStatus.GONE):
+                raise
+        return None
 
     def _has(self, relay: Relay, batch: int) -> bool:
         held = decode_joined(Cosignature.read, relay.get(f"/v1/cosignatures/{batch}"))

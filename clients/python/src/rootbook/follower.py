@@ -54,6 +54,8 @@ class Settings:
     """`Trust.first_batch_of` its key. It replays earlier batches, and cosigns none of them."""
     due_from: Callable[[], int | None] = lambda: None
     """`Trust.due_from` of its key."""
+    is_needed: Callable[[], bool] = lambda: False
+    """`Trust.needs` of its key."""
 
 
 class _Pace:
@@ -219,7 +221,9 @@ class Follower:
         settings = self._settings
         own = Cosigner(settings.key.public_key().public_bytes_raw(), settings.is_open, slices)
         due = settings.due_from()
-        return None if due is None else own.left_off(relay, due, head)
+        if due is None and not settings.is_needed():
+            return None
+        return own.left_off(relay, due or 0, head) or due
 
     def _follow(self, relay: Relay, auditor: Auditor) -> None:
         path = (

@@ -92,6 +92,18 @@ class Trust:
         require(key in self.auditors, "its trust file lacks its key: copy in that of its enrolment")
         return self.auditors[key].due_from
 
+    def needs(self, key: bytes) -> bool:
+        """Whether no new batch can have a receipt without that key's auditor."""
+        if key not in self.auditors:
+            return False
+        name = self.auditors[key].name
+        others = [it for it in self.auditors.values() if it.last_batch is None and it.name != name]
+        return any(
+            len({it.name for it in others if one.admits(it) and (it.is_open or not one.open_only)})
+            < one.at_least
+            for one in self.requirements
+        )
+
     def auditor_at(self, key: bytes, batch: int) -> TrustedAuditor | None:
         """The auditor with that key, if its cosignature counts for the batch."""
         auditor = self.auditors.get(key)

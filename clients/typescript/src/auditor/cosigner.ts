@@ -6,6 +6,8 @@ import type { Form } from "../verifier/trust.js";
 import type { SignedHeader } from "./header.js";
 import { hasStatus, type Relay } from "./relay.js";
 
+const PROVABLE_ROOTS = 100n;
+
 export class Cosigner {
   constructor(
     readonly key: Uint8Array,
@@ -20,19 +22,20 @@ export class Cosigner {
     return decodeJoined(answer, (reader) => ({ from: reader.bigint(8), to: reader.bigint(8) }));
   }
 
-  /** The batch after the last that it has cosigned, or else `due`. */
-  async leftOff(relay: Relay, due: bigint, head: SignedHeader): Promise<bigint> {
-    if (head.batch <= due) return due;
+  /** The batch after the last from `first` on that it has cosigned, if that one is kept. */
+  async leftOff(relay: Relay, first: bigint, head: SignedHeader): Promise<bigint | null> {
+    // The ledger's own pieces are that old.
+    if (head.batch - first < PROVABLE_ROOTS) return null;
     let next = head.batch + 1n;
     try {
-      for (const { from, to } of (await this.gaps(relay, due, head)).reverse()) if (to + 1n === next) next = from;
-      // A relay names only the gaps that it knows of.
-      return next > due && (await this.hasCosigned(relay, next - 1n)) ? next : due;
+      for (const { from, to } of (await this.gaps(relay, first, head)).reverse()) if (to + 1n === next) next = from;
+      // A relay may not know of older gaps. To ask about a batch takes the store.
+      const isSure = head.batch - next < PROVABLE_ROOTS;
+      if (next > first && (isSure || (await this.hasCosigned(relay, next - 1n)))) return next;
     } catch (error) {
-      if (hasStatus(error, 410)) return next;
-      if (hasStatus(error, 404)) return due;
-      throw error;
+      if (!hasStatus(error, 404) && !hasStatus(error, 410)) throw error;
     }
+    return null;
   }
 
   private async hasCosigned(relay: Relay, batch: bigint): Promise<boolean> {

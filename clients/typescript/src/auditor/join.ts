@@ -1,7 +1,7 @@
 import { equal } from "../verifier/bytes.js";
 import { decode, decodeJoined } from "../verifier/reader.js";
 import { demand, Refusal } from "../verifier/refusal.js";
-import { dueFrom, type Form, type Trust } from "../verifier/trust.js";
+import { dueFrom, isNeeded, type Form, type Trust } from "../verifier/trust.js";
 import { assetsOf, type Assets } from "./assets.js";
 import { Auditor } from "./auditor.js";
 import { Cosigner } from "./cosigner.js";
@@ -71,10 +71,7 @@ export class Join {
       return head;
     });
 
-    const due = saved ? null : dueFrom(this.trust, key);
-    const own = new Cosigner(key, this.form, this.signal);
-    if (due !== null) this.owed = await this.fromAnyRelay((relay) => own.leftOff(relay, due, newest.header));
-
+    if (!saved) this.owed = await this.findOwed(key, newest.header);
     const pieces: Piece[] = [];
     while (pieces.length < newest.rows.length)
       pieces.push(await this.fromAnyRelay((relay) => this.fetchPiece(relay, pieces.length)));
@@ -83,6 +80,13 @@ export class Join {
     auditor.resume(this.store.headers, this.store.stretches.at(-1));
     if (saved) await this.bridge(saved, auditor);
     return auditor;
+  }
+
+  private async findOwed(key: Uint8Array, head: SignedHeader): Promise<bigint | null> {
+    const due = dueFrom(this.trust, key);
+    if (due === null && !isNeeded(this.trust, key)) return null;
+    const own = new Cosigner(key, this.form, this.signal);
+    return (await this.fromAnyRelay((relay) => own.leftOff(relay, due ?? 0n, head))) ?? due;
   }
 
   /** A piece past the saved or owed batch skips batches, so the store is asked for an older one. */

@@ -45,7 +45,7 @@ export function coversBatch(key: TrustedKey, batch: bigint): boolean {
 /** A group of this name gives a key's first batch. Before that, its seat was another auditor's. */
 export const FROM_BATCH = /^from-batch-([0-9]{1,19})$/;
 
-/** Also matches the group that gives the batch from which no receipt could do without a key. */
+/** Also matches the group that gives the batch from which receipts may need a key. */
 export const DUE_FROM = /^(?:needed-)?from-batch-([0-9]{1,19})$/;
 
 function firstBatch({ groups }: TrustedAuditor, pattern = FROM_BATCH): bigint {
@@ -66,6 +66,19 @@ export function dueFrom(trust: Trust, key: Uint8Array): bigint | null {
   demand(listed !== undefined, "its trust file lacks its key: copy in that of its enrolment");
   const due = firstBatch(listed, DUE_FROM);
   return due > 0n || listed.groups.includes("needed-from-batch-0") ? due : null;
+}
+
+/** Whether no new batch can have a receipt without this key's auditor. */
+export function isNeeded({ auditors, require }: Trust, key: Uint8Array): boolean {
+  const own = auditors.find((auditor) => equal(auditor.key, key));
+  if (!own) return false;
+  const others = auditors.filter(({ name, lastBatch }) => lastBatch === null && name !== own.name);
+  return require.some(({ atLeast, open, group }) => {
+    const able = others.filter(
+      ({ form, groups }) => (!open || form === "open") && (group === null || groups.includes(group)),
+    );
+    return new Set(able.map(({ name }) => name)).size < atLeast;
+  });
 }
 
 export function countsAt(auditor: TrustedAuditor, batch: bigint): boolean {

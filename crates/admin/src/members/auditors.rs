@@ -13,7 +13,7 @@ use rootbook_rpc::{Member, NodeKey, Part, Roster};
 use tokio::time::timeout;
 
 use super::seats;
-use super::taking_over::COSIGNING_PATIENCE;
+use super::taking_over::{COSIGNING_PATIENCE, NEWEST_PATIENCE};
 use crate::Cluster;
 use crate::config::Config;
 use crate::files::{self, DraftFolder, Readers};
@@ -24,7 +24,6 @@ use crate::requirements::set_requirement;
 use crate::store::DEFAULT_FOLDER;
 
 const STORE_PATIENCE: Duration = Duration::from_secs(10);
-const NEWEST_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Whom [`Cluster::revoke`] shuts out.
 #[derive(Clone, Debug, Default)]
@@ -76,7 +75,11 @@ impl Cluster {
         let _alone = self.lock()?;
         let mut roster = self.roster()?;
         let mut trust = self.trust()?;
-        self.list_newcomer(newcomer, &mut roster, &mut trust)?;
+        let is_new = trust.auditors.iter().all(|it| it.key != newcomer.auditor.key);
+        let listed = self.list_newcomer(newcomer, &mut roster, &mut trust)?;
+        if is_new && let Some(batch) = self.next_of_namesakes(&listed.name).await? {
+            listed.need_from(batch);
+        }
         if require.is_none() {
             require_majority(&trust)?;
         }

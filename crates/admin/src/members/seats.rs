@@ -54,15 +54,12 @@ pub(super) fn can_be_met(trust: &Trust, batch: BatchNumber) -> bool {
 /// Marks each auditor that receipts need from `batch` on, and did not under `old`. It may have yet to
 /// start, and would then join at a later batch.
 pub(super) fn note_who_is_needed(trust: &mut Trust, old: &Trust, batch: BatchNumber) {
-    let needs = |trust: &Trust, name: &str| {
-        !trust.can_be_met_by(|it| it.last_batch.is_none() && it.name != name)
-    };
     let new = trust.clone();
     for auditor in trust.auditors.iter_mut().filter(|it| it.last_batch.is_none()) {
         let was_due =
             old.auditors.iter().any(|it| it.key == auditor.key && it.due_from().is_some());
-        if needs(&new, &auditor.name)
-            && !needs(old, &auditor.name)
+        if new.needs(&auditor.name)
+            && !old.needs(&auditor.name)
             && !was_due
             && auditor.due_from() < Some(batch)
         {

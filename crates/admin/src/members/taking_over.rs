@@ -1,20 +1,24 @@
 //! Asks the feed servers how far an auditor has cosigned, so that no batch falls between it and the next.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use rootbook_client::folder::polling;
+use rootbook_client::trust_files::TrustFiles;
 use rootbook_feed::calls::{Cosigner, cosignatures_of, uncosigned_from};
 use rootbook_io::Retry;
-use rootbook_protocol::{Auditor, BatchNumber, PublicKey, Trust};
-use rootbook_rpc::{Member, Peer, Roster};
+use rootbook_protocol::{Auditor, BatchNumber, PublicKey, SliceRange, Trust};
+use rootbook_rpc::newest::newest;
+use rootbook_rpc::{Member, NodeStatus, Peer, Roster, Route};
 
 use super::seats;
 use crate::Cluster;
 
 pub(super) const COSIGNING_PATIENCE: Duration = Duration::from_secs(5);
+pub(super) const NEWEST_PATIENCE: Duration = Duration::from_secs(3);
 
 impl Cluster {
     /// The last batch that those whom `trust` ends at `newest` have cosigned, if another auditor takes
@@ -58,35 +62,119 @@ impl Cluster {
         names: &Roster,
         end: BatchNumber,
     ) -> Result<Option<BatchNumber>> {
-        if self.last_delivered(trust, names, end, end).await?.is_some() {
-            return Ok(None);
-        }
-        let going = Vec::from_iter(ending_at(trust, end));
-        let is_other = |auditor: &Auditor| going.iter().all(|it| it.name != auditor.name);
         let servers = self.feed_peers()?;
-        let cosigners = cosigners_of(&servers, end).await;
-        let has_cosigned = |it: &Auditor| is_other(it) && cosigners.contains(&it.key);
-        if trust.can_be_met_by(|it| is_other(it) && it.last_batch.is_none() && it.counts_at(end))
-            || self.trust()?.can_be_met_by(|it| has_cosigned(it) && it.counts_at(end))
-        {
-            return Ok(None);
-        }
+        let going = Vec::from_iter(ending_at(trust, end));
+        let node_of = |it: &Auditor| names.admit(&it.key.0).map(|node| node.name);
         let mut next_by_node = BTreeMap::new();
-        for &Auditor { key, form, .. } in going {
-            let Some(node) = names.admit(&key.0) else { continue };
-            let slices = node.slices().unwrap_or(self.slicing()?.all());
-            let cosigner = Cosigner { auditor: key, form, slices };
-            let ask = |server| uncosigned_from(server, cosigner, BatchNumber::GENESIS..=end);
-            let answers = join_all(servers.iter().map(ask)).await;
-            // A server that has yet to see that batch knows of no gap there.
-            let next = answers.into_iter().flatten().filter(|next| *next <= end).max();
-            let of_node = next_by_node.entry(node.name).or_default();
+        for auditor in &going {
+            let next = self.next_of(&servers, auditor, names, end).await?;
+            let of_node = next_by_node.entry(node_of(auditor)).or_default();
             *of_node = next.max(*of_node);
         }
         let next = next_by_node.into_values().min().flatten();
-        let next =
-            next.context("no feed server says how far it has cosigned: give --last-batch")?;
-        Ok(Some(next.saturating_sub(1)).filter(|last| *last < end))
+        let is_delivered = self.last_delivered(trust, names, end, end).await?.is_some();
+        // After a run that was cut short.
+        let roster = self.roster()?;
+        let is_shut_out = going.iter().all(|it| roster.admit(&it.key.0).is_none());
+        if next > Some(end)
+            || end == BatchNumber::GENESIS
+            || is_delivered && (next.is_none() || is_shut_out)
+        {
+            return Ok(None);
+        }
+        // Its other keys stand in for it, but not its other parts.
+        let all = self.slicing()?.all();
+        let stands_in = |other: &Auditor| {
+            going.iter().all(|it| {
+                let [own, others] = [it, other].map(|it| slices_of(it, names).unwrap_or(all));
+                let overlaps = own.contains(others.last()) || others.contains(own.last());
+                it.key != other.key && (it.name != other.name || overlaps)
+            })
+        };
+        let mut missed = vec![end];
+        if let Some(next) = next.filter(|next| *next > BatchNumber::GENESIS) {
+            // One that never began would have joined at some later batch.
+            let cosigners = cosigners_of(&servers, next - 1).await;
+            missed.extend(going.iter().any(|it| cosigners.contains(&it.key)).then_some(next));
+        }
+        let others = Vec::from_iter(trust.auditors.iter().filter(|it| stands_in(it)));
+        for batch in missed {
+            if !self.will_have_receipt(&servers, (trust, &others), names, batch..=end).await? {
+                let next =
+                    next.context("no feed server says how far it has cosigned: give --last-batch")?;
+                return Ok(Some(next.saturating_sub(1)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether enough of `others` have cosigned the first of `batches`, or have yet to come to it.
+    async fn will_have_receipt(
+        &self,
+        servers: &[Peer],
+        (trust, others): (&Trust, &[&Auditor]),
+        names: &Roster,
+        batches: RangeInclusive<BatchNumber>,
+    ) -> Result<bool> {
+        let (batch, end) = batches.into_inner();
+        let serving = Vec::from_iter(
+            others.iter().filter(|it| it.last_batch.is_none() && it.counts_at(batch)),
+        );
+        let nexts =
+            try_join_all(serving.iter().map(|it| self.next_of(servers, it, names, end))).await?;
+        let behind = serving.iter().zip(nexts).filter(|(_, next)| *next <= Some(batch));
+        let mut expected = Vec::from_iter(behind.map(|(it, _)| it.key));
+        // Asked second, so that one which cosigns meanwhile is found.
+        expected.extend(cosigners_of(servers, batch).await);
+        expected.retain(|key| others.iter().any(|it| it.key == *key));
+        let mut files = TrustFiles::of_member(self.trust()?, Vec::new()).reaching(batch);
+        files.push(trust.clone());
+        let counts = |it: &Auditor| it.counts_at(batch) && expected.contains(&it.key);
+        Ok(files.iter().any(|file| file.can_be_met_by(counts)))
+    }
+
+    /// Where a new node must begin to take over from the auditor's others, which may be behind.
+    /// `None` if it has no others, or the ledger does not run.
+    pub(super) async fn next_of_namesakes(&self, name: &str) -> Result<Option<BatchNumber>> {
+        let (trust, names) = (self.trust()?, self.roster()?);
+        let own = trust.auditors.iter().filter(|it| it.name == name && it.last_batch.is_none());
+        let own = Vec::from_iter(own);
+        if own.is_empty() {
+            return Ok(None);
+        }
+        let Ok(end) = newest(&self.transport()?, NEWEST_PATIENCE).await else { return Ok(None) };
+        let (servers, mut first) = (self.feed_peers()?, end);
+        for auditor in own {
+            let next = self.next_of(&servers, auditor, &names, end).await?.unwrap_or(end);
+            let cosigners = cosigners_of(&servers, next.saturating_sub(1)).await;
+            let next = cosigners.contains(&auditor.key).then_some(next).or(auditor.due_from());
+            first = first.min(next.unwrap_or(end));
+        }
+        Ok(Some(first))
+    }
+
+    /// Where the run of batches up to `end` that lack its cosignature begins, if any server says.
+    async fn next_of(
+        &self,
+        servers: &[Peer],
+        auditor: &Auditor,
+        names: &Roster,
+        end: BatchNumber,
+    ) -> Result<Option<BatchNumber>> {
+        let slices = slices_of(auditor, names).unwrap_or(self.slicing()?.all());
+        let cosigner = Cosigner { auditor: auditor.key, form: auditor.form, slices };
+        let ask = async |server: &Peer| {
+            // One that has yet to see that batch knows of no gap there.
+            let seen = server
+                .get(Route::Status.path())
+                .timeout(NEWEST_PATIENCE)
+                .json::<NodeStatus>()
+                .await
+                .ok()?
+                .batch?;
+            uncosigned_from(server, cosigner, BatchNumber::GENESIS..=end.min(seen)).await.ok()
+        };
+        Ok(join_all(servers.iter().map(ask)).await.into_iter().flatten().max())
     }
 
     /// `status` has one row for both of an auditor's keys, and the one that stays cosigns no batch from
@@ -122,6 +210,10 @@ impl Cluster {
         let transport = self.transport()?;
         Ok(transport.roster().feed_servers().map(|it| transport.peer(&it.name)).collect())
     }
+}
+
+fn slices_of(auditor: &Auditor, names: &Roster) -> Option<SliceRange> {
+    names.admit(&auditor.key.0)?.slices()
 }
 
 fn ending_at(trust: &Trust, end: BatchNumber) -> impl Iterator<Item = &Auditor> {

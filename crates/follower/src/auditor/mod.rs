@@ -106,7 +106,9 @@ impl<R: StoredRecord> Auditor<R> {
             .with_short_slices(settings.short_slices);
         let (sender, recent) = watch::channel(VecDeque::new());
         let progress = follower.progress();
-        let outbox = Outbox { host, transport, feed, key, trust, progress, recent, settings };
+        let held_up_by = watch::Sender::default();
+        let outbox =
+            Outbox { host, transport, feed, key, trust, progress, recent, settings, held_up_by };
         Self { follower, recent: sender, outbox }
     }
 

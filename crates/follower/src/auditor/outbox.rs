@@ -20,8 +20,6 @@ const FRESH_WITHIN_BATCHES: u64 = 2;
 /// them all now.
 pub const MOST_UNSENT: usize = 8192;
 
-const UNLISTED: &str = "its trust file lacks its key: copy in the trust.json of its enrolment";
-
 /// All that the feed servers should know.
 #[derive(Clone)]
 pub struct Outbox {
@@ -35,6 +33,8 @@ pub struct Outbox {
     /// them.
     pub recent: watch::Receiver<VecDeque<(Accepted, Cosignature)>>,
     pub settings: Settings,
+    /// Why it does not yet know where to join.
+    pub held_up_by: watch::Sender<Option<String>>,
 }
 
 impl Outbox {
@@ -42,12 +42,6 @@ impl Outbox {
     /// cosigned another history up to there.
     pub fn first_batch(&self) -> BatchNumber {
         self.trust.borrow().first_batch_of(self.key.public())
-    }
-
-    /// Whether its trust file is from before its enrolment. One with no auditors is only a list of keys.
-    pub fn is_unlisted(&self) -> bool {
-        let listed = &self.trust.borrow().auditors;
-        !listed.is_empty() && listed.iter().all(|it| it.key != self.key.public())
     }
 
     pub fn report_period(&self) -> Duration {
@@ -83,10 +77,7 @@ impl Outbox {
             self.feed.newest_seen().map_or(BatchNumber::GENESIS, |signed| signed.header.batch);
         let behind = seen.saturating_since(batch.unwrap_or(BatchNumber::GENESIS));
         let (state, detail) = match phase {
-            Phase::Joining if self.is_unlisted() => {
-                (State::Joining, detail.or(Some(UNLISTED.into())))
-            }
-            Phase::Joining => (State::Joining, detail),
+            Phase::Joining => (State::Joining, detail.or(self.held_up_by.borrow().clone())),
             Phase::Repairing => {
                 let step = detail.map_or(String::new(), |detail| format!(": {detail}"));
                 (State::Joining, Some(format!("repairing its own damage{step}")))

@@ -57,19 +57,19 @@ async fn one_that_outstayed_the_retention_goes_on_from_the_oldest_kept_batch() {
 /// Nobody else counts for the batches since its first. If it is emptied later, it need not go back there.
 #[tokio::test(start_paused = true)]
 async fn a_successor_that_starts_late_joins_at_its_first_batch_and_then_where_it_left_off() {
-    succeed_late(Rig::new(Form::Blind, 1).await, "from-batch-4", &[4..=30, 31..=60]).await;
+    succeed_late(Rig::new(Form::Blind, 1).await, "from-batch-4", &[4..=110, 111..=220]).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_newcomer_that_starts_late_joins_where_receipts_began_to_need_it() {
-    succeed_late(Rig::new(Form::Blind, 1).await, "needed-from-batch-0", &[0..=30]).await;
+    succeed_late(Rig::new(Form::Blind, 1).await, "needed-from-batch-0", &[0..=110]).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_successor_joins_though_its_first_batchs_cosignatures_cannot_be_read() {
     let rig = Rig::new(Form::Blind, 1).await;
     rig.world.feed_server().refusal = Some(("/v1/cosignatures/4", StatusCode::SERVICE_UNAVAILABLE));
-    succeed_late(rig, "from-batch-4", &[4..=30]).await;
+    succeed_late(rig, "from-batch-4", &[4..=110]).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -77,24 +77,30 @@ async fn a_successor_whose_first_batch_has_expired_joins_at_the_first_that_is_ke
     let rig = Rig::new(Form::Blind, 1).await;
     rig.world.feed_server().kept_from = BatchNumber(10);
     rig.world.feed_server().refusal = Some(("/v1/cosignatures/", StatusCode::GONE));
-    succeed_late(rig, "from-batch-4", &[10..=30]).await;
+    succeed_late(rig, "from-batch-4", &[10..=110]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_auditor_that_receipts_need_goes_on_where_it_left_off_once_emptied() {
+    succeed_late(Rig::new(Form::Blind, 1).await, "founders", &[110..=110, 111..=220]).await;
 }
 
 fn listing(key: &SigningKey, group: &str) -> Arc<Trust> {
     let listed =
         json!({ "name": "follower", "key": key.public(), "form": "blind", "groups": [group] });
     let auditors = vec![serde_json::from_value(listed).unwrap()];
-    Arc::new(Trust { auditors, ..Trust::clone(&trust().borrow()) })
+    let require = Trust::default_requirements(&auditors);
+    Arc::new(Trust { auditors, require, ..Trust::clone(&trust().borrow()) })
 }
 
-/// Each time it starts empty, 30 batches later, and must replay and cosign just those batches. Its own
+/// Each time it starts empty, 110 batches later, and must replay and cosign just those batches. Its own
 /// trust file comes only after a while.
 async fn succeed_late(rig: Rig, group: &str, starts: &[RangeInclusive<u64>]) {
     rig.world.feed_server().has_store = true;
     let key = SigningKey::from_seed([2; 32]);
     let mut expected = Vec::new();
     for owed in starts.iter().cloned() {
-        let head = rig.world.grow(30);
+        let head = rig.world.grow(110);
         rig.world.feed_server().pieces = vec![head; 4];
         let (file, trust) = watch::channel(listing(&SigningKey::from_seed([3; 32]), "founders"));
         let auditor = Auditor::<BlindRecord>::new(

@@ -159,7 +159,7 @@ impl Enrol {
                 "\nIt cosigns from batch {first_batch} on, since a revoked auditor counts until then."
             );
         }
-        if trust.auditors.iter().any(|it| it.key == key && it.needed_from().is_some()) {
+        if trust.needs(&name) && cluster.roster()?.second_key(&name).is_none() {
             text += "\nNew batches have no receipts until it runs.";
         }
         if let Some(old) = cluster.roster()?.named(&name).filter(|known| known.key != key.0) {

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use rootbook_protocol::{BatchId, BatchNumber, SigningKey, Trust};
 use rustix::process::Signal;
 
+use crate::past_proofs::{SMALL_CACHE, stream};
 use crate::shell::{Ran, Shell, eventually};
 
 const SMALL: &str = "--ledgers 1 --provers 1 --relays 1 --auditors 1 --slice-bits 1";
@@ -112,5 +113,25 @@ fn no_receipt_is_given_that_a_higher_demand_would_fail_once_it_is_published() {
     shell.run("prove -c c 1001 BTC --trust far/trust.json").fails_with("not yet cosigned");
     shell.write("far/trust.json", shell.read("c/prover-1/trust.json"));
     let _second = shell.start("node second");
+    await_receipt(&shell, "--batch 2");
+}
+
+#[test]
+fn what_a_stopped_auditor_has_missed_falls_to_its_next_key_and_holds_up_its_revocation() {
+    let shell = Shell::with_cluster(SMALL);
+    shell.configure("ledger-1", SMALL_CACHE);
+    let [_ledger, _relay, _prover, auditor] = ["ledger-1", "relay-1", "prover-1", "auditor-1"]
+        .map(|node| shell.start(&format!("node c/{node}")));
+    stream(&shell, 1..=1);
+    await_receipt(&shell, "--batch 1");
+    auditor.stop(Signal::KILL);
+    stream(&shell, 2..=150);
+    newcomer(&shell, "late")("--require 1").succeeds();
+    let _late = shell.start("node late");
+    await_receipt(&shell, "--batch 150");
+    shell.run("auditor revoke -c c --name auditor-1").fails_with("no batch after 1,");
+
+    newcomer(&shell, "auditor-1")("--require 1").succeeds();
+    let _next_key = shell.start("node auditor-1");
     await_receipt(&shell, "--batch 2");
 }
