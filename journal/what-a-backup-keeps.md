@@ -26,6 +26,20 @@ A run reads the backup's edition, then the store's, writes its notes, copies, wr
 | Only `swept/`, judged afresh against each new edition | The batches that a mistake took grow old, and would then go with nobody's word. |
 | One merged policy | Past the noted edition, the spared runs rest on batches' own objects. Runs over eight days apart would end it early, and hide the newest history. |
 
+## What a restore takes
+
+A restore once put the backup's runs in place of the store's, or gave up. Six losses had that one cause. It now keeps each stretch of the deltas that either has, from the first sound snapshot in it. The store's own runs are never cut.
+
+A block is named by its first batch alone, so at a seam neither side's blocks fit. The restore first gives each batch there its own object, which is the same under any policy. It then removes the misfits, packs anew, and writes one edition. So the store's old policy holds wherever it is killed.
+A run's first blocks may have deltas from before its base, and those count too. Otherwise a block in use would have to shrink, and a kill would leave it short under the old policy.
+
+| Set aside | Why |
+|---|---|
+| Giving up the store's earlier batches | It [deleted the only copy](bugs/restore-deletes-the-stores-older-history.md). |
+| Putting the backup's runs side by side with the store's | Nothing is packed again, but no statement could cross the seam. |
+| Leaving all that follows the backup to be merged again | That needs own objects, which last eight days. |
+| Reading the store's older objects, to mend them from the backup | It would read the whole history while the ledger is down. They are compared by name. |
+
 ## What verifying calls a fault
 
 Damaged bytes always are. An absent object is only a warning if others have the same history, since a killed run leaves such holes on purpose: writing own objects first would make the copy seem to reach past a hole.

@@ -1,6 +1,6 @@
 # A snapshot that stands in for a damaged one is never copied, so a new backup has none and cannot be used
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the newest fixes.
 
@@ -12,4 +12,6 @@
 
 **The right result** When a snapshot is lost, list and copy the later lasting ones, so that `--verify` says "can restore batch 300".
 
-**Test** `testing/known/operator/backup-ignores-the-snapshot-that-made-up.py`, expected to fail.
+**Fix** For a lasting snapshot that is harmed, a copy takes the next sound one in its run. A backup still exits 1, since the batches before that one are in neither place.
+
+**Test** `a_backup_takes_the_snapshot_that_makes_up_for_a_damaged_one` in `crates/archive/tests/history/regaining.rs`.

@@ -1,6 +1,6 @@
 # One damaged pin in a backup keeps `restore` from bringing back any of its history or other pins
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the operator's tools.
 
@@ -12,4 +12,6 @@
 
 **The right result** All that is sound comes back, and the damaged pin is named.
 
-**Test** `testing/known/operator/damaged-pin-in-a-backup-keeps-all-history-out.py`, expected to fail.
+**Fix** The script was right at `7a53e275` though it was still listed. But a damaged snapshot at a run's base still kept every run out, and a damaged batch failed the restore. A run now starts at its first sound snapshot and ends before a lost delta. `restore` names the batches and pins that this costs.
+
+**Test** `a_damaged_object_in_the_backup_costs_only_the_batches_that_need_it` in `crates/archive/tests/history/regaining.rs`.

@@ -6,6 +6,6 @@
 
 **Cause** The test for batches' own objects went by the run's origin, which stays behind in a block that is made.
 
-**Fix** It goes by the floor. A whole block that has the name of the one which is to end at the gap is removed first.
+**Fix** It goes by the floor. The deltas that the block still has below the floor then join the two runs.
 
 **Test** `a_floor_inside_a_large_block_and_past_the_backups_end_keeps_no_batch_out` in `crates/archive/tests/history/holdings.rs`.

@@ -1,6 +1,6 @@
 # A killed and repeated `restore BACKUP` never copies the policy's editions, so `check` and every later `--verify` fail for good
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the operator's tools.
 
@@ -12,4 +12,6 @@
 
 **The right result** The backup gives its editions whenever the store's newest equals the backup's of that number.
 
-**Test** `testing/known/operator/killed-restore-leaves-editions-out-for-good.py`, expected to fail.
+**Fix** If the store has the backup's newest edition, a restore gives it each earlier one that it lacks. No copy needs edition 0.
+
+**Test** `a_store_that_has_lost_a_folder_or_its_older_editions_gets_them_back` in `crates/archive/tests/history/regaining.rs`.

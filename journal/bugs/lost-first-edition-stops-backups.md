@@ -1,6 +1,6 @@
 # `backup` fails if the store has lost the policy's first edition, and kept later ones
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the store.
 
@@ -8,4 +8,6 @@
 
 **Cause** The copy needs edition 0 as well as the newest, and makes no stand-in for it.
 
-**Test** `testing/known/limits/lost-first-edition-stops-backups.py`, expected to fail.
+**Fix** A copy needs only the newest edition, which has the whole policy.
+
+**Test** `a_backup_does_without_the_first_edition` in `crates/archive/tests/history/regaining.rs`.

@@ -6,6 +6,6 @@
 
 **Cause** The store was opened once, and one that was left looks like an idle ledger's.
 
-**Fix** Each pass reads `store.toml` again. A move writes `left/GENERATION` in the old store, and a run that finds it fails. The anchor is not asked, since it may be in an etcd that the backup's machine cannot reach. If the old store takes no write, the move only warns.
+**Fix** Each pass reads `store.toml` again. A move writes `left/GENERATION` in the old store, and a run that finds it fails. A run also follows the anchor's successors, if it can reach them, which shows a move by `19374bec` or from a store that took no write. If neither the old store nor its anchor took a write, the move only warns: the old places are then byte for byte those of an idle ledger.
 
 **Test** `an_offline_backup_follows_a_moved_store_or_fails` in `crates/rootbook/tests/operations/backups_in_use.rs`.

@@ -1,6 +1,6 @@
 # After a lost store, `anchor found --lost` and `restore BACKUP` silently put all batches since the backup in a gap, though the store has every delta
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the operator's tools.
 
@@ -12,4 +12,6 @@
 
 **The right result** The backup's run goes on through the store's bare deltas (checked against the headers), and joins the store's run if they reach it. A gap that is left is named by `restore`.
 
-**Test** `testing/known/operator/refill-and-restore-leave-a-gap-with-every-delta-at-hand.py`, expected to fail.
+**Fix** [A restore joins the runs of both](../what-a-backup-keeps.md#what-a-restore-takes), and carries each on through the own objects whose headers follow from it. It goes by the objects, since a refill of a store that was put back notes no bare deltas.
+
+**Test** `a_backups_run_goes_on_through_the_deltas_that_a_refill_has_left` in `crates/archive/tests/history/regaining.rs`.

@@ -1,6 +1,6 @@
 # `restore BACKUP` right after a mistaken `unpin` exits 0 and does not bring the batch back, unless a backup ran in between
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the operator's tools.
 
@@ -12,4 +12,6 @@
 
 **The right result** The backup's holds whose time is not up, and whose batches the store lacks, come back whether or not a backup ran after the `unpin`.
 
-**Test** `testing/known/operator/restore-at-once-does-not-undo-an-unpin.py`, expected to fail.
+**Fix** A restore asks whether the store lacks a held batch whose time is not up. That came with [one description of a backup](../what-a-backup-keeps.md#one-description), and the script was right at `7a53e275` though it was still listed.
+
+**Test** `a_restore_right_after_an_unpin_brings_the_batch_back` in `crates/archive/tests/history/regaining.rs`. It was written after the fix.

@@ -1,6 +1,6 @@
 # After a mistaken retention, `restore BACKUP` copies the backup's raised floor over a put-back store's older batches, with no warning
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the newest fixes.
 
@@ -12,4 +12,8 @@
 
 **The right result** Keep the store's earlier run, or refuse and name the batches that would go.
 
-**Test** `testing/known/operator/restore-copies-a-floor-over-the-stores-older-history.py`, expected to fail.
+**Fix** The backup's editions are copied only if they let go of nothing that the store is meant to keep. Otherwise the restore only reads by them. [A restore joins the runs of both](../what-a-backup-keeps.md#what-a-restore-takes), under an edition of the store's own. The first attempt missed that a restore also copies each object that it has read, which included those editions. Only the script showed that.
+
+**Test** `a_store_that_was_put_back_to_undo_a_retention_keeps_its_batches_in_a_restore` in `crates/rootbook/tests/operations/backups_in_use.rs`, and `a_store_that_ends_before_the_backups_floor_keeps_its_batches_and_gets_the_backups` in `crates/archive/tests/history/regaining.rs`.
+
+**Cost** That backup cannot be continued, and a shorter retention or an `unpin` that was meant must be repeated.

@@ -1,6 +1,6 @@
 # `backup --verify` and `check --store` pass a history that has lost a batch
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the operator's tools.
 
@@ -12,4 +12,8 @@
 
 **The right result** A listing gives the end. A hole that is further back than uploads can overlap, or any hole in a backup, which is copied in order, is a fault.
 
-**Test** `testing/known/operator/verify-and-check-pass-a-lost-batch.py`, expected to fail.
+**Fix** Verifying and copying take their end from a listing. `check --store` gives a hole among the last 32 batches five seconds to be filled, since uploads overlap. A move copies what lies past a hole. A backup ends before it, and fails if more than 32 batches follow.
+
+**Test** `a_lost_batch_is_never_taken_for_the_end` in `crates/archive/tests/history/regaining.rs`.
+
+**Cost** `check --store` also names a batch whose upload was overtaken and then killed, until a ledger node has stored it.

@@ -27,7 +27,7 @@ use super::overlay::{Gives, Overlay};
 use super::place::{Held, Place, found_from};
 use super::segments::Entries;
 use super::{Backup, headers};
-use crate::store::StoreSection;
+use crate::store::{Store, StoreSection};
 use crate::{Cluster, Platform, Way};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -136,15 +136,18 @@ impl BackingUp<'_> {
 
     /// With no node to ask, only the cluster folder and the store itself can tell of a move.
     async fn follow_the_store(&mut self) -> Result<()> {
-        let Some(section) = &mut self.section else { return Ok(()) };
+        let Some(section) = &self.section else { return Ok(()) };
         let named = self.cluster.store_section()?;
         if named != *section {
             self.copier = Copier::new(self.cluster.history_of(&named)?, self.copy.clone());
             self.copier.keep_by(CopyRetention::Own);
-            *section = named;
+            self.section = Some(named.clone());
         }
-        let store = self.cluster.store_at(&section.base(self.cluster.path()), section.places())?;
-        store.require_not_left(section.anchor_id().generation).await
+        self.store_of(&named)?.require_not_left(named.anchor_id().generation).await
+    }
+
+    fn store_of(&self, section: &StoreSection) -> Result<Store> {
+        self.cluster.store_at(&section.base(self.cluster.path()), section.places())
     }
 
     /// Copies up to the ledger's newest batch, reads the copy back and mends it, and tells the ledger.
@@ -152,6 +155,10 @@ impl BackingUp<'_> {
         let goal = self.newest_header(patience).await?;
         self.copier.look_back();
         let mut reached = self.copy_more().await?;
+        if let Some(section) = &self.section {
+            let generation = section.anchor_id().generation;
+            self.store_of(section)?.require_no_other_successor(generation).await?;
+        }
         let mut advanced = Instant::now();
         while let Some(goal) = goal.filter(|goal| reached.batch() < goal.header.batch) {
             sleep(RETRY_PAUSE).await;

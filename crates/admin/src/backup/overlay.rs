@@ -29,12 +29,13 @@ impl Overlay {
     }
 
     /// What was read from or written to any other layer than `store`, in order. A manifest stands
-    /// for its parts.
+    /// for its parts. Editions are left out, since only a whole chain of them may be copied.
     pub fn used_beside(&self, store: &Arc<dyn Objects>) -> Vec<Name> {
         let used = self.used.lock();
         let others = self.layers.iter().zip(&*used).filter(|((it, _), _)| !Arc::ptr_eq(it, store));
         let names = BTreeSet::from_iter(others.flat_map(|(_, names)| names));
-        names.into_iter().filter_map(|text| Name::parse(text)).collect()
+        let names = names.into_iter().filter_map(|text| Name::parse(text));
+        names.filter(|name| !matches!(name, Name::Policy(_))).collect()
     }
 
     fn note(&self, layer: usize, text: &str) {

@@ -10,6 +10,7 @@ use rootbook_io::{Retry, Workers, reached};
 use rootbook_ledger::{Anchor, AnchorId, Generation, Past};
 use rootbook_objects::{Access, Location, Objects, Patient, Purpose, StoreError, StoreErrorKind};
 use rootbook_protocol::{Digest, LedgerId};
+use tokio::time::timeout;
 
 use super::section::FIRST;
 use super::{Places, StoreSection};
@@ -24,8 +25,10 @@ const SUCCESSOR: &str = "successor";
 /// In a store that the history has left, an object named by the last generation that used it.
 const LEFT: &str = "left/";
 const MARKING_PAUSE: Duration = Duration::from_millis(500);
+const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(5);
 const MARKING_PATIENCE: Duration = Duration::from_secs(2);
 
+#[derive(Clone)]
 pub(crate) struct Store {
     platform: Arc<dyn Platform>,
     access: Access,
@@ -164,11 +167,29 @@ impl Store {
         let marks =
             self.platform.objects(place, &self.access)?.list(LEFT, None, usize::MAX).await?;
         let left = marks.iter().filter_map(|mark| mark.strip_prefix(LEFT)?.parse().ok());
-        ensure!(
-            left.max() < Some(generation.0),
-            "the store has been moved from `{place}`. Copy exchange/store.toml again from the folder where `rootbook anchor found` was run"
-        );
+        ensure!(left.max() < Some(generation.0), self.moved_away());
         Ok(())
+    }
+
+    /// The same for a store that a move did not mark, since it took no write or the release was older.
+    /// This machine may be unable to reach the anchor, which then shows nothing.
+    pub async fn require_no_other_successor(&self, mut generation: Generation) -> Result<()> {
+        let mut next = self.clone();
+        while let Ok(Ok(named)) = timeout(SUCCESSOR_PATIENCE, next.successors(generation)).await
+            && let Some(places) = named.into_iter().flatten().next_back()
+        {
+            ensure!(places.store == self.places.store, self.moved_away());
+            next.places = places;
+            generation = Generation(generation.0 + 1);
+        }
+        Ok(())
+    }
+
+    fn moved_away(&self) -> String {
+        format!(
+            "the store has been moved from `{}`. Copy exchange/store.toml again from the folder where `rootbook anchor found` was run",
+            self.places.store
+        )
     }
 
     /// Keeps a mistyped name from taking a machine's history.

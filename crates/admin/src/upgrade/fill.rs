@@ -49,11 +49,6 @@ pub(crate) async fn if_founded(history: &History) -> Result<Option<Kept>, Histor
     }
 }
 
-/// The batch of the last snapshot that the policy relies on. All later batches rest on it.
-pub(super) fn footing(policy: &Policy) -> BatchNumber {
-    policy.newest_run().base.max(policy.merged())
-}
-
 impl Filling {
     /// Founds the store's history, or gives one that is founded what it lacks.
     pub async fn fill(&self, sources: Vec<Source>) -> Result<Filled> {
@@ -305,7 +300,7 @@ impl Work {
         if self.filling.accepts == Accepts::Nothing {
             return Ok(None);
         }
-        let footing = footing(&self.kept.policy);
+        let footing = self.kept.policy.footing();
         let listed = listing::batches(self.objects(), Name::Batch, footing + 1..=newest).await?;
         self.deltas.lock().extend(listed);
         let base = self.earliest_base(&(footing..=newest)).await?;

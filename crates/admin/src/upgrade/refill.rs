@@ -5,7 +5,7 @@ use rootbook_archive::{History, HistoryError, Kept, Layer, Level, Life, Name, Po
 use rootbook_protocol::BatchNumber;
 use rootbook_rpc::Role;
 
-use super::fill::{footing, if_founded};
+use super::fill::if_founded;
 use super::losses::SHOWN;
 use super::notes::Notes;
 use super::send::SPANS_AT_ONCE;
@@ -39,7 +39,7 @@ impl Cluster {
             return self.file_papers(&filling.fill(sources).await?).await.map(|()| true);
         };
         let sound = last_in_sound_blocks(&kept).await?;
-        let has_footing = kept.store.has_sound_snapshot(footing(&kept.policy)).await?;
+        let has_footing = kept.store.has_sound_snapshot(kept.policy.footing()).await?;
         let known_by = if has_footing { KnownBy::Name } else { KnownBy::Reading };
         let filled = filling.fill_past(sources, Some(sound), known_by).await?;
         let is_changed = filled.kept.edition > kept.edition || filled.deltas_sent > 0;
@@ -82,7 +82,7 @@ fn is_hole(name: Name, policy: &Policy) -> bool {
 async fn last_in_sound_blocks(kept: &Kept) -> Result<BatchNumber> {
     let run = kept.policy.newest_run();
     let packed = kept.last_packed().await?;
-    let spans = run.spans(Level::Small, footing(&kept.policy) + 1..=packed);
+    let spans = run.spans(Level::Small, kept.policy.footing() + 1..=packed);
     let jobs = spans.into_iter().map(|span| if_harmed(kept.clone(), run, span)).collect();
     let harmed = side_by_side(SPANS_AT_ONCE, jobs).await?.into_iter().flatten();
     Ok(harmed.min().map_or(packed, |first| first - 1))

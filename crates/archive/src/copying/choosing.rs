@@ -243,10 +243,8 @@ impl Pass<'_> {
         Ok(())
     }
 
-    /// Whatever has a trace has it because nothing else could give it again.
     pub(super) fn need_of_listed(&self, name: Name) -> Need {
-        let is_traced = Traced::of(name).is_some() && name == name.subject();
-        if is_traced && self.is_backup { Need::Lasting } else { Need::Optional }
+        if has_trace(name) && self.is_backup { Need::Lasting } else { Need::Optional }
     }
 
     /// Of `names`, which are in order and in one folder, those that are kept and not in the copy.
@@ -274,7 +272,7 @@ impl Pass<'_> {
             return Ok(false);
         }
         let failure = match self.copy(name).await {
-            Err(failure) if need != Need::Required && failure.is_of_one_object() => failure,
+            Err(failure) if need != Need::Required && failure.calls_for_another_copy() => failure,
             answer => return answer.map(|()| true),
         };
         if failure == HistoryError::Missing(name) {
@@ -287,11 +285,15 @@ impl Pass<'_> {
                 return Ok(false);
             }
         }
-        if need == Need::Lasting && !self.is_backup {
+        let is_owed = match failure.is_unreadable() {
+            // It may yet be sound, so not even a store that is moved leaves it behind.
+            true => need == Need::Lasting || has_trace(name),
+            false => need == Need::Lasting && self.is_backup,
+        };
+        if need == Need::Lasting && !is_owed {
             self.copy_as_it_is(name).await?;
         }
         let progress = &mut *self.progress.lock();
-        let is_owed = need == Need::Lasting && self.is_backup;
         let list = if is_owed { &mut progress.lost } else { &mut progress.passed_over };
         list.push(Lost { name, failure });
         Ok(false)
@@ -312,4 +314,9 @@ impl Pass<'_> {
         }
         Ok(())
     }
+}
+
+/// Whatever has one has it because nothing else could give it again.
+fn has_trace(name: Name) -> bool {
+    Traced::of(name).is_some() && name == name.subject()
 }

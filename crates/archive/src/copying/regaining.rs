@@ -47,11 +47,10 @@ impl Copier {
         };
         let backup = self.from.current().await?;
         let footing = backup.policy.footing();
-        let end = store.unbroken_up_to(footing).await?;
         let follows = backup.edition > store.edition && self.from.has_edition_of(&store).await?;
-        Ok(if follows && !store.policy.keeps_more_than(&backup.policy, end) {
+        Ok(if follows && !store.policy.keeps_more_than(&backup.policy, footing) {
             BackupEditions::Copied
-        } else if follows || end < footing {
+        } else if follows || store.unbroken_up_to(footing).await? < footing {
             BackupEditions::OnlyRead
         } else {
             BackupEditions::Ignored

@@ -11,6 +11,11 @@ use crate::history::History;
 const EDITIONS_AT_ONCE: usize = 16;
 
 impl History {
+    /// The floor when the store was founded, unless that edition is lost.
+    pub async fn first_floor(&self) -> Option<BatchNumber> {
+        Some(self.policy_of(0).await.ok()?.floor())
+    }
+
     /// Whether any edition up to `last` has changed the retention, and each batch whose hold one has
     /// ended. It passes over those that are damaged.
     pub async fn overruled(

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use rootbook_archive::{BackupEditions, Command, Copier, HistoryError, Name, Run};
 use rootbook_objects::{Faults, MemoryStore};
 use rootbook_protocol::{BatchNumber, SignedHeader};
@@ -11,15 +13,20 @@ use crate::holdings::{BASE, LONG_MS, REQUEST, SHORT_MS, Site, history, pins, sna
 use crate::ledger::BOUND;
 
 impl Site {
+    /// Says whether it ended before it was killed.
+    async fn restore_for(&self, requests: u32) -> bool {
+        let slow = self.store.handle();
+        slow.set_faults(Faults { delay: REQUEST, ..Faults::default() });
+        let copier = Copier::new(history(&self.backup), history(&slow));
+        timeout(REQUEST * requests, copier.regain()).await.is_ok()
+    }
+
     /// Kills a restore after every `step`th request, checks that the store's own batches are unharmed,
     /// and repeats it.
     async fn restores_however_killed_to(&self, step: usize, runs: &[Run]) {
         for requests in (0..).step_by(step) {
             let site = self.with_a_copy_of_each();
-            let slow = site.store.handle();
-            slow.set_faults(Faults { delay: REQUEST, ..Faults::default() });
-            let copier = Copier::new(history(&site.backup), history(&slow));
-            let has_ended = timeout(REQUEST * requests, copier.regain()).await.is_ok();
+            let has_ended = site.restore_for(requests).await;
             let kept = site.tended.kept().await;
             let is_regained = kept.policy.runs() == runs;
             for run in kept.policy.runs() {
@@ -41,6 +48,33 @@ impl Site {
             site.tended.ledger.put_batch(&store, batch).await.unwrap();
         }
         site
+    }
+
+    async fn age_nine_days(&self) {
+        let start_ms = self.tended.kept().await.policy.running_ms();
+        for hours in (2..=9 * 24).step_by(2) {
+            let running_ms = start_ms + hours * 3_600_000;
+            self.tended.change(Command::Tick { running_ms, stored: self.stored() }).await;
+        }
+        self.sweep().await;
+    }
+
+    /// The store is refilled, is put back to `earlier` with or without a gap, or stays.
+    async fn after_a_disaster(&self, earlier: &Self, random: &mut SmallRng) -> Self {
+        let cached = BatchNumber(random.random_range(BASE.0 + 1..=self.stored().0));
+        match random.random_range(0..4) {
+            0 => self.with_a_store_refilled_from(cached).await,
+            1 => self.with_store(earlier.store.copy()),
+            2 if earlier.stored() < self.stored() => {
+                let site = self.with_store(earlier.store.copy());
+                site.newest_tree().put_base(&site.tended.kept().await.store).await.unwrap();
+                site.tended
+                    .change(Command::NewRun { last: earlier.stored(), base: self.stored() })
+                    .await;
+                site
+            }
+            _ => self.with_store(self.store.handle()),
+        }
     }
 
     fn with_no_backup(self) -> Self {
@@ -95,12 +129,7 @@ async fn a_gap_between_merged_blocks_is_filled_however_the_restore_is_killed() {
     site.newest_tree().put_base(&site.tended.kept().await.store).await.unwrap();
     site.tended.change(Command::NewRun { last: BASE + 20, base: site.stored() }).await;
     site.go_on(130).await;
-    let start_ms = site.tended.kept().await.policy.running_ms();
-    for hours in (2..=9 * 24).step_by(2) {
-        let running_ms = start_ms + hours * 3_600_000;
-        site.tended.change(Command::Tick { running_ms, stored: site.stored() }).await;
-    }
-    site.sweep().await;
+    site.age_nine_days().await;
     assert!(!site.store.contents().contains_key(&Name::Batch(BOUND).to_string()));
     site.restores_however_killed_to(70, &[Run::new(BASE, None)]).await;
 }
@@ -210,4 +239,76 @@ async fn a_backup_makes_the_floors_snapshot_itself_if_the_stores_is_damaged() {
     site.store.damage(&snapshot_part(BASE + 10));
     assert_eq!(site.back_up().await.unwrap().newest.batch(), BASE + 110);
     assert_eq!(site.faults().await, []);
+}
+
+/// MinIO answers so for an object with a flipped bit.
+#[tokio::test(start_paused = true)]
+async fn an_unreadable_pin_keeps_nothing_else_from_a_backup_or_a_restore_and_is_never_left_behind()
+{
+    let site = Site::new(SHORT_MS).await.with_no_backup();
+    site.pin(BASE + 7).await;
+    site.pin(BASE + 9).await;
+    site.go_on(200).await;
+    let harmed = site.with_a_copy_of_each();
+    harmed.store.make_unreadable(&snapshot_part(BASE + 7));
+    harmed.store.make_unreadable(&Name::Batch(BASE + 150).to_string());
+    let mut moving = Copier::new(history(&harmed.store), history(&MemoryStore::new(4)));
+    for _ in 0..2 {
+        for failure in [harmed.back_up().await.err(), moving.pass().await.err()] {
+            assert!(matches!(failure, Some(HistoryError::CopiedAllBut { count: 1, .. })));
+        }
+    }
+    assert_eq!(harmed.faults().await.len(), 1);
+
+    site.back_up().await.unwrap();
+    site.backup.make_unreadable(&snapshot_part(BASE + 7));
+    let site = site.with_a_refilled_store().await;
+    assert_eq!(pins(&*site.restore_all_but(vec![BASE + 7..=BASE + 7]).await), [BASE + 9].into());
+}
+
+async fn batches_and_pins(store: &MemoryStore) -> [BTreeSet<BatchNumber>; 2] {
+    let kept = history(store).current().await.unwrap();
+    let batches = BASE.through(kept.last_batch().await.unwrap());
+    [batches.filter(|&batch| kept.policy.run_of(batch).is_some()).collect(), pins(&kept.policy)]
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_any_disasters_a_killed_and_repeated_restore_leaves_all_that_either_had() {
+    // The last one has shown a fault that the others do not.
+    for seed in (0..12).chain([45]) {
+        println!("seed {seed}");
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let mut site = Site::new(LONG_MS).await;
+        let mut copies = vec![site.with_a_copy_of_each()];
+        for _ in 0..3 {
+            site.keep(if random.random_bool(0.5) { SHORT_MS } else { LONG_MS }).await;
+            site.pin(site.stored()).await;
+            site.go_on(random.random_range(1..170)).await;
+            site.keep(LONG_MS).await;
+            if random.random_bool(0.3) {
+                site.age_nine_days().await;
+            }
+            site = site.with_no_backup();
+            site.back_up().await.unwrap();
+            let earlier = &copies[random.random_range(0..copies.len())];
+            let copy = site.with_a_copy_of_each();
+            site = site.after_a_disaster(earlier, random).await;
+            copies.push(copy);
+            if site.tended.kept().await.last_batch().await == Ok(site.stored())
+                && random.random_bool(0.6)
+            {
+                site.keep(if random.random_bool(0.3) { SHORT_MS } else { LONG_MS }).await;
+                site.go_on(random.random_range(0..55)).await;
+                site.age_nine_days().await;
+            }
+            let before =
+                [batches_and_pins(&site.store).await, batches_and_pins(&site.backup).await];
+            site.restore_for(random.random_range(0..400)).await;
+            site.restore().await;
+            let [batches, pinned] = batches_and_pins(&site.store).await;
+            assert!(
+                before.iter().all(|had| had[0].is_subset(&batches) && had[1].is_subset(&pinned))
+            );
+        }
+    }
 }

@@ -50,7 +50,7 @@ impl Anchor {
         let opened = cluster.open()?;
         let anchoring = opened.found_next_anchor(&places, old, &gone).await?;
         let mut report = Report::default();
-        report.add_history(opened.kept().await?.as_ref());
+        report.add_history(opened.kept().await?.as_ref(), opened.history()?.first_floor().await);
         report.add_anchor(&cluster.path, &anchoring)?;
         report.lines.extend(anchoring.elsewhere.iter().map(|(name, host)| {
             format!(
@@ -92,10 +92,15 @@ impl Report {
         self.fields.extend(fields.as_object().cloned().unwrap_or_default());
     }
 
-    pub fn add_history(&mut self, kept: Option<&Kept>) {
+    /// The batches from `first_floor` to the floor have expired.
+    pub fn add_history(&mut self, kept: Option<&Kept>, first_floor: Option<BatchNumber>) {
         let Some(Kept { policy, .. }) = kept else { return };
         let mut runs = Vec::new();
         let mut next = BatchNumber::GENESIS;
+        if first_floor.is_some_and(|first| first < policy.floor()) {
+            next = policy.floor();
+            self.lines.push(format!("Expired: every batch before {next} that is not pinned."));
+        }
         for Run { base, last, .. } in policy.runs() {
             if next < base {
                 self.lines.push(format!("Gap: {} cannot be rebuilt.", batches(next, base - 1)));

@@ -42,11 +42,58 @@ fn an_offline_backup_follows_a_moved_store_or_fails() {
     site.start("ledger-1");
     site.pay(1);
     shell.run("backup -c old hourly --offline").fails_with("has been moved");
+    // As if an earlier release had moved it, or it had taken no write.
+    fs::rename(shell.path("first/left"), shell.path("marks")).unwrap();
+    shell.run("backup -c old hourly --offline").fails_with("has been moved");
+    fs::rename(shell.path("marks"), shell.path("first/left")).unwrap();
     eventually("the backup has batch 2", || holds(2));
 
     site.stop("ledger-1", Signal::TERM);
     shell.run("anchor found -c c --store first").succeeds();
     shell.run("backup -c c hourly --offline").succeeds();
+}
+
+fn let_expire_past(site: &Site, batch: u64) {
+    site.pay(batch + 110);
+    site.shell.run("retention -c c --keep 1s --drop-older").succeeds();
+    eventually("the floor rises", || {
+        site.shell.run("pins -c c --json").json(0)["rebuildable"][0][0].as_u64() > Some(batch)
+    });
+}
+
+/// It once copied the backup's editions, and so raised the floor again.
+#[test]
+fn a_store_that_was_put_back_to_undo_a_retention_keeps_its_batches_in_a_restore() {
+    let site = Site::running(&format!("{ALONE} --store first --anchor apart"));
+    let shell = &site.shell;
+    site.pay(2);
+    site.wait_until_stored();
+    shell.run("backup -c c earlier").succeeds();
+    let_expire_past(&site, 5);
+    shell.run("retention -c c --keep 7years").succeeds();
+    back_up(&site);
+    site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    for folder in Name::TOP_FOLDERS {
+        let [earlier, store] = ["earlier", "first"].map(|top| shell.path(top).join(folder));
+        fs::remove_dir_all(&store).unwrap();
+        fs::rename(earlier, store).unwrap();
+    }
+    shell.run("restore -c c b").succeeds();
+    for batch in [1, site.saved()] {
+        let books = shell.run(&format!("totals -c c --offline --json --batch {batch}"));
+        assert_eq!(books.json(0)["totals"][0]["total"], format!("{}.5", batch + 2));
+    }
+    shell.run("check c --store").succeeds();
+}
+
+#[test]
+fn a_move_does_not_call_expired_batches_a_gap() {
+    let site = Site::running(ALONE);
+    let shell = &site.shell;
+    let_expire_past(&site, 0);
+    site.stop("ledger-1", Signal::TERM);
+    let said = shell.run("anchor found -c c --store second").succeeds();
+    assert!(said.contains("Expired: every batch before") && !said.contains("Gap"), "{said}");
 }
 
 /// Its own copying once used up the time that the store has to catch up.

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use rootbook_protocol::{BatchNumber, Header, SignedHeader};
 
-use super::joining::{Joining, Piece};
+use super::joining::{Joining, Piece, has_worked};
 use crate::copying::holdings::Holding;
 use crate::copying::{Lost, Need, OBJECTS_AT_ONCE, Pass};
 use crate::error::{HistoryError, is_sound};
@@ -157,7 +157,7 @@ impl<'a> Filling<'a> {
             let derive = async {
                 pass.to.derive_snapshot(run, Life::Lasting, &self.last_header(large).await?).await
             };
-            is_sound(derive.await)?;
+            has_worked(derive.await)?;
         }
         Ok(Vec::new())
     }
@@ -195,7 +195,7 @@ impl<'a> Filling<'a> {
         batches.retain(|&batch| !lacking.contains(&batch) && (doubts_all || !is_own(batch)));
         let reads = stream::iter(batches).map(|batch| async move {
             let read = pass.to.claimed_batch(batch, 0..pass.to.slicing.count()).await;
-            Ok::<_, HistoryError>((!is_sound(read)?).then_some(batch))
+            Ok::<_, HistoryError>((!has_worked(read)?).then_some(batch))
         });
         let harmed: Vec<_> = reads.buffered(OBJECTS_AT_ONCE).try_collect().await?;
         lacking.extend(harmed.into_iter().flatten());
@@ -222,7 +222,7 @@ impl<'a> Filling<'a> {
             && let Some(small) = run.span_of(Level::Small, first)
         {
             let deltas = match store.unpack(run, first, UNPACKED_BYTES, |read| read).await {
-                Err(failure) if failure.is_fault() => {
+                Err(failure) if failure.calls_for_mending() => {
                     let harmed = match failure.object() {
                         Some(Name::Part(Layer::Block(level, _), _)) => run.span_of(level, first),
                         _ => None,
@@ -234,7 +234,7 @@ impl<'a> Filling<'a> {
             };
             for Unpacked { published, slices } in deltas {
                 if lacking.remove(&published.batch()) {
-                    is_sound(self.pass.assets(published.header()).await)?;
+                    has_worked(self.pass.assets(published.header()).await)?;
                     self.pass.to.put_batch(&published, &slices).await?;
                 }
             }
@@ -253,8 +253,8 @@ impl<'a> Filling<'a> {
         unfronted.extend(copied.into_iter().filter(|&span| harmed.contains(&fronts(span))));
         for span in unfronted {
             let pack = async { pass.to.pack_fronts(span, &self.last_header(span).await?).await };
-            if !is_sound(pack.await)? && self.is_in_backup(span) {
-                pass.copy_as_it_is(fronts(span)).await?;
+            if !has_worked(pack.await)? && self.is_in_backup(span) {
+                has_worked(pass.copy_as_it_is(fronts(span)).await)?;
             }
         }
         for level in spans.chunk_by(|one, next| one.level == next.level) {
@@ -268,7 +268,7 @@ impl<'a> Filling<'a> {
                     self.pack(span).await?;
                 } else if span.level == Level::Small {
                     // They must leave no hole, or nobody could tell how far they reach.
-                    is_sound(self.pack(span).await)?;
+                    has_worked(self.pack(span).await)?;
                 }
             }
         }
@@ -289,7 +289,7 @@ impl<'a> Filling<'a> {
         if span.level == Level::Medium {
             // As a keeper would have. A copy checks no signature, and the scrub does.
             let joined = Kept { store: store.clone(), ..self.pass.source.clone() };
-            is_sound(joined.join_headers(&|_: &SignedHeader| true, span.first - 1).await)?;
+            has_worked(joined.join_headers(&|_: &SignedHeader| true, span.first - 1).await)?;
         }
         store.pack(span, &self.last_header(span).await?).await
     }

@@ -114,7 +114,8 @@ impl<'a> Joining<'a> {
         }
         let mut held = BTreeSet::new();
         for batch in Vec::from_iter(self.wanted.iter().flat_map(|policy| policy.lone_holds())) {
-            if self.store.policy.run_of(batch).is_none() && self.secure_snapshot(batch).await? {
+            let is_own = batch <= self.own_end && self.store.policy.run_of(batch).is_some();
+            if !is_own && self.secure_snapshot(batch).await? {
                 held.insert(batch);
             }
         }
@@ -158,7 +159,7 @@ impl<'a> Joining<'a> {
         if !is_secured {
             let copied =
                 self.pass.copy(Name::Manifest(Layer::Snapshot(Life::Lasting, batch))).await;
-            is_secured = is_sound(copied.clone())?;
+            is_secured = has_worked(copied.clone())?;
             if let Err(failure) = copied {
                 tracing::warn!("the backup cannot give the snapshot of batch {batch}: {failure}");
             }
@@ -181,7 +182,7 @@ impl Piece {
         let most = later.map(|piece| piece.run.with_cut_deltas().base).min();
         let Some(most) = most.filter(|&most| most > start) else { return Ok(None) };
         let mut newest = match self.store.claimed_front(self.run, start).await {
-            Err(failure) if failure.is_fault() => None,
+            Err(failure) if failure.calls_for_mending() => None,
             read => Some(*read?.header()),
         };
         let mut last = start;
@@ -190,7 +191,7 @@ impl Piece {
             .buffered(OBJECTS_AT_ONCE);
         while let Some(read) = batches.next().await {
             let next = match read {
-                Err(failure) if failure.is_fault() => break,
+                Err(failure) if failure.calls_for_mending() => break,
                 read => *read?.0.header(),
             };
             if newest.replace(next).is_some_and(|before| next.check_follows(&before).is_err()) {
@@ -224,5 +225,13 @@ impl Kept {
             }
         }
         Ok(last)
+    }
+}
+
+/// False also for an object that stays unreadable. That is not removed, and a later restore can take it.
+pub(super) fn has_worked<T>(step: Result<T, HistoryError>) -> Result<bool, HistoryError> {
+    match step {
+        Err(failure) if failure.calls_for_mending() => Ok(false),
+        step => step.map(|_| true),
     }
 }
