@@ -39,6 +39,7 @@ mod slice;
 mod stage;
 mod totals;
 mod upkeep;
+mod versions;
 
 pub use check::{Holder, check, check_complete};
 pub use compaction::Compaction;

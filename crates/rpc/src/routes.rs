@@ -199,6 +199,14 @@ routes! {
     PinSlice: GET "/v1/pins/{batch}/{slice}" => OPEN_AUDITOR | EXCHANGE;
     /// Each asset's sum over a proof server's slices, at its latest batches
     Totals: GET "/v1/totals" => EXCHANGE | DESK_KEY;
+    /// Which batches are in a proof server's own tree
+    Held: GET "/v1/held" => EXCHANGE;
+    /// The header, slice table and assets of one of those
+    HeldBatch: GET "/v1/held/{batch}" => EXCHANGE;
+    /// One slice's entries at that batch, for `restore`
+    HeldEntries: GET "/v1/held-entries/{batch}/{slice}" => EXCHANGE;
+    /// What that batch changed in one slice, for `restore`
+    HeldChanges: GET "/v1/held-changes/{batch}/{slice}" => EXCHANGE;
     /// A connection for the parts of proofs that another proof server holds
     Shares: GET "/v1/shares" => PROVER;
 

@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
-use rootbook_archive::{BackupEditions, Copier, History, HistoryError, Kept, Level, Name};
+use rootbook_archive::{BackupEditions, Command, Copier, History, HistoryError, Kept, Level, Name};
 use rootbook_feed::{Batch, FeedClient, Sources};
 use rootbook_io::Host;
 use rootbook_objects::Objects;
 use rootbook_protocol::{
-    BatchId, BatchNumber, Form, Keyring, Published, Secret, SignedHeader, Trust,
+    BatchId, BatchNumber, Form, Header, Keyring, Published, Secret, SignedHeader, Trust,
 };
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -41,6 +41,8 @@ pub struct Chain {
     copy: Option<History>,
     keyring: Keyring,
     newest: Arc<Published>,
+    /// The gap that it has recorded, and the store has not.
+    gap: Option<Command>,
 }
 
 /// An empty store in the folder `path`.
@@ -110,7 +112,7 @@ impl Chain {
             headers::keys_up_to(&kept, own_keys(cluster, &trust)?, &newest.signed).await?;
         let cluster = cluster.clone();
         let mut chain =
-            Self { host, kept, cluster, store, overlay, editions, copy, keyring, newest };
+            Self { host, kept, cluster, store, overlay, editions, copy, keyring, newest, gap: None };
         chain.read_on().await?;
         Ok(chain)
     }
@@ -181,8 +183,35 @@ impl Chain {
         Ok(())
     }
 
+    /// Goes on at `base`, whose snapshot is written. Of the batches `between`, only the headers are kept.
+    pub async fn start_run(
+        &mut self,
+        mut between: Vec<SignedHeader>,
+        base: Arc<Published>,
+    ) -> Result<()> {
+        ensure!(
+            self.editions != BackupEditions::OnlyRead,
+            "the store's policy is older than the backup's, so it cannot take a gap behind that. Leave the backup out, and then restore once more with it"
+        );
+        let mut previous = *self.newest.header();
+        between.push(base.signed);
+        for next in &between {
+            self.admit_after(&previous, next)?;
+            previous = next.header;
+        }
+        self.kept.store.put_headers(&between).await?;
+        let gap = Command::NewRun { last: self.newest.batch(), base: base.batch() };
+        self.kept = History::new(self.overlay.clone(), previous.ledger).change(&gap).await??;
+        self.gap = Some(gap);
+        self.newest = base;
+        Ok(())
+    }
+
     fn admit(&mut self, next: &SignedHeader) -> Result<()> {
-        let newest = self.newest.header();
+        self.admit_after(self.newest().header(), next)
+    }
+
+    fn admit_after(&mut self, newest: &Header, next: &SignedHeader) -> Result<()> {
         let link = next.header.check_follows(newest);
         link.with_context(|| format!("at batch {}", next.header.batch))?;
         self.keyring.introduce(newest.key_id, newest.next_key);
@@ -244,8 +273,12 @@ impl Chain {
         {
             copier.mend(name).await?;
         }
-        if self.editions == BackupEditions::Copied {
+        if self.editions == BackupEditions::Copied || self.gap.is_some() {
             copy_what_is_sound(&mut copier).await?;
+        }
+        if let Some(gap) = &self.gap {
+            // An old node's edition may have taken the number of the one that was to be copied.
+            self.store.change(gap).await??;
         }
         for name in names {
             match copier.mend(name).await {

@@ -6,7 +6,7 @@
 //! | The order of a restore, and a trial of one | `restore`, `drill` |
 //! | How far the lost ledger had got | `anchored`, `witnesses`, `machine` |
 //! | Which ledger nodes can carry on | `survivors` |
-//! | Putting its history together | `chain`, `overlay`, `headers`, `old_disks`, `redo` |
+//! | Putting its history together | `chain`, `overlay`, `headers`, `old_disks`, `redo`, `trees` |
 //! | The new nodes | `segments`, `start`, `install`, `swap`, `work` |
 
 mod age;
@@ -26,6 +26,7 @@ mod segments;
 mod start;
 mod survivors;
 mod swap;
+mod trees;
 mod verifying;
 mod witnesses;
 mod work;

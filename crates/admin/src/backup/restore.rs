@@ -5,6 +5,7 @@
 //! ledger is shut out of both. `journal/backup.md` has the argument, and
 //! `journal/restore-from-the-store.md` the rest.
 
+mod from_trees;
 mod old_ledger;
 mod stored_rosters;
 mod succession;
@@ -54,6 +55,8 @@ pub struct Restoring {
     pub lost_batches: Vec<Rows>,
     /// The operator's override: go on without what an old disk's log held past its damage.
     pub accepts_damaged_log: bool,
+    /// The operator's word: give up the history between the store's and the proof servers'.
+    pub accepts_gap: bool,
     /// The operator's word on the batches that only an old log holds: those up to this id were
     /// saved.
     pub last_saved_id: Option<BatchId>,
@@ -369,6 +372,7 @@ impl Restore<'_> {
         let last = if round == Round::Final { published } else { batch };
         let replayed = &sealed[..sealed.partition_point(|one| one.batch <= last)];
         self.replay_log(chain, name, replayed).await?;
+        let beyond_gap = self.take_from_trees(chain, fetched_up_to, &witnesses).await?;
         let own = chain.newest().batch();
         // A new client, since `feed` refuses what contradicts the copy.
         let relays = chain.feed()?;
@@ -384,10 +388,11 @@ impl Restore<'_> {
         }
         ensure!(
             own >= fetched_up_to,
-            "{who} knows of batch {batch}, but no relay gives the delta of batch {}, and signing that again would fork the history. Bring back a relay or a backup that has it, or give the rows of the last {}{} with --batch. If batch {batch} is a stolen key's handover, relays count only with the exchange's `seen`",
+            "{who} knows of batch {batch}, but no relay gives the delta of batch {}, and signing that again would fork the history. Bring back a relay or a backup that has it, or give the rows of the last {}{} with --batch. If batch {batch} is a stolen key's handover, relays count only with the exchange's `seen`{}",
             own + 1,
             if batch - own == 1 { "batch".to_owned() } else { format!("{} batches", batch - own) },
-            witnesses.anchored.ids_after(chain.newest().header())
+            witnesses.anchored.ids_after(chain.newest().header()),
+            beyond_gap.map_or(String::new(), |base| from_trees::advice(own, base))
         );
         let still_lost = &lost_batches[lost_batches.len() - batch.saturating_since(own) as usize..];
         Redo::new(self.cluster, chain)?

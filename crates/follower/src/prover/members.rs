@@ -5,6 +5,7 @@ use std::sync::Arc;
 use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{Refusal, Request, Response, Route, Transport, parse, query, reply};
 
+use crate::prover::held::{self, Records};
 use crate::prover::routing::serve_shares;
 use crate::prover::server::Prover;
 
@@ -25,6 +26,14 @@ pub async fn handle(
         (Route::PinSlice, [batch, slice, ..]) => {
             let chunks = prover.past.slice(parse(batch, "the batch")?, parse(slice, "the slice")?);
             Ok(reply::stream(chunks.await?))
+        }
+        (Route::Held, _) => Ok(reply::json(&prover.reader.window())),
+        (Route::HeldBatch, [batch, ..]) => held::front(&prover, parse(batch, "the batch")?),
+        (route @ (Route::HeldEntries | Route::HeldChanges), [batch, slice, ..]) => {
+            let which =
+                if route == Route::HeldEntries { Records::Entries } else { Records::Changes };
+            held::records(&prover, which, parse(batch, "the batch")?, parse(slice, "the slice")?)
+                .await
         }
         _ => Err(Refusal::no_route()),
     }

@@ -22,6 +22,7 @@ mod changes;
 mod freshness;
 mod gate;
 mod handovers;
+mod held;
 mod lister;
 mod live_totals;
 mod members;

@@ -152,7 +152,7 @@ pub struct Restore {
     /// be running
     #[arg(
         long,
-        conflicts_with_all = ["no_data", "absent", "headers", "accept_damaged_log", "last_saved_id"]
+        conflicts_with_all = ["no_data", "absent", "headers", "accept_damaged_log", "accept_gap", "last_saved_id"]
     )]
     drill: bool,
     /// Leave the entries out of the nodes' folders. Each reads its own from the store as it starts
@@ -172,6 +172,10 @@ pub struct Restore {
     /// there, the history forks
     #[arg(long)]
     accept_damaged_log: bool,
+    /// Take the entries from the proof servers, though the batches just before theirs are lost. Those
+    /// can then never be proved again
+    #[arg(long)]
+    accept_gap: bool,
     /// The last id that the exchange was told is saved. Of the batches that only a surviving disk's
     /// log holds, those up to it are applied, and no others
     #[arg(long, value_name = "N")]
@@ -196,6 +200,7 @@ impl Restore {
             headers: Vec::new(),
             lost_batches: Vec::new(),
             accepts_damaged_log: self.accept_damaged_log,
+            accepts_gap: self.accept_gap,
             last_saved_id: self.last_saved_id,
             last_saved_root: self.last_saved_root,
             patience: self.patience.get(),

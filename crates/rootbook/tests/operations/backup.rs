@@ -166,6 +166,7 @@ fn a_restore_waits_for_a_relay_that_is_down() {
     site.stop("relay-1", Signal::TERM);
     site.lose_ledger("old");
     site.unstore_after(1);
+    site.lose_provers_tree();
     restore(&site, "--timeout 1").fails_with("no answer from");
     // Giving up on the relay does not give up on the headers that others hold.
     restore(&site, "--timeout 1 --absent relay-1,auditor-1").fails_with("would fork");
@@ -450,6 +451,7 @@ fn a_voided_seal_is_not_signed_because_a_proof_server_has_its_root() {
     site.lose_ledger("old");
     site.unstore_after(1);
     fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
+    site.lose_provers_tree();
     let line = "restore -c c disk --json --timeout 2 --absent relay-1,auditor-1";
     site.shell.run(line).fails_with("prover-1 knows of batch 4");
 }

@@ -103,6 +103,7 @@ fn init_and_restore_outlast_dropped_calls_to_the_anchor() {
         headers: Vec::new(),
         lost_batches: Vec::new(),
         accepts_damaged_log: false,
+        accepts_gap: false,
         last_saved_id: None,
         last_saved_root: None,
         patience: Duration::from_secs(60),

@@ -161,6 +161,7 @@ fn a_restore_heeds_a_signed_header_from_a_member_that_was_named_absent() {
     forget_seen(&site);
     site.unstore_after(0);
     stop(&site, &["relay-1", "auditor-1"]);
+    site.lose_provers_tree();
     let line = "restore -c c b --timeout 2 --absent relay-1,prover-1,auditor-1";
     site.shell.run(line).fails_with("prover-1 knows of batch 2");
 }

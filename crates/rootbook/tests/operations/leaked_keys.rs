@@ -74,6 +74,7 @@ fn a_restore_at_a_stolen_keys_handover_asks_for_seen() {
     site.shell.run("signing-key retire -c c --stolen").succeeds();
     site.lose_ledger("old");
     site.unstore_after(0);
+    site.lose_provers_tree();
     site.rename("c/exchange/seen", "seen");
     site.shell.run("restore -c c b --timeout 10").fails_with("only with the exchange's `seen`");
     site.rename("seen", "c/exchange/seen");

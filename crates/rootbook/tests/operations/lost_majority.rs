@@ -86,7 +86,8 @@ fn survivors_that_missed_the_last_batches_get_them_through_the_store() {
     eventually("the relay has them", || {
         site.status().iter().any(|node| node["name"] == "relay-1" && node["batch"] == 4)
     });
-    site.stop("relay-1", Signal::TERM);
+    let holders = ["relay-1", "prover-1"];
+    holders.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
     site.pay(1);
     site.wait_until_stored();
     for name in LOST {
@@ -94,7 +95,7 @@ fn survivors_that_missed_the_last_batches_get_them_through_the_store() {
         fs::remove_dir_all(shell.path(&format!("c/{name}/data"))).unwrap();
     }
     site.unstore_after(3);
-    SURVIVORS.iter().chain(&["relay-1"]).for_each(|name| site.start(name));
+    SURVIVORS.iter().chain(&holders).for_each(|name| site.start(name));
     SURVIVORS.iter().for_each(|name| shell.wait_for_node(name, "joining", None));
 
     let roster = shell.read("c/exchange/roster.toml");

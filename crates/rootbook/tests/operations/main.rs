@@ -18,6 +18,7 @@ mod dates;
 mod disasters;
 mod etcd;
 mod from_the_store;
+mod from_trees;
 mod gateway;
 mod harmed_anchors;
 mod killed_replacements;

@@ -159,6 +159,14 @@ impl Site {
         }
     }
 
+    /// With nobody to fetch from, the proof server then shows its newest header, and has no entries.
+    pub fn lose_provers_tree(&self) {
+        self.stop("prover-1", Signal::TERM);
+        fs::remove_dir_all(self.shell.path("c/prover-1/data/segments")).unwrap();
+        self.start("prover-1");
+        self.shell.wait_for_node("prover-1", "joining", None);
+    }
+
     pub fn metrics(&self, name: &str) -> String {
         let cluster = Cluster::open(&self.shell.path("c")).unwrap();
         let scrape = async {

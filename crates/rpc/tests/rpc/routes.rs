@@ -77,6 +77,10 @@ const USUAL: &str = "
     ----O-E--- GET /v1/pins/7
     ----O-E--- GET /v1/pins/7/0
     ------E--D GET /v1/totals
+    ------E--- GET /v1/held
+    ------E--- GET /v1/held/7
+    ------E--- GET /v1/held-entries/7/0
+    ------E--- GET /v1/held-changes/7/0
     ---P------ GET /v1/shares
     L--------- GET /v1/results
     ------E--- GET /v1/standby

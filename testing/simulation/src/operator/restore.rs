@@ -94,6 +94,7 @@ impl Operator<'_> {
             headers,
             lost_batches,
             accepts_damaged_log: remedies.accepts_damaged_log,
+            accepts_gap: false,
             last_saved_id,
             last_saved_root: last_saved.map(|header| header.post_root),
             patience: PATIENCE,

@@ -1,0 +1,68 @@
+//! The ledger nodes and the relay are lost with batches that were not stored. A proof server has them.
+
+use std::fs;
+
+use rootbook_protocol::BatchId;
+
+use crate::lost_majority::kill;
+use crate::shell::Shell;
+use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
+
+const RESTORE: &str = "restore -c c --json --absent relay-1,auditor-1 --timeout 3";
+
+fn lose_all_after_batch_1(site: &Site) {
+    site.wait_until_level();
+    site.wait_until_stored();
+    site.lose_ledger("lost");
+    kill(site, &["relay-1"]);
+    fs::remove_dir_all(site.shell.path("c/relay-1/data")).unwrap();
+    site.unstore_after(1);
+}
+
+fn go_on(site: &Site) {
+    LEDGERS.iter().chain(&["relay-1"]).for_each(|name| site.start(name));
+    site.assert_sound();
+    site.wait_until_stored();
+    site.shell.run("check c --store").succeeds();
+}
+
+#[test]
+fn the_deltas_of_the_latest_batches_come_back_from_proof_servers_with_key_ranges() {
+    let site = Site::running(&SMALL.replace("--provers 1", "--provers 2 --prover-ranges 2"));
+    let shell = &site.shell;
+    site.pay(1);
+    let rows =
+        ["ann,ETH,5\nbob,ETH,1\n1001,BTC,1", "1002,BTC,-2\nann,ETH,-5", "bob,ETH,-1\nann,ETH,2"];
+    for (id, rows) in (2..).zip(rows) {
+        shell.submit(BatchId(id), &format!("kim,BTC,1\n{rows}")).succeeds();
+        site.set_saved(id);
+    }
+    lose_all_after_batch_1(&site);
+    assert_eq!(shell.run(RESTORE).json(0)["batch"], 4);
+    go_on(&site);
+    assert!(shell.run("totals -c c --offline --batch 2").succeeds().contains("ETH"));
+}
+
+#[test]
+fn behind_a_gap_the_entries_come_from_a_proof_server_and_the_headers_from_an_auditor() {
+    let shell = Shell::with_cluster(SMALL);
+    shell.configure("prover-1", "[settings.replica.store]\nretained_versions = 3");
+    let site = Site::run_by(THIS_BUILD, shell);
+    let shell = &site.shell;
+    site.pay(7);
+    lose_all_after_batch_1(&site);
+    shell.run(RESTORE).fails_with("give up the history of batches 2 to 4 with --accept-gap");
+
+    let accepting = format!("{RESTORE} --accept-gap");
+    site.rename("c/auditor-1/data/headers", "headers");
+    shell.run(&accepting).fails_with("nobody shows the header of batch 2");
+    site.rename("headers", "c/auditor-1/data/headers");
+    assert_eq!(shell.run(&accepting).json(0)["batch"], 7);
+    go_on(&site);
+    assert_eq!(shell.submit(BatchId(3), "kim,BTC,1").json(0)["batch"], 3);
+    for batch in [1, 5, 6] {
+        shell.run(&format!("totals -c c --offline --batch {batch}")).succeeds();
+    }
+    shell.run("backup -c c b").succeeds();
+    shell.run("restore -c c --drill b").succeeds();
+}
