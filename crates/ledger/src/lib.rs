@@ -43,7 +43,9 @@ pub use offline::genesis::{Genesis, found};
 pub use offline::old_log::{OldLog, Sealed, kept_tip};
 pub use offline::redo::{LostRows, Redoing, Redone};
 pub use offline::restore::{is_unstarted, start_log};
-pub use rollback::{Answers, Awaited, Memory, Reach, Rule, SILENT_WITNESS_WAIT, Survey, Why};
+pub use rollback::{
+    Answers, Awaited, Memory, Reach, Rule, SILENT_WITNESS_WAIT, STORE, Survey, Why,
+};
 pub use rules::chain::{MAX_UNANCHORED, Tip};
 pub use rules::command::highest_id_after;
 pub use rules::slot::{AnchorId, Anchored, Content, Effect, Generation, Past, SavedBatch, Slot};

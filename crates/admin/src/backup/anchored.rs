@@ -1,7 +1,8 @@
 //! What the anchor says of the lost ledger's last batches.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use rootbook_ledger::{Anchor, AnchorError, Content, SavedBatch, Sealed, Slot};
+use rootbook_objects::StoreErrorKind::{Denied, Misconfigured, Unreachable};
 use rootbook_protocol::{BatchNumber, Header};
 
 use super::chain::Chain;
@@ -23,9 +24,18 @@ pub struct AnchoredBatches {
 
 /// The anchor's last slot.
 pub async fn last_slot(anchor: &Anchor) -> Result<Slot> {
-    let last = anchor.last_past_gaps(0).await.context(
-        "a restore needs the anchor. If that is gone for good, first run `rootbook anchor found --lost`",
-    )?;
+    let last = anchor.last_past_gaps(0).await.map_err(|failure| {
+        let advice = match &failure {
+            AnchorError::Store(it) if matches!(it.kind, Denied | Misconfigured) => {
+                "Give this command the ledger nodes' variables for it"
+            }
+            AnchorError::Store(it) if it.kind == Unreachable => {
+                "First check that this command has the ledger nodes' variables for it. Only if it is gone for good, run `rootbook anchor found --lost`"
+            }
+            _ => "If that cannot be mended, first run `rootbook anchor found --lost`",
+        };
+        anyhow!("a restore needs the anchor, but {failure}. {advice}")
+    })?;
     ensure!(last.content != Content::Closing, AnchorError::Closed);
     Ok(last)
 }

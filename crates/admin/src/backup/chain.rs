@@ -111,8 +111,18 @@ impl Chain {
         let keyring =
             headers::keys_up_to(&kept, own_keys(cluster, &trust)?, &newest.signed).await?;
         let cluster = cluster.clone();
-        let mut chain =
-            Self { host, kept, cluster, store, overlay, editions, copy, keyring, newest, gap: None };
+        let mut chain = Self {
+            host,
+            kept,
+            cluster,
+            store,
+            overlay,
+            editions,
+            copy,
+            keyring,
+            newest,
+            gap: None,
+        };
         chain.read_on().await?;
         Ok(chain)
     }

@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use rootbook_client::submit::Rows;
 use rootbook_io::{Retry, reached};
-use rootbook_ledger::{NewLog, Reach, SILENT_WITNESS_WAIT, Sealed, Survivors, Why};
+use rootbook_ledger::{NewLog, Reach, SILENT_WITNESS_WAIT, STORE, Sealed, Survivors, Why};
 use rootbook_objects::Location;
 use rootbook_protocol::{BatchId, BatchNumber, Published, Root, SignedHeader};
 use rootbook_rpc::{Member, Role};
@@ -106,7 +106,11 @@ impl Cluster {
         let _alone = self.lock()?;
         // With no patience, so that a wrong endpoint is refused at once.
         last_slot(&self.anchor()?).await?;
-        stored_rosters::take_newest(self, &self.history()?.patient()).await?;
+        let is_absent = restoring.absent.remove(STORE);
+        let has_store = stored_rosters::is_store_there(self, is_absent, restoring.patience).await?;
+        if has_store {
+            stored_rosters::take_newest(self, &self.history()?.patient()).await?;
+        }
         if let Some(Held::Copy(copy)) = restoring.read_backup(self).await? {
             stored_rosters::take_newest(self, &copy.patient()).await?;
         }
@@ -134,8 +138,16 @@ impl Cluster {
             |member: &Member| survivors.as_ref().is_some_and(|it| survivors::stays(it, member));
         let (staying, ledgers) = ledgers.cloned().partition(stays);
         let work = WorkFolder::of(self);
-        let restore =
-            Restore { cluster: self, work, ledgers, staying, survivors, gone_ledgers, restoring };
+        let restore = Restore {
+            cluster: self,
+            work,
+            ledgers,
+            staying,
+            survivors,
+            gone_ledgers,
+            has_store,
+            restoring,
+        };
         restore.run().await.inspect_err(|_| {
             // It may hold a header that was signed for a wrong history. The next run tries again.
             let _best_effort = discard(&restore.work.copy().path);
@@ -152,6 +164,7 @@ struct Restore<'a> {
     staying: Vec<Member>,
     survivors: Option<Survivors>,
     gone_ledgers: BTreeSet<String>,
+    has_store: bool,
     restoring: Restoring,
 }
 
@@ -192,11 +205,15 @@ impl Restore<'_> {
             if survivors.log_end >= last.committed
                 && restoring.headers.is_empty()
                 && !is_resumed
-                && !self.is_store_past(&last).await?
+                && !(self.has_store && self.is_store_past(&last).await?)
             {
                 return self.continue_log(survivors, last).await;
             }
         }
+        ensure!(
+            self.has_store,
+            "the store does not answer, and only a running ledger node whose log has every batch can go on without it. Bring it back, or replace it with `rootbook anchor found --lost`"
+        );
         let backup = restoring.read_backup(cluster).await?;
         let copy = match &backup {
             Some(Held::Copy(copy)) => Some(copy.patient()),

@@ -27,7 +27,8 @@ const SIGNATURE_TRIES: u32 = 100;
 pub struct PublishedBatches {
     pub archive: Archive,
     peers: FeedClient,
-    has_peers: bool,
+    relays: FeedClient,
+    transport: Transport,
     retry: Duration,
     floors: Mutex<Floors>,
     restored_to: Mutex<Option<BatchNumber>>,
@@ -55,8 +56,15 @@ impl PublishedBatches {
         archive.require_ledger(trust.borrow().ledger)?;
         let batches = Self {
             archive,
-            peers: FeedClient::new(host, transport.clone(), trust, Sources::Ledgers, client),
-            has_peers: !transport.peers(Role::Ledger).is_empty(),
+            peers: FeedClient::new(
+                host,
+                transport.clone(),
+                trust.clone(),
+                Sources::Ledgers,
+                client,
+            ),
+            relays: FeedClient::new(host, transport.clone(), trust, Sources::FeedServers, client),
+            transport: transport.clone(),
             retry: Duration::from_millis(client.retry_ms),
             floors: Mutex::default(),
             restored_to: Mutex::default(),
@@ -121,13 +129,32 @@ impl PublishedBatches {
         drop(reached.await.expect("the archive holds the sender"));
     }
 
-    /// A published batch's open delta, from this node's cache or a peer's.
+    /// A restore may take every other ledger node off the roster while this one runs.
+    fn knows_any(&self, role: Role) -> bool {
+        let roster = self.transport.roster();
+        roster.with_role(role).any(|member| member.name != self.transport.name())
+    }
+
+    /// A published batch's open delta, from this node's cache, a peer's or a relay's.
     pub async fn delta(&self, batch: BatchNumber) -> Result<Batch, FeedError> {
-        match self.archive.batch(batch, Form::Open, None).await {
+        let found = match self.archive.batch(batch, Form::Open, None).await {
             Ok(found) => Ok(found),
-            Err(_) if self.has_peers => self.peers.batch(batch, Form::Open, None).await,
+            Err(_) if self.knows_any(Role::Ledger) => {
+                self.peers.batch(batch, Form::Open, None).await
+            }
             Err(error) => Err(FeedError::Unavailable(error.to_string())),
+        };
+        match found {
+            Err(failure) if self.knows_any(Role::Relay) => self.relayed(batch).await.ok_or(failure),
+            found => found,
         }
+    }
+
+    /// A relay may have followed a thief, so only this node's own header counts.
+    async fn relayed(&self, batch: BatchNumber) -> Option<Batch> {
+        let own = self.archive.header(batch).await.ok()?;
+        let found = self.relays.batch(batch, Form::Open, None).await.ok()?;
+        (*found.header() == own.header).then_some(found)
     }
 
     /// Scrubs the archive, and fetches from peers the headers and deltas that it lacks.
@@ -224,7 +251,7 @@ impl PublishedBatches {
             match found {
                 Ok(signed) if signed.header == *header => return Ok(signed),
                 // A silent peer may have it.
-                Err(FeedError::Unavailable(_)) if self.has_peers => {}
+                Err(FeedError::Unavailable(_)) if self.knows_any(Role::Ledger) => {}
                 _ => tries += 1,
             }
             sleep(self.retry).await;
@@ -250,7 +277,7 @@ impl PublishedBatches {
 
     /// What it is still copying from its peers, whose disks until then have the only copies.
     pub fn uncopied(&self) -> Option<&'static str> {
-        self.archive.uncopied().filter(|_| self.has_peers)
+        self.archive.uncopied().filter(|_| self.knows_any(Role::Ledger))
     }
 
     /// The newest batch that a power cut cannot take from the archive.

@@ -24,7 +24,7 @@ pub use self::check::rollback_check;
 pub use self::contradiction::{contradicts, examine, hear_exchange, spread};
 pub use self::marks::{Memory, mark};
 pub use self::routes::handle;
-pub use self::rule::{Answers, Awaited, Reach, Rule, SILENT_WITNESS_WAIT, Why};
+pub use self::rule::{Answers, Awaited, Reach, Rule, SILENT_WITNESS_WAIT, STORE, Why};
 pub use self::shown::{examine_later_than_the_log, is_witness, note, pass_to_log};
 pub use self::survey::Survey;
 pub use self::witnesses::Witnesses;

@@ -159,7 +159,8 @@ pub struct Restore {
     #[arg(long)]
     no_data: bool,
     /// Go on without an answer from these nodes. If a follower holds a later header, or a ledger
-    /// node still runs, the history forks. An anchor in a bucket needs no such word
+    /// node still runs, the history forks. An anchor in a bucket needs no such word. With
+    /// `store`, surviving ledger nodes go on while the store is away
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     absent: Vec<String>,
     /// Signed headers that the history must include: a receipt, or an auditor's heads
@@ -216,11 +217,16 @@ impl Restore {
             restoring.lost_batches.push(file.with_context(|| name_of(path))?.rows);
         }
         if self.drill {
+            let has_backup = restoring.backup.is_some();
             let drilled = cluster.drill(restoring).await?;
             let rootbook_admin::Backup { batch, id, root, entries, .. } = drilled.at;
             let entries = counted(entries, "entry", "entries");
+            let of_backup = match has_backup {
+                true => format!(" The backup alone reaches batch {}.", drilled.backup_batch),
+                false => String::new(),
+            };
             let text = format!(
-                "A restore would reach batch {batch} (id {id}, root {root}) with {entries}. Nothing was changed."
+                "A restore would reach batch {batch} (id {id}, root {root}) with {entries}.{of_backup} Nothing was changed."
             );
             return output.print(drilled, text);
         }
@@ -241,6 +247,12 @@ impl Restore {
             text += &format!(
                 "\nOnly an old disk's log held these ids, which lead to the root that you gave: {}.",
                 ids.join(", ")
+            );
+        }
+        if let Some(given) = self.last_saved_id.filter(|&given| given < restored.at.id) {
+            text += &format!(
+                "\nBatches after id {given} were saved too, up to id {}. Do not send their rows under new ids.",
+                restored.at.id
             );
         }
         if base != cluster.path() {

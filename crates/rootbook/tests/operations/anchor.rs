@@ -98,13 +98,13 @@ fn refusal_of_a_file(site: &Site) -> String {
 }
 
 /// Dropping it ends every connection through it.
-fn gate(address: &str, to: &str) -> Runtime {
+pub fn gate(address: &str, to: &str) -> Runtime {
     let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
     open_gateway(&runtime, address, to.to_owned(), Duration::ZERO);
     runtime
 }
 
-fn own_address() -> String {
+pub fn own_address() -> String {
     format!("127.0.0.1:{}", own_ports())
 }
 

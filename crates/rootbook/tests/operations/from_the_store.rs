@@ -311,6 +311,8 @@ fn a_drill_reaches_the_root_beside_a_running_ledger_and_changes_nothing() {
     back_up(&site);
     site.under_load(|| _ = shell.run("restore -c c --drill").succeeds());
     site.wait_until_stored();
+    let said = shell.run("restore -c c --drill b").succeeds();
+    assert!(said.contains("The backup alone reaches batch 1."), "{said}");
     let root = shell.run("status -c c --json").json(0)["root"].clone();
     site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
     site.unstore_after(site.saved() - 1);

@@ -38,7 +38,8 @@ fn the_deltas_of_the_latest_batches_come_back_from_proof_servers_with_key_ranges
         site.set_saved(id);
     }
     lose_all_after_batch_1(&site);
-    assert_eq!(shell.run(RESTORE).json(0)["batch"], 4);
+    let said = shell.run(&RESTORE.replace("--json", "--last-saved-id 3")).succeeds();
+    assert!(said.contains("batch 4 (") && said.contains("after id 3 were saved too"), "{said}");
     go_on(&site);
     assert!(shell.run("totals -c c --offline --batch 2").succeeds().contains("ETH"));
 }

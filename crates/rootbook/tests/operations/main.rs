@@ -47,6 +47,7 @@ mod site;
 mod sites;
 mod slow_reader;
 mod stale_anchors;
+mod store_away;
 mod stores;
 mod two_histories;
 mod unfinished;

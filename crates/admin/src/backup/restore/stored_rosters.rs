@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use rootbook_archive::{Document, History};
+use rootbook_archive::{Document, History, Name};
 use rootbook_client::folder::SignedRoster;
+use rootbook_ledger::STORE;
 use tokio::time::timeout;
 
 use crate::Cluster;
@@ -14,6 +15,28 @@ use crate::folder::ROSTER;
 
 const STORE_PATIENCE: Duration = Duration::from_secs(20);
 
+/// Whether the store answers. Without the operator's word that it `is_absent`, it must.
+///
+/// No other witness can stand in: an anchor that was rebuilt from a member that lagged looks sound, and
+/// the survivors and their followers may have lagged with it.
+pub async fn is_store_there(
+    cluster: &Cluster,
+    is_absent: bool,
+    patience: Duration,
+) -> Result<bool> {
+    let history = if is_absent { cluster.history()? } else { cluster.history()?.patient() };
+    let first = history.objects().list(Name::Policy(0).folder(), None, 1);
+    let cause = match timeout(patience.clamp(STORE_PATIENCE / 4, STORE_PATIENCE), first).await {
+        Ok(Ok(_)) => return Ok(true),
+        _ if is_absent => return Ok(false),
+        Ok(Err(failure)) => failure.to_string(),
+        Err(_) => "the store does not answer".to_owned(),
+    };
+    bail!(
+        "{cause}. Only the store can show that neither this folder nor the anchor is out of date. Surviving ledger nodes can go on without it by --absent {STORE}, which is your word that the `id` in `rootbook status` is the last that was saved"
+    )
+}
+
 /// Gives the folder any later one that `history` has. An edition that was signed on the old one
 /// would admit every key that has been shut out since.
 pub async fn take_newest(cluster: &Cluster, history: &History) -> Result<()> {
@@ -21,9 +44,7 @@ pub async fn take_newest(cluster: &Cluster, history: &History) -> Result<()> {
     let own = folder.signed_roster()?;
     let mut later = Vec::new();
     let names = timeout(STORE_PATIENCE, store.document_names(Document::Roster, None)).await;
-    let names = names.context(
-        "the store does not answer, and only it can show that neither this folder nor the anchor is out of date",
-    )??;
+    let names = names.context("the stored rosters were not listed in time")??;
     let reads = Vec::from_iter(names.iter().map(|&it| timeout(STORE_PATIENCE, store.document(it))));
     for (name, text) in names.into_iter().zip(join_all(reads).await) {
         // The store answers, so this one is damaged. That must not keep the ledger down.
