@@ -10,8 +10,8 @@ use rootbook_rpc::{Member, Role, Roster};
 use tokio::time::timeout;
 
 use super::Places;
-use crate::Cluster;
 use crate::addresses::{is_this_machine, parse_address};
+use crate::{Cluster, Platform};
 
 const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
 pub(crate) const BUCKET_ADVICE: &str = "Name a bucket, with --store s3://BUCKET/PREFIX";
@@ -63,16 +63,25 @@ impl Cluster {
 
     /// One that is only out of reach passes.
     pub(crate) async fn require_stopped(&self, is_meant: impl Fn(&Member) -> bool) -> Result<()> {
-        let network = self.platform().network();
-        let if_running = async |node: &Member| {
-            let connected = timeout(CONNECT_PATIENCE, network.connect(node.address.as_ref()?));
-            matches!(connected.await, Ok(Ok(_))).then(|| node.name.clone())
-        };
-        let roster = self.roster()?;
-        let running =
-            join_all(roster.members().iter().filter(|it| is_meant(it)).map(if_running)).await;
-        let running = Vec::from_iter(running.into_iter().flatten());
-        ensure!(running.is_empty(), "first stop {}", running.join(", "));
-        Ok(())
+        require_stopped(
+            &**self.platform(),
+            self.roster()?.members().iter().filter(|it| is_meant(it)),
+        )
+        .await
     }
+}
+
+/// Fails if anything answers at one of their ports.
+pub(crate) async fn require_stopped(
+    platform: &dyn Platform,
+    nodes: impl Iterator<Item = &Member>,
+) -> Result<()> {
+    let network = platform.network();
+    let if_running = async |node: &Member| {
+        let connected = timeout(CONNECT_PATIENCE, network.connect(node.address.as_ref()?));
+        matches!(connected.await, Ok(Ok(_))).then(|| node.name.clone())
+    };
+    let running = Vec::from_iter(join_all(nodes.map(if_running)).await.into_iter().flatten());
+    ensure!(running.is_empty(), "first stop {}", running.join(", "));
+    Ok(())
 }

@@ -8,7 +8,9 @@ mod section;
 
 pub(crate) use flags::seen_from;
 pub use flags::{Discreet, StoreFlags};
-pub(crate) use machines::{BUCKET_ADVICE, require_reach, store_hosts, store_users, uses_store};
+pub(crate) use machines::{
+    BUCKET_ADVICE, require_reach, require_stopped, store_hosts, store_users, uses_store,
+};
 pub use named::Anchoring;
 pub(crate) use opened::{OWNER, Store};
 pub(crate) use section::holder_of;

@@ -87,6 +87,8 @@ impl Cluster {
             }
             if done.kept.is_some() {
                 sources.retain(|source| source.will_be_cleared);
+                let late = unmoved.iter().map(|server| server.source()).collect::<Result<_>>()?;
+                filling.fill_gaps(late, self.require_stopped(|it| it.role == Role::Ledger)).await?;
             }
             if done.kept.is_some() || self.all_sent(&filling, &sources, flags, without).await? {
                 let filled = filling.fill(sources).await?;

@@ -122,7 +122,7 @@ impl Filling {
     }
 
     /// `None` if nothing shows how the ledger is sliced, as when every disk is empty.
-    async fn begin(
+    pub(super) async fn begin(
         &self,
         sources: Vec<Source>,
         mut notes: Notes,

@@ -15,7 +15,7 @@ use super::work::KnownBy;
 use super::{Filling, Source, UpgradeFlags, Upgraded, Whose, gate, settings};
 use crate::config::Config;
 use crate::folder::{CONFIG, Folder};
-use crate::store::{Store, StoreSection, holder_of, uses_store};
+use crate::store::{Store, StoreSection, holder_of, require_stopped, uses_store};
 use crate::{Platform, files};
 
 /// The `[store]` section, for machines that have no cluster folder.
@@ -164,10 +164,14 @@ async fn move_stopped(
     // Also after a wait, since the store may have been founded without these disks.
     let moving = Vec::from_iter(servers.iter().filter(|it| done.moved.contains(&it.name)));
     if !moving.is_empty() {
-        let sources = moving.iter().map(|server| server.source()).collect::<Result<_>>()?;
+        let sources = || moving.iter().map(|server| server.source()).collect::<Result<_>>();
+        let stopped = async {
+            require_stopped(platform, moving[0].folder.roster()?.with_role(Role::Ledger)).await
+        };
+        filling.fill_gaps(sources()?, stopped).await?;
         // This has just read its deltas back, and the command that founded the store read the rest.
         let known_by = if done.kept.is_none() { KnownBy::Name } else { KnownBy::Reading };
-        let filled = filling.fill_past(sources, None, known_by).await?;
+        let filled = filling.fill_past(sources()?, None, known_by).await?;
         done.kept = Some(filled.kept);
         done.losses = filled.losses;
     }

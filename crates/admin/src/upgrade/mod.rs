@@ -7,7 +7,7 @@
 //! | Subject | Modules |
 //! |---|---|
 //! | Reading a disk | `source`, `old_pins`, `pieces`, `checksum`, `chain` |
-//! | Filling a store | `fill`, `work`, `send`, `read_back`, `staging`, `notes`, `runs`, `listing`, `losses` |
+//! | Filling a store | `fill`, `gaps`, `work`, `send`, `read_back`, `staging`, `notes`, `runs`, `listing`, `losses` |
 //! | Old data and settings | `gate`, `settings` |
 //! | The commands | `flags`, `cluster`, `machine`, `refill`, `own_history` |
 
@@ -16,6 +16,7 @@ mod checksum;
 mod cluster;
 mod fill;
 mod flags;
+mod gaps;
 mod gate;
 mod listing;
 mod losses;

@@ -96,11 +96,11 @@ async fn if_harmed(kept: Kept, run: Run, span: Span) -> Result<Option<BatchNumbe
         for slice in kept.store.slicing().all().slices() {
             kept.store.deltas(run, first, last.header(), slice).await?;
         }
-        Ok(())
+        Ok::<_, HistoryError>(())
     };
     match read.await {
         Ok(()) => Ok(None),
-        Err(HistoryError::Missing(_) | HistoryError::Damaged { .. }) => Ok(Some(first)),
+        Err(failure) if failure.calls_for_another_copy() => Ok(Some(first)),
         Err(error) => Err(error.into()),
     }
 }

@@ -31,6 +31,16 @@ pub(super) const SEND_ALL_FIRST: &str =
 impl Work {
     /// Those that begin at `from` or later, in order and all closed. Each has its snapshot.
     pub async fn runs_from(self: &Arc<Self>, from: BatchNumber) -> Result<Vec<Run>> {
+        let mut runs = Vec::new();
+        for reach in self.reaches_from(from) {
+            let base = self.earliest_base(&reach).await?;
+            runs.extend(base.map(|base| Run::new(base, Some(*reach.end()))));
+        }
+        Ok(runs)
+    }
+
+    /// Each has every delta after its first batch, or is one batch with a table. They are in order.
+    pub fn reaches_from(&self, from: BatchNumber) -> Vec<RangeInclusive<BatchNumber>> {
         let deltas = stretches(self.deltas.lock().range(from + 1..).copied());
         let mut reaches = Vec::from_iter(deltas.iter().map(|it| *it.start() - 1..=*it.end()));
         for (&batch, _) in self.notes.lock().fronts.range(from..) {
@@ -39,12 +49,7 @@ impl Work {
             }
         }
         reaches.sort_by_key(|reach| *reach.start());
-        let mut runs = Vec::new();
-        for reach in reaches {
-            let base = self.earliest_base(&reach).await?;
-            runs.extend(base.map(|base| Run::new(base, Some(*reach.end()))));
-        }
-        Ok(runs)
+        reaches
     }
 
     pub async fn earliest_base(
@@ -57,13 +62,21 @@ impl Work {
         }
         // The batch before the first delta has a table only if it is pinned.
         let least = from + u64::from(!self.notes.lock().fronts.contains_key(&from));
+        self.base_from(least, reach).await
+    }
+
+    pub async fn base_from(
+        self: &Arc<Self>,
+        least: BatchNumber,
+        reach: &RangeInclusive<BatchNumber>,
+    ) -> Result<Option<BatchNumber>> {
         // Each failure drops a piece.
         loop {
             let base = self.kept.store.slicing().all().slices().try_fold(least, |base, slice| {
                 Some(base.max(self.pieces_of(slice, reach).last()?.batch))
             });
             let Some(base) = base.filter(|base| reach.contains(base)) else { return Ok(None) };
-            if self.clone().snapshot(from..=base).await? {
+            if self.clone().snapshot(*reach.start()..=base).await? {
                 return Ok(Some(base));
             }
         }

@@ -22,7 +22,7 @@ use crate::error::HistoryError;
 use crate::history::{History, Kept};
 use crate::names::Name;
 use crate::retention::{Command, Policy, Refusal};
-use crate::spans::without_overlaps;
+use crate::spans::{Run, without_overlaps};
 
 /// A sweep reads the policy again each second.
 const SWEEPERS_HEED_WITHIN: Duration = Duration::from_secs(2);
@@ -79,8 +79,17 @@ impl Copier {
         let has_more = !follows || newest.kept.policy.keeps_more_than(&store.policy, newest.last);
         let wanted = Vec::from_iter(spared.iter().chain(has_more.then_some(&newest)));
         let holdings = Vec::from_iter(spared.iter().chain([&newest]));
+        self.join(&store, &newest, wanted, holdings).await
+    }
 
-        let mut joining = Joining::of(self.begin(&newest.kept), &store, &newest, &wanted).await?;
+    async fn join(
+        &self,
+        store: &Kept,
+        newest: &Holding,
+        wanted: Vec<&Holding>,
+        holdings: Vec<&Holding>,
+    ) -> Result<Result<Vec<RangeInclusive<BatchNumber>>, Refusal>, HistoryError> {
+        let mut joining = Joining::of(self.begin(&newest.kept), store, newest, &wanted).await?;
         let mut filled = Vec::new();
         let joined = loop {
             let joined = Kept { policy: joining.policy().await?.into(), ..newest.kept.clone() };
@@ -111,6 +120,22 @@ impl Copier {
 }
 
 impl History {
+    /// Makes objects count that were written into its gaps: the snapshots of `bases`, and the batches'
+    /// own objects that carry on those or its runs. Nothing may sweep it meanwhile.
+    pub async fn take_in(
+        &self,
+        bases: BTreeSet<BatchNumber>,
+    ) -> Result<Result<(), Refusal>, HistoryError> {
+        let store = self.current().await?;
+        let last = store.policy.newest_run().base;
+        let runs = bases.range(..last).map(|&base| Run::new(base, Some(base)));
+        let policy = Policy::new(runs.chain([Run::new(last, None)]).collect(), 0);
+        let kept = Kept { policy: policy.into(), ..store.clone() };
+        let added = Holding { kept, packed: BatchNumber::GENESIS, last };
+        let copier = Copier::new(self.clone(), self.clone());
+        Ok(copier.join(&store, &added, vec![&added], Vec::new()).await?.map(drop))
+    }
+
     async fn has_edition_of(&self, other: &Kept) -> Result<bool, HistoryError> {
         match self.policy_of(other.edition).await {
             Err(failure) if failure.is_fault() => Ok(false),

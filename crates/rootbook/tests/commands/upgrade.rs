@@ -227,11 +227,35 @@ fn what_cannot_be_read_is_not_taken_for_nothing_and_a_disk_that_comes_late_is_no
 
     sh(&shell, "mv away volume");
     shell.run("node c/relay-1").fails_with("may have history that the store lacks");
+    damage(&shell, "c/relay-1/data/archive/000000000001.batch");
     shell.run("upgrade -c c").fails_with("the store does not keep batches 1 to 9");
     assert!(shell.path(file).exists());
     assert_eq!(upgrade(&shell, "--accept-loss")["moved"], json!(["relay-1"]));
     let _up = shell.up();
     assert_goes_on(&shell, 151);
+}
+
+#[test]
+fn a_late_disk_fills_the_gaps_that_its_absence_left_once_the_ledger_is_stopped() {
+    for line in ["upgrade -c c", "upgrade --node c/relay-1"] {
+        let shell = old_fixture(SPREAD);
+        forget(&shell, "[al]*", 1..=9);
+        forget(&shell, "[al]*", 21..=70);
+        sh(&shell, "mv c/relay-1/data away");
+        assert_eq!(upgrade(&shell, "--without relay-1")["runs"], runs(&[[0, 0], [10, 20]], 70));
+        sh(&shell, "mv away c/relay-1/data");
+        let ledger = shell.start("node c/ledger-1");
+        shell.wait_for_node("ledger-1", "joining", None);
+        shell.run(line).fails_with("first stop ledger-1");
+        ledger.stop(Signal::TERM);
+
+        shell.run(line).succeeds();
+        assert_eq!(upgrade(&shell, "")["runs"], runs(&[], 0));
+        verified(&shell);
+        assert_proves(&shell, [1, 9, 21, 69, 150]);
+        let _up = shell.up();
+        assert_goes_on(&shell, 151);
+    }
 }
 
 #[test]
