@@ -1,6 +1,6 @@
 # After `restore` with a survivor that lacks unstored batches, nothing is stored again and it stays `joining`, though the relay has them all
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the core against a record of requests.
 
@@ -10,6 +10,8 @@
 
 **Cause** `continue_log` (`crates/admin/src/backup/restore/succession.rs`) does not check that the store and the survivors together have every delta. A ledger node asks only ledger nodes for one (`Sources::Ledgers`, `crates/ledger/src/node/history.rs`). And `has_peers` is fixed at the start, so a lone survivor waits in `uncopied` for peers that are gone. `refilled-nodes-never-copy-the-stores-queue` is why it lacks them, but a loss in mid-refill should do the same.
 
-**The right result** `restore` or the survivor takes those batches from the relay and stores them.
+**Fix** The script passed once refilled nodes copied the queue, but any other loss of a queued delta did the same. A ledger node now asks the relays for a delta that it must store and that no ledger node gives, and takes it only under its own header. It also reads from the current roster whether it has peers.
 
-**Test** `testing/known/admitted/survivor-waits-for-deltas-that-the-relay-has.py`, expected to fail.
+**Left** It asks only once the store answers. By then a relay may have dropped the delta.
+
+**Test** `a_survivor_stores_a_delta_that_only_a_relay_has` in `crates/rootbook/tests/operations/store_away.rs`.

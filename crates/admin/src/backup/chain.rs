@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
-use rootbook_archive::{BackupEditions, Command, Copier, History, HistoryError, Kept, Level, Name};
+use rootbook_archive::{
+    BackupEditions, Command, Copier, History, HistoryError, Kept, Layer, Level, Life, Name, Policy,
+};
 use rootbook_feed::{Batch, FeedClient, Sources};
 use rootbook_io::Host;
 use rootbook_objects::Objects;
@@ -41,17 +43,22 @@ pub struct Chain {
     copy: Option<History>,
     keyring: Keyring,
     newest: Arc<Published>,
-    /// The gap that it has recorded, and the store has not.
-    gap: Option<Command>,
+    /// The gap that it has recorded and the store has not, and where the batches after that are.
+    gap: Option<(Command, History)>,
 }
 
 /// An empty store in the folder `path`.
 pub async fn scratch(platform: &dyn Platform, path: &Path) -> Result<(Host, Arc<dyn Objects>)> {
     let host = platform.host(path, 0)?;
-    let disk = host.disk.folder("store")?;
+    let objects = empty_store(&host, "store").await?;
+    Ok((host, objects))
+}
+
+async fn empty_store(host: &Host, folder: &str) -> Result<Arc<dyn Objects>> {
+    let disk = host.disk.folder(folder)?;
     let objects = rootbook_objects::Folder::on(disk, host.workers.clone(), host.entropy.clone());
     objects.make().await?;
-    Ok((host, Arc::new(objects)))
+    Ok(Arc::new(objects))
 }
 
 async fn require_one_history(backup: &History, store: &History) -> Result<()> {
@@ -151,7 +158,7 @@ impl Chain {
             .buffered(BATCHES_AT_ONCE);
         while let Some(found) = batches.next().await {
             let next = match found {
-                Err(HistoryError::Missing(_) | HistoryError::Damaged { .. }) => break,
+                Err(failure) if failure.calls_for_another_copy() => break,
                 found => found?.0.published,
             };
             self.admit(&next.signed).context("the store has a batch of another history")?;
@@ -199,10 +206,7 @@ impl Chain {
         mut between: Vec<SignedHeader>,
         base: Arc<Published>,
     ) -> Result<()> {
-        ensure!(
-            self.editions != BackupEditions::OnlyRead,
-            "the store's policy is older than the backup's, so it cannot take a gap behind that. Leave the backup out, and then restore once more with it"
-        );
+        ensure!(self.gap.is_none(), "the proof servers have gone on meanwhile: run this again");
         let mut previous = *self.newest.header();
         between.push(base.signed);
         for next in &between {
@@ -211,8 +215,15 @@ impl Chain {
         }
         self.kept.store.put_headers(&between).await?;
         let gap = Command::NewRun { last: self.newest.batch(), base: base.batch() };
-        self.kept = History::new(self.overlay.clone(), previous.ledger).change(&gap).await??;
-        self.gap = Some(gap);
+        let mut policy = Policy::clone(&self.kept.policy);
+        policy.apply(&gap)?;
+        // Apart from the rest, which is copied to the store as a history that ends before the gap.
+        let later = empty_store(&self.host, "after-the-gap").await?;
+        let layers = vec![(later, Gives::All), (self.overlay.clone() as _, Gives::All)];
+        let whole = History::new(Arc::new(Overlay::new(layers)), previous.ledger);
+        self.kept.store = Arc::new(whole.unfounded(previous.slicing));
+        self.kept.policy = Arc::new(policy);
+        self.gap = Some((gap, whole));
         self.newest = base;
         Ok(())
     }
@@ -270,6 +281,21 @@ impl Chain {
 
     /// Gives the store all that it lacks of this history.
     pub async fn store(&self) -> Result<()> {
+        self.store_up_to_gap().await?;
+        let Some((gap, whole)) = &self.gap else { return Ok(()) };
+        let copier = Copier::new(whole.clone(), self.store.clone());
+        let base = self.kept.policy.newest_run().base;
+        if !self.store.current().await?.store.has_sound_snapshot(base).await? {
+            copier.mend(Name::Manifest(Layer::Snapshot(Life::Lasting, base))).await?;
+        }
+        self.store.change(gap).await??;
+        for batch in (base + 1).through(self.newest.batch()) {
+            copier.mend(Name::Batch(batch)).await?;
+        }
+        Ok(())
+    }
+
+    async fn store_up_to_gap(&self) -> Result<()> {
         let whole = History::new(self.overlay.clone(), self.newest.header().ledger);
         let mut copier = Copier::new(whole, self.store.clone());
         if if_founded(&self.store).await?.is_none() {
@@ -283,17 +309,13 @@ impl Chain {
         {
             copier.mend(name).await?;
         }
-        if self.editions == BackupEditions::Copied || self.gap.is_some() {
+        if self.editions == BackupEditions::Copied {
             copy_what_is_sound(&mut copier).await?;
-        }
-        if let Some(gap) = &self.gap {
-            // An old node's edition may have taken the number of the one that was to be copied.
-            self.store.change(gap).await??;
         }
         for name in names {
             match copier.mend(name).await {
                 // Some other object has stood in for it.
-                Err(HistoryError::Missing(_) | HistoryError::Damaged { .. }) => {}
+                Err(failure) if failure.calls_for_another_copy() => {}
                 answer => answer?,
             }
         }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rootbook_archive::{COPIES, Name};
-use rootbook_objects::{Creation, Objects, StoreError, async_trait};
+use rootbook_objects::{Creation, Objects, StoreError, StoreErrorKind, async_trait};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Gives {
@@ -80,7 +80,12 @@ impl Overlay {
 #[async_trait]
 impl Objects for Overlay {
     async fn create(&self, name: &str, bytes: Bytes) -> Result<Creation, StoreError> {
-        if self.find(name, Some(0..1)).await?.is_some() {
+        let is_taken = match self.find(name, Some(0..1)).await {
+            // The writer then reads it, and goes on to a spare name.
+            Err(failure) if failure.kind == StoreErrorKind::Unreadable => true,
+            found => found?.is_some(),
+        };
+        if is_taken {
             return Ok(Creation::Taken);
         }
         self.note(0, name);

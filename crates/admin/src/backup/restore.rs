@@ -389,7 +389,7 @@ impl Restore<'_> {
         let last = if round == Round::Final { published } else { batch };
         let replayed = &sealed[..sealed.partition_point(|one| one.batch <= last)];
         self.replay_log(chain, name, replayed).await?;
-        let beyond_gap = self.take_from_trees(chain, fetched_up_to, &witnesses).await?;
+        let last_resort = self.take_from_trees(chain, fetched_up_to, &witnesses).await?;
         let own = chain.newest().batch();
         // A new client, since `feed` refuses what contradicts the copy.
         let relays = chain.feed()?;
@@ -409,7 +409,7 @@ impl Restore<'_> {
             own + 1,
             if batch - own == 1 { "batch".to_owned() } else { format!("{} batches", batch - own) },
             witnesses.anchored.ids_after(chain.newest().header()),
-            beyond_gap.map_or(String::new(), |base| from_trees::advice(own, base))
+            last_resort.unwrap_or_default()
         );
         let still_lost = &lost_batches[lost_batches.len() - batch.saturating_since(own) as usize..];
         Redo::new(self.cluster, chain)?

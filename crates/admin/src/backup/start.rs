@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use rootbook_archive::{HistoryError, Name};
+use rootbook_archive::Name;
 use rootbook_feed::{Archive, Batch};
 use rootbook_io::Disk;
 use rootbook_protocol::{BatchNumber, Header, PROVABLE_ROOTS, Published};
@@ -111,7 +111,7 @@ impl Chain {
         let all = header.slicing.all();
         let slices = match store.batch(header, all).await {
             _ if number == BatchNumber::GENESIS => Vec::new(),
-            Err(HistoryError::Missing(_) | HistoryError::Damaged { .. }) => {
+            Err(failure) if failure.calls_for_another_copy() => {
                 let run = self.kept.policy.newest_run();
                 let from_blocks =
                     all.slices().map(|slice| store.deltas(run, number, header, slice));

@@ -74,9 +74,12 @@ fn a_restore_at_a_stolen_keys_handover_asks_for_seen() {
     site.shell.run("signing-key retire -c c --stolen").succeeds();
     site.lose_ledger("old");
     site.unstore_after(0);
-    site.lose_provers_tree();
+    site.stop("prover-1", Signal::TERM);
     site.rename("c/exchange/seen", "seen");
-    site.shell.run("restore -c c b --timeout 10").fails_with("only with the exchange's `seen`");
+    site.shell
+        .run("restore -c c b --timeout 10 --absent prover-1")
+        .fails_with("only with the exchange's `seen`");
+    site.start("prover-1");
     site.rename("seen", "c/exchange/seen");
     resume(&site, "");
 }

@@ -538,3 +538,22 @@ fn a_disk_is_read_again_once_a_relay_has_filled_its_gap() {
     remove(&site, "c/ledger-1/data/archive/000000000002.batch");
     assert_eq!(restore_briefly(&site, "").json(0)["batch"], 5);
 }
+
+/// A disk or MinIO reports the damage that its own checksum finds as an error.
+#[test]
+fn a_relay_makes_up_for_a_stored_batch_that_cannot_be_read() {
+    let site = Site::running(SMALL);
+    site.pay(3);
+    site.wait_until_level();
+    site.wait_until_stored();
+    site.lose_ledger("old");
+    let failing =
+        "-f -o calls -P c/store/recent/batches/000000/000/002 -e inject=read,pread64:error=EIO";
+    let mut command = Command::new("strace");
+    command.args(failing.split(' ')).args([THIS_BUILD, "restore", "-c", "c"]);
+    let ran = command.current_dir(site.shell.path("")).output().unwrap();
+    assert!(ran.status.success(), "{ran:?}");
+    assert!(site.shell.path("c/store/recent/batches/000000/000/002.1").exists());
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.assert_sound();
+}

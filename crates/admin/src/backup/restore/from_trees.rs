@@ -16,13 +16,13 @@ use crate::backup::witnesses::Witnesses;
 
 impl Restore<'_> {
     /// Brings `chain` as near to `last` as the trees reach. If a gap lies before them that the operator
-    /// has not accepted, it gives the batch at which they begin.
+    /// has not accepted, it gives advice.
     pub(super) async fn take_from_trees(
         &self,
         chain: &mut Chain,
         last: BatchNumber,
         witnesses: &Witnesses,
-    ) -> Result<Option<BatchNumber>> {
+    ) -> Result<Option<String>> {
         let own = chain.newest().batch();
         if own >= last {
             return Ok(None);
@@ -30,7 +30,7 @@ impl Restore<'_> {
         let trees = Trees::find(self.cluster).await?;
         let Some(base) = trees.first_delta(own + 1).map(|first| first - 1) else { return Ok(None) };
         if base > own && !self.restoring.accepts_gap {
-            return Ok(Some(base));
+            return Ok(Some(advice(own, base)));
         } else if base > own {
             self.cross_gap(chain, &trees, base, witnesses).await?;
         }
@@ -145,7 +145,7 @@ impl Restore<'_> {
 }
 
 /// Ends a refusal, if all else stops at batch `own` and the trees begin at `base`.
-pub fn advice(own: BatchNumber, base: BatchNumber) -> String {
+fn advice(own: BatchNumber, base: BatchNumber) -> String {
     let lost = match base - own {
         1 => format!("the delta of batch {base}"),
         _ => format!("the history of batches {} to {}", own + 1, base - 1),
