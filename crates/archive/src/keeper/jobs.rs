@@ -194,13 +194,16 @@ impl Keeper {
 
     async fn merge(&self, kept: &Kept, block: Option<(Run, Span)>) -> Result<(), HistoryError> {
         let to = kept.policy.next_milestone();
+        let mut made = Vec::new();
         if let Some((run, span)) = block {
+            made.push(Layer::of(span));
             kept.store.pack(span, &self.owner.header(kept, run, span.last).await?).await?;
             if span.last == to {
                 self.secure_snapshot(kept, to).await?;
+                made.push(Layer::Snapshot(Life::Lasting, to));
             }
         }
-        self.propose(&Command::Merged { from: kept.policy.merged(), to }).await
+        self.propose(&Command::Merged { from: kept.policy.merged(), to }, &made).await
     }
 
     async fn raise_floor(&self, kept: &Kept, mut to: BatchNumber) -> Result<(), HistoryError> {
@@ -222,7 +225,8 @@ impl Keeper {
         snapshots.retain(|&batch| batch <= to);
         kept.save_headers_through(&*self.owner, to).await?;
         self.owner.gather_promises().await?;
-        self.propose(&Command::RaiseFloor { to, snapshots }).await
+        let made = Vec::from_iter(snapshots.iter().map(|&it| Layer::Snapshot(Life::Lasting, it)));
+        self.propose(&Command::RaiseFloor { to, snapshots }, &made).await
     }
 
     /// Returns once a lasting snapshot of `batch` has been read back.
@@ -237,9 +241,16 @@ impl Keeper {
         kept.store.check_snapshot(Life::Lasting, &header).await
     }
 
-    async fn propose(&self, command: &Command) -> Result<(), HistoryError> {
+    /// `made` are the layers that stand in for what the command lets go.
+    async fn propose(&self, command: &Command, made: &[Layer]) -> Result<(), HistoryError> {
         let answer = loop {
             let kept = self.owner.policy_in(&self.history).await?;
+            // The store may have been put back in the hours that the job took.
+            for &layer in made {
+                if !kept.store.has(Name::Manifest(layer)).await? {
+                    return Ok(());
+                }
+            }
             if let Some(answer) = self.history.change_after(&kept, command).await? {
                 break answer;
             }

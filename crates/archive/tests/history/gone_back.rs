@@ -2,10 +2,15 @@
 
 use std::sync::Arc;
 
-use rootbook_archive::{Command, Copier, History, Layer, Level, Name, Policy};
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use rootbook_archive::{
+    Command, Copier, History, HistoryError, Keeper, Kept, Layer, Level, Name, Owner, Policy,
+};
+use rootbook_io::{Host, NoDisk};
 use rootbook_model::LEDGER;
 use rootbook_objects::MemoryStore;
-use rootbook_protocol::BatchNumber;
+use rootbook_protocol::{BatchNumber, SignedHeader};
 use tokio::time::sleep;
 
 use crate::ledger::Ledger;
@@ -61,5 +66,45 @@ async fn a_sweep_that_was_due_before_a_restore_spares_what_came_back() {
     assert_eq!(Copier::new(backup, tended.history.clone()).regain().await, Ok(Ok(Vec::new())));
     sleep(1500 * SECOND).await;
     assert_eq!(tended.kept().await.policy.floor(), 0);
+    tended.check_all().await;
+}
+
+/// Has the store put back, and another task notice that, just before the keeper's first edition.
+struct PutBackAtLast {
+    tended: Tended,
+    stores: Mutex<Option<(MemoryStore, MemoryStore)>>,
+}
+
+#[async_trait]
+impl Owner for PutBackAtLast {
+    fn stored(&self) -> Option<BatchNumber> {
+        self.tended.stored()
+    }
+
+    async fn trusts(&self, signed: &SignedHeader) -> bool {
+        self.tended.trusts(signed).await
+    }
+
+    async fn policy_in(&self, history: &History) -> Result<Kept, HistoryError> {
+        if let Some((memory, earlier)) = self.stores.lock().take() {
+            put_back(&memory, &earlier);
+            history.forget();
+        }
+        history.current().await
+    }
+}
+
+/// The policy then let the only copies of the block's deltas be swept.
+#[tokio::test(start_paused = true)]
+async fn a_block_that_went_with_a_put_back_is_not_called_merged() {
+    let ledger = Arc::new(Ledger::around_the_bound(1, 1, 12));
+    let memory = MemoryStore::new(0);
+    let tended = Tended::found(&ledger, memory.objects(), Policy::DEFAULT_KEEP_MS).await;
+    tended.store_through(ledger.last()).await;
+    let stores = Some((memory.handle(), memory.copy())).into();
+    let owner = Arc::new(PutBackAtLast { tended: tended.clone(), stores });
+    let keeper = Keeper::new(&Host::inline(NoDisk), tended.history.clone(), owner, NO_SCRUB);
+    let _it_may_give_up = keeper.catch_up().await;
+    tended.catch_up().await;
     tended.check_all().await;
 }
