@@ -313,10 +313,11 @@ impl Policy {
         } else if passed_ms > 0 {
             self.running_ms = running_ms;
             self.marks.add(stored, running_ms);
-            if self.keep_ms != Self::KEEP_ALL_MS {
-                self.holds
-                    .retain(|_, hold| hold.after(passed_ms).map(|rest| *hold = rest).is_some());
-            }
+            let counts = self.keep_ms != Self::KEEP_ALL_MS;
+            self.holds.retain(|_, hold| match hold {
+                Hold::Running(_) if !counts => true,
+                _ => hold.after(passed_ms).map(|rest| *hold = rest).is_some(),
+            });
         }
         Ok(())
     }

@@ -265,3 +265,12 @@ fn a_hold_keeps_the_cosignatures_of_the_next_batch_too() {
         assert_eq!(Vec::from_iter(kept), groups);
     }
 }
+
+#[test]
+fn a_hold_that_does_not_run_out_calls_for_no_tick_each_second() {
+    let mut policy = Policy::new(vec![Run::FROM_GENESIS], Policy::KEEP_ALL_MS);
+    let (batch, term) = (BatchNumber(1), Some(Term::between(0, Policy::DEFAULT_KEEP_MS)));
+    policy.apply(&Command::Hold { batch, term }).unwrap();
+    policy.apply(&Command::Tick { running_ms: 1000, stored: batch }).unwrap();
+    assert_eq!(policy.tick_every_ms(batch), Some(3_600_000));
+}
