@@ -1,6 +1,6 @@
 # After `restore`, one bad bit in the oldest group of headers keeps proof servers `joining` for good
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the operator's tools.
 
@@ -10,6 +10,8 @@
 
 **Cause** A proof server is not ready without the list of handovers (`crates/follower/src/prover/handovers.rs`), and both it and `Archive::handovers` (`crates/feed/src/archive/read.rs`) need the header of batch 0, though the trust file has the key in force. One CRC covers 2,048 headers (`crates/archive/src/headers.rs`), so the bit loses all of them, though each has its own signature and the other 2,047 verify.
 
-**The right result** Proofs of kept batches need no expired header when the trust file knows their key, and a damaged group gives the headers whose signatures hold.
+**Fix** A feed server takes from a damaged group every header whose signature holds. First it flips back the one bit that the CRC points to, so one bad bit loses none. If the group is wholly lost, a proof server whose trust file has only ever had one key serves without the list after 5 s, and goes on asking for it.
 
-**Test** `testing/known/operator/bad-bit-in-the-oldest-headers-stops-all-proofs.py`, expected to fail.
+**What is left** A ledger that has changed its key still needs the header of batch 0, and those around each change.
+
+**Test** `crates/feed/tests/feed/past.rs`: `one_bad_bit_in_a_stored_group_loses_none_of_its_headers`. `crates/follower/src/prover/tests/mod.rs`: `a_ledger_with_one_key_is_proved_though_its_oldest_headers_are_lost`.

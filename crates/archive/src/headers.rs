@@ -19,7 +19,7 @@ use crate::history::Kept;
 use crate::names::{Document, Layer, Life, Name};
 use crate::owner::Owner;
 use crate::spans::{Level, Span};
-use crate::store::HistoryStore;
+use crate::store::{HistoryStore, Stored};
 
 fn group_of(signed: &SignedHeader) -> BatchNumber {
     signed.header.batch.round_down(Name::HEADER_BATCHES)
@@ -76,6 +76,16 @@ impl HistoryStore {
             decode(&stored.whole().await?, first).map_err(|error| stored.damaged(error))
         })
         .await
+    }
+
+    /// What can be made out of a damaged group. The caller must check each one's signature.
+    pub async fn salvaged_group(
+        &self,
+        first: BatchNumber,
+    ) -> Result<Vec<SignedHeader>, HistoryError> {
+        let mut bytes = Vec::from(self.get(Name::Headers(first), 0, Stored::whole).await?);
+        checksum::mend_one_bit(&mut bytes);
+        Ok(bytes.chunks_exact(SignedHeader::BYTES).flat_map(SignedHeader::decode).collect())
     }
 
     /// Whether it would outlast the batch's front.

@@ -104,6 +104,10 @@ impl Keyring {
         self.with_id(id).next().is_some()
     }
 
+    pub fn knows_only(&self, id: KeyId) -> bool {
+        self.keys.len() == 1 && self.knows(id)
+    }
+
     pub fn is_retired(&self, id: KeyId) -> bool {
         self.with_id(id).any(|known| known.last_batch.is_some())
     }

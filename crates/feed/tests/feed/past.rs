@@ -354,6 +354,26 @@ async fn headers_that_no_peer_has_come_from_the_store_even_if_it_fails_midway() 
     assert_eq!((kept.archive.uncopied(), check(&disk).unwrap()), (None, vec![]));
 }
 
+#[tokio::test(start_paused = true)]
+async fn one_bad_bit_in_a_stored_group_loses_none_of_its_headers() {
+    let newest = BatchNumber(Name::HEADER_BATCHES);
+    let (cluster, chain) = (Cluster::new(1, 0), Chain::sized(newest, 0, 0));
+    let policy = Policy::new(vec![Run::new(newest, None)], Policy::DEFAULT_KEEP_MS);
+    let kept = cluster.history().found(chain.signed(newest).header.slicing, policy).await.unwrap();
+    let group = Vec::from_iter(BatchNumber::each(GENESIS..newest).map(|it| chain.signed(it)));
+    kept.store.put_headers(&group).await.unwrap();
+    let name = Name::Headers(GENESIS).to_string();
+    let mut bytes = cluster.store.contents()[&name].to_vec();
+    bytes[100] ^= 4;
+    cluster.store.overwrite(&name, bytes.into());
+
+    let kept = alone(&cluster, &MemoryDisk::new()).await;
+    kept.add(&chain, newest..=newest).await;
+    pass_seconds(30).await;
+    assert_eq!(kept.archive.handovers().await, Ok(vec![]));
+    assert!(kept.archive.headers(GENESIS, group.len()).await == Ok(group));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[ignore = "it measures, for journal/delta-cache.md"]
 async fn speed_of_catching_up() {

@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use rootbook_feed::FeedClient;
+use rootbook_io::Retry;
 use rootbook_protocol::{Header, SignedHeader};
 use rootbook_replica::Reader;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::Instant;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// A source cannot give the list if the oldest headers are lost.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Handovers(watch::Sender<Option<Chain>>);
@@ -38,17 +41,29 @@ impl Handovers {
     /// Fetches them at the start, and again whenever the newest header is under another key.
     pub async fn keep_current(&self, reader: &Reader, feed: &FeedClient) {
         let mut batches = reader.subscribe();
+        let mut retry = Retry::doubling(RETRY_PAUSE, 10 * RETRY_PAUSE);
+        let mut failing_since = None;
         loop {
             let newest = reader.newest().map(|pinned| pinned.published().signed);
             let is_new = |signed: &SignedHeader| {
-                !self.0.borrow().iter().any(|chain| chain.leads_to(&signed.header))
+                failing_since.is_some()
+                    || !self.0.borrow().iter().any(|chain| chain.leads_to(&signed.header))
             };
             if let Some(signed) = newest.filter(is_new) {
                 let header = signed.header;
                 let Ok(mut handovers) = feed.handovers_to(&header).await else {
-                    sleep(RETRY_PAUSE).await;
+                    // A member's trust file keeps its earlier keys, so no user's can have another.
+                    if failing_since.get_or_insert_with(Instant::now).elapsed() >= PATIENCE
+                        && feed.keyring().knows_only(header.key_id)
+                        && self.0.borrow().is_none()
+                    {
+                        self.0.send_replace(Some(Chain { reaches: header, handovers: Vec::new() }));
+                    }
+                    retry.pause().await;
                     continue;
                 };
+                failing_since = None;
+                retry.reset();
                 // A later one may be the very batch that this server halts on.
                 handovers.retain(|it| it.header.batch < header.batch || it.header == header);
                 self.0.send_replace(Some(Chain { reaches: header, handovers }));

@@ -83,6 +83,7 @@ pub struct Switches {
     pub seals_are_down: AtomicBool,
     /// As on a relay whose ledger nodes are down.
     pub has_no_pieces: AtomicBool,
+    pub has_no_handovers: AtomicBool,
 }
 
 pub struct Ledger {
@@ -138,10 +139,14 @@ impl Ledger {
             let (feed, is_down) = (feed.clone(), watched.seals_are_down.load(SeqCst));
             let has_no_pieces =
                 watched.has_no_pieces.load(SeqCst) && request.uri().query().is_none();
+            let has_no_handovers = watched.has_no_handovers.load(SeqCst);
             async move {
                 match request.uri().path() {
                     path if has_no_pieces && path.starts_with("/v1/pieces/") => {
                         Err(Refusal::unavailable("no ledger node answers"))
+                    }
+                    "/v1/handovers" if has_no_handovers => {
+                        Err(Refusal::unavailable("the oldest headers are lost"))
                     }
                     "/v1/seal" if is_down => std::future::pending().await,
                     "/v1/seal" => Ok(reply::bytes(seal.to_be_bytes().to_vec())),

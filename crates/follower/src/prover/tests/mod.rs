@@ -425,3 +425,12 @@ async fn a_flipped_bit_is_never_sent_and_gets_repaired() {
         assert!(sweep(&reader).unwrap() < tags.len());
     }
 }
+
+#[tokio::test]
+async fn a_ledger_with_one_key_is_proved_though_its_oldest_headers_are_lost() {
+    let ledger = Ledger::start().await;
+    ledger.switches.has_no_handovers.store(true, SeqCst);
+    let Running { server, .. } = &Running::spawn(&ledger, MemoryDisk::new(), patient());
+    eventually(async || server.ready().await.ok()).await;
+    check(&ledger, &server.fetch(&request(None, 0..3)).await.unwrap(), 0..3);
+}
