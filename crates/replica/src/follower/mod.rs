@@ -445,7 +445,9 @@ impl<R: StoredRecord> Follower<R> {
             stopgaps: self.provable(files),
         };
         let tell = |detail| self.progress.send_modify(|progress| progress.detail = Some(detail));
-        let sources = Sources::new(&self.feed, None, R::FORM).skipping_if(goal.may_skip());
+        let sources = Sources::new(&self.feed, None, R::FORM)
+            .skipping_if(goal.may_skip())
+            .with_table_on(&self.replica.host);
         let repaired = self.replica.reach(&sources, &goal, &tell).await?;
         blinders::settle(&mut self.replica, files).await;
 

@@ -11,6 +11,7 @@
 
 mod cached;
 mod goal;
+mod kept_table;
 mod loader;
 mod merged;
 mod piece;
@@ -381,6 +382,10 @@ impl<R: StoredRecord> Restore<'_, R> {
         self.replica.remember(&oldest);
         // The next restart checks the oldest segment against this batch, perhaps with no peer up.
         self.sources.archive(oldest.batch()).await.map_err(AttemptError::lacking_delta)?;
+        let segments = self.replica.slices.values().map(|slice| slice.reader().segment_batch());
+        if segments.min() == Some(oldest.batch()) {
+            self.sources.keep_table(&oldest.published).await;
+        }
 
         let behind = self.replica.slices.values().filter(|slice| slice.batch() < target);
         let Some(range) = span(behind.map(Slice::number)) else { return Ok(()) };

@@ -7,10 +7,12 @@ use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rootbook_feed::{Archive, Batch, FeedClient, FeedError, Follower, WriteError};
+use rootbook_io::Host;
 use rootbook_protocol::{
     AssetList, BatchNumber, Evidence, Form, Header, Published, SignedHeader, SliceRange,
 };
 
+use super::kept_table;
 use crate::batch_info::{BatchInfo, require_link, require_same};
 
 /// Batches that are read from the archive and checked side by side, unless they are large.
@@ -22,6 +24,8 @@ pub struct Sources<'a> {
     archive: Option<&'a Archive>,
     form: Form,
     may_skip: bool,
+    /// Where a follower [keeps a table](kept_table).
+    table_keeper: Option<Host>,
     /// The list last fetched, which nearly every other batch names too.
     assets: Mutex<Option<Arc<AssetList>>>,
 }
@@ -33,12 +37,33 @@ pub fn contradiction(evidence: Box<Evidence>) -> FeedError {
 
 impl<'a> Sources<'a> {
     pub fn new(feed: &'a FeedClient, archive: Option<&'a Archive>, form: Form) -> Self {
-        Self { feed, archive, form, may_skip: false, assets: Mutex::default() }
+        Self { feed, archive, form, may_skip: false, table_keeper: None, assets: Mutex::default() }
     }
 
     /// If new pieces are as good as a replay, old batches are not waited for while the store is away.
     pub fn skipping_if(self, may_skip: bool) -> Self {
         Self { may_skip, ..self }
+    }
+
+    pub fn with_table_on(self, host: &Host) -> Self {
+        Self { table_keeper: Some(host.clone()), ..self }
+    }
+
+    pub async fn keep_table(&self, published: &Published) {
+        if let Some(host) = &self.table_keeper
+            && kept_table::read(host).await.as_deref() != Some(published)
+        {
+            kept_table::write(host, published).await;
+        }
+    }
+
+    /// Only while a source has reached that batch, so that the disk alone starts no follower.
+    async fn own_table(&self, batch: BatchNumber) -> Option<Arc<Published>> {
+        let kept = kept_table::read(self.table_keeper.as_ref()?).await?;
+        let is_good = kept.batch() == batch
+            && self.feed.head().await.is_ok_and(|head| head.batch() >= batch)
+            && self.feed.keyring().check(&kept.signed).is_ok();
+        is_good.then_some(kept)
     }
 
     /// [`Self::published`], for a batch that only a slice which the node already has would need.
@@ -76,7 +101,12 @@ impl<'a> Sources<'a> {
         {
             return Ok(published);
         }
-        self.feed.published(batch).await
+        match self.feed.published(batch).await {
+            Err(error @ FeedError::Unavailable(_)) => {
+                Box::pin(self.own_table(batch)).await.ok_or(error)
+            }
+            answer => answer,
+        }
     }
 
     pub async fn info(&self, batch: BatchNumber) -> Result<Arc<BatchInfo>, FeedError> {

@@ -245,3 +245,19 @@ async fn an_auditor_waits_for_a_segment_that_it_cannot_read_before_it_skips_batc
         assert_eq!(*accepted.borrow(), expected);
     }
 }
+
+/// Only a snapshot's manifest has the table of a run's first batch, and a store may lose that.
+#[tokio::test(start_paused = true)]
+async fn a_restart_needs_no_source_for_the_table_of_the_pieces_that_it_joined_with() {
+    let (world, disk) = (World::new(Chain::new(2, 30), 1).await, MemoryDisk::new());
+    let joined = start(&world, &disk, settings(100));
+    let head = world.grow(5);
+    joined.reaches(head).await;
+    drop(joined);
+
+    let lost = ("/v1/batches/0", rootbook_rpc::StatusCode::SERVICE_UNAVAILABLE);
+    world.feed_server().refusal = Some(lost);
+    let restarted = start(&world, &disk.power_cut(3), settings(100));
+    restarted.reaches(head).await;
+    prove_everything(&restarted.reader, &world.chain(), BatchNumber::GENESIS);
+}
