@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use rootbook_archive::{Layer, Life, Name};
+use rootbook_archive::{Layer, Level, Life, Name};
 use rootbook_protocol::BatchNumber;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -352,4 +352,24 @@ fn it_has_its_own_cosignatures_of_batches_that_the_store_has_dropped() {
             offline_receipt(&shell, &format!("--batch {batch}")).is_some()
         });
     }
+}
+
+/// Packing, and so all expiry, once waited at that batch until a restart.
+#[test]
+fn it_packs_on_past_a_batch_that_it_has_lost_and_the_ledger_no_longer_keeps() {
+    let (shell, _ledger, auditor) = recording("--relays 0 --auditors 1");
+    stream(&shell, 1..=200);
+    wait_until_kept(&shell, 200);
+    auditor.signal(Signal::STOP);
+    fs::remove_file(shell.path(&format!("{HISTORY}/{}", Name::Batch(BatchNumber(195))))).unwrap();
+    shell.run("retention -c c --keep 1s --drop-older").succeeds();
+    stream(&shell, 201..=298);
+    eventually("the ledger has let it go", || {
+        shell.run("retention -c c --json").json(0)["from"] == 198
+            && !shell.path("c/ledger-1/data/archive/000000000195.batch").exists()
+    });
+    auditor.signal(Signal::CONT);
+    let block = Name::Manifest(Layer::Block(Level::Small, BatchNumber(199)));
+    eventually("it packs again", || shell.path(&format!("{HISTORY}/{block}")).exists());
+    [194, 198, 298].into_iter().for_each(|batch| wait_until_kept(&shell, batch));
 }

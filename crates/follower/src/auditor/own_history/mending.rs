@@ -1,6 +1,9 @@
 //! What the keeper of an auditor's own store asks of the auditor.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use rootbook_archive::{Copier, Document, Layer, Name, Owner};
+use rootbook_feed::FeedError;
 use rootbook_objects::async_trait;
 use rootbook_protocol::{BatchNumber, Form, SignedHeader};
 
@@ -20,6 +23,10 @@ impl Owner for OwnHistory {
         true
     }
 
+    fn entries(&self) -> u64 {
+        self.entries.load(Relaxed)
+    }
+
     async fn fetch_again(&self, name: Name) {
         if let Err(error) = self.mend(name).await {
             tracing::warn!(%error, "cannot fetch {name} again for this auditor's own history");
@@ -37,7 +44,11 @@ impl OwnHistory {
         }
         match name {
             Name::Batch(number) => {
-                let batch = self.old_feed.batch(number, Form::Open, None).await?;
+                let batch = self.old_feed.batch(number, Form::Open, None).await;
+                if let Err(FeedError::Gone) = batch {
+                    self.found_a_hole.notify_one();
+                }
+                let batch = batch?;
                 self.require_accepted(batch.published.header(), &mut Trail::default()).await?;
                 put(&self.own.current().await?.store, &batch).await?;
             }

@@ -16,6 +16,7 @@ use std::convert::Infallible;
 use std::error::Error;
 use std::future::pending;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -25,7 +26,7 @@ use rootbook_feed::{FeedClient, ServedStore};
 use rootbook_io::{Inline, Job, Lane, Retry, Workers};
 use rootbook_objects::Folder;
 use rootbook_protocol::BatchNumber;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 pub use self::beginning::{HISTORY_FOLDER, beginning};
 use self::room::LeavingRoom;
@@ -45,6 +46,10 @@ struct OwnHistory {
     /// For old batches, from which the auditor's own client must learn no keys.
     old_feed: FeedClient,
     stored: watch::Sender<Option<BatchNumber>>,
+    /// A batch is lost here, and the ledger no longer keeps it.
+    found_a_hole: Notify,
+    /// At the last batch that was added.
+    entries: AtomicU64,
     /// For each group: how many packs the ledger's store had, and up to which batch they were taken.
     copied: Mutex<BTreeMap<BatchNumber, (usize, BatchNumber)>>,
     /// Each batch before this one is known to have this auditor's own cosignature, if it can give one.
@@ -114,7 +119,10 @@ impl OwnHistory {
         let sources = rootbook_feed::Sources::FeedServers;
         let history = Self {
             auditor: auditor.clone(),
-            own: History::new(Arc::new(LeavingRoom { folder, auditor: auditor.clone() }), ledger),
+            own: History::with_reserve(
+                Arc::new(LeavingRoom { folder, auditor: auditor.clone() }),
+                ledger,
+            ),
             theirs: History::new(Arc::new(ServedStore::new(transport.clone())), ledger),
             old_feed: FeedClient::new(
                 host,
@@ -124,6 +132,8 @@ impl OwnHistory {
                 settings.feed,
             ),
             stored: watch::Sender::new(None),
+            found_a_hole: Notify::new(),
+            entries: AtomicU64::default(),
             copied: Mutex::default(),
             cosigned_before: Mutex::default(),
         };

@@ -1,6 +1,7 @@
 //! Beginning a run of the auditor's own history, and adding each accepted batch to it.
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rootbook_archive::{Command, HistoryError, HistoryStore, Kept, Life, Policy, Run};
 use rootbook_feed::{Batch, FeedError};
@@ -26,7 +27,15 @@ impl OwnHistory {
         let mut last = self.last_sound(&kept).await?;
         loop {
             self.stored.send_replace(Some(last.header.batch));
-            let end = self.follow(&kept.store, last).await?;
+            let end = tokio::select! {
+                biased;
+                () = self.found_a_hole.notified() => {
+                    // Following on from before the hole ends the run there.
+                    last = self.last_sound(&self.own.current().await?).await?;
+                    continue;
+                }
+                end = self.follow(&kept.store, last) => end?,
+            };
             last = self.write_base(end + 1).await?;
             let base = last.header.batch;
             self.begin_run(end, base).await?;
@@ -82,6 +91,7 @@ impl OwnHistory {
             if assets.replace(last.header.assets) != Some(last.header.assets) {
                 store.put_assets(&last.header, &batch.assets).await?;
             }
+            self.entries.store(batch.published.top_tree().entries(), Relaxed);
             put(store, &batch).await?;
             self.stored.send_replace(Some(last.header.batch));
         }

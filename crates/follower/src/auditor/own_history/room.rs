@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rootbook_archive::Name;
 use rootbook_feed::LEAVE_FREE_BYTES;
 use rootbook_io::{Disk, Lane};
-use rootbook_objects::{Creation, Folder, Objects, StoreError, StoreErrorKind, async_trait};
+use rootbook_objects::{Creation, Folder, Objects, Room, StoreError, StoreErrorKind, async_trait};
 use rootbook_replica::SEGMENTS_FOLDER;
 
 use crate::auditor::outbox::Outbox;
@@ -27,9 +27,8 @@ fn spare_bytes(data: &dyn Disk) -> io::Result<u64> {
 #[async_trait]
 impl Objects for LeavingRoom {
     async fn create(&self, name: &str, bytes: Bytes) -> Result<Creation, StoreError> {
-        let disk = self.auditor.host.disk.clone();
-        let spare = self.auditor.host.workers.run(Lane::History, move || spare_bytes(&*disk)).await;
-        let is_short = spare.is_ok_and(|spare| spare <= bytes.len() as u64);
+        let length = bytes.len() as u64;
+        let is_short = matches!(self.room().await, Ok(Room::Free { bytes, .. }) if bytes <= length);
         // Only a new edition can let old batches go.
         if is_short && !matches!(Name::parse(name), Some(Name::Policy(_))) {
             let problem = "what is left of the disk is kept for the tree";
@@ -57,5 +56,12 @@ impl Objects for LeavingRoom {
 
     async fn remove(&self, name: &str) -> Result<(), StoreError> {
         self.folder.remove(name).await
+    }
+
+    async fn room(&self) -> Result<Room, StoreError> {
+        let disk = self.auditor.host.disk.clone();
+        let spare = self.auditor.host.workers.run(Lane::History, move || spare_bytes(&*disk)).await;
+        let bytes = spare.map_err(|error| StoreError::unreachable(error.to_string()))?;
+        Ok(Room::Free { bytes, held_back: 0 })
     }
 }
