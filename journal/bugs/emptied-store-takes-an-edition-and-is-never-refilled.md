@@ -1,6 +1,6 @@
 # A store that is emptied under a write of its policy cannot be refilled
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the faults that the project had admitted.
 
@@ -10,8 +10,8 @@
 
 **Cause** `refill` (`crates/admin/src/upgrade/refill.rs`) takes any policy for a founded history. The filling then needs the manifest of the run's base.
 
-**The right result** It is refilled, as when it is wholly empty.
+**Fix** A policy with no first edition, no lasting snapshot and no large block is a leftover (`crates/archive/src/history/leftover.rs`). The store is then filled like an empty one. The new policy follows the leftover, keeps its retention and those pins that can be kept, and also stands in for the lost editions.
 
-**A way out** If the base has no manifest, treat the run as a gap and begin a new one from the disks, keeping the retention. The known issue of the follower that waits for a lost manifest may end with it.
+**What is left** If a snapshot has been written since, as by a ledger node that ran on for a minute or a refill that was killed, the ledger goes on from that, and the lost one is reported as a hole.
 
-**Test** `testing/known/admitted/emptied-store-takes-an-edition-and-is-never-refilled.py`, expected to fail.
+**Test** `crates/rootbook/tests/operations/lost_history.rs`: `an_edition_that_lands_in_an_emptied_store_does_not_keep_it_from_being_filled`.

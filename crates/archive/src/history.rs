@@ -7,6 +7,7 @@
 //! is written twice.
 
 mod discerning;
+mod leftover;
 mod mending;
 mod promises;
 
@@ -38,6 +39,8 @@ pub struct History {
     known: Arc<Mutex<Option<Kept>>>,
     promises: Arc<tokio::sync::Mutex<Promises>>,
     pub(crate) reserve: Option<Arc<Reserve>>,
+    /// See [`leftover`].
+    leftover: Option<Kept>,
 }
 
 /// A store that is known to be this ledger's, and what it keeps.
@@ -48,7 +51,7 @@ pub struct Kept {
     pub edition: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Edition {
     version: u32,
     ledger: LedgerId,
@@ -106,7 +109,14 @@ impl Edition {
 impl History {
     pub fn new(objects: Arc<dyn Objects>, ledger: LedgerId) -> Self {
         let objects = Arc::new(Discerning::new(objects));
-        Self { objects, ledger, known: Arc::default(), promises: Arc::default(), reserve: None }
+        Self {
+            objects,
+            ledger,
+            known: Arc::default(),
+            promises: Arc::default(),
+            reserve: None,
+            leftover: None,
+        }
     }
 
     /// For a process that fills the store and runs a keeper, which then holds room back in it.
@@ -122,7 +132,8 @@ impl History {
 
     /// The same history, through a store that is [waited for](Patient).
     pub fn patient(&self) -> Self {
-        Self::new(Arc::new(Patient(self.objects.clone())), self.ledger)
+        let patient = Self::new(Arc::new(Patient(self.objects.clone())), self.ledger);
+        Self { leftover: self.leftover.clone(), ..patient }
     }
 
     pub fn ledger(&self) -> LedgerId {
@@ -142,7 +153,10 @@ impl History {
     pub async fn found(&self, slicing: Slicing, policy: Policy) -> Result<Kept, HistoryError> {
         let ledger = self.ledger;
         let first = Edition { version: VERSION, ledger, slicing, number: 0, command: None, policy };
-        self.offer(&first).await?;
+        match &self.leftover {
+            Some(leftover) => self.found_after(leftover, first).await?,
+            None => _ = self.offer(&first).await?,
+        }
         self.current().await
     }
 
@@ -190,6 +204,9 @@ impl History {
                 .ok_or(HistoryError::Unfounded)?,
             (Err(failure), _) => return Err(failure),
         };
+        if self.leftover.as_ref().is_some_and(|it| it.edition == newest.number) {
+            return Err(HistoryError::Unfounded);
+        }
         Ok(self.learn(newest))
     }
 

@@ -29,7 +29,7 @@ impl Cluster {
         if !has_ledger {
             return Ok(was_damaged);
         }
-        let filling = self.filling(history, Accepts::Damage)?;
+        let filling = self.filling(history.past_any_leftover().await?, Accepts::Damage)?;
         let Some(kept) = if_founded(&filling.history).await? else {
             let blocks = Name::Manifest(Layer::Block(Level::Large, BatchNumber::GENESIS)).folder();
             ensure!(

@@ -25,7 +25,7 @@ impl Policy {
     }
 
     /// The first command that `older` needs, and takes, to keep all that this one does.
-    fn next_owed_to(&self, older: &Self) -> Option<Command> {
+    pub(super) fn next_owed_to(&self, older: &Self) -> Option<Command> {
         if older.keep_ms() < self.keep_ms() {
             return Some(Command::Keep { ms: self.keep_ms() });
         }

@@ -42,6 +42,30 @@ fn a_store_that_is_gone_is_filled_from_the_disks() {
 }
 
 #[test]
+fn an_edition_that_lands_in_an_emptied_store_does_not_keep_it_from_being_filled() {
+    let site = with_small_caches();
+    site.pay(3);
+    pay_until_forgotten(&site, &LEDGERS, 3);
+    site.shell.run("retention -c c --keep 9years").succeeds();
+    let keep_ms = site.shell.run("retention -c c --json").json(0)["keep_ms"].clone();
+    stop_ledger(&site);
+    let path = |number| site.shell.path(&format!("c/store/{}", Name::Policy(number)));
+    let newest = (0..).map(path).take_while(|path| path.exists()).last().unwrap();
+    let edition = fs::read(&newest).unwrap();
+    for folder in Name::TOP_FOLDERS {
+        fs::remove_dir_all(site.shell.path(&format!("c/store/{folder}"))).unwrap();
+    }
+    fs::create_dir_all(newest.parent().unwrap()).unwrap();
+    fs::write(newest, edition).unwrap();
+
+    site.shell.run("anchor found -c c --lost").succeeds();
+    start_ledger(&site);
+    assert_stores_the_next(&site);
+    assert_eq!(site.shell.run("retention -c c --json").json(0)["keep_ms"], keep_ms);
+    site.shell.run("check c --store").succeeds();
+}
+
+#[test]
 fn a_short_outage_is_not_taken_for_a_loss() {
     let shell = Shell::with_cluster(SMALL);
     let [store, away] = ["c/store", "away"].map(|name| shell.path(name));
