@@ -203,10 +203,11 @@ impl StoreReader {
             let mut found = Vec::new();
             let groups = batches.start.round_down(Name::HEADER_BATCHES)..batches.end;
             for group in BatchNumber::each(groups).step_by(Name::HEADER_BATCHES as usize) {
-                let claimed = match kept.claimed_headers(group).await.map_err(Unstored::from) {
-                    Err(Unstored::Failed(HistoryError::Damaged {
-                        name: Name::Headers(_), ..
-                    })) => kept.store.salvaged_group(group).await?,
+                let claimed = match kept.claimed_headers(group).await {
+                    Err(HistoryError::Damaged { .. }) => kept.store.salvaged_group(group).await,
+                    claimed => claimed,
+                };
+                let claimed = match claimed.map_err(Unstored::from) {
                     Err(error) if error.is_lack() => continue,
                     claimed => claimed?,
                 };
