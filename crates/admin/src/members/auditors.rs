@@ -128,6 +128,12 @@ impl Cluster {
             );
             return Ok(known);
         }
+        let mut namesakes = trust.auditors.iter().filter(|it| it.name == auditor.name);
+        ensure!(
+            namesakes.all(|it| it.last_batch.is_some() || it.form == auditor.form),
+            "the parts of {} must all be open or all be blind: see that --open is as for the others",
+            auditor.name
+        );
         trust.auditors.push(auditor);
         let first_batch = match entry_so_far {
             Some(same_node) => same_node.first_batch(),

@@ -135,3 +135,12 @@ fn what_a_stopped_auditor_has_missed_falls_to_its_next_key_and_holds_up_its_revo
     let _next_key = shell.start("node auditor-1");
     await_receipt(&shell, "--batch 2");
 }
+
+#[test]
+fn an_open_auditor_gets_no_blind_part() {
+    let (shell, key) = (Shell::with_cluster(SMALL), SigningKey::from_seed([7; 32]).public());
+    let enrol =
+        format!("auditor enrol -c c --name half --key {key} --part-of auditor-1 --slices 0-0");
+    shell.run(&enrol).fails_with("all be open or all be blind");
+    shell.run(&format!("{enrol} --open")).succeeds();
+}
