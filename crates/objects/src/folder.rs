@@ -3,6 +3,7 @@
 //! Any of them may be paused or killed at any point, so nothing takes a lock. Nothing is kept open
 //! or remembered between calls, so a folder that is put back or unmounted is seen as it now is.
 
+mod births;
 mod objects;
 mod record;
 mod reserve;

@@ -105,7 +105,10 @@ impl Anchor {
         let anchor = Self::open(slots, ledger, reserved.anchor);
         let [place, _] = anchor.find_place().await?;
         anchor.claim(reserved.placed(place)).await?;
-        let _the_leader_does_it_too = anchor.slots.note_servers(FOUNDING_SLOT).await;
+        // A new folder may have yet to be copied to the ledger's machine.
+        if anchor.is_outside() {
+            let _the_leader_does_it_too = anchor.slots.note_servers(FOUNDING_SLOT).await;
+        }
         Ok(anchor)
     }
 
@@ -167,7 +170,7 @@ impl Anchor {
 
     /// Whether nothing was released after the results of `last`, which is the last slot.
     pub(super) async fn knows_all(&self, last: &Slot) -> Result<bool, AnchorError> {
-        Ok(last.knows_all && !self.slots.was_rebuilt().await?)
+        Ok(last.knows_all && !(self.is_outside() && self.slots.was_rebuilt().await?))
     }
 
     /// The anchored batches after `batch`, up to the end of `last`, oldest first. Of those before

@@ -34,7 +34,7 @@ pub async fn keep(node: &Node) -> Infallible {
         never = hindrance::watch(node) => never,
         never = measure(node), if node.anchor.is_outside() => never,
         never = report_upkeep(node), if node.anchor.is_outside() => never,
-        never = follow_servers(node), if node.anchor.is_outside() => never,
+        never = follow_servers(node) => never,
     }
 }
 
@@ -47,7 +47,7 @@ async fn report_upkeep(node: &Node) -> Infallible {
     }
 }
 
-/// So that an etcd whose members are replaced one by one is not taken for one that was rebuilt.
+/// So that neither a folder's new files nor etcd's new members have the anchor taken for a copy.
 async fn follow_servers(node: &Node) -> Infallible {
     node.witnesses.until_vouched().await;
     loop {

@@ -304,8 +304,13 @@ impl KnownAnchor {
         self.anchor.knows_all(last).await
     }
 
-    /// For a leader that has passed the rollback check, and so knows how far the anchor must reach.
-    pub(super) async fn note_servers(&self) {
+    /// Whether it is a folder whose files are copies of those that the ledger last used.
+    pub async fn is_a_copied_folder(&self) -> Result<bool, AnchorError> {
+        Ok(!self.is_outside() && self.anchor.slots().was_rebuilt().await?)
+    }
+
+    /// For a node that has passed the rollback check, and so knows how far the anchor must reach.
+    pub async fn note_servers(&self) {
         let newest = self.standing.borrow().slot();
         let _done_again_soon = self.anchor.slots().note_servers(newest).await;
     }

@@ -19,7 +19,9 @@ use super::contradiction::{Finding, Signature, examine, signature};
 use super::marks::mark;
 use super::rejections::{self, tell_relays};
 use super::routes::RollbackAnswer;
-use super::rule::{Answers, Awaited, CosignerQuorum, Reach, Rule, SILENT_WITNESS_WAIT, STORE, Why};
+use super::rule::{
+    ANCHOR, Answers, Awaited, CosignerQuorum, Reach, Rule, SILENT_WITNESS_WAIT, STORE, Why,
+};
 use super::shown::{examine_shown, remember};
 use super::store::StoreWitness;
 use super::survey::Survey;
@@ -88,6 +90,10 @@ async fn check_the_start(node: &Node, store: StoreWitness<'_>) -> Infallible {
         }
         doubted = check.until_nobody_is_awaited() => {
             reached!("rollback check: witnesses vouch for it");
+            if !node.anchor.is_outside() {
+                // Before any batch, so that every copy which has one is known for a copy.
+                node.anchor.note_servers().await;
+            }
             doubted
         }
     };
@@ -212,6 +218,9 @@ impl StartCheck<'_> {
             answers.objections.entry(relay).or_insert(why);
         }
         answers.objections.extend(self.store.objection(node).await?.map(|why| (STORE.into(), why)));
+        if node.anchor.is_a_copied_folder().await.map_err(Refusal::unavailable)? {
+            answers.objections.insert(ANCHOR.into(), Why::Copied);
+        }
         let newest = node.newest_seal().ok_or_else(|| Refusal::unavailable("not voting"))?;
         let reach = node.witnesses.reach().max(peers.heeded_reach(Some(newest)));
         // Batches that were still on their way to this node's own archive at the stop may not have

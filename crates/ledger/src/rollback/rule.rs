@@ -16,6 +16,8 @@ pub const SILENT_WITNESS_WAIT: Duration = Duration::from_secs(3);
 
 /// The store's name among the witnesses.
 pub const STORE: &str = "store";
+/// Likewise, for an anchor in a folder.
+pub const ANCHOR: &str = "anchor";
 
 /// How far the ledger's history is known to have spread. An old disk may know too little.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -65,6 +67,8 @@ pub enum Why {
     RefusesOurKey,
     /// It was told of a rejection that the log lacks.
     LostRejection,
+    /// Every other witness may have been copied with it, at any time.
+    Copied,
 }
 
 /// Who must answer, or be dismissed. With nobody, the ledger may go on.
@@ -201,6 +205,9 @@ impl fmt::Display for Awaited {
                 Why::RefusesOurKey => "a roster without our key, as after a restore elsewhere, on",
                 Why::LostRejection => {
                     "these old disks need `restore`, as they lack a rejection known to"
+                }
+                Why::Copied => {
+                    "files that are copies, and will sign a batch twice if the original has gone on since, in"
                 }
             };
             format!("{what} {}", names.join(","))

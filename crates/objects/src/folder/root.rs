@@ -64,6 +64,10 @@ impl Folder {
         matches!(self.root, Root::Path(_))
     }
 
+    pub(super) fn path(&self) -> Option<PathBuf> {
+        if let Root::Path(path) = &self.root { Some(path.clone()) } else { None }
+    }
+
     pub(super) fn random(&self) -> u64 {
         self.entropy.next_u64()
     }

@@ -18,7 +18,7 @@ use rootbook_io::{Disk, File};
 use super::record::{END, ENTRY_BYTES, Entry, Record, START, Span};
 use super::root::if_there;
 
-const FOLDER: &str = "anchor";
+pub const FOLDER: &str = "anchor";
 const SCAN_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy)]
@@ -32,7 +32,7 @@ impl Bounds {
         format!("{:012}.log", self.first)
     }
 
-    fn index_name(self) -> String {
+    pub fn index_name(self) -> String {
         format!("{:012}.index", self.first)
     }
 

@@ -8,6 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use rootbook_io::Disk;
 
+use super::births::Births;
 use super::record::Record;
 use super::root::Folder;
 use super::segment::{Bounds, Segment, damage};
@@ -19,6 +20,8 @@ use crate::slots::{Claim, Place, Slots, check_size};
 const SEGMENT_SLOTS: u64 = 100_000;
 /// More than are taken in the half minute for which Linux leaves a write in memory.
 const UNSYNCED_SLOTS: u64 = 20_000;
+/// More than are taken between two notes of the files' births.
+const UNNOTED_SLOTS: u64 = 20_000;
 
 /// The folder must be on a local file system: appends over NFS can overwrite each other.
 pub struct FolderSlots {
@@ -52,6 +55,21 @@ impl FolderSlots {
             job(segments)
         };
         self.folder.run(job).await
+    }
+
+    /// With those of the newest slots only, since a tool may copy only the files that differ.
+    async fn with_births<T: Default + Send + 'static>(
+        &self,
+        job: fn(&Births, &dyn Disk) -> io::Result<T>,
+    ) -> Result<T, StoreError> {
+        let Some(path) = self.folder.path() else { return Ok(T::default()) };
+        self.run(move |segments| {
+            let Some(last) = segments.last(0)? else { return Ok(T::default()) };
+            let newest =
+                [last.saturating_sub(UNNOTED_SLOTS), last].map(|it| segments.bounds_of(it));
+            job(&Births::of(&path, &newest)?, segments.root)
+        })
+        .await
     }
 }
 
@@ -136,6 +154,17 @@ impl Slots for FolderSlots {
 
     async fn place(&self) -> Result<Place, StoreError> {
         self.run(|_| Ok(Place::Folder)).await
+    }
+
+    async fn was_rebuilt(&self) -> Result<bool, StoreError> {
+        self.with_births(Births::are_of_copies).await
+    }
+
+    async fn note_servers(&self, newest: u64) -> Result<(), StoreError> {
+        if self.folder.is_on_a_real_disk() && self.read(newest).await?.is_some() {
+            self.with_births(Births::note).await?;
+        }
+        Ok(())
     }
 
     fn is_outside(&self) -> bool {

@@ -137,6 +137,12 @@ impl Site {
     /// With the ledger nodes stopped or idle.
     pub fn snapshot_store(&self) {
         self.copy("c/store", "old-store");
+        self.pass_for_a_snapshot("old-store");
+    }
+
+    /// A snapshot of a disk keeps its files' births, so that nothing in it shows it to be a copy.
+    pub fn pass_for_a_snapshot(&self, copied_store: &str) {
+        self.shell.write(&format!("{copied_store}/anchor/births"), "");
     }
 
     /// An anchor that goes back with the disks leaves it to the witnesses to notice.

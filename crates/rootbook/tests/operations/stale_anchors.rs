@@ -7,7 +7,7 @@ use rustix::process::Signal;
 
 use crate::shell::{Shell, eventually};
 use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
-use crate::stores::{start_ledger, stop_ledger};
+use crate::stores::{start_ledger, stop_ledger, wait_until_ledger_says};
 
 /// At batch 4, with every disk lost. The last member of etcd has missed two batches.
 fn lost_with_a_lagging_member() -> (EtcdCluster, Site) {
@@ -91,4 +91,24 @@ fn a_node_that_has_the_log_and_lacks_its_slots_takes_a_peers_checkpoint() {
     etcd.control(&format!("del books/slots/{:020} books/slots/{:020}", 2, 6));
     site.start("ledger-3");
     site.wait_until_level();
+}
+
+/// Every witness is in the copy too, so it once signed the next batch a second time, unasked.
+#[test]
+fn a_cluster_folder_that_is_put_back_from_a_copy_waits_for_the_operators_word() {
+    let site = Site::running(SMALL);
+    let stop_all = || site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    let start_all = || site.nodes().iter().for_each(|name| site.start(name));
+    site.pay(1);
+    stop_all();
+    site.rename("c", "original");
+    site.copy("original", "c");
+    start_all();
+    wait_until_ledger_says(&site, "files that are copies");
+    site.shell.run("dismiss -c c anchor").succeeds();
+    site.pay(1);
+
+    stop_all();
+    start_all();
+    site.assert_sound();
 }

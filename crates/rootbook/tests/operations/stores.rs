@@ -103,6 +103,7 @@ fn a_node_that_is_copied_out_keeps_its_store_and_a_copy_of_the_whole_folder_has_
     site.stop("../out", Signal::TERM);
 
     site.copy_cluster("copy");
+    site.pass_for_a_snapshot("copy/store");
     site.copy("out", "copy/ledger-1");
     site.start("../copy/ledger-1");
     site.pay(1);
