@@ -28,6 +28,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [One rule for a cold start](cold-start.md)
 - [The anchor](anchor.md)
 - [The anchor in etcd](anchor-in-etcd.md)
+- [Telling an anchor from its copy](copied-anchors.md)
 - [Changing the members](members.md)
 - [Sites, and where the lead goes](sites.md)
 - [Raising the most rows in a batch](max-rows.md)

@@ -59,7 +59,10 @@ None broke a promise. With disasters, only the single chain is promised. Each we
 | A checkpoint that does not wait | The newest log contradicts it. |
 | Voters that change without waiting; a slot that names its result's entry, and not a commit of the writer's term | A running majority lacks a released result. |
 
-The last two took 4.3 and 4.8 million states to find, so their test is run by hand.
+`restore`'s call for a leader is in it too, with one election, one result, one dropped batch and one old disk. Only a leader that was elected after the call answers it, and such
+a leader always does. That fails if the call keeps the term or asks nothing, or if [a start's marker drops it](bugs/starts-marker-hides-a-call-for-a-leader.md), as the code did.
+
+The table's last two took 4.3 and 4.8 million states to find, so their test is run by hand.
 The model leaves out five voters, learners, the archive and the rollback check, which [the simulator](simulation.md) has.
 
 ## After a lost anchor

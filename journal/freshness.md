@@ -44,7 +44,24 @@ The check of a majority stays, and so does `restore`'s question about a silent s
 | Renew on a write, or on a peer's word of a slot | A paused node can find its own bytes in a slot that a peer wrote long ago, and a peer's word can be as old. |
 | Wait until the node has applied every slot that the read found | A node that is only replaying would lose its say. Its log is what counts, so only markers must be passed. |
 | The stopwatch alone | It stands still while a machine is suspended. The lease also ends when the wall clock has moved on by as much, which at worst costs one read. |
-| A read in every round | It would close the last seconds of a resumed machine, and is not built. By count, a read is at least three requests in a row, so with a bucket at 15 ms each proof would wait 45 ms or more, against 1.3 ms now. Each node would also read the next slot's name without a pause, and some stores make a write wait behind that. With a folder it closes nothing, since that resumes too. |
+
+## A read for each question
+
+A resumed machine resumes its lease. So with an anchor outside, a node also looks at the anchor's end after each question has come. Questions share a
+look by counting, with no clock. That closes the fault for a bucket or etcd. A folder resumes too, so it is not read.
+
+It was first set aside, since finding the end took three requests in a row. But the lease already shows that the anchor is sound, and the look needs only a
+bound. So it asks for the two slots after the newest known, side by side, and searches only if both are taken.
+
+| Option | Verdict |
+|---|---|
+| Only the next slot | Each batch would send some looks into a search, which a far bucket cannot finish within a round. |
+| Keeping the slot that a look finds | The first draft did, and an old test failed. A write to an emptied anchor leaves a stray, and learning that released its batch. |
+| Going by the lease if the look fails | The resumed machine that was first seen could not reach its bucket. |
+| Asking a peer at once, as for the lease | Each question would become three. A peer is asked after 150 ms. |
+
+A proof now waits for a round trip to the anchor, and up to 20 ms for the look before. It says `stale` from the first moment of an outage, and
+[while the anchor is slow](bugs/slow-anchor-makes-a-level-server-say-stale.md). The figures below are from before there was an anchor.
 
 ## What it costs
 

@@ -12,6 +12,6 @@
 
 **The right result** "once the faults end, nobody need act".
 
-**A way out** The auditor's header is gone, so waiting can teach nothing. The manual has the operator compare `status` with the exchange's last id, and dismiss. The ledger can do that itself: excuse an empty auditor once a submit's `rootbook-seen` is its newest header. If `seen` went back too, this cannot be told from a rollback.
+**Why no fix is safe** In one history the machine restarted, and the auditor lost its disk. In another it first cosigned a later batch, for which a user has a receipt, and the machine went back with the exchange's folder. Every disk and every message is the same in both, `rootbook-seen` included. Going on unaided in the first signs a second header in the other, so `dismiss` stays. An anchor outside tells them apart, and does not wait.
 
 **Test** `testing/known/admitted/emptied-auditor-and-restart-deadlock.py`, expected to fail.

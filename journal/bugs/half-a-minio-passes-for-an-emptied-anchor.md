@@ -1,6 +1,6 @@
 # A MinIO with half its servers down passes for an emptied anchor
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested real buckets and etcd.
 
@@ -10,6 +10,8 @@
 
 **Cause** `says_absent` (`crates/objects/src/bucket/failure.rs`) takes that code as certain, and `shows_nothing` (`crates/admin/src/next_anchor.rs`) relies on it. The manual's own version of MinIO gives it without a quorum. See minio/minio#21603, by which it also ignores `If-None-Match` then.
 
-**The right result** A place that takes no write counts as silent, so the advice is to wait, and giving it up needs `--gone`.
+**Fix** `anchor found --lost` first tries a write. A place that takes none counts as silent, so giving it up needs `--gone`. Any move also tries the old store, which may be apart from the anchor. There only silence or a 5xx counts, so a store that is full or read-only is still copied.
 
-**Test** `testing/known/services/half-a-minio-passes-for-an-emptied-anchor.py`, expected to fail.
+**Not covered** `status` may still advise the command, which then refuses. `restore --drill` writes nothing, and so believes such a bucket.
+
+**Test** `a_bucket_that_takes_no_write_is_not_believed_to_lack_anything` in `crates/rootbook/tests/operations/harmed_anchors.rs`.

@@ -10,6 +10,8 @@
 
 **Set aside** The endpoint as part of the place: nodes reach one bucket by several. etcd's members as part of it: replacing one is routine.
 
-**Not covered** A copy that keeps the time, is not marked as a replica, and is of an anchor that was founded without versions or by an earlier release. A snapshot of the service's own disks.
+**Since** A leader notes slot 0's version beside an anchor that an earlier release founded, and a copy with another stands in for no witness.
+
+**Not covered** A copy that keeps the time, is not marked as a replica, and is of a bucket with no versions. [A snapshot of the service's own disks](../copied-anchors.md#what-no-program-can-tell), which `testing/known/admitted/snapshot-of-a-buckets-disks-passes-for-the-anchor.py` shows.
 
 **Test** `a_replica_or_a_copy_that_keeps_the_time_is_another_place` in `crates/objects/tests/stores/replicas.rs`, and `an_etcd_that_is_rebuilt_from_one_member_stands_in_for_no_witness` in `crates/rootbook/tests/operations/stale_anchors.rs`.

@@ -12,6 +12,6 @@
 
 **The right result** The ledger resumes.
 
-**A way out** From the disks alone, none: they may have gone back to this moment, and the new node may hold later headers. But a folder store needs every server on one machine. So read that node's `c/NAME/data` in place of its answer, as `restore` does for followers, and excuse a non-voter with none once the exchange's `seen` matches.
+**Why no fix is safe** In one history the node never ran. In another the machine went back to this moment, after the node had run from a volume of its own that is not mounted yet, and that volume has the only later headers. `c/NAME/data` is absent and the exchange's `seen` matches in both, so neither can excuse it. `dismiss` stays. An anchor outside tells them apart, and does not wait.
 
 **Test** `testing/known/admitted/never-started-node-blocks-a-restart.py`, expected to fail.

@@ -1,6 +1,6 @@
 # A ledger node that first hears a stray etcd member refuses the true cluster for good
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested real buckets and etcd.
 
@@ -10,6 +10,10 @@
 
 **Cause** `Etcd::run` (`crates/objects/src/etcd/client.rs`) keeps the id of whichever cluster answers first in a `OnceLock`, even one that has no anchor. The slots already name the right one.
 
-**The right result** Roots go on unaided, at the latest once the stray is gone.
+**Fix** A client first asks every member. It keeps the cluster that most of them belong to, or else one that has the anchor. Any other is heard for that call only. A stray's answer then counts as that member's failure, and the next is asked.
 
-**Test** `testing/known/services/one-stray-etcd-member-stops-the-ledger.py`, expected to fail.
+**Set aside** Forgetting the cluster after a mismatch. Writes do not check the anchor's identity, so a copy would take them.
+
+**Cost** One more round trip before a client's first call, or up to a second if most members are silent.
+
+**Test** `a_stray_member_that_answers_first_does_not_shut_out_the_others` in `crates/objects/tests/stores/etcd.rs`.

@@ -1,6 +1,6 @@
 # With a folder anchor, a machine that is put back with its relays saves a rejected call
 
-**Status:** open
+**Status:** fixed in part
 
 **Found by** a model that tested the faults that the project had admitted.
 
@@ -8,6 +8,8 @@
 
 **Cause** A rejection has no header, and the exchange's folder keeps no fence.
 
-**A way out** For curl there is none but an anchor in a bucket or etcd, since all state equals that of a run in which nobody asked.
+**Fix** A store that is put back from a copy of its files [is noticed](../copied-anchors.md), and the start waits.
+
+**A way out** After a snapshot of the disk, for curl there is none but an anchor in a bucket or etcd, since all state equals that of a run in which nobody asked.
 
 **Test** `testing/known/admitted/put-back-relay-forgets-a-rejection.py`, expected to fail.

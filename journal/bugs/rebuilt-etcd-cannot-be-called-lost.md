@@ -1,6 +1,6 @@
 # `anchor found --lost` calls a rebuilt etcd sound, though it lacks stored batches
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the newest fixes.
 
@@ -10,6 +10,6 @@
 
 **Cause** Crates/ledger/src/anchor/handle.rs returns the last slot `doubted()`, and crates/admin/src/next_anchor.rs (`reaching`) skips its `LacksBatch` check unless `knows_all`. So the doubt turns off the very check that finds a short anchor.
 
-**The right result** Hold the slot's own `knows_all`, before the doubt, against the store and followers.
+**Fix** The slot is held against the store and the followers as it was written, before the doubt.
 
-**Test** `testing/known/operator/rebuilt-etcd-cannot-be-called-lost.py`, expected to fail.
+**Test** `a_rebuilt_etcd_that_lacks_stored_batches_can_be_called_lost` in `crates/rootbook/tests/operations/stale_anchors.rs`.

@@ -1,6 +1,6 @@
 # A killed and repeated `anchor found --lost --gone --store` takes its own closing for a lost anchor, so `restore` drops saved batches and forks
 
-**Status:** fixed in part
+**Status:** fixed
 
 **Found by** a model that tested the newest fixes.
 
@@ -12,6 +12,12 @@
 
 **The right result** If the old store is gone, the store is another and the closed anchor's successor was never founded, found on the marker as a repeated plain move does.
 
-**Fix** If the anchor stays in its place, the repeat founds the next on the closing marker. Had the first run founded one, it would be there. **With the anchor moved too, this is still open:** a kill then looks like the loss of the next anchor with the cluster folder put back.
+**Fix** The next anchor is always founded on the closing marker, wherever it goes. A kill just before the founding looks like the loss of the next anchor with the cluster folder put back, but the marker is true in both. Only its claim to know of *every* batch may not be, so that is dropped if a successor was named before.
 
-**Test** `crates/rootbook/tests/operations/stores.rs`: `a_repeated_replacement_of_a_store_keeps_what_the_anchor_knew`.
+**Failed attempt** The first fix tried to tell those two apart, which it could only if the anchor stayed in its place.
+
+**Also** With `--lost`, a closed anchor's successor was never asked, so a folder that was put back could found a rival. It must now be harmed, removed or named with `--gone`, and the one that takes its place is recorded too. An emptied store beside a sound anchor can now be replaced.
+
+**Cost** After such a kill, a start waits for witnesses until the next batch.
+
+**Test** `crates/rootbook/tests/operations/killed_replacements.rs`, and `a_repeated_replacement_of_a_store_keeps_what_the_anchor_knew` in `stores.rs` beside it.

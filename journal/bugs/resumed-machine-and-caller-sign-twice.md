@@ -8,6 +8,6 @@
 
 **Cause** The folder anchor is in the snapshot, so nothing that reaches the machine differs from a run in which it was only paused.
 
-**A way out** None inside the machine. An anchor in a bucket or etcd stops it.
+**A way out** [None inside the machine](../copied-anchors.md#what-no-program-can-tell). An anchor in a bucket or etcd stops it.
 
 **Test** `testing/known/admitted/resumed-machine-and-caller-sign-twice.py`, expected to fail.

@@ -6,8 +6,10 @@
 
 **Cause** A ledger node answered from its log, even while every read of the anchor failed.
 
-**Fix** [The lease](../freshness.md#across-a-restore). That bounds the fault, and does not close it: a machine whose stopwatch and wall clock both resume vouches for up to 10 s more, or about 2 s if it reaches the anchor.
+**Fix** First [the lease](../freshness.md#across-a-restore), which only bounded it: a machine whose stopwatch and wall clock both resume vouched for up to 10 s more. Now an anchor outside is also [read for each question](../freshness.md#a-read-for-each-question), which needs no clock.
 
-**Test** `crates/ledger/tests/cluster/freshness.rs`.
+**Not covered** A folder, which [resumes with the machine](../copied-anchors.md#what-no-program-can-tell).
 
-**Cost** Proofs say `stale` once most ledger nodes have not read the anchor for 10 s. They are still served. While anybody asks about freshness, each node looks for the anchor's end every 2 s.
+**Test** `a_slot_that_was_taken_just_before_the_question_counts` in `crates/ledger/tests/cluster/freshness.rs`.
+
+**Cost** A proof at the newest root waits for a round trip to the anchor, and says `stale` while that is away or takes about half a second. It is still served.

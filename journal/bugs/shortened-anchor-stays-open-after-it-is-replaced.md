@@ -1,6 +1,6 @@
 # The advised `anchor found --lost --lacks` never closes the shortened anchor, so ledger machines that are later put back sign a second batch through it
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the core against a record of requests.
 
@@ -10,6 +10,8 @@
 
 **Cause** `found_next_anchor` (`crates/admin/src/next_anchor.rs`) sets `last` to `None` for `Lacking`, so it skips `hand_over` and writes no closing marker or `successor`, though it has just read that anchor and can write to it.
 
-**The right result** An old anchor that can still be written is closed, as by a plain `anchor found`, and the old machines halt.
+**Fix** Every anchor in reach is closed before the next is founded, and gets its `successor`. The marker of one that has lost slots says so, and nothing is founded on it, so a repeat after a kill does not take that end for the ledger's. One that takes no write needs `--gone`.
 
-**Test** `testing/known/admitted/shortened-anchor-stays-open-after-it-is-replaced.py`, expected to fail.
+**Set aside** Closing it after the founding, with a plain marker. If the next was then lost, or the repeat named another place, a later run would build on the short end.
+
+**Test** `a_shortened_anchor_is_closed_and_its_end_is_not_taken_for_the_ledgers` in `crates/rootbook/tests/operations/killed_replacements.rs`, which kills the command at each file.

@@ -233,7 +233,7 @@ impl StartCheck<'_> {
             reach,
             newest,
             level: level.or(Some(newest)),
-            dismissed: &node.witnesses.dismissed.lock().clone(),
+            dismissed: &node.witnesses.dismissed_despite(&answers.objections),
         };
         Ok((rule.awaited(&answers), peers.heard))
     }

@@ -71,6 +71,12 @@ pub enum Why {
     Copied,
 }
 
+impl Why {
+    pub fn is_objection(self) -> bool {
+        !matches!(self, Self::Silent | Self::Empty)
+    }
+}
+
 /// Who must answer, or be dismissed. With nobody, the ledger may go on.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Awaited(pub BTreeMap<String, Why>);
@@ -187,7 +193,7 @@ impl Awaited {
         let is_server = |name: &str| {
             name == STORE || roster.named(name).is_some_and(|it| !it.role.is_auditor())
         };
-        self.0.retain(|name, why| !matches!(why, Why::Silent | Why::Empty) && is_server(name));
+        self.0.retain(|name, why| why.is_objection() && is_server(name));
         self
     }
 }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::marks::Memory;
-use super::rule::{Awaited, Reach};
+use super::rule::{Awaited, Reach, Why};
 use crate::Settings;
 use crate::halt::Halt;
 
@@ -42,7 +42,8 @@ pub struct Witnesses {
     pub(super) contradiction: Mutex<Knowledge<SignedHeader>>,
     /// As of the last round of the rollback check.
     pub(super) awaited: Mutex<Awaited>,
-    pub(super) dismissed: Mutex<BTreeSet<String>>,
+    /// Each with what the operator was told of it.
+    dismissed: Mutex<BTreeMap<String, Why>>,
     /// The ledger nodes that had answered when this one passed.
     pub(super) passed_with: Mutex<Boots>,
     pub(super) doubted: Mutex<Option<Term>>,
@@ -51,6 +52,7 @@ pub struct Witnesses {
 
 impl Witnesses {
     pub fn new(memory: Memory, archived: Option<BatchNumber>, settings: &Settings) -> Self {
+        let absent = settings.consensus.absent_voters.iter();
         Self {
             started: Instant::now(),
             archived,
@@ -60,7 +62,7 @@ impl Witnesses {
             reach: Mutex::new(memory.reach),
             contradiction: Mutex::new(memory.contradiction),
             awaited: Mutex::default(),
-            dismissed: Mutex::new(settings.consensus.absent_voters.iter().cloned().collect()),
+            dismissed: Mutex::new(absent.map(|name| (name.clone(), Why::Silent)).collect()),
             passed_with: Mutex::default(),
             doubted: Mutex::default(),
             vouched: CancellationToken::new(),
@@ -119,13 +121,23 @@ impl Witnesses {
 
     /// Only those who are awaited now, so that the operator's word is about what they were told.
     pub(super) fn dismiss(&self, names: &BTreeSet<String>) -> Vec<String> {
-        let awaited = self.awaited().0.into_keys().filter(|name| names.contains(name));
-        let awaited = Vec::from_iter(awaited);
-        if !awaited.is_empty() {
-            tracing::warn!(names = awaited.join(","), "the operator has dismissed these witnesses");
-            self.dismissed.lock().extend(awaited.iter().cloned());
+        let mut awaited = self.awaited().0;
+        awaited.retain(|name, _| names.contains(name));
+        let names = Vec::from_iter(awaited.keys().cloned());
+        if !names.is_empty() {
+            tracing::warn!(names = names.join(","), "the operator has dismissed these witnesses");
+            self.dismissed.lock().extend(awaited);
         }
-        awaited
+        names
+    }
+
+    /// The operator's word on one that had nothing to say does not outweigh its later objection.
+    pub(super) fn dismissed_despite(&self, objections: &BTreeMap<String, Why>) -> BTreeSet<String> {
+        let mut dismissed = self.dismissed.lock().clone();
+        dismissed.retain(|name, why| {
+            why.is_objection() || !objections.get(name).is_some_and(|now| now.is_objection())
+        });
+        dismissed.into_keys().collect()
     }
 
     pub(super) fn shown_within(&self, period: Duration) -> Vec<(String, SignedHeader)> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rootbook_client::submit::{Batch, Outcome, Submitter, SubmitterSettings};
 use rootbook_io::DiskImage;
-use rootbook_ledger::{AnchorId, Generation, Past, Status};
+use rootbook_ledger::{AnchorId, Generation, Past, Status, Why};
 use rootbook_objects::{Faults, MemoryStore, Reach};
 use rootbook_protocol::{BatchId, BatchNumber, Digest, Encoded, HeaderHash, SignedHeader};
 use rootbook_rpc::{Route, State};
@@ -241,6 +241,30 @@ async fn a_silent_store_is_awaited_as_any_witness_is() {
     for node in cluster.nodes() {
         cluster.peer(node).post_json(Route::Dismiss.path(), &["store"]).send().await.unwrap();
     }
+    cluster.trade(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_was_dismissed_for_its_silence_can_still_object() {
+    let (mut cluster, history) = with_history_apart().await;
+    cluster.list_relay();
+    cluster.kill_all();
+    history.set_store_faults(away());
+    found_next(&mut cluster, Past::Unknown);
+    boot_all(&mut cluster);
+    let dismiss = async |name: &str, why: Why| {
+        for node in cluster.nodes() {
+            cluster.until(node, "waiting", |it: &Status| it.awaited.get(name) == Some(&why)).await;
+        }
+        for node in cluster.nodes() {
+            cluster.peer(node).post_json(Route::Dismiss.path(), &[name]).send().await.unwrap();
+        }
+    };
+    dismiss("store", Why::Silent).await;
+    history.overwrite(&rootbook_archive::Name::Batch(BatchNumber(9)).to_string(), "damaged".into());
+    history.set_store_faults(Faults::default());
+    dismiss("store", Why::Uncheckable).await;
+    dismiss("relay", Why::Silent).await;
     cluster.trade(1).await;
 }
 

@@ -162,7 +162,7 @@ async fn a_snapshot_that_is_restored_with_the_old_token_is_told_from_a_restart()
     assert_eq!(anchor.was_rebuilt().await, Ok(false));
 }
 
-/// etcd 3.4 lets anybody compact, so here it is the removal that is denied.
+/// Here it is the removal that is denied, which comes before the compaction.
 #[tokio::test]
 async fn a_refusal_to_free_old_slots_is_reported() {
     let etcd = EtcdCluster::start_with(&["--bcrypt-cost=4".into()], &[]);

@@ -82,6 +82,7 @@ fn a_thiefs_receipts_fail_once_the_key_is_retired_and_honest_ones_have_their_own
     shell.write("old-key", shell.run("key -c c kim").succeeds());
     stop_all();
     site.copy("c", "true");
+    site.pass_for_a_snapshot("true/store");
     start_all();
     change_signing_key(&site, "thiefs");
     stop_all();
@@ -133,6 +134,7 @@ fn forked() -> Site {
     let own_folders = || OWN.into_iter().chain(["exchange", "store"]);
     OWN.iter().chain(&["auditor-3"]).for_each(|name| _ = site.stop(name, Signal::TERM));
     own_folders().for_each(|name| site.copy(&format!("c/{name}"), name));
+    site.pass_for_a_snapshot("store");
     OWN.iter().for_each(|name| site.start(name));
     shell.wait_for_node("ledger-1", "ready", None);
     save_and_prove(shell, 1, 500, "first");
