@@ -6,7 +6,7 @@ use rootbook_ledger::{Content, Slot};
 use rustix::process::Signal;
 
 use crate::site::Site;
-use crate::stores::{ALONE, assert_all_name_one_open_anchor, kill_at_each_file, last_slot};
+use crate::stores::{ALONE, assert_all_name_one_open_anchor, kill_at_each_step, last_slot};
 
 /// At batch 2. The copy `early` of its anchor ends at batch 1.
 fn stopped_with_an_anchor_apart() -> Site {
@@ -33,7 +33,7 @@ fn ruin(site: &Site, folder: &str) {
 fn assert_any_kill_is_made_good(site: &Site, flags: &str, check: impl Fn(Slot)) {
     let shell = &site.shell;
     let line = format!("anchor found -c c --lost {flags}");
-    kill_at_each_file(shell, &line, || {
+    kill_at_each_step(shell, &line, || {
         assert_eq!(shell.run(&format!("{line} --json")).json(0)["generation"], 2);
         assert_all_name_one_open_anchor(shell);
         check(last_slot(shell, "c"));

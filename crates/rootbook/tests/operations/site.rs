@@ -142,7 +142,8 @@ impl Site {
 
     /// A snapshot of a disk keeps its files' births, so that nothing in it shows it to be a copy.
     pub fn pass_for_a_snapshot(&self, copied_store: &str) {
-        self.shell.write(&format!("{copied_store}/anchor/births"), "");
+        let _none_before_a_start =
+            fs::remove_file(self.shell.path(copied_store).join("anchor/births"));
     }
 
     /// An anchor that goes back with the disks leaves it to the witnesses to notice.

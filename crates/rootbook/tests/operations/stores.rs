@@ -56,17 +56,34 @@ fn stopped_after_a_checkpoint() -> Site {
 }
 
 /// Kills `line` before each file is synced or named, each time on a new copy of `c`, and then calls `check`.
-pub fn kill_at_each_file(shell: &Shell, line: &str, check: impl Fn()) {
+fn kill_at_each_file(shell: &Shell, line: &str, check: impl Fn()) {
+    kill_at_files(shell, line, false, check);
+}
+
+/// [`kill_at_each_file`], but only at the last of the many alike with which a store is tried.
+pub fn kill_at_each_step(shell: &Shell, line: &str, check: impl Fn()) {
+    kill_at_files(shell, line, true, check);
+}
+
+fn kill_at_files(shell: &Shell, line: &str, skips_trials: bool, check: impl Fn()) {
     let script = |text: &str| {
         Command::new("sh").args(["-c", text, THIS_BUILD]).current_dir(shell.path("")).output()
     };
     fs::rename(shell.path("c"), shell.path("before")).unwrap();
+    let run_traced = |flags: String| {
+        assert!(script("rm -rf c && cp -a before c").unwrap().status.success());
+        script(&format!("exec strace -f -o calls {flags} \"$0\" {line}")).unwrap()
+    };
     // strace counts each kind of call by itself.
     for call in ["fdatasync", "linkat", "/^rename"] {
-        for nth in 1.. {
-            assert!(script("rm -rf c && cp -a before c").unwrap().status.success());
-            let inject = format!("-e trace={call} -e inject={call}:signal=KILL:when={nth}");
-            let ran = script(&format!("exec strace -f -o calls {inject} \"$0\" {line}")).unwrap();
+        let mut is_trial = Vec::new();
+        if skips_trials {
+            run_traced(format!("-y -qq -e trace={call}"));
+            is_trial.extend(shell.read("calls").lines().map(|it| it.contains("/check/")));
+        }
+        for nth in (1..).filter(|nth| is_trial.get(nth - 1..nth + 1) != Some(&[true; 2])) {
+            let ran =
+                run_traced(format!("-e trace={call} -e inject={call}:signal=KILL:when={nth}"));
             if let Some(code) = ran.status.code() {
                 assert!(code == 0 && nth > 1, "{ran:?}");
                 break;
