@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Found by** a model that listed the project's limits.
+**Found by** a model, which put it among the known issues.
 
 **How it showed** `anchor found --store` was refused for as long as the object was kept.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Found by** a model that tested the operator's tools.
+**Found by** a model, which put it among the known issues.
 
 **How it showed** After a shorter retention it said that they cannot be rebuilt, even a pinned one.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Found by** a model that tested the operator's tools.
+**Found by** a model, which put it among the open leads.
 
 **How it showed** It exited 0.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Found by** a model that listed the project's limits.
+**Found by** a model, which put it among the known issues.
 
 **How it showed** It named them, and they stayed in the backup.
 

@@ -275,16 +275,17 @@ impl Pass<'_> {
             Err(failure) if need != Need::Required && failure.calls_for_another_copy() => failure,
             answer => return answer.map(|()| true),
         };
-        if failure == HistoryError::Missing(name) {
-            let is_loss = match Traced::of(name) {
-                // An operator gives one up by removing its trace.
-                Some(traced) => self.source.store.has(Name::Trace(traced)).await?,
-                None => need == Need::Lasting,
-            };
-            if !is_loss {
-                return Ok(false);
-            }
+        // An operator gives one up by removing its trace.
+        let is_wanted = match Traced::of(name) {
+            Some(traced) => self.source.store.has(Name::Trace(traced)).await?,
+            None => need == Need::Lasting,
+        };
+        if !is_wanted && failure == HistoryError::Missing(name) {
+            return Ok(false);
         }
+        // A damaged pack stays in the source even then, for its sound records. The copy has those.
+        let is_pack = matches!(name, Name::Document(Document::Cosignatures, ..));
+        let need = if is_pack && !is_wanted { Need::Optional } else { need };
         let is_owed = match failure.is_unreadable() {
             // It may yet be sound, so not even a store that is moved leaves it behind.
             true => need == Need::Lasting || has_trace(name),

@@ -381,6 +381,14 @@ async fn a_damaged_packs_sound_records_are_copied_and_a_backup_fails_until_it_ha
         let copy = history(copy).current().await.unwrap().store;
         assert_eq!(copy.cosignatures_of_group(BatchNumber(0)).await.found, remains);
     }
+    // If nobody can sign the rest again, the operator gives it up.
+    let given_up = site.with_a_copy_of_each();
+    let trace = site.tended.names("kept/traces-of-cosignatures/").await.remove(0);
+    given_up.store.lose(&trace);
+    given_up.backup.lose(&trace);
+    assert_eq!(given_up.back_up().await.unwrap().passed_over.len(), 1);
+    assert_eq!(given_up.faults().await, []);
+
     let lost = Vec::from_iter(signed.into_iter().filter(|one| !remains.contains(one)));
     store.put_cosignatures(&lost).await.unwrap();
     site.back_up().await.unwrap();
