@@ -184,7 +184,9 @@ impl Prepared {
             anyhow::Ok(Store::new(platform, workers, &base, ledger, section.places()))
         };
         // A folder's reads get threads of their own, so that no sync of the node's queues behind them.
-        let history = |section: &StoreSection| open(section, platform.workers(1)?)?.history();
+        let history = |section: &StoreSection| {
+            open(section, platform.workers(1)?)?.history_until_left(section.anchor_id().generation)
+        };
         let fetch = |history, settings: &rootbook_ledger::Settings| {
             let memory_mib = settings.replica.store.memory_mib;
             let fetching = fetch_owed_segments(platform, (&host, &transport), history, memory_mib);

@@ -1,6 +1,7 @@
 //! The store outside the ledger, which holds its anchor and history: naming it, opening it, and founding one.
 
 mod flags;
+mod leaving;
 mod machines;
 mod named;
 mod opened;

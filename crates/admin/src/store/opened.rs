@@ -12,6 +12,7 @@ use rootbook_objects::{Access, Location, Objects, Patient, Purpose, StoreError, 
 use rootbook_protocol::{Digest, LedgerId};
 use tokio::time::timeout;
 
+use super::leaving::{UntilLeft, is_left, mark_name};
 use super::section::FIRST;
 use super::{Places, StoreSection};
 use crate::Platform;
@@ -22,8 +23,6 @@ pub(crate) const OWNER: &str = "ledger-id";
 /// Beside an anchor that was replaced. It has a line with the next one's `--store`, and one with its
 /// `--anchor`. If that one is given up for another, `successor-1` names the other, and so on.
 const SUCCESSOR: &str = "successor";
-/// In a store that the history has left, an object named by the last generation that used it.
-const LEFT: &str = "left/";
 const MARKING_PAUSE: Duration = Duration::from_millis(500);
 const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(5);
 const MARKING_PATIENCE: Duration = Duration::from_secs(2);
@@ -58,6 +57,12 @@ impl Store {
     /// Asks the store nothing.
     pub fn history(&self) -> Result<History> {
         Ok(History::new(self.platform.objects(&self.places.store, &self.access)?, self.ledger))
+    }
+
+    /// The same, but it fails once the store has been moved from there.
+    pub fn history_until_left(&self, generation: Generation) -> Result<History> {
+        let objects = self.platform.objects(&self.places.store, &self.access)?;
+        Ok(History::new(Arc::new(UntilLeft::new(objects, generation)), self.ledger))
     }
 
     /// Fails unless this ledger can be founded there. It makes a folder, but claims nothing.
@@ -150,7 +155,7 @@ impl Store {
         let place = &self.places.store;
         let mark = async {
             let objects = self.platform.objects(place, &self.access)?;
-            let name = format!("{LEFT}{}", last.0);
+            let name = mark_name(last);
             let create = || objects.create(&name, "The ledger's store has been moved.\n".into());
             anyhow::Ok(Retry::every(MARKING_PAUSE).within(MARKING_PATIENCE).run(create).await?)
         };
@@ -163,11 +168,8 @@ impl Store {
 
     /// The old store of a ledger that has moved would pass for that of an idle one.
     pub async fn require_not_left(&self, generation: Generation) -> Result<()> {
-        let place = &self.places.store;
-        let marks =
-            self.platform.objects(place, &self.access)?.list(LEFT, None, usize::MAX).await?;
-        let left = marks.iter().filter_map(|mark| mark.strip_prefix(LEFT)?.parse().ok());
-        ensure!(left.max() < Some(generation.0), self.moved_away());
+        let objects = self.platform.objects(&self.places.store, &self.access)?;
+        ensure!(!is_left(&*objects, generation).await?, self.moved_away());
         Ok(())
     }
 

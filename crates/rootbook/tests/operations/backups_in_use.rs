@@ -96,6 +96,23 @@ fn a_move_does_not_call_expired_batches_a_gap() {
     assert!(said.contains("Expired: every batch before") && !said.contains("Gap"), "{said}");
 }
 
+#[test]
+fn a_relay_that_was_not_restarted_after_a_move_serves_nothing_of_the_old_store() {
+    let site = Site::running("--ledgers 1 --provers 0 --relays 1 --auditors 0 --slice-bits 2");
+    let shell = &site.shell;
+    site.pay(1);
+    site.wait_until_stored();
+    site.stop("ledger-1", Signal::TERM);
+    shell.run("anchor found -c c --store second").succeeds();
+    site.start("ledger-1");
+    site.pay(1);
+    shell.run("pin -c c --batch 1").succeeds();
+    eventually("the pin is listed", || {
+        shell.run("pins -c c --json").json(0)["pins"][0]["batch"] == 1
+    });
+    shell.run("backup -c c b").succeeds();
+}
+
 /// Its own copying once used up the time that the store has to catch up.
 #[test]
 fn a_backup_that_copies_for_longer_than_its_timeout_looks_at_the_store_again() {
