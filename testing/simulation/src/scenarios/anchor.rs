@@ -7,18 +7,25 @@ use rootbook_objects::Faults;
 use rootbook_rpc::State::Stale;
 
 use crate::notebook::Remedies;
-use crate::script::Proof::Fresh;
 use crate::script::Told::{Rejected, Saved};
-use crate::script::{Scenario, Script};
+use crate::script::{Proof, Scenario, Script};
 use crate::store::Harm;
-use crate::store::StoreKind::Bucket;
+use crate::store::StoreKind::{Bucket, Folder};
 
 pub const ALL: &[Scenario] = &[
-    scenario!(roots_wait_for_the_anchor_and_proofs_go_on, |shape| shape.backlog_rows = 0),
+    scenario!(roots_wait_for_the_anchor_and_proofs_go_on, |shape| {
+        shape.backlog_rows = 0;
+        shape.store = Folder;
+    }),
+    scenario!(roots_wait_for_a_bucket_and_proofs_say_stale, |shape| {
+        shape.backlog_rows = 0;
+        shape.store = Bucket;
+    }),
     scenario!(no_rejection_is_told_before_it_is_anchored),
     scenario!(anchor_writes_that_fail_and_land_cost_only_time),
     scenario!(an_emptied_anchor_takes_an_operator),
     scenario!(a_shortened_anchor_takes_an_operator),
+    scenario!(a_busy_ledger_saves_nothing_in_an_emptied_anchor),
     scenario!(a_damaged_anchor_takes_an_operator),
     scenario!(a_copied_anchor_takes_an_operator, |shape| shape.store = Bucket),
     scenario!(a_new_anchor_takes_what_waited_for_the_old_one),
@@ -28,11 +35,23 @@ pub const ALL: &[Scenario] = &[
 ];
 
 fn roots_wait_for_the_anchor_and_proofs_go_on(s: &mut Script) -> Result<()> {
+    roots_wait(s, Proof::Fresh)
+}
+
+/// Nobody can tell that a restore has not replaced this ledger.
+fn roots_wait_for_a_bucket_and_proofs_say_stale(s: &mut Script) -> Result<()> {
+    roots_wait(s, Proof::Stale)
+}
+
+fn roots_wait(s: &mut Script, meanwhile: Proof) -> Result<()> {
     s.submit(1, Saved)?;
     s.within(10, |s| s.ready_at("nodes", 1))?;
     s.cut_store("all")?;
     let calls = s.pipeline(2..=6)?;
-    s.throughout(8, |s| s.prove("provers", None, Fresh))?;
+    if meanwhile == Proof::Stale {
+        s.within(2, |s| s.prove("provers", None, Proof::Stale))?;
+    }
+    s.throughout(8, |s| s.prove("provers", None, meanwhile))?;
     s.says("ledgers", Stale, "the anchor cannot be used")?;
     s.status("nodes", |node| node.batch.is_some_and(|batch| batch == 1))?;
     s.mend_store("all")?;
@@ -69,6 +88,17 @@ fn an_emptied_anchor_takes_an_operator(s: &mut Script) -> Result<()> {
 
 fn a_shortened_anchor_takes_an_operator(s: &mut Script) -> Result<()> {
     takes_an_operator(s, Harm::Shortened { by: 2 }, "the anchor lacks")
+}
+
+/// It has just written a slot, so it reads none before the next. Only the write can tell it.
+fn a_busy_ledger_saves_nothing_in_an_emptied_anchor(s: &mut Script) -> Result<()> {
+    s.submit(1, Saved)?;
+    s.within(10, |s| s.ready_at("nodes", 1))?;
+    s.submit(2, Saved)?;
+    s.harm_store(Harm::Emptied);
+    s.nothing_saved_for(3, 3)?;
+    s.stop("ledgers")?;
+    starts_only_on_a_new_anchor(s)
 }
 
 fn a_damaged_anchor_takes_an_operator(s: &mut Script) -> Result<()> {

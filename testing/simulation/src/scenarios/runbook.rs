@@ -3,9 +3,11 @@
 use anyhow::Result;
 
 use crate::notebook::Remedies;
+use crate::object_names::COSIGNATURES;
 use crate::script::Told::Saved;
 use crate::script::{Scenario, Script};
 use crate::store::StoreKind::Folder;
+use crate::wounds::Wound::Lost;
 
 pub const ALL: &[Scenario] = &[
     scenario!(a_restore_waits_for_every_follower, |shape| shape.store = Folder),
@@ -14,6 +16,7 @@ pub const ALL: &[Scenario] = &[
         shape.relays = 2;
     }),
     scenario!(a_member_of_each_kind_is_replaced),
+    scenario!(no_backup_succeeds_without_a_pack),
 ];
 
 fn a_restore_waits_for_every_follower(s: &mut Script) -> Result<()> {
@@ -56,4 +59,15 @@ fn a_member_of_each_kind_is_replaced(s: &mut Script) -> Result<()> {
     s.cut_power("nodes")?;
     s.start("nodes")?;
     s.saved_within(10, 6)
+}
+
+fn no_backup_succeeds_without_a_pack(s: &mut Script) -> Result<()> {
+    s.submit(1, Saved)?;
+    s.within(10, |s| s.ready_at("nodes", 1))?;
+    s.within(50, |s| s.history_is_whole())?;
+    let packs = s.names_in(COSIGNATURES);
+    packs.iter().try_for_each(|pack| s.wound(pack, Lost))?;
+    s.refused(COSIGNATURES, |s| s.back_up())?;
+    packs.iter().for_each(|pack| s.put_back(pack));
+    s.back_up()
 }

@@ -84,13 +84,16 @@ fn a_silent_store_calls_nothing_gone(s: &mut Script) -> Result<()> {
 }
 
 /// The auditors are down from then on, so they cannot sign again what a feed server drops.
+/// The first batches are too old for it to have their cosignatures anywhere but in its outbox.
 fn cosignatures_wait_for_the_store(s: &mut Script) -> Result<()> {
     s.submit(1, Saved)?;
     s.within(10, |s| s.ready_at("nodes", 1))?;
     let full = Faults { refuses_creates: Some(StoreErrorKind::Full), ..Faults::default() };
     s.trouble_history("all", full)?;
     s.submit_all(2..=70)?;
-    s.within(20, |s| s.ready_at("nodes", 70))?;
+    s.wait(5)?;
+    s.submit_all(71..=200)?;
+    s.within(20, |s| s.ready_at("nodes", 200))?;
     s.wait(2)?;
     s.kill("auditors")?;
     s.cut_power("ledgers relays provers")?;
@@ -111,6 +114,8 @@ fn an_auditor_catches_up_from_the_store(s: &mut Script) -> Result<()> {
     s.trouble_history("all", Faults { fails: 1.0, ..Faults::default() })?;
     s.start("auditors")?;
     s.wait(8)?;
+    // Ours would ask the store too, but an auditor of 0.3.0 skips on this word alone.
+    s.ask_for_delta("ledgers relays", 2)?;
     s.mend_store("all")?;
     s.within(40, |s| s.history_is_whole())
 }

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use rootbook_rpc::StatusCode;
 
 use super::time::LONGEST;
 use super::{Miss, Script, note_line};
 use crate::process::USERS;
+use crate::proofs::require_let_go;
 use crate::wounds::Wound;
 
 impl Script {
@@ -57,7 +59,31 @@ impl Script {
     #[track_caller]
     fn finds(&self, prefix: &str) -> bool {
         note_line();
-        self.world.store.sound_history().keys().any(|name| name.starts_with(prefix))
+        !self.names_in(prefix).is_empty()
+    }
+
+    pub fn names_in(&self, prefix: &str) -> Vec<String> {
+        let names = self.world.store.sound_history().into_keys();
+        names.filter(|name| name.starts_with(prefix)).collect()
+    }
+
+    /// Each of these feed servers may fail, but not call it gone while it is kept.
+    #[track_caller]
+    pub fn ask_for_delta(&mut self, who: &str, batch: u64) -> Result<()> {
+        for name in self.hosts(who)? {
+            let world = self.world.clone();
+            let users = self.run.users.clone();
+            let errand = self.world.errands.give(USERS, async move || {
+                let server = users.process.cluster()?.transport()?.peer(&name);
+                let answer = server.get(&format!("/v1/batches/{batch}/blind/0")).send().await;
+                if answer.is_err_and(|refusal| refusal.status() == Some(StatusCode::GONE)) {
+                    require_let_go(&world, &name, batch);
+                }
+                anyhow::Ok(())
+            });
+            self.result_of(errand, LONGEST)??;
+        }
+        Ok(())
     }
 
     /// The last checks of the history, now.
