@@ -1,6 +1,6 @@
 """One machine runs the cluster with the default store. `outcome` calls an id rejected, and the machine is then put back to
 just before, with its relay. The exchange's folder is on another machine. In the control the machine only restarts."""
-from lib import *
+from frozen import *
 
 
 def trial():
@@ -14,7 +14,7 @@ def trial():
         s.kill(*s.nodes)
         if not CONTROL:
             for name in *s.names, "store":
-                copy(s.home / "snapshot" / name, s.c / name)
+                write_back(s.home / "snapshot" / name, s.c / name)
         s.start(*s.names)
         run("outcome", "-c", s.x, "--id", 1, "--timeout", 15)
         again = s.put(2, "alice,BTC,-900\n")
