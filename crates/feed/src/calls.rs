@@ -112,25 +112,27 @@ pub async fn uncosigned_from(
     Ok(first)
 }
 
-/// The batch after the last of `batches` that `cosigner` has cosigned, if that one is kept.
+/// The batch after the last of `batches` that `cosigner` has cosigned, or that is gone.
 pub async fn left_off(
     server: &Peer,
     cosigner: Cosigner,
     batches: RangeInclusive<BatchNumber>,
 ) -> Result<Option<BatchNumber>, CallError> {
-    let found = async {
-        let next = uncosigned_from(server, cosigner, batches.clone()).await?;
-        // A server may not know of older gaps. To ask about a batch takes the store.
-        let is_sure = batches.end().saturating_since(next) < PROVABLE_ROOTS;
-        let is_own = |one: &Cosignature| Cosigner::of(one) == cosigner;
-        let has_begun = next > *batches.start()
-            && (is_sure || cosignatures_of(server, next - 1).await?.iter().any(is_own));
-        Ok::<_, CallError>(has_begun.then_some(next))
+    let next = match uncosigned_from(server, cosigner, batches.clone()).await {
+        Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => return Ok(None),
+        next => next?,
     };
-    found.await.or_else(|error| match error.status() {
-        Some(StatusCode::NOT_FOUND | StatusCode::GONE) => Ok(None),
-        _ => Err(error),
-    })
+    if next <= *batches.start() {
+        return Ok(None);
+    }
+    // A server may not know of older gaps. To ask about a batch takes the store.
+    if batches.end().saturating_since(next) < PROVABLE_ROOTS {
+        return Ok(Some(next));
+    }
+    match cosignatures_of(server, next - 1).await {
+        Err(error) if error.status() == Some(StatusCode::GONE) => Ok(Some(next)),
+        held => Ok(held?.iter().any(|one| Cosigner::of(one) == cosigner).then_some(next)),
+    }
 }
 
 /// Those that a feed server wants packed, of the batches up to `last`. None of them is checked.

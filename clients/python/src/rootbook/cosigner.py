@@ -26,7 +26,7 @@ class Cosigner:
         return decode_joined(lambda reader: range(reader.uint(8), reader.uint(8) + 1), answer)
 
     def left_off(self, relay: Relay, first: int, head: int) -> int | None:
-        """The batch after the last from `first` on that it has cosigned, if that one is kept."""
+        """The batch after the last from `first` on that it has cosigned, or that is gone."""
         # The ledger's own pieces are that old.
         if head - first < _PROVABLE_ROOTS:
             return None
@@ -40,7 +40,9 @@ class Cosigner:
             if following > first and (is_sure or self._has(relay, following - 1)):
                 return following
         except FeedError as error:
-            if error.status not in (HTTPStatus.NOT_FOUND, HTTPStatus.GONE):
+            if error.status == HTTPStatus.GONE:
+                return following
+            if error.status != HTTPStatus.NOT_FOUND:
                 raise
         return None
 

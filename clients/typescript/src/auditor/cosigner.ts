@@ -22,7 +22,7 @@ export class Cosigner {
     return decodeJoined(answer, (reader) => ({ from: reader.bigint(8), to: reader.bigint(8) }));
   }
 
-  /** The batch after the last from `first` on that it has cosigned, if that one is kept. */
+  /** The batch after the last from `first` on that it has cosigned, or that is gone. */
   async leftOff(relay: Relay, first: bigint, head: SignedHeader): Promise<bigint | null> {
     // The ledger's own pieces are that old.
     if (head.batch - first < PROVABLE_ROOTS) return null;
@@ -33,7 +33,8 @@ export class Cosigner {
       const isSure = head.batch - next < PROVABLE_ROOTS;
       if (next > first && (isSure || (await this.hasCosigned(relay, next - 1n)))) return next;
     } catch (error) {
-      if (!hasStatus(error, 404) && !hasStatus(error, 410)) throw error;
+      if (hasStatus(error, 410)) return next;
+      if (!hasStatus(error, 404)) throw error;
     }
     return null;
   }

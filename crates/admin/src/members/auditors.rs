@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::future::join;
 use rootbook_client::folder::polling;
 use rootbook_client::trust_files::{EarlierTrust, note_earlier_terms};
 use rootbook_io::Retry;
@@ -322,13 +323,16 @@ impl Cluster {
         Ok(last)
     }
 
-    /// The last that the exchange has seen or the store shows. The ledger may be further, unless the
-    /// store answers that it has not begun, which the flag says.
+    /// The last that the exchange has seen or the store or the anchor shows. The ledger may be further,
+    /// unless the store answers that it has not begun, which the flag says.
     async fn last_batch_known(&self) -> Result<(BatchNumber, bool)> {
         let stored = async { anyhow::Ok(self.history()?.current().await?.last_batch().await?) };
-        let stored = timeout(STORE_PATIENCE, stored).await.ok().and_then(Result::ok);
+        let anchored = async { Some(self.anchor().ok()?.last(0).await.ok()?.newest()?.batch) };
+        let (stored, anchored) =
+            join(timeout(STORE_PATIENCE, stored), timeout(STORE_PATIENCE, anchored)).await;
+        let stored = stored.ok().and_then(Result::ok);
         let seen = self.seen()?.map(|seen| seen.header.batch);
-        let last = stored.max(seen).unwrap_or(BatchNumber::GENESIS);
+        let last = stored.max(anchored.ok().flatten()).max(seen).unwrap_or(BatchNumber::GENESIS);
         Ok((last, stored.is_some() && last == BatchNumber::GENESIS))
     }
 

@@ -68,6 +68,12 @@ pub(super) fn note_who_is_needed(trust: &mut Trust, old: &Trust, batch: BatchNum
     }
 }
 
+pub(crate) fn with_needed_founders(mut trust: Trust) -> Trust {
+    let asking_nothing = Trust { require: Vec::new(), ..trust.clone() };
+    note_who_is_needed(&mut trust, &asking_nothing, BatchNumber::GENESIS);
+    trust
+}
+
 pub(super) fn serving(trust: &Trust) -> usize {
     names(trust, |auditor| auditor.last_batch.is_none())
 }

@@ -74,10 +74,12 @@ async fn a_successor_joins_though_its_first_batchs_cosignatures_cannot_be_read()
 
 #[tokio::test(start_paused = true)]
 async fn a_successor_whose_first_batch_has_expired_joins_at_the_first_that_is_kept() {
-    let rig = Rig::new(Form::Blind, 1).await;
-    rig.world.feed_server().kept_from = BatchNumber(10);
-    rig.world.feed_server().refusal = Some(("/v1/cosignatures/", StatusCode::GONE));
-    succeed_late(rig, "from-batch-4", &[10..=110]).await;
+    for group in ["from-batch-4", "founders"] {
+        let rig = Rig::new(Form::Blind, 1).await;
+        rig.world.feed_server().kept_from = BatchNumber(10);
+        rig.world.feed_server().refusal = Some(("/v1/cosignatures/", StatusCode::GONE));
+        succeed_late(rig, group, &[10..=110]).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,9 +3,10 @@
 use std::process::Command;
 
 use rootbook_admin::Cluster;
-use rootbook_archive::Document;
+use rootbook_archive::{Document, Name};
 use rootbook_protocol::{BatchId, BatchNumber, Digest, Requirement, Trust};
 
+use crate::past_proofs::wait_until_stored;
 use crate::released::fixture;
 use crate::shell::{Ran, Running, Shell, eventually};
 
@@ -147,6 +148,22 @@ fn a_demand_is_not_raised_while_nobody_can_say_where_the_lower_one_ends() {
     assert_eq!(shell.read("c/trust.json"), shell.read("first.json"));
     let _up = shell.up();
     enrol(&shell, "firm", "--require 2").succeeds();
+    shell.run("verify receipt-1 --trust c").succeeds();
+}
+
+#[test]
+fn a_revocation_that_raises_it_meanwhile_ends_the_lower_one_where_the_anchor_does() {
+    let (shell, up) = running();
+    for name in ["firm-1", "firm-2"] {
+        enrol(&shell, name, "--require 1").succeeds();
+    }
+    pay(&shell, 1);
+    wait_until_stored(&shell, 1);
+    up.stop(rustix::process::Signal::TERM);
+    for sign in ["c/exchange/seen".into(), format!("c/store/{}", Name::Batch(BatchNumber(1)))] {
+        std::fs::remove_file(shell.path(&sign)).unwrap();
+    }
+    shell.run("auditor revoke -c c --name firm-1 --last-batch 0 --stolen --require 2").succeeds();
     shell.run("verify receipt-1 --trust c").succeeds();
 }
 

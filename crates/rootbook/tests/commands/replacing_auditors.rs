@@ -88,7 +88,7 @@ fn a_demand_is_not_raised_past_the_auditors_that_count_for_the_newest_batch() {
     enrol("--require 2").succeeds();
     let trust: Trust = serde_json::from_str(&shell.read("second/trust.json")).unwrap();
     let due = Vec::from_iter(trust.auditors.iter().map(|it| it.due_from().map(|batch| batch.0)));
-    assert_eq!(due, [None, Some(2), Some(3)]);
+    assert_eq!(due, [Some(0), Some(2), Some(3)]);
 }
 
 #[test]
@@ -143,4 +143,16 @@ fn an_open_auditor_gets_no_blind_part() {
         format!("auditor enrol -c c --name half --key {key} --part-of auditor-1 --slices 0-0");
     shell.run(&enrol).fails_with("all be open or all be blind");
     shell.run(&format!("{enrol} --open")).succeeds();
+}
+
+#[test]
+fn a_founder_that_receipts_need_cosigns_every_batch_however_late_it_first_starts() {
+    let shell = Shell::with_cluster(SMALL);
+    shell.configure("ledger-1", SMALL_CACHE);
+    std::fs::remove_dir_all(shell.path("c/auditor-1/data")).unwrap();
+    let _servers =
+        ["ledger-1", "relay-1", "prover-1"].map(|node| shell.start(&format!("node c/{node}")));
+    stream(&shell, 1..=150);
+    let _auditor = shell.start("node c/auditor-1");
+    await_receipt(&shell, "--batch 2");
 }
