@@ -10,7 +10,7 @@
 
 **Cause** `Scrub::plan` (`crates/archive/src/keeper/scrubbing.rs`) rotates only whole chapters, and `Pass::read_deltas` (`crates/archive/src/verifying.rs`) reads a chapter in one fixed order, with the large block and snapshots last.
 
-**Fix** A process's first pass begins each large span at a random small span, block or snapshot, and goes round. A kept position would be surer, but the keeper keeps no state.
+**Fix** The scrub notes its place in `data/scrub-place` once a minute, and goes on from there. A random start within each span was tried first, but with it the script's 15 restarts still missed the batch.
 
 **What is left** One block or snapshot is still read from its start, which takes hours for a large block at full load.
 

@@ -3,6 +3,7 @@
 //! All that it must know is in the store, and all that it writes is the same whoever writes it. So it
 //! may be killed anywhere, and any number may run. Ranks only save them from doing the same work.
 
+mod bookmark;
 mod jobs;
 mod reserving;
 mod scrubbing;

@@ -1,6 +1,7 @@
 //! Reading all that a store should have against trusted headers, and mending what can be made again.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -111,8 +112,8 @@ pub(crate) struct Pass<'a> {
     /// The way in for writing, if this pass mends.
     pub mender: Option<&'a Kept>,
     pub seen: Seen,
-    /// A large span is read from this step, counted round.
-    pub start: usize,
+    /// The first step of a large span that has not been begun. It is read from there.
+    pub step: &'a AtomicUsize,
     pub found: Mutex<Verified>,
 }
 
@@ -159,7 +160,7 @@ impl History {
             owner,
             mender: None,
             seen: Seen::default(),
-            start: 0,
+            step: &AtomicUsize::new(0),
             found,
         };
         for chapter in chapters {
@@ -250,18 +251,22 @@ impl Pass<'_> {
         }
         let first = BatchNumber(batches.start().0.next_multiple_of(SNAPSHOT_BATCHES));
         steps.extend(first.through(last).step_by(SNAPSHOT_BATCHES as usize).map(Step::Snapshot));
-        let start = self.start.checked_rem(steps.len()).unwrap_or(0);
+        let start = self.step.load(Relaxed).min(steps.len());
         let faults = || self.found.lock().faults.len();
         let (earlier, later) = steps.split_at(start);
         let known = faults();
         let mut doubtful = Vec::new();
         for &step in later {
+            self.step.fetch_add(1, Relaxed);
             self.take(run, step).await?;
             // What mends it may be among the earlier ones.
             if !earlier.is_empty() && faults() > known {
                 self.found.lock().faults.truncate(known);
                 doubtful.push(step);
             }
+        }
+        if doubtful.is_empty() {
+            return Ok(());
         }
         for step in [earlier, &doubtful].concat() {
             self.take(run, step).await?;

@@ -3,14 +3,17 @@
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::join;
 use parking_lot::Mutex;
 use rootbook_objects::{Creation, Objects, StoreError};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::bookmark::Bookmark;
 use super::{Keeper, MINUTE, SECOND};
 use crate::error::HistoryError;
 use crate::history::History;
@@ -83,23 +86,63 @@ struct Scrub<'a> {
     paced: History,
     /// With how many faults each had.
     faulty: Vec<(Chapter, usize)>,
-    /// Where the first pass begins each large span, which may take longer than the process lasts.
-    start: usize,
+    bookmark: &'a Bookmark,
 }
 
 impl Scrub<'_> {
-    /// It starts anywhere, so that passes which restarts cut short still come to cover everything.
-    fn plan(&self) -> Option<Vec<Chapter>> {
+    /// Each chapter with its number and first step, from the bookmark and round to it again.
+    fn plan(&self) -> Option<Vec<(usize, Chapter, usize)>> {
         let keeper = self.keeper;
-        let mut chapters = keeper.history.last_known()?.chapters(keeper.owner.stored()?);
-        // The files stay first, so that those of an earlier release soon have traces.
-        let rest = &mut chapters[1..];
-        let start = keeper.host.entropy.next_u64() % rest.len() as u64;
-        rest.rotate_left(start as usize);
-        Some(chapters)
+        let chapters = keeper.history.last_known()?.chapters(keeper.owner.stored()?);
+        let numbered = chapters.into_iter().filter(|it| *it != Chapter::Files).enumerate();
+        let mut plan = Vec::from_iter(numbered.map(|(number, chapter)| (number, chapter, 0)));
+        let first = self.bookmark.chapter.load(Relaxed) % plan.len();
+        let step = self.bookmark.step.load(Relaxed);
+        let begun = plan[first].1.clone();
+        plan.rotate_left(first + usize::from(step > 0));
+        if step > 0 && matches!(begun, Chapter::Deltas(_)) {
+            plan.insert(0, (first, begun, step));
+        }
+        Some(plan)
     }
 
-    async fn read(&mut self, chapter: &Chapter) -> Result<(), HistoryError> {
+    async fn run(&mut self, pause: Duration) -> Infallible {
+        let bookmark = self.bookmark;
+        let mut rechecked = Instant::now();
+        // A start has more pressing reads.
+        sleep(pause.min(MINUTE)).await;
+        loop {
+            let Some(plan) = self.plan() else {
+                sleep(SECOND).await;
+                continue;
+            };
+            // First, so that those of an earlier release soon have traces.
+            self.try_to_read(&Chapter::Files, &AtomicUsize::new(0), pause).await;
+            for (number, chapter, step) in plan {
+                // A pass may take a year, and the alert must end once an object has been put back.
+                if rechecked.elapsed() >= pause {
+                    for (faulty, _) in self.faulty.clone() {
+                        self.try_to_read(&faulty, &AtomicUsize::new(0), pause).await;
+                    }
+                    rechecked = Instant::now();
+                }
+                let has_steps = matches!(chapter, Chapter::Deltas(_));
+                bookmark.chapter.store(number, Relaxed);
+                bookmark.step.store(if has_steps { step } else { 1 }, Relaxed);
+                self.try_to_read(&chapter, &bookmark.step, pause).await;
+            }
+            sleep(pause).await;
+        }
+    }
+
+    async fn try_to_read(&mut self, chapter: &Chapter, step: &AtomicUsize, pause: Duration) {
+        if let Err(failure) = Box::pin(self.read(chapter, step)).await {
+            tracing::warn!("a part of the store was not scrubbed: {failure}");
+            sleep(pause.min(MINUTE)).await;
+        }
+    }
+
+    async fn read(&mut self, chapter: &Chapter, step: &AtomicUsize) -> Result<(), HistoryError> {
         let keeper = self.keeper;
         let mender = keeper.history.current().await?;
         // Before the pass reads its policy, so that this is never ahead of that.
@@ -111,7 +154,7 @@ impl Scrub<'_> {
             owner: &*keeper.owner,
             mender: Some(&mender),
             seen,
-            start: self.start,
+            step,
             found: Mutex::new(Verified { through, ..Verified::default() }),
         };
         let answer = pass.read(chapter).await;
@@ -140,34 +183,11 @@ impl Keeper {
         let next = Mutex::new(Instant::now());
         let paced = Arc::new(Paced { objects, owner: self.owner.clone(), bytes_per_s, next });
         let paced = History::new(paced, self.history.ledger());
-        let start = self.host.entropy.next_u64() as usize;
-        let mut scrub = Scrub { keeper: self, paced, faulty: Vec::new(), start };
+        let bookmark = &Bookmark::read(&self.host).await;
+        let mut scrub = Scrub { keeper: self, paced, faulty: Vec::new(), bookmark };
         let pause = Duration::from_millis(self.settings.scrub_pause_ms).max(SECOND);
-        let mut rechecked = Instant::now();
-        // A start has more pressing reads.
-        sleep(pause.min(MINUTE)).await;
-        loop {
-            let Some(chapters) = scrub.plan() else {
-                sleep(SECOND).await;
-                continue;
-            };
-            for chapter in chapters {
-                // A pass may take a year, and the alert must end once an object has been put back.
-                let is_due = rechecked.elapsed() >= pause;
-                let faulty = scrub.faulty.iter().filter(|_| is_due).map(|(it, _)| it.clone());
-                let reads: Vec<_> = faulty.chain([chapter]).collect();
-                for chapter in reads {
-                    if let Err(failure) = scrub.read(&chapter).await {
-                        tracing::warn!("a part of the store was not scrubbed: {failure}");
-                        sleep(pause.min(MINUTE)).await;
-                    }
-                }
-                if is_due {
-                    rechecked = Instant::now();
-                }
-            }
-            scrub.start = 0;
-            sleep(pause).await;
-        }
+        let saving = bookmark.save_every(&self.host, pause.min(MINUTE));
+        let (never, _): (Infallible, Infallible) = join(scrub.run(pause), saving).await;
+        never
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rootbook_archive::{Command, Document, HistoryError, KeeperSettings, Name, Policy};
+use rootbook_io::{Host, MemoryDisk};
 use rootbook_objects::MemoryStore;
 use rootbook_protocol::{BatchNumber, SignedHeader};
 use tokio::time::sleep;
@@ -215,12 +216,12 @@ async fn a_store_that_is_emptied_during_a_scrub_gets_no_edition_back() {
 
 #[tokio::test(start_paused = true)]
 async fn passes_that_restarts_cut_short_still_come_to_the_end_of_a_span() {
-    let (memory, mut tended) = packed(BatchNumber::GENESIS, BatchNumber(640)).await;
+    let (memory, tended) = packed(BatchNumber::GENESIS, BatchNumber(640)).await;
     spoil(&memory, &Name::Batch(BatchNumber(600)).to_string());
-    for luck in 0..20 {
-        tended.luck = luck;
+    let disk = MemoryDisk::new();
+    for _ in 0..20 {
         let settings = KeeperSettings { scrub_pause_ms: 1000, ..KeeperSettings::default() };
-        let _keeper = tended.start(memory.objects(), 0, settings);
+        let _keeper = tended.start_on(Host::inline(disk.clone()), memory.objects(), 0, settings);
         sleep(7 * SECOND).await;
     }
     assert_eq!(faults(&tended).await, []);

@@ -27,8 +27,6 @@ pub struct Tended {
     /// With no faults of its own.
     pub history: History,
     pub stored: Arc<Mutex<BatchNumber>>,
-    /// Added to each of its keeper's random numbers.
-    pub luck: u64,
     rank: u32,
 }
 
@@ -55,7 +53,7 @@ impl Owner for Tended {
 
 impl Entropy for Tended {
     fn next_u64(&self) -> u64 {
-        self.stored.lock().0 + self.luck
+        self.stored.lock().0
     }
 }
 
@@ -65,13 +63,7 @@ impl Tended {
         let slicing = ledger.header(ledger.run.base).slicing;
         ledger.put_base(&history.unfounded(slicing)).await.unwrap();
         history.found(slicing, Policy::new(vec![ledger.run], keep_ms)).await.unwrap();
-        Self {
-            ledger: ledger.clone(),
-            history,
-            stored: Arc::new(ledger.run.base.into()),
-            luck: 0,
-            rank: 0,
-        }
+        Self { ledger: ledger.clone(), history, stored: Arc::new(ledger.run.base.into()), rank: 0 }
     }
 
     pub async fn kept(&self) -> Kept {
@@ -97,8 +89,18 @@ impl Tended {
     }
 
     pub fn start(&self, way: Arc<dyn Objects>, rank: u32, settings: KeeperSettings) -> Running {
+        self.start_on(Host::inline(NoDisk), way, rank, settings)
+    }
+
+    pub fn start_on(
+        &self,
+        host: Host,
+        way: Arc<dyn Objects>,
+        rank: u32,
+        settings: KeeperSettings,
+    ) -> Running {
         let owner = Arc::new(Self { rank, ..self.clone() });
-        let host = Host { entropy: owner.clone(), ..Host::inline(NoDisk) };
+        let host = Host { entropy: owner.clone(), ..host };
         let keeper = Keeper::new(&host, History::with_reserve(way, LEDGER), owner, settings);
         Running { metrics: host.metrics, _task: JoinSet::from_iter([keeper.run()]) }
     }
