@@ -1,6 +1,6 @@
 # A folder anchor that was copied or put back passed for the real one
 
-**Status:** fixed in part
+**Status:** open for a snapshot of the disk, and fixed for a copy of the files
 
 **Found by** a model that read the code.
 

@@ -10,4 +10,4 @@
 
 **Cost.** Objects that lie before or deep among the markers stay until a lifecycle rule has removed those.
 
-**Test.** `crates/archive/tests/history/unreadable.rs`: `a_folder_whose_start_cannot_be_listed_is_swept_and_so_are_the_others`.
+**Test.** `crates/archive/tests/history/unreadable.rs`: `a_folder_whose_start_cannot_be_listed_is_swept_and_so_are_the_others`. The tester's script, with 345,600 markers in MinIO, and its control were each right in one run.

@@ -1,6 +1,6 @@
 # With a folder anchor, a machine that is put back with its relays saves a rejected call
 
-**Status:** fixed in part
+**Status:** open, for a snapshot of the disk
 
 **Found by** a model that tested the faults that the project had admitted.
 
