@@ -13,48 +13,51 @@ None of these has a script on real processes, so none is among [the known issues
 | A relay's own damaged evidence is not mended from the same bytes under another member's name. | Seen once. |
 | Batches stalled for 3.5 s with no fault. | Seen in [one timed run](cost-of-the-fixes.md). |
 | One bad sector makes a node repair the readable headers after it again and again. | Seen in logs. |
+| With the store silent, two moved ledger nodes were `joining` for over 105 s, copying about 2,300 small deltas. | Seen in [r10](runs/mixed-faults.md), at a load of up to 185. |
+| Waits for cosignatures or freshness may fill a proof server, and one with a key range is ready without the other range. | [Seen or read](runs/mixed-faults.md#why-proofs-fail-while-a-server-is-up). |
 | On a saturated machine, the ledger may slow itself further by changing leader. | Seen once in `a_range_is_added_and_a_machine_is_lost_under_load`, with roots after up to 30 s. It may be plain overload. |
 
 ## Around the anchor
 
 - A proxy that drops the signed condition is blamed on the region or endpoint, and a wrong session token on rights.
-- A full bucket that holds the anchor cannot be moved, since closing it takes a write. Only read.
+- In MinIO, a flipped bit in the newest slot reads as "The service is busy". `anchor found --lost --gone` goes on from there.
+- Two etcd members that lose their disks and start again with the same flags should keep their ids, so the check of members would not notice. Only read.
 - A rejection that only `status` has shown may be forgotten with a lost anchor. One that a caller heard was not, in one run.
 - With the bucket and two of three disks put back over a rejection, and the third down, only a relay's memory kept that call from being saved.
-- `restore --last-saved-id` does not remark on an anchor that has later batches.
 
 ## Around the store
 
-These were read in the code.
+These were read in the code, unless they say that they were seen.
 
-- A hold on a batch that later falls into a gap has no snapshot. It would get 503 and stop the floor there, until it is unpinned.
-- If a store is put back between a keeper's last check and its proposal, and another task has noticed first, the policy could say that a block is merged which the store lacks.
-- A ledger node that starts on a new disk while the store is away counts its queue only from then, so that might pass `max_unstored_bytes`. Three runs did not show it.
+- A put-back between the write of an asset list and a retried upload should leave a stored batch without that list until a scrub.
+- For 2 to 7 s after a put-back, `prove -c` said as a verdict that cosigned batches have no receipt. Seen, and none was missing at the end.
+- After flipped bits in MinIO in `kept/fronts` and a small block's manifest, `check --store` still found one after about 30 s. Seen.
+- Under kills and cuts of the bucket, `status --json` gave a `stored_id` below ids that the spool had deleted. Seen, and in the run that looked the bucket had them.
 - A trust file that is stored after an outage is dated by the store's last batch then.
-- After a stand-in edition, a pin with a term stays `Hold::New`, so an edition is written every second.
 
 ## Backups and restores
 
 | Lead | Ground |
 |---|---|
-| After a lost store, `restore` takes no older batch from a backup that is sparing and has a gap, and drops pins unnamed. | Seen twice. |
-| After the loss of `kept/`, `restore BACKUP` exits 0 and puts back no large block. | Seen. |
 | After a refill that starts at the 100th newest batch, and a restore, a proof server holds 99 roots and stays `joining` on an idle ledger. | Seen. |
+| The last batch of a restored stretch had no cosignatures 9 s after `restore`. | Seen once, with no longer wait. |
+| Right after a `backup` under a short retention, `--verify` warns that it lacks objects such as `kept/fronts/`, and exits 0. | Seen often. |
+| After `restore`, a running `totals -c c --follow` exits with "copy it again", though `c` has the new key. | Seen once. |
 | `anchor found --store` passes a damaged or lost group of headers, on which `restore --drill` fails. | Seen. |
 | `check --store` and a move pass a store that has lost its newest batch, which the anchor knows. | Seen. |
-| A `restore BACKUP` that is killed between the newest edition and edition 0 should fail at every later run. | Read. |
-| With a lost anchor and a copy of `c` from before `max-rows`, `restore` lowers the limit. | Read. |
 
 ## Submitters and the PostgreSQL recipe
 
-These were read in the code, but for the last.
+These were read in the code, but for the last two.
 
 - A header `asset,change,account,` above rows with no last comma takes `BTC,1,000,1001` as 1 BTC for the account `000`.
-- `mend` does not check the writes of its parts, so on a full `TMPDIR` a cut one might be saved.
 - `follow` also needs the store to start after the database's clock was set back, or the database was moved.
 - Two processes prepare `.seen.last` with no lock, so an older copy could land there. Python drops a header in `.seen.next` before its own draft is synced.
-- `stream` exits 1 for a faulty line even when it prints `unknown` for that id.
 - `spool follow` exits if `exchange.toml` is unreadable for a moment, or `saved/` is on another file system.
+- In Python, a batch that is sealed under a slow clock, and gets its ticket after that is set, stays dated early.
+- A restart of `spool follow` forgets when it first saw other programs' files, so those from a slow clock stay early.
+- Rounded amounts such as `1.23457E+11` are refused only in CSV, and not in JSON Lines or by `stream`.
+- PostgreSQL allows an `update` of `rootbook.changes`, and deleting a middle row of `rootbook.batches`. Their effect on `follow` was not run.
 - A `PUT` with no ticket whose first answer was lost is told `fenced` on its retry, and never the first reason.
 
 ## Auditors and monitoring
@@ -65,12 +68,9 @@ These were read in the code, but for the last.
 | In a long outage of the store, a returning blind auditor stays `joining` behind an emptied relay, though ledger nodes have the queue. | Seen. |
 | Proof servers and relays whose keys to the store are refused stay `ready`, and no alert named them in 150 s. | Seen. |
 | With too few outside auditors up for any receipt, `status` says that the others can do without each site. | Seen. |
-| `enrol --part-of` takes a blind part for an open auditor. | Seen. |
 | The spool's log has a refused row's amount, which the status page hides. | Seen. |
 | Copying `key.pem` and then `cert.pem` logged an error. | Seen once. |
-| `enrol --require N`, where N needs the newcomer, should leave the batches before its join without receipts. | Read. |
 | `StorePutBack`, `StoreMended` and `DamageFound` miss a count from before a node's first scrape, if it was down for over an hour. | Read. |
-| After `signing-key retire`, `explain` should fail under the published trust file. | Read. |
 
 ## Around the fixes since 19374bec
 
@@ -78,37 +78,34 @@ These were read in the code, unless they say that they were seen.
 
 **The anchor and `restore`**
 
-- Any checkpoint in `c/NAME/data`, however stale, or an unreadable newest header, lifts a move's refusal at over 10,000 unstored batches. The older ones are then not carried.
-- If the newest batch's object is damaged, a short anchor is moved as a sound one.
-- `dismiss store` also drops the store's later header that cannot be checked.
-- With an emptied store that still answers and a sound etcd, `anchor found --lost --gone` is refused, and the form that it advises refills nothing. Seen once.
+- An anchor that lacks only batches whose objects are damaged is moved as a sound one. A start still waits on their names.
+- Plain `anchor found` does not ask about a folder that is a copy, and the anchor that it founds does not either.
+- A `signing-key use` with no batch after it may be forgotten by a restore with no disks.
 - `move` counts a stopped node on this machine as knowing, though it may run from a copy.
-- In MinIO, one bad bit in any old roster may block every restore.
-- With no auditor, a relay that is level with a put-back folder refills an emptied proof server, and `restore` forks unasked. Seen at `19374bec`, and not run since.
-- `restore` does not read `data/promised` on the old disks that it is given.
 
 **The store and backups**
 
 - A stand-in for lost editions redoes no new run or regained history, which may then be swept. It can also revive an ended pin that has no snapshot.
-- An old pack with a bad bit, which nobody can sign again, fails every new backup.
 - A put-back that loses only older packs of cosignatures is noticed after up to 600 s.
 - A failed sync can leave a draft for good, and a folder anchor's spare is filled in only one try.
 
 **Followers**
 
-- A successor whose first batch has expired, or that is emptied after its first batches, skips kept ones.
+- In a ledger that was seconds old, a relay was killed and a needed auditor was emptied, and a batch got no receipt. Seen in three runs of three, but not in longer ones. Perhaps no coverage was stored yet, which would hold after an upgrade too.
+- If enough auditors are emptied together, of which receipts need none alone, their missed batches get no receipt.
+- Before it lets an auditor skip for a lost object, a feed server does not try an earlier sound batch.
 - The floor may overtake an auditor's slow join again and again.
-- On a short disk, an auditor's own history never frees room if that needs a snapshot. After a gap it may take a snapshot at each pin.
+- After a gap, an auditor's own history may take a snapshot at each pin.
 - With the ledger down, the store away and a relay that keeps nothing, a restarted proof server proved nothing for 40 s. Seen.
 - A jump among batches that `totals --follow` missed raises no alert.
+- Only a good answer ends `totals --follow`'s count of refusals, so two that are far apart, with an outage between, would end it.
 
 **Trust files and input**
 
-- The page should share both faults of rebuilt earlier files: a time with no auditors, and demands on groups.
-- A revocation that raises the demand while the ledger is down may end the lower one too early. Its file with no end must then be named.
-- On an idle ledger, `enrol --replaces` and then a higher demand may leave the newest batch with too few auditors.
-- `retire --stolen` exits 0 if the store has lost the only rosters that name a former key.
-- `update` of `rootbook.changes` is not guarded, and `mend` with no differences writes a CSV header into a file of JSON Lines.
+- A desk, auditor or submitting machine with an outdated `trust.json` can still make evidence under the old demand after a rise.
+- After a killed and repeated `enrol --replaces --require`, a key that ends at batch 3 had the group `counted-0-to-39`, beside a successor from 4. That was seen, but not whether both can count.
+- With the store away and the relay restarted, `enrol --replaces` said that no feed server knows how far a running auditor has cosigned. Seen once.
+- `prover remove` counts a proof server that was added and has never run.
 
 ## Behind the changed checks
 
