@@ -12,7 +12,7 @@
 
 **Fix** The keeper holds room back as filler objects under `recent/reserve/` (`crates/archive/src/reserve.rs`): 1.5 MiB for editions and headers, and 56 bytes an entry for a snapshot. It does so in any bucket with an endpoint of its own. An operator's command, a tick near an expiry and a rise of the floor remove pieces when they are refused for room. A process that has found the store full puts every piece back before it uploads anything else.
 
-Giving up room just before each write, as a folder does, cannot work here. MinIO notices freed room only after a second, in which waiting uploads would take it.
+Giving up room just before each write, as a folder does, would let other nodes' waiting uploads take it. A first version went by 507 alone, and failed on MinIO: the larger write of the headers never counted as refused for room. So in such a bucket any failed write may mean that it is full.
 
 **What is left** A bucket that was full before this release has no reserve. With versions or a lock, removing a piece frees nothing. A quota that the server counts lazily was not tried.
 

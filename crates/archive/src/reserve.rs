@@ -28,7 +28,7 @@ const MEDIUM_PIECES: u64 = 16;
 /// A disk with this much free, and this many times the reserve, needs none yet.
 const AMPLE_BYTES: u64 = 4 << 30;
 const AMPLE_TIMES: u64 = 16;
-/// MinIO looks at its disks once a second.
+/// A server may look at its disks only once a second.
 const NOTICING_TIME: Duration = Duration::from_millis(1500);
 const RETRY: Duration = Duration::from_millis(100);
 /// For this long after a refusal, each write looks at the reserve first.
@@ -51,6 +51,12 @@ pub struct Spending(#[expect(dead_code, reason = "only counted")] Option<Arc<()>
 struct Pieces {
     there: BTreeSet<u64>,
     whole: u64,
+}
+
+impl Pieces {
+    fn owed(&self) -> Vec<u64> {
+        (0..self.whole).filter(|piece| !self.there.contains(piece)).collect()
+    }
 }
 
 fn name_of(piece: u64) -> String {
@@ -96,10 +102,6 @@ fn first_for(name: &str) -> Option<u64> {
     }
 }
 
-fn is_full<T>(answer: &Result<T, StoreError>) -> bool {
-    answer.as_ref().is_err_and(|error| error.kind == StoreErrorKind::Full)
-}
-
 impl Spending {
     pub(crate) fn of(reserve: Option<&Reserve>) -> Self {
         Self(reserve.map(|it| it.spenders.clone()))
@@ -139,7 +141,7 @@ impl Reserve {
         for piece in lacking {
             let began = Instant::now();
             let created = self.objects.create(&name_of(piece), noise(piece)).await;
-            if is_full(&created) {
+            if self.may_be_full(&created).await {
                 // Room for a part of a snapshot is of no use.
                 self.remove_pieces(whole.max(SMALL_PIECES)..piece).await?;
             }
@@ -176,18 +178,29 @@ impl Reserve {
         Ok(())
     }
 
+    async fn may_be_full<T: Sync>(&self, answer: &Result<T, StoreError>) -> bool {
+        match answer.as_ref().map_err(|error| error.kind) {
+            Err(StoreErrorKind::Full) => true,
+            // If its disk fills under a large object, MinIO answers as for an outage.
+            Err(StoreErrorKind::Unreachable) => self.objects.room().await == Ok(Room::Unknown),
+            _ => false,
+        }
+    }
+
     async fn try_create(&self, name: &str, bytes: Bytes) -> Result<Creation, StoreError> {
         let answer = self.objects.create(name, bytes).await;
-        if is_full(&answer) {
+        if self.may_be_full(&answer).await {
             *self.was_full_at.lock() = Some(Instant::now());
         }
         answer
     }
 
     async fn repay(&self) -> Result<(), StoreError> {
+        if self.pieces().await?.owed().is_empty() {
+            return Ok(());
+        }
         let _one_at_a_time = self.repaying.lock().await;
-        let Pieces { there, whole } = self.pieces().await?;
-        for piece in (0..whole).filter(|piece| !there.contains(piece)) {
+        for piece in self.pieces().await?.owed() {
             let _or_by_another_node = self.try_create(&name_of(piece), noise(piece)).await?;
         }
         Ok(())
@@ -197,7 +210,7 @@ impl Reserve {
     async fn spend_on(&self, name: &str, bytes: Bytes, first: u64) -> Result<Creation, StoreError> {
         let mut answer = self.try_create(name, bytes.clone()).await;
         let mut wanted = bytes_of(first).max(bytes.len() as u64);
-        while is_full(&answer) {
+        while self.may_be_full(&answer).await {
             let there = self.pieces().await?.there;
             let spent = Vec::from_iter(enough(there.range(first..).copied(), wanted));
             if spent.is_empty() || self.remove_pieces(spent).await.is_err() {
@@ -205,7 +218,7 @@ impl Reserve {
             }
             let mut retry = Retry::every(RETRY).within(NOTICING_TIME);
             answer = self.try_create(name, bytes.clone()).await;
-            while is_full(&answer) && retry.again().await {
+            while self.may_be_full(&answer).await && retry.again().await {
                 answer = self.try_create(name, bytes.clone()).await;
             }
             wanted = wanted.saturating_mul(4);
@@ -222,12 +235,11 @@ impl Objects for Reserve {
             Some(first) if self.is_being_spent() => return self.spend_on(name, bytes, first).await,
             // Editions and rosters are small, and others wait for them.
             Some(0) => {}
-            _ if is_wary => {
-                let repaid = self.repay().await;
-                if is_full(&repaid) {
-                    repaid?;
-                }
-            }
+            _ if is_wary => match self.repay().await {
+                // Keys that may not write there must not stop uploads.
+                Err(error) if error.kind == StoreErrorKind::Denied => {}
+                repaid => repaid?,
+            },
             _ => {}
         }
         self.try_create(name, bytes).await

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::future::pending;
 
-use rootbook_objects::StoreErrorKind;
+use rootbook_io::Retry;
 use tokio::time::{Instant, sleep};
 
 use super::{Keeper, LOOK, MINUTE, SECOND};
@@ -13,6 +13,7 @@ impl Keeper {
     pub(super) async fn hold_room_back(&self) -> Infallible {
         let Some(reserve) = &self.history.reserve else { return pending().await };
         let mut seen_whole: Option<(u64, Instant)> = None;
+        let mut retry = Retry::doubling(5 * SECOND, 10 * MINUTE);
         loop {
             sleep(LOOK).await;
             let count = Reserve::pieces_for(self.owner.entries());
@@ -24,11 +25,11 @@ impl Keeper {
             sleep(2 * SECOND * self.owner.rank()).await;
             match reserve.grow(count).await {
                 Ok(true) => seen_whole = Some((count, Instant::now())),
-                Err(error) if error.kind == StoreErrorKind::Full => {
+                Err(error) => {
                     tracing::warn!("cannot hold room back for the floor's next snapshot: {error}");
-                    sleep(10 * MINUTE).await;
+                    retry.pause().await;
                 }
-                Ok(false) | Err(_) => sleep(5 * SECOND).await,
+                Ok(false) => sleep(5 * SECOND).await,
             }
         }
     }

@@ -30,7 +30,11 @@ impl SmallBucket {
 impl Objects for SmallBucket {
     async fn create(&self, name: &str, bytes: Bytes) -> Result<Creation, StoreError> {
         if self.used() + bytes.len() > *self.capacity.lock() {
-            return Err(StoreError::new(StoreErrorKind::Full, "507"));
+            // Like MinIO, it says why only for a small object.
+            return Err(match bytes.len() {
+                ..10_000 => StoreError::new(StoreErrorKind::Full, "507"),
+                _ => StoreError::unreachable("it has failed"),
+            });
         }
         self.memory.objects().create(name, bytes).await
     }
