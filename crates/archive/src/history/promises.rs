@@ -17,6 +17,10 @@ use crate::names::Name;
 use crate::retention::{Command, Policy, Term};
 
 const FILE: &str = "promised";
+/// The same again.
+const SPARE: &str = "promised.spare";
+/// Both files end in this many line breaks, which is room for some 200 more pins.
+const PADDING_BYTES: usize = 16 << 10;
 const READING_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Policy {
@@ -47,8 +51,32 @@ pub struct Promised(Edition);
 impl Promised {
     /// `None` if the file is missing or damaged. Blocks.
     pub fn read(data: &dyn Disk) -> io::Result<Option<Self>> {
-        Ok(data.read(FILE)?.and_then(|bytes| Edition::decode(&bytes).ok()).map(Self))
+        for name in [FILE, SPARE] {
+            if let Some(Ok(edition)) = data.read(name)?.map(|bytes| Edition::decode(&bytes)) {
+                return Ok(Some(Self(edition)));
+            }
+        }
+        Ok(None)
     }
+}
+
+/// On a full disk it writes over both files in turn, so that one is whole after any crash. Blocks.
+fn save(data: &dyn Disk, edition: &[u8]) -> io::Result<()> {
+    let padded = |length: usize| {
+        let mut bytes = edition.to_vec();
+        bytes.resize(length.max(edition.len()), b'\n');
+        bytes
+    };
+    let roomy = padded(edition.len() + PADDING_BYTES);
+    for name in [SPARE, FILE] {
+        if let Err(error) = data.replace(name, &roomy) {
+            let file = data.open(name).map_err(|_| error)?;
+            file.write_at(0, &padded(file.size()? as usize))?;
+            file.sync()?;
+            data.sync()?;
+        }
+    }
+    Ok(())
 }
 
 /// A full disk must stop no command, since a shorter retention may be the way to room.
@@ -68,11 +96,11 @@ async fn note(mut promises: OwnedMutexGuard<Promises>, host: &Host, kept: &Kept)
     let Some(noted) = promises.noted.as_ref().filter(|_| promises.is_unsaved) else { return };
     let (disk, bytes, policy) = (host.disk.clone(), noted.encode(), noted.policy.clone());
     // The job takes the lock along, since it goes on if its caller is dropped.
-    let save = move || match disk.replace(FILE, &bytes) {
+    let job = move || match save(&*disk, &bytes) {
         Ok(()) => (promises.is_unsaved, promises.saved) = (false, Some(policy)),
         Err(error) => tracing::warn!("cannot keep a copy of the pins: {error}"),
     };
-    host.workers.run(Lane::Disk, save).await;
+    host.workers.run(Lane::Disk, job).await;
 }
 
 impl History {
@@ -131,6 +159,12 @@ impl History {
     pub async fn has_saved(&self, policy: &Policy) -> bool {
         let promises = self.promises.lock().await;
         promises.saved.as_ref().is_some_and(|saved| policy.next_owed_to(saved).is_none())
+    }
+
+    /// Whether its retention, at least, is as long.
+    pub async fn has_saved_retention(&self, policy: &Policy) -> bool {
+        let promises = self.promises.lock().await;
+        promises.saved.as_ref().is_some_and(|saved| saved.keep_ms() >= policy.keep_ms())
     }
 
     /// For the answer to a command that followed [`Self::upheld`], before it is confirmed.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use rootbook_archive::{History, HistoryError};
+use rootbook_archive::{Command, History, HistoryError};
 use rootbook_io::Retry;
 use rootbook_rpc::{Peer, Refusal, Response, Role, Route, reply};
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,7 @@ pub struct Word {
     edition: u64,
     /// Whether its disk has all that this edition keeps.
     is_saved: bool,
+    is_retention_saved: bool,
     has_heard_all: bool,
 }
 
@@ -36,6 +37,7 @@ async fn own_word(node: &Node, history: &History) -> Result<Word, HistoryError> 
     Ok(Word {
         edition: kept.edition,
         is_saved: history.has_saved(&kept.policy).await,
+        is_retention_saved: history.has_saved_retention(&kept.policy).await,
         has_heard_all,
     })
 }
@@ -108,9 +110,20 @@ pub async fn hear_all(node: &Node, history: &History) {
     }
 }
 
-/// Succeeds once most ledger nodes have on disk all that this `edition` keeps.
-pub async fn spread(node: &Node, history: &History, edition: u64) -> Result<(), Refusal> {
-    let has_it = |word: &Word| word.is_saved && word.edition >= edition;
+/// Succeeds once most ledger nodes have on disk what `command` has made this `edition` keep.
+pub async fn spread(
+    node: &Node,
+    history: &History,
+    command: &Command,
+    edition: u64,
+) -> Result<(), Refusal> {
+    let is_saved: fn(&Word) -> bool = match command {
+        Command::Hold { .. } => |word| word.is_saved,
+        // A shorter one may be the way to room for the pins.
+        Command::Keep { .. } => |word| word.is_retention_saved,
+        _ => return Ok(()),
+    };
+    let has_it = |word: &Word| is_saved(word) && word.edition >= edition;
     match ask_around(node, history, |words| are_most(node, words, has_it)).await {
         Ok(true) => Ok(()),
         Ok(false) => Err(Refusal::unavailable(

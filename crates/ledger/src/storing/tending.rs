@@ -149,9 +149,7 @@ pub async fn obey(
         Ok(kept) => {
             history.promise(&node.host, &kept).await.map_err(Refusal::unavailable)?;
             tracing::info!(?command, "the store's policy has taken an operator's command");
-            if !matches!(command, Command::Release(_)) {
-                promises::spread(node, history, kept.edition).await?;
-            }
+            promises::spread(node, history, &command, kept.edition).await?;
             Ok(reply::json(&*kept.policy))
         }
         Err(gone @ rootbook_archive::Refusal::Gone(_)) => Err(Refusal::gone(gone)),

@@ -126,6 +126,26 @@ async fn a_pin_outlasts_a_put_back_and_the_death_of_the_node_that_has_just_confi
 }
 
 #[tokio::test(start_paused = true)]
+async fn pins_are_confirmed_and_kept_on_a_full_disk() {
+    let (mut cluster, store) = start(Cluster::found(1)).await;
+    cluster.trade(5).await;
+    sleep(10 * SECOND).await;
+    let earlier = store.copy();
+    for batch in [1, 2, 3].map(BatchNumber) {
+        let disk = &cluster.machines[0].disk;
+        disk.set_capacity(Some(disk.used_bytes()));
+        let hold = Command::Hold { batch, term: None };
+        assert!(obeys(&cluster, open(&store).await.edition, &hold).await);
+    }
+    cluster.machines[0].disk.set_capacity(None);
+    cluster.kill_all();
+    put_back(&store, &earlier);
+    cluster.start_all().await;
+    sleep(SECOND).await;
+    assert_eq!(open(&store).await.policy.holds().count(), 3);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_pin_that_arrives_again_late_undoes_no_unpin() {
     let (mut cluster, store) = start(Cluster::found(1)).await;
     cluster.trade(5).await;
