@@ -263,6 +263,22 @@ test("delivers every cosignature that it makes during one post", async (t) => {
   assert.equal(new Set(first.cosignatures.map(({ batch }) => batch)).size, 121);
 });
 
+test("on a slow disk a backlog shares its saves, and no cosignature leaves before its own", async (t) => {
+  const { ledger, first, dataFolder, start } = await setUp(t);
+  const save = Reflect.get(Store.prototype, "save");
+  const saves = t.mock.method(Store.prototype, "save", function (this: Store, ...given: Parameters<Store["save"]>) {
+    assert.ok(first.cosignatures.every(({ batch }) => batch <= (this.header?.batch ?? -1n)));
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 300);
+    save.apply(this, given);
+  });
+  for (let amount = 2; amount < 32; amount++) ledger.publish([[1, amount]]);
+  start();
+  await until(() => new Set(first.cosignatures.map(({ batch }) => batch)).size === 31);
+  const kept = new Store(dataFolder).headers.map(({ batch }) => batch);
+  assert.deepEqual(kept.slice(-3), [28n, 29n, 30n]);
+  assert.ok(saves.mock.callCount() < 31);
+});
+
 // An open stream once kept it `ready`, with nothing in its log, while every post failed.
 test("says once why it cannot post", async (t) => {
   const { ledger, first, logged, start } = await setUp(t);

@@ -18,9 +18,11 @@ import { readPublished } from "./published.js";
 import { FeedError, hasStatus, Relay } from "./relay.js";
 import { RelayKeys } from "./roster.js";
 import { StorageFailure, Store } from "./store.js";
+import type { Stretch } from "./stretch.js";
 import { readStream } from "./stream.js";
 
 const REPORT_MS = 500;
+const SLOW_SAVE_MS = 50;
 const RETRY_MS = 500;
 const IDLE_BEATS_A_CHECK = 3;
 const FORK_CHECK_MS = 2_000;
@@ -63,6 +65,10 @@ class Service {
   private trust: Trust;
   private auditor: Auditor | null = null;
   private goneBatch = 0n;
+  /** Accepted batches that wait for the next save. None of their cosignatures may leave before it. */
+  private unsaved: { stretch: Stretch; between: SignedHeader[]; cosignatures: Uint8Array[] } | null = null;
+  private nextSaveAt = 0;
+  private saveTimer: NodeJS.Timeout | undefined;
   private halt: Halt | null = null;
   private state: "joining" | "ready" | "stale" | "halted" = "joining";
   private detail: string | null = null;
@@ -193,6 +199,8 @@ class Service {
           }
           outbox.lostTouch();
           this.show(this.state === "joining" ? "joining" : "stale", error.message);
+        } finally {
+          this.save();
         }
       }
       if (auditor.header.batch > start) {
@@ -278,11 +286,37 @@ class Service {
 
   private commit(auditor: Auditor): void {
     if (!this.canCosign(auditor)) return;
-    this.store.save(auditor.stretch);
-    if (auditor.header.batch < this.firstBatch()) return;
-    const cosignature = auditor.cosign(this.options.identity);
+    const cosignatures = this.unsaved?.cosignatures ?? [];
+    if (auditor.header.batch >= this.firstBatch()) cosignatures.push(auditor.cosign(this.options.identity));
+    const between = this.unsaved ? [...this.unsaved.between, this.unsaved.stretch.last] : [];
+    this.unsaved = { stretch: auditor.stretch, between, cosignatures };
+    const waitMs = this.nextSaveAt - performance.now();
+    if (waitMs <= 0) this.save();
+    else this.saveTimer ??= setTimeout(this.saveOrFail, waitMs);
+  }
+
+  private readonly saveOrFail = (): void => {
+    try {
+      this.save();
+    } catch (error) {
+      this.fail(error);
+    }
+  };
+
+  /** A save blocks the process. So after a slow one, the batches that come in as long again share the next. */
+  private save(): void {
+    const { unsaved } = this;
+    this.unsaved = null;
+    clearTimeout(this.saveTimer);
+    this.saveTimer = undefined;
+    if (!unsaved || this.halt) return;
+    const began = performance.now();
+    this.store.save(unsaved.stretch, unsaved.between);
+    const tookMs = performance.now() - began;
+    this.nextSaveAt = tookMs < SLOW_SAVE_MS ? 0 : began + 2 * tookMs;
+    if (unsaved.cosignatures.length === 0) return;
     for (const outbox of this.outboxes) {
-      outbox.add(cosignature);
+      for (const cosignature of unsaved.cosignatures) outbox.add(cosignature);
       outbox.flush(this.halting.signal).catch(this.fail);
     }
   }

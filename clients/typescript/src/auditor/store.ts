@@ -111,14 +111,14 @@ export class Store {
     return readIfThere(this.repairPath) !== null;
   }
 
-  /** Makes its last header the last accepted one. */
-  save(newest: Stretch): void {
+  /** Makes its last header the last accepted one. `between` are those accepted since the save before. */
+  save(newest: Stretch, between: SignedHeader[] = []): void {
     const hasAdvanced = newest.last.batch !== this.header?.batch;
     const earlier = this.stretches.filter(({ form, since }) => form !== newest.form || since !== newest.since);
     const stretches = [...earlier, newest].slice(-STRETCHES_KEPT);
-    const headers = [...this.headers.filter(({ batch }) => batch < newest.last.batch), newest.last].slice(
-      -HEADERS_KEPT,
-    );
+    const first = between[0] ?? newest.last;
+    const older = this.headers.filter(({ batch }) => batch < first.batch);
+    const headers = [...older, ...between, newest.last].slice(-HEADERS_KEPT);
     this.write(this.headerPath, encode(headers, stretches));
     this.headers = headers;
     this.stretches = stretches;
