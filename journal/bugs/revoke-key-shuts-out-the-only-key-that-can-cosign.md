@@ -10,6 +10,6 @@
 
 **Fix** `enrol` gives a further key or part of an auditor [`needed-from-batch-N`](needed-newcomer-skips-its-first-batches.md), where its others have left off. `revoke` also looks at the first batch that the auditor missed, and changes nothing if too few others have cosigned that or are yet to reach it. `--last-batch` gives those batches up.
 
-**Test** `what_a_stopped_auditor_has_missed_falls_to_its_next_key_and_holds_up_its_revocation` in `crates/rootbook/tests/commands/replacing_auditors.rs`.
+**Test** `what_a_stopped_auditor_has_missed_falls_to_newcomers_and_holds_up_its_revocation` in `crates/rootbook/tests/commands/replacing_auditors.rs`.
 
 **Cost** The new node replays what the old one missed.

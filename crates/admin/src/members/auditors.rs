@@ -78,7 +78,7 @@ impl Cluster {
         let mut trust = self.trust()?;
         let is_new = trust.auditors.iter().all(|it| it.key != newcomer.auditor.key);
         let listed = self.list_newcomer(newcomer, &mut roster, &mut trust)?;
-        if is_new && let Some(batch) = self.next_of_namesakes(&listed.name).await? {
+        if is_new && let Some(batch) = self.first_due_of(&listed.name).await? {
             listed.need_from(batch);
         }
         if require.is_none() {

@@ -61,6 +61,7 @@ pub(super) fn note_who_is_needed(trust: &mut Trust, old: &Trust, batch: BatchNum
         if new.needs(&auditor.name)
             && !old.needs(&auditor.name)
             && !was_due
+            && auditor.needed_from().is_none()
             && auditor.due_from() < Some(batch)
         {
             auditor.need_from(batch);

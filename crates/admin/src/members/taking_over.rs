@@ -10,9 +10,8 @@ use rootbook_client::folder::polling;
 use rootbook_client::trust_files::TrustFiles;
 use rootbook_feed::calls::{Cosigner, cosignatures_of, uncosigned_from};
 use rootbook_io::Retry;
-use rootbook_protocol::{Auditor, BatchNumber, PublicKey, SliceRange, Trust};
-use rootbook_rpc::newest::newest;
-use rootbook_rpc::{Member, NodeStatus, Peer, Roster, Route};
+use rootbook_protocol::{Auditor, BatchNumber, Form, PublicKey, SliceRange, Trust};
+use rootbook_rpc::{Member, NodeStatus, Peer, Role, Roster, Route};
 
 use super::seats;
 use crate::Cluster;
@@ -126,25 +125,27 @@ impl Cluster {
         let mut expected = Vec::from_iter(behind.map(|(it, _)| it.key));
         // Asked second, so that one which cosigns meanwhile is found.
         expected.extend(cosigners_of(servers, batch).await);
-        expected.retain(|key| others.iter().any(|it| it.key == *key));
+        expected.retain(|key| others.iter().any(|it| it.key == *key && it.counts_at(batch)));
         let mut files = TrustFiles::of_member(self.trust()?, Vec::new()).reaching(batch);
         files.push(trust.clone());
         let counts = |it: &Auditor| it.counts_at(batch) && expected.contains(&it.key);
         Ok(files.iter().any(|file| file.can_be_met_by(counts)))
     }
 
-    /// Where a new node must begin to take over from the auditor's others, which may be behind.
-    /// `None` if it has no others, or the ledger does not run.
-    pub(super) async fn next_of_namesakes(&self, name: &str) -> Result<Option<BatchNumber>> {
+    /// Where a new node of the auditor `name` must begin: at the newest batch, or where an auditor that it
+    /// may have to stand in for has left off. `None` if the ledger does not run.
+    pub(super) async fn first_due_of(&self, name: &str) -> Result<Option<BatchNumber>> {
         let (trust, names) = (self.trust()?, self.roster()?);
-        let own = trust.auditors.iter().filter(|it| it.name == name && it.last_batch.is_none());
-        let own = Vec::from_iter(own);
-        if own.is_empty() {
+        let serving = trust.auditors.iter().filter(|it| it.last_batch.is_none());
+        // An earlier batch would do no harm, so this need not wait for a ledger that has yet to start.
+        let nodes = self.transport()?.peers(Role::Ledger);
+        let Some(end) = join_all(nodes.iter().map(batch_of)).await.into_iter().flatten().max()
+        else {
             return Ok(None);
-        }
-        let Ok(end) = newest(&self.transport()?, NEWEST_PATIENCE).await else { return Ok(None) };
+        };
         let (servers, mut first) = (self.feed_peers()?, end);
-        for auditor in own {
+        for auditor in Vec::from_iter(serving.filter(|it| it.name == name || trust.needs(&it.name)))
+        {
             let next = self.next_of(&servers, auditor, &names, end).await?.unwrap_or(end);
             let cosigners = cosigners_of(&servers, next.saturating_sub(1)).await;
             let next = cosigners.contains(&auditor.key).then_some(next).or(auditor.due_from());
@@ -162,19 +163,20 @@ impl Cluster {
         end: BatchNumber,
     ) -> Result<Option<BatchNumber>> {
         let slices = slices_of(auditor, names).unwrap_or(self.slicing()?.all());
-        let cosigner = Cosigner { auditor: auditor.key, form: auditor.form, slices };
-        let ask = async |server: &Peer| {
+        // An open auditor may also run blind.
+        let ask = async |server: &Peer, form| {
             // One that has yet to see that batch knows of no gap there.
-            let seen = server
-                .get(Route::Status.path())
-                .timeout(NEWEST_PATIENCE)
-                .json::<NodeStatus>()
-                .await
-                .ok()?
-                .batch?;
-            uncosigned_from(server, cosigner, BatchNumber::GENESIS..=end.min(seen)).await.ok()
+            let last = end.min(batch_of(server).await?);
+            let cosigner = Cosigner { auditor: auditor.key, form, slices };
+            let next = uncosigned_from(server, cosigner, BatchNumber::GENESIS..=last).await;
+            Some((next.ok()?, server.clone()))
         };
-        Ok(join_all(servers.iter().map(ask)).await.into_iter().flatten().max())
+        let asked = servers.iter().flat_map(|it| [ask(it, Form::Open), ask(it, Form::Blind)]);
+        let (nexts, mut heard): (Vec<_>, Vec<_>) =
+            join_all(asked).await.into_iter().flatten().unzip();
+        heard.dedup_by(|one, other| one.name() == other.name());
+        let Some(next) = nexts.into_iter().max() else { return Ok(None) };
+        Ok(Some(next_in_any_slices(&heard, auditor.key, next..=end).await))
     }
 
     /// `status` has one row for both of an auditor's keys, and the one that stays cosigns no batch from
@@ -210,6 +212,31 @@ impl Cluster {
         let transport = self.transport()?;
         Ok(transport.roster().feed_servers().map(|it| transport.peer(&it.name)).collect())
     }
+}
+
+/// The batch after the last of `batches` that `key` is found to have cosigned, or else their first. An
+/// auditor may split its slices among processes in a way that no roster shows.
+async fn next_in_any_slices(
+    servers: &[Peer],
+    key: PublicKey,
+    batches: RangeInclusive<BatchNumber>,
+) -> BatchNumber {
+    let (mut least, mut most) = (*batches.start(), seats::next(*batches.end()));
+    // From the end, since it may have joined long after the first.
+    let mut step = 1u64;
+    while least < most {
+        let batch = most - step.min((most - least).div_ceil(2));
+        match cosigners_of(servers, batch).await.contains(&key) {
+            true => least = batch + 1,
+            false => most = batch,
+        }
+        step *= 2;
+    }
+    least
+}
+
+async fn batch_of(node: &Peer) -> Option<BatchNumber> {
+    node.get(Route::Status.path()).timeout(NEWEST_PATIENCE).json::<NodeStatus>().await.ok()?.batch
 }
 
 fn slices_of(auditor: &Auditor, names: &Roster) -> Option<SliceRange> {

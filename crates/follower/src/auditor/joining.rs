@@ -1,9 +1,7 @@
 //! Where an auditor with an empty disk must begin, so that it leaves no batch without a receipt.
 
 use rootbook_feed::calls::{Cosigner, left_off};
-use rootbook_io::Lane;
 use rootbook_protocol::{BatchNumber, Form, PROVABLE_ROOTS};
-use rootbook_replica::newest_accepted;
 use tokio::time::sleep;
 
 use crate::auditor::outbox::Outbox;
@@ -11,13 +9,8 @@ use crate::auditor::outbox::Outbox;
 const UNLISTED: &str = "its trust file lacks its key: copy in the trust.json of its enrolment";
 
 impl Outbox {
-    /// The batch that it may not join after, if it has yet to join.
-    pub async fn owed_from(&self, form: Form) -> Option<BatchNumber> {
-        let disk = self.host.disk.clone();
-        let accepted = self.host.workers.run(Lane::Disk, move || newest_accepted(&*disk)).await;
-        if let Ok(Some(_)) = accepted {
-            return None;
-        }
+    /// The batch that it may not join after.
+    pub async fn owed_from(self, form: Form) -> Option<BatchNumber> {
         loop {
             let found = self.find_owed(form).await;
             let cause = found.as_ref().err().cloned();

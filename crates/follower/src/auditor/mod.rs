@@ -134,10 +134,8 @@ impl<R: StoredRecord> Auditor<R> {
         let watched = outbox.clone();
         let _answering = outbox.transport.vitals().answer_from(move || ready(watched.status()));
         let uploaders = shutdown.run_until_cancelled(outbox.clone().serve_feed_servers());
-        let following = async {
-            let owed_from = shutdown.run_until_cancelled(outbox.owed_from(R::FORM)).await.flatten();
-            follower.owing_from(owed_from).run(cosign, shutdown.clone()).await;
-        };
+        let following =
+            follower.owing_from(outbox.owed_from(R::FORM)).run(cosign, shutdown.clone());
         tokio::join!(following, uploaders);
     }
 }

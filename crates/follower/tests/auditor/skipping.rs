@@ -115,6 +115,8 @@ async fn succeed_late(rig: Rig, group: &str, starts: &[RangeInclusive<u64>]) {
         let shutdown = CancellationToken::new();
         tokio::spawn(auditor.run(shutdown.clone()));
         sleep(Duration::from_secs(3)).await;
+        let detail = rig.world.feed_server().reports.last().and_then(|it| it.detail.clone());
+        assert!(detail.expect("it reports while it waits").contains("lacks its key"));
         file.send_replace(listing(&key, group));
         rig.cosigns(head).await;
         shutdown.cancel();

@@ -14,7 +14,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
+use futures::FutureExt;
+use futures::future::{BoxFuture, OptionFuture, Shared};
 use rootbook_feed::{Ages, Batch, FeedClient, FeedError};
 use rootbook_io::{Host, Lane, reached};
 use rootbook_protocol::{
@@ -70,7 +71,7 @@ pub struct Follower<R = OpenRecord> {
     next_look: Instant,
     /// Only an auditor has one.
     kept_header: Option<KeptHeader>,
-    owed_from: Option<BatchNumber>,
+    owed_from: Option<Shared<BoxFuture<'static, Option<BatchNumber>>>>,
     short_slices: ShortSlices,
 }
 
@@ -131,9 +132,13 @@ impl<R: StoredRecord> Follower<R> {
         Self { short_slices: ShortSlices::new(are_wanted), ..self }
     }
 
-    /// If it has accepted nothing yet, it joins no later than that batch.
-    pub fn owing_from(self, owed_from: Option<BatchNumber>) -> Self {
-        Self { owed_from, ..self }
+    /// If it has accepted nothing yet, it joins no later than that batch. It first says that it is
+    /// empty, since a restarted ledger may give no answer until it has heard so.
+    pub fn owing_from(
+        self,
+        owed_from: impl Future<Output = Option<BatchNumber>> + Send + 'static,
+    ) -> Self {
+        Self { owed_from: Some(owed_from.boxed().shared()), ..self }
     }
 
     pub fn reader(&self) -> Reader<R> {
@@ -433,6 +438,8 @@ impl<R: StoredRecord> Follower<R> {
     ) -> Result<Accepted, RestoreError> {
         let before = files.last();
         let batch = before.map_or(BatchNumber::GENESIS, |before| before.batch());
+        let owed_from = self.owed_from.clone().filter(|_| before.is_none());
+        let owed_from = OptionFuture::from(owed_from).await.flatten();
         let goal = Goal {
             batch,
             duty: if self.kept_header.is_some() { Duty::Auditing } else { Duty::Proving },
@@ -440,7 +447,7 @@ impl<R: StoredRecord> Follower<R> {
             is_exact: files.is_next_unjudged(),
             awaits_unread: self.kept_header.is_some() && before.is_some(),
             anchor: before.map(|before| before.signed),
-            owed_from: self.owed_from,
+            owed_from,
             is_outdated: std::mem::take(&mut self.is_outdated),
             stopgaps: self.provable(files),
         };

@@ -2,7 +2,10 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use rootbook_protocol::{BatchId, BatchNumber, SigningKey, Trust};
+use rootbook_admin::Cluster;
+use rootbook_protocol::{
+    BatchId, BatchNumber, Cosignature, Encoded, Form, SignedHeader, SigningKey, Trust,
+};
 use rustix::process::Signal;
 
 use crate::past_proofs::{SMALL_CACHE, stream};
@@ -88,7 +91,7 @@ fn a_demand_is_not_raised_past_the_auditors_that_count_for_the_newest_batch() {
     enrol("--require 2").succeeds();
     let trust: Trust = serde_json::from_str(&shell.read("second/trust.json")).unwrap();
     let due = Vec::from_iter(trust.auditors.iter().map(|it| it.due_from().map(|batch| batch.0)));
-    assert_eq!(due, [Some(0), Some(2), Some(3)]);
+    assert_eq!(due, [Some(0), Some(2), Some(2)]);
 }
 
 #[test]
@@ -117,7 +120,7 @@ fn no_receipt_is_given_that_a_higher_demand_would_fail_once_it_is_published() {
 }
 
 #[test]
-fn what_a_stopped_auditor_has_missed_falls_to_its_next_key_and_holds_up_its_revocation() {
+fn what_a_stopped_auditor_has_missed_falls_to_newcomers_and_holds_up_its_revocation() {
     let shell = Shell::with_cluster(SMALL);
     shell.configure("ledger-1", SMALL_CACHE);
     let [_ledger, _relay, _prover, auditor] = ["ledger-1", "relay-1", "prover-1", "auditor-1"]
@@ -127,13 +130,14 @@ fn what_a_stopped_auditor_has_missed_falls_to_its_next_key_and_holds_up_its_revo
     auditor.stop(Signal::KILL);
     stream(&shell, 2..=150);
     newcomer(&shell, "late")("--require 1").succeeds();
-    let _late = shell.start("node late");
-    await_receipt(&shell, "--batch 150");
     shell.run("auditor revoke -c c --name auditor-1").fails_with("no batch after 1,");
 
     newcomer(&shell, "auditor-1")("--require 1").succeeds();
-    let _next_key = shell.start("node auditor-1");
-    await_receipt(&shell, "--batch 2");
+    let _nodes = ["node auditor-1", "node late"].map(|line| shell.start(line));
+    eventually("both have cosigned it", || {
+        let receipt = await_receipt(&shell, "--batch 2");
+        shell.pipe(&receipt, "verify - -c c --json").json(0)["cosigners"] == 2
+    });
 }
 
 #[test]
@@ -155,4 +159,37 @@ fn a_founder_that_receipts_need_cosigns_every_batch_however_late_it_first_starts
     stream(&shell, 1..=150);
     let _auditor = shell.start("node c/auditor-1");
     await_receipt(&shell, "--batch 2");
+}
+
+#[test]
+fn one_that_cosigns_other_slices_than_its_roster_says_is_not_taken_for_stopped() {
+    let shell = Shell::with_cluster(SMALL);
+    let _servers =
+        ["ledger-1", "relay-1", "prover-1"].map(|it| shell.start(&format!("node c/{it}")));
+    stream(&shell, 1..=9);
+    shell.wait_for_node("relay-1", "ready", Some(BatchNumber(9)));
+    let cluster = Cluster::open(&shell.path("c")).unwrap();
+    let key = SigningKey::from_seed(cluster.folder("auditor-1").key("key.pem").unwrap().seed());
+    let cosign_in_halves = |from: u64, count: u64| {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let relay = cluster.transport_of("auditor-1").unwrap().peer("relay-1");
+            let headers = relay.get(&format!("/v1/headers?from={from}&count={count}"));
+            let headers = SignedHeader::decode_joined(&headers.bytes(1 << 20).await.unwrap());
+            for SignedHeader { header, .. } in headers.unwrap() {
+                let halves = ["0-0", "1-1"].map(|half| {
+                    Cosignature::new(&header, Form::Open, half.parse().unwrap(), header.batch, &key)
+                });
+                relay
+                    .post("/v1/cosignatures", halves.map(|it| it.encode()).concat())
+                    .send()
+                    .await
+                    .unwrap();
+            }
+        });
+    };
+    let enrol = newcomer(&shell, "next");
+    cosign_in_halves(1, 5);
+    enrol("--replaces auditor-1").fails_with("--last-batch 5 ");
+    cosign_in_halves(6, 4);
+    enrol("--replaces auditor-1").succeeds();
 }
