@@ -11,11 +11,12 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use rootbook_feed::Batch;
+use rootbook_follower::prover::Holding;
 use rootbook_protocol::{
     AssetList, BatchNumber, Digest, Encoded, OpenRecord, Published, Reader, Record, Secret,
     SliceRange, Slicing, encode_slice,
 };
-use rootbook_rpc::{Member, Peer, Role, Route};
+use rootbook_rpc::{CallError, Member, Peer, Role, Route};
 use rootbook_store::SubtreeHasher;
 
 use crate::Cluster;
@@ -50,8 +51,7 @@ impl Trees {
         let slicing = cluster.slicing()?;
         let ask = async |member: &Member| {
             let peer = transport.peer(&member.name);
-            let held = peer.get(Route::Held.path()).timeout(ANSWER_PATIENCE).json::<Option<_>>();
-            let batches = held.await.ok()??;
+            let batches = holding_of(&peer).await.ok()?.batches?;
             Some(Holder { peer, slices: member.slices().unwrap_or(slicing.all()), batches })
         };
         let holders = join_all(transport.roster().with_role(Role::Prover).map(ask)).await;
@@ -127,6 +127,10 @@ impl Trees {
         })
         .await
     }
+}
+
+pub async fn holding_of(prover: &Peer) -> Result<Holding, CallError> {
+    prover.get(Route::Held.path()).timeout(ANSWER_PATIENCE).json().await
 }
 
 fn records_in(bytes: &[u8]) -> impl ExactSizeIterator<Item = OpenRecord> {

@@ -4,17 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures::future::join;
+use futures::future::{join, try_join_all};
 use rootbook_client::status::status;
+use rootbook_follower::prover::UNCONFIRMED_FILE;
 use rootbook_io::Knowledge;
 use rootbook_ledger::{Answers, Awaited, Reach, Rule, Survey, Why};
 use rootbook_protocol::{BatchNumber, SignedHeader};
-use rootbook_rpc::{NodeStatus, Role, State};
+use rootbook_rpc::{Member, NodeStatus, Role, State, StatusCode, Transport};
 
 use super::anchored::AnchoredBatches;
 use super::chain::Chain;
 use super::machine::stopped_followers;
-use crate::Cluster;
+use super::trees::holding_of;
+use crate::{Cluster, files};
 
 /// For a follower's answer, and the most that an auditor's report may have aged.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(3);
@@ -56,6 +58,7 @@ impl Witnesses {
                 headers.push((name.clone(), signed));
             }
         }
+        let renewed = with_new_disks(cluster, &transport, &followers, &stopped).await?;
         let batch = |signed: SignedHeader| signed.header.batch;
         let is_emptied = |name: &String| matches!(stopped.get(name), Some(Knowledge::HasNone));
         let believed =
@@ -92,6 +95,9 @@ impl Witnesses {
         };
         let reach = [Reach::Audited, Reach::Followed].into_iter().find(awaits_no_emptied);
         let mut awaited = rule.awaited(&answers);
+        for (name, why) in renewed.into_iter().filter(|(name, _)| !absent.contains(name)) {
+            awaited.0.entry(name).or_insert(why);
+        }
         awaited.0.retain(|name, _| !is_emptied(name));
         // Nor does a follower that is level speak for another. It may have stopped early.
         let unnamed = stopped.keys().filter(|name| is_emptied(name) && !absent.contains(*name));
@@ -156,4 +162,34 @@ impl Witnesses {
         self.anchored.require_in(chain).await?;
         self.anchored.require_reaches(chain)
     }
+}
+
+/// The servers that have answered, but may have lost a later header with an earlier disk.
+async fn with_new_disks(
+    cluster: &Cluster,
+    transport: &Transport,
+    answers: &BTreeMap<String, Knowledge<SignedHeader>>,
+    stopped: &BTreeMap<String, Knowledge<SignedHeader>>,
+) -> Result<Vec<(String, Why)>> {
+    let doubt = async |Member { name, role, .. }: &Member| {
+        let why = match (role, answers.get(name)) {
+            (Role::Relay | Role::Prover, Some(Knowledge::HasNone)) => Some(Why::Empty),
+            (Role::Prover, Some(Knowledge::Has(_))) if stopped.contains_key(name) => {
+                let mark = cluster.folder(name).data().join(UNCONFIRMED_FILE);
+                files::is_there(&mark)?.then_some(Why::Empty)
+            }
+            (Role::Prover, Some(Knowledge::Has(_))) => {
+                match holding_of(&transport.peer(name)).await {
+                    Ok(holding) => holding.is_unconfirmed.then_some(Why::Empty),
+                    // An earlier release keeps no such note.
+                    Err(refusal) if refusal.status() == Some(StatusCode::NOT_FOUND) => None,
+                    Err(_) => Some(Why::Silent),
+                }
+            }
+            _ => None,
+        };
+        anyhow::Ok(why.map(|why| (name.clone(), why)))
+    };
+    let doubts = try_join_all(transport.roster().members().iter().map(doubt)).await?;
+    Ok(doubts.into_iter().flatten().collect())
 }

@@ -41,6 +41,7 @@ pub struct FreshnessChecker {
     threads: ThreadLocal<Thread>,
     wanted: Notify,
     is_out_of_touch: AtomicBool,
+    lowest_bound: watch::Sender<Option<BatchNumber>>,
 }
 
 #[derive(Default)]
@@ -115,6 +116,18 @@ impl FreshnessChecker {
         self.is_out_of_touch.load(Relaxed)
     }
 
+    /// The lowest batch that any round has found the ledger not to be past.
+    pub fn lowest_bound(&self) -> watch::Receiver<Option<BatchNumber>> {
+        self.lowest_bound.subscribe()
+    }
+
+    fn note_bound(&self, bound: Option<BatchNumber>) {
+        let lowest = *self.lowest_bound.borrow();
+        if bound.is_some_and(|bound| lowest.is_none_or(|lowest| bound < lowest)) {
+            self.lowest_bound.send_replace(bound);
+        }
+    }
+
     /// Holds rounds for ever. `held` is the newest batch that the server can prove.
     pub async fn hold_rounds(
         &self,
@@ -154,6 +167,7 @@ impl FreshnessChecker {
                         (failures, failed_at) = (failures + 1, Instant::now());
                     }
                     self.set_out_of_touch(failures >= FAILURES_BEFORE_GIVING_UP);
+                    self.note_bound(freshness.ledger_at_most());
                     round.waiting.into_iter().for_each(|thread| _ = thread.send(freshness));
                 }
                 _ = warming.tick() => rounds.keep_warm(),

@@ -2,10 +2,20 @@
 //!
 //! It answers in any state, since the ledger is lost by then, and the caller checks all that it gets.
 
+use std::ops::RangeInclusive;
+
 use rootbook_protocol::{BatchNumber, Encoded, OpenRecord, Record};
 use rootbook_rpc::{Refusal, Response, reply};
+use serde::{Deserialize, Serialize};
 
 use crate::prover::server::Prover;
+
+#[derive(Serialize, Deserialize)]
+pub struct Holding {
+    pub batches: Option<RangeInclusive<BatchNumber>>,
+    /// Its disk began empty, and has not been level with the ledger since.
+    pub is_unconfirmed: bool,
+}
 
 #[derive(Clone, Copy)]
 pub enum Records {

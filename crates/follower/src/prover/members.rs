@@ -5,13 +5,15 @@ use std::sync::Arc;
 use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{Refusal, Request, Response, Route, Transport, parse, query, reply};
 
-use crate::prover::held::{self, Records};
+use crate::prover::held::{self, Holding, Records};
 use crate::prover::routing::serve_shares;
 use crate::prover::server::Prover;
+use crate::prover::unconfirmed::is_level;
 
 pub async fn handle(
     prover: Arc<Prover>,
     transport: Transport,
+    began_unconfirmed: bool,
     request: Request,
 ) -> Result<Response, Refusal> {
     let uri = request.uri().clone();
@@ -27,7 +29,10 @@ pub async fn handle(
             let chunks = prover.past.slice(parse(batch, "the batch")?, parse(slice, "the slice")?);
             Ok(reply::stream(chunks.await?))
         }
-        (Route::Held, _) => Ok(reply::json(&prover.reader.window())),
+        (Route::Held, _) => Ok(reply::json(&Holding {
+            batches: prover.reader.window(),
+            is_unconfirmed: began_unconfirmed && !is_level(&prover),
+        })),
         (Route::HeldBatch, [batch, ..]) => held::front(&prover, parse(batch, "the batch")?),
         (route @ (Route::HeldEntries | Route::HeldChanges), [batch, slice, ..]) => {
             let which =

@@ -36,12 +36,13 @@ mod server;
 mod settings;
 #[cfg(test)]
 mod tests;
+mod unconfirmed;
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use futures::future::{Either, ready};
+use futures::future::{Either, OptionFuture, ready};
 use rootbook_archive::History;
 use rootbook_feed::seen::answer_rollback_check;
 use rootbook_feed::{CosignatureStore, FeedClient, LiveTrust, Sources};
@@ -53,10 +54,12 @@ use thread_local::ThreadLocal;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use held::Holding;
 use past::Past;
 pub use server::LACKS_AN_AUDITOR;
 use server::{Prover, catching_up};
 pub use settings::{PastSettings, RoundSettings, RoutingSettings, Settings};
+pub use unconfirmed::UNCONFIRMED_FILE;
 
 /// Runs a proof server until `shutdown`. It fails only if it cannot start.
 ///
@@ -78,6 +81,7 @@ pub async fn run(
     let cosignature_store =
         CosignatureStore::open(&host, trust.clone(), settings.cosignature_store).await?;
     host.metrics.start().lap("cosignatures");
+    let is_new = unconfirmed::mark_if_empty(&host).await;
     let sources = Sources::RelaysThenLedgers;
     let feed = FeedClient::new(&host, transport.clone(), trust.clone(), sources, settings.feed);
     let mut follower =
@@ -141,7 +145,9 @@ pub async fn run(
             copying().await
         };
         let handovers = prover.handovers.keep_current(&prover.reader, &feed);
-        tokio::join!(catching_up, handovers, prover.totals.keep(&host, accepted_totals))
+        let confirming =
+            OptionFuture::from(is_new.then(|| unconfirmed::unmark_once_level(&host, &prover)));
+        tokio::join!(catching_up, handovers, confirming, prover.totals.keep(&host, accepted_totals))
     };
     let answer_user = {
         // Each thread counts its own references, or every request would write to one cache line.
@@ -162,7 +168,12 @@ pub async fn run(
                 Some(answer) => Either::Left(ready(
                     may_answer_rollback_check.then_some(answer).ok_or_else(catching_up),
                 )),
-                None => Either::Right(members::handle(prover.clone(), transport.clone(), request)),
+                None => Either::Right(members::handle(
+                    prover.clone(),
+                    transport.clone(),
+                    is_new,
+                    request,
+                )),
             }
         }
     };

@@ -209,3 +209,30 @@ fn a_seen_that_links_to_a_missing_volume_is_not_taken_for_none() {
     let unknown = site.shell.submit(BatchId(1), "kim,BTC,1").json(2);
     assert!(unknown["reason"].as_str().unwrap().contains("exchange/seen"), "{unknown}");
 }
+
+/// Its new disk showed the relay's last header, as if it had kept up until the loss.
+#[test]
+fn a_proof_server_that_a_lagging_relay_has_refilled_is_no_witness_for_a_restore() {
+    let site = Site::running(&SMALL.replace("--auditors 1", "--auditors 0"));
+    site.pay(1);
+    site.wait_until_level();
+    site.wait_until_stored();
+    site.stop("relay-1", Signal::TERM);
+    site.snapshot_store();
+    site.pay(1);
+    site.wait_until_level();
+    site.lose_ledger("lost");
+    site.put_store_back();
+    forget_seen(&site);
+    site.stop("prover-1", Signal::KILL);
+    site.rename("c/prover-1/data", "lost-disk");
+    ["relay-1", "prover-1"].iter().for_each(|name| site.start(name));
+    site.shell.wait_for_node("prover-1", "stale", Some(BatchNumber(1)));
+
+    let assert_asks =
+        || site.shell.run("restore -c c --timeout 1").fails_with("an empty disk on prover-1");
+    assert_asks();
+    ["relay-1", "prover-1"].iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    assert_asks();
+    site.shell.run("restore -c c --absent prover-1").succeeds();
+}
