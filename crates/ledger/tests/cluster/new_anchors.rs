@@ -304,6 +304,24 @@ async fn old_disks_that_were_started_on_a_new_anchor_do_not_spoil_it_for_the_cur
     }
 }
 
+/// A restore awaits no witness behind a slot that knows all, and would end at these disks' batch.
+#[tokio::test(start_paused = true)]
+async fn old_disks_that_write_their_seals_into_a_new_anchor_do_not_make_it_vouch() {
+    let (mut cluster, history) = with_history_apart().await;
+    cluster.kill_all();
+    cluster.machines.iter_mut().for_each(|it| it.settings.checkpoint_ms = 600_000);
+    cluster.start_all().await;
+    cluster.trade(2).await;
+    cluster.kill_all();
+
+    found_next(&mut cluster, Past::Unknown);
+    history.set_store_faults(away());
+    boot_all(&mut cluster);
+    expect_unknown(&cluster, 99).await;
+    let last = cluster.anchor().last(0).await.unwrap();
+    assert!(last.newest().is_some() && !last.knows_all, "{last:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_store_that_was_silent_at_the_start_is_heard_once_it_answers() {
     let (mut cluster, history) = with_history_apart().await;

@@ -9,6 +9,7 @@ use crate::anchor::{gate, own_address};
 use crate::lost_majority::kill;
 use crate::shell::{Shell, own_ports};
 use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
+use crate::stores::{last_slot, wait_for_checkpoints};
 
 fn founded(variables: Vec<(String, String)>, places: &str) -> Shell {
     let mut shell = Shell::new();
@@ -59,6 +60,8 @@ fn a_survivor_goes_on_without_the_store_on_the_operators_word() {
 fn a_survivor_stores_a_delta_that_only_a_relay_has() {
     let (server, etcd) = (S3Server::start(), EtcdCluster::start());
     let (site, way) = in_an_outage(&server, &etcd);
+    // Or its log would give the delta again.
+    wait_for_checkpoints(&site, last_slot(&site.shell, "c").number);
     lose_the_others(&site);
     site.stop("ledger-1", Signal::TERM);
     fs::remove_file(site.shell.path("c/ledger-1/data/archive/000000000002.batch")).unwrap();
