@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use rootbook_feed::Batch;
-use rootbook_follower::prover::Holding;
+use rootbook_follower::prover::Held;
 use rootbook_protocol::{
     AssetList, BatchNumber, Digest, Encoded, OpenRecord, Published, Reader, Record, Secret,
     SliceRange, Slicing, encode_slice,
@@ -51,7 +51,7 @@ impl Trees {
         let slicing = cluster.slicing()?;
         let ask = async |member: &Member| {
             let peer = transport.peer(&member.name);
-            let batches = holding_of(&peer).await.ok()?.batches?;
+            let batches = held_by(&peer).await.ok()?.batches?;
             Some(Holder { peer, slices: member.slices().unwrap_or(slicing.all()), batches })
         };
         let holders = join_all(transport.roster().with_role(Role::Prover).map(ask)).await;
@@ -129,7 +129,7 @@ impl Trees {
     }
 }
 
-pub async fn holding_of(prover: &Peer) -> Result<Holding, CallError> {
+pub async fn held_by(prover: &Peer) -> Result<Held, CallError> {
     prover.get(Route::Held.path()).timeout(ANSWER_PATIENCE).json().await
 }
 

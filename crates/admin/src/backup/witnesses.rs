@@ -15,7 +15,7 @@ use rootbook_rpc::{Member, NodeStatus, Role, State, StatusCode, Transport};
 use super::anchored::AnchoredBatches;
 use super::chain::Chain;
 use super::machine::stopped_followers;
-use super::trees::holding_of;
+use super::trees::held_by;
 use crate::{Cluster, files};
 
 /// For a follower's answer, and the most that an auditor's report may have aged.
@@ -179,8 +179,8 @@ async fn with_new_disks(
                 files::is_there(&mark)?.then_some(Why::Empty)
             }
             (Role::Prover, Some(Knowledge::Has(_))) => {
-                match holding_of(&transport.peer(name)).await {
-                    Ok(holding) => holding.is_unconfirmed.then_some(Why::Empty),
+                match held_by(&transport.peer(name)).await {
+                    Ok(held) => held.is_unconfirmed.then_some(Why::Empty),
                     // An earlier release keeps no such note.
                     Err(refusal) if refusal.status() == Some(StatusCode::NOT_FOUND) => None,
                     Err(_) => Some(Why::Silent),

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::prover::server::Prover;
 
 #[derive(Serialize, Deserialize)]
-pub struct Holding {
+pub struct Held {
     pub batches: Option<RangeInclusive<BatchNumber>>,
     /// Its disk began empty, and has not been level with the ledger since.
     pub is_unconfirmed: bool,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{Refusal, Request, Response, Route, Transport, parse, query, reply};
 
-use crate::prover::held::{self, Holding, Records};
+use crate::prover::held::{self, Held, Records};
 use crate::prover::routing::serve_shares;
 use crate::prover::server::Prover;
 use crate::prover::unconfirmed::is_level;
@@ -29,7 +29,7 @@ pub async fn handle(
             let chunks = prover.past.slice(parse(batch, "the batch")?, parse(slice, "the slice")?);
             Ok(reply::stream(chunks.await?))
         }
-        (Route::Held, _) => Ok(reply::json(&Holding {
+        (Route::Held, _) => Ok(reply::json(&Held {
             batches: prover.reader.window(),
             is_unconfirmed: began_unconfirmed && !is_level(&prover),
         })),

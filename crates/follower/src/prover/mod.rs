@@ -54,7 +54,7 @@ use thread_local::ThreadLocal;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-pub use held::Holding;
+pub use held::Held;
 use past::Past;
 pub use server::LACKS_AN_AUDITOR;
 use server::{Prover, catching_up};

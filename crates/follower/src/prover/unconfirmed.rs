@@ -20,7 +20,7 @@ const ASKING_PAUSE: Duration = Duration::from_secs(5);
 pub(super) async fn mark_if_empty(host: &Host) -> bool {
     let disk = host.disk.clone();
     let mark = move || {
-        if newest_accepted(&*disk).is_ok_and(|it| it.is_some_and(|it| it.header.batch > 0)) {
+        if let Ok(Some(_)) = newest_accepted(&*disk) {
             return !matches!(disk.read(UNCONFIRMED_FILE), Ok(None));
         }
         if let Err(error) = disk.create(UNCONFIRMED_FILE).and_then(|_| disk.sync()) {

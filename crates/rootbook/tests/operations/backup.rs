@@ -474,7 +474,7 @@ fn a_voided_seal_is_not_signed_because_an_auditor_has_its_root() {
     site.shell.write("c/auditor-1/data/evidence", "about something else");
     ["relay-1", "auditor-1"].iter().for_each(|name| site.start(name));
     site.shell.wait_for_node("auditor-1", "halted", Some(BatchNumber(4)));
-    let line = "restore -c c disk --json --timeout 2 --absent prover-1";
+    let line = "restore -c c disk --json --timeout 2 --absent prover-1,relay-1";
     site.shell.run(line).fails_with("auditor-1 knows of batch 4");
 }
 

@@ -1,0 +1,17 @@
+# A proof server that a lagging relay had refilled let `restore` fork unasked
+
+**Status:** fixed
+
+**Found by** a model that followed up an earlier tester's lead.
+
+**How it showed** With a folder anchor and no auditor, the relay was down for batch 2. The ledger nodes and the proof server's disk were lost, and the store and `seen` went back. The relay refilled the proof server, `restore` ended at batch 1 with no question, and batch 2 got a second header.
+
+**Cause** `restore` asked about an empty disk only on a stopped machine, and a refilled one looked like one that had kept up.
+
+**Fix** A proof server that starts with no accepted header writes `data/unconfirmed`. It removes that once it has every batch that a round of freshness knew of. Unless the anchor vouches, `restore` wants `--absent` for such a server, and for any running relay or proof server that has no header.
+
+**Left** No disk has the lost header, so asking is all that it can do. A cold start does not ask, and an auditor that was refilled still counts as heard.
+
+**Cost** That word, after such a server's disk was replaced while the ledger was down.
+
+**Test** `a_proof_server_that_a_lagging_relay_has_refilled_is_no_witness_for_a_restore` in `crates/rootbook/tests/operations/known_later.rs`.
