@@ -19,14 +19,17 @@ impl Cluster {
     /// node's disk it fills nothing, which leaves the store to a restore. The ledger nodes are stopped.
     pub(crate) async fn refill(&self, history: History) -> Result<bool> {
         let was_damaged = history.mend_policy(None).await?;
-        let mut has_ledger = Notes::gather(&**history.objects()).await?.slicing.is_some();
+        let was_sent = Notes::gather(&**history.objects()).await?.slicing.is_some();
+        let mut has_ledger = false;
         let mut sources = Vec::new();
         for server in self.servers_here(&[])? {
             let source = Source::open(&server.name, &server.folder.data())?;
-            has_ledger |= server.role == Role::Ledger && self.has_run_from(&[&source])?;
+            has_ledger |= server.role == Role::Ledger && source.slicing().is_some();
             sources.push(source);
         }
-        if !has_ledger {
+        // A ledger node's disk may have gone back to genesis beside a relay's that has not.
+        let has_run_here = has_ledger && self.has_run_from(&Vec::from_iter(&sources))?;
+        if !was_sent && !has_run_here {
             return Ok(was_damaged);
         }
         let filling = self.filling(history.past_any_leftover().await?, Accepts::Damage)?;

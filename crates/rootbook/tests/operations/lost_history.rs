@@ -66,6 +66,28 @@ fn an_edition_that_lands_in_an_emptied_store_does_not_keep_it_from_being_filled(
 }
 
 #[test]
+fn ledger_disks_that_went_back_to_genesis_do_not_keep_a_relays_from_filling_the_store() {
+    let shell = Shell::with_cluster(SMALL);
+    let mut copy = std::process::Command::new("cp");
+    assert!(
+        copy.arg("-a").args(["c", "earlier"].map(|it| shell.path(it))).status().unwrap().success()
+    );
+    let site = Site::run_by(THIS_BUILD, shell);
+    site.pay(3);
+    site.wait_until_level();
+    site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    fs::remove_dir_all(site.shell.path("c/store")).unwrap();
+    for name in LEDGERS {
+        let [data, earlier] =
+            ["c", "earlier"].map(|it| site.shell.path(&format!("{it}/{name}/data")));
+        fs::remove_dir_all(&data).unwrap();
+        fs::rename(earlier, data).unwrap();
+    }
+    site.shell.run("anchor found -c c --lost").succeeds();
+    assert_store_gives_the_newest(&site);
+}
+
+#[test]
 fn a_short_outage_is_not_taken_for_a_loss() {
     let shell = Shell::with_cluster(SMALL);
     let [store, away] = ["c/store", "away"].map(|name| shell.path(name));
