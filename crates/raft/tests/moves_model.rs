@@ -228,7 +228,8 @@ fn no_cuts_and_moves_give_two_majorities() {
 
 #[test]
 #[ignore = "too slow for every run"]
-fn nor_do_two_moves_among_five() {
+fn nor_do_three_moves_among_three_or_two_among_five() {
+    assert!(Cluster { moves: 3, ..THREE }.is_safe());
     assert!(FIVE.is_safe());
 }
 

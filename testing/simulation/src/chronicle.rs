@@ -21,12 +21,16 @@ pub struct Chronicle {
     /// The newest that the store has now.
     pub policy: Policy,
     /// Of the last one that the operator was granted, and those asked for since.
-    pub shortest_keep: Option<Duration>,
+    shortest_keep: Option<Duration>,
+    /// A store that is put back or filled again may have any earlier one.
+    shortest_keep_ever: Option<Duration>,
+    /// The last loss of the history that has been allowed for.
+    lost_at: Option<Duration>,
     /// Those that were granted, and that nobody has asked to release since, with their ends.
     pub holds: BTreeMap<u64, Duration>,
     /// The batches that some edition has not kept.
     pub let_go: BTreeSet<u64>,
-    /// The auditors that the floor has passed, which may then skip batches.
+    /// The auditors that the floor has passed, which may then skip to a batch that is kept.
     pub overtaken: BTreeSet<PublicKey>,
     /// The furthest that a node has called stored.
     pub told_stored: u64,
@@ -63,12 +67,38 @@ impl Policy {
     }
 }
 
+/// Whether the store has been emptied or put back since `batch` was signed.
+pub fn may_have_lost(store: &Store, observer: &Observer, batch: u64) -> bool {
+    store.history_lost_at() >= Some(observer.signed_at(batch))
+}
+
 impl Chronicle {
+    pub fn ask_for_keep(&mut self, keep: Duration) {
+        for shortest in [&mut self.shortest_keep, &mut self.shortest_keep_ever] {
+            *shortest = Some(shortest.map_or(keep, |it| it.min(keep)));
+        }
+    }
+
+    pub fn grant_keep(&mut self, keep: Duration, asked_at: Duration) {
+        if self.lost_at < Some(asked_at) {
+            self.shortest_keep = Some(keep);
+        }
+    }
+
+    pub fn grant_hold(&mut self, batch: u64, until: Duration, asked_at: Duration) {
+        if self.lost_at < Some(asked_at) {
+            let held_until = self.holds.entry(batch).or_default();
+            *held_until = until.max(*held_until);
+        }
+    }
+
     /// Fails if the store has let go of a batch that it had to keep.
     pub fn catch_up(&mut self, store: &Store, observer: &Observer) -> Result<()> {
         let objects = store.sound_history();
         self.note_batches(&objects);
-        if store.has_lost_history() {
+        if self.lost_at != store.history_lost_at() {
+            self.lost_at = store.history_lost_at();
+            self.shortest_keep = self.shortest_keep_ever;
             self.holds.clear();
         }
         for (_, bytes) in objects.into_iter().filter(|(name, _)| name.starts_with(POLICY)) {
@@ -85,22 +115,22 @@ impl Chronicle {
                 observer.cosigned_by.iter().filter(|(_, signed)| signed.last() < Some(&floor));
             self.overtaken.extend(behind.map(|(key, _)| key));
             for batch in (0..=observer.head()).rev().filter(|&batch| !self.policy.keeps(batch)) {
-                if self.let_go.insert(batch) && batch >= before.floor() && !store.has_lost_history()
-                {
+                let was_kept = self.let_go.insert(batch) && batch >= before.floor();
+                if was_kept && !may_have_lost(store, observer, batch) {
                     self.require_aged(batch, observer)?;
                 }
             }
         }
         self.holds.retain(|_, until| now() < *until);
-        let dropped = self.holds.keys().find(|batch| self.let_go.contains(batch));
+        let is_back = |batch| store.has_lost_history() && self.policy.keeps(batch);
+        let dropped = self.holds.keys().find(|&&it| self.let_go.contains(&it) && !is_back(it));
         ensure!(dropped.is_none(), "the store has let go of pinned batch {dropped:?}");
         Ok(())
     }
 
     fn require_aged(&self, batch: u64, observer: &Observer) -> Result<()> {
         ensure!(batch < self.policy.floor(), "the history has a gap at batch {batch}");
-        let signed_at = observer.headers.range(..=batch).next_back().map(|(_, (_, at))| *at);
-        let age = now() - signed_at.unwrap_or_default();
+        let age = now() - observer.signed_at(batch);
         let keep = self.shortest_keep.unwrap_or(Duration::MAX);
         ensure!(age >= keep, "batch {batch} went after {age:?}, though the keep is {keep:?}");
         Ok(())

@@ -71,8 +71,6 @@ pub async fn run(world: &World, process: &Process) -> Result<()> {
 pub struct Session<'a> {
     world: &'a World,
     exchange: Exchange,
-    /// Clock jumps never end here, and only a batch that states its time is sent while most ledger
-    /// nodes' clocks are ahead.
     clock: Arc<dyn Clock>,
     /// The newest batch that it has been told is saved, or that `exchange/seen` should have told it.
     knows: Cell<u64>,
@@ -95,6 +93,13 @@ impl<'a> Session<'a> {
         })
     }
 
+    /// Clock jumps never end here, and only a batch that states its time is sent while most ledger
+    /// nodes' clocks are ahead. Until the first, the library dates each batch.
+    fn stated_ms(&self) -> Option<u64> {
+        let has_a_clock_jumped = self.world.observer.lock().has_a_clock_jumped;
+        has_a_clock_jumped.then(|| self.clock.unix_ms())
+    }
+
     /// Starts a submit now. Gives its place in the record, and then its outcome.
     pub fn submit(
         &self,
@@ -103,7 +108,7 @@ impl<'a> Session<'a> {
         batch: Batch,
     ) -> (usize, impl Future<Output = Outcome>) {
         let rows = books::encode(&self.world.setup.books, &batch);
-        let closed_ms = Some(self.clock.unix_ms());
+        let closed_ms = self.stated_ms();
         let sent =
             self.exchange.submit(Dated { batch: submit::Batch { id, after, rows }, closed_ms });
         let place = self.world.observer.lock().submit(id, after, batch, self.knows.get());
@@ -138,7 +143,8 @@ impl<'a> Session<'a> {
 
     pub fn close(&self, place: usize, open: OpenBatch) -> impl Future<Output = Outcome> {
         self.world.observer.lock().close(place);
-        self.note(place, open.close_with(CloseTime::Stated(self.clock.unix_ms())))
+        let observed = CloseTime::Observed(self.clock.unix_ms());
+        self.note(place, open.close_with(self.stated_ms().map_or(observed, CloseTime::Stated)))
     }
 
     pub async fn ask(&self, place: usize) -> Outcome {

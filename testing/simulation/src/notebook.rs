@@ -39,6 +39,8 @@ pub struct Notebook {
     pub chores: Vec<Chore>,
     /// The batch of the last backup that succeeded.
     pub backed_up: Option<u64>,
+    /// One has been begun since, and has failed or been cut short.
+    pub is_backup_unfinished: bool,
     /// How often a backup has had to start again in an empty place.
     pub outdated_backups: u64,
     /// The exchange sends no new batch, and only asks what became of those that it sent.

@@ -71,6 +71,7 @@ pub struct Observer {
     /// Headers that have yet to be looked for in the anchor.
     pub newly_signed: Vec<Header>,
     pub went_on_without_absentees: bool,
+    pub has_a_clock_jumped: bool,
     /// Nodes that a fault may have robbed of something that they had stored.
     pub harmed: BTreeSet<String>,
     /// Every fault and chore, with the nodes that users then need not get an answer from.
@@ -141,11 +142,18 @@ impl Observer {
         place
     }
 
-    /// The exchange's clock is right. Others may hold a batch's time back, so it has no least.
+    /// The exchange's clock is right. Only another that has jumped may hold a batch's time back.
     pub fn close(&mut self, place: usize) {
         let submit = &mut self.submits[place];
         submit.closed_at = Some(micros(now()));
         submit.latest_ms = EPOCH_MS + now().as_millis() as u64;
+        submit.earliest_ms = if self.has_a_clock_jumped { 0 } else { submit.latest_ms };
+    }
+
+    pub fn note_clock_jump(&mut self) {
+        self.has_a_clock_jumped = true;
+        let undated = self.submits.iter_mut().filter(|submit| !submit.answer.is_saved());
+        undated.for_each(|submit| submit.earliest_ms = 0);
     }
 
     /// Notes a whole batch that is handed over now. Gives its place.
@@ -428,6 +436,11 @@ impl Observer {
             None => _ = self.headers.insert(batch.0, (signed, now())),
         }
         known.is_none()
+    }
+
+    /// If its header has not been seen, when the last one before it was.
+    pub fn signed_at(&self, batch: u64) -> Duration {
+        self.headers.range(..=batch).next_back().map_or(Duration::ZERO, |(_, (_, at))| *at)
     }
 
     pub fn head(&self) -> u64 {

@@ -15,6 +15,7 @@ use rootbook_protocol::{
 };
 
 use crate::books::SLOTS;
+use crate::chronicle::may_have_lost;
 use crate::clock::now;
 use crate::object_names::{BATCHES, COSIGNATURES, block_of, number_of};
 use crate::observer::{find, since};
@@ -106,8 +107,10 @@ fn require_headers(world: &World, head: u64) -> Result<()> {
     let objects = world.store.sound_history();
     let headers = objects.values().flat_map(|bytes| find::<SignedHeader>(bytes));
     let stored = BTreeSet::from_iter(headers.map(|signed| signed.header.batch.0));
-    let lost = (0..=head).find(|batch| !stored.contains(batch));
-    ensure!(lost.is_none() || world.store.has_lost_history(), "the store lacks header {lost:?}");
+    let observer = world.observer.lock();
+    let mut owed = (0..=head).filter(|&batch| !may_have_lost(&world.store, &observer, batch));
+    let lost = owed.find(|batch| !stored.contains(batch));
+    ensure!(lost.is_none(), "the store lacks header {lost:?}");
     Ok(())
 }
 
@@ -130,13 +133,13 @@ fn require_cosignatures(
     let mut owed = Vec::new();
     for Auditor { name, key, .. } in trust.auditors.iter().filter(|it| it.last_batch.is_none()) {
         let is_harmed = observer.harmed.iter().any(|node| node.starts_with(name));
-        let is_excused = is_harmed || world.store.has_lost_history();
-        let Some(signed) = observer.cosigned_by.get(key).filter(|_| !is_excused) else { continue };
-        let first = signed
-            .first()
-            .filter(|_| !overtaken.contains(key))
-            .map_or(u64::MAX, |it| floor.max(*it));
-        let is_owed = |batch: &&u64| signed.contains(batch) || **batch > first;
+        let Some(signed) = observer.cosigned_by.get(key).filter(|_| !is_harmed) else { continue };
+        let afresh_from = if overtaken.contains(key) { floor } else { 0 };
+        let first = signed.range(afresh_from..).next().map_or(u64::MAX, |it| floor.max(*it));
+        let is_owed = |&&batch: &&u64| {
+            (signed.contains(&batch) || batch > first)
+                && !may_have_lost(&world.store, &observer, batch)
+        };
         for &batch in kept.iter().filter(is_owed).filter(|&&it| trust.first_batch_of(*key) <= it) {
             let who = if signed.contains(&batch) { "the store lacks" } else { "nobody has" };
             ensure!(stored.contains(&(batch, *key)), "{who} {name}'s cosignature of batch {batch}");

@@ -103,6 +103,7 @@ impl Run {
         BETWEEN_TICKS.set(sim.elapsed());
         if now().as_millis().is_multiple_of(CHRONICLE_MS) {
             drop(world.chronicle());
+            note_harmed_anchor(world);
         }
         require_anchored(world)?;
         is_over
@@ -194,6 +195,15 @@ fn tally(world: &World, faults: &Faults, report: &Report) -> Tally {
         counts: counts.map(|(name, count)| (name.to_owned(), count)).into(),
         points: faults.strikes.clone(),
         fingerprint: observer.fingerprint(),
+    }
+}
+
+/// That fault lasts until the operator has made it good, which an earlier chore can put off.
+fn note_harmed_anchor(world: &World) {
+    let Notebook { harms_made_good, harms_to_anchor, .. } = *world.notebook.lock();
+    if harms_made_good < harms_to_anchor {
+        let next_look = now() + Duration::from_millis(CHRONICLE_MS as u64);
+        world.observer.lock().note_fault("store", &[], next_look);
     }
 }
 

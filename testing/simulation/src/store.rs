@@ -1,7 +1,6 @@
 //! The store outside the ledger, which holds its anchor and its history.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -76,7 +75,7 @@ pub struct Store {
     troubles: Mutex<Vec<Trouble>>,
     backups: Mutex<StoreImage>,
     wounds: Mutex<Wounds>,
-    has_lost_history: AtomicBool,
+    history_lost_at: Mutex<Option<Duration>>,
 }
 
 impl Trouble {
@@ -111,7 +110,7 @@ impl Store {
             troubles: Mutex::default(),
             backups: Mutex::default(),
             wounds: Mutex::default(),
-            has_lost_history: AtomicBool::new(false),
+            history_lost_at: Mutex::default(),
         }
     }
 
@@ -126,7 +125,12 @@ impl Store {
 
     /// Whether it was ever emptied or put back.
     pub fn has_lost_history(&self) -> bool {
-        self.has_lost_history.load(Relaxed)
+        self.history_lost_at().is_some()
+    }
+
+    /// When it last was. It owes all that it has been given since.
+    pub fn history_lost_at(&self) -> Option<Duration> {
+        *self.history_lost_at.lock()
     }
 
     pub fn image(&self) -> StoreImage {
@@ -149,7 +153,7 @@ impl Store {
     }
 
     pub fn note_history_lost(&self) {
-        self.has_lost_history.store(true, Relaxed);
+        *self.history_lost_at.lock() = Some(now());
     }
 
     pub fn roll_back(&self, image: &StoreImage) {

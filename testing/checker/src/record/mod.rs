@@ -177,8 +177,10 @@ impl Record {
     }
 
     /// A restore fences every earlier ticket, and replaces the exchange's key.
+    /// One that was refused has ended no call. One that was killed may have.
     pub fn was_restored_during(&self, span: Span) -> bool {
-        let mut restores = self.commands.iter().filter(|it| it.purpose == Purpose::Restore);
+        let restores = self.commands.iter().filter(|it| it.purpose == Purpose::Restore);
+        let mut restores = restores.filter(|it| it.exit.is_none_or(|code| code == 0));
         restores.any(|it| it.span.began < span.ended && it.span.ended > span.began)
     }
 

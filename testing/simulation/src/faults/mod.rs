@@ -266,6 +266,7 @@ impl Faults {
             ClockJump => {
                 let error_ms = self.random.random_range(-9..9) * 3_600_000;
                 node.machine.clock_error_ms.store(error_ms, Relaxed);
+                self.world.observer.lock().note_clock_jump();
             }
             Partition | OneWayPartition | Delay => self.cut_off(fault, node, until),
             Pause => self.pause(node, until),

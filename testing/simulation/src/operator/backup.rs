@@ -9,20 +9,16 @@ use rootbook_objects::Location;
 use super::shell::{Operator, PATIENCE};
 use crate::store::BACKUPS;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum LastRun {
-    Succeeded,
-    MayHaveFailed,
-}
-
 impl Operator<'_> {
     pub async fn back_up(&mut self) -> Result<()> {
-        self.verify_backup(LastRun::MayHaveFailed).await?;
+        self.verify_backup().await?;
         let published = self.world.observer.lock().head();
+        let stood_still = self.world.observer.lock().stands_still();
+        self.notebook().is_backup_unfinished = true;
         match self.take_backup().await {
             Ok(backup) => {
                 let batch = backup.batch;
-                let may_lack = self.world.observer.lock().has_lost_most();
+                let may_lack = stood_still || self.world.observer.lock().stands_still();
                 self.require(Rule::WrongBackup, batch >= published || may_lack, || {
                     format!("a backup ended at batch {batch}, though {published} was published")
                 });
@@ -33,7 +29,8 @@ impl Operator<'_> {
                     || format!("a backup has another root for batch {batch}"),
                 );
                 self.notebook().backed_up = Some(batch.0);
-                self.verify_backup(LastRun::Succeeded).await
+                self.notebook().is_backup_unfinished = false;
+                self.verify_backup().await
             }
             Err(error) => {
                 if format!("{error:#}").contains("take a new backup in an empty place") {
@@ -64,15 +61,15 @@ impl Operator<'_> {
             && self.world.store.with_wounds(|wounds, _| wounds.ever.iter().any(is_named))
     }
 
-    async fn verify_backup(&self, last_run: LastRun) -> Result<()> {
+    async fn verify_backup(&self) -> Result<()> {
         let Some(promised) = self.notebook().backed_up else { return Ok(()) };
         let trust = self.cluster.trust()?;
         let found = verify_backup(self.cluster.platform(), &self.backup_place(), Some(trust)).await;
         let is_whole = match &found {
             Ok(found) => found.batch >= promised,
             Err(error) => {
-                last_run == LastRun::MayHaveFailed
-                    && self.lacks_only_what_is_owed(&format!("{error:#}"), promised)
+                let is_unfinished = self.notebook().is_backup_unfinished;
+                is_unfinished && self.lacks_only_what_is_owed(&format!("{error:#}"), promised)
             }
         };
         self.require(Rule::WrongBackup, is_whole, || {

@@ -42,10 +42,10 @@ impl Operator<'_> {
     }
 
     pub async fn keep_for(&self, keep: Duration) -> Result<()> {
-        let shortest = self.world.chronicle().shortest_keep.map_or(keep, |it| it.min(keep));
-        self.world.chronicle().shortest_keep = Some(shortest);
+        let asked_at = now();
+        self.world.chronicle().ask_for_keep(keep);
         self.cluster.change_policy(&Command::Keep { ms: keep.as_millis() as u64 }).await?;
-        self.world.chronicle().shortest_keep = Some(keep);
+        self.world.chronicle().grant_keep(keep, asked_at);
         Ok(())
     }
 
@@ -62,7 +62,8 @@ impl Operator<'_> {
     }
 
     pub async fn pin(&self, batch: u64, time: Option<Duration>) -> Result<()> {
-        let until = time.map_or(Duration::MAX, |time| now() + time);
+        let asked_at = now();
+        let until = time.map_or(Duration::MAX, |time| asked_at + time);
         let now_ms = self.shell.machine.unix_ms();
         let term = time.map(|time| Term::between(now_ms, now_ms + time.as_millis() as u64));
         let granted =
@@ -71,9 +72,7 @@ impl Operator<'_> {
             require_let_go(self.world, "`pin`", batch);
         }
         granted?;
-        let mut chronicle = self.world.chronicle();
-        let held_until = chronicle.holds.entry(batch).or_default();
-        *held_until = until.max(*held_until);
+        self.world.chronicle().grant_hold(batch, until, asked_at);
         Ok(())
     }
 

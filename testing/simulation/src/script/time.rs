@@ -34,6 +34,7 @@ impl Script {
         for process in self.processes(who)? {
             process.machine.clock_error_ms.store(hours * 3_600_000, Relaxed);
         }
+        self.world.observer.lock().note_clock_jump();
         Ok(())
     }
 
