@@ -124,6 +124,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Tests that failed now and then](flaky-tests.md)
 - [Seeded simulation](simulation.md)
 - [New seeds, planted bugs and old faults](runs/seeds.md)
+- [Every planted bug, after the round of fixes](runs/planted-bugs.md)
 - [Torture](torture.md)
 - [The check from outside](outside-check.md)
 - [One checker](one-checker.md)

@@ -76,3 +76,10 @@ A test that fails now prints its own nodes' logs and keeps its folder.
 
 The next run, also overloaded, had two more. The set-up of `two_histories` copied the ledger's disk before it knew of any auditor, so nobody was left to dismiss: it now waits for that mark.
 The OpenAPI suite got a documented 503 from the one leader that it holds on to: its cluster now has longer election time-outs.
+
+## Two causes that were shown
+
+| Test | Cause | Change |
+|---|---|---|
+| TypeScript's `delivers every cosignature…` | [242 blocking syncs in 30 s](bugs/typescript-auditor-syncs-each-batch-of-a-backlog.md). | The auditor saves a backlog together. |
+| OpenAPI's `test_json_lines_in_chunks…` | A leader whose sync takes a second hands over, whatever the election time-outs, and the test holds on to one leader. With the leader's syncs delayed by 1.3 s it got "this node does not lead the term" in 2 of 2 runs, and passed without. The first failure's log was not at hand. | None. Any test of that suite that saves a batch can meet this. |
