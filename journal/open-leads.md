@@ -22,6 +22,9 @@ None of these has a script on real processes, so none is among [the known issues
 - A proxy that drops the signed condition is blamed on the region or endpoint, and a wrong session token on rights.
 - In MinIO, a flipped bit in the newest slot reads as "The service is busy". `anchor found --lost --gone` goes on from there.
 - Two etcd members that lose their disks and start again with the same flags should keep their ids, so the check of members would not notice. Only read.
+- `anchor found --lost` that is killed after its work exits 1 on the repeat, and does not print its gaps again. With `--lacks` the repeat founds another generation. Seen.
+- While only a stray etcd member answers, `anchor found --lost` may found there without `--gone`. Not tried.
+- A move that is undone by putting the folder back, and later made again, may reuse the stale `generation-2`. Not tried.
 - A rejection that only `status` has shown may be forgotten with a lost anchor. One that a caller heard was not, in one run.
 - With the bucket and two of three disks put back over a rejection, and the third down, only a relay's memory kept that call from being saved.
 
@@ -29,6 +32,7 @@ None of these has a script on real processes, so none is among [the known issues
 
 These were read in the code, unless they say that they were seen.
 
+- The reserve can take nearly all of a short MinIO's room. With 0.8 of 12 MB left, 300 batches were still saved. Seen.
 - A put-back between the write of an asset list and a retried upload should leave a stored batch without that list until a scrub.
 - For 2 to 7 s after a put-back, `prove -c` said as a verdict that cosigned batches have no receipt. Seen, and none was missing at the end.
 - After flipped bits in MinIO in `kept/fronts` and a small block's manifest, `check --store` still found one after about 30 s. Seen.
@@ -40,6 +44,12 @@ These were read in the code, unless they say that they were seen.
 | Lead | Ground |
 |---|---|
 | After a refill that starts at the 100th newest batch, and a restore, a proof server holds 99 roots and stays `joining` on an idle ledger. | Seen. |
+| After `--accept-gap`, a proof server that joins anew stays `joining` with 99 roots until more batches come. It still proves. | Seen three times. |
+| For seconds after a restore with an emptied relay, `prove -c` says that a batch under a retired key is "not signed by a trusted ledger key". | Seen in two runs of three. |
+| After a late disk fills a gap, the existing backup fails, saying that the store was put back. | Seen. |
+| A late disk whose batches have only expired is refused without `--accept-loss`. | Seen. |
+| `restore` does not ask relays or disks again after the proof servers' trees, so it misses a later batch that only they have. | Read. |
+| With the store wholly lost, and no backup or ledger disk, `restore` stops before it looks at a proof server's tree. | Read. |
 | The last batch of a restored stretch had no cosignatures 9 s after `restore`. | Seen once, with no longer wait. |
 | Right after a `backup` under a short retention, `--verify` warns that it lacks objects such as `kept/fronts/`, and exits 0. | Seen often. |
 | After `restore`, a running `totals -c c --follow` exits with "copy it again", though `c` has the new key. | Seen once. |
@@ -91,7 +101,7 @@ These were read in the code, unless they say that they were seen.
 **Followers**
 
 - In a ledger that was seconds old, a relay was killed and a needed auditor was emptied, and a batch got no receipt. Seen in three runs of three, but not in longer ones. Perhaps no coverage was stored yet, which would hold after an upgrade too.
-- If enough auditors are emptied together, of which receipts need none alone, their missed batches get no receipt.
+- If enough founding auditors are emptied together, of which receipts need none alone, their missed batches get no receipt.
 - Before it lets an auditor skip for a lost object, a feed server does not try an earlier sound batch.
 - The floor may overtake an auditor's slow join again and again.
 - After a gap, an auditor's own history may take a snapshot at each pin.
