@@ -172,7 +172,9 @@ def test_a_late_auditor_joins_at_any_first_batch_and_once_emptied_where_it_left_
             relay.piece_batches = [head for _ in SLICES]
             relay.stored_batches = list(range(head + 1))
         with cluster.auditing(first=first):
-            cluster.await_cosignature(head)
+            # In turn, since each takes two syncs of the disk.
+            for batch in range(start, head + 1):
+                cluster.await_cosignature(batch)
         assert cluster.relays[0].cosignatures[head].since == start
         shutil.rmtree(cluster.folder / "data")
 

@@ -659,7 +659,8 @@ for (const [group, joinsAt] of [
       start(() => trust);
       await until(() => logged.length > 0);
       trust = listing(identity.publicKey);
-      await until(() => cosigned(first, head));
+      // In turn, since each takes syncs of the disk.
+      for (let batch: bigint = since; batch <= head; batch++) await until(() => cosigned(first, batch));
       assert.equal(cosigned(first, head)?.since, since);
       await stop();
       for (const name of readdirSync(dataFolder)) rmSync(join(dataFolder, name), { recursive: true });
