@@ -20,3 +20,19 @@ No difference is larger than that between runs of one commit. No proof was stale
 
 `ed35b873` has the lease on freshness with its reads of the anchor, the durable reads of a folder, and the submitter's check of its clock at the close.
 Later fixes were not timed. Among them, vouching under a peer's lease is on the path of a proof, and the check for a replica on that of the anchor. Nor were the full size, etcd, or a distant store.
+
+## With a read of the anchor in each round of freshness
+
+`19374bec` and `acded641` ran in turn in the same way.
+
+| | Folder, before | Folder, after | MinIO, before | MinIO, after |
+|---|---|---|---|---|
+| Close to root, p50 | 9.6, 10.1, 9.3 | 9.1, 10.3, 9.7 | 12.3, 14.6, 14.3 | 14.4, 15.0, 12.0 |
+| The same, worst | 28.9, 15.3, 14.9 | 11.6, 18.1, 25.1 | 17.2, 19.4, 17.8 | 45.0, 85.3, 55.1 |
+| Close to cosigned, p50 | 86.4, 86.1, 86.3 | 83.1, 86.6, 85.1 | 85.1, 91.3, 90.3 | 96.5, 96.3, 90.3 |
+| Proof, p50 | 3.70, 3.77, 3.89 | 3.64, 3.98, 3.81 | 3.74, 3.99, 3.77 | 6.06, 5.77, 5.35 |
+| Proof, p99 | 9.40, 8.98, 9.74 | 8.61, 9.86, 8.98 | 9.12, 9.77, 9.15 | 28.13, 27.50, 25.82 |
+
+A folder is unchanged. With MinIO a proof takes about 2 ms longer, and three times as long at p99, and the slowest root took 45 to 85 ms.
+Both halves of a run together took 371 to 397 CPU seconds, up from 315 to 337. No proof was stale, failed or wrong.
+The two commits differ by many fixes, so that the read is the cause rests on the folder's figures. The full size, etcd and a distant store were not timed.
