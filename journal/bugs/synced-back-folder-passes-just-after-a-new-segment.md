@@ -1,11 +1,11 @@
-# A folder anchor that is synced back just after a new segment passes for the real one
+# A folder anchor that was synced back passed, just after a new segment began
 
-**Status:** open
+**Found by** a model that tested the fixes of the anchor and the store.
 
-**Found by** a model that tested the fixes to the anchor and the store.
+**How it showed** A cluster folder was put back by replacing only the files that differed, just past slot 100,000. The ledger signed a batch twice, unasked.
 
-**How it shows** The folder is put back as `rsync` does it, by copying only the files that differ. In the 20,000 slots after a segment begins, which is a fifth of the time, the start does not wait, and a batch is signed twice.
+**Cause** The check for copies took the files of the last two segments together, and wanted all of them to be new. The earlier segment had not changed, so it was not copied.
 
-**Cause** [The check of births](../copied-anchors.md) then includes the unchanged earlier segment, and takes the files for copies only if all of their births are new.
+**Fix** The note names each file's segment, and only the newest segment that was noted is judged.
 
-**Test** `testing/known/services/synced-back-folder-passes-just-after-a-new-segment.py`, expected to fail.
+**Test** `a_copy_of_the_newest_segment_alone_is_noticed_and_a_new_segment_is_no_copy` in `crates/objects/tests/stores/folder.rs`, seen to fail without the fix.

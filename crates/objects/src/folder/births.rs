@@ -11,27 +11,36 @@ use rootbook_io::Disk;
 
 use super::segment::{Bounds, FOLDER};
 
-/// A line for each file that a ledger node has relied on, with its birth in nanoseconds.
+/// A line for each file that a ledger node has relied on: its segment's first slot, and its birth in
+/// nanoseconds.
 const NOTE: &str = "births";
 
-/// Of some segments' files. There are several, since a lost one is made again from the others.
-pub struct Births(Vec<u128>);
+type Birth = (u64, u128);
+
+/// Of some segments' files, oldest first. There are several, since a lost one is made again from the others.
+pub struct Births(Vec<Birth>);
 
 impl Births {
     /// None if the file system keeps none.
     pub fn of(store: &Path, segments: &[Bounds]) -> io::Result<Self> {
         let mut births = Vec::new();
-        for name in segments.iter().flat_map(|it| [it.log_name(), it.index_name()]) {
-            let birth = store.join(FOLDER).join(name).metadata()?.created().ok();
-            births
-                .extend(birth.and_then(|it| Some(it.duration_since(UNIX_EPOCH).ok()?.as_nanos())));
+        for segment in segments {
+            for name in [segment.log_name(), segment.index_name()] {
+                let birth = store.join(FOLDER).join(name).metadata()?.created().ok();
+                let birth = birth.and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+                births.extend(birth.map(|it| (segment.first, it.as_nanos())));
+            }
         }
         Ok(Self(births))
     }
 
+    /// It goes by the newest segment that was noted. A tool may leave an older one, which has not changed.
     pub fn are_of_copies(&self, root: &dyn Disk) -> io::Result<bool> {
         let noted = noted(&*root.folder(FOLDER)?)?;
-        Ok(!noted.is_empty() && !self.0.is_empty() && self.0.iter().all(|it| !noted.contains(it)))
+        let mut segments = self.0.iter().map(|birth| birth.0);
+        let newest = segments.rfind(|&first| noted.iter().any(|birth| birth.0 == first));
+        let is_own = |birth: &Birth| Some(birth.0) == newest && noted.contains(birth);
+        Ok(newest.is_some() && !self.0.iter().any(is_own))
     }
 
     pub fn note(&self, root: &dyn Disk) -> io::Result<()> {
@@ -40,15 +49,19 @@ impl Births {
         if self.0.iter().all(|birth| noted.contains(birth)) {
             return Ok(());
         }
-        // The first break ends any line that was torn.
-        let lines = String::from_iter(self.0.iter().map(|birth| format!("\n{birth}\n")));
-        folder.append(NOTE, lines.as_bytes())?;
+        // The first break ends any line that was torn, and the stop shows that a line is whole.
+        let line = |(first, nanos): &Birth| format!("\n{first} {nanos}.\n");
+        folder.append(NOTE, String::from_iter(self.0.iter().map(line)).as_bytes())?;
         folder.open(NOTE)?.sync()?;
         folder.sync()
     }
 }
 
-fn noted(folder: &dyn Disk) -> io::Result<Vec<u128>> {
+fn noted(folder: &dyn Disk) -> io::Result<Vec<Birth>> {
     let note = folder.read(NOTE)?.unwrap_or_default();
-    Ok(String::from_utf8_lossy(&note).lines().filter_map(|line| line.parse().ok()).collect())
+    let read = |line: &str| {
+        let (first, nanos) = line.strip_suffix('.')?.split_once(' ')?;
+        Some((first.parse().ok()?, nanos.parse().ok()?))
+    };
+    Ok(String::from_utf8_lossy(&note).lines().filter_map(read).collect())
 }

@@ -282,3 +282,24 @@ async fn a_segment_of_the_first_format_still_reads() {
     assert_eq!(FolderSlots::new(on(&disk)).read(100_000).await, Ok(Some(vec![1, 0xf6].into())));
     assert!(disk.image().0["anchor/000000100000.index"].starts_with(entry));
 }
+
+#[tokio::test]
+async fn a_copy_of_the_newest_segment_alone_is_noticed_and_a_new_segment_is_no_copy() {
+    let real = tempfile::tempdir().unwrap();
+    at(real.path()).make().await.unwrap();
+    let open = || FolderSlots::with_segments_of(at(real.path()), 3);
+    for slot in 0..5 {
+        let _won = open().claim(slot, text(0)).await.unwrap();
+        assert_eq!(open().was_rebuilt().await, Ok(false));
+        open().note_servers(slot).await.unwrap();
+    }
+    // A file's birth is only as fine as the kernel's tick.
+    std::thread::sleep(std::time::Duration::from_millis(50));
+    for ending in ["log", "index"] {
+        let own = real.path().join(format!("anchor/000000000003.{ending}"));
+        std::fs::copy(&own, real.path().join("draft")).unwrap();
+        std::fs::rename(real.path().join("draft"), own).unwrap();
+    }
+    let has_births = real.path().metadata().unwrap().created().is_ok();
+    assert_eq!(open().was_rebuilt().await, Ok(has_births));
+}
