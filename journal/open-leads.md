@@ -118,8 +118,10 @@ These were read in the code, unless they say that they were seen.
 
 ## Behind the changed checks
 
-A model [read these](readings/changed-checks.md), and ran none.
+These come from [two](readings/changed-checks.md) [readings](readings/changed-checks-again.md) and [a run of the planted bugs](runs/planted-bugs.md), all by models.
 
-- An auditor stays in the simulator's `overtaken` for good. It should owe every batch from where it last started afresh.
-- The checker's `was_restored_during` counts a restore that was refused.
 - Nothing cuts the power under a backup to a folder, between its new objects, its policy and its sweep.
+- `storms/faults.py` does not follow `restore`'s advice on `--absent`. Only read.
+- The simulator missed the planted bug `2-discard-keeps-hashes` in 100 seeds.
+- `plant-bugs --check` does not compile the patches.
+- The OpenAPI suite fails if its leader's sync takes over 1 s.

@@ -1,6 +1,6 @@
 # Once uploads lag, every ledger node sends every batch, and the store's queue never drains
 
-**Status:** open, until its script confirms [a fix](queue-for-the-store-never-drains.md)
+**Status:** fixed, with [a like fault](queue-for-the-store-never-drains.md)
 
 **Found by** a model that tested peak loads.
 
@@ -12,4 +12,4 @@
 
 **The right result** It drains, as with one ledger node in 20 s.
 
-**Test** `testing/known/peak/queue-for-the-store-grows-on-after-an-outage.py`, expected to fail.
+**Test** `testing/known/peak/queue-for-the-store-grows-on-after-an-outage.py` at `7a53e275`. With the fix, in one run, the queue was empty 20 s after the outage, and had at most 2 batches at each look in the next 100 s. The control was right too.

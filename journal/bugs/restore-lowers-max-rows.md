@@ -14,4 +14,4 @@
 
 **A way out** Keep it in the store too. That was not tried. The proof servers' `largest_batch` would be a guess, since it may be set higher than the limit.
 
-**Test** The script `restore-lowers-max-rows.py`, expected to fail.
+**Test** `testing/known/admitted/restore-lowers-max-rows.py`, expected to fail.
