@@ -1,11 +1,13 @@
-# A lagging proof server keeps `restore --accept-gap` from going on
+# A proof server that lagged defeated `restore --accept-gap`
 
-**Status:** open
+**Status:** fixed
 
-**Found by** a model that tested the fixes to backups and restores.
+**Found by** a model that tested the fixes to recovery.
 
-**How it shows** After a long outage of the store, the ledger and the relay are lost. One proof server has the newest root, and another is just past the store's end. `restore` refuses and offers no gap, so the manual would have a new ledger founded.
+**How it showed** One proof server had the newest root, and another had stopped a little past the store's end. `restore` refused, with or without the flag, and named no gap.
 
-**Cause** `take_from_trees` asks once for the first delta that a proof server can give. The laggard's deltas follow the store's, so it sees no gap, and gives up at their end.
+**Cause** [The fix that reads the trees](restore-ignores-the-followers-trees.md) took only the first stretch that they gave.
 
-**Test** `testing/known/operator/lagging-proof-server-defeats-accept-gap.py`, expected to fail.
+**Fix** After each stretch it asks the relays and disks again, and then the trees.
+
+**Test** `a_proof_server_that_lags_only_shortens_the_gap` in `crates/rootbook/tests/operations/from_trees.rs`.

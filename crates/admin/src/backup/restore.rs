@@ -353,23 +353,27 @@ impl Restore<'_> {
         let relays_disks = witnesses.stopped_relays.iter().map(|name| self.cluster.folder(name));
         let archives = Vec::from_iter(relays_disks.chain(disks.iter().map(|(_, it)| it.clone())));
         // Each source may fill a gap in another. Only the relays are waited for.
-        let mut unfetched = None;
-        loop {
-            let before = chain.newest().batch();
-            chain.read_on().await?;
-            for folder in archives.iter().filter(|_| before < batch) {
-                salvage_archive(folder, self.cluster, chain).await?;
+        let take_deltas = async |chain: &mut Chain| {
+            let mut unfetched = None;
+            loop {
+                let before = chain.newest().batch();
+                chain.read_on().await?;
+                for folder in archives.iter().filter(|_| before < batch) {
+                    salvage_archive(folder, self.cluster, chain).await?;
+                }
+                if chain.newest().batch() > before {
+                    continue;
+                } else if unfetched == Some(before) || witnesses.positions.is_empty() {
+                    return anyhow::Ok(());
+                }
+                if let Err(error) = chain.fetch(&feed, fetched_up_to.min(heard_of), *patience).await
+                {
+                    tracing::info!("the relays give no more: {error:#}");
+                }
+                unfetched = Some(chain.newest().batch());
             }
-            if chain.newest().batch() > before {
-                continue;
-            } else if unfetched == Some(before) || witnesses.positions.is_empty() {
-                break;
-            }
-            if let Err(error) = chain.fetch(&feed, fetched_up_to.min(heard_of), *patience).await {
-                tracing::info!("the relays give no more: {error:#}");
-            }
-            unfetched = Some(chain.newest().batch());
-        }
+        };
+        take_deltas(chain).await?;
         let (name, sealed) = logs.after(chain.newest().header(), &witnesses).unwrap_or_default();
         let shown = witnesses.furthest_header().unwrap_or(BatchNumber::GENESIS);
         let is_all = witnesses.anchored.is_all;
@@ -389,7 +393,15 @@ impl Restore<'_> {
         let last = if round == Round::Final { published } else { batch };
         let replayed = &sealed[..sealed.partition_point(|one| one.batch <= last)];
         self.replay_log(chain, name, replayed).await?;
-        let last_resort = self.take_from_trees(chain, fetched_up_to, &witnesses).await?;
+        // A proof server that lags gives only a stretch, from which any source may go on.
+        let last_resort = loop {
+            let before = chain.newest().batch();
+            let advice = self.take_from_trees(chain, fetched_up_to, &witnesses).await?;
+            if chain.newest().batch() == before {
+                break advice;
+            }
+            take_deltas(chain).await?;
+        };
         let own = chain.newest().batch();
         // A new client, since `feed` refuses what contradicts the copy.
         let relays = chain.feed()?;

@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use rootbook_protocol::BatchId;
+use rootbook_protocol::{BatchId, BatchNumber};
+use rustix::process::Signal;
 
 use crate::lost_majority::kill;
 use crate::shell::Shell;
@@ -66,4 +67,28 @@ fn behind_a_gap_the_entries_come_from_a_proof_server_and_the_headers_from_an_aud
     }
     shell.run("backup -c c b").succeeds();
     shell.run("restore -c c --drill b").succeeds();
+}
+
+#[test]
+fn a_proof_server_that_lags_only_shortens_the_gap() {
+    let shell = Shell::with_cluster(&SMALL.replace("--provers 1", "--provers 2"));
+    shell.configure("prover-1", "[settings.replica.store]\nretained_versions = 3");
+    let site = Site::run_by(THIS_BUILD, shell);
+    let shell = &site.shell;
+    site.pay(2);
+    site.wait_until_level();
+    // The relay's restart ends the stream, whose later batches would wait in the socket.
+    site.signal("prover-2", Signal::STOP);
+    for name in LEDGERS.into_iter().chain(["relay-1"]) {
+        site.stop(name, Signal::KILL);
+        site.start(name);
+        shell.wait_for_node(name, "ready", None);
+    }
+    site.pay(5);
+    shell.wait_for_node("prover-1", "ready", Some(BatchNumber(7)));
+    site.lose_ledger("lost");
+    kill(&site, &["relay-1"]);
+    site.unstore_after(1);
+    site.signal("prover-2", Signal::CONT);
+    shell.run(RESTORE).fails_with("give up the history of batches 3 to 4 with --accept-gap");
 }
