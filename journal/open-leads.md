@@ -48,7 +48,6 @@ These were read in the code, unless they say that they were seen.
 | For seconds after a restore with an emptied relay, `prove -c` says that a batch under a retired key is "not signed by a trusted ledger key". | Seen in two runs of three. |
 | After a late disk fills a gap, the existing backup fails, saying that the store was put back. | Seen. |
 | A late disk whose batches have only expired is refused without `--accept-loss`. | Seen. |
-| `restore` does not ask relays or disks again after the proof servers' trees, so it misses a later batch that only they have. | Read. |
 | With the store wholly lost, and no backup or ledger disk, `restore` stops before it looks at a proof server's tree. | Read. |
 | The last batch of a restored stretch had no cosignatures 9 s after `restore`. | Seen once, with no longer wait. |
 | Right after a `backup` under a short retention, `--verify` warns that it lacks objects such as `kept/fronts/`, and exits 0. | Seen often. |
