@@ -1,11 +1,13 @@
-# `pin` fails on a store that takes 0.4 s for a request
+# `pin` fails on a store that takes 0.4 s for each request
 
-**Status:** open
+**Status:** fixed
 
-**Found by** a model that tested the fixes to the anchor and the store.
+**Found by** a model that tested stores and disks. It came with [the fix for a store that goes back](put-back-store-lets-a-pinned-batch-expire.md).
 
-**How it shows** Batches are saved, but `pin` exits 1 with "no answer in time". It passes at 0.3 s. `7a53e275` passed at 0.4 s, and failed at 0.6.
+**Cause** Confirming a command now takes more requests in a row, and each ledger node was given 8 s for all of them.
 
-**Cause** Saving the pin on most ledger nodes, and checking that the anchor is open, add round trips in a row. They take more than the command's patience gained, from 5 s to 8.
+**Fix** After a first round that took that long, each gets 30 s. So one frozen node still costs only 8 s.
 
-**Test** `testing/known/services/pin-fails-on-a-slightly-slow-store.py`, expected to fail.
+**Cost** With most ledger nodes frozen, the command takes up to 38 s for each node to fail.
+
+**Test** `crates/admin/src/policy.rs`: `a_node_whose_store_is_slow_gets_the_time_to_confirm`.
