@@ -7,6 +7,7 @@ use rootbook_checker::Rule;
 use rootbook_objects::Location;
 
 use super::shell::{Operator, PATIENCE};
+use crate::folders;
 use crate::store::BACKUPS;
 
 impl Operator<'_> {
@@ -63,8 +64,19 @@ impl Operator<'_> {
 
     async fn verify_backup(&self) -> Result<()> {
         let Some(promised) = self.notebook().backed_up else { return Ok(()) };
-        let trust = self.cluster.trust()?;
-        let found = verify_backup(self.cluster.platform(), &self.backup_place(), Some(trust)).await;
+        let place = self.backup_place();
+        let verify = |trust| verify_backup(self.cluster.platform(), &place, Some(trust));
+        let roster = self.world.exchange().folder().join("roster.toml");
+        let is_roster_wrong = self.world.tampered.proper(&roster) != folders::read(&roster);
+        let found = match verify(self.cluster.trust()?).await {
+            // Only the current roster lists the retired keys, so it asks for an earlier trust file.
+            Err(refusal)
+                if is_roster_wrong && format!("{refusal:#}").contains("earlier-trust/") =>
+            {
+                verify(serde_json::from_str(&self.world.setup.trust)?).await
+            }
+            found => found,
+        };
         let is_whole = match &found {
             Ok(found) => found.batch >= promised,
             Err(error) => {
