@@ -1,6 +1,6 @@
 # `restore BACKUP` leaves a pin's damaged snapshot in the store
 
-**Status:** open
+**Status:** fixed, for as many snapshots as can be read in a minute
 
 **Found by** a model that fixed other faults of backups.
 
@@ -8,6 +8,10 @@
 
 **Cause** A restore [compares the store's older objects by name](../what-a-backup-keeps.md#what-a-restore-takes), since reading them all would keep the ledger down.
 
-**The way on** `check --store` names the object, which can be [copied from the backup](../../docs/disasters.md#an-object-in-the-store).
+**Fix** A restore reads the store's snapshots of old pins and of runs' bases, and copies each harmed one from the backup. If the backup cannot give it, a warning names the batch.
 
-**Test** `testing/known/operator/restore-leaves-a-damaged-pin-in-the-store.py`, expected to fail.
+**Cost** Up to a minute more of reading, and the time to copy what is harmed. After that minute it says where it stopped.
+
+**Left** Snapshots past that minute, and old blocks, are still compared by name. `check --store` reads those while the ledger runs, and they can be [copied from the backup](../../docs/disasters.md#an-object-in-the-store).
+
+**Test** `a_restore_mends_the_stores_snapshots_of_old_pins` in `crates/archive/tests/history/holdings.rs`.

@@ -1,6 +1,6 @@
 # `restore BACKUP` does not undo the `unpin` of a batch that is still kept
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the fixes to backups and restores.
 
@@ -8,4 +8,8 @@
 
 **Cause** `holds_lost_early_to` counts only holds outside the store's runs, so `regain` in `crates/archive/src/copying/regaining.rs` wants nothing from the backup.
 
-**Test** `testing/known/operator/restore-leaves-out-a-pin-of-a-kept-batch.py`, expected to fail.
+**Fix** After the join, `regain` asks again for each of the backup's holds that the store has ended or shortened before its time. Counting such a hold in `keeps_more_than` would have copied back every batch that has rightly expired since, while the ledger is down.
+
+**Cost** An `unpin` that was meant, and is newer than the backup, must be repeated after a restore, as the manual says.
+
+**Test** `pins_of_batches_that_are_still_kept_come_back_unless_they_ran_out` in `crates/archive/tests/history/holdings.rs`.

@@ -12,20 +12,22 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rootbook_protocol::BatchNumber;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use self::filling::Filling;
 use self::joining::Joining;
 use super::holdings::{Holding, Holdings};
-use super::{Copier, Need};
+use super::{Copier, Need, Pass};
 use crate::error::HistoryError;
 use crate::history::{History, Kept};
-use crate::names::Name;
+use crate::names::{Layer, Life, Name};
 use crate::retention::{Command, Policy, Refusal};
 use crate::spans::{Run, without_overlaps};
 
 /// A sweep reads the policy again each second.
 const SWEEPERS_HEED_WITHIN: Duration = Duration::from_secs(2);
+/// The ledger is down meanwhile, and each of thousands of pins may be as large as the books.
+const OLD_BASES_PATIENCE: Duration = Duration::from_secs(60);
 
 /// What a restore does with a backup's editions, before it [regains](Copier::regain) the rest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,7 +81,24 @@ impl Copier {
         let has_more = !follows || newest.kept.policy.keeps_more_than(&store.policy, newest.last);
         let wanted = Vec::from_iter(spared.iter().chain(has_more.then_some(&newest)));
         let holdings = Vec::from_iter(spared.iter().chain([&newest]));
-        self.join(&store, &newest, wanted, holdings).await
+        let joined = self.join(&store, &newest, wanted, holdings).await?;
+        if joined.is_ok() {
+            self.hold_again(&newest.kept.policy).await?;
+            self.begin(&newest.kept).mend_old_bases(&store.policy).await?;
+        }
+        Ok(joined)
+    }
+
+    /// A batch that the store still keeps needs none of the backup's runs, only its hold.
+    async fn hold_again(&self, backup: &Policy) -> Result<(), HistoryError> {
+        for hold in backup.holds_cut_short_by(&self.to.current().await?.policy) {
+            match self.to.change(&hold).await? {
+                // Joining has named each batch that is gone.
+                Ok(_) | Err(Refusal::Gone(_)) => {}
+                Err(refusal) => tracing::warn!(?hold, "a pin does not come back: {refusal}"),
+            }
+        }
+        Ok(())
     }
 
     async fn join(
@@ -116,6 +135,37 @@ impl Copier {
             filling.fill(&mut Vec::new()).await?;
         }
         Ok(Ok(left_out(&wanted, &regained)))
+    }
+}
+
+impl Pass<'_> {
+    /// Reads the store's snapshots that nothing but the backup could give again, and copies each that
+    /// is harmed. The one that the newest batches rest on is read when those are rebuilt.
+    async fn mend_old_bases(&self, own: &Policy) -> Result<(), HistoryError> {
+        let deadline = Instant::now() + OLD_BASES_PATIENCE;
+        let footing = own.footing().max(self.source.policy.footing());
+        for batch in own.bases().into_iter().filter(|&batch| batch < footing) {
+            let Ok(read) = timeout_at(deadline, self.to.has_sound_snapshot(batch)).await else {
+                tracing::warn!(
+                    "the store's old snapshots from batch {batch} on were not read, since that would keep the ledger down. Run `rootbook check --store` once it is up, and keep this backup until then"
+                );
+                break;
+            };
+            let is_sound = match read {
+                Err(failure) if failure.calls_for_mending() => false,
+                read => read?,
+            };
+            if is_sound {
+                continue;
+            }
+            match self.copy(Name::Manifest(Layer::Snapshot(Life::Lasting, batch))).await {
+                Err(failure) if failure.calls_for_mending() => tracing::warn!(
+                    "the store's snapshot of batch {batch} is harmed, and the backup cannot mend it: {failure}"
+                ),
+                copied => copied?,
+            }
+        }
+        Ok(())
     }
 }
 

@@ -3,7 +3,6 @@
 //! `data/promised` is the last edition that changed either. While the store's chain has that edition,
 //! every later change is a command's or time's. If it lacks it, what that edition kept is asked for again.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -14,7 +13,7 @@ use tokio::sync::OwnedMutexGuard;
 use super::{Edition, History, Kept, Promises, VERSION};
 use crate::error::HistoryError;
 use crate::names::Name;
-use crate::retention::{Command, Policy, Term};
+use crate::retention::{Command, Policy};
 
 const FILE: &str = "promised";
 /// The same again.
@@ -33,14 +32,8 @@ impl Policy {
         if older.keep_ms() < self.keep_ms() {
             return Some(Command::Keep { ms: self.keep_ms() });
         }
-        let held = BTreeMap::from_iter(older.hold_dates());
-        let holds = self.holds().zip(self.hold_dates());
-        holds
-            .filter(|(_, (batch, until_ms))| held.get(batch) < Some(until_ms))
-            .map(|((batch, left_ms), (_, until_ms))| Command::Hold {
-                batch,
-                term: left_ms.map(|for_ms| Term { for_ms, until_ms }),
-            })
+        self.holds_longer_than(older)
+            .map(|(batch, term)| Command::Hold { batch, term })
             .find(|command| older.clone().apply(command).is_ok())
     }
 }

@@ -1,11 +1,11 @@
 //! The policy of a store that takes back what only a backup had.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use rootbook_protocol::BatchNumber;
 
-use super::{Hold, Policy, Refusal, are_in_order};
+use super::{Command, Hold, Policy, Refusal, Term, are_in_order};
 use crate::spans::{Level, Run};
 
 impl Policy {
@@ -21,15 +21,38 @@ impl Policy {
             && self.aged(keep_ms, later) < later.floor()
     }
 
-    /// Its held batches that `later` lacks, though their time is not up.
-    pub(crate) fn holds_lost_early_to(&self, later: &Self) -> Vec<BatchNumber> {
+    /// Its held batches whose time is not up by that of `later`.
+    fn holds_lasting_until(&self, later: &Self) -> BTreeSet<BatchNumber> {
         let passed_ms = match self.keep_ms {
             Self::KEEP_ALL_MS => 0,
             _ => later.running_ms.saturating_sub(self.running_ms),
         };
         let lasts = |hold: &Hold| hold.left_ms().is_none_or(|left_ms| left_ms > passed_ms);
-        let lasting = self.holds.iter().filter(|(_, hold)| lasts(hold)).map(|(&batch, _)| batch);
+        self.holds.iter().filter(|(_, hold)| lasts(hold)).map(|(&batch, _)| batch).collect()
+    }
+
+    /// Its held batches that `later` lacks, though their time is not up.
+    pub(crate) fn holds_lost_early_to(&self, later: &Self) -> Vec<BatchNumber> {
+        let lasting = self.holds_lasting_until(later).into_iter();
         lasting.filter(|&batch| later.run_of(batch).is_none()).collect()
+    }
+
+    /// The commands for its holds that `later` has ended or shortened before their time.
+    pub(crate) fn holds_cut_short_by(&self, later: &Self) -> Vec<Command> {
+        let lasting = self.holds_lasting_until(later);
+        let cut = self.holds_longer_than(later).filter(|(batch, _)| lasting.contains(batch));
+        cut.map(|(batch, term)| Command::Hold { batch, term }).collect()
+    }
+
+    /// Its holds that `other` lacks, or has only until an earlier date.
+    pub(crate) fn holds_longer_than(
+        &self,
+        other: &Self,
+    ) -> impl Iterator<Item = (BatchNumber, Option<Term>)> {
+        let held = BTreeMap::from_iter(other.hold_dates());
+        self.hold_dates()
+            .filter(move |(batch, until_ms)| held.get(batch) < Some(until_ms))
+            .map(|(batch, _)| (batch, self.holds[&batch].term()))
     }
 
     /// With the holds of `later` too, and its retention if that is longer.

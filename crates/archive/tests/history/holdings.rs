@@ -286,6 +286,35 @@ async fn a_batch_that_expired_and_was_unpinned_between_two_runs_comes_back() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn pins_of_batches_that_are_still_kept_come_back_unless_they_ran_out() {
+    let site = Site::new(LONG_MS).await;
+    let [unpinned, shortened, ended] = [BASE + 5, BASE + 6, BASE + 7];
+    let hold = |batch, ms| Command::Hold { batch, term: Some(Term::between(0, ms)) };
+    site.pin(unpinned).await;
+    site.pin(shortened).await;
+    site.tended.change(hold(ended, SHORT_MS)).await;
+    site.back_up().await.unwrap();
+    site.tended.change(Command::Release(unpinned)).await;
+    site.tended.change(Command::Release(shortened)).await;
+    site.tended.change(hold(shortened, LONG_MS)).await;
+    site.go_on(0).await;
+    assert_eq!(pins(&site.tended.kept().await.policy), [shortened].into());
+    assert_eq!(Vec::from_iter(site.restore().await.holds()), [(unpinned, None), (shortened, None)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_mends_the_stores_snapshots_of_old_pins() {
+    let site = Site::new(SHORT_MS).await;
+    site.pin(BASE + 7).await;
+    site.pin(BASE + 15).await;
+    site.go_on(200).await;
+    site.back_up().await.unwrap();
+    site.store.damage(&snapshot_part(BASE + 7));
+    site.store.lose(&snapshot_part(BASE + 15));
+    assert_eq!(pins(&*site.restore().await), [BASE + 7, BASE + 15].into());
+}
+
+#[tokio::test(start_paused = true)]
 async fn pins_that_are_made_or_lengthened_after_a_shorter_retention_come_back() {
     let site = Site::new(LONG_MS).await;
     let term = Some(Term::between(0, LONG_MS));
