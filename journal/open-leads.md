@@ -43,7 +43,7 @@ These were read in the code, unless they say that they were seen.
 
 | Lead | Ground |
 |---|---|
-| After a refill that starts at the 100th newest batch, and a restore, a proof server holds 99 roots and stays `joining` on an idle ledger. | Seen. |
+| After a refill that starts at the 100th newest batch, and a restore, a proof server holds 99 roots and stays `joining` on an idle ledger. | Seen twice. One try at a script got no such refill. |
 | After `--accept-gap`, a proof server that joins anew stays `joining` with 99 roots until more batches come. It still proves. | Seen three times. |
 | For seconds after a restore with an emptied relay, `prove -c` says that a batch under a retired key is "not signed by a trusted ledger key". | Seen in two runs of three. |
 | After a late disk fills a gap, the existing backup fails, saying that the store was put back. | Seen. |
@@ -62,7 +62,9 @@ These were read in the code, but for the last two.
 - A header `asset,change,account,` above rows with no last comma takes `BTC,1,000,1001` as 1 BTC for the account `000`.
 - Two processes prepare `.seen.last` with no lock, so an older copy could land there. Python drops a header in `.seen.next` before its own draft is synced.
 - `spool follow` exits if `exchange.toml` is unreadable for a moment, or `saved/` is on another file system.
-- In Python, a batch that is sealed under a slow clock, and gets its ticket after that is set, stays dated early.
+- A `PUT` silently ignores `rootbook-after-rows`.
+- `spool add` of a file on NFS reads the wall clock before its wait and the steady one after it, so a clock that is set in between leaves no mark.
+- While the database's clock is over 5 s fast, `follow` reconciles at each restart, and so cannot restart with the store away.
 - A restart of `spool follow` forgets when it first saw other programs' files, so those from a slow clock stay early.
 - Rounded amounts such as `1.23457E+11` are refused only in CSV, and not in JSON Lines or by `stream`.
 - PostgreSQL allows an `update` of `rootbook.changes`, and deleting a middle row of `rootbook.batches`. Their effect on `follow` was not run.
@@ -88,13 +90,14 @@ These were read in the code, unless they say that they were seen.
 
 - An anchor that lacks only batches whose objects are damaged is moved as a sound one. A start still waits on their names.
 - Plain `anchor found` does not ask about a folder that is a copy, and the anchor that it founds does not either.
-- A `signing-key use` with no batch after it may be forgotten by a restore with no disks.
+- An emptied auditor that a lagging relay refills should count as a witness in `restore`. In the one try, it stayed `joining` while the ledger was down.
 - `move` counts a stopped node on this machine as knowing, though it may run from a copy.
 
 **The store and backups**
 
 - A stand-in for lost editions redoes no new run or regained history, which may then be swept. It can also revive an ended pin that has no snapshot.
 - A put-back that loses only older packs of cosignatures is noticed after up to 600 s.
+- `backup` drops `--drop-older` after its first pass, even if that fails.
 - A failed sync can leave a draft for good, and a folder anchor's spare is filled in only one try.
 
 **Followers**
