@@ -1,15 +1,19 @@
 """What a submit says besides its rows: when the batch closed, and which batch it follows."""
 
 import asyncio
+import os
+import subprocess
 import time
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 
 import pytest
-from real_cluster import Cluster, rootbook
+from real_cluster import ROOTBOOK, Cluster, rootbook
 
 from rootbook.exchange import AsyncExchange, Changes, Exchange, Outcome, Rejected, Saved, Unknown
 
 HEADER_TIME = slice(52, 60)
+FAKETIME = list(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
 
 
 def newest_time_ms(cluster: Cluster) -> int:
@@ -74,6 +78,57 @@ def test_a_slow_clock_dates_no_batch(running: Cluster, monkeypatch: pytest.Monke
         saved = exchange.submit(Changes(), id=id, after=None, closed_at=datetime.now(UTC))
         assert isinstance(saved, Saved)
         assert exchange.submit(Changes(), id=id, after=None) == saved
+
+
+def test_a_batch_that_waits_while_its_slow_clock_is_set_is_dated_truly(running: Cluster) -> None:
+    running.revive()
+    id = running.status()["id"] + 1
+    true_ns = time.time_ns
+
+    async def give_and_send_later() -> tuple[int, int]:
+        async with AsyncExchange(running.folder) as exchange:
+            assert isinstance(await exchange.submit(Changes(), id=id, after=None), Saved)
+            await asyncio.sleep(6)  # An early batch gets the time of that one.
+            with pytest.MonkeyPatch.context() as slow:
+                slow.setattr(time, "time_ns", lambda: true_ns() - 3600 * 10**9)
+                submit = exchange.submit(Changes(), id=id + 1, after=None)
+            times_ms = newest_time_ms(running), true_ns() // 1_000_000
+            assert isinstance(await submit, Saved)
+            return times_ms
+
+    previous_ms, given_ms = asyncio.run(give_and_send_later())
+    assert previous_ms < newest_time_ms(running) <= given_ms + 2
+
+
+@pytest.mark.skipif(not FAKETIME, reason="it needs libfaketime")
+def test_the_command_too_dates_truly_what_waited_while_its_clock_was_set(
+    running: Cluster, tmp_path: Path
+) -> None:
+    running.revive()
+    id = running.status()["id"] + 1
+    rows, clock, set_clock = tmp_path / "rows.csv", tmp_path / "clock", tmp_path / "set"
+    rows.write_text("account,asset,change\n")
+    clock.write_text("-3600\n")
+    set_clock.write_text("+0\n")
+    rootbook("submit", "-c", running.folder, rows, "--id", id)
+    previous_ms = newest_time_ms(running)
+    time.sleep(6)  # An early batch gets the time of that one.
+    for number in 1, 2, 3:
+        running.pause(f"ledger-{number}")
+    under_that_clock = {
+        "LD_PRELOAD": str(FAKETIME[0]),
+        "FAKETIME_TIMESTAMP_FILE": str(clock),
+        "FAKETIME_NO_CACHE": "1",
+        "DONT_FAKE_MONOTONIC": "1",
+        "NO_FAKE_STAT": "1",
+    }
+    command = [ROOTBOOK, "submit", "-c", running.folder, rows, "--id", id + 1, "--after", id]
+    with subprocess.Popen([*map(str, command)], env=os.environ | under_that_clock) as submit:
+        time.sleep(1.5)  # For it to read the file. If it has not yet, its clock is simply right.
+        set_clock.rename(clock)
+        running.revive()
+    assert submit.returncode == 0
+    assert newest_time_ms(running) > previous_ms
 
 
 def test_a_clock_that_falls_back_while_a_batch_is_open_does_not_date_it(

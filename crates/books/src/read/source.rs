@@ -28,10 +28,10 @@ pub enum Ending {
 }
 
 impl Ending {
-    /// When a command that `began_ms` got the rows, unless that is now. Waiting only to see that a
+    /// When a command that `began` then got the rows, unless that is now. Waiting only to see that a
     /// file stays as it is must not date its batch later.
-    pub fn got_ms(self, began_ms: u64) -> Option<u64> {
-        (self == Self::Unknown).then_some(began_ms)
+    pub fn got_at<T>(self, began: T) -> Option<T> {
+        (self == Self::Unknown).then_some(began)
     }
 
     /// Why CSV must end in a line break, if it must: its last amount may lack digits.

@@ -99,7 +99,7 @@ impl Add {
         let adding = Adding {
             replace: self.replace,
             closed_ms: self.closed_at.of_batch(),
-            now_ms: ending.got_ms(began_ms),
+            now_ms: ending.got_at(began_ms),
         };
         spool.add_with(&name, &contents, adding)?;
 

@@ -10,7 +10,7 @@ use rootbook_books::BatchReader;
 use rootbook_books::Error::Line;
 use rootbook_client::submit::{CloseTime, Outcome, Reason, SubmitterSettings};
 use rootbook_exchange::Exchange;
-use rootbook_io::{Clock, SystemClock};
+use rootbook_io::SystemClock;
 use rootbook_protocol::{BatchId, BatchNumber, Root};
 use rootbook_rpc::Role;
 use serde_json::json;
@@ -89,12 +89,12 @@ impl Submit {
 
     async fn submit(&self) -> Result<Verdict> {
         // The file may be slow to come, and whoever gives up on us meanwhile asks `outcome`.
-        let (began, began_ms) = (Instant::now(), SystemClock.unix_ms());
+        let (began, began_at) = (Instant::now(), CloseTime::now(&SystemClock));
         let (name, cluster) = (name_of(&self.file), self.ask.cluster.open()?);
         // Before the file, since it watches for a suspension of this machine from now on.
         let (roster, exchange) = (cluster.roster()?, self.ask.exchange()?);
         let (max_rows, input) = (cluster.max_rows()?, self.notation.open(&self.file)?);
-        let got_ms = input.ending().got_ms(began_ms);
+        let got_at = input.ending().got_at(began_at);
         if let Some(doubt) = self.doubt_about_id(&exchange).await? {
             return Ok(Verdict::of_refused(&exchange, self.ask.id.0, doubt).await);
         }
@@ -119,7 +119,7 @@ impl Submit {
             Err(Ok(error)) => return Err(error).context(name),
             Err(Err(error)) => return Err(error),
         };
-        let got = CloseTime::Observed(got_ms.unwrap_or(SystemClock.unix_ms()));
+        let got = got_at.unwrap_or_else(|| CloseTime::now(&SystemClock));
         let close_time = self.closed_at.of_batch().map_or(got, CloseTime::Stated);
         // The fence of that `outcome` is lost in a restore, which keeps none of the ledger nodes' keys.
         ensure!(

@@ -2,11 +2,12 @@
 
 import asyncio
 import secrets
+import sys
 import time
 from bisect import bisect_left
 from collections.abc import AsyncIterator
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import UTC, datetime, timedelta
 from typing import Self
 
@@ -18,22 +19,40 @@ _CHUNK_ROWS = 512
 _GATHER_SECONDS = 0.005
 _KEEP_ALIVE_SECONDS = 2
 _MOST_CLOCK_LAG_MS = 5000
+_LEAST_CLOCK_STEP_MS = 500
 _STOPPED_BY_NO_FENCE = (1 << 64) - 1
 
 
 @dataclass(frozen=True, slots=True)
 class CloseTime:
     unix_ms: int
-    is_stated: bool
+    steady_ms: int | None
+    """The steady clock at that instant, unless the time was stated."""
 
     @classmethod
     def of(cls, closed_at: datetime | None) -> Self:
         if closed_at is None:
-            return cls(time.time_ns() // 1_000_000, is_stated=False)
+            # In this order, a pause between the two never passes for a correction.
+            return cls(steady_ms=_steady_ms(), unix_ms=time.time_ns() // 1_000_000)
         if not isinstance(closed_at, datetime) or closed_at.utcoffset() is None:
             raise ValueError("closed_at is a datetime with a time zone")
         since_1970 = closed_at - datetime.fromtimestamp(0, UTC)
-        return cls(max(0, since_1970 // timedelta(milliseconds=1)), is_stated=True)
+        return cls(max(0, since_1970 // timedelta(milliseconds=1)), steady_ms=None)
+
+    def corrected(self, now_ms: int) -> Self:
+        """Moved forward as far as the clock was since, so that a slow one leaves no mark."""
+        if self.steady_ms is None:
+            return self
+        by_age_ms = now_ms - (_steady_ms() - self.steady_ms)
+        is_plainly_later = by_age_ms - self.unix_ms > _LEAST_CLOCK_STEP_MS
+        return replace(self, unix_ms=by_age_ms) if is_plainly_later else self
+
+
+def _steady_ms() -> int:
+    """Linux's monotonic clock stops in a suspension, which would pass for a correction."""
+    if sys.platform == "linux":
+        return time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1_000_000
+    return time.monotonic_ns() // 1_000_000
 
 
 class Upload:
@@ -43,8 +62,8 @@ class Upload:
         self.closed = asyncio.Event()
         self.follows_saved = False
         """Whether `after` is known to be saved, so that no rejection of that id concerns this."""
-        self.close_time = CloseTime(0, is_stated=False)
-        self._ledger_clock: tuple[int, float] | None = None
+        self.close_time = CloseTime(0, None)
+        self._ledger_clock: tuple[int, int] | None = None
         self._behind_ms = 0
         self.name = secrets.token_bytes(16)
         self._rows = rows
@@ -65,19 +84,21 @@ class Upload:
         self._compare_clocks()
 
     def note_ledger_time(self, now_ms: int) -> None:
-        self._ledger_clock = now_ms, time.monotonic()
+        self._ledger_clock = now_ms, _steady_ms()
         self._compare_clocks()
 
     def _compare_clocks(self) -> None:
         """Our clock is read after the ledger's, so no delay can pass for a slow one."""
         if self._ledger_clock is not None:
-            then_ms, then = self._ledger_clock
-            ledger_ms = then_ms + int(1000 * (time.monotonic() - then))
-            self._behind_ms = ledger_ms - time.time_ns() // 1_000_000
+            then_ms, steady_then_ms = self._ledger_clock
+            ledger_ms = then_ms + _steady_ms() - steady_then_ms
+            own_ms = time.time_ns() // 1_000_000
+            self._behind_ms = ledger_ms - own_ms
+            self.close_time = self.close_time.corrected(min(own_ms, ledger_ms))
 
     def early_ms(self) -> int:
         """How slow the clock was that dated it, if that is too slow for it to be sent."""
-        is_observed = self.closed.is_set() and not self.close_time.is_stated
+        is_observed = self.closed.is_set() and self.close_time.steady_ms is not None
         return self._behind_ms if is_observed and self._behind_ms > _MOST_CLOCK_LAG_MS else 0
 
     async def body(self, term: int, ticket: int, held: Held | None) -> AsyncIterator[bytes]:
