@@ -38,6 +38,7 @@ These were read in the code, unless they say that they were seen.
 - After flipped bits in MinIO in `kept/fronts` and a small block's manifest, `check --store` still found one after about 30 s. Seen.
 - Under kills and cuts of the bucket, `status --json` gave a `stored_id` below ids that the spool had deleted. Seen, and in the run that looked the bucket had them.
 - A trust file that is stored after an outage is dated by the store's last batch then.
+- At ten million entries, a cluster's folder grew from 5.9 to 21 GB in 236 batches. Seen, in a run too short to show whether that levels off.
 
 ## Backups and restores
 
