@@ -10,6 +10,8 @@
 
 **Fix** A restore reads the store's snapshots of old pins and of runs' bases, and copies each harmed one from the backup. If the backup cannot give it, a warning names the batch.
 
+**A regression** At first a snapshot that the bucket refused to give, as from an archive class, failed the whole restore. A model that tested the fix found that. Such a failure now only warns.
+
 **Cost** Up to a minute more of reading, and the time to copy what is harmed. After that minute it says where it stopped.
 
 **Left** Snapshots past that minute, and old blocks, are still compared by name. `check --store` reads those while the ledger runs, and they can be [copied from the backup](../../docs/disasters.md#an-object-in-the-store).

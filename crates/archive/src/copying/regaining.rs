@@ -151,18 +151,20 @@ impl Pass<'_> {
                 );
                 break;
             };
-            let is_sound = match read {
-                Err(failure) if failure.calls_for_mending() => false,
-                read => read?,
-            };
-            if is_sound {
-                continue;
+            // The ledger needs none of these to run, so no failure here may keep it down.
+            match read {
+                Ok(true) => continue,
+                Err(failure) if !failure.calls_for_mending() => {
+                    tracing::warn!("the store's snapshot of batch {batch} was not read: {failure}");
+                    continue;
+                }
+                Ok(false) | Err(_) => {}
             }
-            match self.copy(Name::Manifest(Layer::Snapshot(Life::Lasting, batch))).await {
-                Err(failure) if failure.calls_for_mending() => tracing::warn!(
+            let snapshot = Name::Manifest(Layer::Snapshot(Life::Lasting, batch));
+            if let Err(failure) = self.copy(snapshot).await {
+                tracing::warn!(
                     "the store's snapshot of batch {batch} is harmed, and the backup cannot mend it: {failure}"
-                ),
-                copied => copied?,
+                );
             }
         }
         Ok(())
