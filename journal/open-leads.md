@@ -54,6 +54,7 @@ These were read in the code, unless they say that they were seen.
 | Right after a `backup` under a short retention, `--verify` warns that it lacks objects such as `kept/fronts/`, and exits 0. | Seen often. |
 | After `restore`, a running `totals -c c --follow` exits with "copy it again", though `c` has the new key. | Seen once. |
 | `anchor found --store` passes a damaged or lost group of headers, on which `restore --drill` fails. | Seen. |
+| The drill does not name the damaged snapshots of old pins. | Seen. |
 | `check --store` and a move pass a store that has lost its newest batch, which the anchor knows. | Seen. |
 
 ## Submitters and the PostgreSQL recipe
@@ -64,7 +65,6 @@ These were read in the code, but for the last two.
 - Two processes prepare `.seen.last` with no lock, so an older copy could land there. Python drops a header in `.seen.next` before its own draft is synced.
 - `spool follow` exits if `exchange.toml` is unreadable for a moment, or `saved/` is on another file system.
 - A `PUT` silently ignores `rootbook-after-rows`.
-- `spool add` of a file on NFS reads the wall clock before its wait and the steady one after it, so a clock that is set in between leaves no mark.
 - While the database's clock is over 5 s fast, `follow` reconciles at each restart, and so cannot restart with the store away.
 - A restart of `spool follow` forgets when it first saw other programs' files, so those from a slow clock stay early.
 - Rounded amounts such as `1.23457E+11` are refused only in CSV, and not in JSON Lines or by `stream`.

@@ -1,6 +1,6 @@
 # A full bucket takes no shorter retention, so it never frees room
 
-**Status:** fixed
+**Status:** open with versions or a lock, and otherwise fixed
 
 **Found by** a model that tested the faults that the project had admitted.
 
@@ -19,3 +19,5 @@ Giving up room just before each write, as a folder does, would let other nodes' 
 **Cost** One more snapshot's room, written once at a tenth of the line's speed.
 
 **Test** `crates/archive/tests/history/full_bucket.rs`.
+
+**Test of what is left** `testing/known/operator/full-bucket-with-versions-frees-no-room.py`, expected to fail.

@@ -1,6 +1,6 @@
 # A MinIO with half its servers down passes for an emptied anchor
 
-**Status:** fixed
+**Status:** open for the advice and the drill, and otherwise fixed
 
 **Found by** a model that tested real buckets and etcd.
 
@@ -15,3 +15,5 @@
 **Not covered** `status` may still advise the command, which then refuses. `restore --drill` writes nothing, and so believes such a bucket.
 
 **Test** `a_bucket_that_takes_no_write_is_not_believed_to_lack_anything` in `crates/rootbook/tests/operations/harmed_anchors.rs`.
+
+**Test of what is left** `testing/known/services/half-a-minio-is-called-an-emptied-anchor.py`, expected to fail.
