@@ -160,7 +160,7 @@ impl History {
         self.current().await
     }
 
-    /// What the last call found. A batch that it does not keep is gone for good.
+    /// What the last call found. A batch that it does not keep is gone, unless a restore brings it back.
     pub fn last_known(&self) -> Option<Kept> {
         self.known.lock().clone()
     }

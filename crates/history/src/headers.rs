@@ -99,9 +99,10 @@ impl Past {
             }
             Source::StoreAlone { .. } => {}
         }
-        let signed = self.first_stored_from(batch).await?;
+        let mut signed = self.first_stored_from(batch).await?;
         if signed.header.batch != batch {
-            return Err(PastError::gone(batch, &self.recently_kept().await?.policy));
+            let (kept, run) = self.run_through(batch, batch).await?;
+            signed = kept.store.claimed_front(run, batch).await?.published.signed;
         }
         let keyring = self.trust.borrow().keyring();
         if keyring.check(&signed).is_err() {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rootbook_archive::{History, HistoryError, Kept, Name, PastBatch};
+use rootbook_archive::{History, HistoryError, Kept, Name, PastBatch, Policy, Run};
 use rootbook_feed::{ClientSettings, FeedClient, LiveTrust, ServedStore, Sources};
 use rootbook_io::{Host, NoDisk, Retry};
 use rootbook_protocol::{Asset, BatchNumber, Header, ProofAnswer, SignedHeader, Tag};
@@ -74,7 +74,7 @@ impl Past {
         Ok(self.history.current().await?)
     }
 
-    /// Its floor may have risen since. Only the first call asks anybody.
+    /// Batches may have expired since, or come back in a restore. Only the first call asks anybody.
     pub async fn recently_kept(&self) -> Result<Kept, PastError> {
         if let Some(kept) = self.history.last_known() {
             return Ok(kept);
@@ -88,6 +88,20 @@ impl Past {
             }
         }
         Ok(self.history.current().await?)
+    }
+
+    /// The run that has every batch from `first` to `last`. Only the newest policy says that one is gone.
+    pub(crate) async fn run_through(
+        &self,
+        first: BatchNumber,
+        last: BatchNumber,
+    ) -> Result<(Kept, Run), PastError> {
+        let recent = self.recently_kept().await?;
+        if let Ok(run) = run_in(&recent.policy, first, last) {
+            return Ok((recent, run));
+        }
+        let current = self.history.current().await?;
+        run_in(&current.policy, first, last).map(|run| (current, run))
     }
 
     /// The first of `batches` whose header is stored in the group where they start. Unchecked.
@@ -117,12 +131,11 @@ impl Past {
     /// Waits a while for a batch that is on its way to the store.
     pub(crate) async fn open(&self, header: &Header) -> Result<PastBatch, PastError> {
         let batch = header.batch;
-        let mut kept = self.recently_kept().await?;
+        let (mut kept, _) = self.run_through(batch, batch).await?;
         let mut retry = Retry::every(STORING_PAUSE).within(STORING_PATIENCE);
         let mut was_packed = false;
         loop {
-            let run = kept.policy.run_of(batch);
-            let run = run.ok_or_else(|| PastError::gone(batch, &kept.policy))?;
+            let run = run_in(&kept.policy, batch, batch)?;
             let missing = match kept.store.past_batch(run, header).await {
                 Err(missing @ HistoryError::Missing(_)) if !was_packed => missing,
                 opened => return Ok(opened?),
@@ -148,5 +161,13 @@ impl Past {
             return PastError::gone(batch, &kept.policy);
         }
         failure.into()
+    }
+}
+
+fn run_in(policy: &Policy, first: BatchNumber, last: BatchNumber) -> Result<Run, PastError> {
+    let run = policy.run_of(first).ok_or_else(|| PastError::gone(first, policy))?;
+    match run.last {
+        Some(end) if end < last => Err(PastError::gone(end + 1, policy)),
+        _ => Ok(run),
     }
 }

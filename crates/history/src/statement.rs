@@ -5,7 +5,7 @@ use std::{io, thread};
 
 use futures::TryStreamExt;
 use futures::future::{try_join, try_join3};
-use rootbook_archive::{HistoryError, Kept, PastBatch, Proven, Run};
+use rootbook_archive::{HistoryError, PastBatch, Proven};
 use rootbook_client::trust_files::TrustFiles;
 use rootbook_protocol::{Account, AccountStatement, Amount, Asset, Attested, Balance, Change};
 use rootbook_protocol::{
@@ -141,7 +141,7 @@ impl Past {
     ) -> Result<(), PastError> {
         assert_eq!(credentials.len(), sinks.len());
         let period = &order.period;
-        let (kept, run) = self.run_through(period).await?;
+        let (kept, run) = self.run_through(period.opening.batch, period.closing.batch).await?;
         let (mut opening, mut closing) = try_join(
             self.end(&period.opening, order.opening_files),
             self.end(&period.closing, order.files),
@@ -226,7 +226,7 @@ impl Past {
         key: &SigningKey,
         sink: &mut impl StatementSink,
     ) -> Result<(), PastError> {
-        let (kept, run) = self.run_through(period).await?;
+        let (kept, run) = self.run_through(period.opening.batch, period.closing.batch).await?;
         let tags = Vec::from_iter(scope.iter().map(|(tag, _)| *tag));
         let balances = kept.store.claimed_balances(run, period.opening.batch, &tags);
         let (balances, (), ()) = try_join3(
@@ -265,18 +265,6 @@ impl Past {
         }
     }
 
-    /// The run that has every batch of `period`.
-    async fn run_through(&self, period: &Period) -> Result<(Kept, Run), PastError> {
-        let kept = self.recently_kept().await?;
-        let gone = |batch| PastError::gone(batch, &kept.policy);
-        let run = kept.policy.run_of(period.opening.batch);
-        let run = run.ok_or_else(|| gone(period.opening.batch))?;
-        match run.last {
-            Some(last) if last < period.closing.batch => Err(gone(last + 1)),
-            _ => Ok((kept, run)),
-        }
-    }
-
     async fn end(&self, header: &Header, files: &TrustFiles) -> Result<End, PastError> {
         let (batch, attested) =
             try_join(self.open(header), self.attested(header.batch, files)).await?;
@@ -290,7 +278,7 @@ impl Past {
         tags: &[Tag],
         mut accounts: Vec<(&mut ChangeList, &mut impl StatementSink)>,
     ) -> Result<(), PastError> {
-        let (kept, run) = self.run_through(period).await?;
+        let (kept, run) = self.run_through(period.opening.batch, period.closing.batch).await?;
         let keyring = self.keyring_at(&period.closing).await?;
         let mut rounds = kept.listed_changes(run, period, tags, &keyring);
         while let Some(lines) = self.explained(period, rounds.try_next().await).await? {

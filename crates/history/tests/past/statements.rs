@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use rootbook_archive::{History, Level, Name, Policy};
+use rootbook_archive::{Command, History, Level, Name, Policy};
 use rootbook_history::{Heading, Past, PastError, StatementOrder, StatementSink};
 use rootbook_model::{LEDGER, LEDGER_SEEDS, SECRET, key};
 use rootbook_objects::MemoryStore;
@@ -173,4 +173,28 @@ async fn an_auditor_does_not_join_a_list_that_the_exchange_signed_without_a_line
     assert!(matches!(join(&honest.changes, Some(next_ms)).await, Ok(2)));
     assert!(matches!(join(&honest.changes[1..], None).await, Err(PastError::Disputed(_))));
     assert!(matches!(join(&honest.changes, Some(next_ms + 1)).await, Err(PastError::Disputed(_))));
+}
+
+/// A relay that runs on through a restore gives its callers the policy from before it.
+#[tokio::test]
+async fn a_batch_that_a_restore_has_brought_back_is_not_called_gone_by_an_older_policy() {
+    let mut ledger = Ledger::around_the_bound(7, 2, 20);
+    let memory = MemoryStore::new(0);
+    let store = ledger.open(memory.objects());
+    ledger.upload(&store).await;
+    let backup = Box::new(Policy::new(vec![ledger.run], u64::MAX));
+    ledger.run.base = BOUND + 64;
+    ledger.put_base(&store).await.unwrap();
+    let history = || History::new(memory.objects(), LEDGER);
+    history().found(store.slicing(), Policy::new(vec![ledger.run], u64::MAX)).await.unwrap();
+    let open = || Past::offline(history(), watch::channel(Arc::new(first_trust())).1);
+    let (for_header, for_rebuild, for_statement) =
+        futures::try_join!(open(), open(), open()).unwrap();
+    let header = ledger.header(BOUND - 3);
+    assert!(matches!(for_rebuild.rebuild(header).await, Err(PastError::Expired { .. })));
+
+    history().change(&Command::Regain { backup, last: ledger.last() }).await.unwrap().unwrap();
+    assert_eq!(for_header.header(header.batch).await.unwrap().header, *header);
+    assert_eq!(for_rebuild.rebuild(header).await.unwrap().published().header(), header);
+    check(&for_statement, &ledger, period(&ledger, BOUND - 3, BOUND), 1, &[]).await.unwrap();
 }
