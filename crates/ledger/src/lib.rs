@@ -42,7 +42,7 @@ pub use node::timings::{BatchTimings, Stage};
 pub use offline::genesis::{Genesis, found};
 pub use offline::old_log::{OldLog, Sealed, kept_tip};
 pub use offline::redo::{LostRows, Redoing, Redone};
-pub use offline::restore::{is_unstarted, start_log};
+pub use offline::restore::{Inherited, is_unstarted, start_log};
 pub use rollback::{
     Answers, Awaited, Memory, Reach, Rule, SILENT_WITNESS_WAIT, STORE, Survey, Why,
 };

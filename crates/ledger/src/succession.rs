@@ -5,13 +5,13 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use rootbook_archive::{History, HistoryError, Kept};
 use rootbook_feed::Batch;
-use rootbook_protocol::{BatchNumber, SignedHeader};
+use rootbook_protocol::{BatchNumber, SignedHeader, SigningKey};
 use rootbook_raft::{Basis, Succession};
 use rootbook_rpc::Refusal;
 use serde::{Deserialize, Serialize};
 
 use crate::node::Node;
-use crate::offline::restore::first_checkpoint;
+use crate::offline::restore::{Inherited, first_checkpoint};
 use crate::rules::slot::Content;
 
 const BATCHES_AT_ONCE: usize = 8;
@@ -51,7 +51,10 @@ impl SuccessionOrder {
         let basis = match self.new_log {
             None => Basis::OwnLog { anchored: marker.committed, term: marker.epoch },
             Some(NewLog { newest, max_rows, edition }) => {
-                let checkpoint = first_checkpoint(&newest.header, max_rows, edition, &marker);
+                let signing_keys =
+                    &Vec::from_iter(node.keys.signing.iter().map(SigningKey::public));
+                let inherited = Inherited { newest: &newest.header, max_rows, signing_keys };
+                let checkpoint = first_checkpoint(inherited, edition, &marker);
                 let checkpoint = checkpoint.map_err(Refusal::bad_request)?;
                 archive_up_to(node, store, newest).await?;
                 Basis::Checkpoint(checkpoint)

@@ -12,8 +12,8 @@ use rayon::prelude::*;
 use rootbook_archive::Promised;
 use rootbook_feed::CosignatureStore;
 use rootbook_io::{Disk, inherit_owner, reached};
-use rootbook_ledger::{Reach, Slot, Survivors};
-use rootbook_protocol::Header;
+use rootbook_ledger::{Inherited, Reach, Slot, Survivors};
+use rootbook_protocol::{Header, SigningKey};
 use rootbook_replica::{SEGMENTS_FOLDER, segment_name};
 use rootbook_rpc::{Member, NodeKey, Role};
 
@@ -190,11 +190,21 @@ impl NewLedger<'_> {
         let voters = self.members.iter().filter(|member| member.role == Role::Ledger);
         let voters = Vec::from_iter(voters.map(|member| member.name.clone()));
         let edition = cluster.folder(EXCHANGE).signed_roster()?.number;
+        let Start { marker, reach, .. } = &start;
+        let signing_keys =
+            &Vec::from_iter(cluster.signing_keys()?.values().map(SigningKey::public));
+        let inherited = Inherited { newest: &newest, max_rows: cluster.max_rows()?, signing_keys };
+        // A lost anchor takes a change of key with it.
+        if let Some(added) = signing_keys.last().filter(|&&key| key != inherited.next_key(marker)) {
+            tracing::warn!(
+                "no change to the signing key {added} is known: once the ledger runs, run \
+                 `signing-key use`"
+            );
+        }
         let start_log = |data: &Path| {
-            let (disk, max_rows) = (self.lock(data)?, cluster.max_rows()?);
-            let Start { marker, reach, .. } = &start;
+            let disk = self.lock(data)?;
             anyhow::Ok(rootbook_ledger::start_log(
-                &disk, &newest, max_rows, &voters, edition, marker, *reach,
+                &disk, inherited, &voters, edition, marker, *reach,
             )?)
         };
         for ((member, folder), draft) in self.members.iter().zip(&folders).zip(drafts) {

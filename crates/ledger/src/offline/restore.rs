@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use rootbook_io::{Disk, Knowledge};
-use rootbook_protocol::Header;
+use rootbook_protocol::{Header, PublicKey};
 use rootbook_raft::{Checkpoint, LogId};
 
 use crate::rollback::{Memory, Reach, mark};
@@ -23,21 +23,41 @@ const ARCHIVE: &str = "archive";
 /// earlier log, whether or not that survives. They stay below 2^53, for clients that have only floats.
 const ENTRIES_A_MILLISECOND: u64 = 1 << 10;
 
-/// Completes a data folder whose segments and archive reach `newest`. Blocks.
+/// What a new log takes over from the old one, with what its marker adds.
+#[derive(Clone, Copy)]
+pub struct Inherited<'a> {
+    pub newest: &'a Header,
+    pub max_rows: u32,
+    /// Those that the nodes have, oldest first.
+    pub signing_keys: &'a [PublicKey],
+}
+
+impl Inherited<'_> {
+    /// The key to which the new log's first batch hands over, or else the one in force.
+    ///
+    /// A key that the nodes lack would end the chain. And an anchor that went back may name one that
+    /// has been retired since.
+    pub fn next_key(&self, marker: &Slot) -> PublicKey {
+        let in_force = self.newest.next_key;
+        let from_that_on = self.signing_keys.iter().skip_while(|&&key| key != in_force);
+        from_that_on.copied().find(|&key| marker.due_key() == Some(key)).unwrap_or(in_force)
+    }
+}
+
+/// Completes a data folder whose segments and archive reach the newest header. Blocks.
 ///
 /// The caller must make sure that no later header exists, or ever will but through this log.
 /// `edition` is the number of the roster that shuts out the old ledger, and `marker` is what
 /// [`Anchor::mark_restore`](crate::Anchor::mark_restore) gave.
 pub fn start_log(
     data: &Arc<dyn Disk>,
-    newest: &Header,
-    max_rows: u32,
+    inherited: Inherited<'_>,
     voters: &[String],
     edition: u64,
     marker: &Slot,
     reach: Reach,
 ) -> io::Result<()> {
-    let checkpoint = first_checkpoint(newest, max_rows, edition, marker)?;
+    let checkpoint = first_checkpoint(inherited, edition, marker)?;
     // This folder too may be put back one day, and the history that it continues has had followers.
     mark(&**data, reach)?;
     data.folder(ARCHIVE)?.replace(UNSTARTED, &[])?;
@@ -46,11 +66,11 @@ pub fn start_log(
 
 /// Where a new log begins. The arguments are those of [`start_log`].
 pub(crate) fn first_checkpoint(
-    newest: &Header,
-    max_rows: u32,
+    inherited: Inherited<'_>,
     edition: u64,
     marker: &Slot,
 ) -> io::Result<Checkpoint> {
+    let Inherited { newest, max_rows, .. } = inherited;
     // Witnesses may show later batches, if the anchor is a folder that went back.
     let is_unreached = |it: &SavedBatch| it.batch >= newest.batch && it.header != newest.hash();
     if let Some(anchored) = marker.newest().filter(is_unreached) {
@@ -61,6 +81,7 @@ pub(crate) fn first_checkpoint(
     }
     // The caller's folder may be from before a raise.
     let mut state = State::at(newest, max_rows.max(marker.max_rows().unwrap_or(0)));
+    state.next_key = inherited.next_key(marker);
     let index = edition.checked_mul(ENTRIES_A_MILLISECOND);
     let index = index.ok_or_else(|| io::Error::other("the roster's edition is too high"))?;
     let applied = LogId { term: marker.epoch, index };

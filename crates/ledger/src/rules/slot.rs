@@ -60,6 +60,9 @@ pub struct Slot {
     /// Likewise, the most rows in a batch, if that has been raised.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     max_rows_before: Option<u32>,
+    /// Likewise, the signing key to which the next batch is to hand over.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    due_key_before: Option<PublicKey>,
     /// Only in slot 0: the batches that the anchor before this one held and the store lacked, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub carried: Vec<SavedBatch>,
@@ -152,6 +155,7 @@ impl Slot {
             saved_before: None,
             result_before: None,
             max_rows_before: None,
+            due_key_before: None,
             carried: Vec::new(),
             calls_for_leader: false,
             is_short: false,
@@ -175,6 +179,7 @@ impl Slot {
             saved_before: self.newest(),
             result_before: self.last_result(),
             max_rows_before: self.max_rows(),
+            due_key_before: self.due_key(),
             carried: Vec::new(),
             calls_for_leader: false,
             is_short: false,
@@ -268,6 +273,15 @@ impl Slot {
             if let Effect::MaxRows { rows } = it.effect { Some(rows) } else { None }
         };
         self.results().iter().rev().find_map(raised).or(self.max_rows_before)
+    }
+
+    /// At this slot's end, the key of a change that no batch has followed.
+    pub(crate) fn due_key(&self) -> Option<PublicKey> {
+        self.results().iter().fold(self.due_key_before, |due, result| match result.effect {
+            Effect::KeyChanged { key } => Some(key),
+            Effect::Saved(_) => None,
+            Effect::Fenced { .. } | Effect::MaxRows { .. } | Effect::Nothing => due,
+        })
     }
 
     /// For the end of a sentence about what the anchor holds.

@@ -90,3 +90,40 @@ fn a_stream_that_tells_of_stored_ids_ends_once_its_key_is_replaced() {
     site.shell.run("restore -c c").succeeds();
     assert_ne!(stream.wait(), Some(0));
 }
+
+/// `signing-key use` is confirmed, and then every ledger disk is lost.
+fn lost_with_a_handover_due() -> Site {
+    let site = Site::running(&format!("{SMALL} --ledgers 1"));
+    site.pay(1);
+    site.shell.run("signing-key add -c c").succeeds();
+    site.stop("ledger-1", Signal::TERM);
+    site.start("ledger-1");
+    site.shell.run("signing-key use -c c").succeeds();
+    // The change is then no longer the anchor's last result.
+    site.shell.run("outcome -c c --id 9");
+    site.wait_until_stored();
+    site.stop("ledger-1", Signal::KILL);
+    fs::remove_dir_all(site.shell.path("c/ledger-1/data")).unwrap();
+    site
+}
+
+#[test]
+fn the_first_batch_after_a_restore_makes_the_handover_that_was_due() {
+    let site = lost_with_a_handover_due();
+    site.shell.run("restore -c c").succeeds();
+    site.start("ledger-1");
+    site.pay(2);
+    assert_eq!(site.shell.run("signing-key retire -c c --json").json(0)["last_batch"], 2);
+}
+
+#[test]
+fn no_batch_hands_over_to_a_key_that_was_lost_with_the_ledger() {
+    let site = lost_with_a_handover_due();
+    for folder in ["offline", "ledger-1"] {
+        fs::remove_file(site.shell.path(&format!("c/{folder}/signing-key-2.pem"))).unwrap();
+    }
+    site.shell.run("restore -c c").succeeds();
+    site.start("ledger-1");
+    site.pay(2);
+    site.assert_sound();
+}
