@@ -1,11 +1,17 @@
 # `spool add` dates a batch early if a slow clock is set while it waits
 
-**Status:** open
+**Status:** fixed
 
-**Found by** a model that tested [the like fix in `submit`](submit-leaves-a-waiting-batch-dated-early.md).
+**Found by** a model that tested the fix of [the same mistake in `submit`](submit-leaves-a-waiting-batch-dated-early.md).
 
-**How it shows** The file is another user's, so `spool add` waits 2 s for it to stay still. The clock is set in that time, and the signed header is early by the whole error, 600 s in the script.
+**Trigger** One fault. The file is another user's, so `spool add` waits 2 s to see that it stays still. The slow clock is set in that time.
 
-**Cause** `crates/rootbook/src/commands/spool.rs` reads the wall clock with no steady mark. `crates/exchange/src/spool/times.rs` adds one only if the clock is still near that reading.
+**How it shows** The signed header is early by the whole error, 600 s in the script. Nothing says so.
 
-**Test** `testing/known/operator/spool-add-misses-a-clock-that-is-set-while-it-waits.py`, expected to fail.
+**Cause** The command read the wall clock before its wait, and the steady clock after it. The two no longer fitted, so the batch got no mark by which to correct it.
+
+**Fix** The command reads both at once, and gives them to `Spool::add_as_of`.
+
+**Test** `a_batch_whose_clock_is_set_between_its_coming_and_its_spooling_is_dated_truly` in `crates/rootbook/tests/commands/slow_clock.rs`.
+
+**Cost** None.

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context, Result, bail, ensure};
 use rootbook_books::Source;
 use rootbook_client::folder::draft_file;
+use rootbook_client::submit::CloseTime;
 use rootbook_io::{SystemClock, inherit_owner};
 use rustix::fs::{Mode, OFlags};
 use sha2::{Digest, Sha256};
@@ -92,8 +93,21 @@ impl Spool {
 
     /// A batch that is repeated or replaced keeps its close time, unless `adding` gives another.
     pub fn add_with(&self, name: &Name, contents: &[u8], adding: Adding) -> Result<()> {
+        self.add_as_of(name, contents, adding, CloseTime::now(&SystemClock))
+    }
+
+    /// For a batch that this machine `got` a while ago. Its clock may have been set since.
+    pub fn add_as_of(
+        &self,
+        name: &Name,
+        contents: &[u8],
+        adding: Adding,
+        got: CloseTime,
+    ) -> Result<()> {
+        let spooled = adding.now_ms.map_or(got, CloseTime::Observed);
+        let fresh = Times::of_new(spooled, adding.closed_ms, &SystemClock);
         let deadline = Instant::now() + WRITER_PATIENCE;
-        while !self.add_unless_overtaken(name, contents, adding)? {
+        while !self.add_unless_overtaken(name, contents, adding, fresh)? {
             ensure!(
                 Instant::now() < deadline,
                 "another process is adding {name}, and may be paused"
@@ -103,7 +117,13 @@ impl Spool {
         Ok(())
     }
 
-    fn add_unless_overtaken(&self, name: &Name, contents: &[u8], adding: Adding) -> Result<bool> {
+    fn add_unless_overtaken(
+        &self,
+        name: &Name,
+        contents: &[u8],
+        adding: Adding,
+        fresh: Times,
+    ) -> Result<bool> {
         let stamp = self.stamp(name);
         let mut namesakes = BTreeSet::new();
         let earlier = if adding.replace {
@@ -117,7 +137,6 @@ impl Spool {
                 Err(stop) => return Err(stop.into()),
             }
         };
-        let fresh = Times::of_new(adding.now_ms, adding.closed_ms, &SystemClock);
         let times = earlier.filter(|_| adding.closed_ms.is_none()).unwrap_or(fresh);
         if !self.write_batch(name, stamp, contents, times)? {
             return Ok(false);

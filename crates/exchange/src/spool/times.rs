@@ -52,11 +52,11 @@ pub(super) struct Present {
 }
 
 impl Times {
-    /// `spooled_ms` may be by a clock of the caller's own.
-    pub fn of_new(spooled_ms: Option<u64>, closed_ms: Option<u64>, clock: &dyn Clock) -> Self {
-        let now = CloseTime::now(clock);
-        let times = Self { spooled_ms: spooled_ms.unwrap_or(now.unix_ms()), closed_ms, mark: None };
-        times.seen_at(Some(now), Boot::of(clock))
+    /// Unless it is marked, `spooled` may be by a clock of the caller's own.
+    pub fn of_new(spooled: CloseTime, closed_ms: Option<u64>, clock: &dyn Clock) -> Self {
+        let times = Self { spooled_ms: spooled.unix_ms(), closed_ms, mark: None };
+        let boot = Boot::of(clock);
+        times.seen_at(Some(spooled), boot).seen_at(Some(CloseTime::now(clock)), boot)
     }
 
     /// A file that appeared with about the time that this machine's clock showed was timed by that clock.

@@ -9,8 +9,9 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use rootbook_admin::stop_signal;
 use rootbook_books::{Input, read_batch};
+use rootbook_client::submit::CloseTime;
 use rootbook_exchange::spool::{self, Adding, Drain, Event, Format, Name, Stop, Until};
-use rootbook_io::{Clock, SystemClock};
+use rootbook_io::SystemClock;
 use rootbook_protocol::BatchId;
 use serde_json::json;
 use tracing::Level;
@@ -69,8 +70,9 @@ pub struct Add {
 
 impl Add {
     fn run(self, output: Output) -> Result<ExitCode> {
-        let began_ms = SystemClock.unix_ms();
+        let began = CloseTime::now(&SystemClock);
         let (contents, ending) = read_whole_rows(&self.file, spool::MOST_BATCH_MIB)?;
+        let got = ending.got_at(began).unwrap_or_else(|| CloseTime::now(&SystemClock));
         let read = |mark| {
             let input = Input::from_stream(Cursor::new(contents.clone())).with_ending(ending);
             read_batch(input.with_decimal_mark(mark), u32::MAX)
@@ -96,12 +98,9 @@ impl Add {
         }
         let name = Name::new(self.id.0, after, format).context("--id must be above --after")?;
         let name = name.with_decimal_mark(self.notation.mark());
-        let adding = Adding {
-            replace: self.replace,
-            closed_ms: self.closed_at.of_batch(),
-            now_ms: ending.got_at(began_ms),
-        };
-        spool.add_with(&name, &contents, adding)?;
+        let adding =
+            Adding { replace: self.replace, closed_ms: self.closed_at.of_batch(), now_ms: None };
+        spool.add_as_of(&name, &contents, adding, got)?;
 
         let rows = batch.rows.count();
         let fields =

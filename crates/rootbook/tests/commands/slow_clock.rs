@@ -7,9 +7,9 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use rootbook_client::folder::{ClusterFolder, Platform};
-use rootbook_client::submit::{Kind, Outcome, SubmitterSettings};
+use rootbook_client::submit::{CloseTime, Kind, Outcome, SubmitterSettings};
 use rootbook_exchange::Exchange;
-use rootbook_exchange::spool::{Drain, Event, Spool, Until};
+use rootbook_exchange::spool::{Adding, Drain, Event, Format, Name, Spool, Until};
 use rootbook_exchange::stream::{End, Stream};
 use rootbook_io::{Clock, SystemClock, Uptime};
 use rootbook_protocol::BatchId;
@@ -143,6 +143,20 @@ fn a_batch_that_was_spooled_before_the_clock_was_set_is_dated_truly() {
     let checksum = shell.read("s/1.csv.sha256");
     let line = checksum.lines().find(|line| line.contains("spooled-at")).unwrap();
     shell.write("s/1.csv.sha256", checksum.replace(line, &slow));
+    shell.run("spool drain -c c s").succeeds();
+    assert_dated_truly(&shell, 1, true_ms);
+}
+
+/// `spool add` waits to see that another user's file stays as it is.
+#[test]
+fn a_batch_whose_clock_is_set_between_its_coming_and_its_spooling_is_dated_truly() {
+    let shell = Shell::with_cluster(&format!("{SMALL} {LONG_AGO}"));
+    let _up = shell.up();
+    let true_ms = SystemClock.unix_ms();
+    let got = CloseTime::now(&SlowMachine::with_folder_of(&shell).0);
+    let spool = Spool::create(shell.path("s")).unwrap();
+    let name = Name::new(1, 0, Format::Csv).unwrap();
+    spool.add_as_of(&name, b"account,asset,change\n", Adding::default(), got).unwrap();
     shell.run("spool drain -c c s").succeeds();
     assert_dated_truly(&shell, 1, true_ms);
 }
