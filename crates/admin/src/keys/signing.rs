@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use rootbook_archive::Document;
 use rootbook_client::folder::SignedRoster;
@@ -128,8 +128,13 @@ impl Cluster {
 
     /// Once the ledger has handed over to the newest key, lists that in the trust file and ends the
     /// keys before it. If any key `was_stolen`, all certificates so far go too, as do the former keys
-    /// of proof servers and the desk, and `issuer/` gets a new key.
-    pub async fn retire_signing_keys(&self, was_stolen: bool) -> Result<Retired> {
+    /// of proof servers and the desk, and `issuer/` gets a new key. Only those in `not_stolen`, which
+    /// were retired earlier, are spared.
+    pub async fn retire_signing_keys(
+        &self,
+        was_stolen: bool,
+        not_stolen: &[PublicKey],
+    ) -> Result<Retired> {
         let (number, in_force) = self.newest_signing_key()?;
         let key = in_force.public();
         let handovers = self.handovers(key).await?;
@@ -139,6 +144,7 @@ impl Cluster {
 
         let _alone = self.lock()?;
         let before = self.trust()?;
+        require_routinely_retired(not_stolen, &before)?;
         let last = before.keyring().after(&handovers)?.check(handover)?.batch;
         let (former, unfinished) = match was_stolen {
             true => self.former_delegates().await?,
@@ -150,7 +156,7 @@ impl Cluster {
         let certifier = renews.then(|| self.renew_issuer(number, &mut trust)).transpose()?;
         for old in trust.ledger_keys.iter_mut().filter(|known| Some(known.key) != certifier) {
             old.last_batch.get_or_insert(last);
-            old.certifies &= !was_stolen;
+            old.certifies &= !was_stolen || not_stolen.contains(&old.key);
         }
         trust.ledger_keys.push(LedgerKey::new(key));
         // As they are read back from the published file and the roster.
@@ -269,6 +275,20 @@ impl Cluster {
             format!("the signing key in force is not here: copy the newest to {OFFLINE}/ from a ledger node")
         })
     }
+}
+
+fn require_routinely_retired(keys: &[PublicKey], trust: &Trust) -> Result<()> {
+    let retired = trust.ledger_keys.iter().filter(|it| it.is_retired_signer() && it.certifies);
+    let Some(other) = keys.iter().find(|&&key| retired.clone().all(|it| it.key != key)) else {
+        return Ok(());
+    };
+    let line = |it: &LedgerKey| Some(format!("\n  {}, up to batch {}", it.key, it.last_batch?));
+    let listed = String::from_iter(retired.filter_map(line));
+    bail!(
+        "only a signing key that was retired earlier, and not as stolen, can be spared, and {other} is \
+         not one. There are:{}",
+        if listed.is_empty() { " none" } else { &listed }
+    )
 }
 
 fn handover_to(key: PublicKey, handovers: &[SignedHeader]) -> Option<&SignedHeader> {

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use rootbook_admin::{Handover, NextKey, Retired};
+use rootbook_protocol::PublicKey;
 use serde_json::json;
 
 use super::ClusterFlag;
@@ -29,6 +30,10 @@ pub struct Retire {
     /// proof key issued again to prove an absence
     #[arg(long)]
     stolen: bool,
+    /// A signing key that was retired earlier and never leaked, so that evidence about its batches
+    /// still holds. Name it at every run with --stolen
+    #[arg(long, value_name = "KEY", requires = "stolen")]
+    not_stolen: Vec<PublicKey>,
 }
 
 #[derive(Args)]
@@ -70,9 +75,10 @@ impl SigningKey {
                 };
                 output.print(json!({ "key": key }), text)
             }
-            Self::Retire(Retire { cluster, stolen }) => {
-                let Retired { last_batch, unfinished } =
-                    cluster.change(async |it| it.retire_signing_keys(stolen).await).await?;
+            Self::Retire(Retire { cluster, stolen, not_stolen }) => {
+                let Retired { last_batch, unfinished } = cluster
+                    .change(async |it| it.retire_signing_keys(stolen, &not_stolen).await)
+                    .await?;
                 let certificates = match stolen {
                     true => {
                         "All certificates are withdrawn: copy issuer/ to the web tier, and give users \

@@ -7,6 +7,7 @@ use rootbook_admin::Cluster;
 use rootbook_archive::Document;
 use rootbook_protocol::{BatchId, BatchNumber, Encoded, ListSignature, Mandate, SigningKey};
 use rootbook_rpc::Route;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::shell::{Running, Shell, eventually};
@@ -157,6 +158,38 @@ fn evidence_outlasts_new_certificates_a_new_signing_key_and_another_auditor() {
         shell.run("trust -c c --batch 1").fails_with("safely");
         copies.iter().for_each(|(text, name)| shell.write(name, text));
     }
+}
+
+#[test]
+fn evidence_under_a_routinely_retired_key_outlasts_the_theft_of_a_later_one() {
+    let (shell, up) = with_old_evidence();
+    let trust: Value = serde_json::from_str(&shell.read("c/trust.json")).unwrap();
+    let first = trust["ledger_keys"][0]["key"].as_str().unwrap();
+    let second = shell.run("signing-key use -c c --json").json(0)["key"].clone();
+    (3..=4).for_each(|id| pay(&shell, id));
+    shell.run("signing-key retire -c c").succeeds();
+    shell.write("seconds", shell.run("prove -c c 1001 BTC --batch 4").succeeds());
+    shell.run("signing-key add -c c").succeeds();
+    up.stop(Signal::TERM);
+    let _up = shell.up();
+    shell.run("signing-key use -c c").succeeds();
+    (5..=6).for_each(|id| pay(&shell, id));
+
+    let retire = |key| shell.run(&format!("signing-key retire -c c --stolen --not-stolen {key}"));
+    retire(second.as_str().unwrap()).fails_with(&format!("{first}, up to batch 3"));
+    retire(first).succeeds();
+    retire(first).succeeds();
+    shell.write("new-receipt", shell.run("prove -c c 1001 BTC --batch 1").succeeds());
+    for flags in ["--trust c", "-c c", "--desk c/desk"] {
+        for kept in ["old-receipt", "new-receipt", "old-auditors", "old-totals"] {
+            shell.run(&format!("verify {kept} {flags}")).succeeds();
+        }
+        shell.run(&format!("verify seconds {flags}")).fails_with("not signed");
+    }
+
+    shell.run("signing-key retire -c c --stolen").succeeds();
+    retire(first).fails_with("There are: none");
+    shell.run("verify old-receipt --trust c").fails_with("not signed");
 }
 
 #[test]

@@ -40,7 +40,7 @@ impl Operator<'_> {
         }
         loop {
             self.pause(300..3000).await;
-            if self.cluster.retire_signing_keys(false).await.is_ok() {
+            if self.cluster.retire_signing_keys(false, &[]).await.is_ok() {
                 return Ok(());
             }
         }
@@ -60,7 +60,7 @@ impl Operator<'_> {
             self.pause(0..1000).await;
         }
         if steps.contains(&2) {
-            self.cluster.retire_signing_keys(self.random.random_bool(0.3)).await?;
+            self.cluster.retire_signing_keys(self.random.random_bool(0.3), &[]).await?;
             self.back_up().await?;
             destroy_old_signing_keys()?;
         }
