@@ -38,7 +38,7 @@ A run's first blocks may have deltas from before its base, and those count too. 
 | Giving up the store's earlier batches | It [deleted the only copy](bugs/restore-deletes-the-stores-older-history.md). |
 | Putting the backup's runs side by side with the store's | Nothing is packed again, but no statement could cross the seam. |
 | Leaving all that follows the backup to be merged again | That needs own objects, which last eight days. |
-| Reading the store's older objects, to mend them from the backup | It would read the whole history while the ledger is down. They are compared by name. Only the snapshots of pins and of runs' bases are read, for up to a minute. |
+| Reading the store's older objects first, to mend them from the backup | It would read the whole history while the ledger is down. They are compared by name, and [read once the nodes may start](bugs/restore-leaves-a-damaged-pin-in-the-store.md). |
 
 ## What verifying calls a fault
 

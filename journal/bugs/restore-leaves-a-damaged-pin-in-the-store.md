@@ -1,6 +1,6 @@
 # `restore BACKUP` leaves a pin's damaged snapshot in the store
 
-**Status:** fixed, for as many snapshots as can be read in a minute
+**Status:** fixed
 
 **Found by** a model that fixed other faults of backups.
 
@@ -8,12 +8,12 @@
 
 **Cause** A restore [compares the store's older objects by name](../what-a-backup-keeps.md#what-a-restore-takes), since reading them all would keep the ledger down.
 
-**Fix** A restore reads the store's snapshots of old pins and of runs' bases, and copies each harmed one from the backup. If the backup cannot give it, a warning names the batch.
+**A first fix** read the snapshots of old pins and of runs' bases for a minute, while the ledger was down, and copied each harmed one. That left later snapshots and all blocks. A model that tested it found that it [stopped at an archived pin](archived-pin-stops-a-restore.md), and could not mend a pin from a backup that had only its run.
 
-**A regression** At first a snapshot that the bucket refused to give, as from an archive class, failed the whole restore. A model that tested the fix found that. Such a failure now only warns.
+**Fix** Once `restore BACKUP` has said that the ledger nodes may start, it reads the whole store, pins first, as `anchor found --lost` does. It copies each harmed object from the backup. If the backup is from before that object was made, it derives the snapshot or packs the block from the backup's run. This only adds objects, so the ledger may run. What stays harmed gets a warning. See `crates/archive/src/copying/mending.rs`.
 
-**Cost** Up to a minute more of reading, and the time to copy what is harmed. After that minute it says where it stopped.
+**Cost** The command ends only when it has read the store, so a script must start the nodes on its output and not on its exit. The ledger's downtime loses the first fix's minute. Not timed at full size.
 
-**Left** Snapshots past that minute, and old blocks, are still compared by name. `check --store` reads those while the ledger runs, and they can be [copied from the backup](../../docs/disasters.md#an-object-in-the-store).
+**Left** If the command is stopped in that part, `check --store` lists what is left, which must be [copied by hand](../../docs/disasters.md#an-object-in-the-store) or takes another restore. A block cannot be made from a backup that ends inside it.
 
-**Test** `a_restore_mends_the_stores_snapshots_of_old_pins` in `crates/archive/tests/history/holdings.rs`.
+**Tests** `crates/archive/tests/history/mending.rs`, and `a_restore_makes_a_damaged_pin_again_from_a_backup_that_has_only_its_run` in `crates/rootbook/tests/operations/backups_in_use.rs`.

@@ -10,6 +10,7 @@
 mod checking;
 mod choosing;
 mod holdings;
+mod mending;
 mod notes;
 mod regaining;
 mod sparing;
@@ -21,6 +22,7 @@ use parking_lot::Mutex;
 use rootbook_protocol::{BatchNumber, Published};
 
 pub use self::holdings::BackupFaults;
+pub use self::mending::Unmended;
 use self::notes::{Note, Notes};
 pub use self::regaining::BackupEditions;
 use crate::error::{HistoryError, is_sound};

@@ -64,7 +64,7 @@ mod versions;
 
 pub use batches::BatchObject;
 pub use cells::{MAX_DEPTH as MAX_CELL_DEPTH, cell_depth};
-pub use copying::{BackupEditions, BackupFaults, Copied, Copier, CopyRetention};
+pub use copying::{BackupEditions, BackupFaults, Copied, Copier, CopyRetention, Unmended};
 pub use cosignatures::{Cosigned, cosignature_pack_name};
 pub use coverage::{CosignedRun, Cosigner, Coverage};
 pub use error::{HistoryError, is_sound};

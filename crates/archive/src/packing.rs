@@ -14,18 +14,20 @@ use crate::layers::Manifest;
 use crate::names::{Layer, Name};
 use crate::part::Shape;
 use crate::prefix::Prefix;
-use crate::spans::{Level, Span};
+use crate::spans::{Level, Run, Span};
 use crate::store::HistoryStore;
+use crate::versions::Version;
 
 const FRONT_OBJECTS_AT_ONCE: usize = 32;
 /// One is sorted or hashed while another is on its way.
 const PARTS_AT_ONCE: usize = 2;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Parts {
+#[derive(Clone, Copy)]
+enum Parts<'a> {
     /// A large block takes hours, so a try goes on where the last one stopped.
     Missing,
     All,
+    AllFrom(&'a HistoryStore, Run),
 }
 
 /// One slice of one delta, while it is put together again.
@@ -49,11 +51,22 @@ impl HistoryStore {
         }
     }
 
+    /// The same from a `run` of another store, which need not be trusted.
+    pub(crate) async fn pack_from(
+        &self,
+        source: &Self,
+        run: Run,
+        span: Span,
+        last: &Header,
+    ) -> Result<(), HistoryError> {
+        self.pack_parts(span, last, Parts::AllFrom(source, run)).await
+    }
+
     async fn pack_parts(
         &self,
         span: Span,
         last: &Header,
-        parts: Parts,
+        parts: Parts<'_>,
     ) -> Result<(), HistoryError> {
         assert_eq!(span.last, last.batch);
         let fronts = &match span.level {
@@ -67,11 +80,16 @@ impl HistoryStore {
         let shape = Shape::of(changes, self.part_versions);
         let pack = |prefix: Prefix| async move {
             let name = Name::Part(block, prefix.number());
-            if parts == Parts::Missing && self.has_only_first_copy(name).await? {
+            if matches!(parts, Parts::Missing) && self.has_only_first_copy(name).await? {
                 return Ok(0);
             }
             let versions = Mutex::new(Vec::new());
-            self.read_sources(span, fronts, prefix, &|found| versions.lock().extend(found)).await?;
+            let sink = &|found: &[Version]| versions.lock().extend(found);
+            if let Parts::AllFrom(source, run) = parts {
+                source.read_changes(run, span.batches(), &[prefix], sink).await?;
+            } else {
+                self.read_sources(span, fronts, prefix, sink).await?;
+            }
             self.put_part(block, shape, prefix, &in_order(versions.into_inner())).await
         };
         let packs = stream::iter(Vec::from_iter(Prefix::ROOT.at(shape.part_depth))).map(pack);

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::marks::{GRAIN, Marks};
 use crate::names::{Document, Layer, Life, Name};
-use crate::spans::{Level, Run, without_overlaps};
+use crate::spans::{Level, Run, Span, without_overlaps};
 
 const SECOND_MS: u64 = 1000;
 const HOUR_MS: u64 = 3600 * SECOND_MS;
@@ -456,6 +456,15 @@ impl Policy {
     pub fn run_of(&self, batch: BatchNumber) -> Option<Run> {
         let held = || self.holds.contains_key(&batch).then_some(Run::new(batch, Some(batch)));
         self.runs.iter().copied().find(|run| run.contains(batch)).or_else(held)
+    }
+
+    /// The span whose block has the delta of `batch`, which may lie below the floor.
+    pub(crate) fn span_of(&self, level: Level, batch: BatchNumber) -> Option<Span> {
+        self.runs.iter().find_map(|run| run.with_cut_deltas().span_of(level, batch))
+    }
+
+    pub(crate) fn has_span(&self, span: Span) -> bool {
+        self.span_of(span.level, span.first) == Some(span)
     }
 
     /// Every name in the same folder as `name` is kept from this batch on.

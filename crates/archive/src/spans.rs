@@ -110,6 +110,11 @@ impl Span {
         self.last - self.first + 1
     }
 
+    /// Whether its run ends inside it.
+    pub(crate) fn is_cut(self) -> bool {
+        self.last % self.level.batches() != 0
+    }
+
     /// The spans of this or a lower level that it is made of.
     pub fn split(self, level: Level) -> Vec<Self> {
         assert!(level.batches() <= self.level.batches());

@@ -1,11 +1,13 @@
 //! Reading all of a store that may be in use, and in the middle of a change of key.
 
 use parking_lot::Mutex;
-use rootbook_archive::{History, HistoryError, Owner, Verified};
-use rootbook_objects::async_trait;
+use rootbook_archive::{Copier, History, HistoryError, Owner, Unmended, Verified};
+use rootbook_objects::{Location, async_trait};
 use rootbook_protocol::{BatchNumber, Keyring, SignedHeader};
 
 use super::headers::keys_up_to;
+use super::place::{Held, Place};
+use crate::Cluster;
 
 /// Follows the changes of key as it meets them, so it needs no one header to be sound.
 struct Follower<'a> {
@@ -13,6 +15,12 @@ struct Follower<'a> {
     keyring: Mutex<Keyring>,
     /// Why a change could not be read.
     failure: Mutex<Option<HistoryError>>,
+}
+
+impl<'a> Follower<'a> {
+    fn new(history: &'a History, known: Keyring) -> Self {
+        Self { history, keyring: Mutex::new(known), failure: Mutex::default() }
+    }
 }
 
 #[async_trait]
@@ -43,7 +51,7 @@ impl Owner for Follower<'_> {
 
 /// `known` may lack the newest keys, as a trust file does until the one before is retired.
 pub async fn verify_store(history: &History, known: Keyring) -> Result<Verified, HistoryError> {
-    let follower = Follower { history, keyring: Mutex::new(known), failure: Mutex::default() };
+    let follower = Follower::new(history, known);
     let verified = history.verify(&follower).await;
     let Some(failure) = follower.failure.into_inner() else { return verified };
     if matches!(failure, HistoryError::Unknown(_)) && !failure.is_unreadable() {
@@ -62,4 +70,16 @@ pub async fn verify_store(history: &History, known: Keyring) -> Result<Verified,
         fault.error = cause(fault.error.clone());
     }
     Ok(verified)
+}
+
+impl Cluster {
+    /// For after a restore from `backup`, which compares the store's older objects only by name.
+    pub async fn mend_store_from(&self, backup: &Location) -> anyhow::Result<Unmended> {
+        let trust = self.trust()?;
+        let held = Place::new(&**self.platform(), backup)?.read(trust.ledger).await?;
+        let Held::Copy(copy) = held else { return Ok(Unmended::default()) };
+        let store = self.history()?.patient();
+        let owner = Follower::new(&store, trust.keyring());
+        Ok(Copier::new(copy.patient(), store.clone()).mend_store(&owner).await?)
+    }
 }

@@ -11,7 +11,7 @@ use crate::history::{History, Kept};
 use crate::names::{Layer, Name};
 use crate::owner::Owner;
 use crate::retention::{Command, Policy};
-use crate::spans::{Level, Run};
+use crate::spans::{Level, Run, Span};
 use crate::store::HistoryStore;
 use crate::verifying::{Chapter, Fault};
 
@@ -70,6 +70,13 @@ impl Holdings {
 }
 
 impl Holding {
+    /// Whether its block of that name has just these batches.
+    pub fn has_block(&self, span: Span) -> bool {
+        let policy = &self.kept.policy;
+        let is_packed = span.last <= self.packed && !span.is_cut() && span.level != Level::Large;
+        policy.has_span(span) && (is_packed || span.last <= policy.merged())
+    }
+
     /// Batches that came and went between two runs leave gaps. Each run took a floor's snapshot.
     async fn carried_on(
         newest: &Kept,
@@ -113,7 +120,7 @@ impl Holding {
         for run in self.kept.policy.runs() {
             let Some(last) = run.last.filter(|&last| last >= self.packed) else { continue };
             let cut = [Level::Medium, Level::Large].map(|level| run.span_of(level, last));
-            let cut = cut.map(|span| span.filter(|it| it.last % it.level.batches() != 0));
+            let cut = cut.map(|span| span.filter(|it| it.is_cut()));
             let cut = cut.map(|span| Some(Name::Manifest(Layer::of(span?))));
             faults.retain(|fault| !cut.contains(&Some(fault.name)));
         }

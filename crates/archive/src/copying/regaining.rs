@@ -12,22 +12,20 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rootbook_protocol::BatchNumber;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::sleep;
 
 use self::filling::Filling;
 use self::joining::Joining;
 use super::holdings::{Holding, Holdings};
-use super::{Copier, Need, Pass};
+use super::{Copier, Need};
 use crate::error::HistoryError;
 use crate::history::{History, Kept};
-use crate::names::{Layer, Life, Name};
+use crate::names::Name;
 use crate::retention::{Command, Policy, Refusal};
 use crate::spans::{Run, without_overlaps};
 
 /// A sweep reads the policy again each second.
 const SWEEPERS_HEED_WITHIN: Duration = Duration::from_secs(2);
-/// The ledger is down meanwhile, and each of thousands of pins may be as large as the books.
-const OLD_BASES_PATIENCE: Duration = Duration::from_secs(60);
 
 /// What a restore does with a backup's editions, before it [regains](Copier::regain) the rest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,7 +82,6 @@ impl Copier {
         let joined = self.join(&store, &newest, wanted, holdings).await?;
         if joined.is_ok() {
             self.hold_again(&newest.kept.policy).await?;
-            self.begin(&newest.kept).mend_old_bases(&store.policy).await?;
         }
         Ok(joined)
     }
@@ -135,39 +132,6 @@ impl Copier {
             filling.fill(&mut Vec::new()).await?;
         }
         Ok(Ok(left_out(&wanted, &regained)))
-    }
-}
-
-impl Pass<'_> {
-    /// Reads the store's snapshots that nothing but the backup could give again, and copies each that
-    /// is harmed. The one that the newest batches rest on is read when those are rebuilt.
-    async fn mend_old_bases(&self, own: &Policy) -> Result<(), HistoryError> {
-        let deadline = Instant::now() + OLD_BASES_PATIENCE;
-        let footing = own.footing().max(self.source.policy.footing());
-        for batch in own.bases().into_iter().filter(|&batch| batch < footing) {
-            let Ok(read) = timeout_at(deadline, self.to.has_sound_snapshot(batch)).await else {
-                tracing::warn!(
-                    "the store's old snapshots from batch {batch} on were not read, since that would keep the ledger down. Run `rootbook check --store` once it is up, and keep this backup until then"
-                );
-                break;
-            };
-            // The ledger needs none of these to run, so no failure here may keep it down.
-            match read {
-                Ok(true) => continue,
-                Err(failure) if !failure.calls_for_mending() => {
-                    tracing::warn!("the store's snapshot of batch {batch} was not read: {failure}");
-                    continue;
-                }
-                Ok(false) | Err(_) => {}
-            }
-            let snapshot = Name::Manifest(Layer::Snapshot(Life::Lasting, batch));
-            if let Err(failure) = self.copy(snapshot).await {
-                tracing::warn!(
-                    "the store's snapshot of batch {batch} is harmed, and the backup cannot mend it: {failure}"
-                );
-            }
-        }
-        Ok(())
     }
 }
 

@@ -303,18 +303,6 @@ async fn pins_of_batches_that_are_still_kept_come_back_unless_they_ran_out() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_restore_mends_the_stores_snapshots_of_old_pins() {
-    let site = Site::new(SHORT_MS).await;
-    site.pin(BASE + 7).await;
-    site.pin(BASE + 15).await;
-    site.go_on(200).await;
-    site.back_up().await.unwrap();
-    site.store.damage(&snapshot_part(BASE + 7));
-    site.store.lose(&snapshot_part(BASE + 15));
-    assert_eq!(pins(&*site.restore().await), [BASE + 7, BASE + 15].into());
-}
-
-#[tokio::test(start_paused = true)]
 async fn pins_that_are_made_or_lengthened_after_a_shorter_retention_come_back() {
     let site = Site::new(LONG_MS).await;
     let term = Some(Term::between(0, LONG_MS));

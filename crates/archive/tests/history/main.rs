@@ -10,6 +10,7 @@ mod gone_back;
 mod holdings;
 mod keeping;
 mod ledger;
+mod mending;
 mod pacing;
 mod papers;
 mod power_cuts;

@@ -15,16 +15,16 @@ use tokio::time::sleep;
 use crate::scrubbing::{faults, packed};
 use crate::tended::{NO_SCRUB, QUICK_SCRUB, SECOND, Tended};
 
-enum Request<'a> {
+pub enum Request<'a> {
     Read(&'a str),
     List(&'a str, Option<&'a str>),
 }
 
-struct Failing<F>(MemoryStore, F);
+pub struct Failing<F>(pub MemoryStore, pub StoreError, pub F);
 
 impl<F: Fn(Request<'_>) -> bool> Failing<F> {
     fn pass(&self, request: Request<'_>) -> Result<&MemoryStore, StoreError> {
-        if self.1(request) { Err(StoreError::unreachable("503")) } else { Ok(&self.0) }
+        if self.2(request) { Err(self.1.clone()) } else { Ok(&self.0) }
     }
 }
 
@@ -62,7 +62,10 @@ fn through(
     fails: impl Fn(Request<'_>) -> bool + Send + Sync + 'static,
 ) -> Tended {
     let mut harmed = tended.clone();
-    harmed.history = History::new(Arc::new(Failing(memory.clone(), fails)), LEDGER);
+    harmed.history = History::new(
+        Arc::new(Failing(memory.clone(), StoreError::unreachable("503"), fails)),
+        LEDGER,
+    );
     harmed
 }
 

@@ -11,6 +11,7 @@ use rootbook_admin::{
     BackingUp, Cluster, Depth, Platform, RealPlatform, Restored, RestoredAs, Restoring, SegmentsBy,
     Way, read_trust_with_retired_keys, stop_signal, verify_backup,
 };
+use rootbook_archive::Unmended;
 use rootbook_books::read_batch;
 use rootbook_exchange::spool;
 use rootbook_objects::Location;
@@ -195,7 +196,7 @@ impl Restore {
         show_history_warnings();
         let cluster = self.cluster.open()?;
         let mut restoring = Restoring {
-            backup: self.backup,
+            backup: self.backup.clone(),
             segments_by: if self.no_data { SegmentsBy::EachNode } else { SegmentsBy::Restore },
             absent: self.absent.into_iter().collect(),
             headers: Vec::new(),
@@ -262,7 +263,33 @@ impl Restore {
                 self.cluster.path.display()
             );
         }
-        output.print(restored, text)
+        let Some(backup) = &self.backup else { return output.print(restored, text) };
+        text += "\nDo not wait for this command, which now reads the whole store and mends it from the backup.";
+        let code = output.print(restored, text)?;
+        // Last, so that no ledger stays stopped while years of history are read.
+        mend_store(&cluster, backup).await;
+        Ok(code)
+    }
+}
+
+/// The ledger is restored, so what is wrong with its past only warns.
+async fn mend_store(cluster: &Cluster, backup: &Location) {
+    const ADVICE: &str = "Keep the backup, and run `rootbook check --store`";
+    let unread = match cluster.mend_store_from(backup).await {
+        Ok(Unmended { faults, unread }) => {
+            if let Some(first) = faults.first() {
+                tracing::warn!(
+                    "the backup cannot mend {} of the store's objects. First, {}. {ADVICE}",
+                    faults.len(),
+                    first.error
+                );
+            }
+            unread.into_iter().next().map(anyhow::Error::from)
+        }
+        Err(error) => Some(error),
+    };
+    if let Some(error) = unread {
+        tracing::warn!("not all of the store was read: {error:#}. {ADVICE}");
     }
 }
 

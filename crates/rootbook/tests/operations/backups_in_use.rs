@@ -87,6 +87,23 @@ fn a_store_that_was_put_back_to_undo_a_retention_keeps_its_batches_in_a_restore(
 }
 
 #[test]
+fn a_restore_makes_a_damaged_pin_again_from_a_backup_that_has_only_its_run() {
+    let site = Site::running(ALONE);
+    let shell = &site.shell;
+    site.pay(2);
+    shell.run("retention -c c --keep 1s --drop-older").succeeds();
+    shell.run("pin -c c --batch 1").succeeds();
+    back_up(&site);
+    let_expire_past(&site, 5);
+    site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    damage(&site, "c/store/kept/snapshots/000000/000/001/part-000000");
+    shell.run("restore -c c b").succeeds();
+    let books = shell.run("totals -c c --offline --json --batch 1");
+    assert_eq!(books.json(0)["totals"][0]["total"], "3.5");
+    shell.run("check c --store").succeeds();
+}
+
+#[test]
 fn a_move_does_not_call_expired_batches_a_gap() {
     let site = Site::running(ALONE);
     let shell = &site.shell;

@@ -38,18 +38,6 @@ fn fronts(span: Span) -> Name {
     Name::Fronts(span.first)
 }
 
-fn is_cut(span: Span) -> bool {
-    span.last % span.level.batches() != 0
-}
-
-fn span_in(policy: &Policy, level: Level, batch: BatchNumber) -> Option<Span> {
-    policy.runs().into_iter().find_map(|run| run.with_cut_deltas().span_of(level, batch))
-}
-
-fn has_span(policy: &Policy, span: Span) -> bool {
-    span_in(policy, span.level, span.first) == Some(span)
-}
-
 impl<'a> Filling<'a> {
     pub fn new(
         pass: Pass<'a>,
@@ -100,12 +88,8 @@ impl<'a> Filling<'a> {
         span.last <= self.pass.source.policy.merged()
     }
 
-    /// Whether a block of that name in the backup has just these batches.
     fn is_in_backup(&self, span: Span) -> bool {
-        self.holdings.iter().any(|Holding { kept, packed, .. }| {
-            let is_packed = span.last <= *packed && !is_cut(span) && span.level != Level::Large;
-            has_span(&kept.policy, span) && (is_packed || span.last <= kept.policy.merged())
-        })
+        self.holdings.iter().any(|holding| holding.has_block(span))
     }
 
     /// Its batches exist up to `last`.
@@ -123,13 +107,13 @@ impl<'a> Filling<'a> {
         let must_merge = self.is_merged(large)
             && !self.is_in_backup(large)
             && (misfits.contains(&large) || !pass.to.has(block(large)).await?);
-        let is_in_use = |span: &Span| span_in(own, span.level, span.first).is_some();
+        let is_in_use = |span: &Span| own.span_of(span.level, span.first).is_some();
         let needs_all = must_merge || misfits.iter().any(is_in_use);
 
         let mut batches = Vec::from_iter(large.first.through(last));
         batches.retain(|&batch| needs_all || pass.source.policy.keeps(Name::Batch(batch)));
         let lost = self.own_objects(batches, needs_all).await?;
-        if let Some(&first_lost) = lost.first().filter(|_| !has_span(own, large)) {
+        if let Some(&first_lost) = lost.first().filter(|_| !own.has_span(large)) {
             let is_stuck = needs_all && lost.iter().any(|&batch| joining.is_fixed(batch));
             // A harmed block that cannot be packed anew still proves something, so it stays as it is.
             let mut given_up = match is_stuck {
@@ -149,11 +133,11 @@ impl<'a> Filling<'a> {
             self.remove_block(span).await?;
         }
         // A keeper packs the end of a run. Until the edition, that block would pass for a whole one.
-        spans.retain(|&span| span.last <= last && (self.is_merged(span) || !is_cut(span)));
+        spans.retain(|&span| span.last <= last && (self.is_merged(span) || !span.is_cut()));
         self.blocks(&spans, must_merge && lost.is_empty()).await?;
         pass.snapshots(large.first - 1, last).await?;
         let snapshot = Name::Manifest(Layer::Snapshot(Life::Lasting, large.last));
-        if self.is_merged(large) && !is_cut(large) && !pass.to.has(snapshot).await? {
+        if self.is_merged(large) && !large.is_cut() && !pass.to.has(snapshot).await? {
             let derive = async {
                 pass.to.derive_snapshot(run, Life::Lasting, &self.last_header(large).await?).await
             };
@@ -165,7 +149,7 @@ impl<'a> Filling<'a> {
     /// Those whose names the store has for something else, such as a block that ended at a gap.
     async fn misfits(&self, spans: &[Span]) -> Result<Vec<Span>, HistoryError> {
         let store = &self.pass.to;
-        let doubted = spans.iter().copied().filter(|&span| !has_span(self.own, span));
+        let doubted = spans.iter().copied().filter(|&span| !self.own.has_span(span));
         let checks = stream::iter(Vec::from_iter(doubted)).map(|span| async move {
             let check = async {
                 if span.level == Level::Small && store.has(fronts(span)).await? {
