@@ -64,7 +64,7 @@ pub struct Copied {
     pub passed_over: Vec<HistoryError>,
     /// The copy removes nothing, since the source has let batches go early, or was about to.
     pub is_spared: bool,
-    /// The copy keeps these, though the source has let them go.
+    /// The copy holds these, though the source has ended their holds.
     pub unpinned: BTreeSet<BatchNumber>,
 }
 
@@ -191,7 +191,7 @@ impl Copier {
         }
         self.packed = Some(packed);
         let mut unpinned = notes.unpinned();
-        unpinned.retain(|&batch| judged.policy.run_of(batch).is_none());
+        unpinned.retain(|&batch| !judged.policy.is_held(batch));
         Ok(Copied {
             newest: judged.claimed_published(newest).await?,
             objects,

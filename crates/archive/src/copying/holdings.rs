@@ -49,7 +49,7 @@ impl Holdings {
         let notes = Notes::of(backup).await?;
         let (packed, last) = (kept.last_packed().await?, kept.last_copied().await?);
         let mut unpinned = notes.unpinned();
-        unpinned.retain(|&batch| kept.policy.run_of(batch).is_none());
+        unpinned.retain(|&batch| !kept.policy.is_held(batch));
         let mut spared = None;
         if let Some(stage) = notes.oldest_whole()
             && notes.keep_more_than(&kept).await?
@@ -59,7 +59,8 @@ impl Holdings {
                 own => {
                     let own = own?.with_wishes_of(&kept.policy).also_holding(&unpinned);
                     let own = Holding::carried_on(&kept, own, stage).await?;
-                    unpinned.retain(|batch| own.kept.policy.lone_holds().contains(batch));
+                    let lone = own.kept.policy.lone_holds();
+                    unpinned.retain(|&it| kept.policy.run_of(it).is_some() || lone.contains(&it));
                     Some(Ok(own))
                 }
             };

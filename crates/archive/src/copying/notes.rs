@@ -22,7 +22,8 @@ pub(super) enum Note {
     Swept(Stage),
     /// A later edition lets go of batches early, so nothing is removed until the operator says so.
     Spared(Stage),
-    /// Likewise for one batch, which no later edition names.
+    /// Likewise for one batch, whose hold a later edition has ended or shortened. It counts
+    /// whenever the newest edition has no hold of its own on that batch.
     Unpinned(BatchNumber),
     /// An edition relies on it, and the source could not give it.
     Owed(Name),

@@ -88,7 +88,9 @@ impl Copier {
 
     /// A batch that the store still keeps needs none of the backup's runs, only its hold.
     async fn hold_again(&self, backup: &Policy) -> Result<(), HistoryError> {
-        for hold in backup.holds_cut_short_by(&self.to.current().await?.policy) {
+        let store = self.to.current().await?.policy;
+        for (batch, term) in Vec::from_iter(backup.holds_cut_short_by(&store)) {
+            let hold = Command::Hold { batch, term };
             match self.to.change(&hold).await? {
                 // Joining has named each batch that is gone.
                 Ok(_) | Err(Refusal::Gone(_)) => {}

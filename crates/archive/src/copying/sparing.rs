@@ -31,7 +31,14 @@ impl Pass<'_> {
         // The source may have been set back since, but too late.
         let mut is_spared =
             source.keep_ms() < keep_ms || copy.policy.has_young_batches_lost_to(source, keep_ms);
-        for batch in self.unpinned_since(copy).await? {
+        let mut unpinned = self.unpinned_since(copy).await?;
+        // The retention may still keep these, and a restore must then pin them again.
+        unpinned.extend(copy.policy.holds_cut_short_by(source).map(|(batch, _)| batch));
+        let has_expired = |&batch: &BatchNumber| {
+            copy.policy.run_of(batch).is_some() && source.run_of(batch).is_none()
+        };
+        unpinned.extend(notes.unpinned().into_iter().filter(has_expired));
+        for batch in unpinned {
             let has_snapshot =
                 self.to.has(Name::Manifest(Layer::Snapshot(Life::Lasting, batch))).await?;
             if has_snapshot
@@ -39,7 +46,7 @@ impl Pass<'_> {
             {
                 notes.add(Note::Unpinned(batch)).await?;
                 // Only its run can give it.
-                is_spared |= !has_snapshot;
+                is_spared |= !has_snapshot && source.run_of(batch).is_none();
             }
         }
         if is_spared { notes.add(Note::Spared(stage)).await } else { Ok(()) }

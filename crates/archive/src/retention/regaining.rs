@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use rootbook_protocol::BatchNumber;
 
-use super::{Command, Hold, Policy, Refusal, Term, are_in_order};
+use super::{Hold, Policy, Refusal, Term, are_in_order};
 use crate::spans::{Level, Run};
 
 impl Policy {
@@ -37,11 +37,13 @@ impl Policy {
         lasting.filter(|&batch| later.run_of(batch).is_none()).collect()
     }
 
-    /// The commands for its holds that `later` has ended or shortened before their time.
-    pub(crate) fn holds_cut_short_by(&self, later: &Self) -> Vec<Command> {
+    /// Its holds that `later` has ended or shortened before their time.
+    pub(crate) fn holds_cut_short_by(
+        &self,
+        later: &Self,
+    ) -> impl Iterator<Item = (BatchNumber, Option<Term>)> {
         let lasting = self.holds_lasting_until(later);
-        let cut = self.holds_longer_than(later).filter(|(batch, _)| lasting.contains(batch));
-        cut.map(|(batch, term)| Command::Hold { batch, term }).collect()
+        self.holds_longer_than(later).filter(move |(batch, _)| lasting.contains(batch))
     }
 
     /// Its holds that `other` lacks, or has only until an earlier date.
@@ -59,6 +61,10 @@ impl Policy {
     pub(crate) fn with_wishes_of(mut self, later: &Self) -> Self {
         self.holds.extend(&later.holds);
         Self { keep_ms: self.keep_ms.max(later.keep_ms), ..self }
+    }
+
+    pub(crate) fn is_held(&self, batch: BatchNumber) -> bool {
+        self.holds.contains_key(&batch)
     }
 
     pub(crate) fn also_holding(&self, batches: &BTreeSet<BatchNumber>) -> Self {

@@ -303,6 +303,37 @@ async fn pins_of_batches_that_are_still_kept_come_back_unless_they_ran_out() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_unpin_of_a_kept_batch_outlasts_later_runs_only_if_it_was_meant() {
+    let [unpinned, pinned_again] = [BASE + 5, BASE + 6];
+    for (is_meant, expires) in [(false, false), (false, true), (true, false), (true, true)] {
+        let site = Site::new(SHORT_MS).await;
+        site.pin(unpinned).await;
+        site.pin(pinned_again).await;
+        site.back_up().await.unwrap();
+        site.tended.change(Command::Release(unpinned)).await;
+        site.tended.change(Command::Release(pinned_again)).await;
+        assert_eq!(site.back_up().await.unwrap().unpinned, [unpinned, pinned_again].into());
+        let term = Some(Term::between(0, LONG_MS));
+        site.tended.change(Command::Hold { batch: pinned_again, term }).await;
+        assert_eq!(site.back_up().await.unwrap().unpinned, [unpinned].into());
+        if is_meant {
+            site.back_up_by(CopyRetention::Sources).await.unwrap();
+        }
+        for _ in (0..2).filter(|_| expires) {
+            site.go_on(130).await;
+            assert_eq!(site.back_up().await.unwrap().is_spared, !is_meant);
+        }
+        assert_eq!(site.faults().await, []);
+        for site in [site.with_a_refilled_store().await, site] {
+            let endless =
+                Vec::from_iter(site.restore().await.holds().map(|it| (it.0, it.1.is_none())));
+            let expected = [(unpinned, true), (pinned_again, false)];
+            assert_eq!(endless, expected[usize::from(is_meant)..], "{is_meant}, {expires}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn pins_that_are_made_or_lengthened_after_a_shorter_retention_come_back() {
     let site = Site::new(LONG_MS).await;
     let term = Some(Term::between(0, LONG_MS));
