@@ -166,7 +166,7 @@ impl Segment {
         self.folder.open(&name)?.write_at(span.offset, &record.encode())
     }
 
-    /// Finds the winner in the log, and makes it durable.
+    /// Finds the winner, and makes it durable.
     fn settle(&self, slot: u64) -> io::Result<Option<Record>> {
         let Some((span, record)) = self.scan(slot)? else { return Ok(None) };
         // After its writer's sync has failed, a record still reads back, and no sync would save it.
@@ -179,31 +179,19 @@ impl Segment {
     }
 
     fn scan(&self, slot: u64) -> io::Result<Option<(Span, Record)>> {
-        let mut position = self.end_of_earlier_winners(slot)?;
+        let start = self.end_of_earlier_winners(slot)?;
         // Only the last record within this size can be one that is still being written.
         let size = self.log.size()?;
-        if size < position {
+        if size < start {
             return Err(damage(self.bounds, "was cut short"));
         }
-        let mut framed = Vec::new();
-        while position < size {
-            for byte in read(&*self.log, position..size.min(position + SCAN_BYTES))? {
-                position += 1;
-                if byte == START {
-                    framed.clear();
-                }
-                framed.push(byte);
-                if byte == END {
-                    if let Some(record) = Record::decode(slot, &framed) {
-                        let length = framed.len() as u32;
-                        let offset = position - u64::from(length);
-                        return Ok(Some((Span { offset, length }, record)));
-                    }
-                    framed.clear();
-                }
-            }
+        // A new index lacks old entries, and the log may since have lost their winners.
+        if let Some(spare) = self.spare()?
+            && let Some(found) = first_record(&*spare, slot, start..spare.size()?)?
+        {
+            return Ok(Some(found));
         }
-        Ok(None)
+        first_record(&*self.log, slot, start..size)
     }
 
     /// A slot is claimed only once the one before is won, so none of its records is before this.
@@ -227,6 +215,33 @@ impl Segment {
     fn lost(&self, slot: u64) -> io::Error {
         damage(self.bounds, &format!("no longer has a sound copy of slot {slot}"))
     }
+}
+
+fn first_record(
+    file: &dyn File,
+    slot: u64,
+    within: Range<u64>,
+) -> io::Result<Option<(Span, Record)>> {
+    let mut position = within.start;
+    let mut framed = Vec::new();
+    while position < within.end {
+        for byte in read(file, position..within.end.min(position + SCAN_BYTES))? {
+            position += 1;
+            if byte == START {
+                framed.clear();
+            }
+            framed.push(byte);
+            if byte == END {
+                if let Some(record) = Record::decode(slot, &framed) {
+                    let length = framed.len() as u32;
+                    let offset = position - u64::from(length);
+                    return Ok(Some((Span { offset, length }, record)));
+                }
+                framed.clear();
+            }
+        }
+    }
+    Ok(None)
 }
 
 fn record_at(file: &dyn File, slot: u64, span: Span) -> io::Result<Option<Record>> {

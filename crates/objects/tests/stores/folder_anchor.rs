@@ -51,3 +51,19 @@ async fn a_damaged_entry_frees_no_slot_of_which_either_file_has_a_trace() {
         assert_eq!(claim.unwrap_err().kind, Damaged);
     }
 }
+
+/// A new index has entries only for the slots that were read since.
+#[tokio::test]
+async fn a_winner_that_only_the_spare_still_has_keeps_its_slot() {
+    let mut image = contested().await.image();
+    image.0.retain(|name, _| !name.ends_with(".index"));
+    let disk = MemoryDisk::new().restore(image);
+    assert_eq!(anchor(&disk).claim(5, text(5)).await, Ok(Claim::Won));
+    let mut image = disk.image();
+    image.0.retain(|name, _| !name.ends_with(".log"));
+    for slot in 0..6 {
+        let anchor = anchor(&MemoryDisk::new().restore(image.clone()));
+        assert_eq!(anchor.claim(slot, text("fork")).await, Ok(Claim::Held(text(slot))));
+        assert_eq!(anchor.last(0).await, Ok(Some(5)));
+    }
+}
