@@ -25,7 +25,7 @@ stopped ledger's last state from an earlier one, so a move to another file syste
 | Noting it at the founding | `init` writes a folder that is meant to be copied to the ledger's machine. |
 | etcd's term | It begins anew too, but a few elections pass the old one. |
 
-Only etcd 3.4 was run. A user that may not ask for `Status` gets no such check. Entries that change no key slowly make up the difference, so it shows
+Only etcd 3.4 was run. An etcd with no note of its log, or whose user may not ask for `Status`, counts as made again. Entries that change no key slowly make up the difference, so it shows
 for longer the older the cluster is.
 
 ## What no program can tell

@@ -70,7 +70,7 @@ pub trait Slots: Send + Sync {
     }
 
     /// Whether the service was made again since its servers were [noted](Self::note_servers), from few of
-    /// them or from a copy. It may then lack its last slots.
+    /// them or from a copy. It may then lack its last slots. An etcd that cannot show otherwise counts too.
     async fn was_rebuilt(&self) -> Result<bool, StoreError> {
         Ok(false)
     }

@@ -31,7 +31,7 @@ impl Etcd {
                 return Ok(true);
             }
         }
-        self.has_a_new_log(&noted).await
+        self.may_have_a_new_log(&noted).await
     }
 
     pub(super) async fn servers(&self) -> Result<Servers, StoreError> {
@@ -44,7 +44,7 @@ impl Etcd {
         }
         // The revision was read after the log's length, so this is not too many.
         if let Some(at_least) = status.map(|it| it.entries - noted.revision)
-            && (noted.other_entries < Some(at_least) || self.has_a_new_log(&noted).await?)
+            && (noted.other_entries < Some(at_least) || self.may_have_a_new_log(&noted).await?)
         {
             notes.push(Operation::put(self.key(OTHER_ENTRIES), at_least.to_string().into()));
         }
@@ -55,9 +55,10 @@ impl Etcd {
         if notes.is_empty() { Ok(()) } else { self.apply(notes).await.map(drop) }
     }
 
-    async fn has_a_new_log(&self, noted: &Noted) -> Result<bool, StoreError> {
-        let Some(at_least) = noted.other_entries else { return Ok(false) };
-        let Some(status) = self.status_if_shown().await? else { return Ok(false) };
+    /// Without both counts, nothing shows that the log is the old one.
+    async fn may_have_a_new_log(&self, noted: &Noted) -> Result<bool, StoreError> {
+        let Some(at_least) = noted.other_entries else { return Ok(true) };
+        let Some(status) = self.status_if_shown().await? else { return Ok(true) };
         // Revisions up to the one that was read had taken entries, even if this member has yet to get them.
         let has_fallen = status.entries - noted.revision.max(status.origin.revision) < at_least;
         if has_fallen && status.origin.revision < noted.revision {
@@ -66,7 +67,7 @@ impl Etcd {
         Ok(has_fallen)
     }
 
-    /// Later versions show it only to `root`, and a service that only speaks etcd's protocol has no log.
+    /// Some versions show it only to `root`, and a service that only speaks etcd's protocol has no log.
     async fn status_if_shown(&self) -> Result<Option<MemberStatus>, StoreError> {
         match self.member_status().await {
             Err(error) if error.kind == StoreErrorKind::Denied => Ok(None),

@@ -162,6 +162,20 @@ async fn a_snapshot_that_is_restored_with_the_old_token_is_told_from_a_restart()
     assert_eq!(anchor.was_rebuilt().await, Ok(false));
 }
 
+/// An earlier release made no note, and a user that is denied `Status` can make none of the log.
+#[tokio::test]
+async fn a_restored_snapshot_with_no_note_of_the_log_does_not_pass() {
+    let mut etcd = EtcdCluster::start();
+    let anchor = patient(&etcd.location("books"));
+    fill(&*anchor, 0..2).await;
+    etcd.save_snapshot();
+    fill(&*anchor, 2..4).await;
+    etcd.restore_snapshot();
+    assert_eq!(anchor.was_rebuilt().await, Ok(true));
+    while anchor.note_servers(1).await.is_err() {}
+    assert_eq!(anchor.was_rebuilt().await, Ok(false));
+}
+
 /// Here it is the removal that is denied, which comes before the compaction.
 #[tokio::test]
 async fn a_refusal_to_free_old_slots_is_reported() {
