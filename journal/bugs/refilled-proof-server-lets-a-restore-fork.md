@@ -15,3 +15,7 @@
 **Cost** That word, after such a server's disk was replaced while the ledger was down.
 
 **Test** `a_proof_server_that_a_lagging_relay_has_refilled_is_no_witness_for_a_restore` in `crates/rootbook/tests/operations/known_later.rs`.
+
+**The cold start** In one history the ledger stopped at batch 1, and the proof server's disk was replaced. In another it saved batch 2 while the relay was down, went back with its folder and `seen`, and that disk was replaced. Every disk and message is the same in both, whether or not the relay refills the server. So a start could only ask in both, as `restore` does. That is not built: every restart with a new proof server would need `dismiss`, and so would one in the 5 s before an idle server confirms its disk.
+
+**The auditor** can be told, and is not yet. It needs the same mark, a field in its report, and a sign that it has been level with a running ledger, since it holds no rounds of freshness.

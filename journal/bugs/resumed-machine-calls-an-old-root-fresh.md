@@ -13,3 +13,5 @@
 **Test** `a_slot_that_was_taken_just_before_the_question_counts` in `crates/ledger/tests/cluster/freshness.rs`.
 
 **Cost** A proof at the newest root waits for a round trip to the anchor, and says `stale` while that is away or takes about half a second. It is still served.
+
+**Why a folder cannot be covered** In one history the ledger's machine is at batch 3, and a proof server asks what is fresh. In another it went on to batch 13, and was resumed from that moment with its memory, clocks and folder, and a proof server that never got the later batches asks. The machine reads the same bytes in both, however often it reads its folder, and in the first it must answer 3. Only a read outside the machine for each question tells them apart, which is what an anchor outside is.
