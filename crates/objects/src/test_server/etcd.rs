@@ -98,6 +98,8 @@ impl EtcdCluster {
     }
 
     pub fn save_snapshot(&self) {
+        // A member that lags gives a snapshot as it is, but answers a read only once it is level.
+        while !self.try_control_at(&self.addresses()[..1], "get anything").status.success() {}
         let output = self.try_control_at(&self.addresses()[..1], "snapshot save snapshot");
         assert!(output.status.success(), "{output:?}");
     }
