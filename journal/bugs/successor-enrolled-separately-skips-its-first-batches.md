@@ -1,11 +1,15 @@
 # A successor that is enrolled after `revoke --last-batch` skips the batches in between
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the fixes of where auditors begin.
 
-**How it shows** A successor that is enrolled after `revoke --last-batch` skips the batches in between, which may get no receipt. Use `enrol --replaces`.
+**How it shows** A successor that is enrolled after `revoke --last-batch` skips the batches in between, which may get no receipt.
 
-**Cause,** by reading: `enrol` in `crates/admin/src/members/auditors.rs` adds a `needed-from-batch` past the successor's `from-batch`, and `due_from` takes the later. It came with e06231bd.
+**Cause** `enrol` gave it a `needed-from-batch` at the newest batch, past its `from-batch`, and the later of the two counts. It came with e06231bd.
 
-**Test** `testing/known/operator/successor-enrolled-separately-skips-its-first-batches.py`, expected to fail.
+**Fix** `enrol` asks the feed servers where receipts have stopped, both at the end and just after each revoked key's last batch, and names that batch.
+
+**Test** `a_successor_that_is_enrolled_separately_and_a_late_founder_begin_where_receipts_stopped` in `crates/rootbook/tests/commands/replacing_auditors.rs`.
+
+**Cost** A batch of which no server tells counts as one without a receipt, so a newcomer that is enrolled while the store is away may replay more than it must.

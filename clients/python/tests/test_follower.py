@@ -39,18 +39,23 @@ class Cluster:
         self.key = write_key(folder / "key.pem")
 
     @contextmanager
-    def auditing(self, slices: range | None = None, first: int = 0) -> Iterator[Store]:
+    def auditing(self, slices: range | None = None, first: int | None = None) -> Iterator[Store]:
         with closing(Store(self.folder / "data")) as store:
             tls = client_context(self.folder / "ca.pem", self.folder / "key.pem", store.folder)
             addresses = [relay.address for relay in self.relays]
             is_open = self.form == "open"
             keys = RelayKeys(self.folder / "ca.pem", store)
             settings = Settings(
-                addresses, tls, keys, lambda: self.keyring, self.key, is_open, slices, lambda: first
+                addresses,
+                tls,
+                keys,
+                lambda: self.keyring,
+                self.key,
+                is_open,
+                slices,
+                lambda: first or 0,
             )
-            follower = Follower(
-                replace(settings, due_from=lambda: first or None, is_needed=lambda: True), store
-            )
+            follower = Follower(replace(settings, due_from=lambda: first), store)
             thread = threading.Thread(target=follower.run, daemon=True)
             thread.start()
             try:
@@ -165,7 +170,7 @@ def test_it_cosigns_nothing_before_its_first_batch_even_for_a_relay_that_asks(
 def test_a_late_auditor_joins_at_any_first_batch_and_once_emptied_where_it_left_off(
     cluster: Cluster, first: int
 ) -> None:
-    for start, head in (first or 110, 110), (111, 220):
+    for start, head in (first, 110), (111, 220):
         for balance in range(head, head + 110):
             cluster.ledger.publish({1: balance})
         for relay in cluster.relays:

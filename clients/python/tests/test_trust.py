@@ -24,13 +24,8 @@ def test_a_file_says_where_an_auditor_must_begin_unless_it_is_from_before_its_en
         file["auditors"][1]["groups"] = list(groups)
         return Trust.from_json(file).due_from(bytes.fromhex(file["auditors"][1]["key"]))
 
-    assert due_with("from-batch-0") is None
+    assert due_with() == due_with("from-batch-0") == 0
     assert due_with("from-batch-0", "needed-from-batch-0") == 0
     assert due_with("from-batch-4", "needed-from-batch-9") == 9
     with pytest.raises(Refused, match="lacks its key"):
         Trust.from_json(file).due_from(bytes(32))
-
-
-def test_of_three_auditors_only_the_open_one_is_needed() -> None:
-    trust = Trust.from_json(first_step("receipts", "receipt: a balance")["request"]["trust"])
-    assert [trust.needs(key) for key in trust.auditors] == [True, False, False]

@@ -635,7 +635,7 @@ test("cosigns nothing before the first batch that the trust file gives its key",
 
 for (const [group, joinsAt] of [
   ["from-batch-2", 2n],
-  ["founders", 110n],
+  ["founders", 0n],
 ] as const)
   test(`a late auditor in ${group} awaits its trust file, and once emptied goes on where it left off`, async (t) => {
     const { ledger, first, second, dataFolder, logged, start, stop } = await setUp(t);

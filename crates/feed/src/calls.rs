@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 pub use rootbook_archive::Cosigner;
-use rootbook_protocol::{Account, Credential, Header, PROVABLE_ROOTS};
+use rootbook_protocol::{Account, Credential, Header, PROVABLE_ROOTS, Published};
 use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Evidence, Mandate, Root, SignedHeader};
 use rootbook_rpc::{Call, CallError, Peer, Refusal, Route, State, StatusCode};
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,9 @@ pub const CACHED_ONLY: &str = "rootbook-cached-only";
 
 /// Above a cosignature for every part of 500 auditors.
 const MAX_BATCH_COSIGNATURES_BYTES: usize = 8 << 20;
+
+/// Above the longest table and the longest asset list.
+pub(crate) const MAX_LIST_BYTES: usize = 2 << 20;
 
 /// For all of one member's evidence together.
 pub(crate) const EVIDENCE_BYTES: usize = 256 << 20;
@@ -98,6 +101,7 @@ pub async fn uncosigned(
 }
 
 /// Where the run of [`uncosigned`] batches that ends `batches` begins. With none, it is the next batch.
+/// The server must have reached their end, since it tells of no gap past its own head.
 pub async fn uncosigned_from(
     server: &Peer,
     cosigner: Cosigner,
@@ -118,6 +122,12 @@ pub async fn left_off(
     cosigner: Cosigner,
     batches: RangeInclusive<BatchNumber>,
 ) -> Result<Option<BatchNumber>, CallError> {
+    let head = server.get(Route::Head.path()).timeout(TIMEOUT).bytes(MAX_LIST_BYTES).await?;
+    let reached = Published::decode(&head).map_err(malformed)?.header().batch;
+    let batches = *batches.start()..=reached.min(*batches.end());
+    if batches.is_empty() {
+        return Ok(None);
+    }
     let next = match uncosigned_from(server, cosigner, batches.clone()).await {
         Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => return Ok(None),
         next => next?,

@@ -65,12 +65,13 @@ impl Auditor {
     }
 
     pub fn need_from(&mut self, batch: BatchNumber) {
+        self.groups.retain(|group| batch_in(group, NEEDED_FROM).is_none());
         self.groups.push(group_with(NEEDED_FROM, batch));
     }
 
     /// Where it must begin, however late it starts.
-    pub fn due_from(&self) -> Option<BatchNumber> {
-        self.first_batch().filter(|&first| first > BatchNumber::GENESIS).max(self.needed_from())
+    pub fn due_from(&self) -> BatchNumber {
+        self.first_batch().max(self.needed_from()).unwrap_or(BatchNumber::GENESIS)
     }
 
     pub fn earlier_terms(&self) -> impl Iterator<Item = EarlierTerm> {

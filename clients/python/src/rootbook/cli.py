@@ -151,7 +151,6 @@ def _audit(arguments: argparse.Namespace) -> int:
             arguments.slices,
             first_batch=lambda: trust().first_batch_of(public_key),
             due_from=lambda: trust().due_from(public_key),
-            is_needed=lambda: trust().needs(public_key),
         )
         follower = Follower(settings, store)
         with suppress(KeyboardInterrupt):

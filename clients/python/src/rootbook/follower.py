@@ -54,8 +54,6 @@ class Settings:
     """`Trust.first_batch_of` its key. It replays earlier batches, and cosigns none of them."""
     due_from: Callable[[], int | None] = lambda: None
     """`Trust.due_from` of its key."""
-    is_needed: Callable[[], bool] = lambda: False
-    """`Trust.needs` of its key."""
 
 
 class _Pace:
@@ -221,9 +219,9 @@ class Follower:
         settings = self._settings
         own = Cosigner(settings.key.public_key().public_bytes_raw(), settings.is_open, slices)
         due = settings.due_from()
-        if due is None and not settings.is_needed():
+        if due is None:
             return None
-        return own.left_off(relay, due or 0, head) or due
+        return own.left_off(relay, due, head) or due
 
     def _follow(self, relay: Relay, auditor: Auditor) -> None:
         path = (

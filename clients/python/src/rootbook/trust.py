@@ -30,10 +30,9 @@ class TrustedAuditor:
         return max(self._batches_in(_FROM_BATCH), default=0)
 
     @property
-    def due_from(self) -> int | None:
+    def due_from(self) -> int:
         """Where it must begin, however late it starts."""
-        stated = [*filter(None, self._batches_in(_FROM_BATCH)), *self._batches_in(_NEEDED_FROM)]
-        return max(stated, default=None)
+        return max([self.first_batch, *self._batches_in(_NEEDED_FROM)])
 
     def _batches_in(self, pattern: re.Pattern[str]) -> list[int]:
         return [int(match[1]) for match in map(pattern.fullmatch, self.groups) if match]
@@ -91,18 +90,6 @@ class Trust:
             return None
         require(key in self.auditors, "its trust file lacks its key: copy in that of its enrolment")
         return self.auditors[key].due_from
-
-    def needs(self, key: bytes) -> bool:
-        """Whether no new batch can have a receipt without that key's auditor."""
-        if key not in self.auditors:
-            return False
-        name = self.auditors[key].name
-        others = [it for it in self.auditors.values() if it.last_batch is None and it.name != name]
-        return any(
-            len({it.name for it in others if one.admits(it) and (it.is_open or not one.open_only)})
-            < one.at_least
-            for one in self.requirements
-        )
 
     def auditor_at(self, key: bytes, batch: int) -> TrustedAuditor | None:
         """The auditor with that key, if its cosignature counts for the batch."""

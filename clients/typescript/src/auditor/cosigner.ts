@@ -1,9 +1,10 @@
 // Asking a relay which batches have an auditor's cosignature.
 import { equal, toHex } from "../verifier/bytes.js";
 import { readCosignature } from "../verifier/cosignature.js";
-import { decodeJoined } from "../verifier/reader.js";
+import { decode, decodeJoined } from "../verifier/reader.js";
 import type { Form } from "../verifier/trust.js";
 import type { SignedHeader } from "./header.js";
+import { readPublished } from "./published.js";
 import { hasStatus, type Relay } from "./relay.js";
 
 const PROVABLE_ROOTS = 100n;
@@ -23,7 +24,9 @@ export class Cosigner {
   }
 
   /** The batch after the last from `first` on that it has cosigned, or that is gone. */
-  async leftOff(relay: Relay, first: bigint, head: SignedHeader): Promise<bigint | null> {
+  async leftOff(relay: Relay, first: bigint): Promise<bigint | null> {
+    // A relay tells of no gap past its own head, which may be behind another's.
+    const head = decode(await relay.get("/v1/head", this.signal), readPublished).header;
     // The ledger's own pieces are that old.
     if (head.batch - first < PROVABLE_ROOTS) return null;
     let next = head.batch + 1n;

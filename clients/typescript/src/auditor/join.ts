@@ -1,7 +1,7 @@
 import { equal } from "../verifier/bytes.js";
 import { decode, decodeJoined } from "../verifier/reader.js";
 import { demand, Refusal } from "../verifier/refusal.js";
-import { dueFrom, isNeeded, type Form, type Trust } from "../verifier/trust.js";
+import { dueFrom, type Form, type Trust } from "../verifier/trust.js";
 import { assetsOf, type Assets } from "./assets.js";
 import { Auditor } from "./auditor.js";
 import { Cosigner } from "./cosigner.js";
@@ -71,7 +71,7 @@ export class Join {
       return head;
     });
 
-    if (!saved) this.owed = await this.findOwed(key, newest.header);
+    if (!saved) this.owed = await this.findOwed(key);
     const pieces: Piece[] = [];
     while (pieces.length < newest.rows.length)
       pieces.push(await this.fromAnyRelay((relay) => this.fetchPiece(relay, pieces.length)));
@@ -82,11 +82,11 @@ export class Join {
     return auditor;
   }
 
-  private async findOwed(key: Uint8Array, head: SignedHeader): Promise<bigint | null> {
+  private async findOwed(key: Uint8Array): Promise<bigint | null> {
     const due = dueFrom(this.trust, key);
-    if (due === null && !isNeeded(this.trust, key)) return null;
+    if (due === null) return null;
     const own = new Cosigner(key, this.form, this.signal);
-    return (await this.fromAnyRelay((relay) => own.leftOff(relay, due ?? 0n, head))) ?? due;
+    return (await this.fromAnyRelay((relay) => own.leftOff(relay, due))) ?? due;
   }
 
   /** A piece past the saved or owed batch skips batches, so the store is asked for an older one. */

@@ -64,21 +64,7 @@ export function dueFrom(trust: Trust, key: Uint8Array): bigint | null {
   if (trust.auditors.length === 0) return null;
   const listed = trust.auditors.find((auditor) => equal(auditor.key, key));
   demand(listed !== undefined, "its trust file lacks its key: copy in that of its enrolment");
-  const due = firstBatch(listed, DUE_FROM);
-  return due > 0n || listed.groups.includes("needed-from-batch-0") ? due : null;
-}
-
-/** Whether no new batch can have a receipt without this key's auditor. */
-export function isNeeded({ auditors, require }: Trust, key: Uint8Array): boolean {
-  const own = auditors.find((auditor) => equal(auditor.key, key));
-  if (!own) return false;
-  const others = auditors.filter(({ name, lastBatch }) => lastBatch === null && name !== own.name);
-  return require.some(({ atLeast, open, group }) => {
-    const able = others.filter(
-      ({ form, groups }) => (!open || form === "open") && (group === null || groups.includes(group)),
-    );
-    return new Set(able.map(({ name }) => name)).size < atLeast;
-  });
+  return firstBatch(listed, DUE_FROM);
 }
 
 export function countsAt(auditor: TrustedAuditor, batch: bigint): boolean {

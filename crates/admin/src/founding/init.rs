@@ -19,7 +19,6 @@ use crate::founding::genesis::{self, Books, GenesisParameters};
 use crate::founding::placement::Placement;
 use crate::founding::plan::Plan;
 use crate::identity::{dialling_member, trusted_auditor};
-use crate::members::seats::with_needed_founders;
 use crate::node::vitals;
 use crate::store::{BUCKET_ADVICE, Store, StoreSection, require_reach, store_hosts, store_users};
 use crate::summary::{Commitment, summary_of};
@@ -136,11 +135,7 @@ impl<'a> Founding<'a> {
             plan,
             path,
             secret: plan.secret.unwrap_or_else(|| Secret(platform.random())),
-            trust: with_needed_founders(Trust::new(
-                LedgerId(platform.random()),
-                signing_key.public(),
-                auditors,
-            )),
+            trust: Trust::new(LedgerId(platform.random()), signing_key.public(), auditors),
             signing_key,
             authority,
             exchange_key,

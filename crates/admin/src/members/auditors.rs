@@ -279,7 +279,7 @@ impl Cluster {
         }
         let mut trust = self.with_earlier_terms(trust.clone())?;
         if let Some(batch) = lower_demands_end.into_iter().chain(new_end.map(seats::next)).min() {
-            seats::note_who_is_needed(&mut trust, &old, batch);
+            seats::need_all_from(&mut trust, batch);
         }
         self.publish_requiring(roster, &trust, require)
     }

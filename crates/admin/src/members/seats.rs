@@ -51,28 +51,13 @@ pub(super) fn can_be_met(trust: &Trust, batch: BatchNumber) -> bool {
     trust.can_be_met_by(|it| it.counts_at(batch))
 }
 
-/// Marks each auditor that receipts need from `batch` on, and did not under `old`. It may have yet to
-/// start, and would then join at a later batch.
-pub(super) fn note_who_is_needed(trust: &mut Trust, old: &Trust, batch: BatchNumber) {
-    let new = trust.clone();
-    for auditor in trust.auditors.iter_mut().filter(|it| it.last_batch.is_none()) {
-        let was_due =
-            old.auditors.iter().any(|it| it.key == auditor.key && it.due_from().is_some());
-        if new.needs(&auditor.name)
-            && !old.needs(&auditor.name)
-            && !was_due
-            && auditor.needed_from().is_none()
-            && auditor.due_from() < Some(batch)
-        {
+/// Receipts may need any serving auditor from `batch` on, alone or together with others.
+pub(super) fn need_all_from(trust: &mut Trust, batch: BatchNumber) {
+    for auditor in &mut trust.auditors {
+        if auditor.last_batch.is_none() && auditor.needed_from() > Some(batch) {
             auditor.need_from(batch);
         }
     }
-}
-
-pub(crate) fn with_needed_founders(mut trust: Trust) -> Trust {
-    let asking_nothing = Trust { require: Vec::new(), ..trust.clone() };
-    note_who_is_needed(&mut trust, &asking_nothing, BatchNumber::GENESIS);
-    trust
 }
 
 pub(super) fn serving(trust: &Trust) -> usize {
@@ -88,6 +73,6 @@ fn names(trust: &Trust, counts: impl Fn(&Auditor) -> bool) -> usize {
 }
 
 /// The number of names falls only after one of these.
-fn ends(trust: &Trust) -> BTreeSet<BatchNumber> {
+pub(super) fn ends(trust: &Trust) -> BTreeSet<BatchNumber> {
     trust.auditors.iter().filter_map(|auditor| auditor.last_batch).collect()
 }

@@ -11,7 +11,7 @@ use rootbook_client::trust_files::TrustFiles;
 use rootbook_feed::calls::{Cosigner, cosignatures_of, uncosigned_from};
 use rootbook_io::Retry;
 use rootbook_protocol::{Auditor, BatchNumber, Form, PublicKey, SliceRange, Trust};
-use rootbook_rpc::{Member, NodeStatus, Peer, Role, Roster, Route};
+use rootbook_rpc::{Member, NodeStatus, Peer, Role, Roster, Route, StatusCode};
 
 use super::seats;
 use crate::Cluster;
@@ -132,8 +132,9 @@ impl Cluster {
         Ok(files.iter().any(|file| file.can_be_met_by(counts)))
     }
 
-    /// Where a new node of the auditor `name` must begin: at the newest batch, or where an auditor that it
-    /// may have to stand in for has left off. `None` if the ledger does not run.
+    /// Where a new node of the auditor `name` must begin: where receipts have stopped, or where an
+    /// auditor that it may have to stand in for has left off, or else at the newest batch. `None` if
+    /// the ledger does not run, and then it is spared no batch.
     pub(super) async fn first_due_of(&self, name: &str) -> Result<Option<BatchNumber>> {
         let (trust, names) = (self.trust()?, self.roster()?);
         let serving = trust.auditors.iter().filter(|it| it.last_batch.is_none());
@@ -143,13 +144,14 @@ impl Cluster {
         else {
             return Ok(None);
         };
-        let (servers, mut first) = (self.feed_peers()?, end);
+        let servers = self.feed_peers()?;
+        let mut first = end.min(first_without_receipt(&servers, &trust, end).await);
         for auditor in Vec::from_iter(serving.filter(|it| it.name == name || trust.needs(&it.name)))
         {
             let next = self.next_of(&servers, auditor, &names, end).await?.unwrap_or(end);
             let cosigners = cosigners_of(&servers, next.saturating_sub(1)).await;
-            let next = cosigners.contains(&auditor.key).then_some(next).or(auditor.due_from());
-            first = first.min(next.unwrap_or(end));
+            let has_begun = cosigners.contains(&auditor.key);
+            first = first.min(if has_begun { next } else { auditor.due_from() });
         }
         Ok(Some(first))
     }
@@ -176,7 +178,11 @@ impl Cluster {
             join_all(asked).await.into_iter().flatten().unzip();
         heard.dedup_by(|one, other| one.name() == other.name());
         let Some(next) = nexts.into_iter().max() else { return Ok(None) };
-        Ok(Some(next_in_any_slices(&heard, auditor.key, next..=end).await))
+        // It may split its slices among processes in a way that no roster shows.
+        let heard = &heard;
+        let has_cosigned =
+            |batch| async move { cosigners_of(heard, batch).await.contains(&auditor.key) };
+        Ok(Some(after_the_last(next..=end, has_cosigned).await))
     }
 
     /// `status` has one row for both of an auditor's keys, and the one that stays cosigns no batch from
@@ -214,19 +220,44 @@ impl Cluster {
     }
 }
 
-/// The batch after the last of `batches` that `key` is found to have cosigned, or else their first. An
-/// auditor may split its slices among processes in a way that no roster shows.
-async fn next_in_any_slices(
-    servers: &[Peer],
-    key: PublicKey,
+/// Looks where receipts can be missing: in a run up to `end`, and just after a revoked key's last
+/// batch. A batch of which no server tells counts as one without.
+async fn first_without_receipt(servers: &[Peer], trust: &Trust, end: BatchNumber) -> BatchNumber {
+    // One that is silent would cost its time-out for each batch.
+    let batches = join_all(servers.iter().map(batch_of)).await;
+    let heard =
+        &Vec::from_iter(servers.iter().zip(batches).filter_map(|(it, at)| at.and(Some(it))));
+    let is_settled = |batch| async move {
+        let answers = join_all(heard.iter().map(|server| cosignatures_of(server, batch))).await;
+        let mut errors = answers.iter().filter_map(|answer| answer.as_ref().err());
+        let counts = |it: &Auditor| {
+            it.counts_at(batch)
+                && answers.iter().flatten().flatten().any(|one| one.auditor == it.key)
+        };
+        let files = TrustFiles::of_member(trust.clone(), Vec::new()).reaching(batch);
+        errors.any(|error| error.status() == Some(StatusCode::GONE))
+            || files.iter().chain([trust]).any(|file| file.can_be_met_by(counts))
+    };
+    let mut first = after_the_last(BatchNumber::GENESIS..=end, is_settled).await;
+    for batch in seats::ends(trust).into_iter().map(seats::next) {
+        if batch < first && !is_settled(batch).await {
+            first = batch;
+        }
+    }
+    first
+}
+
+/// The batch after the last of `batches` that is found to pass `test`, or else their first.
+async fn after_the_last<F: Future<Output = bool>>(
     batches: RangeInclusive<BatchNumber>,
+    test: impl Fn(BatchNumber) -> F,
 ) -> BatchNumber {
     let (mut least, mut most) = (*batches.start(), seats::next(*batches.end()));
-    // From the end, since it may have joined long after the first.
+    // From the end, since an auditor may have joined long after the first.
     let mut step = 1u64;
     while least < most {
         let batch = most - step.min((most - least).div_ceil(2));
-        match cosigners_of(servers, batch).await.contains(&key) {
+        match test(batch).await {
             true => least = batch + 1,
             false => most = batch,
         }

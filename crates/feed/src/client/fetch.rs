@@ -15,14 +15,12 @@ use tokio::time::sleep;
 
 use super::{FeedClient, FeedError, Miss, Sources, expect};
 use crate::batch::slice_count;
-use crate::calls::CACHED_ONLY;
+use crate::calls::{CACHED_ONLY, MAX_LIST_BYTES};
 use crate::{Batch, Chunks};
 
 /// In stalls. That is longer than one silent source takes to fail.
 const LONGEST_PATIENCE: usize = 4;
 const SLICES_AT_ONCE: usize = 8;
-/// Above the longest table and the longest asset list.
-pub(super) const MAX_LIST_BYTES: usize = 2 << 20;
 
 /// A snapshot piece on its way. Nothing in it is checked: only building its tree can do that.
 pub struct Piece {

@@ -7,8 +7,8 @@ use rootbook_protocol::{BatchNumber, Encoded, Evidence, Header, KeyId, Keyring, 
 use rootbook_protocol::{SignedHeader, TrustError};
 use rootbook_rpc::{Call, CallError, Peer, Role, Route};
 
-use super::fetch::MAX_LIST_BYTES;
 use super::{FeedClient, FeedError, Miss, Sources, expect};
+use crate::calls::MAX_LIST_BYTES;
 use crate::frames::malformed;
 use crate::{MAX_HEADERS, SEEN};
 

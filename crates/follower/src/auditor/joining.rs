@@ -32,15 +32,11 @@ impl Outbox {
         }
         let listed =
             trust.auditors.iter().find(|it| it.key == self.key.public()).ok_or(UNLISTED)?;
-        let due = listed.due_from();
-        if due.is_none() && !trust.needs(&listed.name) {
-            return Ok(None);
-        }
+        let first = listed.due_from();
         let head = *self.feed.head().await.map_err(|error| error.to_string())?.header();
-        let first = due.unwrap_or(BatchNumber::GENESIS);
         // The ledger's own pieces are that old.
         if head.batch.saturating_since(first) < PROVABLE_ROOTS {
-            return Ok(due);
+            return Ok(Some(first));
         }
         let slices = self.settings.replica.slices.unwrap_or(head.slicing.all());
         let own = Cosigner { auditor: listed.key, form, slices };
@@ -49,7 +45,7 @@ impl Outbox {
         let mut causes = Vec::new();
         for server in servers {
             match left_off(&server, own, first..=head.batch).await {
-                Ok(next) => return Ok(next.or(due)),
+                Ok(next) => return Ok(next.or(Some(first))),
                 Err(error) => causes.push(format!("{}: {error}", server.name())),
             }
         }

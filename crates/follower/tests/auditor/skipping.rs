@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rootbook_feed::calls::{Cosigner, left_off};
 use rootbook_follower::auditor::Auditor;
 use rootbook_io::{Disk, MemoryDisk};
 use rootbook_protocol::{BatchNumber, BlindRecord, Form, SigningKey, Trust};
@@ -83,16 +84,29 @@ async fn a_successor_whose_first_batch_has_expired_joins_at_the_first_that_is_ke
 }
 
 #[tokio::test(start_paused = true)]
-async fn any_auditor_that_receipts_need_goes_on_where_it_left_off_once_emptied() {
-    succeed_late(Rig::new(Form::Blind, 1).await, "founders", &[110..=110, 111..=220]).await;
+async fn a_late_founder_begins_at_batch_0_and_goes_on_where_it_left_off_once_emptied() {
+    succeed_late(Rig::new(Form::Blind, 1).await, "founders", &[0..=110, 111..=220]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_is_behind_does_not_make_an_auditor_pass_for_level() {
+    let rig = Rig::new(Form::Blind, 1).await;
+    let head = rig.world.grow(110);
+    let auditor = SigningKey::from_seed([2; 32]).public();
+    let own = Cosigner { auditor, form: Form::Blind, slices: rig.world.chain().slicing.all() };
+    let transport = rig.world.transport();
+    let server = transport.peer(&transport.roster().feed_servers().next().unwrap().name);
+    for first in [BatchNumber(4), head + 1] {
+        assert_eq!(left_off(&server, own, first..=head + 1).await.unwrap(), None);
+    }
 }
 
 fn listing(key: &SigningKey, group: &str) -> Arc<Trust> {
     let listed =
         json!({ "name": "follower", "key": key.public(), "form": "blind", "groups": [group] });
     let auditors = vec![serde_json::from_value(listed).unwrap()];
-    let require = Trust::default_requirements(&auditors);
-    Arc::new(Trust { auditors, require, ..Trust::clone(&trust().borrow()) })
+    // It owes its batches even if receipts could do without it.
+    Arc::new(Trust { auditors, require: Vec::new(), ..Trust::clone(&trust().borrow()) })
 }
 
 /// Each time it starts empty, 110 batches later, and must replay and cosign just those batches. Its own

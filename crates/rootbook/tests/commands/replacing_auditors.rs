@@ -90,8 +90,8 @@ fn a_demand_is_not_raised_past_the_auditors_that_count_for_the_newest_batch() {
     (2..=3).for_each(|id| _ = shell.submit(BatchId(id), "1001,BTC,1").json(0));
     enrol("--require 2").succeeds();
     let trust: Trust = serde_json::from_str(&shell.read("second/trust.json")).unwrap();
-    let due = Vec::from_iter(trust.auditors.iter().map(|it| it.due_from().map(|batch| batch.0)));
-    assert_eq!(due, [Some(0), Some(2), Some(2)]);
+    let due = Vec::from_iter(trust.auditors.iter().map(|it| it.due_from().0));
+    assert_eq!(due, [0, 2, 2]);
 }
 
 #[test]
@@ -138,6 +138,44 @@ fn what_a_stopped_auditor_has_missed_falls_to_newcomers_and_holds_up_its_revocat
         let receipt = await_receipt(&shell, "--batch 2");
         shell.pipe(&receipt, "verify - -c c --json").json(0)["cosigners"] == 2
     });
+}
+
+#[test]
+fn a_successor_that_is_enrolled_separately_and_a_late_founder_begin_where_receipts_stopped() {
+    let shell = Shell::with_cluster(&SMALL.replace("--auditors 1", "--auditors 4"));
+    shell.configure("ledger-1", SMALL_CACHE);
+    std::fs::remove_dir_all(shell.path("c/auditor-2/data")).unwrap();
+    let _nodes = ["ledger-1", "relay-1", "prover-1", "auditor-1"]
+        .map(|node| shell.start(&format!("node c/{node}")));
+    stream(&shell, 1..=150);
+    shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(150)));
+    shell.run("auditor revoke -c c --name auditor-4 --last-batch 1 --not-stolen").succeeds();
+    newcomer(&shell, "next")("").succeeds();
+    assert!(newest_is_needed_from(&shell) <= 2);
+    let _late = ["node next", "node c/auditor-2"].map(|line| shell.start(line));
+    await_receipt(&shell, "--batch 2");
+}
+
+#[test]
+fn what_a_stolen_key_cosigned_falls_to_keys_enrolled_before_and_after_its_revocation() {
+    let shell = Shell::with_cluster(SMALL);
+    let _nodes = ["ledger-1", "relay-1", "prover-1", "auditor-1"]
+        .map(|node| shell.start(&format!("node c/{node}")));
+    stream(&shell, 1..=5);
+    await_receipt(&shell, "--batch 5");
+    let stolen = Cluster::open(&shell.path("c")).unwrap().trust().unwrap().auditors[0].key;
+    newcomer(&shell, "auditor-1")("").succeeds();
+    assert_eq!(newest_is_needed_from(&shell), 5);
+    let revoke = format!("auditor revoke -c c --name auditor-1 --key {stolen}");
+    shell.run(&format!("{revoke} --stolen --last-batch 1")).succeeds();
+    assert_eq!(newest_is_needed_from(&shell), 2);
+    newcomer(&shell, "other")("--require 1").succeeds();
+    assert_eq!(newest_is_needed_from(&shell), 2);
+}
+
+fn newest_is_needed_from(shell: &Shell) -> u64 {
+    let trust: Trust = serde_json::from_str(&shell.read("c/trust.json")).unwrap();
+    trust.auditors.last().unwrap().needed_from().unwrap().0
 }
 
 #[test]

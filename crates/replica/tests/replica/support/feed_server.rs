@@ -119,6 +119,7 @@ impl TestServer {
                     let held = feed_server.cosignatures.get(batch);
                     held.is_none_or(|one| (one.form, one.slices) != (form, slices))
                 };
+                let to = feed_server.chain.head().min(to);
                 let lacking = feed_server.kept_from.max(from).through(to).filter(is_lacking);
                 let newest = Vec::from_iter(lacking.rev().take(1024));
                 let ends = newest
