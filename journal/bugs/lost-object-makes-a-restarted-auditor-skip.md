@@ -1,5 +1,7 @@
 # A feed server takes a lost object for the store's end, so an auditor that restarts skips kept batches
 
+**Status:** fixed
+
 **Found by** a model that tested the newest fixes.
 
 **Trigger** One lost object, and a stop long enough for the ledger's pieces to pass. The Rust auditor must also have lost a segment.
@@ -10,9 +12,12 @@ The script deletes the packed batches' own objects, in the control too, to stand
 **Cause** Crates/feed/src/server/stored_pieces.rs. `open_nearest` takes any `Missing` for "the store ends before that", and answers 200 with the
 store's LAST batch. Each auditor reads that as "nothing earlier is kept", and takes the ledger's piece.
 
-**Fix** The last batch stands in only if the store ends before the one asked for. A lost, damaged or unreadable object gives 503 for 30 s, in which it may be mended.
-After that the server searches for the first later batch that it can give, so only the batches that need the object are skipped. A store that does not answer is waited for without end.
+**Fix** The last batch stands in only if the store ends before the one asked for. A lost, damaged or unreadable object gives 503 until it is mended. The auditor's status shows the refusal, which for lost fronts names the batch's own object.
+So an auditor waits for it, as it does for a lost delta. Only a proof server asks with `skip=true`, and after 30 s gets the first later batch that can be given.
 
-**Cost** A returning auditor waits 30 s for each such object. One that is put back later than that comes too late for this auditor. Waiting for ever would leave every new batch without its cosignature.
+**A first fix that fell short** gave that later batch to auditors too, so that new batches would not go without their cosignatures. But an object that was put back after 30 s came too late. Waiting only delays receipts, and skipping loses them.
+To skip and go back later would need a second tree, or an auditor that un-accepts batches, in three programs. It was not built.
 
-**Test** `a_lost_object_is_waited_for_and_then_costs_a_piece_only_the_batches_that_need_it` in `crates/feed/tests/feed/past.rs`. Without the fix it got the last batch at once.
+**Cost** Until the object is put back, that auditor cosigns nothing. If no backup has it, the operator gives up those batches: `auditor enrol --replaces NAME --last-batch N --not-stolen`, with the newest batch as N.
+
+**Tests** `an_auditor_is_never_led_past_a_lost_or_damaged_object` in `crates/feed/tests/feed/past.rs`, and `an_auditor_that_awaits_a_lost_object_names_it_and_a_successor_can_begin_past_it` in `crates/rootbook/tests/commands/replacing_auditors.rs`.

@@ -71,7 +71,7 @@ pub(crate) async fn fetch_blinder(
     slice: usize,
 ) -> Option<Blinder> {
     if published.batch() == 0 {
-        let piece = feed.any_piece(Form::Open, slice, published.batch(), 0).await.ok()?;
+        let piece = feed.any_piece(Form::Open, slice, published.batch(), false, 0).await.ok()?;
         return PieceReader::open(piece, Form::Open, slice).await.ok()?.head.blinder;
     }
     let bytes = feed.slice(published, Form::Open, slice).await.ok()?;

@@ -229,15 +229,16 @@ impl FeedClient {
     }
 
     /// Starts a piece from the store, at the kept batch nearest to `near`. It is gone only if every
-    /// source says that it has no store.
+    /// source says that it has no store. With `may_skip`, a later one stands in for one that is damaged.
     pub async fn stored_piece(
         &self,
         form: Form,
         slice: usize,
         near: BatchNumber,
+        may_skip: bool,
         attempt: usize,
     ) -> Result<Piece, FeedError> {
-        let path = &format!("{}?near={near}", Route::Piece.with(&[&form, &slice]));
+        let path = &format!("{}?near={near}&skip={may_skip}", Route::Piece.with(&[&form, &slice]));
         let order = self.order();
         let silence = Duration::from_millis(self.0.settings.request_ms);
         let mut failure = FeedError::Gone;
@@ -266,11 +267,12 @@ impl FeedClient {
         form: Form,
         slice: usize,
         near: BatchNumber,
+        may_skip: bool,
         attempt: usize,
     ) -> Result<Piece, FeedError> {
         // It varies, so that a store with useless pieces cannot always come before a slow ledger.
         let patience = self.stall() * (1 + attempt % LONGEST_PATIENCE) as u32;
-        let stored = || self.stored_piece(form, slice, near, attempt);
+        let stored = || self.stored_piece(form, slice, near, may_skip, attempt);
         let refusal = tokio::select! {
             biased;
             answer = self.piece(form, slice, attempt) => match answer {

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use rootbook_archive::{HistoryError, Prefix, is_sound};
 use tokio::time::Instant;
 
-/// An auditor never cosigns the batches that it skips, so the object first has this long to be mended.
+/// A proof server holds no root from before its pieces, so the object first has this long to be mended.
 const PATIENCE: Duration = Duration::from_secs(30);
 /// After this, the same failure is a new one.
 const MEMORY: Duration = Duration::from_secs(600);

@@ -98,10 +98,12 @@ impl FeedServer {
                     return Err(Refusal::bad_request("the ledger has no such slice"));
                 }
                 let near = query(&uri, "near")?;
+                let may_skip = query(&uri, "skip")?.unwrap_or(false);
+                let obstacles = &self.0.obstacles;
                 let piece = async {
                     if let Some(near) = near
                         && let Some(stored) =
-                            stored_piece(&source.archive, &self.0.obstacles, form, slice, near)
+                            stored_piece(&source.archive, obstacles, form, slice, near, may_skip)
                                 .await?
                     {
                         return Ok(stored);

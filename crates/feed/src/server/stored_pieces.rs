@@ -18,20 +18,24 @@ use crate::{Archive, Chunks};
 /// A chunk takes about 20 MB while it is made.
 const CHUNK_ENTRIES: u64 = 100_000;
 
-/// At the batch nearest to `near` that the store can give, or `None` if lasting damage leaves none
-/// from there on. Its reader checks it, like any piece.
+/// At the kept batch nearest to `near`. Its reader checks it, like any piece.
+///
+/// Only a reader that `may_skip` is led past lasting damage, to a later batch or else to `None`. An
+/// auditor would never cosign the batches between, even once the object is put back.
 pub async fn stored_piece(
     archive: &Archive,
     obstacles: &Arc<Obstacles>,
     form: Form,
     slice: usize,
     near: BatchNumber,
+    may_skip: bool,
 ) -> Result<Option<Chunks>, Refusal> {
     let history = archive.history().ok_or_else(|| Refusal::gone("this node has no store"))?.clone();
     let workers = archive.workers().clone();
     let known = obstacles.clone();
     let opening = async move {
-        Opener { kept: history.current().await?, obstacles: known, slice }.nearest(near).await
+        let kept = history.current().await?;
+        Opener { kept, obstacles: known, slice, may_skip }.nearest(near).await
     };
     let batch =
         drive(workers.clone(), Lane::History, opening).await.map_err(Refusal::unavailable)?;
@@ -72,6 +76,7 @@ struct Opener {
     kept: Kept,
     obstacles: Arc<Obstacles>,
     slice: usize,
+    may_skip: bool,
 }
 
 impl Opener {
@@ -87,10 +92,11 @@ impl Opener {
                 Err(failure) => failure,
             };
         }
-        if !self.obstacles.meet(&failure, None) {
+        let has_lasted = self.obstacles.meet(&failure, None);
+        if !(has_lasted && self.may_skip) {
             return Err(failure);
         }
-        tracing::warn!(%failure, "no piece is given at batch {near}, so an auditor may skip batches");
+        tracing::warn!(%failure, "no piece can be made at batch {near}, so a later one is given");
         self.first_sound(near, last).await
     }
 

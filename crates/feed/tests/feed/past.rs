@@ -8,7 +8,7 @@ use rootbook_feed::*;
 use rootbook_io::{Disk, MemoryDisk};
 use rootbook_objects::{Faults, Reach};
 use rootbook_protocol::{BatchNumber, Blinder, Encoded, Form, Reader, SliceHead};
-use rootbook_rpc::{CallError, NodeStatus, State};
+use rootbook_rpc::{CallError, NodeStatus, State, StatusCode};
 use tokio::time::{Instant, timeout};
 
 use crate::support::*;
@@ -433,9 +433,13 @@ async fn with_snapshot_and_blocks() -> (Cluster, TestServer) {
     (cluster, ledger)
 }
 
-/// The batch of the piece that a relay gives for `near`, or `None` for the ledger's newest piece.
+/// The batch of the piece that a relay gives for `near` to one that may skip, or `None` for the ledger's newest piece.
 async fn piece_near(cluster: &Cluster, near: u64) -> Result<Option<u64>, CallError> {
-    let path = format!("/v1/pieces/blind/0?near={near}");
+    piece_for(cluster, &format!("near={near}&skip=true")).await
+}
+
+async fn piece_for(cluster: &Cluster, query: &str) -> Result<Option<u64>, CallError> {
+    let path = format!("/v1/pieces/blind/0?{query}");
     let bytes = cluster.peer("auditor-2", "relay-1").get(&path).bytes(1 << 20).await?;
     Ok(SliceHead::read(&mut Reader::new(&bytes)).ok().map(|head| head.batch.0))
 }
@@ -465,6 +469,29 @@ async fn a_lost_object_is_waited_for_and_then_costs_a_piece_only_the_batches_tha
     cluster.store.set_store_faults(Faults::default());
     cluster.store.overwrite(&fronts, bytes);
     assert_eq!(first_piece_near(&cluster, 105).await.1, Some(105));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_auditor_is_never_led_past_a_lost_or_damaged_object() {
+    let fronts = Name::Fronts(BatchNumber(65));
+    let part = Name::Part(Layer::Block(Level::Small, BatchNumber(1)), 0);
+    for (name, is_lost) in [(fronts.to_string(), true), (part.to_string(), false)] {
+        let (cluster, _ledger) = with_snapshot_and_blocks().await;
+        let bytes = cluster.store.contents()[&name].clone();
+        match is_lost {
+            true => cluster.store.lose(&name),
+            false => cluster.store.overwrite(&name, bytes.iter().map(|byte| byte ^ 1).collect()),
+        }
+        for _ in 0..30 {
+            let given = piece_for(&cluster, "near=105").await;
+            assert!(given.is_err(), "without {name} it gave {given:?}");
+            pass_seconds(30).await;
+        }
+        let refusal = piece_for(&cluster, "near=105").await.unwrap_err();
+        assert_eq!(refusal.status(), Some(StatusCode::SERVICE_UNAVAILABLE));
+        cluster.store.overwrite(&name, bytes);
+        assert_eq!(piece_for(&cluster, "near=105").await.unwrap(), Some(105));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -183,7 +183,7 @@ impl SliceLoader<'_> {
         let open = |piece| PieceReader::open(piece, R::FORM, slice);
         // Batches that are skipped are never cosigned, so only the store's answer can allow that.
         let earlier_than = async |offered: PieceReader, near| {
-            let stored = match feed.stored_piece(R::FORM, slice, near, attempt).await {
+            let stored = match feed.stored_piece(R::FORM, slice, near, false, attempt).await {
                 Err(FeedError::Gone) => return Ok(offered),
                 stored => open(stored?).await?,
             };
@@ -201,15 +201,16 @@ impl SliceLoader<'_> {
         let seen = feed.newest_seen().filter(|_| goal.may_skip());
         let end = seen.map_or(goal.batch, |seen| goal.batch.max(seen.header.batch));
         let near = end.saturating_sub(self.settings.retained_versions() as u64 - 1).max(earliest);
-        let offered = open(feed.any_piece(R::FORM, slice, near, attempt).await?).await?;
+        let may_skip = goal.may_skip();
+        let offered = open(feed.any_piece(R::FORM, slice, near, may_skip, attempt).await?).await?;
         let batch = offered.head.batch;
         let is_too_old = batch < earliest
-            || (goal.may_skip()
+            || (may_skip
                 && near.saturating_since(batch) > self.settings.longest_replay_batches.into());
-        if !goal.may_skip() && batch > goal.batch.max(near) {
+        if !may_skip && batch > goal.batch.max(near) {
             earlier_than(offered, near).await
         } else if is_too_old
-            && let Ok(stored) = feed.stored_piece(R::FORM, slice, near, attempt).await
+            && let Ok(stored) = feed.stored_piece(R::FORM, slice, near, may_skip, attempt).await
         {
             open(stored).await
         } else {

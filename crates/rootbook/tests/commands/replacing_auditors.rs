@@ -8,7 +8,7 @@ use rootbook_protocol::{
 };
 use rustix::process::Signal;
 
-use crate::past_proofs::{SMALL_CACHE, stream};
+use crate::past_proofs::{SMALL_CACHE, stream, wait_until_stored};
 use crate::shell::{Ran, Shell, eventually};
 
 const SMALL: &str = "--ledgers 1 --provers 1 --relays 1 --auditors 1 --slice-bits 1";
@@ -197,6 +197,29 @@ fn a_founder_that_receipts_need_cosigns_every_batch_however_late_it_first_starts
     stream(&shell, 1..=150);
     let _auditor = shell.start("node c/auditor-1");
     await_receipt(&shell, "--batch 2");
+}
+
+#[test]
+fn an_auditor_that_awaits_a_lost_object_names_it_and_a_successor_can_begin_past_it() {
+    let shell = Shell::with_cluster(SMALL);
+    shell.configure("ledger-1", SMALL_CACHE);
+    std::fs::remove_dir_all(shell.path("c/auditor-1/data")).unwrap();
+    let _servers =
+        ["ledger-1", "relay-1", "prover-1"].map(|node| shell.start(&format!("node c/{node}")));
+    stream(&shell, 1..=150);
+    wait_until_stored(&shell, 150);
+    std::fs::remove_dir_all(shell.path("c/store/kept/snapshots/000000/000/000")).unwrap();
+    let _auditor = shell.start("node c/auditor-1");
+    eventually("the auditor names the object", || {
+        let status = shell.run("status -c c --json").json(0);
+        let nodes = status["nodes"].as_array().unwrap();
+        let auditor = nodes.iter().find(|node| node["name"] == "auditor-1").unwrap();
+        auditor["detail"].as_str().is_some_and(|it| it.contains("kept/snapshots/000000/000/000"))
+    });
+    newcomer(&shell, "next")("--replaces auditor-1 --last-batch 150 --not-stolen").succeeds();
+    let _next = shell.start("node next");
+    stream(&shell, 151..=151);
+    await_receipt(&shell, "--batch 151");
 }
 
 #[test]
