@@ -61,7 +61,6 @@ These were read in the code, unless they say that they were seen.
 
 These were read in the code, but for the last two.
 
-- A header `asset,change,account,` above rows with no last comma takes `BTC,1,000,1001` as 1 BTC for the account `000`.
 - Two processes prepare `.seen.last` with no lock, so an older copy could land there. Python drops a header in `.seen.next` before its own draft is synced.
 - `spool follow` exits if `exchange.toml` is unreadable for a moment, or `saved/` is on another file system.
 - A `PUT` silently ignores `rootbook-after-rows`.

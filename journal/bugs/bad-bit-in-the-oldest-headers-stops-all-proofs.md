@@ -1,6 +1,6 @@
 # After `restore`, one bad bit in the oldest group of headers keeps proof servers `joining` for good
 
-**Status:** fixed
+**Status:** fixed, but for what is left
 
 **Found by** a model that tested the operator's tools.
 
@@ -15,3 +15,5 @@
 **What is left** A ledger that has changed its key still needs the header of batch 0, and those around each change.
 
 **Test** `crates/feed/tests/feed/past.rs`: `one_bad_bit_in_a_stored_group_loses_none_of_its_headers`. `crates/follower/src/prover/tests/mod.rs`: `a_ledger_with_one_key_is_proved_though_its_oldest_headers_are_lost`.
+
+**Test of what is left** `testing/known/operator/lost-oldest-headers-stop-proofs-after-a-key-change.py`, expected to fail.

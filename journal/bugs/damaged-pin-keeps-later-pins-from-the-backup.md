@@ -9,3 +9,5 @@
 **Fix** It notes the object as owed, and copies the rest with the editions. While a snapshot or block is owed, nothing is swept, and a restore also takes what the last swept edition kept. For a damaged snapshot under the newest batch, it takes the one that a ledger node wrote to make up for it, or makes the snapshot from its own batches. With neither it stops at once, since it could then rebuild no newest root.
 
 **Test** `a_damaged_pin_keeps_nothing_else_from_the_backup` in `crates/archive/tests/history/holdings.rs`, and `a_backup_makes_the_floors_snapshot_itself_if_the_stores_is_damaged` in `crates/archive/tests/history/regaining.rs`.
+
+**Test of what is left** `testing/known/operator/damaged-newest-snapshot-keeps-the-rest-from-the-backup.py`, expected to fail.

@@ -13,3 +13,5 @@
 **What is left** If every disk at hand is at genesis, it still fills nothing. Run it again once a ledger node there has caught up. The simulator's seed was not run again.
 
 **Test** `crates/rootbook/tests/operations/lost_history.rs`: `ledger_disks_that_went_back_to_genesis_do_not_keep_a_relays_from_filling_the_store`.
+
+**Test of what is left** `testing/known/operator/emptied-store-and-disks-at-genesis-get-no-history.py`, expected to fail.

@@ -1,6 +1,6 @@
 # On a full disk no pin is confirmed, and after that no shorter retention
 
-**Status:** fixed
+**Status:** fixed, but for what is left
 
 **Found by** a model that tested stores and disks. It came with [the fix for a store that goes back](put-back-store-lets-a-pinned-batch-expire.md).
 
@@ -13,3 +13,5 @@
 **What is left** A file system that copies on write may refuse that too, and a pin is then not confirmed.
 
 **Test** `crates/ledger/tests/cluster/forgetful_store.rs`: `pins_are_confirmed_and_kept_on_a_full_disk`.
+
+**Test of what is left** `testing/known/operator/full-btrfs-confirms-no-pin.py`, expected to fail.
