@@ -69,6 +69,14 @@ fn only_commas_between_cells_settle_the_decimal_mark() {
 }
 
 #[test]
+fn an_amount_does_not_push_its_account_under_a_headers_spare_comma() {
+    let read = |rows: &str| read(&format!("asset,change,account,\n{rows}"));
+    assert_refused(read("BTC,5,kim\nBTC,1,000,lee\n"), 3, "quote any value");
+    assert_refused(read("BTC,1,5,lee\n"), 2, "quote any value");
+    assert_eq!(read("BTC,5,kim,rent\nBTC,1,000,\nBTC,2,1001\n"), "kim=5 000=1 1001=2");
+}
+
+#[test]
 fn an_amount_does_not_spill_into_a_column_that_other_rows_leave_out() {
     let read = |rows: &str| read(&format!("account,asset,change,note\n{rows}"));
     let far = "max,USDT,75,rent\n".repeat(70_000);
@@ -218,10 +226,19 @@ fn a_list_of_accounts_has_the_header_that_a_dump_would() {
 
 #[test]
 fn an_account_that_we_marked_as_text_is_not_read_back_as_another() {
-    for header in
-        ["account,asset,difference,dump,ledger,line,path", "account,proof_key", "account,link"]
-    {
-        assert_refused(listed(&format!("{header}\n\"kim\",A\n\"'007\",A\n")), 3, "apostrophe");
+    for header in [
+        "account,asset,difference,dump,ledger,line,path",
+        "account,proof_key",
+        "account,link",
+        "account,file,changes",
+        "account,line,batch,id,time,asset,change,balance",
+    ] {
+        let rest = vec!["A"; header.matches(',').count()].join(",");
+        assert_refused(
+            listed(&format!("{header}\n\"kim\",{rest}\n\"'007\",{rest}\n")),
+            3,
+            "apostrophe",
+        );
     }
     assert_eq!(listed("account,name\n't Hart,Kim\n"), "'t Hart");
 }

@@ -9,8 +9,9 @@ use crate::{Cause, Error};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 const MOST_TITLE_LINES: u64 = 100;
-/// A column of each list that `reconcile`, `key` and `link` write.
-const COLUMNS_OF_OUR_LISTS: [&str; 3] = ["difference", "proof_key", "link"];
+/// Columns that show each list which `reconcile`, `key`, `link` and `statement` write.
+const COLUMNS_OF_OUR_LISTS: [&[&str]; 5] =
+    [&["difference"], &["proof_key"], &["link"], &["file", "changes"], &["line", "batch"]];
 
 pub struct Header<'a> {
     pub table: Table,
@@ -92,7 +93,7 @@ impl<'a> Header<'a> {
                 separator,
                 spaced: is_spaced(text, separator),
                 is_our_list: wanted == Wanted::Accounts
-                    && COLUMNS_OF_OUR_LISTS.into_iter().any(has),
+                    && COLUMNS_OF_OUR_LISTS.iter().any(|list| list.iter().copied().all(has)),
                 account: column("account")?,
                 asset: detail("asset")?,
                 amount: detail(amount_column(kind))?,

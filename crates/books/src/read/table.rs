@@ -87,8 +87,10 @@ impl Table {
         // is trusted only if its spare cells are empty and could not have been pushed there.
         let runs_long =
             row.iter().skip(self.named_columns.max(needed)).any(|cell| !cell.is_blank());
-        let spills =
-            runs_long && (row.len() > self.columns || self.amount == Some(self.named_columns - 1));
+        let spills = runs_long
+            && (row.len() > self.columns
+                || self.amount == Some(self.named_columns - 1)
+                || self.may_have_spilt(row));
         let shifted = row.len() > self.columns && self.named_columns > needed;
         if row.len() < needed || spills || shifted {
             return Err(Cause::CellCount { found: row.len(), expected: self.named_columns });
