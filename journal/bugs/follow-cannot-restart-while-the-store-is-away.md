@@ -8,6 +8,6 @@
 
 **Cause** Clients/postgres/follow runs `reconcile` whenever the header's time is not the database's, and `Cluster::reconcile` (crates/admin/src/reconcile/mod.rs) opens the store, though the dump's root and the newest header would settle it.
 
-**Fix** `reconcile` takes the batch's table from a feed server, and opens the store only to list differences.
+**Fix** `reconcile --unstored` takes the batch's table from a feed server, and opens the store only to list differences. At first plain `reconcile` did so, which [lost batches](step-5-frees-changes-that-are-not-stored.md).
 
-**Test** `a_dump_agrees_with_a_recent_batch_that_the_store_cannot_give` in `crates/rootbook/tests/commands/reconcile.rs`, seen to fail without the fix.
+**Test** `a_dump_agrees_with_a_recent_batch_that_the_store_cannot_give_only_if_that_is_asked_for` in `crates/rootbook/tests/commands/reconcile.rs`, seen to fail without the fix.

@@ -56,6 +56,11 @@ impl Past {
         {
             return Ok(published);
         }
+        self.stored(header).await
+    }
+
+    /// The same, from the store alone.
+    pub async fn stored(&self, header: &Header) -> Result<Arc<Published>, PastError> {
         Ok(Arc::new(self.rebuild(header).await?.published().clone()))
     }
 

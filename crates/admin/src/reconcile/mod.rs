@@ -41,6 +41,16 @@ pub enum At {
     Newest,
 }
 
+impl At {
+    async fn find(self, past: &Past) -> Result<Header> {
+        Ok(match self {
+            Self::Id(id) => past.with_id(id).await?,
+            Self::Batch(batch) => past.header(batch).await?.header,
+            Self::Newest => past.newest().await?,
+        })
+    }
+}
+
 pub struct Reconciled {
     pub header: Header,
     pub dump_root: Root,
@@ -55,8 +65,8 @@ pub struct Reconciled {
 }
 
 impl Cluster {
-    /// Compares the roots. That needs no entry from the ledger, nor the store for a recent batch,
-    /// and batches may go on meanwhile.
+    /// Compares the roots. That needs no entry from the ledger, and batches may go on meanwhile.
+    /// It fails unless the store has the batch, so the caller may then free that batch's rows.
     pub async fn reconcile(
         &self,
         dump: DumpFile,
@@ -65,12 +75,29 @@ impl Cluster {
         loading: Loading,
     ) -> Result<Reconciled> {
         let past = self.past_by(way).await?;
-        let header = match at {
-            At::Id(id) => past.with_id(id).await?,
-            At::Batch(batch) => past.header(batch).await?.header,
-            At::Newest => past.newest().await?,
-        };
-        let published = past.published(&header).await?;
+        let published = past.stored(&at.find(&past).await?).await?;
+        self.compare(dump, past, published, loading).await
+    }
+
+    /// The same, but a recent batch may agree though the store lacks it or is away.
+    pub async fn reconcile_unstored(
+        &self,
+        dump: DumpFile,
+        at: At,
+        loading: Loading,
+    ) -> Result<Reconciled> {
+        let past = self.past_by(Way::ThroughNodes).await?;
+        let published = past.published(&at.find(&past).await?).await?;
+        self.compare(dump, past, published, loading).await
+    }
+
+    async fn compare(
+        &self,
+        dump: DumpFile,
+        past: Past,
+        published: Arc<Published>,
+        loading: Loading,
+    ) -> Result<Reconciled> {
         let secret = self.secret()?;
         spawn_blocking(move || Reconciled::new(dump, secret, past, published, loading)).await?
     }

@@ -42,6 +42,9 @@ pub struct Reconcile {
     /// Read the store itself, with no node running
     #[arg(long)]
     offline: bool,
+    /// Let a recent batch agree though the store lacks it. Free none of its rows on that answer
+    #[arg(long, conflicts_with = "offline")]
+    unstored: bool,
     #[command(flatten)]
     listing: ListingFlags,
     #[command(flatten)]
@@ -67,7 +70,10 @@ impl Reconcile {
         let dump = dump.map_err(|error| in_file(error.into(), &self.file))?;
         let at = self.id.map(At::Id).or(self.batch.map(At::Batch)).unwrap_or(At::Newest);
         let way = if self.offline { Way::Offline } else { Way::ThroughNodes };
-        let reconciled = cluster.reconcile(dump, at, way, loading).await;
+        let reconciled = match self.unstored {
+            true => cluster.reconcile_unstored(dump, at, loading).await,
+            false => cluster.reconcile(dump, at, way, loading).await,
+        };
         let reconciled = reconciled.map_err(|error| in_file(error, &self.file))?;
 
         let (header, agrees) = (reconciled.header, reconciled.agrees());

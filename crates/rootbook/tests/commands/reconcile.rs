@@ -140,13 +140,16 @@ fn rebuild_marks_an_asset_as_text_where_reconcile_does() {
 }
 
 /// The PostgreSQL recipe may ask this before it sends a batch, and roots go on without the store.
+/// But its daily job frees a batch's rows once that agrees.
 #[test]
-fn a_dump_agrees_with_a_recent_batch_that_the_store_cannot_give() {
+fn a_dump_agrees_with_a_recent_batch_that_the_store_cannot_give_only_if_that_is_asked_for() {
     let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
     let _up = shell.up();
     std::fs::remove_dir_all(shell.path("c/store/recent")).ok();
     shell.write("c/store/recent", "no folder");
     shell.submit(BatchId(1), "kim,ETH,3").json(0);
     let books = format!("{BOOKS}kim,ETH,3\n");
-    assert_eq!(shell.pipe(&books, "reconcile -c c - --id 1 --json").json(0)["outcome"], "agrees");
+    let reconcile = |flag| shell.pipe(&books, &format!("reconcile -c c - --id 1 --json {flag}"));
+    assert_eq!(reconcile("--unstored").json(0)["outcome"], "agrees");
+    assert_eq!(reconcile("").code, Some(2));
 }
