@@ -49,16 +49,21 @@ impl TrustFiles {
         earlier.into_iter().map(|file| file.trust).chain([self.newest.clone()]).collect()
     }
 
-    /// Those by which evidence about `header` may be judged, oldest first. The last is the newest.
+    /// Those by which evidence about `header` may be judged, oldest first. There is at least one.
     pub fn for_header(&self, header: &Header) -> Vec<Trust> {
         let mut files = self.reaching(header.batch);
         // An earlier file cannot tell a stolen key's true headers from its thief's, who picks the
         // batch and so the file. Whoever accepts that risk must name the file.
         files.retain(|file| *file == self.newest || !file.keyring().is_stolen(header.key_id));
+        // The newest leaves out a retired key, and would call its header unsigned whatever is amiss.
+        let knows_key = |file: &Trust| file.keyring().knows(header.key_id);
+        if files.iter().any(knows_key) {
+            files.retain(knows_key);
+        }
         files
     }
 
-    /// The verdict of the oldest file that passes evidence about `header`, or else the newest's.
+    /// The verdict of the oldest file that passes evidence about `header`, or else the last one's.
     pub fn judge<T, E>(
         &self,
         header: &Header,
@@ -68,7 +73,7 @@ impl TrustFiles {
             return verify(&self.newest);
         }
         let mut earlier = self.for_header(header);
-        earlier.pop();
-        earlier.iter().map(&verify).find(Result::is_ok).unwrap_or_else(|| verify(&self.newest))
+        let last = earlier.pop().expect("the newest goes only in favour of another");
+        earlier.iter().map(&verify).find(Result::is_ok).unwrap_or_else(|| verify(&last))
     }
 }

@@ -111,6 +111,21 @@ fn around_a_retired_signing_key_and_once_it_is_stolen() {
 }
 
 #[test]
+fn a_retired_keys_batch_that_lacks_cosignatures_is_not_called_unsigned() {
+    let shell = Shell::with_cluster(SMALL);
+    shell.run("signing-key add -c c").succeeds();
+    let _running = ["ledger-1", "prover-1"].map(|name| shell.start(&format!("node c/{name}")));
+    shell.run("signing-key use -c c").succeeds();
+    (1..=2).for_each(|id| _ = shell.submit(BatchId(id), "1001,BTC,1").json(0));
+    shell.run("signing-key retire -c c").succeeds();
+    shell.wait_for_node("prover-1", "ready", Some(BatchNumber(2)));
+    let link = shell.run("link -c c 1001 BTC").succeeds();
+    shell.write("key", shell.run("key -c c 1001").succeeds());
+    let user = format!("--url {} --proof-key key --trust c", link.split("/#").next().unwrap());
+    shell.run(&format!("prove {user} 1001 BTC --batch 1")).fails_with("not yet cosigned");
+}
+
+#[test]
 fn around_a_higher_demand_whatever_the_store_says() {
     let (shell, _up) = running();
     (1..=2).for_each(|id| pay(&shell, id));

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use rootbook_client::trust_files::TrustFiles;
 use rootbook_protocol::{AccountStatement, Balance, Header, ReceiptError, Signer};
-use rootbook_protocol::{StatementError, Vouched};
+use rootbook_protocol::{StatementError, Trust, Vouched};
 
 use crate::commands::earlier_trust::{mention_earlier_trust, suggest_earlier_trust};
 use crate::output::{Output, counted, harmless, note, time};
@@ -17,9 +17,9 @@ pub fn check(
     (files, opening_files): (&TrustFiles, &TrustFiles),
 ) -> Result<Vouched> {
     let AccountStatement { opening_receipt: opening, closing_receipt: closing, .. } = statement;
-    let passing =
-        opening_files.judge(&opening.header.header, |it| opening.verify(it).map(|_| it.clone()));
-    let opening_trust = passing.as_ref().unwrap_or(&opening_files.newest);
+    let with_file = |it: &Trust| opening.verify(it).map(|_| it.clone()).map_err(|_| it.clone());
+    let (Ok(opening_trust) | Err(opening_trust)) =
+        &opening_files.judge(&opening.header.header, with_file);
     let vouched =
         files.judge(&closing.header.header, |trust| statement.verify(trust, opening_trust));
     vouched.inspect_err(mention_other_trust).with_context(|| format!("{name} does not hold"))
