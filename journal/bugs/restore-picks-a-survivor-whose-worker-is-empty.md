@@ -1,11 +1,13 @@
-# `restore` hands the ledger to a survivor whose worker has an empty disk
-
-**Status:** open
+# `restore` handed the ledger to a survivor whose worker was empty
 
 **Found by** a model that tested the core.
 
-**How it shows** It gives up the other nodes, waits 120 s and exits 1. No batch is taken, and nothing is lost.
+**How it showed** Two of three split ledger nodes were lost, and a worker of the third ran with an empty disk. `restore` gave up the two, waited 120 s and failed. No batch was taken, and nothing named a way on.
 
-**Cause** `lacks_a_worker` in `crates/admin/src/members/can_stop.rs` counts only a worker that is down, and a worker takes no piece from the store.
+**Cause** A survivor counted as able to compute unless a worker was down. A worker gets its slices only from ledger nodes, and none had them.
 
-**Test** `testing/known/operator/restore-picks-a-survivor-whose-worker-is-empty.py`, expected to fail.
+**Fix** A worker counts only if it has a tree. With no survivor that can compute, `restore` changes nothing and says to stop the rest, and then makes new nodes from the store.
+
+**Cost** A survivor whose workers are still loading is passed over, as if they were down.
+
+**Test** `a_lone_survivor_whose_worker_is_empty_is_not_handed_the_ledger`, in `crates/rootbook/tests/operations/lost_majority.rs`.

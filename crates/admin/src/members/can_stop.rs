@@ -145,12 +145,13 @@ fn broken_links(standbys: &[(&str, Result<Standby, CallError>)]) -> Vec<[String;
     }))
 }
 
-/// Whether `head` is held up by a worker that is down.
+/// Whether `head` is held up by a worker that is down or has no tree.
 pub(crate) fn lacks_a_worker(roster: &Roster, head: &str, states: &[NodeStatus]) -> bool {
-    let is_in = |name: &str, state| states.iter().any(|it| it.name == name && it.state == state);
-    let is_broken = |set: &Vec<&Member>| set.iter().any(|it| is_in(&it.name, State::Down));
+    let has_no_tree = |name: &str| states.iter().any(|it| it.name == name && it.batch.is_none());
+    let is_broken = |set: &Vec<&Member>| set.iter().any(|it| has_no_tree(&it.name));
+    let is_ready = states.iter().any(|it| it.name == head && it.state == State::Ready);
     // One that is ready still holds its tree itself, or works with an older set.
-    !is_in(head, State::Ready) && roster.worker_sets(head).iter().any(is_broken)
+    !is_ready && roster.worker_sets(head).iter().any(is_broken)
 }
 
 /// An auditor says nothing when it stops, so only a report made since `asked_at` shows that it runs.

@@ -107,6 +107,31 @@ fn survivors_that_missed_the_last_batches_get_them_through_the_store() {
     site.assert_sound();
 }
 
+/// Its worker could get its slices from no one, so it would never compute a root.
+#[test]
+fn a_lone_survivor_whose_worker_is_empty_is_not_handed_the_ledger() {
+    let server = S3Server::start();
+    let site = on_machines(&server, "--ledger-ranges 2");
+    let (shell, emptied) = (&site.shell, "ledger-1-worker-2");
+    site.pay(2);
+    site.wait_until_stored();
+    let (left, lost): (Vec<_>, Vec<_>) = (site.nodes().into_iter())
+        .filter(|name| name.starts_with("ledger-"))
+        .partition(|name| name.starts_with("ledger-1"));
+    lost.iter().for_each(|name| kill(&site, &[name]));
+    kill(&site, &[emptied]);
+    fs::remove_dir_all(shell.path(&format!("machines/{emptied}/data"))).unwrap();
+    site.start(emptied);
+    shell.wait_for_node(emptied, "joining", None);
+    shell.wait_for_node("ledger-1", "joining", None);
+
+    let roster = shell.read("c/exchange/roster.toml");
+    shell.run("restore -c c").fails_with("still running");
+    assert_eq!(shell.read("c/exchange/roster.toml"), roster);
+    left.iter().for_each(|name| kill(&site, &[name]));
+    assert_eq!(restore(&site, "")["way"], "new_nodes");
+}
+
 /// The next run once asked with a key that the survivors had not heard of, and said to stop them.
 #[test]
 fn a_run_that_ends_while_it_changes_the_exchanges_key_can_be_repeated() {
