@@ -1,11 +1,11 @@
-# A drill passes a cluster folder that `restore` refuses
-
-**Status:** open
+# A drill passed a folder that `restore` refuses
 
 **Found by** a model that tested the operator's tools.
 
-**How it shows** The copy is from before `auditor revoke`. The drill exits 0 with no warning, and `restore` then calls it an old copy.
+**How it showed** A copy of the cluster folder from before `auditor revoke`, or before a new authority, was drilled. The drill said that a restore would reach the newest batch. `restore` from that copy then refused it as old.
 
-**Cause** `crates/admin/src/backup/drill.rs` never reads the store's rosters.
+**Cause** A regression. `restore` had come to hold the folder against the store's rosters, and the drill had not.
 
-**Test** `testing/known/operator/drill-passes-a-folder-that-restore-refuses.py`, expected to fail.
+**Fix** The drill finds the same later roster, and makes the same check under it, without writing it. It reads the store's rosters only, where `restore` also reads a backup's.
+
+**Test** `an_old_copy_of_the_folder_learns_from_the_store_who_was_shut_out`, in `crates/rootbook/tests/operations/after_restores.rs`.

@@ -8,7 +8,7 @@ use super::chain::Chain;
 use super::copy::check_for_restore;
 use super::place::Held;
 use super::redo::Redo;
-use super::restore::Restoring;
+use super::restore::{Restoring, stored_rosters};
 use super::{Backup, Restored, RestoredAs};
 use crate::Cluster;
 
@@ -52,6 +52,7 @@ impl Cluster {
         AnchoredBatches::read(&anchor, &later, goal, 0).await?.require_reaches(&chain)?;
 
         chain.require_signing_key()?;
+        stored_rosters::require_fit_folder(self).await?;
         self.authority().context("a restore needs it for the nodes' new keys")?;
         let newest = chain.newest();
         chain.entries(newest.clone()).await?.check().await?;

@@ -7,7 +7,7 @@
 
 mod from_trees;
 mod old_ledger;
-mod stored_rosters;
+pub(super) mod stored_rosters;
 mod succession;
 
 use std::collections::BTreeSet;

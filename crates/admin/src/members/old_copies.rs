@@ -3,6 +3,7 @@
 use std::fs::File;
 
 use anyhow::{Result, bail};
+use rootbook_client::folder::SignedRoster;
 use rootbook_protocol::{Auditor, BatchNumber, PublicKey, Trust};
 use rootbook_rpc::Roster;
 
@@ -16,15 +17,20 @@ impl Cluster {
     /// The members' copies and the one in the roster, by file. One that cannot be read is in force
     /// nowhere, and the next change is what mends it.
     pub(crate) fn copies_of_trust(&self, roster: &Roster) -> Vec<(String, Trust)> {
-        let names = roster.members().iter().map(|member| member.name.as_str()).chain([ISSUER]);
-        let copy = |name: &str| Some((format!("{name}/{TRUST}"), self.folder(name).trust().ok()?));
-        let signed = self.trust_in_roster().map(|trust| (format!("{EXCHANGE}/{ROSTER}"), trust));
-        names.filter(|name| *name != EXCHANGE).filter_map(copy).chain(signed).collect()
+        self.copies_of_trust_under(self.folder(EXCHANGE).signed_roster().ok().as_ref(), roster)
     }
 
-    /// Only this copy comes from the servers, so only it shows that the whole folder is old.
-    fn trust_in_roster(&self) -> Option<Trust> {
-        self.folder(EXCHANGE).signed_roster().ok()?.trust()
+    fn copies_of_trust_under(
+        &self,
+        edition: Option<&SignedRoster>,
+        roster: &Roster,
+    ) -> Vec<(String, Trust)> {
+        let names = roster.members().iter().map(|member| member.name.as_str()).chain([ISSUER]);
+        let copy = |name: &str| Some((format!("{name}/{TRUST}"), self.folder(name).trust().ok()?));
+        let signed = edition
+            .and_then(SignedRoster::trust)
+            .map(|trust| (format!("{EXCHANGE}/{ROSTER}"), trust));
+        names.filter(|name| *name != EXCHANGE).filter_map(copy).chain(signed).collect()
     }
 
     /// For a change that writes keys or folders before it publishes, and must be refused first.
@@ -44,10 +50,28 @@ impl Cluster {
         trust: &Trust,
         require: Option<usize>,
     ) -> Result<()> {
-        let lost_key = self.copies_of_trust(roster).into_iter().find_map(|(file, copy)| {
+        self.require_up_to_date_under(
+            &self.folder(EXCHANGE).signed_roster()?,
+            roster,
+            trust,
+            require,
+        )
+    }
+
+    /// As if the folder had `edition`. Only that comes from the servers, so only its trust file shows
+    /// that the whole folder is old.
+    pub(crate) fn require_up_to_date_under(
+        &self,
+        edition: &SignedRoster,
+        roster: &Roster,
+        trust: &Trust,
+        require: Option<usize>,
+    ) -> Result<()> {
+        let copies = self.copies_of_trust_under(Some(edition), roster);
+        let lost_key = copies.into_iter().find_map(|(file, copy)| {
             Some(format!("{file} says of the key {}", undone(&copy, trust, roster)?))
         });
-        let lost_terms = self.trust_in_roster().and_then(|published| {
+        let lost_terms = edition.trust().and_then(|published| {
             let what = changed_terms(published, trust, require)?;
             Some(format!("{EXCHANGE}/{ROSTER} says of {what}"))
         });
@@ -59,7 +83,7 @@ impl Cluster {
                  {EXCHANGE}/{ROSTER}"
             );
         }
-        let later = self.later_copy(roster, &self.folder(EXCHANGE).signed_roster()?);
+        let later = self.later_copy(roster, edition);
         if let Some((name, _)) = later.filter(|(_, copy)| copy.roster != *roster) {
             bail!(
                 "{name}/roster.toml has a change that {EXCHANGE}/roster.toml lacks, so that is an old \

@@ -33,8 +33,14 @@ fn an_old_copy_of_the_folder_learns_from_the_store_who_was_shut_out() {
     });
     site.nodes().iter().for_each(|name| kill(&site, &[name]));
 
+    let roster = shell.read("copy/exchange/roster.toml");
+    shell.run("restore -c copy --drill").fails_with("it is an old copy");
+    shell.run("restore -c c --drill").succeeds();
+    assert_eq!(shell.read("copy/exchange/roster.toml"), roster);
+
     shell.run("restore -c copy").fails_with("it is an old copy");
     site.copy("c/trust.json", "copy/trust.json");
+    shell.run("restore -c copy --drill").succeeds();
     shell.run("restore -c copy").succeeds();
     assert!(!has_desk("copy"));
 }

@@ -40,6 +40,22 @@ pub async fn is_store_there(
 /// Gives the folder any later one that `history` has. An edition that was signed on the old one
 /// would admit every key that has been shut out since.
 pub async fn take_newest(cluster: &Cluster, history: &History) -> Result<()> {
+    let Some(newest) = later_edition(cluster, history).await? else { return Ok(()) };
+    tracing::warn!("this copy of the cluster folder was out of date, and takes the store's roster");
+    cluster.folder(EXCHANGE).write_roster(&newest)
+}
+
+/// Refuses a folder that a restore would refuse, and changes nothing.
+pub async fn require_fit_folder(cluster: &Cluster) -> Result<()> {
+    let edition = match later_edition(cluster, &cluster.history()?.patient()).await? {
+        Some(later) => later,
+        None => cluster.folder(EXCHANGE).signed_roster()?,
+    };
+    cluster.require_up_to_date_under(&edition, &edition.roster, &cluster.trust()?, None)
+}
+
+/// The newest roster in `history` that follows the folder's.
+async fn later_edition(cluster: &Cluster, history: &History) -> Result<Option<SignedRoster>> {
     let (store, folder) = (history.unfounded(cluster.slicing()?), cluster.folder(EXCHANGE));
     let own = folder.signed_roster()?;
     let mut later = Vec::new();
@@ -59,13 +75,14 @@ pub async fn take_newest(cluster: &Cluster, history: &History) -> Result<()> {
             }
         }
     }
-    let Some((name, newest)) = later.iter().max_by_key(|(_, it)| it.number) else { return Ok(()) };
+    let Some((name, newest)) = later.into_iter().max_by_key(|(_, it)| it.number) else {
+        return Ok(None);
+    };
     ensure!(
         newest.is_signed_by(&folder.authorities()?),
         "the store's {name} is a later roster, from an authority that this copy of the cluster folder \
          does not know. Use the newest copy. If there is none, check that file's members, and put it \
          over {EXCHANGE}/{ROSTER}"
     );
-    tracing::warn!("this copy of the cluster folder was out of date, and takes the store's roster");
-    folder.write_roster(newest)
+    Ok(Some(newest))
 }
