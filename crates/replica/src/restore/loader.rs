@@ -171,8 +171,8 @@ impl SliceLoader<'_> {
         Ok(Slice::new(tree.map_err(AttemptError::transient)?, slice_totals, info))
     }
 
-    /// A follower turns to the store if the ledger has no piece, or only one that is too old, or past a
-    /// batch that may not be skipped.
+    /// A follower turns to the store if the ledger has no piece, or only one that is too old, past a
+    /// batch that may not be skipped, or too new to give all the latest roots.
     async fn start_piece<R: StoredRecord>(
         &self,
         slice: usize,
@@ -200,7 +200,9 @@ impl SliceLoader<'_> {
         }
         let seen = feed.newest_seen().filter(|_| goal.may_skip());
         let end = seen.map_or(goal.batch, |seen| goal.batch.max(seen.header.batch));
-        let near = end.saturating_sub(self.settings.retained_versions() as u64 - 1).max(earliest);
+        let oldest_root =
+            |end: BatchNumber| end.saturating_sub(self.settings.retained_versions() as u64 - 1);
+        let near = oldest_root(end).max(earliest);
         let may_skip = goal.may_skip();
         let offered = open(feed.any_piece(R::FORM, slice, near, may_skip, attempt).await?).await?;
         let batch = offered.head.batch;
@@ -213,6 +215,15 @@ impl SliceLoader<'_> {
             && let Ok(stored) = feed.stored_piece(R::FORM, slice, near, may_skip, attempt).await
         {
             open(stored).await
+        } else if may_skip
+            && batch > near
+            // A busy ledger has gone on since `end`, which spares the store.
+            && feed.head().await.is_ok_and(|head| batch > oldest_root(head.batch()))
+            && let Ok(stored) = feed.stored_piece(R::FORM, slice, near, may_skip, attempt).await
+            && let Ok(stored) = open(stored).await
+            && (earliest..batch).contains(&stored.head.batch)
+        {
+            Ok(stored)
         } else {
             Ok(offered)
         }

@@ -42,6 +42,21 @@ async fn it_takes_new_pieces_if_its_next_batches_are_only_in_a_store_that_is_awa
     }
 }
 
+/// A restore can leave the ledger's segments there, and no further batch need come.
+#[tokio::test(start_paused = true)]
+async fn pieces_that_are_too_new_to_give_every_root_serve_only_if_the_store_does_not() {
+    for is_store_away in [false, true] {
+        let world = World::new(Chain::new(2, 200), 1).await;
+        let head = world.grow(10);
+        world.feed_server().pieces = vec![head - 2; 4];
+        world.feed_server().has_store = true;
+        world.feed_server().is_store_away = is_store_away;
+        let (reader, _running) = start(&world, &MemoryDisk::new());
+        proves(&reader, &world.chain()).await;
+        assert_eq!(reader.holds_full_window(), !is_store_away);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_relay_that_ends_at_its_last_batch_does_not_keep_it_from_joining() {
     let world = World::new(Chain::new(2, 200), 2).await;
