@@ -12,4 +12,4 @@
 
 **Test** `what_a_stolen_key_cosigned_falls_to_keys_enrolled_before_and_after_its_revocation` in `crates/rootbook/tests/commands/replacing_auditors.rs`.
 
-**Left open** A next key that has already joined does not go back. A key that is enrolled after the revocation begins at the first voided batch, and so gives those batches their receipts.
+**Left open** A next key that has already joined does not go back. A key that is enrolled after the revocation begins at the first voided batch, and so gives those batches their receipts. `revoke --stolen` says so. To go back by itself, an auditor would need a second tree, which was not built.

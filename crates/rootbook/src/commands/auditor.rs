@@ -198,7 +198,15 @@ impl Revoke {
         let Self { cluster, name, key, same_as, ending, require } = self;
         let revoking = Revoking { key, same_as, ..ending.revoking(name.clone(), require) };
         let last_batch = cluster.change(async |it| it.revoke(&revoking).await).await?;
-        if let Some(batch) = last_crowded_batch(&cluster.open()?.trust()?) {
+        let trust = cluster.open()?.trust()?;
+        let next = last_batch.saturating_add(1);
+        if ending.stolen && trust.auditors.iter().any(|it| it.needed_from() == Some(next)) {
+            note(format_args!(
+                "An auditor that has joined after batch {next} does not go back to it. If batches \
+                 from there on now lack receipts, enrol a next key for one, which begins there."
+            ));
+        }
+        if let Some(batch) = last_crowded_batch(&trust) {
             note(format_args!(
                 "The demand holds for old batches too. At batch {batch} it is no more than half of \
                  the auditors, so users could be shown different roots for that."

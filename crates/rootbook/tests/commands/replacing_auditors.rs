@@ -140,9 +140,10 @@ fn what_a_stopped_auditor_has_missed_falls_to_newcomers_and_holds_up_its_revocat
     });
 }
 
+/// A receipt needs four of the six, so it never needs any one of them alone.
 #[test]
 fn a_successor_that_is_enrolled_separately_and_a_late_founder_begin_where_receipts_stopped() {
-    let shell = Shell::with_cluster(&SMALL.replace("--auditors 1", "--auditors 4"));
+    let shell = Shell::with_cluster(&SMALL.replace("--auditors 1", "--auditors 6"));
     shell.configure("ledger-1", SMALL_CACHE);
     std::fs::remove_dir_all(shell.path("c/auditor-2/data")).unwrap();
     let _nodes = ["ledger-1", "relay-1", "prover-1", "auditor-1"]
@@ -152,7 +153,7 @@ fn a_successor_that_is_enrolled_separately_and_a_late_founder_begin_where_receip
     shell.run("auditor revoke -c c --name auditor-4 --last-batch 1 --not-stolen").succeeds();
     newcomer(&shell, "next")("").succeeds();
     assert!(newest_is_needed_from(&shell) <= 2);
-    let _late = ["node next", "node c/auditor-2"].map(|line| shell.start(line));
+    let _late = ["next", "c/auditor-2", "c/auditor-3"].map(|it| shell.start(&format!("node {it}")));
     await_receipt(&shell, "--batch 2");
 }
 
@@ -167,7 +168,9 @@ fn what_a_stolen_key_cosigned_falls_to_keys_enrolled_before_and_after_its_revoca
     newcomer(&shell, "auditor-1")("").succeeds();
     assert_eq!(newest_is_needed_from(&shell), 5);
     let revoke = format!("auditor revoke -c c --name auditor-1 --key {stolen}");
-    shell.run(&format!("{revoke} --stolen --last-batch 1")).succeeds();
+    let revoked = shell.run(&format!("{revoke} --stolen --last-batch 1"));
+    assert!(revoked.stderr.contains("joined after batch 2 does not go back"), "{}", revoked.stderr);
+    revoked.succeeds();
     assert_eq!(newest_is_needed_from(&shell), 2);
     newcomer(&shell, "other")("--require 1").succeeds();
     assert_eq!(newest_is_needed_from(&shell), 2);
