@@ -6,7 +6,7 @@ mod unstored;
 
 use anyhow::{Context, Result, bail};
 use futures::future::try_join;
-use rootbook_archive::{Copier, History, HistoryError};
+use rootbook_archive::{Copier, History, HistoryError, Name};
 use rootbook_client::status::status;
 use rootbook_io::reached;
 use rootbook_ledger::{Generation, Past, Slot};
@@ -17,6 +17,7 @@ use rootbook_rpc::Role;
 pub use self::old_places::OldAnchor;
 use self::old_places::{AnchorState, OldPlaces, StoreState};
 use crate::Cluster;
+use crate::backup::mend;
 use crate::store::{Anchoring, StoreFlags, StoreSection};
 use crate::upgrade::if_founded;
 
@@ -80,7 +81,9 @@ impl Cluster {
         // An earlier run has refilled it, or the ledger has gone on there and this folder was put back.
         let may_be_ahead = is_lost || matches!(anchor, AnchorState::Closed(_));
         if copies {
-            old.copy_history(store.history()?, may_be_ahead).await?;
+            // Whoever began it may have been a tool that wrote in another order, or half a file.
+            let reads_back = has_any_history(&store.history()?).await?;
+            old.copy_history(store.history()?, may_be_ahead, reads_back).await?;
         }
         if is_lost {
             self.refill(store.history()?).await?;
@@ -96,7 +99,7 @@ impl Cluster {
         let marker = old.close(anchor, stored).await?;
         if copies {
             // Only now can no ledger node, however far out of reach, confirm a batch or a pin.
-            old.copy_history(store.history()?, may_be_ahead).await?;
+            old.copy_history(store.history()?, may_be_ahead, false).await?;
         }
         let marker = old.name_successor(successor, &places, marker).await?;
         let generation = section.anchor_id().generation;
@@ -119,7 +122,7 @@ impl Cluster {
 }
 
 impl OldPlaces<'_> {
-    async fn copy_history(&self, to: History, may_be_ahead: bool) -> Result<()> {
+    async fn copy_history(&self, to: History, may_be_ahead: bool, reads_back: bool) -> Result<()> {
         let from = self.section.places().store;
         let found = async {
             let source = self.store()?.history()?;
@@ -136,6 +139,13 @@ impl OldPlaces<'_> {
                         copied.with_context(|| format!("cannot copy the history in `{from}`"))?;
                     for damage in copied.passed_over {
                         tracing::warn!("only what is sound of an object is copied, since {damage}");
+                    }
+                    if reads_back {
+                        let mended = mend(&to, &source, self.cluster.trust()?.keyring()).await?;
+                        for fault in mended.faults.iter().map(|it| &it.error).chain(&mended.unread)
+                        {
+                            tracing::warn!("`{from}` cannot make the copy whole: {fault}");
+                        }
                     }
                 }
             },
@@ -163,6 +173,16 @@ impl OldPlaces<'_> {
             AnchorState::Gone => Ok(None),
         }
     }
+}
+
+async fn has_any_history(history: &History) -> Result<bool> {
+    let history = history.patient();
+    for folder in Name::TOP_FOLDERS {
+        if !history.objects().list(folder, None, 1).await?.is_empty() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn shows_loss(error: &anyhow::Error) -> bool {

@@ -39,7 +39,7 @@ pub use self::copy::{BackingUp, Depth, verify_backup};
 pub use self::restore::{Restored, RestoredAs, Restoring};
 pub(crate) use self::segments::fetch_owed_segments;
 pub use self::start::SegmentsBy;
-pub(crate) use self::verifying::verify_store;
+pub(crate) use self::verifying::{mend, verify_store};
 
 /// The batch that a backup holds.
 #[derive(Clone, Copy, Debug, Serialize)]

@@ -78,8 +78,16 @@ impl Cluster {
         let trust = self.trust()?;
         let held = Place::new(&**self.platform(), backup)?.read(trust.ledger).await?;
         let Held::Copy(copy) = held else { return Ok(Unmended::default()) };
-        let store = self.history()?.patient();
-        let owner = Follower::new(&store, trust.keyring());
-        Ok(Copier::new(copy.patient(), store.clone()).mend_store(&owner).await?)
+        Ok(mend(&self.history()?, &copy, trust.keyring()).await?)
     }
+}
+
+/// Reads all of `store`, and takes what is lost or damaged there from `source`.
+pub(crate) async fn mend(
+    store: &History,
+    source: &History,
+    known: Keyring,
+) -> Result<Unmended, HistoryError> {
+    let store = store.patient();
+    Copier::new(source.patient(), store.clone()).mend_store(&Follower::new(&store, known)).await
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use rootbook_archive::Name;
+use rootbook_archive::{Layer, Life, Name};
 use rootbook_protocol::BatchNumber;
 use rustix::process::Signal;
 
@@ -50,6 +50,23 @@ fn restore_after_two_moves(unstore: impl FnOnce(&Site)) {
     let files = " --batch pay.csv".repeat(10);
     let line = format!("restore -c c --absent relay-1,prover-1,auditor-1 --json{files}");
     assert_eq!(shell.run(&line).json(0)["root"], root);
+}
+
+/// A tool copies by name, so a layer's manifest comes before its parts.
+#[test]
+fn a_move_finishes_what_a_copying_tool_left_half_done() {
+    let site = Site::running(&format!("{SMALL} --ledgers 1"));
+    let shell = &site.shell;
+    site.pay(2);
+    site.wait_until_stored();
+    stop_all(&site);
+    let manifest = Name::Manifest(Layer::Snapshot(Life::Lasting, BatchNumber::GENESIS));
+    let copy = shell.path(&format!("other/{manifest}"));
+    fs::create_dir_all(copy.parent().unwrap()).unwrap();
+    fs::copy(shell.path(&format!("c/store/{manifest}")), copy).unwrap();
+
+    shell.run(&format!("anchor found -c c --store {}", shell.path("other").display())).succeeds();
+    shell.run("check -c c --store").succeeds();
 }
 
 /// It ends at batch 1, and the store has `later` batches more.
