@@ -48,6 +48,9 @@ pub struct Report {
     /// The newest header that it accepted.
     pub header: Option<SignedHeader>,
     pub detail: Option<String>,
+    /// Its disk began empty, and has not been level with the ledger since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unconfirmed: bool,
 }
 
 /// A row of `GET /v1/reports`.

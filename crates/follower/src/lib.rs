@@ -3,5 +3,7 @@
 pub mod auditor;
 pub mod prover;
 mod recent_totals;
+mod unconfirmed;
 
 pub use recent_totals::Sums;
+pub use unconfirmed::UNCONFIRMED_FILE;

@@ -141,8 +141,14 @@ pub const REQUESTS: Target = Target {
         let post =
             |path: &str, body: &[u8]| [format!("POST /v1/{path}\n").as_bytes(), body].concat();
         let (header, detail) = (Some(CHAIN[1].published.signed), Some("fine".into()));
-        let report =
-            Report { state: State::Ready, batch: Some(BatchNumber(1)), root: None, header, detail };
+        let report = Report {
+            state: State::Ready,
+            batch: Some(BatchNumber(1)),
+            root: None,
+            header,
+            detail,
+            is_unconfirmed: true,
+        };
         let posts = [
             post("reports", &serde_json::to_vec(&report).unwrap()),
             post("cosignatures", &CHAIN[1].cosignature(2).encode()),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::{join, try_join_all};
 use rootbook_client::status::status;
-use rootbook_follower::prover::UNCONFIRMED_FILE;
+use rootbook_follower::UNCONFIRMED_FILE;
 use rootbook_io::Knowledge;
 use rootbook_ledger::{Answers, Awaited, Reach, Rule, Survey, Why};
 use rootbook_protocol::{BatchNumber, SignedHeader};
@@ -49,7 +49,7 @@ impl Witnesses {
     ) -> Result<Self> {
         let (transport, seen) = (cluster.transport()?, cluster.seen()?);
         let survey = Survey::take(&transport, ANSWER_PATIENCE, ANSWER_PATIENCE);
-        let (Survey { mut followers, mut headers, mut numbers, refusing }, status) =
+        let (Survey { mut followers, mut headers, mut numbers, refusing, unconfirmed }, status) =
             join(survey, status(&transport)).await;
         let stopped = BTreeMap::from_iter(stopped_followers(cluster).await?);
         for (name, &held) in &stopped {
@@ -58,7 +58,8 @@ impl Witnesses {
                 headers.push((name.clone(), signed));
             }
         }
-        let renewed = with_new_disks(cluster, &transport, &followers, &stopped).await?;
+        let renewed =
+            with_new_disks(cluster, &transport, &followers, &stopped, &unconfirmed).await?;
         let batch = |signed: SignedHeader| signed.header.batch;
         let is_emptied = |name: &String| matches!(stopped.get(name), Some(Knowledge::HasNone));
         let believed =
@@ -164,29 +165,30 @@ impl Witnesses {
     }
 }
 
-/// The servers that have answered, but may have lost a later header with an earlier disk.
+/// The followers that have answered, but may have lost a later header with an earlier disk.
 async fn with_new_disks(
     cluster: &Cluster,
     transport: &Transport,
     answers: &BTreeMap<String, Knowledge<SignedHeader>>,
     stopped: &BTreeMap<String, Knowledge<SignedHeader>>,
+    unconfirmed_auditors: &BTreeSet<String>,
 ) -> Result<Vec<(String, Why)>> {
     let doubt = async |Member { name, role, .. }: &Member| {
         let why = match (role, answers.get(name)) {
-            (Role::Relay | Role::Prover, Some(Knowledge::HasNone)) => Some(Why::Empty),
-            (Role::Prover, Some(Knowledge::Has(_))) if stopped.contains_key(name) => {
+            (_, Some(Knowledge::HasNone)) => Some(Why::Empty),
+            (_, Some(Knowledge::Has(_))) if stopped.contains_key(name) => {
                 let mark = cluster.folder(name).data().join(UNCONFIRMED_FILE);
-                files::is_there(&mark)?.then_some(Why::Empty)
+                files::is_there(&mark)?.then_some(Why::Refilled)
             }
             (Role::Prover, Some(Knowledge::Has(_))) => {
                 match held_by(&transport.peer(name)).await {
-                    Ok(held) => held.is_unconfirmed.then_some(Why::Empty),
+                    Ok(held) => held.is_unconfirmed.then_some(Why::Refilled),
                     // An earlier release keeps no such note.
                     Err(refusal) if refusal.status() == Some(StatusCode::NOT_FOUND) => None,
                     Err(_) => Some(Why::Silent),
                 }
             }
-            _ => None,
+            _ => unconfirmed_auditors.contains(name).then_some(Why::Refilled),
         };
         anyhow::Ok(why.map(|why| (name.clone(), why)))
     };

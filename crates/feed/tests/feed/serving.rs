@@ -127,8 +127,14 @@ async fn reports_and_evidence_reach_the_operator() {
         ["auditor-2", "exchange-1"].map(|name| cluster.peer(name, "ledger-1"));
 
     let (header, detail) = (Some(chain.signed(BatchNumber(1))), Some("two\nlines".into()));
-    let report =
-        Report { state: State::Halted, batch: Some(BatchNumber(1)), root: None, header, detail };
+    let report = Report {
+        state: State::Halted,
+        batch: Some(BatchNumber(1)),
+        root: None,
+        header,
+        detail,
+        is_unconfirmed: true,
+    };
     post_report(&auditor, &report).await.unwrap();
     pass_seconds(2).await;
     let report = Report { detail: Some("two lines".into()), ..report };

@@ -6,6 +6,7 @@
 mod backlog;
 mod header_ring;
 mod joining;
+mod level;
 mod live_totals;
 mod outbox;
 mod own_history;
@@ -33,6 +34,8 @@ pub use own_history::HISTORY_FOLDER;
 pub use settings::Settings;
 pub use totals_file::TOTALS_FILE;
 pub use totals_log::TotalsLogReader;
+
+use crate::unconfirmed::mark_if_empty;
 
 pub struct Identity {
     pub key: SigningKey,
@@ -107,8 +110,19 @@ impl<R: StoredRecord> Auditor<R> {
         let (sender, recent) = watch::channel(VecDeque::new());
         let progress = follower.progress();
         let held_up_by = watch::Sender::default();
-        let outbox =
-            Outbox { host, transport, feed, key, trust, progress, recent, settings, held_up_by };
+        let is_unconfirmed = watch::Sender::default();
+        let outbox = Outbox {
+            host,
+            transport,
+            feed,
+            key,
+            trust,
+            progress,
+            recent,
+            settings,
+            held_up_by,
+            is_unconfirmed,
+        };
         Self { follower, recent: sender, outbox }
     }
 
@@ -122,6 +136,7 @@ impl<R: StoredRecord> Auditor<R> {
 
     pub async fn run(self, shutdown: CancellationToken) {
         let Self { follower, recent, outbox } = self;
+        outbox.is_unconfirmed.send_replace(mark_if_empty(&outbox.host).await);
         let key = outbox.key.clone();
         // Ed25519 is deterministic, so after a restart this makes the very same cosignatures.
         let cosign = move |accepted @ Accepted { signed, form, slices, since }| {
@@ -135,7 +150,8 @@ impl<R: StoredRecord> Auditor<R> {
         let _answering = outbox.transport.vitals().answer_from(move || ready(watched.status()));
         let uploaders = shutdown.run_until_cancelled(outbox.clone().serve_feed_servers());
         let following =
-            follower.owing_from(outbox.owed_from(R::FORM)).run(cosign, shutdown.clone());
-        tokio::join!(following, uploaders);
+            follower.owing_from(outbox.clone().owed_from(R::FORM)).run(cosign, shutdown.clone());
+        let confirming = shutdown.run_until_cancelled(Box::pin(outbox.unmark_once_level()));
+        tokio::join!(following, uploaders, confirming);
     }
 }

@@ -35,6 +35,8 @@ pub struct Outbox {
     pub settings: Settings,
     /// Why it does not yet know where to join.
     pub held_up_by: watch::Sender<Option<String>>,
+    /// See [`crate::unconfirmed`].
+    pub is_unconfirmed: watch::Sender<bool>,
 }
 
 impl Outbox {
@@ -90,6 +92,7 @@ impl Outbox {
             Phase::Halted => (State::Halted, detail),
         };
         let root = accepted.map(|signed| signed.header.post_root);
-        Report { state, batch, root, header: accepted, detail }
+        let is_unconfirmed = *self.is_unconfirmed.borrow();
+        Report { state, batch, root, header: accepted, detail, is_unconfirmed }
     }
 }

@@ -6,9 +6,9 @@ use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{Refusal, Request, Response, Route, Transport, parse, query, reply};
 
 use crate::prover::held::{self, Held, Records};
+use crate::prover::level::is_level;
 use crate::prover::routing::serve_shares;
 use crate::prover::server::Prover;
-use crate::prover::unconfirmed::is_level;
 
 pub async fn handle(
     prover: Arc<Prover>,

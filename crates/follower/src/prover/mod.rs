@@ -23,6 +23,7 @@ mod freshness;
 mod gate;
 mod handovers;
 mod held;
+mod level;
 mod lister;
 mod live_totals;
 mod members;
@@ -36,7 +37,6 @@ mod server;
 mod settings;
 #[cfg(test)]
 mod tests;
-mod unconfirmed;
 
 use std::io;
 use std::sync::Arc;
@@ -59,7 +59,6 @@ use past::Past;
 pub use server::LACKS_AN_AUDITOR;
 use server::{Prover, catching_up};
 pub use settings::{PastSettings, RoundSettings, RoutingSettings, Settings};
-pub use unconfirmed::UNCONFIRMED_FILE;
 
 /// Runs a proof server until `shutdown`. It fails only if it cannot start.
 ///
@@ -81,7 +80,7 @@ pub async fn run(
     let cosignature_store =
         CosignatureStore::open(&host, trust.clone(), settings.cosignature_store).await?;
     host.metrics.start().lap("cosignatures");
-    let is_new = unconfirmed::mark_if_empty(&host).await;
+    let is_new = crate::unconfirmed::mark_if_empty(&host).await;
     let sources = Sources::RelaysThenLedgers;
     let feed = FeedClient::new(&host, transport.clone(), trust.clone(), sources, settings.feed);
     let mut follower =
@@ -146,7 +145,7 @@ pub async fn run(
         };
         let handovers = prover.handovers.keep_current(&prover.reader, &feed);
         let confirming =
-            OptionFuture::from(is_new.then(|| unconfirmed::unmark_once_level(&host, &prover)));
+            OptionFuture::from(is_new.then(|| level::unmark_once_level(&host, &prover)));
         tokio::join!(catching_up, handovers, confirming, prover.totals.keep(&host, accepted_totals))
     };
     let answer_user = {

@@ -63,6 +63,8 @@ pub enum Why {
     Silent,
     /// It may have passed on or cosigned anything before it lost its disk.
     Empty,
+    /// Likewise, and what it has now may have come from a node that was behind.
+    Refilled,
     Uncheckable,
     RefusesOurKey,
     /// It was told of a rejection that the log lacks.
@@ -73,7 +75,7 @@ pub enum Why {
 
 impl Why {
     pub fn is_objection(self) -> bool {
-        !matches!(self, Self::Silent | Self::Empty)
+        !matches!(self, Self::Silent | Self::Empty | Self::Refilled)
     }
 }
 
@@ -207,6 +209,7 @@ impl fmt::Display for Awaited {
             let what = match why {
                 Why::Silent => "no answer from",
                 Why::Empty => "an empty disk on",
+                Why::Refilled => "a new disk, which has yet to be level with the ledger, on",
                 Why::Uncheckable => "a later header that cannot be checked from",
                 Why::RefusesOurKey => "a roster without our key, as after a restore elsewhere, on",
                 Why::LostRejection => {

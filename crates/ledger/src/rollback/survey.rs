@@ -1,6 +1,6 @@
 //! Asking every follower for its newest header. A cold start and `restore` both ask here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -19,6 +19,8 @@ pub struct Survey {
     pub numbers: Vec<(String, BatchNumber)>,
     /// The relays whose roster lacks the asker's key.
     pub refusing: Vec<String>,
+    /// The auditors whose disks began empty, and have not been level with the ledger since.
+    pub unconfirmed: BTreeSet<String>,
 }
 
 impl Survey {
@@ -41,8 +43,8 @@ impl Survey {
             join(join_all(servers().map(ask)), join_all(roster.feed_servers().map(read_reports)))
                 .await;
 
-        let (followers, headers, numbers, refusing) = Default::default();
-        let mut survey = Self { followers, headers, numbers, refusing };
+        let (followers, headers, numbers, refusing, unconfirmed) = Default::default();
+        let mut survey = Self { followers, headers, numbers, refusing, unconfirmed };
         for (Member { name, role, .. }, answer) in servers().zip(answers) {
             match &answer {
                 Ok(header) => survey.headers.extend(header.map(|header| (name.clone(), header))),
@@ -66,6 +68,9 @@ impl Survey {
         for auditor in roster.members().iter().filter(|member| member.role.is_auditor()) {
             let is_recent = |one: &&Reported| Duration::from_millis(one.age_ms) <= max_age;
             let own = reports.iter().filter(|one| one.name == auditor.name).filter(is_recent);
+            if own.clone().any(|one| one.report.is_unconfirmed) {
+                survey.unconfirmed.insert(auditor.name.clone());
+            }
             _ = survey.followers.insert(auditor.name.clone(), reported(own));
         }
         survey

@@ -284,7 +284,14 @@ async fn two_newer_disks_go_on_while_the_third_node_is_still_halted_on_an_old_on
 }
 
 fn report_of(header: Option<SignedHeader>, batch: BatchNumber) -> Report {
-    Report { state: State::Ready, batch: Some(batch), root: None, header, detail: None }
+    Report {
+        state: State::Ready,
+        batch: Some(batch),
+        root: None,
+        header,
+        detail: None,
+        is_unconfirmed: false,
+    }
 }
 
 /// An auditor that is written from the spec shows its header nowhere else.

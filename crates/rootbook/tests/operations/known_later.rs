@@ -4,7 +4,9 @@ use std::fs;
 use std::os::unix::fs::symlink;
 
 use rootbook_admin::Cluster;
+use rootbook_io::ReadOnlyDisk;
 use rootbook_protocol::{BatchId, BatchNumber};
+use rootbook_replica::newest_accepted;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -229,10 +231,33 @@ fn a_proof_server_that_a_lagging_relay_has_refilled_is_no_witness_for_a_restore(
     ["relay-1", "prover-1"].iter().for_each(|name| site.start(name));
     site.shell.wait_for_node("prover-1", "stale", Some(BatchNumber(1)));
 
-    let assert_asks =
-        || site.shell.run("restore -c c --timeout 1").fails_with("an empty disk on prover-1");
-    assert_asks();
-    ["relay-1", "prover-1"].iter().for_each(|name| _ = site.stop(name, Signal::TERM));
-    assert_asks();
-    site.shell.run("restore -c c --absent prover-1").succeeds();
+    assert_restore_asks_about(&site, "prover-1", &["relay-1", "prover-1"]);
+}
+
+/// The two that died may have gone further, and users may hold receipts that it cosigned for them.
+#[test]
+fn an_auditor_that_one_ledger_node_of_three_has_refilled_is_no_witness_for_a_restore() {
+    let site = Site::running(SMALL);
+    site.pay(1);
+    site.wait_until_level();
+    site.wait_until_stored();
+    stop(&site, &["ledger-1", "ledger-2", "auditor-1"]);
+    site.rename("c/auditor-1/data", "lost-disk");
+    site.start("auditor-1");
+    // The relay may still show the report from before.
+    let disk = ReadOnlyDisk::unlocked(&site.shell.path("c/auditor-1/data"));
+    eventually("it has joined", || matches!(newest_accepted(&disk), Ok(Some(_))));
+    site.shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(1)));
+    stop(&site, &["ledger-3"]);
+    LEDGERS.iter().for_each(|name| site.rename(&format!("c/{name}"), &format!("lost-{name}")));
+    assert_restore_asks_about(&site, "auditor-1", &FOLLOWERS);
+}
+
+/// Both while the `followers` run, and once they are stopped.
+fn assert_restore_asks_about(site: &Site, refilled: &str, followers: &[&str]) {
+    let refusal = format!("has yet to be level with the ledger, on {refilled}");
+    site.shell.run("restore -c c --timeout 1").fails_with(&refusal);
+    stop(site, followers);
+    site.shell.run("restore -c c --timeout 1").fails_with(&refusal);
+    site.shell.run(&format!("restore -c c --absent {refilled}")).succeeds();
 }

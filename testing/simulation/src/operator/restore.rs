@@ -145,6 +145,8 @@ impl Operator<'_> {
                 });
                 remedies.absent.insert(name.to_owned());
             }
+            let refilled = word_after("has yet to be level with the ledger, on ").into_iter();
+            remedies.absent.extend(refilled.flat_map(|it| it.split(',')).map(str::to_owned));
             // A revoked auditor still counts for the batches between the backup and its end.
             // And with no relay, no auditor can be heard.
             let has_no_relay = self.nodes(Role::Relay).is_empty();
