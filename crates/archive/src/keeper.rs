@@ -5,6 +5,7 @@
 
 mod bookmark;
 mod jobs;
+mod remaking;
 mod reserving;
 mod scrubbing;
 mod sweeping;

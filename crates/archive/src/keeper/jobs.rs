@@ -229,9 +229,18 @@ impl Keeper {
         self.propose(&Command::RaiseFloor { to, snapshots }, &made).await
     }
 
-    /// Returns once a lasting snapshot of `batch` has been read back.
     async fn secure_snapshot(&self, kept: &Kept, batch: BatchNumber) -> Result<(), HistoryError> {
         let run = kept.policy.run_of(batch).expect("only kept batches get snapshots");
+        self.secure_snapshot_in(kept, run, batch).await
+    }
+
+    /// Returns once a lasting snapshot of `batch` has been read back.
+    pub(super) async fn secure_snapshot_in(
+        &self,
+        kept: &Kept,
+        run: Run,
+        batch: BatchNumber,
+    ) -> Result<(), HistoryError> {
         let header = self.owner.header(kept, run, batch).await?;
         match kept.store.check_snapshot(Life::Lasting, &header).await {
             Err(failure) if failure.calls_for_mending() => {}

@@ -48,6 +48,7 @@ impl Keeper {
                     }
                     // Its writer may have stopped before it was durable, or had its second copy.
                     self.history.check_edition(newest.edition, true).await?;
+                    self.remake_lost_layers(&newest).await?;
                     Ok(sweeper.sweep(&kept.store, &kept.policy).await?)
                 };
                 match sweep.await {

@@ -108,3 +108,60 @@ async fn a_block_that_went_with_a_put_back_is_not_called_merged() {
     tended.catch_up().await;
     tended.check_all().await;
 }
+
+/// The store goes back to `earlier`, and then takes the editions that were on their way.
+fn put_back_under_the_editions(memory: &MemoryStore, earlier: &MemoryStore) {
+    let is_edition = |name: &str| name.starts_with(Name::Policy(0).folder());
+    let editions = memory.contents().into_iter().filter(|(name, _)| is_edition(name));
+    editions.for_each(|(name, bytes)| earlier.overwrite(&name, bytes));
+    put_back(memory, earlier);
+}
+
+/// The sweep once removed the only snapshot that the kept batches could be rebuilt from.
+#[tokio::test(start_paused = true)]
+async fn snapshots_that_went_with_a_put_back_are_made_again_before_a_sweep() {
+    let (memory, tended) = stored_through(300).await;
+    let earlier = memory.copy();
+    let held = BatchNumber(7);
+    tended.change(Command::Hold { batch: held, term: None }).await;
+    tended.change(Command::Keep { ms: 1000 }).await;
+    let killed = tended.start(memory.objects(), 0, NO_SCRUB);
+    while tended.kept().await.policy.floor() == 0 {
+        sleep(SECOND / 4).await;
+    }
+    drop(killed);
+    put_back_under_the_editions(&memory, &earlier);
+
+    let _next = tended.start(memory.objects(), 0, NO_SCRUB);
+    sleep(60 * SECOND).await;
+    let kept = tended.kept().await;
+    for batch in [held, kept.policy.floor()] {
+        assert_eq!(kept.store.has_sound_snapshot(batch).await, Ok(true));
+    }
+    assert_eq!(kept.store.has_sound_snapshot(BatchNumber::GENESIS).await, Ok(false));
+    tended.check_all().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_block_that_went_with_a_put_back_is_made_again_before_a_sweep() {
+    let ledger = Arc::new(Ledger::around_the_bound(1, 1, 12));
+    let memory = MemoryStore::new(0);
+    let tended = Tended::found(&ledger, memory.objects(), Policy::DEFAULT_KEEP_MS).await;
+    tended.store_through(ledger.last()).await;
+    tended.catch_up().await;
+    let (earlier, policy) = (MemoryStore::new(1), tended.kept().await.policy);
+    let is_of_the_merge = |name: &str| match Name::parse(name) {
+        Some(Name::Manifest(layer) | Name::Part(layer, _)) => match layer {
+            Layer::Block(level, _) => level == Level::Large,
+            Layer::Snapshot(_, batch) => batch == policy.merged(),
+        },
+        _ => false,
+    };
+    let older = memory.contents().into_iter().filter(|(name, _)| !is_of_the_merge(name));
+    older.for_each(|(name, bytes)| earlier.overwrite(&name, bytes));
+    put_back(&memory, &earlier);
+
+    let _keeper = tended.start(memory.objects(), 0, NO_SCRUB);
+    sleep(700 * SECOND).await;
+    tended.check_all().await;
+}
