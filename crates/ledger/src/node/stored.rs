@@ -29,9 +29,8 @@ pub struct Heard {
 }
 
 impl Heard {
-    pub fn note(&mut self, name: &str, has_heard_all: bool) {
+    pub fn note(&mut self, name: &str) {
         self.names.insert(name.into());
-        self.is_everybody |= has_heard_all;
     }
 
     pub fn lacking<'a>(&mut self, peers: impl Iterator<Item = &'a str>) -> Vec<String> {

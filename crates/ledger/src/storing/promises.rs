@@ -1,8 +1,8 @@
 //! Makes each ledger node's copy of the pins and the retention count while that node is down.
 //!
-//! A store that went back lacks what some disks know, and only those can tell. So nothing expires
-//! until this process has heard *every* ledger node once, or a peer that has. A later command is
-//! confirmed only once *most* have it on disk, and most are heard again before each expiry.
+//! A store that went back lacks what some disks know, and only those can tell. So a command is
+//! confirmed only once *most* have it on disk, and most are heard again before each expiry. Any disk
+//! may have gone back too, so a process counts only once it has itself heard *every* ledger node.
 
 use std::time::Duration;
 
@@ -57,7 +57,7 @@ async fn hear(
     let own = own_word(node, history).await?;
     // Otherwise the store has gone back since the peer looked.
     if own.edition >= word.edition {
-        node.stored.heard.lock().note(name, word.has_heard_all);
+        node.stored.heard.lock().note(name);
     }
     Ok(own)
 }
@@ -135,12 +135,16 @@ pub async fn spread(
 
 /// Succeeds once the store has every pin and retention that was confirmed.
 pub async fn gather(node: &Node, history: &History) -> Result<(), HistoryError> {
-    let enough = |words: &[_]| unheard(node).is_empty() && are_most(node, words, |_| true);
+    let are_all = |words: &[_]| words.len() > node.transport.peers(Role::Ledger).len();
+    let enough = |words: &[_]| {
+        are_most(node, words, |word| word.has_heard_all)
+            || (are_all(words) && unheard(node).is_empty())
+    };
     if ask_around(node, history, enough).await? {
         return Ok(());
     }
     node.stored.heard.lock().is_awaited = true;
-    let most = || "nothing expires until most ledger nodes answer".into();
+    let most = || "nothing expires until more ledger nodes answer".into();
     Err(HistoryError::Unheard(trouble(node).unwrap_or_else(most)))
 }
 

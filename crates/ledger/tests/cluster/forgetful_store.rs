@@ -116,12 +116,28 @@ async fn a_pin_outlasts_a_put_back_and_the_death_of_the_node_that_has_just_confi
     assert!(obeys(&cluster, open(&store).await.edition, &HOLD).await);
     cluster.kill(0);
     put_back(&store, &earlier);
-    // Restarts in turn do not make the others wait for the dead one.
-    for node in [1, 2] {
-        cluster.kill(node);
-        cluster.boot(node);
-        sleep(10 * SECOND).await;
-    }
+    expect_the_pin_to_outlast_its_run(&store).await;
+}
+
+/// The node that ran on had yet to see the pin, and once spoke for the dead one all the same.
+#[tokio::test(start_paused = true)]
+async fn a_pin_outlasts_a_put_back_though_one_node_that_saved_it_is_down_and_the_other_is_old() {
+    let (mut cluster, store) = about_to_expire().await;
+    let earlier = store.copy();
+    let note = cluster.machines[1].disk.read("promised").unwrap().unwrap();
+    cluster.cut_off(2);
+    assert!(obeys(&cluster, open(&store).await.edition, &HOLD).await);
+    cluster.kill(0);
+    cluster.kill(1);
+    put_back(&store, &earlier);
+    cluster.machines[1].disk.replace("promised", &note).unwrap();
+    cluster.wires.heal();
+    cluster.boot(1);
+    sleep(50 * SECOND).await;
+    assert_eq!(open(&store).await.policy.floor(), BatchNumber::GENESIS);
+    let detail = cluster.status(1).await.unwrap().node.detail.unwrap();
+    assert!(detail.contains("nothing expires until"), "{detail}");
+    cluster.boot(0);
     expect_the_pin_to_outlast_its_run(&store).await;
 }
 
