@@ -44,9 +44,7 @@ These were read in the code, unless they say that they were seen.
 
 | Lead | Ground |
 |---|---|
-| After a refill that starts at the 100th newest batch, and a restore, a proof server holds 99 roots and stays `joining` on an idle ledger. | Seen twice. One try at a script got no such refill. |
 | After `--accept-gap`, a proof server that joins anew stays `joining` with 99 roots until more batches come. It still proves. | Seen three times. |
-| For seconds after a restore with an emptied relay, `prove -c` says that a batch under a retired key is "not signed by a trusted ledger key". | Seen in two runs of three. |
 | After a late disk fills a gap, the existing backup fails, saying that the store was put back. | Seen. |
 | A late disk whose batches have only expired is refused without `--accept-loss`. | Seen. |
 | With the store wholly lost, and no backup or ledger disk, `restore` stops before it looks at a proof server's tree. | Read. |
@@ -102,9 +100,9 @@ These were read in the code, unless they say that they were seen.
 
 **Followers**
 
-- In a ledger that was seconds old, a relay was killed and a needed auditor was emptied, and a batch got no receipt. Seen in three runs of three, but not in longer ones. Perhaps no coverage was stored yet, which would hold after an upgrade too.
-- If enough founding auditors are emptied together, of which receipts need none alone, their missed batches get no receipt.
-- Before it lets an auditor skip for a lost object, a feed server does not try an earlier sound batch.
+- In a ledger that was seconds old, a relay was killed and a needed auditor was emptied, and a batch got no receipt. Seen in three runs of three, but not in one since empty auditors begin where their duty does.
+- Before the first coverage is stored, as in a young or just upgraded ledger, a relay that lags the store by over 100 batches knows of no gap, so an empty auditor that asks it may skip.
+- If the nearest snapshot is damaged, a feed server does not try an earlier sound one, so an auditor waits.
 - The floor may overtake an auditor's slow join again and again.
 - After a gap, an auditor's own history may take a snapshot at each pin.
 - With the ledger down, the store away and a relay that keeps nothing, a restarted proof server proved nothing for 40 s. Seen.

@@ -1,5 +1,7 @@
 # One bad bit in a pin's snapshot kept all that was later out of the backup
 
+**Status:** fixed, but for a damaged snapshot under the newest batch
+
 **Found by** a model that reproduced the project's admitted faults.
 
 **How it showed** Each run exited 1. A restore found nothing after batch 20 of about 200, and no pin.

@@ -1,5 +1,7 @@
 # A lagging MinIO replica passed for the anchor, and `restore` forked unasked
 
+**Status:** open for a snapshot of the disks, and fixed for a replica
+
 **Found by** a model that tested real services.
 
 **How it showed** The first site was lost while replication lagged by three batches. `restore` in the second went on from batch 5 with no warning, and batch 6 got two receipts.
