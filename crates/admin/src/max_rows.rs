@@ -4,17 +4,24 @@
 //! told first, and the ledger's limit rises once they have restarted.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rootbook_archive::History;
 use rootbook_client::status::status;
 use rootbook_client::submit::MAX_ROWS;
 use rootbook_rpc::{NodeStatus, Role};
 use serde::Serialize;
+use tokio::time::timeout;
 use toml_edit::{DocumentMut, Item, Table, TableLike, value};
 
 use crate::cluster::{EXCHANGE, TERMS, Terms};
 use crate::files::{self, Readers};
 use crate::{Cluster, folder};
+
+/// Each raised limit names an object here, for a restore that has neither a log nor the anchor.
+const STORED_LIMITS: &str = "forever/max-rows/";
+const STORING_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Raising {
@@ -56,7 +63,22 @@ impl Cluster {
             let raised = raised.context("the ledger has not confirmed it, so run this again")?;
             max_rows = self.note_max_rows(raised)?;
         }
+        if max_rows == rows {
+            // An outage of the store must not keep a large batch out.
+            let storing = async { store_limit(&self.history()?, rows).await };
+            if let Err(error) = async { timeout(STORING_PATIENCE, storing).await? }.await {
+                tracing::warn!(
+                    "cannot note the limit in the store, so run this again where that is in reach: {error:#}"
+                );
+            }
+        }
         Ok(Raised { max_rows, edited, to_restart })
+    }
+
+    /// This folder may be a copy from before the limit rose.
+    pub(crate) async fn max_rows_to_restore(&self) -> Result<u32> {
+        let stored = stored_limit(&self.history()?).await?;
+        Ok(self.max_rows()?.max(stored.unwrap_or(0)))
     }
 
     fn note_max_rows(&self, max_rows: u32) -> Result<u32> {
@@ -84,6 +106,28 @@ impl Cluster {
         }
         Ok(edited)
     }
+}
+
+/// For a store that is moved.
+pub(crate) async fn copy_stored_limit(from: &History, to: &History) -> Result<()> {
+    match stored_limit(from).await? {
+        Some(rows) => store_limit(to, rows).await,
+        None => Ok(()),
+    }
+}
+
+async fn store_limit(history: &History, rows: u32) -> Result<()> {
+    let name = format!("{STORED_LIMITS}{rows}");
+    let text = "A batch may have this many rows.\n".into();
+    let _or_stored_before = history.patient().objects().create(&name, text).await?;
+    Ok(())
+}
+
+async fn stored_limit(history: &History) -> Result<Option<u32>> {
+    let names = history.patient().objects().list(STORED_LIMITS, None, usize::MAX).await;
+    let names = names.context("cannot read the limit on rows in the store")?;
+    let limits = names.iter().filter_map(|name| name.strip_prefix(STORED_LIMITS)?.parse().ok());
+    Ok(limits.filter(|&rows: &u32| rows <= MAX_ROWS).max())
 }
 
 /// A `node.toml` with its comments kept. `None` if it is sized for that many rows already.

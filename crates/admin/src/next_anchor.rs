@@ -18,6 +18,7 @@ pub use self::old_places::OldAnchor;
 use self::old_places::{AnchorState, OldPlaces, StoreState};
 use crate::Cluster;
 use crate::backup::mend;
+use crate::max_rows::copy_stored_limit;
 use crate::store::{Anchoring, StoreFlags, StoreSection};
 use crate::upgrade::if_founded;
 
@@ -137,6 +138,7 @@ impl OldPlaces<'_> {
                 copied => {
                     let copied =
                         copied.with_context(|| format!("cannot copy the history in `{from}`"))?;
+                    copy_stored_limit(&source, &to).await?;
                     for damage in copied.passed_over {
                         tracing::warn!("only what is sound of an object is copied, since {damage}");
                     }

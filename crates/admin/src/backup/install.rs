@@ -172,6 +172,7 @@ impl NewLedger<'_> {
         }
         let newest = *chain.newest().header();
         drop(chain);
+        let max_rows = cluster.max_rows_to_restore().await?;
 
         let drafts = places.par_iter().zip(self.members).map(|(data, member)| {
             let draft = DraftFolder::joining(data)?;
@@ -193,7 +194,7 @@ impl NewLedger<'_> {
         let Start { marker, reach, .. } = &start;
         let signing_keys =
             &Vec::from_iter(cluster.signing_keys()?.values().map(SigningKey::public));
-        let inherited = Inherited { newest: &newest, max_rows: cluster.max_rows()?, signing_keys };
+        let inherited = Inherited { newest: &newest, max_rows, signing_keys };
         // A lost anchor takes a change of key with it.
         if let Some(added) = signing_keys.last().filter(|&&key| key != inherited.next_key(marker)) {
             tracing::warn!(

@@ -267,10 +267,11 @@ impl Restore<'_> {
         if let Some(survivors) = survivors {
             chain.store().await.context("cannot give the store what it lacks")?;
             drop(chain);
+            let max_rows = cluster.max_rows_to_restore().await?;
             sleep_until(leases_end).await;
             // A ledger may run from here on, so a later restore must take itself for a new one.
             work.discard()?;
-            let new_log = NewLog { newest: newest.signed, max_rows: cluster.max_rows()?, edition };
+            let new_log = NewLog { newest: newest.signed, max_rows, edition };
             self.hand_over(survivors, marker, Some(new_log)).await?;
             return Ok(Restored {
                 ids_only_in_log,

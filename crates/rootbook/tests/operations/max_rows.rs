@@ -60,3 +60,26 @@ fn a_raised_limit_outlives_a_crash_and_a_restore_from_an_older_folder() {
     assert_eq!(shell.run("max-rows -c c --json").json(0)["max_rows"], 20);
     assert_eq!(submit_rows(&site, 1, 20).json(0)["batch"], 1);
 }
+
+#[test]
+fn a_raised_limit_outlives_a_moved_store_and_a_lost_anchor() {
+    let site = Site::running(&format!("{SMALL} --max-rows 10"));
+    let shell = &site.shell;
+    let old_terms = shell.read("c/exchange/exchange.toml");
+    shell.run("max-rows -c c 20 --now").succeeds();
+    assert_eq!(submit_rows(&site, 1, 20).json(0)["batch"], 1);
+    site.set_saved(1);
+    site.wait_until_stored();
+    LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    shell.run("anchor found -c c --store next --anchor apart").succeeds();
+
+    shell.write("c/exchange/exchange.toml", old_terms);
+    std::fs::remove_dir_all(shell.path("apart")).unwrap();
+    shell.run("anchor found -c c --lost --anchor another --gone apart").succeeds();
+    shell.run("restore -c c").succeeds();
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.wait_until_level();
+    assert_eq!(shell.run("max-rows -c c --json").json(0)["max_rows"], 20);
+    assert_eq!(submit_rows(&site, 1, 20).json(0)["batch"], 1);
+    shell.run("check c --store").succeeds();
+}
