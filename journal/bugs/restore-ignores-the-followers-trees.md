@@ -16,8 +16,10 @@ After a longer outage, the batches between the store's last and the trees' first
 
 **Options** A gap in every case, as first proposed, cannot end at the newest batch: a ledger node's archive needs that batch's delta. Going on without the gap's headers would leave the ledger unable to say which ids were saved.
 
-**Left** The proof server must still run, since a restart needs the lost deltas. An open auditor cannot be called, and its segments are of different batches, so its tree is not used.
+**A restarted server** at first gave nothing, since a start rebuilds its tree from the lost deltas. Its caches would not do: small slices have none, and none has the signed tables. A proof server now writes its latest batches to `data/last-batches/` when it stops, and when no batch has come for 2 s, which is how a lost ledger looks to it. Writing every batch would have cost about 5 MB/s at full load, by arithmetic. A batch's records now come from the overlay, and not from reading two whole versions.
 
-**Cost** Each such batch reads every entry twice on the proof servers. That was not timed at full size.
+**Left** A server that is killed within 2 s of the ledger's loss, as by one power cut, has not saved the last batches. One that has restarted cannot give the entries for `--accept-gap`. An open auditor cannot be called, and its segments are of different batches, so its tree is not used.
+
+**Cost** Up to about 320 MiB of a proof server's disk, while 1 GiB stays free, and up to 5 s of its stop. A ledger with pauses of over 2 s has each batch written and synced there, in the background. Nothing was timed at full size.
 
 **Tests** `crates/rootbook/tests/operations/from_trees.rs`. Five older tests expected a refusal beside a proof server that had the batch. They keep their assertions, and that server now lacks it.

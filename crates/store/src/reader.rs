@@ -32,6 +32,13 @@ impl<R: Hashable> Reader<R> {
         Ok(self.pinned(&state, state.find(batch)?.1.version))
     }
 
+    /// The records that `batch` wrote, in their order. The batch before must be retained too.
+    pub fn changes(&self, batch: BatchNumber) -> Result<Vec<R>, Error> {
+        let state = self.shared.state();
+        let end_of = |batch| state.find(batch).map(|(_, found)| found.version.changes);
+        Ok(state.changes(end_of(batch.saturating_sub(1))?..end_of(batch)?)?)
+    }
+
     pub fn pin_newest(&self) -> Pinned<R> {
         let state = self.shared.state();
         self.pinned(&state, state.newest().version)

@@ -2,6 +2,7 @@
 //!
 //! No server is believed: all that it gives is held against the batch's slice table.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,7 +36,18 @@ pub struct Trees {
 struct Holder {
     peer: Peer,
     slices: SliceRange,
-    batches: RangeInclusive<BatchNumber>,
+    batches: Option<RangeInclusive<BatchNumber>>,
+    saved: BTreeSet<BatchNumber>,
+}
+
+impl Holder {
+    fn has_entries(&self, batch: BatchNumber) -> bool {
+        self.batches.as_ref().is_some_and(|batches| batches.contains(&batch))
+    }
+
+    fn has_delta(&self, batch: BatchNumber) -> bool {
+        self.saved.contains(&batch) || (self.has_entries(batch - 1) && self.has_entries(batch))
+    }
 }
 
 /// Its signature is not checked.
@@ -51,32 +63,38 @@ impl Trees {
         let slicing = cluster.slicing()?;
         let ask = async |member: &Member| {
             let peer = transport.peer(&member.name);
-            let batches = held_by(&peer).await.ok()?.batches?;
-            Some(Holder { peer, slices: member.slices().unwrap_or(slicing.all()), batches })
+            let Held { batches, saved, .. } = held_by(&peer).await.ok()?;
+            Some(Holder { peer, slices: member.slices().unwrap_or(slicing.all()), batches, saved })
         };
         let holders = join_all(transport.roster().with_role(Role::Prover).map(ask)).await;
         Ok(Self { slicing, holders: holders.into_iter().flatten().collect() })
     }
 
-    /// Those that have `slice` at `batch` and at the one before, and so its delta.
-    fn holders_of(&self, batch: BatchNumber, slice: usize) -> impl Iterator<Item = &Holder> {
-        self.holders.iter().filter(move |it| {
-            it.slices.slices().contains(&slice)
-                && it.batches.contains(&batch)
-                && *it.batches.start() < batch
-        })
+    fn holders_of(&self, slice: usize, has: impl Fn(&Holder) -> bool) -> Vec<&Holder> {
+        self.holders.iter().filter(|it| it.slices.slices().contains(&slice) && has(it)).collect()
     }
 
-    /// The first batch from `least` on whose delta they can give.
+    fn have_each_slice(&self, has: impl Fn(&Holder) -> bool) -> bool {
+        self.slicing.all().slices().all(|slice| !self.holders_of(slice, &has).is_empty())
+    }
+
+    /// `least` if they can give its delta, or else the first later batch that they can give together
+    /// with the entries before it.
     pub fn first_delta(&self, least: BatchNumber) -> Option<BatchNumber> {
+        if self.have_each_slice(|it| it.has_delta(least)) {
+            return Some(least);
+        }
+        let starts = self.holders.iter().filter_map(|it| Some(*it.batches.as_ref()?.start() + 1));
         let has_all = |&batch: &BatchNumber| {
-            self.slicing.all().slices().all(|slice| self.holders_of(batch, slice).next().is_some())
+            batch > least
+                && self.have_each_slice(|it| it.has_entries(batch - 1) && it.has_delta(batch))
         };
-        self.holders.iter().map(|it| least.max(*it.batches.start() + 1)).filter(has_all).min()
+        starts.filter(has_all).min()
     }
 
     pub async fn front(&self, batch: BatchNumber) -> Result<Front> {
-        let holders = self.holders.iter().filter(|it| it.batches.contains(&batch));
+        let holders =
+            self.holders.iter().filter(|it| it.has_entries(batch) || it.saved.contains(&batch));
         let path = Route::HeldBatch.with(&[&batch]);
         first_sound(holders.collect(), &path, MOST_FRONT_BYTES, |bytes| {
             let mut reader = Reader::new(&bytes);
@@ -104,7 +122,7 @@ impl Trees {
         let blinder = secret.blinder(&published.header().ledger, batch, slice);
         let path = Route::HeldChanges.with(&[&batch, &slice]);
         let most_bytes = rootbook_client::submit::MAX_ROWS as usize * OpenRecord::BYTES;
-        first_sound(self.holders_of(batch, slice).collect(), &path, most_bytes, |bytes| {
+        first_sound(self.holders_of(slice, |it| it.has_delta(batch)), &path, most_bytes, |bytes| {
             let delta = encode_slice(batch, slice, blinder, records_in(&bytes));
             ensure!(Digest::of(&delta) == published.table[slice].open, "it is not what was signed");
             Ok(delta.into())
@@ -112,19 +130,23 @@ impl Trees {
         .await
     }
 
-    /// Of a batch whose successor's delta they can give.
     pub async fn entries(&self, front: &Front, slice: usize) -> Result<Vec<OpenRecord>> {
         let batch = front.published.batch();
         let signed = front.published.table[slice].subtree;
         let path = Route::HeldEntries.with(&[&batch, &slice]);
         let most_bytes = signed.count as usize * OpenRecord::BYTES;
-        first_sound(self.holders_of(batch + 1, slice).collect(), &path, most_bytes, |bytes| {
-            let records = Vec::from_iter(records_in(&bytes));
-            let mut hasher = SubtreeHasher::new(self.slicing, slice);
-            hasher.push(&records, &front.assets)?;
-            ensure!(hasher.finish() == signed, "it is not what was signed");
-            Ok(records)
-        })
+        first_sound(
+            self.holders_of(slice, |it| it.has_entries(batch)),
+            &path,
+            most_bytes,
+            |bytes| {
+                let records = Vec::from_iter(records_in(&bytes));
+                let mut hasher = SubtreeHasher::new(self.slicing, slice);
+                hasher.push(&records, &front.assets)?;
+                ensure!(hasher.finish() == signed, "it is not what was signed");
+                Ok(records)
+            },
+        )
         .await
     }
 }

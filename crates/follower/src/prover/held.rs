@@ -2,9 +2,11 @@
 //!
 //! It answers in any state, since the ledger is lost by then, and the caller checks all that it gets.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use rootbook_protocol::{BatchNumber, Encoded, OpenRecord, Record};
+use rootbook_replica::Pinned;
 use rootbook_rpc::{Refusal, Response, reply};
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +15,9 @@ use crate::prover::server::Prover;
 #[derive(Serialize, Deserialize)]
 pub struct Held {
     pub batches: Option<RangeInclusive<BatchNumber>>,
+    /// Those whose deltas it has on disk, with no entries.
+    #[serde(default)]
+    pub saved: BTreeSet<BatchNumber>,
     /// Its disk began empty, and has not been level with the ledger since.
     pub is_unconfirmed: bool,
 }
@@ -23,11 +28,18 @@ pub enum Records {
     Changes,
 }
 
-pub fn front(prover: &Prover, batch: BatchNumber) -> Result<Response, Refusal> {
-    let pinned = prover.reader.pin(batch).map_err(Refusal::not_found)?;
-    let mut bytes = pinned.published().encode();
-    pinned.assets().write(&mut bytes);
-    Ok(reply::bytes(bytes))
+pub async fn saved_batches(prover: &Prover) -> BTreeSet<BatchNumber> {
+    let saved = prover.saved_deltas.clone();
+    prover.work(usize::MAX, move || saved.batches().unwrap_or_default()).await
+}
+
+pub async fn front(prover: &Prover, batch: BatchNumber) -> Result<Response, Refusal> {
+    let (reader, saved) = (prover.reader.clone(), prover.saved_deltas.clone());
+    let read = move || match reader.pin(batch) {
+        Ok(pinned) => Ok(encode_front(&pinned)),
+        Err(error) => saved.front(batch).ok_or_else(|| Refusal::not_found(error)),
+    };
+    prover.work(usize::MAX, read).await.map(reply::bytes)
 }
 
 pub async fn records(
@@ -36,17 +48,31 @@ pub async fn records(
     batch: BatchNumber,
     slice: usize,
 ) -> Result<Response, Refusal> {
-    let reader = prover.reader.clone();
+    let (reader, saved) = (prover.reader.clone(), prover.saved_deltas.clone());
     let read = move || {
         let found = match which {
             Records::Entries => reader.entries(batch, slice),
-            Records::Changes => reader.changes(batch, slice),
+            Records::Changes => match reader.changes(batch, slice) {
+                None | Some(Err(_)) if let Some(bytes) = saved.changes(batch, slice) => {
+                    return Ok(bytes);
+                }
+                found => found,
+            },
         };
         let found = found.ok_or_else(|| Refusal::not_found("this server lacks that slice"))?;
-        let records = found.map_err(Refusal::unavailable)?;
-        let mut bytes = Vec::with_capacity(records.len() * OpenRecord::BYTES);
-        records.iter().for_each(|record| Record::write(record, &mut bytes));
-        Ok(bytes)
+        Ok(encode_records(&found.map_err(Refusal::unavailable)?))
     };
     prover.work(usize::MAX, read).await.map(reply::bytes)
+}
+
+pub fn encode_front(pinned: &Pinned) -> Vec<u8> {
+    let mut bytes = pinned.published().encode();
+    pinned.assets().write(&mut bytes);
+    bytes
+}
+
+pub fn encode_records(records: &[OpenRecord]) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(records.len() * OpenRecord::BYTES);
+    records.iter().for_each(|record| Record::write(record, &mut bytes));
+    bytes
 }

@@ -31,9 +31,10 @@ pub async fn handle(
         }
         (Route::Held, _) => Ok(reply::json(&Held {
             batches: prover.reader.window(),
+            saved: held::saved_batches(&prover).await,
             is_unconfirmed: began_unconfirmed && !is_level(&prover),
         })),
-        (Route::HeldBatch, [batch, ..]) => held::front(&prover, parse(batch, "the batch")?),
+        (Route::HeldBatch, [batch, ..]) => held::front(&prover, parse(batch, "the batch")?).await,
         (route @ (Route::HeldEntries | Route::HeldChanges), [batch, slice, ..]) => {
             let which =
                 if route == Route::HeldEntries { Records::Entries } else { Records::Changes };

@@ -33,6 +33,7 @@ mod page;
 mod past;
 mod proving;
 mod routing;
+mod saved_deltas;
 mod server;
 mod settings;
 #[cfg(test)]
@@ -192,6 +193,7 @@ pub async fn run(
         serving,
         follower.run(|_| {}, answered.clone()),
         answered.run_until_cancelled(keeping_up),
+        prover.saved_deltas.keep(&host, &answered),
         cosignature_store.run(answered.clone()),
         members.serve(answer_member, answered.clone()),
     );

@@ -23,6 +23,7 @@ use crate::prover::meters::Meters;
 use crate::prover::past::Past;
 use crate::prover::proving::{Proved, prove, prove_slowly};
 use crate::prover::routing::Holders;
+use crate::prover::saved_deltas::SavedDeltas;
 
 /// A batch further ahead than this is refused without a wait.
 const JUST_AHEAD: u64 = 10;
@@ -39,6 +40,7 @@ pub const LACKS_AN_AUDITOR: &str = "its trust.json lacks an auditor of the roste
 
 pub struct Prover {
     pub reader: Reader,
+    pub saved_deltas: SavedDeltas,
     pub cosignature_store: CosignatureStore,
     pub attestations: Attestations,
     pub handovers: Handovers,
@@ -88,6 +90,11 @@ impl Prover {
         };
         Self {
             reader: follower.reader(),
+            saved_deltas: SavedDeltas::new(
+                host,
+                follower.reader(),
+                settings.replica.retained_versions(),
+            ),
             attestations: Attestations::new(
                 cosignature_store.clone(),
                 trust.clone(),

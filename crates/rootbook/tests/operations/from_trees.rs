@@ -6,7 +6,7 @@ use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
 
 use crate::lost_majority::kill;
-use crate::shell::Shell;
+use crate::shell::{Shell, eventually};
 use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
 
 const RESTORE: &str = "restore -c c --json --absent relay-1,auditor-1 --timeout 3";
@@ -43,6 +43,25 @@ fn the_deltas_of_the_latest_batches_come_back_from_proof_servers_with_key_ranges
     assert!(said.contains("batch 4 (") && said.contains("after id 3 were saved too"), "{said}");
     go_on(&site);
     assert!(shell.run("totals -c c --offline --batch 2").succeeds().contains("ETH"));
+}
+
+#[test]
+fn a_proof_server_that_was_restarted_still_gives_its_latest_batches() {
+    let site = Site::running(SMALL);
+    let shell = &site.shell;
+    site.pay(2);
+    shell.submit(BatchId(3), "kim,BTC,1\nann,ETH,5\n1002,BTC,-2").succeeds();
+    site.set_saved(3);
+    lose_all_after_batch_1(&site);
+    let is_saved = |batch| shell.path(&format!("c/prover-1/data/last-batches/{batch}")).exists();
+    eventually("it has saved them", || is_saved(2) && is_saved(3));
+    for signal in [Signal::KILL, Signal::TERM] {
+        site.stop("prover-1", signal);
+        site.start("prover-1");
+        shell.wait_for_node("prover-1", "joining", None);
+    }
+    assert_eq!(shell.run(RESTORE).json(0)["batch"], 3);
+    go_on(&site);
 }
 
 #[test]

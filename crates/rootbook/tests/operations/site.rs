@@ -170,6 +170,7 @@ impl Site {
     pub fn lose_provers_tree(&self) {
         self.stop("prover-1", Signal::TERM);
         fs::remove_dir_all(self.shell.path("c/prover-1/data/segments")).unwrap();
+        let _if_it_had_any = fs::remove_dir_all(self.shell.path("c/prover-1/data/last-batches"));
         self.start("prover-1");
         self.shell.wait_for_node("prover-1", "joining", None);
     }
