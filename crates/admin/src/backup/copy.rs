@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::FutureExt;
-use futures::future::select_ok;
+use futures::future::{join_all, select_ok};
 use rootbook_archive::{
     BackupFaults, Copier, CopyRetention, Fault, History, HistoryError, Kept, is_sound,
 };
@@ -15,7 +15,7 @@ use rootbook_io::{Host, NoDisk};
 use rootbook_objects::Location;
 use rootbook_protocol::{BatchNumber, Published, SignedHeader, Trust};
 use rootbook_rpc::newest::newest;
-use rootbook_rpc::{BACKUP, Role, Route, Transport};
+use rootbook_rpc::{BACKUP, NodeStatus, Peer, Role, Route, Transport};
 use tempfile::TempDir;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -31,6 +31,7 @@ use crate::store::{Store, StoreSection};
 use crate::{Cluster, Platform, Way};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const OFFLINE_PATIENCE: Duration = Duration::from_secs(2);
 
 /// How much of a backup is read back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -153,11 +154,19 @@ impl BackingUp<'_> {
     /// Copies up to the ledger's newest batch, reads the copy back and mends it, and tells the ledger.
     pub async fn finish(&mut self, depth: Depth, patience: Duration) -> Result<Backup> {
         let goal = self.newest_header(patience).await?;
+        let stored = self.stored_by_the_ledger().await;
         self.copier.look_back();
         let mut reached = self.copy_more().await?;
         if let Some(section) = &self.section {
             let generation = section.anchor_id().generation;
             self.store_of(section)?.require_no_other_successor(generation).await?;
+            if let Some(stored) = stored.filter(|&stored| stored > reached.batch()) {
+                bail!(
+                    "the ledger has stored batch {stored}, but `{}` ends at batch {}. If the store has been replaced, copy exchange/store.toml again from the folder where `rootbook anchor found` was run",
+                    section.places().store,
+                    reached.batch()
+                );
+            }
         }
         let mut advanced = Instant::now();
         while let Some(goal) = goal.filter(|goal| reached.batch() < goal.header.batch) {
@@ -190,6 +199,18 @@ impl BackingUp<'_> {
         }
         self.tell_ledger().await;
         Ok(Backup::at(&reached))
+    }
+
+    /// For an offline run. A store that was given up while it was away looks like an idle ledger's, so
+    /// only a ledger node can tell. None need answer.
+    async fn stored_by_the_ledger(&self) -> Option<BatchNumber> {
+        self.section.as_ref()?;
+        let nodes = self.cluster.transport_of(BACKUP).ok()?.peers(Role::Ledger);
+        let ask = async |node: &Peer| {
+            let status = node.get(Route::Status.path()).timeout(OFFLINE_PATIENCE);
+            status.json::<NodeStatus>().await.ok()?.stored
+        };
+        join_all(nodes.iter().map(ask)).await.into_iter().max()?
     }
 
     /// A relay that is cut off would let the backup age with no error, so a ledger node is asked.
@@ -248,7 +269,7 @@ impl BackingUp<'_> {
     /// The backup is good either way, and an alert that stays on says the rest.
     async fn tell_ledger(&self) {
         let Some((transport, _)) = &self.nodes else { return };
-        let tell = |node: rootbook_rpc::Peer| node.post(Route::BackedUp.path(), "").send().boxed();
+        let tell = |node: Peer| node.post(Route::BackedUp.path(), "").send().boxed();
         if let Err(error) = select_ok(transport.peers(Role::Ledger).into_iter().map(tell)).await {
             tracing::warn!("no ledger node has noted this backup, so its alert may fire: {error}");
         }

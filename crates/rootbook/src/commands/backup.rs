@@ -72,7 +72,7 @@ pub struct Backup {
     /// After an `unpin` or a shorter `retention --keep`, remove for good what the store no longer keeps
     #[arg(long, conflicts_with_all = ["verify", "follow"])]
     drop_older: bool,
-    /// Read the store itself, which needs its keys, and ask no node
+    /// Read the store itself, which needs its keys, and no node
     #[arg(long, conflicts_with = "verify")]
     offline: bool,
     #[command(flatten)]

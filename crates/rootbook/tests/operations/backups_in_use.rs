@@ -53,6 +53,27 @@ fn an_offline_backup_follows_a_moved_store_or_fails() {
     shell.run("backup -c c hourly --offline").succeeds();
 }
 
+#[test]
+fn an_offline_backup_of_a_store_that_was_given_up_fails_if_a_ledger_node_answers() {
+    let site = Site::running(&format!("{ALONE} --store first"));
+    let shell = &site.shell;
+    site.pay(1);
+    site.wait_until_stored();
+    site.copy_cluster("old");
+    shell.run("backup -c old hourly --offline").succeeds();
+    site.stop("ledger-1", Signal::TERM);
+    site.rename("first", "away");
+    shell.run("anchor found -c c --store second --lost --gone first").succeeds();
+    site.rename("away", "first");
+    site.start("ledger-1");
+    site.pay(1);
+    site.wait_until_stored();
+    let offline = "backup -c old hourly --offline";
+    eventually("it fails", || shell.run(offline).stderr.contains("has stored batch 2"));
+    site.stop("ledger-1", Signal::TERM);
+    shell.run("backup -c c current --offline").succeeds();
+}
+
 fn let_expire_past(site: &Site, batch: u64) {
     site.pay(batch + 110);
     site.shell.run("retention -c c --keep 1s --drop-older").succeeds();
