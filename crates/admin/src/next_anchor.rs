@@ -113,6 +113,18 @@ impl Cluster {
         self.name_everywhere(next.based_at(&base)?)
     }
 
+    /// The store's last batch and a later one that was saved, if no ledger node's disk is here to
+    /// have closed the gap or recorded it.
+    pub async fn unstored_batches(&self) -> Result<Option<(BatchNumber, BatchNumber)>> {
+        if self.disks_here()?.1 {
+            return Ok(None);
+        }
+        let seen = self.seen()?.map_or(BatchNumber::GENESIS, |seen| seen.header.batch);
+        let saved = seen.max(self.furthest_followed().await?);
+        let stored = self.furthest_stored(&self.history()?).await?;
+        Ok(stored.filter(|&stored| stored < saved).map(|stored| (stored, saved)))
+    }
+
     /// It shows that an anchor is short when the ledger's disks are gone too. Auditors are left out,
     /// since another firm's word must not stop this command.
     async fn furthest_followed(&self) -> Result<BatchNumber> {

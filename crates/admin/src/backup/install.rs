@@ -228,7 +228,7 @@ impl NewLedger<'_> {
         }
         let disk = folder.claim_data(|data| self.cluster.platform().lock_to_read(data));
         match disk.and_then(|disk| Ok(Promised::read(&*disk)?)) {
-            Ok(Some(promised)) => self.cluster.history()?.patient().uphold(&promised).await?,
+            Ok(Some(promised)) => self.cluster.history()?.patient().uphold(&[promised]).await?,
             Ok(None) => {}
             Err(error) => {
                 let path = folder.path.display();

@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use rootbook_archive::{Command, Document, History, HistoryError, Kept, Level, Name, Policy, Run};
+use rootbook_archive::{
+    Command, Document, History, HistoryError, Kept, Level, Name, Policy, Promised, Run,
+};
 use rootbook_io::reached;
 use rootbook_protocol::{BatchNumber, Encoded, Keyring, SignedHeader, Slicing};
 
@@ -77,6 +79,8 @@ impl Filling {
         work.pieces.lock().extend(staged);
         let filled = if work.is_founded { work.extend().await? } else { work.found().await? };
         reached!("upgrade: the history is founded");
+        // Before the notes go, since a restore may come next and replace those disks.
+        let kept = work.keep_promises(filled.kept).await?;
         // A disk that comes late may have missed these.
         let orders = withdrawals(&work.notes.lock().orders);
         let lasting = Notes { orders, ..Notes::default() };
@@ -84,7 +88,7 @@ impl Filling {
             true => None,
             false => Some(lasting.leave_in(&**objects).await?),
         };
-        staging::tidy(objects, lasting).await.map(|()| Filled { deltas_sent, ..filled })
+        staging::tidy(objects, lasting).await.map(|()| Filled { kept, deltas_sent, ..filled })
     }
 
     /// Sends what a later [`Self::fill`] needs of these disks, on whichever machine that runs.
@@ -197,6 +201,7 @@ impl Notes {
     fn take_in(&mut self, source: &Source, slicing: Slicing) -> Vec<Piece> {
         self.newest = self.newest.max(source.newest());
         self.orders.extend(&source.pins.orders);
+        self.promised.extend(source.promised().as_ref().map(Promised::to_text));
         self.losses.extend(source.pins.losses.iter().cloned());
         if source.will_be_cleared {
             self.pinned.extend(source.pins.slices.iter().map(|&(batch, _)| batch));
@@ -210,6 +215,16 @@ impl Notes {
 }
 
 impl Work {
+    async fn keep_promises(&self, kept: Kept) -> Result<Kept> {
+        let texts = self.notes.lock().promised.clone();
+        let promised = Vec::from_iter(texts.iter().filter_map(|text| Promised::from_text(text)));
+        if promised.is_empty() {
+            return Ok(kept);
+        }
+        self.filling.history.uphold(&promised).await?;
+        Ok(self.filling.history.current().await?)
+    }
+
     async fn found(self: &Arc<Self>) -> Result<Filled> {
         self.snapshot_pins().await?;
         let mut runs = self.runs_from(BatchNumber::GENESIS).await?;

@@ -22,6 +22,9 @@ pub struct Notes {
     pub newest: BatchNumber,
     pub keep_ms: u64,
     pub orders: BTreeSet<Order>,
+    /// The ledger nodes' own copies of the pins and the retention.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub promised: BTreeSet<String>,
     /// The batches of which a disk that will be cleared has some pinned slice.
     pub pinned: BTreeSet<BatchNumber>,
     /// Headers with their tables, in hex.
@@ -56,6 +59,7 @@ impl Notes {
             all.newest = all.newest.max(one.newest);
             all.keep_ms = all.keep_ms.max(one.keep_ms);
             all.orders.extend(one.orders);
+            all.promised.extend(one.promised);
             all.pinned.extend(one.pinned);
             all.fronts.extend(one.fronts);
             all.losses.extend(one.losses);

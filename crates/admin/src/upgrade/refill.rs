@@ -15,11 +15,8 @@ use crate::Cluster;
 use crate::backup::verify_store;
 
 impl Cluster {
-    /// Commits a gap for what no disk has, and says whether the store lacked anything. With no ledger
-    /// node's disk it fills nothing, which leaves the store to a restore. The ledger nodes are stopped.
-    pub(crate) async fn refill(&self, history: History) -> Result<bool> {
-        let was_damaged = history.mend_policy(None).await?;
-        let was_sent = Notes::gather(&**history.objects()).await?.slicing.is_some();
+    /// With whether a ledger node has run from one of them.
+    pub(crate) fn disks_here(&self) -> Result<(Vec<Source>, bool)> {
         let mut has_ledger = false;
         let mut sources = Vec::new();
         for server in self.servers_here(&[])? {
@@ -29,6 +26,15 @@ impl Cluster {
         }
         // A ledger node's disk may have gone back to genesis beside a relay's that has not.
         let has_run_here = has_ledger && self.has_run_from(&Vec::from_iter(&sources))?;
+        Ok((sources, has_run_here))
+    }
+
+    /// Commits a gap for what no disk has, and says whether the store lacked anything. With no ledger
+    /// node's disk it fills nothing, which leaves the store to a restore. The ledger nodes are stopped.
+    pub(crate) async fn refill(&self, history: History) -> Result<bool> {
+        let was_damaged = history.mend_policy(None).await?;
+        let was_sent = Notes::gather(&**history.objects()).await?.slicing.is_some();
+        let (sources, has_run_here) = self.disks_here()?;
         if !was_sent && !has_run_here {
             return Ok(was_damaged);
         }
@@ -46,7 +52,7 @@ impl Cluster {
         let known_by = if has_footing { KnownBy::Name } else { KnownBy::Reading };
         let filled = filling.fill_past(sources, Some(sound), known_by).await?;
         let is_changed = filled.kept.edition > kept.edition || filled.deltas_sent > 0;
-        Ok(was_damaged || !has_footing || is_changed)
+        Ok(was_damaged || was_sent || !has_footing || is_changed)
     }
 
     /// Reads the whole store, which may be in use, and names each hole.

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use rootbook_archive::EvidenceFile;
+use rootbook_archive::{EvidenceFile, Promised};
 use rootbook_feed::ArchiveFiles;
 use rootbook_io::{Disk, ReadOnlyDisk};
 use rootbook_protocol::{BatchNumber, Cosignature, Digest, Encoded, Slicing};
@@ -69,6 +69,14 @@ impl Source {
         (self.pins.fronts.values().next().map(|front| front.published.header().slicing))
             .or_else(|| self.archives.iter().find_map(in_archive))
             .or_else(|| (0..=u8::MAX).map_while(|bits| Slicing::new(bits).ok()).find(fits))
+    }
+
+    /// A ledger node's copy of the pins and the retention.
+    pub(super) fn promised(&self) -> Option<Promised> {
+        Promised::read(&*self.data).unwrap_or_else(|error| {
+            tracing::warn!("cannot read {}'s copy of the pins: {error}", self.name);
+            None
+        })
     }
 
     /// Whether it has more than `init` writes.

@@ -3,6 +3,7 @@
 //! `data/promised` is the last edition that changed either. While the store's chain has that edition,
 //! every later change is a command's or time's. If it lacks it, what that edition kept is asked for again.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
@@ -50,6 +51,14 @@ impl Promised {
             }
         }
         Ok(None)
+    }
+
+    pub fn to_text(&self) -> String {
+        String::from_utf8(self.0.encode().into()).expect("an edition is JSON and hex")
+    }
+
+    pub fn from_text(text: &str) -> Option<Self> {
+        Edition::decode(text.as_bytes()).ok().map(Self)
     }
 }
 
@@ -113,7 +122,7 @@ impl History {
         } else if let Some(noted) = &promises.noted
             && !self.has_had(noted).await?
         {
-            kept = self.give_again(noted).await?;
+            kept = self.give_again(&[&noted.policy]).await?;
             promises.noted = None;
         }
         note(promises, host, &kept).await;
@@ -130,18 +139,27 @@ impl History {
         found.ok()?.map(|it| it.0).filter(|it| it.ledger == self.ledger)
     }
 
-    /// Gives the store what it lacks of a disk that is about to be replaced.
-    pub async fn uphold(&self, Promised(noted): &Promised) -> Result<(), HistoryError> {
-        if noted.ledger == self.ledger && !self.has_had(noted).await? {
-            self.give_again(noted).await?;
+    /// Gives the store what it lacks of stopped disks, which may be replaced before they run again.
+    pub async fn uphold(&self, disks: &[Promised]) -> Result<(), HistoryError> {
+        let mut forgotten = Vec::new();
+        for Promised(noted) in disks.iter().filter(|it| it.0.ledger == self.ledger) {
+            forgotten.extend((!self.has_had(noted).await?).then_some(&noted.policy));
         }
-        Ok(())
+        if forgotten.is_empty() { Ok(()) } else { self.give_again(&forgotten).await.map(drop) }
     }
 
-    async fn give_again(&self, noted: &Edition) -> Result<Kept, HistoryError> {
+    async fn give_again(&self, noted: &[&Policy]) -> Result<Kept, HistoryError> {
         loop {
             let kept = self.current().await?;
-            let Some(command) = noted.policy.next_owed_to(&kept.policy) else { return Ok(kept) };
+            let Some(command) = noted.iter().find_map(|it| it.next_owed_to(&kept.policy)) else {
+                let lost = noted.iter().flat_map(|it| it.holds_lost_early_to(&kept.policy));
+                for batch in BTreeSet::from_iter(lost) {
+                    tracing::warn!(
+                        "batch {batch} is lost, so its pin is ended, unless a backup brings it back"
+                    );
+                }
+                return Ok(kept);
+            };
             if self.change_after(&kept, &command).await?.is_some() {
                 tracing::warn!(?command, "the store had forgotten a command, and has it again");
             }

@@ -50,7 +50,10 @@ impl Anchor {
         let opened = cluster.open()?;
         let anchoring = opened.found_next_anchor(&places, old, &gone).await?;
         let mut report = Report::default();
-        report.add_history(opened.kept().await?.as_ref(), opened.history()?.first_floor().await);
+        let unstored = if lost { opened.unstored_batches().await? } else { None };
+        let first_floor = opened.history()?.first_floor().await;
+        let end = unstored.map(|(stored, _)| stored);
+        report.add_history(opened.kept().await?.as_ref(), first_floor, end);
         report.add_anchor(&cluster.path, &anchoring)?;
         report.lines.extend(anchoring.elsewhere.iter().map(|(name, host)| {
             format!(
@@ -58,6 +61,13 @@ impl Anchor {
                 cluster.path.join(name).join("node.toml").display()
             )
         }));
+        if let Some((stored, saved)) = unstored {
+            report.add_fields(json!({"stored": stored, "saved": saved}));
+            report.lines.push(format!(
+                "The store lacks {}, and no ledger node's disk is here. Before all else, copy out what was written, run `rootbook upgrade --node FOLDER --ahead` where those disks are, and then this again, which names any gap. If you have done that, or the disks are lost, go on.",
+                batches(stored + 1, saved)
+            ));
+        }
         if lost && report.fields.contains_key("runs") {
             report.lines.push(format!(
                 "If you have a backup, first run `rootbook restore -c {} BACKUP`, which brings back its holds, retention and older batches.",
@@ -92,8 +102,14 @@ impl Report {
         self.fields.extend(fields.as_object().cloned().unwrap_or_default());
     }
 
-    /// The batches from `first_floor` to the floor have expired.
-    pub fn add_history(&mut self, kept: Option<&Kept>, first_floor: Option<BatchNumber>) {
+    /// The batches from `first_floor` to the floor have expired. `end` is the store's last batch, if
+    /// later ones were saved.
+    pub fn add_history(
+        &mut self,
+        kept: Option<&Kept>,
+        first_floor: Option<BatchNumber>,
+        end: Option<BatchNumber>,
+    ) {
         let Some(Kept { policy, .. }) = kept else { return };
         let mut runs = Vec::new();
         let mut next = BatchNumber::GENESIS;
@@ -105,7 +121,7 @@ impl Report {
             if next < base {
                 self.lines.push(format!("Gap: {} cannot be rebuilt.", batches(next, base - 1)));
             }
-            self.lines.push(match last {
+            self.lines.push(match last.or(end) {
                 Some(last) => format!("Kept: {}.", batches(base, last)),
                 None => format!("Kept: every batch from {base} on."),
             });

@@ -59,7 +59,7 @@ impl Upgrade {
         if !moved.is_empty() {
             report.lines.push(format!("Moved the history of {}.", moved.join(", ")));
         }
-        report.add_history(kept.as_ref(), None);
+        report.add_history(kept.as_ref(), None, None);
         report.lines.extend(losses.iter().map(|loss| format!("Not moved: {loss}")));
         let edited = Vec::from_iter(edited.iter().map(|path| path.to_string_lossy()));
         report.lines.extend(edited.iter().map(|path| format!("Took old settings out of {path}")));

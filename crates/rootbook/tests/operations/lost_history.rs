@@ -42,6 +42,55 @@ fn a_store_that_is_gone_is_filled_from_the_disks() {
 }
 
 #[test]
+fn a_pin_that_ends_with_a_lost_store_is_named() {
+    let site = with_small_caches();
+    site.pay(3);
+    site.shell.run("pin -c c --batch 1").succeeds();
+    pay_until_forgotten(&site, &LEDGERS, 3);
+    site.shell.run(&format!("pin -c c --batch {}", site.saved())).succeeds();
+    site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    fs::remove_dir_all(site.shell.path("c/store")).unwrap();
+    for name in site.nodes().iter().filter(|name| !name.starts_with("ledger")) {
+        fs::remove_dir_all(site.shell.path(&format!("c/{name}/data"))).unwrap();
+    }
+    let found = site.shell.run("anchor found -c c --lost");
+    let said = found.stderr.clone();
+    found.succeeds();
+    assert!(said.contains("batch 1 is lost, so its pin is ended"), "{said}");
+    assert_eq!(said.matches("its pin is ended").count(), 1, "{said}");
+}
+
+#[test]
+fn disks_on_other_machines_give_a_refilled_store_its_batches_pins_and_retention() {
+    let site = Site::running("--ledgers 1 --provers 0 --relays 0 --auditors 0 --slice-bits 0");
+    let shell = &site.shell;
+    site.pay(1);
+    site.wait_until_stored();
+    shell.run("backup -c c earlier").succeeds();
+    site.pay(2);
+    shell.run("pin -c c --batch 2 --keep 20years").succeeds();
+    shell.run("retention -c c --keep 10years").succeeds();
+    site.stop("ledger-1", Signal::TERM);
+    for folder in Name::TOP_FOLDERS {
+        let [earlier, store] = ["earlier", "c/store"].map(|top| shell.path(top).join(folder));
+        fs::remove_dir_all(&store).unwrap();
+        fs::rename(earlier, store).unwrap();
+    }
+    fs::remove_dir_all(shell.path("c/store/anchor")).unwrap();
+    site.rename("c/ledger-1/data", "elsewhere");
+    let said = shell.run("anchor found -c c --lost").succeeds();
+    assert!(
+        said.contains("Kept: batches 0 to 1.") && said.contains("lacks batches 2 to 3"),
+        "{said}"
+    );
+
+    shell.run("upgrade --node c/ledger-1 --data elsewhere --ahead").succeeds();
+    let found = shell.run("anchor found -c c --lost --json").json(0);
+    assert_eq!((&found["holds"], &found["saved"]), (&json!([2]), &json!(null)));
+    assert!(found["keep_ms"].as_u64() > Some(Policy::DEFAULT_KEEP_MS));
+}
+
+#[test]
 fn an_edition_that_lands_in_an_emptied_store_does_not_keep_it_from_being_filled() {
     let site = with_small_caches();
     site.pay(3);
