@@ -5,11 +5,11 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use rootbook_protocol::{BatchNumber, Encoded, OpenRecord, Record};
-use rootbook_replica::Pinned;
+use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{Refusal, Response, reply};
 use serde::{Deserialize, Serialize};
 
+use crate::prover::saved_deltas::{encode_front, encode_records};
 use crate::prover::server::Prover;
 
 #[derive(Serialize, Deserialize)]
@@ -63,16 +63,4 @@ pub async fn records(
         Ok(encode_records(&found.map_err(Refusal::unavailable)?))
     };
     prover.work(usize::MAX, read).await.map(reply::bytes)
-}
-
-pub fn encode_front(pinned: &Pinned) -> Vec<u8> {
-    let mut bytes = pinned.published().encode();
-    pinned.assets().write(&mut bytes);
-    bytes
-}
-
-pub fn encode_records(records: &[OpenRecord]) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(records.len() * OpenRecord::BYTES);
-    records.iter().for_each(|record| Record::write(record, &mut bytes));
-    bytes
 }

@@ -14,11 +14,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rootbook_io::{Disk, Host, Lane};
-use rootbook_protocol::{BatchNumber, Reader};
+use rootbook_protocol::{BatchNumber, Encoded, OpenRecord, Reader, Record};
+use rootbook_replica::Pinned;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
-
-use super::held::{encode_front, encode_records};
 
 const FOLDER: &str = "last-batches";
 const QUIET: Duration = Duration::from_secs(2);
@@ -137,6 +136,18 @@ impl SavedDeltas {
         }
         Some(file)
     }
+}
+
+pub fn encode_front(pinned: &Pinned) -> Vec<u8> {
+    let mut bytes = pinned.published().encode();
+    pinned.assets().write(&mut bytes);
+    bytes
+}
+
+pub fn encode_records(records: &[OpenRecord]) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(records.len() * OpenRecord::BYTES);
+    records.iter().for_each(|record| Record::write(record, &mut bytes));
+    bytes
 }
 
 fn listed(folder: &dyn Disk) -> io::Result<BTreeSet<BatchNumber>> {
