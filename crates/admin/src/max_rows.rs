@@ -75,14 +75,19 @@ impl Cluster {
         Ok(Raised { max_rows, edited, to_restart })
     }
 
-    /// This folder may be a copy from before the limit rose.
+    /// This folder may be a copy from before the limit rose, and is then put right, since the exchange's
+    /// commands go by it. The caller holds its lock.
     pub(crate) async fn max_rows_to_restore(&self) -> Result<u32> {
         let stored = stored_limit(&self.history()?).await?;
-        Ok(self.max_rows()?.max(stored.unwrap_or(0)))
+        self.write_max_rows(self.max_rows()?.max(stored.unwrap_or(0)))
     }
 
     fn note_max_rows(&self, max_rows: u32) -> Result<u32> {
         let _alone = self.lock()?;
+        self.write_max_rows(max_rows)
+    }
+
+    fn write_max_rows(&self, max_rows: u32) -> Result<u32> {
         let terms = self.terms()?;
         if terms.max_rows != max_rows {
             let text = toml::to_string(&Terms { max_rows, ..terms })?;

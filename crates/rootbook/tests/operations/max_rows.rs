@@ -79,7 +79,7 @@ fn a_raised_limit_outlives_a_moved_store_and_a_lost_anchor() {
     shell.run("restore -c c").succeeds();
     LEDGERS.iter().for_each(|name| site.start(name));
     site.wait_until_level();
-    assert_eq!(shell.run("max-rows -c c --json").json(0)["max_rows"], 20);
     assert_eq!(submit_rows(&site, 1, 20).json(0)["batch"], 1);
+    assert_eq!(shell.run("max-rows -c c --json").json(0)["max_rows"], 20);
     shell.run("check c --store").succeeds();
 }
