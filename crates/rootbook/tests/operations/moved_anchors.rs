@@ -66,7 +66,7 @@ fn a_move_finishes_what_a_copying_tool_left_half_done() {
     fs::copy(shell.path(&format!("c/store/{manifest}")), copy).unwrap();
 
     shell.run(&format!("anchor found -c c --store {}", shell.path("other").display())).succeeds();
-    shell.run("check -c c --store").succeeds();
+    shell.run("check c --store").succeeds();
 }
 
 /// It ends at batch 1, and the store has `later` batches more.
