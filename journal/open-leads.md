@@ -101,7 +101,7 @@ These were read in the code, unless they say that they were seen.
 **Followers**
 
 - In a ledger that was seconds old, a relay was killed and a needed auditor was emptied, and a batch got no receipt. Seen in three runs of three, but not in one since empty auditors begin where their duty does.
-- Before the first coverage is stored, as in a young or just upgraded ledger, a relay that lags the store by over 100 batches knows of no gap, so an empty auditor that asks it may skip.
+- Before the first coverage is stored, as in a ledger's first 5 s or just after `upgrade`, a relay that lags the store by over 100 batches knows of no gap, so an empty auditor that asks it may skip.
 - If the nearest snapshot is damaged, a feed server does not try an earlier sound one, so an auditor waits.
 - The floor may overtake an auditor's slow join again and again.
 - After a gap, an auditor's own history may take a snapshot at each pin.
