@@ -8,7 +8,7 @@
 
 **Cause** The command had no way to be told which keys are sound.
 
-**Fix** `--not-stolen KEY` spares a key that was retired earlier. It refuses any other, and lists those that it would take. A withdrawn key never comes back.
+**Fix** `--not-stolen KEY` spares a signing key that was retired earlier, or [a certifying key](stolen-signing-key-takes-the-certifying-key-with-it.md). It refuses any other, and lists those that it would take. A withdrawn key never comes back.
 
 **Why the default stays** No program can tell which keys a thief has: a ledger node's disk, or its backup, holds every key that was not destroyed. The released manuals also say to repeat `retire` with `--stolen` for a key that was retired long ago. If that withdrew only the last key, the thief of an earlier one would keep it.
 

@@ -15,7 +15,7 @@ use rootbook_rpc::newest::{PATIENCE, newest};
 use rootbook_rpc::{Peer, Role, Route};
 use tokio::time::timeout;
 
-use crate::cluster::EXCHANGE;
+use crate::cluster::{EXCHANGE, ISSUER};
 use crate::folder::{Folder, Purpose, TRUST, read_trust};
 use crate::{Cluster, Way};
 
@@ -128,8 +128,8 @@ impl Cluster {
 
     /// Once the ledger has handed over to the newest key, lists that in the trust file and ends the
     /// keys before it. If any key `was_stolen`, all certificates so far go too, as do the former keys
-    /// of proof servers and the desk, and `issuer/` gets a new key. Only those in `not_stolen`, which
-    /// were retired earlier, are spared.
+    /// of proof servers and the desk, and `issuer/` gets a new key. Only the certifying keys and
+    /// earlier signing keys in `not_stolen` are spared.
     pub async fn retire_signing_keys(
         &self,
         was_stolen: bool,
@@ -144,7 +144,7 @@ impl Cluster {
 
         let _alone = self.lock()?;
         let before = self.trust()?;
-        require_routinely_retired(not_stolen, &before)?;
+        require_sparable(not_stolen, &before)?;
         let last = before.keyring().after(&handovers)?.check(handover)?.batch;
         let (former, unfinished) = match was_stolen {
             true => self.former_delegates().await?,
@@ -277,16 +277,19 @@ impl Cluster {
     }
 }
 
-fn require_routinely_retired(keys: &[PublicKey], trust: &Trust) -> Result<()> {
-    let retired = trust.ledger_keys.iter().filter(|it| it.is_retired_signer() && it.certifies);
-    let Some(other) = keys.iter().find(|&&key| retired.clone().all(|it| it.key != key)) else {
+fn require_sparable(keys: &[PublicKey], trust: &Trust) -> Result<()> {
+    let sparable = trust.ledger_keys.iter().filter(|it| it.last_batch.is_some() && it.certifies);
+    let Some(other) = keys.iter().find(|&&key| sparable.clone().all(|it| it.key != key)) else {
         return Ok(());
     };
-    let line = |it: &LedgerKey| Some(format!("\n  {}, up to batch {}", it.key, it.last_batch?));
-    let listed = String::from_iter(retired.filter_map(line));
+    let line = |it: &LedgerKey| match it.last_batch.filter(|_| it.is_retired_signer()) {
+        Some(last) => format!("\n  {}, up to batch {last}", it.key),
+        None => format!("\n  {}, a certifying key of {ISSUER}/", it.key),
+    };
+    let listed = String::from_iter(sparable.map(line));
     bail!(
-        "only a signing key that was retired earlier, and not as stolen, can be spared, and {other} is \
-         not one. There are:{}",
+        "only a certifying key, or a signing key that was retired earlier, can be spared, unless it is \
+         withdrawn already, and {other} is not one. There are:{}",
         if listed.is_empty() { " none" } else { &listed }
     )
 }

@@ -30,8 +30,8 @@ pub struct Retire {
     /// proof key issued again to prove an absence
     #[arg(long)]
     stolen: bool,
-    /// A signing key that was retired earlier and never leaked, so that evidence about its batches
-    /// still holds. Name it at every run with --stolen
+    /// A key that never leaked, so that what it signed still holds: a signing key that was retired
+    /// earlier, or a certifying key of issuer/. Name it at every run with --stolen
     #[arg(long, value_name = "KEY", requires = "stolen")]
     not_stolen: Vec<PublicKey>,
 }
@@ -81,8 +81,8 @@ impl SigningKey {
                     .await?;
                 let certificates = match stolen {
                     true => {
-                        "All certificates are withdrawn: copy issuer/ to the web tier, and give users \
-                        their proof keys again. Submit a batch now: auditors can join only after one \
+                        "All certificates are withdrawn, but those of any key in --not-stolen: copy issuer/ \
+                        to the web tier, and give users their proof keys again. Submit a batch now: auditors can join only after one \
                         under the new key"
                     }
                     false => "Destroy it, and repeat this with --stolen if it may have leaked",

@@ -165,6 +165,7 @@ fn evidence_under_a_routinely_retired_key_outlasts_the_theft_of_a_later_one() {
     let (shell, up) = with_old_evidence();
     let trust: Value = serde_json::from_str(&shell.read("c/trust.json")).unwrap();
     let first = trust["ledger_keys"][0]["key"].as_str().unwrap();
+    let certifying = trust["ledger_keys"][1]["key"].as_str().unwrap();
     let second = shell.run("signing-key use -c c --json").json(0)["key"].clone();
     (3..=4).for_each(|id| pay(&shell, id));
     shell.run("signing-key retire -c c").succeeds();
@@ -175,20 +176,23 @@ fn evidence_under_a_routinely_retired_key_outlasts_the_theft_of_a_later_one() {
     shell.run("signing-key use -c c").succeeds();
     (5..=6).for_each(|id| pay(&shell, id));
 
-    let retire = |key| shell.run(&format!("signing-key retire -c c --stolen --not-stolen {key}"));
+    let retire =
+        |key: &str| shell.run(&format!("signing-key retire -c c --stolen --not-stolen {key}"));
     retire(second.as_str().unwrap()).fails_with(&format!("{first}, up to batch 3"));
-    retire(first).succeeds();
-    retire(first).succeeds();
+    let both = format!("{first} --not-stolen {certifying}");
+    retire(&both).succeeds();
+    retire(&both).succeeds();
     shell.write("new-receipt", shell.run("prove -c c 1001 BTC --batch 1").succeeds());
     for flags in ["--trust c", "-c c", "--desk c/desk"] {
-        for kept in ["old-receipt", "new-receipt", "old-auditors", "old-totals"] {
-            shell.run(&format!("verify {kept} {flags}")).succeeds();
-        }
+        assert_all_hold(&shell, "old", flags);
+        shell.run(&format!("verify new-receipt {flags}")).succeeds();
         shell.run(&format!("verify seconds {flags}")).fails_with("not signed");
     }
 
+    retire(first).succeeds();
+    shell.run("verify old-exchanges --trust c").fails_with("does not hold");
     shell.run("signing-key retire -c c --stolen").succeeds();
-    retire(first).fails_with("There are: none");
+    retire(first).fails_with("is not one");
     shell.run("verify old-receipt --trust c").fails_with("not signed");
 }
 
