@@ -1,11 +1,15 @@
-# With the anchor in etcd, the steps for an emptied bucket go in a circle
+# With the anchor apart, the steps for an emptied store go in a circle
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the core.
 
-**How it shows** `anchor found --lost` says that the anchor is not lost, and `upgrade --node --ahead` that this is not the ledger's store. Its advice changes neither answer.
+**Trigger** The bucket is emptied. The anchor in etcd is sound, and so are the ledger's disks, on other machines.
 
-**Cause** `crates/admin/src/next_anchor.rs` claims the place only if it is gone. An emptied bucket counts as harmed, so it gets no `ledger-id`.
+**How it shows** `anchor found --lost` says "the anchor is not lost", and `upgrade --node --ahead` says that the bucket is not this ledger's store.
 
-**Test** `testing/known/operator/emptied-bucket-with-etcd-is-never-refilled-from-afar.py`, expected to fail.
+**Cause** The first claimed the place again only if it was gone, and an emptied one still answers.
+
+**Fix** It claims that too, and with no disk at hand says to send the disks and run it again.
+
+**Test** `an_emptied_store_beside_a_sound_anchor_is_refilled_from_another_machine` in `crates/rootbook/tests/operations/lost_history.rs`.

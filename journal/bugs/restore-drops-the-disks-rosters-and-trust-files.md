@@ -1,11 +1,17 @@
-# After a lost store, `restore` drops rosters and trust files that the disks had
+# After a lost store, `restore` throws away the rosters and trust files that the ledger's disks have
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the core.
 
-**How it shows** `anchor found --lost` and `restore BACKUP` exit 0 with no warning. Those from after the backup are gone, but for the newest.
+**Trigger** The store is lost. The operator runs `anchor found --lost`, and then `restore BACKUP`, as that advises.
 
-**Cause** Only a running node reads `data/papers/`. `restore` saves an old disk's pins and cosignatures, and not those.
+**How it shows** Each roster and trust file that came and was replaced after the last backup is gone for good, with no warning.
 
-**Test** `testing/known/operator/restore-drops-the-disks-rosters-and-trust-files.py`, expected to fail.
+**Cause** Only a running node read `data/papers/`, and the restore replaced those disks.
+
+**Fix** A refill, `upgrade --node --ahead` and a restore each give the store the files in every disk that they read.
+
+**Left** A file that was replaced before the store ever had it has no batch's number, and only a running node stores it.
+
+**Test** `a_refill_and_a_restore_give_the_store_the_files_that_only_a_disk_has` in `crates/rootbook/tests/commands/ailing_store.rs`.

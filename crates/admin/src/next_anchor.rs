@@ -4,7 +4,7 @@ mod old_places;
 mod successor;
 mod unstored;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join;
 use rootbook_archive::{Copier, History, HistoryError, Name};
 use rootbook_client::status::status;
@@ -57,13 +57,17 @@ impl Cluster {
                 return self.name_everywhere(section);
             }
             if stays && said == OldAnchor::Lost {
-                if old_store == StoreState::Gone {
+                if old_store != StoreState::InReach {
                     self.checked_store(&base, places.clone()).await?.claim_places().await?;
                 }
                 if self.refill(self.history_of(&section)?).await? {
                     // Only history was lost, so the anchor stays.
                     return self.name_everywhere(section);
                 }
+                ensure!(
+                    if_founded(&self.history_of(&section)?).await?.is_some(),
+                    "the anchor is not lost, but the store has no history, and no ledger node's disk is here. Run `rootbook upgrade --node FOLDER --ahead` where those are, and then this again. If they are lost, run `rootbook restore` with a backup"
+                );
                 self.require_whole_history().await.context("the anchor is not lost")?;
             }
             // If only the store is lost, the anchor is closed as for any move.

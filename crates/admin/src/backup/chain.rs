@@ -25,7 +25,7 @@ use super::overlay::{Gives, Overlay};
 use super::place::{Held, found_from};
 use super::segments::Entries;
 use crate::folder::Folder;
-use crate::upgrade::if_founded;
+use crate::upgrade::{Source, if_founded};
 use crate::{Cluster, Platform};
 
 /// Each takes several round trips to a bucket.
@@ -39,7 +39,7 @@ pub struct Chain {
     store: History,
     overlay: Arc<Overlay>,
     editions: BackupEditions,
-    /// The backup, if it is a copy of a store.
+    /// The backup, if it is a copy of a store, or has been made one to fill the store's gaps.
     copy: Option<History>,
     keyring: Keyring,
     newest: Arc<Published>,
@@ -77,6 +77,29 @@ async fn require_one_history(backup: &History, store: &History) -> Result<()> {
     Ok(())
 }
 
+/// The history in a data folder, if that has batches which the store has lost, and not let expire.
+async fn as_copy_for_gaps(
+    cluster: &Cluster,
+    disk: (String, Folder),
+    store: &History,
+    scratch: &Host,
+) -> Result<Option<History>> {
+    let Some(Kept { policy, .. }) = if_founded(store).await? else { return Ok(None) };
+    let expired = store.first_floor().await.unwrap_or(policy.floor())..policy.floor();
+    let is_lost = |batch| policy.run_of(batch).is_none() && !expired.contains(&batch);
+    if !Source::open(&disk.0, &disk.1.data())?.has_any(is_lost) {
+        return Ok(None);
+    }
+    let trust = cluster.trust()?;
+    let copy = History::new(empty_store(scratch, "old-backup").await?, trust.ledger);
+    found_from(&**cluster.platform(), &[disk], copy.clone(), &trust, Some(cluster.secret()?))
+        .await?;
+    require_one_history(&copy, store).await?;
+    // The default that it was founded with is nobody's wish.
+    copy.change(&Command::Keep { ms: policy.keep_ms() }).await??;
+    Ok(Some(copy))
+}
+
 impl Chain {
     /// It begins from `disks` only if neither the store nor the backup has a history.
     pub async fn open(
@@ -101,6 +124,14 @@ impl Chain {
                 layers[1].1 = Gives::NoPolicy;
             }
             layers.push((backup.objects().clone(), gives));
+        } else if let Some(disk) = backup.and_then(Held::as_disk) {
+            let name = disk.0.clone();
+            match as_copy_for_gaps(cluster, disk, &store, &host).await {
+                Ok(made) => copy = made,
+                Err(error) => {
+                    tracing::warn!("cannot take back the older batches in {name}: {error:#}")
+                }
+            }
         }
         let overlay = Arc::new(Overlay::new(layers));
         let history = History::new(overlay.clone(), trust.ledger);

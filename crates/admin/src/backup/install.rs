@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use rootbook_archive::Promised;
 use rootbook_feed::CosignatureStore;
-use rootbook_io::{Disk, inherit_owner, reached};
+use rootbook_io::{Disk, ReadOnlyDisk, inherit_owner, reached};
 use rootbook_ledger::{Inherited, Reach, Slot, Survivors};
 use rootbook_protocol::{Header, SigningKey};
 use rootbook_replica::{SEGMENTS_FOLDER, segment_name};
@@ -30,6 +30,7 @@ use crate::config::Config;
 use crate::files::{self, DraftFolder, Readers};
 use crate::folder::{self, Folder};
 use crate::members::rosters::push;
+use crate::node::editions::copies::send_papers;
 use crate::upgrade::mark_moved;
 
 /// Stands in for the first run's key, as the sign that it had begun, once a second replaces that.
@@ -167,8 +168,12 @@ impl NewLedger<'_> {
         // Before any old disk is set aside, so that a run after a kill finds their batches.
         chain.store().await.context("cannot give the store what it lacks")?;
         reached!("restore: the store has every batch");
+        let store = cluster.history()?.patient().current().await?.store;
         for folder in folders.iter().chain(&start.other_disk) {
             self.keep_pins(folder).await.context("cannot give the store the pins that it lacks")?;
+            send_papers(&ReadOnlyDisk::unlocked(&folder.data()), &store)
+                .await
+                .context("cannot give the store the rosters and trust files that it lacks")?;
         }
         let newest = *chain.newest().header();
         drop(chain);

@@ -38,6 +38,7 @@ use super::work::{WorkFolder, discard};
 use crate::cluster::EXCHANGE;
 use crate::files;
 use crate::folder::{self, Folder};
+use crate::upgrade::Source;
 use crate::{Cluster, Platform};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -285,9 +286,10 @@ impl Restore<'_> {
         chain.write_batches(&base.last_written).await?;
         sleep_until(leases_end).await;
         reached!("restore: about to write the nodes' folders");
-        let backup_batch = match &copy {
-            Some(copy) => copy.current().await?.last_batch().await?,
-            None => stored,
+        let backup_batch = match (&copy, backup.as_ref().and_then(Held::as_disk)) {
+            (Some(copy), _) => copy.current().await?.last_batch().await?,
+            (None, Some((name, folder))) => Source::open(&name, &folder.data())?.newest(),
+            (None, None) => stored,
         };
         let other_disk = backup.as_ref().and_then(Held::as_disk).map(|(_, folder)| folder);
         new.install(chain, Start { base, marker, reach, other_disk }, &keys).await?;

@@ -1,6 +1,6 @@
 //! Has a ledger node put each roster and trust file in the store, where old receipts need them.
 
-mod copies;
+pub(crate) mod copies;
 
 use std::collections::BTreeMap;
 use std::fs;

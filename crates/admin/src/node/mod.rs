@@ -2,7 +2,7 @@
 
 mod after_sync;
 mod copied;
-mod editions;
+pub(crate) mod editions;
 pub(crate) mod first_relay;
 mod memory;
 pub(crate) mod process;

@@ -1,4 +1,4 @@
-//! Copying headers, deltas, cosignatures and evidence to the store. None of that needs other disks.
+//! Copying headers, deltas, cosignatures, papers and evidence to the store. None of that needs other disks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use super::losses::{Loss, Lost};
 use super::source::Source;
 use super::work::{KnownBy, Work};
 use super::{listing, side_by_side};
+use crate::node::editions::copies::send_papers;
 
 /// Packing one holds up to a million changes.
 pub(super) const SPANS_AT_ONCE: usize = 8;
@@ -52,6 +53,7 @@ impl Work {
             }
         }
         for source in &self.sources {
+            send_papers(&*source.data, &self.kept.store).await?;
             for file in source.evidence() {
                 if let Some(file) = self.unless_unread(file) {
                     self.kept.store.put_evidence(&file).await?;

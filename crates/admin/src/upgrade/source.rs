@@ -28,7 +28,7 @@ const EVIDENCE: &str = "evidence";
 /// It is never written to. The caller holds any lock.
 pub struct Source {
     pub(super) name: String,
-    data: Arc<dyn Disk>,
+    pub(super) data: Arc<dyn Disk>,
     pub(super) archives: [ArchiveFiles; 2],
     pub(super) pins: OldPins,
     pub(super) segments: Arc<dyn Disk>,
@@ -85,8 +85,13 @@ impl Source {
     }
 
     /// By its deltas and pins.
-    pub(super) fn newest(&self) -> BatchNumber {
+    pub(crate) fn newest(&self) -> BatchNumber {
         self.batches().chain(self.pins.fronts.keys().copied()).max().unwrap_or_default()
+    }
+
+    /// Whether it has a delta or pin of such a batch.
+    pub(crate) fn has_any(&self, is_wanted: impl Fn(BatchNumber) -> bool) -> bool {
+        self.batches().chain(self.pins.fronts.keys().copied()).any(is_wanted)
     }
 
     /// Those that have a file. Genesis may be one, though it has no delta.

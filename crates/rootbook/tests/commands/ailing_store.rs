@@ -156,3 +156,29 @@ fn a_store_with_no_inodes_left_takes_a_shorter_retention() {
     assert!((0..1500).any(|name| fs::write(store.join(format!("Other-{name}")), "").is_err()));
     expect_room_from_a_shorter_retention(&shell, &store);
 }
+
+#[test]
+fn a_refill_and_a_restore_give_the_store_the_files_that_only_a_disk_has() {
+    for command in ["anchor found -c c --lost", "restore -c c --absent first"] {
+        let shell = Shell::with_cluster(&format!("{ALONE} --anchor anchor"));
+        let node = shell.start("node c/ledger-1");
+        shell.wait_for_node("ledger-1", "ready", None);
+        shell.submit(BatchId(1), "kim,BTC,1").succeeds();
+        enrol(&shell, "first");
+        eventually("the node has filed them", || {
+            let files = shell.list("c/ledger-1/data/papers");
+            files.iter().filter(|file| file.starts_with("forever+")).count() >= 4
+        });
+        node.stop(Signal::TERM);
+        let papers = papers_in(&shell);
+        for paper in &papers {
+            fs::remove_file(shell.path("c/store/forever").join(paper)).unwrap();
+        }
+        if command.starts_with("anchor") {
+            fs::remove_dir_all(shell.path("c/store")).unwrap();
+        }
+        shell.run(command).succeeds();
+        let found = papers_in(&shell);
+        assert!(papers.iter().all(|paper| found.contains(paper)), "{command}: {found:?}");
+    }
+}

@@ -91,6 +91,45 @@ fn disks_on_other_machines_give_a_refilled_store_its_batches_pins_and_retention(
 }
 
 #[test]
+fn a_backup_that_is_a_data_folder_gives_its_batches_to_a_refilled_store() {
+    let site = with_small_caches();
+    let shell = &site.shell;
+    site.pay(3);
+    site.wait_until_level();
+    site.stop("ledger-1", Signal::TERM);
+    site.copy("c/ledger-1", "old");
+    site.start("ledger-1");
+    pay_until_forgotten(&site, &LEDGERS, 5);
+    site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    fs::remove_dir_all(shell.path("c/store")).unwrap();
+    shell.run("anchor found -c c --lost").succeeds();
+    let totals = "totals -c c --offline --json --batch 3";
+    shell.run(totals).fails_with("batch 3");
+    assert_eq!(shell.run("restore -c c old --json").json(0)["backup_batch"], 3);
+    assert_eq!(shell.run(totals).json(0)["totals"][0]["total"], "5.5");
+    shell.run("check c --store").succeeds();
+}
+
+#[test]
+fn an_emptied_store_beside_a_sound_anchor_is_refilled_from_another_machine() {
+    let site = Site::running(
+        "--ledgers 1 --provers 0 --relays 0 --auditors 0 --slice-bits 0 --anchor apart",
+    );
+    let shell = &site.shell;
+    site.pay(2);
+    site.stop("ledger-1", Signal::TERM);
+    for folder in Name::TOP_FOLDERS {
+        fs::remove_dir_all(shell.path("c/store").join(folder)).unwrap();
+    }
+    fs::remove_file(shell.path("c/store/ledger-id")).unwrap();
+    site.rename("c/ledger-1/data", "elsewhere");
+    shell.run("anchor found -c c --lost").fails_with("upgrade --node FOLDER --ahead");
+    shell.run("upgrade --node c/ledger-1 --data elsewhere --ahead").succeeds();
+    shell.run("anchor found -c c --lost").succeeds();
+    assert_store_gives_the_newest(&site);
+}
+
+#[test]
 fn an_edition_that_lands_in_an_emptied_store_does_not_keep_it_from_being_filled() {
     let site = with_small_caches();
     site.pay(3);

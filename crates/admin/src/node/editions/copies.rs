@@ -8,7 +8,7 @@ use std::io;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use rootbook_archive::{Document, History, HistoryError, Kept, Name};
+use rootbook_archive::{Document, History, HistoryError, HistoryStore, Kept, Name};
 use rootbook_io::{Disk, Host, Lane};
 use rootbook_protocol::{BatchNumber, Digest};
 
@@ -58,6 +58,16 @@ fn read_all(folder: &dyn Disk, prefix: &str) -> io::Result<Vec<Sheet>> {
         (copy.name() == name).then_some(copy)
     };
     Ok(folder.list()?.into_iter().filter_map(read).collect())
+}
+
+/// For the read-only disk of a node that may never run again.
+pub async fn send_papers(data: &dyn Disk, store: &HistoryStore) -> Result<(), HistoryError> {
+    let copies = data.folder(FOLDER).and_then(|folder| read_all(&*folder, ""));
+    let copies = copies.inspect_err(|error| tracing::warn!("cannot read data/{FOLDER}: {error}"));
+    for copy in copies.unwrap_or_default() {
+        store.put_document(copy.kind, copy.number, copy.bytes).await?;
+    }
+    Ok(())
 }
 
 impl Copies {
