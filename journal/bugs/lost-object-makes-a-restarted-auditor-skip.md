@@ -18,6 +18,7 @@ So an auditor waits for it, as it does for a lost delta. Only a proof server ask
 **A first fix that fell short** gave that later batch to auditors too, so that new batches would not go without their cosignatures. But an object that was put back after 30 s came too late. Waiting only delays receipts, and skipping loses them.
 To skip and go back later would need a second tree, or an auditor that un-accepts batches, in three programs. It was not built.
 
-**Cost** Until the object is put back, that auditor cosigns nothing. If no backup has it, the operator gives up those batches: `auditor enrol --replaces NAME --last-batch N --not-stolen`, with the newest batch as N.
+**Cost** Until the object is put back, that auditor cosigns nothing. If no backup has it, the operator gives up the batches that need it, by setting `auditors_may_skip` on the relays until the auditor has joined.
+The first advice was to enrol a successor after the newest batch. A model that tested this fix found that one which starts over 100 batches later waits for the same object.
 
-**Tests** `an_auditor_is_never_led_past_a_lost_or_damaged_object` in `crates/feed/tests/feed/past.rs`, and `an_auditor_that_awaits_a_lost_object_names_it_and_a_successor_can_begin_past_it` in `crates/rootbook/tests/commands/replacing_auditors.rs`.
+**Tests** `an_auditor_is_never_led_past_a_lost_or_damaged_object` in `crates/feed/tests/feed/past.rs`, with `the_operator_can_let_auditors_past_a_lost_object`, and `an_auditor_that_awaits_a_lost_object_names_it_and_a_successor_can_begin_past_it` in `crates/rootbook/tests/commands/replacing_auditors.rs`.

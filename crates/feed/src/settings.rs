@@ -119,10 +119,18 @@ pub struct ServerSettings {
     /// How fast the newest batch is sent to each auditor, unless it would then take over 80 ms.
     /// With 0, as fast as it is read.
     pub pace_bytes_per_s: u64,
+    /// Whether auditors too are led past a lost object. They never cosign the batches that need it, so
+    /// set this only once no backup has it, and until they have joined.
+    pub auditors_may_skip: bool,
 }
 
 impl Default for ServerSettings {
     fn default() -> Self {
-        Self { heartbeat_ms: 1000, streams_per_follower: 64, pace_bytes_per_s: 32 * MIB }
+        Self {
+            heartbeat_ms: 1000,
+            streams_per_follower: 64,
+            pace_bytes_per_s: 32 * MIB,
+            auditors_may_skip: false,
+        }
     }
 }

@@ -8,9 +8,9 @@ use anyhow::{Context, Result, ensure};
 use futures::future::{join_all, try_join_all};
 use rootbook_client::folder::polling;
 use rootbook_client::trust_files::TrustFiles;
-use rootbook_feed::calls::{Cosigner, cosignatures_of, uncosigned_from};
+use rootbook_feed::calls::{Cosigner, cosignatures_of, uncosigned, uncosigned_from};
 use rootbook_io::Retry;
-use rootbook_protocol::{Auditor, BatchNumber, Form, PublicKey, SliceRange, Trust};
+use rootbook_protocol::{Auditor, BatchNumber, Form, PROVABLE_ROOTS, PublicKey, SliceRange, Trust};
 use rootbook_rpc::{Member, NodeStatus, Peer, Role, Roster, Route, StatusCode};
 
 use super::seats;
@@ -145,15 +145,70 @@ impl Cluster {
             return Ok(None);
         };
         let servers = self.feed_peers()?;
-        let mut first = end.min(first_without_receipt(&servers, &trust, end).await);
+        let mut first = end.min(self.first_without_receipt(&servers, end).await?);
         for auditor in Vec::from_iter(serving.filter(|it| it.name == name || trust.needs(&it.name)))
         {
             let next = self.next_of(&servers, auditor, &names, end).await?.unwrap_or(end);
             let cosigners = cosigners_of(&servers, next.saturating_sub(1)).await;
-            let has_begun = cosigners.contains(&auditor.key);
-            first = first.min(if has_begun { next } else { auditor.due_from() });
+            if cosigners.contains(&auditor.key) {
+                first = first.min(next);
+            }
         }
         Ok(Some(first))
+    }
+
+    /// Looks where receipts can be missing: in a run up to `end`, and just after a revoked key's last
+    /// batch. A batch of which no server tells counts as one without.
+    async fn first_without_receipt(
+        &self,
+        servers: &[Peer],
+        end: BatchNumber,
+    ) -> Result<BatchNumber> {
+        let (trust, names, all) = (&self.trust()?, &self.roster()?, self.slicing()?.all());
+        let expected = &Vec::from_iter(trust.auditors.iter().map(|it| Cosigner {
+            auditor: it.key,
+            form: it.form,
+            slices: slices_of(it, names).unwrap_or(all),
+        }));
+        // One that is silent would cost its time-out for each batch.
+        let heads = join_all(servers.iter().map(batch_of)).await;
+        let heard =
+            &Vec::from_iter(servers.iter().zip(heads).filter_map(|(it, at)| Some((it, at?))));
+        let is_settled = |batch: BatchNumber| async move {
+            let ask = async |&(server, head): &(&Peer, BatchNumber)| {
+                match cosignatures_of(server, batch).await {
+                    Ok(held) => Some(Vec::from_iter(held.iter().map(Cosigner::of))),
+                    Err(error) if error.status() == Some(StatusCode::GONE) => None,
+                    // That takes the store, but a server remembers the gaps among the newest batches.
+                    Err(_) if batch <= head && end.saturating_since(batch) < PROVABLE_ROOTS / 2 => {
+                        Some(with_no_gap_at(server, expected, batch).await)
+                    }
+                    Err(_) => Some(Vec::new()),
+                }
+            };
+            let answers = join_all(heard.iter().map(ask)).await;
+            let Some(held) = Option::<Vec<_>>::from_iter(answers) else { return true };
+            let held = held.concat();
+            let has_cosigned = |name: &str, slice| {
+                let mut keys =
+                    trust.auditors.iter().filter(|it| it.name == name && it.counts_at(batch));
+                keys.any(|it| {
+                    held.iter().any(|one| one.auditor == it.key && one.slices.contains(slice))
+                })
+            };
+            let counts = |it: &Auditor| {
+                it.counts_at(batch) && all.slices().all(|slice| has_cosigned(&it.name, slice))
+            };
+            let files = TrustFiles::of_member(trust.clone(), Vec::new()).reaching(batch);
+            files.iter().chain([trust]).any(|file| file.can_be_met_by(counts))
+        };
+        let mut first = after_the_last(BatchNumber::GENESIS..=end, is_settled).await;
+        for batch in seats::ends(trust).into_iter().map(seats::next) {
+            if batch < first && !is_settled(batch).await {
+                first = batch;
+            }
+        }
+        Ok(first)
     }
 
     /// Where the run of batches up to `end` that lack its cosignature begins, if any server says.
@@ -220,31 +275,15 @@ impl Cluster {
     }
 }
 
-/// Looks where receipts can be missing: in a run up to `end`, and just after a revoked key's last
-/// batch. A batch of which no server tells counts as one without.
-async fn first_without_receipt(servers: &[Peer], trust: &Trust, end: BatchNumber) -> BatchNumber {
-    // One that is silent would cost its time-out for each batch.
-    let batches = join_all(servers.iter().map(batch_of)).await;
-    let heard =
-        &Vec::from_iter(servers.iter().zip(batches).filter_map(|(it, at)| at.and(Some(it))));
-    let is_settled = |batch| async move {
-        let answers = join_all(heard.iter().map(|server| cosignatures_of(server, batch))).await;
-        let mut errors = answers.iter().filter_map(|answer| answer.as_ref().err());
-        let counts = |it: &Auditor| {
-            it.counts_at(batch)
-                && answers.iter().flatten().flatten().any(|one| one.auditor == it.key)
-        };
-        let files = TrustFiles::of_member(trust.clone(), Vec::new()).reaching(batch);
-        errors.any(|error| error.status() == Some(StatusCode::GONE))
-            || files.iter().chain([trust]).any(|file| file.can_be_met_by(counts))
+async fn with_no_gap_at(
+    server: &Peer,
+    cosigners: &[Cosigner],
+    batch: BatchNumber,
+) -> Vec<Cosigner> {
+    let ask = async |&cosigner: &Cosigner| {
+        uncosigned(server, cosigner, batch..=batch).await.ok()?.is_empty().then_some(cosigner)
     };
-    let mut first = after_the_last(BatchNumber::GENESIS..=end, is_settled).await;
-    for batch in seats::ends(trust).into_iter().map(seats::next) {
-        if batch < first && !is_settled(batch).await {
-            first = batch;
-        }
-    }
-    first
+    join_all(cosigners.iter().map(ask)).await.into_iter().flatten().collect()
 }
 
 /// The batch after the last of `batches` that is found to pass `test`, or else their first.

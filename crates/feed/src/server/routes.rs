@@ -98,7 +98,8 @@ impl FeedServer {
                     return Err(Refusal::bad_request("the ledger has no such slice"));
                 }
                 let near = query(&uri, "near")?;
-                let may_skip = query(&uri, "skip")?.unwrap_or(false);
+                let may_skip =
+                    query(&uri, "skip")?.unwrap_or(false) || self.0.settings.auditors_may_skip;
                 let obstacles = &self.0.obstacles;
                 let piece = async {
                     if let Some(near) = near

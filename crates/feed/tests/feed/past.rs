@@ -418,7 +418,11 @@ async fn a_block_gives_a_batch_whose_own_object_is_unreadable() {
 }
 
 async fn with_snapshot_and_blocks() -> (Cluster, TestServer) {
-    let (mut cluster, chain) = (Cluster::new(1, 1), Chain::from_no_entries(BatchNumber(200)));
+    given_snapshot_and_blocks(Cluster::new(1, 1)).await
+}
+
+async fn given_snapshot_and_blocks(mut cluster: Cluster) -> (Cluster, TestServer) {
+    let chain = Chain::from_no_entries(BatchNumber(200));
     let (ledger, _) = forgetful(&mut cluster, &chain).await;
     pack(&cluster, &chain, 192, &[Level::Small]).await;
     let store = cluster.history().current().await.unwrap().store;
@@ -492,6 +496,17 @@ async fn an_auditor_is_never_led_past_a_lost_or_damaged_object() {
         cluster.store.overwrite(&name, bytes);
         assert_eq!(piece_for(&cluster, "near=105").await.unwrap(), Some(105));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_operator_can_let_auditors_past_a_lost_object() {
+    let mut cluster = Cluster::new(1, 1);
+    cluster.settings.server.auditors_may_skip = true;
+    let (cluster, _ledger) = given_snapshot_and_blocks(cluster).await;
+    cluster.store.lose(&Name::Fronts(BatchNumber(65)).to_string());
+    assert!(piece_for(&cluster, "near=105&skip=false").await.is_err());
+    pass_seconds(31).await;
+    assert_eq!(piece_for(&cluster, "near=105&skip=false").await.unwrap(), Some(129));
 }
 
 #[tokio::test(start_paused = true)]

@@ -226,6 +226,25 @@ fn an_auditor_that_awaits_a_lost_object_names_it_and_a_successor_can_begin_past_
 }
 
 #[test]
+fn a_next_key_owes_no_batch_that_has_a_receipt_even_while_the_store_is_away() {
+    let flags = SMALL.replace("--auditors 1", "--auditors 3 --anchor anchor");
+    let shell = Shell::with_cluster(&flags);
+    let _nodes = ["ledger-1", "relay-1", "prover-1", "auditor-1", "auditor-2"]
+        .map(|node| shell.start(&format!("node c/{node}")));
+    stream(&shell, 1..=5);
+    await_receipt(&shell, "--batch 5");
+    let enrol = |name: &str, seed: u8, flags: &str| {
+        let key = SigningKey::from_seed([seed; 32]).public();
+        shell.run(&format!("auditor enrol -c c --name {name} --key {key} {flags}")).succeeds();
+        newest_is_needed_from(&shell)
+    };
+    assert_eq!(enrol("auditor-3", 7, ""), 5);
+    std::fs::rename(shell.path("c/store"), shell.path("away")).unwrap();
+    shell.write("c/store", "not a folder");
+    assert_eq!(enrol("other", 8, "--require 2"), 5);
+}
+
+#[test]
 fn one_that_cosigns_other_slices_than_its_roster_says_is_not_taken_for_stopped() {
     let shell = Shell::with_cluster(SMALL);
     let _servers =
