@@ -117,6 +117,7 @@ fn an_emptied_store_beside_a_sound_anchor_is_refilled_from_another_machine() {
     );
     let shell = &site.shell;
     site.pay(2);
+    site.wait_until_stored();
     site.stop("ledger-1", Signal::TERM);
     for folder in Name::TOP_FOLDERS {
         fs::remove_dir_all(shell.path("c/store").join(folder)).unwrap();
