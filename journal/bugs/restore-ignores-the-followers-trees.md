@@ -18,6 +18,8 @@ After a longer outage, the batches between the store's last and the trees' first
 
 **A restarted server** at first gave nothing, since a start rebuilds its tree from the lost deltas. Its caches would not do: small slices have none, and none has the signed tables. A proof server now writes its latest batches to `data/last-batches/` when it stops, and when no batch has come for 2 s, which is how a lost ledger looks to it. Writing every batch would have cost about 5 MB/s at full load, by arithmetic. A batch's records now come from the overlay, and not from reading two whole versions.
 
+**A regression** The overlay was at first taken for the delta. But a busy entry's bucket is written there again whole, so the restore refused such batches, even from a running server. A model that tested the fix found that, before any release. Records of such a bucket are now held against the version before: `a_batchs_changes_are_just_those_that_it_made` in `crates/store/tests/engine/versions.rs`.
+
 **Left** A server that is killed within 2 s of the ledger's loss, as by one power cut, has not saved the last batches. One that has restarted cannot give the entries for `--accept-gap`. An open auditor cannot be called, and its segments are of different batches, so its tree is not used.
 
 **Cost** Up to about 320 MiB of a proof server's disk, while 1 GiB stays free, and up to 5 s of its stop. A ledger with pauses of over 2 s has each batch written and synced there, in the background. Nothing was timed at full size.

@@ -9,7 +9,7 @@ use rootbook_protocol::{AssetList, BatchNumber, Hash, Path, PathProof, Subtree};
 use crate::prefetch::Prefetcher;
 use crate::state::{Shared, State, Version};
 use crate::view::View;
-use crate::{Error, Piece, prove};
+use crate::{Damage, Error, Piece, prove};
 
 /// A handle on a slice. Cloning it is cheap.
 #[derive(Clone)]
@@ -32,11 +32,30 @@ impl<R: Hashable> Reader<R> {
         Ok(self.pinned(&state, state.find(batch)?.1.version))
     }
 
-    /// The records that `batch` wrote, in their order. The batch before must be retained too.
+    /// What a batch of one step changed, in order of path. The batch before must be retained too.
     pub fn changes(&self, batch: BatchNumber) -> Result<Vec<R>, Error> {
         let state = self.shared.state();
-        let end_of = |batch| state.find(batch).map(|(_, found)| found.version.changes);
-        Ok(state.changes(end_of(batch.saturating_sub(1))?..end_of(batch)?)?)
+        let before = state.find(batch.saturating_sub(1))?.1.version;
+        let numbers = before.changes..state.find(batch)?.1.version.changes;
+        let written = state.overlay.read_each(numbers, |change| change);
+        let written =
+            written.ok_or_else(|| Damage::in_memory(self.shared.prefix, "a change is damaged"))?;
+        let records = Vec::from_iter(written.iter().map(|(record, _)| *record));
+        let paths = R::paths(self.shared.store.lanes, &records);
+        let earlier = self.pinned(&state, before);
+        let mut changes = Vec::with_capacity(records.len());
+        let mut is_rewritten = false;
+        for (((record, link), path), previous) in
+            written.into_iter().zip(paths).zip(before.changes..)
+        {
+            // A chain that starts afresh has its whole bucket, changed or not.
+            is_rewritten = link.is_base || (is_rewritten && link.previous == previous);
+            if !is_rewritten || earlier.get(&path)? != Some(record) {
+                changes.push((path, record));
+            }
+        }
+        changes.sort_unstable_by_key(|(path, _)| *path);
+        Ok(changes.into_iter().map(|(_, record)| record).collect())
     }
 
     pub fn pin_newest(&self) -> Pinned<R> {

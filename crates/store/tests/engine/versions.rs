@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use rootbook_protocol::{BatchNumber, BlindRecord, OpenRecord, Path};
-use rootbook_store::{Compactor, Error, Scrubber};
+use rootbook_store::{Compactor, Error, Hashable, Scrubber};
 
 use crate::rig::*;
 
@@ -177,4 +177,32 @@ fn compaction_gives_back_the_memory_for_changes_and_so_does_a_dropped_slice() {
     rig.slices.clear();
     rig.compactor = Compactor::default();
     assert_eq!(rig.store.overlay_bytes(), 0);
+}
+
+/// A busy entry's bucket is written again whole, and its neighbours once passed for changes.
+#[test]
+fn a_batchs_changes_are_just_those_that_it_made() {
+    for (seed, (count, bucket_capacity)) in (0..).zip([(12, 4), (300, 2), (3000, 8)]) {
+        let rng = &mut rng(seed);
+        let keys = keys(rng, count);
+        let setup = Setup::new(1, bucket_capacity, 20);
+        let mut rig = Rig::<OpenRecord>::new(&setup, updates(rng, &keys, count / 10, 0.0));
+        for round in 0..80 {
+            let busy = updates(rng, &keys[..8], 12, 0.2);
+            rig.commit([updates(rng, &keys, count / 20, 0.2), busy].concat());
+            if round >= 30 {
+                rig.compact_step();
+            }
+            for (slice, reader) in rig.readers().iter().enumerate() {
+                for batch in [*reader.retained().start() + 1, rig.batch()] {
+                    let [before, after] = [batch - 1, batch].map(|it| &rig.models[it.0 as usize]);
+                    let mut delta = by_path(before.values().map(|record| record.deleted()));
+                    delta.extend(after);
+                    delta.retain(|path, record| before.get(path) != Some(record));
+                    let expected = share(rig.slicing, slice, &delta);
+                    assert_eq!(reader.changes(batch).unwrap(), expected, "{seed}, {batch}");
+                }
+            }
+        }
+    }
 }
