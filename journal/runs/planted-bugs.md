@@ -1,6 +1,6 @@
 # Every planted bug, after the round of fixes
 
-A model that wrote none of the checks ran these. Of 51 bugs, 50 were seen to be caught, and one was not. Six of the 50 needed a new or changed catcher.
+A model that wrote none of the checks ran these. Of 51 bugs, 50 were seen to be caught, and one only [later](#caught-only-later). Six of the 50 needed a new or changed catcher.
 
 ## How
 
@@ -35,9 +35,11 @@ No `torture` ran with every switch off, but two runs whose bug was missed had no
 `7-restore-leaves-gap` no longer compiled, which `--check` cannot see. It was mended, and then caught.
 `1-restore-any-seal` failed seed 397 as a header that was signed unanchored, which its sign now takes. That seed passes without the bug. No earlier seed applied a rejected batch.
 
-## Not caught
+## Caught only later
 
-`torture` missed `3-short-window` at seeds 1 to 4, and its fifth was not run. Probably the store now proves the batch that the window has dropped. It needs a new catcher.
+`torture` missed `3-short-window` at seeds 1 to 4, and its fifth was not run. Probably the store now proves the batch that the window has dropped.
+The replica's test of the last hundred roots had set its own window, and now takes the default. With the patch itself at `de106f23`, it fails with 22 as its oldest batch, not 21.
+No run of the whole product is known to catch this bug.
 
 ## Not run
 

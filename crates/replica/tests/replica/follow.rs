@@ -36,12 +36,13 @@ impl Running {
 /// Failures, row 4: one root, whether by pieces, batch by batch, or from the node's own segments.
 #[tokio::test(start_paused = true)]
 async fn the_last_hundred_roots_are_provable_after_a_join_and_after_a_restart() {
+    let by_default = Settings::default().retained_versions();
     let mut chain = Chain::new(2, 30);
     chain.grow(110);
     let (world, disk) = (World::new(chain, 1).await, MemoryDisk::new());
     world.feed_server().pieces =
         vec![BatchNumber(11), BatchNumber(0), BatchNumber(7), BatchNumber(3)];
-    let joined = start(&world, &disk, settings(100));
+    let joined = start(&world, &disk, settings(by_default));
     joined.reaches(BatchNumber(50)).await;
     assert!(!joined.reader.holds_full_window());
     let head = world.grow(10);
@@ -51,7 +52,7 @@ async fn the_last_hundred_roots_are_provable_after_a_join_and_after_a_restart() 
     drop(joined);
 
     world.feed_server().pieces_served.clear();
-    let restarted = start(&world, &disk.power_cut(3), settings(100));
+    let restarted = start(&world, &disk.power_cut(3), settings(by_default));
     restarted.reaches(head).await;
     assert_eq!(restarted.reader.window(), Some(BatchNumber(21)..=BatchNumber(120)));
     assert_eq!(world.feed_server().pieces_served, [0; 0]);
