@@ -119,6 +119,25 @@ async fn a_pin_outlasts_a_put_back_and_the_death_of_the_node_that_has_just_confi
     expect_the_pin_to_outlast_its_run(&store).await;
 }
 
+/// The two cannot tell this from a start on old disks, so expiry waits for the dead node.
+#[tokio::test(start_paused = true)]
+async fn a_pin_outlasts_a_put_back_a_death_and_restarts_in_turn() {
+    let (mut cluster, store) = about_to_expire().await;
+    let earlier = store.copy();
+    assert!(obeys(&cluster, open(&store).await.edition, &HOLD).await);
+    cluster.kill(0);
+    put_back(&store, &earlier);
+    for node in [1, 2] {
+        cluster.kill(node);
+        cluster.boot(node);
+        sleep(10 * SECOND).await;
+    }
+    let has_the_pin = async || open(&store).await.policy.holds().next();
+    assert_eq!(eventually(has_the_pin).await, Some((BatchNumber(3), None)));
+    cluster.boot(0);
+    expect_the_pin_to_outlast_its_run(&store).await;
+}
+
 /// The node that ran on had yet to see the pin, and once spoke for the dead one all the same.
 #[tokio::test(start_paused = true)]
 async fn a_pin_outlasts_a_put_back_though_one_node_that_saved_it_is_down_and_the_other_is_old() {
