@@ -1,3 +1,4 @@
+import os
 import shutil
 import threading
 import time
@@ -5,6 +6,7 @@ from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
 from dataclasses import replace
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import pytest
 from model_ledger import KEYRING, SLICES, ModelLedger
@@ -84,11 +86,14 @@ class Cluster:
 
 
 @pytest.fixture(params=["open", "blind"])
-def cluster(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
-    cluster = Cluster(tmp_path, request.param)
-    yield cluster
-    for relay in cluster.relays:
-        relay.close()
+def cluster(request: pytest.FixtureRequest) -> Iterator[Cluster]:
+    # In memory, or a deadline for many batches would time a busy disk's syncs.
+    memory = "/dev/shm" if os.access("/dev/shm", os.W_OK) else None
+    with TemporaryDirectory(dir=memory, ignore_cleanup_errors=True) as folder:
+        cluster = Cluster(Path(folder), request.param)
+        yield cluster
+        for relay in cluster.relays:
+            relay.close()
 
 
 def test_it_joins_from_pieces_of_different_batches(cluster: Cluster) -> None:
@@ -177,8 +182,8 @@ def test_a_late_auditor_joins_at_any_first_batch_and_once_emptied_where_it_left_
             relay.piece_batches = [head for _ in SLICES]
             relay.stored_batches = list(range(head + 1))
         with cluster.auditing(first=first):
-            # In turn, since each takes two syncs of the disk.
-            for batch in range(start, head + 1):
+            cluster.await_cosignature(head)
+            for batch in range(start, head):
                 cluster.await_cosignature(batch)
         assert cluster.relays[0].cosignatures[head].since == start
         shutil.rmtree(cluster.folder / "data")

@@ -35,7 +35,8 @@ async function setUp(t: TestContext, form: Form = "blind") {
   const ledger = new ModelLedger(2, 60);
   const [first, second] = [new MockRelay(ledger), new MockRelay(ledger)];
   const relays = [await first.listen(), await second.listen()];
-  const dataFolder = mkdtempSync(join(tmpdir(), "rootbook-"));
+  // In memory, or a deadline for many batches would time a busy disk's syncs.
+  const dataFolder = mkdtempSync(join(existsSync("/dev/shm") ? "/dev/shm" : tmpdir(), "rootbook-"));
   let controller = new AbortController();
   let running = Promise.resolve();
   const logged: string[] = [];
@@ -659,8 +660,8 @@ for (const [group, joinsAt] of [
       start(() => trust);
       await until(() => logged.length > 0);
       trust = listing(identity.publicKey);
-      // In turn, since each takes syncs of the disk.
-      for (let batch: bigint = since; batch <= head; batch++) await until(() => cosigned(first, batch));
+      await until(() => cosigned(first, head));
+      for (let batch: bigint = since; batch < head; batch++) await until(() => cosigned(first, batch));
       assert.equal(cosigned(first, head)?.since, since);
       await stop();
       for (const name of readdirSync(dataFolder)) rmSync(join(dataFolder, name), { recursive: true });
