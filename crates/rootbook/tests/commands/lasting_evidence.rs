@@ -190,6 +190,9 @@ fn evidence_under_a_routinely_retired_key_outlasts_the_theft_of_a_later_one() {
     }
 
     retire(first).succeeds();
+    for kept in ["old-receipt", "new-receipt", "old-auditors", "old-totals"] {
+        shell.run(&format!("verify {kept} --trust c")).succeeds();
+    }
     shell.run("verify old-exchanges --trust c").fails_with("does not hold");
     shell.run("signing-key retire -c c --stolen").succeeds();
     retire(first).fails_with("is not one");
