@@ -42,7 +42,8 @@ struct State {
     /// The batch to start from, with its pieces.
     start: Delivery,
     heads_served: u32,
-    pieces_served: BTreeMap<usize, u32>,
+    /// By slice and `near`: an auditor that owes earlier batches rightly asks for an earlier piece too.
+    pieces_served: BTreeMap<(usize, Option<BatchNumber>), u32>,
     /// The frames of a batch that no stream has taken yet.
     offer: Option<Bytes>,
     /// Where the newest stream that is still waiting for a batch starts.
@@ -159,8 +160,9 @@ async fn handle(state: Shared, request: Request) -> Result<Response, Refusal> {
             state.send_modify(|state| state.cosignatures.extend(by_batch));
         }
         ref path => {
-            let (from, mut found) = (query(&uri, "from")?, Err(Refusal::no_route()));
-            state.send_modify(|state| found = state.get(path, from));
+            let (from, near) = (query(&uri, "from")?, query(&uri, "near")?);
+            let mut found = Err(Refusal::no_route());
+            state.send_modify(|state| found = state.get(path, from, near));
             return found.map(reply::bytes);
         }
     }
@@ -168,7 +170,12 @@ async fn handle(state: Shared, request: Request) -> Result<Response, Refusal> {
 }
 
 impl State {
-    fn get(&mut self, path: &[&str], from: Option<BatchNumber>) -> Result<Vec<u8>, Refusal> {
+    fn get(
+        &mut self,
+        path: &[&str],
+        from: Option<BatchNumber>,
+        near: Option<BatchNumber>,
+    ) -> Result<Vec<u8>, Refusal> {
         let start = &self.start;
         let batch = header_of(start).map(|header| header.batch);
         let found = match *path {
@@ -186,7 +193,7 @@ impl State {
             ["v1", "assets", _] => start.assets.clone(),
             ["v1", "pieces", _, slice] => {
                 let slice = parse(slice, "the slice")?;
-                *self.pieces_served.entry(slice).or_default() += 1;
+                *self.pieces_served.entry((slice, near)).or_default() += 1;
                 start.slices.get(slice).cloned()
             }
             _ => None,
