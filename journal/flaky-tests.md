@@ -82,4 +82,4 @@ The OpenAPI suite got a documented 503 from the one leader that it holds on to: 
 | Test | Cause | Change |
 |---|---|---|
 | TypeScript's `delivers every cosignature…` | [242 blocking syncs in 30 s](bugs/typescript-auditor-syncs-each-batch-of-a-backlog.md). | The auditor saves a backlog together. |
-| OpenAPI's `test_json_lines_in_chunks…` | A leader whose sync takes a second hands over, whatever the election time-outs, and the test holds on to one leader. With the leader's syncs delayed by 1.3 s it got "this node does not lead the term" in 2 of 2 runs, and passed without. The first failure's log was not at hand. | None. Any test of that suite that saves a batch can meet this. |
+| OpenAPI's `test_json_lines_in_chunks…` | A leader whose sync takes a second hands over, whatever the election time-outs, and the test holds on to one leader. With the leader's syncs delayed by 1.3 s it got "this node does not lead the term" in 2 of 2 runs, and passed without. The first failure's log was not at hand. | `test_rejected_is_final_for_a_call_that_comes_late` later got the same answer in CI. The suite's cluster now has a `slow_disk_ms` of a minute, beside its longer election time-outs. Its assertions are the same, and Raft's own tests cover the hand-over. |

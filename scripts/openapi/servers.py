@@ -50,6 +50,7 @@ class Cluster:
             with (self.path / name / "node.toml").open("a") as config:
                 config.write(
                     "\n[settings.consensus]\nelection_min_ms = 2000\nelection_max_ms = 4000\n"
+                    "slow_disk_ms = 60000\n"
                 )
         roster = tomllib.loads((self.path / "exchange/roster.toml").read_text())
         self.members = {member["name"]: member for member in roster["members"]}
