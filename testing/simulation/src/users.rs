@@ -190,6 +190,11 @@ impl Users {
             );
         }
         names.retain(is_empty);
+        // An auditor's disk is also new until it has first been level.
+        let is_refilled =
+            |name: &String| statuses.iter().flatten().any(|it| it["awaited"][name] == "refilled");
+        let nodes = self.world.nodes().into_iter().map(|node| node.name.clone());
+        names.extend(nodes.filter(is_refilled));
         if !names.is_empty() {
             self.world.observer.lock().cosigners.retain(|name, _| !names.contains(name));
             cluster.dismiss(&names).await?;

@@ -66,6 +66,7 @@ impl Witnesses {
             followers.into_iter().filter(|(name, _)| !absent.contains(name) || is_emptied(name));
         let answers = Answers {
             followers: believed.map(|(name, held)| (name, held.map(batch))).collect(),
+            unconfirmed,
             // `seen` speaks for no follower, since it may have been put back with the store.
             shown: Knowledge::HasNone,
             silent_ledgers: BTreeSet::new(),

@@ -20,8 +20,9 @@ impl Outbox {
         };
         let has_it = |now: &Progress| now.accepted.is_some_and(|it| it.header.batch >= newest);
         if self.progress.clone().wait_for(has_it).await.is_ok() {
-            self.is_unconfirmed.send_replace(false);
+            // First, since a ledger that has heard the report relies on it after a power cut.
             unmark(&self.host).await;
+            self.is_unconfirmed.send_replace(false);
         }
     }
 }

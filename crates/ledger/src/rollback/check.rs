@@ -152,9 +152,11 @@ async fn keep_watch(node: &Node) -> Infallible {
             Some(Has(seen)) => signature(node, seen) == Signature::Ours,
             _ => false,
         };
+        // Otherwise a stop just after the first start would have the next one await the auditors.
+        let is_level = |name: &str| holds(name) && !survey.unconfirmed.contains(name);
         let seen = match survey.followers.keys().any(|name| holds(name)) {
             false => Reach::Unfollowed,
-            true if quorum.is_some_and(|quorum| quorum.is_met_by(holds)) => Reach::Audited,
+            true if quorum.is_some_and(|quorum| quorum.is_met_by(is_level)) => Reach::Audited,
             true => Reach::Followed,
         };
         save_reach(node, seen.max(peers.reach)).await;
@@ -289,6 +291,7 @@ async fn ask_the_anchor(node: &Node, awaited: Awaited) -> Result<Awaited, Refusa
 async fn examine_answers(node: &Node, survey: Survey, peers: &Peers) -> Result<Answers, Refusal> {
     let mut answers = Answers {
         followers: BTreeMap::new(),
+        unconfirmed: survey.unconfirmed,
         shown: Unknown,
         silent_ledgers: peers.silent.clone(),
         objections: BTreeMap::new(),

@@ -36,6 +36,8 @@ pub struct Answers {
     /// Each relay, proof server and auditor, and the newest batch of our history that it holds now.
     /// A name that is missing is unknown.
     pub followers: BTreeMap<String, Knowledge<BatchNumber>>,
+    /// The auditors whose disks began empty, and have not been level with the ledger since.
+    pub unconfirmed: BTreeSet<String>,
     /// The newest batch of our history that the exchange or a follower has shown unasked.
     pub shown: Knowledge<BatchNumber>,
     /// The ledger nodes that have not said what they were shown.
@@ -126,6 +128,9 @@ impl Rule<'_> {
             _ if self.dismissed.contains(name) => None,
             Unknown => Some((name.to_owned(), Why::Silent)),
             HasNone if self.reach == Reach::Audited => Some((name.to_owned(), Why::Empty)),
+            Has(_) if self.reach == Reach::Audited && answers.unconfirmed.contains(name) => {
+                Some((name.to_owned(), Why::Refilled))
+            }
             HasNone | Has(_) => None,
         };
         let Some(quorum) = CosignerQuorum::after(self.newest, self.trust, self.roster) else {

@@ -235,11 +235,10 @@ fn a_proof_server_that_a_lagging_relay_has_refilled_is_no_witness_for_a_restore(
 }
 
 /// The two that died may have gone further, and users may hold receipts that it cosigned for them.
-#[test]
-fn an_auditor_that_one_ledger_node_of_three_has_refilled_is_no_witness_for_a_restore() {
+fn stopped_with_an_auditor_that_one_ledger_node_has_refilled() -> Site {
     let site = Site::running(SMALL);
     site.pay(1);
-    site.wait_until_level();
+    site.wait_until_audited();
     site.wait_until_stored();
     stop(&site, &["ledger-1", "ledger-2", "auditor-1"]);
     site.rename("c/auditor-1/data", "lost-disk");
@@ -249,6 +248,28 @@ fn an_auditor_that_one_ledger_node_of_three_has_refilled_is_no_witness_for_a_res
     eventually("it has joined", || matches!(newest_accepted(&disk), Ok(Some(_))));
     site.shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(1)));
     stop(&site, &["ledger-3"]);
+    site
+}
+
+#[test]
+fn an_auditor_that_one_ledger_node_of_three_has_refilled_is_no_witness_for_a_start() {
+    let site = stopped_with_an_auditor_that_one_ledger_node_has_refilled();
+    start(&site, &LEDGERS);
+    let awaits_it = |node: &Value| {
+        let detail = node["detail"].as_str().unwrap_or_default();
+        assert_ne!(node["state"], "ready");
+        detail.ends_with("has yet to be level with the ledger, on auditor-1")
+    };
+    eventually("each awaits it", || site.status().iter().take(3).all(awaits_it));
+    site.shell.run("dismiss -c c auditor-1").succeeds();
+    site.assert_sound();
+    let mark = site.shell.path("c/auditor-1/data/unconfirmed");
+    eventually("it is a witness again", || !mark.exists());
+}
+
+#[test]
+fn an_auditor_that_one_ledger_node_of_three_has_refilled_is_no_witness_for_a_restore() {
+    let site = stopped_with_an_auditor_that_one_ledger_node_has_refilled();
     LEDGERS.iter().for_each(|name| site.rename(&format!("c/{name}"), &format!("lost-{name}")));
     assert_restore_asks_about(&site, "auditor-1", &FOLLOWERS);
 }

@@ -45,6 +45,7 @@ fn members() -> (Roster, Trust) {
 fn everybody(held: Knowledge<BatchNumber>) -> Answers {
     Answers {
         followers: followers().into_iter().map(|name| (name.into(), held)).collect(),
+        unconfirmed: BTreeSet::new(),
         shown: held,
         silent_ledgers: BTreeSet::new(),
         objections: BTreeMap::new(),
