@@ -10,6 +10,8 @@
 
 **Fix** A slot with no sound entry is sought in the spare, which holds only winners, and then in the log. Either find mends the log and the index.
 
+**Left** A lost file is mended only at the slots that are read, and `fill_spare` covers only the newest. So an anchor that loses its spare and its log in turn still loses old slots. Filling every segment again after a loss would fix that, and has not been tried.
+
 **Cost** Each look at a free slot also opens the spare and asks its size. That was not timed.
 
 **Test** `a_winner_that_only_the_spare_still_has_keeps_its_slot` in `crates/objects/tests/stores/folder_anchor.rs`.
