@@ -96,6 +96,8 @@ These were read in the code, unless they say that they were seen.
 - A stand-in for lost editions redoes no new run or regained history, which may then be swept. It can also revive an ended pin that has no snapshot.
 - A put-back that loses only older packs of cosignatures is noticed after up to 600 s.
 - `backup` drops `--drop-older` after its first pass, even if that fails.
+- A roster or trust file that was replaced before the store ever had it is stored only by a running node, so a restore drops it.
+- A pin that was replaced by a shorter one keeps the shorter date in a restore. A backup does not note the pin of a kept batch that came and went between two runs.
 - A failed sync can leave a draft for good, and a folder anchor's spare is filled in only one try.
 
 **Followers**
@@ -103,6 +105,7 @@ These were read in the code, unless they say that they were seen.
 - In a ledger that was seconds old, a relay was killed and a needed auditor was emptied, and a batch got no receipt. Seen in three runs of three, but not in one since empty auditors begin where their duty does.
 - Before the first coverage is stored, as in a ledger's first 5 s or just after `upgrade`, a relay that lags the store by over 100 batches knows of no gap, so an empty auditor that asks it may skip.
 - If the nearest snapshot is damaged, a feed server does not try an earlier sound one, so an auditor waits.
+- A newcomer that is enrolled while the store is away still owes all since the last revocation. It owes all history if no server has read the store since its start, or receipts lag by 50 batches.
 - The floor may overtake an auditor's slow join again and again.
 - After a gap, an auditor's own history may take a snapshot at each pin.
 - With the ledger down, the store away and a relay that keeps nothing, a restarted proof server proved nothing for 40 s. Seen.
@@ -118,10 +121,10 @@ These were read in the code, unless they say that they were seen.
 
 ## Behind the changed checks
 
-These come from [two](readings/changed-checks.md) [readings](readings/changed-checks-again.md) and [a run of the planted bugs](runs/planted-bugs.md), all by models.
+These come from [three](readings/changed-checks.md) [separate](readings/changed-checks-again.md) [readings](readings/changed-checks-third.md) and [a run of the planted bugs](runs/planted-bugs.md), all by models.
 
 - Nothing cuts the power under a backup to a folder, between its new objects, its policy and its sweep.
 - `storms/faults.py` does not follow `restore`'s advice on `--absent`. Only read.
 - The simulator missed the planted bug `2-discard-keeps-hashes` in 100 seeds.
 - `plant-bugs --check` does not compile the patches.
-- The OpenAPI suite fails if its leader's sync takes over 1 s.
+- `retention --keep` counts what would go from the store's last batch, so its refusal names too few batches while the store lags.

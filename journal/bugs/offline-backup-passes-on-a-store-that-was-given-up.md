@@ -15,3 +15,5 @@
 **Left** With no ledger node in reach, nothing on that machine differs from an idle ledger, so no program can tell. Such runs do not clear the alert on the backup's age. `--follow` asks once an hour.
 
 **Test** `an_offline_backup_of_a_store_that_was_given_up_fails_if_a_ledger_node_answers` in `crates/rootbook/tests/operations/backups_in_use.rs`.
+
+**Test of what is left** `testing/known/operator/offline-backup-with-no-node-passes-on-a-store-that-was-given-up.py`, expected to fail.

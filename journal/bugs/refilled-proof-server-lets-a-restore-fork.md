@@ -1,6 +1,6 @@
 # A proof server that a lagging relay had refilled let `restore` fork unasked
 
-**Status:** fixed
+**Status:** open for a proof server at a cold start and for other auditors than ours in Rust, and otherwise fixed
 
 **Found by** a model that followed up an earlier tester's lead.
 
@@ -19,3 +19,5 @@
 **The cold start** In one history the ledger stopped at batch 1, and the proof server's disk was replaced. In another it saved batch 2 while the relay was down, went back with its folder and `seen`, and that disk was replaced. Every disk and message is the same in both, whether or not the relay refills the server. So a start could only ask in both, as `restore` does. That is not built: every restart with a new proof server would need `dismiss`, and so would one in the 5 s before an idle server confirms its disk.
 
 **The auditor** cannot join through a relay alone, but had the same hole if a ledger node that was behind served it, or if the ledger was lost while it caught up. Users may hold receipts that it cosigned. It now writes the same mark and shows it in its report, until it has accepted the batch that the ledger names as its newest. `restore` wants `--absent` for such an auditor, and for any empty one, however few they are. A cold start counts it as it does an empty one, so that it needs `dismiss` if such auditors could have made a receipt. The tests are `an_auditor_that_one_ledger_node_of_three_has_refilled_is_no_witness_for_a_restore` and `an_auditor_that_one_ledger_node_of_three_has_refilled_is_no_witness_for_a_start`. The Python and TypeScript auditors and those of earlier releases keep no mark, and a relay of an earlier release drops it from a report.
+
+**Test of what is left** `testing/known/admitted/refilled-proof-server-lets-a-cold-start-fork.py`, expected to fail.

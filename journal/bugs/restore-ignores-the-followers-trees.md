@@ -1,6 +1,6 @@
 # `restore` gives up saved batches whose every entry a proof server and an auditor still hold
 
-**Status:** fixed
+**Status:** open for an auditor's tree and a proof server that is killed with the ledger, and otherwise fixed
 
 **Found by** a model that tested the faults that the project had admitted.
 
@@ -25,3 +25,5 @@ After a longer outage, the batches between the store's last and the trees' first
 **Cost** Up to about 320 MiB of a proof server's disk, while 1 GiB stays free, and up to 5 s of its stop. A ledger with pauses of over 2 s has each batch written and synced there, in the background. Nothing was timed at full size.
 
 **Tests** `crates/rootbook/tests/operations/from_trees.rs`. Five older tests expected a refusal beside a proof server that had the batch. They keep their assertions, and that server now lacks it.
+
+**Test of what is left** `testing/known/admitted/restore-ignores-an-auditors-tree.py`, expected to fail.

@@ -19,3 +19,5 @@
 **Cost** One listing in a restore or a move, and up to 10 s of `max-rows` if the store is away.
 
 **Test** `a_raised_limit_outlives_a_moved_store_and_a_lost_anchor` in `crates/rootbook/tests/operations/max_rows.rs`.
+
+**Test of what is left** `testing/known/admitted/restore-from-a-backup-lowers-max-rows.py`, expected to fail.

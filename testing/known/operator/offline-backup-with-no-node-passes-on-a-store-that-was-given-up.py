@@ -1,5 +1,5 @@
 """The store's volume is away, and the operator gives it up for another. It comes back, and a machine with the old store.toml goes on with
-`backup --offline`. In the control the volume is there during the move."""
+`backup --offline`, while no ledger node answers. In the control the volume is there during the move."""
 from lib import *
 
 
@@ -17,7 +17,7 @@ def trial():
         must("anchor", "found", "-c", s.c, "--store", s.home / "second", *(() if CONTROL else ("--lost", "--gone", first)))
         if not CONTROL:
             away.rename(first)
-        s.up().stream(11, 30, "--stored")
+        s.up().stream(11, 30, "--stored").kill(*s.ledgers)
         if (done := run("backup", "-c", old, backup, "--offline")).returncode == 0:
             return f"batch 30 is stored, and the backup exits 0: {done.stdout}"
 
