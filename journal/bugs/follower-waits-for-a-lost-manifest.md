@@ -1,6 +1,6 @@
 # A proof server or auditor that restarts on segments of a run's first batch waits if the store has lost that snapshot's manifest, even after `anchor found --lost`
 
-**Status:** fixed
+**Status:** fixed, but for a proof server that joins after the loss
 
 **Found by** a model that tested the store.
 
@@ -13,3 +13,5 @@
 **What is left** A proof server that joins after the loss cannot prove that batch. It is `joining` until it has 100 later roots.
 
 **Test** `crates/replica/tests/replica/follow.rs`: `a_restart_needs_no_source_for_the_table_of_the_pieces_that_it_joined_with`.
+
+**Test of what is left** `testing/known/operator/new-proof-server-waits-for-a-lost-manifest.py`, expected to fail.
