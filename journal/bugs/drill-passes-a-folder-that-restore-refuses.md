@@ -6,6 +6,6 @@
 
 **Cause** A regression. `restore` had come to hold the folder against the store's rosters, and the drill had not.
 
-**Fix** The drill finds the same later roster, and makes the same check under it, without writing it. It reads the store's rosters only, where `restore` also reads a backup's.
+**Fix** The drill finds the same later roster, and makes the same check under it, without writing it. The first form read only the store's rosters. A model that tested the fix lost the store too, and the drill passed again, so it now reads the backup's as well.
 
 **Test** `an_old_copy_of_the_folder_learns_from_the_store_who_was_shut_out`, in `crates/rootbook/tests/operations/after_restores.rs`.

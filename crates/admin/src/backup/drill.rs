@@ -52,7 +52,7 @@ impl Cluster {
         AnchoredBatches::read(&anchor, &later, goal, 0).await?.require_reaches(&chain)?;
 
         chain.require_signing_key()?;
-        stored_rosters::require_fit_folder(self).await?;
+        stored_rosters::require_fit_folder(self, backup.as_ref()).await?;
         self.authority().context("a restore needs it for the nodes' new keys")?;
         let newest = chain.newest();
         chain.entries(newest.clone()).await?.check().await?;

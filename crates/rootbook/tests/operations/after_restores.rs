@@ -31,7 +31,22 @@ fn an_old_copy_of_the_folder_learns_from_the_store_who_was_shut_out() {
         let names = runtime.block_on(objects.list("forever/rosters/", None, 100)).unwrap();
         names.iter().any(|name| name.contains(&newest.to_string()))
     });
+    shell.run("backup -c c backup").succeeds();
     site.nodes().iter().for_each(|name| kill(&site, &[name]));
+
+    // Here only the backup can tell.
+    let names = ["forever/rosters/", "forever/traces-of-rosters/"]
+        .map(|folder| runtime.block_on(objects.list(folder, None, 100)).unwrap())
+        .concat();
+    let taken_out = Vec::from_iter(names.iter().map(|name| {
+        let stored = runtime.block_on(objects.read(name)).unwrap().unwrap();
+        runtime.block_on(objects.remove(name)).unwrap();
+        (name, stored)
+    }));
+    shell.run("restore -c copy backup --drill").fails_with("it is an old copy");
+    for (name, stored) in taken_out {
+        _ = runtime.block_on(objects.create(name, stored)).unwrap();
+    }
 
     let roster = shell.read("copy/exchange/roster.toml");
     shell.run("restore -c copy --drill").fails_with("it is an old copy");

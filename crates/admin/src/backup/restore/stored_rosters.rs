@@ -10,6 +10,7 @@ use rootbook_ledger::STORE;
 use tokio::time::timeout;
 
 use crate::Cluster;
+use crate::backup::place::Held;
 use crate::cluster::EXCHANGE;
 use crate::folder::ROSTER;
 
@@ -46,8 +47,12 @@ pub async fn take_newest(cluster: &Cluster, history: &History) -> Result<()> {
 }
 
 /// Refuses a folder that a restore would refuse, and changes nothing.
-pub async fn require_fit_folder(cluster: &Cluster) -> Result<()> {
-    let edition = match later_edition(cluster, &cluster.history()?.patient()).await? {
+pub async fn require_fit_folder(cluster: &Cluster, backup: Option<&Held>) -> Result<()> {
+    let mut later = Vec::from_iter(later_edition(cluster, &cluster.history()?.patient()).await?);
+    if let Some(Held::Copy(copy)) = backup {
+        later.extend(later_edition(cluster, &copy.patient()).await?);
+    }
+    let edition = match later.into_iter().max_by_key(|it| it.number) {
         Some(later) => later,
         None => cluster.folder(EXCHANGE).signed_roster()?,
     };
