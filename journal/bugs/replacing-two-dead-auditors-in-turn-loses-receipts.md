@@ -1,11 +1,17 @@
-# Replacing two dead auditors in turn leaves batches without receipts
+# Replacing two dead auditors in turn left batches without receipts
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the fixes of where auditors begin.
 
-**How it shows** Two of four auditors are down, with a demand of three. One is replaced at batch 10 and the other at 20, following any advice that `enrol` prints. Batch 5 then has two cosignatures. No way on was tried.
+**How it showed** Two of four auditors were down, with a demand of three. One was replaced at batch 10 and the other at 20, following any advice that `enrol` printed. Batch 5 then had two cosignatures.
 
-**Cause** By reading, the first replacement counts on the other dead auditor to catch up. If that never started, `stopped_short` in `crates/admin/src/members/taking_over.rs` checks only the newest batch. If it had, `make_room` in `seats.rs` postpones its successor, since the first dead key still counts.
+**Cause** The first replacement counts on the other dead auditor to catch up, and the second forgot that in two ways. For an auditor that had never started, `stopped_short` in `crates/admin/src/members/taking_over.rs` checked only the newest batch. And a successor began after every revoked auditor's last batch, like a newcomer without a seat, so the advised `--last-batch` did not help. The first guess, that `make_room` postponed it, was wrong.
 
-**Test** `testing/known/operator/replacing-two-dead-auditors-in-turn-loses-receipts.py`, expected to fail.
+**Fix** `stopped_short` also checks each earlier revocation's last batch that the auditor owes. A new key that replaces a serving auditor takes its seat (`hand_over` in `seats.rs`): it begins after that one's last batch, though not before that one's first. So no batch has more names than it had. A successor of an auditor that was already revoked, or that stays through another part, begins where it did.
+
+**Test** `the_second_of_two_dead_auditors_leaves_its_successor_what_both_have_missed` in `crates/rootbook/tests/commands/replacing_auditors.rs`.
+
+**Cost** The second command refuses once and names a `--last-batch`, and its successor replays from there. By reading, it also refuses if the batch that it checks was given up, or is no longer kept.
+
+**Not covered** By reading, a separate `revoke` and `enrol` still start the second successor after the first dead auditor's last batch. Use `--replaces`.

@@ -343,7 +343,8 @@ impl Cluster {
         last_batch: BatchNumber,
     ) -> Result<(Roster, Trust)> {
         let Revoking { name, key, same_as, require, successor, .. } = revoking;
-        let (old, mut trust) = (self.roster()?, self.trust()?);
+        let (old, before) = (self.roster()?, self.trust()?);
+        let mut trust = before.clone();
         if let Some(other) = same_as {
             let is_known = trust.auditors.iter().any(|auditor| auditor.name == *other);
             ensure!(
@@ -385,7 +386,8 @@ impl Cluster {
         if let Some(successor) = successor {
             let ended = trust.auditors.iter().filter(|it| gone.contains(&it.key.0));
             let end = ended.filter_map(|it| it.last_batch).max().unwrap_or(last_batch);
-            self.list_newcomer(successor, &mut roster, &mut trust)?.postpone_to(seats::next(end));
+            self.list_newcomer(successor, &mut roster, &mut trust)?;
+            seats::hand_over(&before, &mut trust, successor.auditor.key, end);
             if require.is_none() {
                 require_majority(&trust)?;
             }

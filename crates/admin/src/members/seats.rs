@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use rootbook_protocol::{Auditor, BatchNumber, Trust};
+use rootbook_protocol::{Auditor, BatchNumber, PublicKey, Trust};
 
 /// Starts a listed newcomer after every revoked auditor. If there is none, but it leaves the
 /// present demand no majority, it gets a first batch of 0, which [`make_room`] may raise.
@@ -13,6 +13,30 @@ pub(super) fn first_batch_of_newcomer(trust: &Trust) -> Option<BatchNumber> {
     let after_the_revoked = ends(trust).last().map(|last| next(*last));
     let takes_extra_seat = trust.demand().is_some_and(|demand| 2 * demand <= serving(trust));
     after_the_revoked.or(takes_extra_seat.then_some(BatchNumber::GENESIS))
+}
+
+/// Starts a listed successor after `end`, where `trust` ends those that it replaces. If they served
+/// `before`, it takes their seat, so it need not wait for other revoked auditors to end.
+pub(super) fn hand_over(before: &Trust, trust: &mut Trust, successor: PublicKey, end: BatchNumber) {
+    let has_ended = |key| trust.auditors.iter().any(|it| it.key == key && it.last_batch.is_some());
+    let going = Vec::from_iter(
+        before.auditors.iter().filter(|it| it.last_batch.is_none() && has_ended(it.key)),
+    );
+    let place = trust.auditors.iter().position(|it| it.key == successor).expect("it is listed");
+    // Another part of the same auditor would go on filling the seat.
+    let keeps_seat = |other: &Auditor| {
+        other.name != trust.auditors[place].name
+            && going.iter().any(|it| it.name == other.name)
+            && other.last_batch.is_none_or(|last| last > end)
+    };
+    let is_new = before.auditors.iter().all(|it| it.key != successor);
+    let takes_seat = is_new && !going.is_empty() && !trust.auditors.iter().any(keeps_seat);
+    let seat_begins = going.iter().filter_map(|it| it.first_batch()).max();
+    let listed = &mut trust.auditors[place];
+    if takes_seat {
+        listed.begin_at(listed.first_batch().min(seat_begins).unwrap_or(BatchNumber::GENESIS));
+    }
+    listed.postpone_to(next(end));
 }
 
 /// For a replacement in two steps, whose newcomer came first. Wherever a batch has more names than

@@ -96,6 +96,14 @@ impl Cluster {
             let cosigners = cosigners_of(&servers, next - 1).await;
             missed.extend(going.iter().any(|it| cosigners.contains(&it.key)).then_some(next));
         }
+        if let Some(next) = next {
+            // An earlier revocation may have counted on it to catch up.
+            let owed = next.max(seats::next(BatchNumber::GENESIS))..end;
+            let is_due = |batch| going.iter().any(|it| it.due_from() <= batch);
+            missed.extend(
+                seats::ends(trust).into_iter().filter(|it| owed.contains(it) && is_due(*it)),
+            );
+        }
         let others = Vec::from_iter(trust.auditors.iter().filter(|it| stands_in(it)));
         for batch in missed {
             if !self.will_have_receipt(&servers, (trust, &others), names, batch..=end).await? {

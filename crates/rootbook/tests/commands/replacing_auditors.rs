@@ -78,6 +78,37 @@ fn one_that_is_down_is_not_left_to_count_for_the_batches_that_it_missed() {
     await_receipt(&shell, "--batch 2");
 }
 
+/// A receipt needs three of the four, and two never start.
+#[test]
+fn the_second_of_two_dead_auditors_leaves_its_successor_what_both_have_missed() {
+    let shell = Shell::with_cluster(&SMALL.replace("--auditors 1", "--auditors 4"));
+    let _nodes = ["ledger-1", "relay-1", "prover-1", "auditor-1", "auditor-2"]
+        .map(|node| shell.start(&format!("node c/{node}")));
+    let advance = |from, to| {
+        stream(&shell, from..=to);
+        for node in ["auditor-1", "auditor-2", "relay-1"] {
+            shell.wait_for_node(node, "ready", Some(BatchNumber(to)));
+        }
+    };
+    advance(1, 3);
+    newcomer(&shell, "first")("--replaces auditor-4 --last-batch 3 --not-stolen").succeeds();
+    advance(4, 6);
+
+    let enrol = newcomer(&shell, "second");
+    let way_on = "--last-batch 0 --not-stolen";
+    enrol("--replaces auditor-3").fails_with(way_on);
+    enrol(&format!("--replaces auditor-3 {way_on}")).succeeds();
+    let _second = shell.start("node second");
+    await_receipt(&shell, "--batch 2");
+
+    // Neither seat is free for batch 3: `first` never had it, and `second` has taken the other.
+    newcomer(&shell, "third")("--replaces first --last-batch 0 --not-stolen").succeeds();
+    newcomer(&shell, "fourth")(&format!("--replaces auditor-3 {way_on}")).succeeds();
+    let trust: Trust = serde_json::from_str(&shell.read("c/trust.json")).unwrap();
+    let due = Vec::from_iter(trust.auditors[4..].iter().map(|it| it.due_from().0));
+    assert_eq!(due, [4, 1, 4, 4]);
+}
+
 #[test]
 fn a_demand_is_not_raised_past_the_auditors_that_count_for_the_newest_batch() {
     let shell = Shell::with_cluster(SMALL);
