@@ -36,3 +36,15 @@ Later fixes were not timed. Among them, vouching under a peer's lease is on the 
 A folder is unchanged. With MinIO a proof takes about 2 ms longer, and three times as long at p99, and the slowest root took 45 to 85 ms.
 Both halves of a run together took 371 to 397 CPU seconds, up from 315 to 337. No proof was stale, failed or wrong.
 The two commits differ by many fixes, so that the read is the cause rests on the folder's figures. The full size, etcd and a distant store were not timed.
+
+## With the anchor's spare and a proof server's last batches
+
+`19374bec` and `24b90192` ran in turn in the same way. Only each run's last second was kept, so each figure is one batch, or the p99 of about 20,000 proofs.
+
+| | Folder, before | Folder, after | MinIO, before | MinIO, after |
+|---|---|---|---|---|
+| Close to root | 10.8, 10.0, 13.3 | 9.0, 10.8, 8.5 | 12.8, 14.7, 16.1 | 31.6, 13.8, 14.4 |
+| Close to cosigned | 85.2, 84.4, 88.3 | 80.5, 86.4, 94.9 | 97.1, 93.1, 100.6 | 105.9, 93.1, 98.5 |
+| Proof, p99 | 8.3, 8.6, 9.2 | 8.1, 9.5, 8.7 | 10.1, 8.0, 9.1 | 24.1, 23.1, 26.5 |
+
+Both halves of a run together took 355 to 384 CPU seconds, up from 311 to 340. No proof of a whole run was stale, failed or wrong. These show no cost beyond that of the table above.
