@@ -15,6 +15,8 @@ None of these has a script on real processes, so none is among [the known issues
 | One bad sector makes a node repair the readable headers after it again and again. | Seen in logs. |
 | With the store silent, two moved ledger nodes were `joining` for over 105 s, copying about 2,300 small deltas. | Seen in [r10](runs/mixed-faults.md), at a load of up to 185. |
 | Waits for cosignatures or freshness may fill a proof server, and one with a key range is ready without the other range. | [Seen or read](runs/mixed-faults.md#why-proofs-fail-while-a-server-is-up). |
+| After a short cut, a spool [waited ten seconds](bugs/spool-waits-ten-seconds-after-a-short-cut.md) for a request that had stopped in mid-body. | Seen in the simulator, whose network never sends again. |
+| With a slow store, `restore` and `anchor found` can outlast the simulated operator's 30 s. | Seen in [new seeds](runs/seeds.md). |
 | On a saturated machine, the ledger may slow itself further by changing leader. | Seen once in `a_range_is_added_and_a_machine_is_lost_under_load`, with roots after up to 30 s. It may be plain overload. |
 
 ## Around the anchor
@@ -126,5 +128,6 @@ These come from [three](readings/changed-checks.md) [separate](readings/changed-
 - Nothing cuts the power under a backup to a folder, between its new objects, its policy and its sweep.
 - `storms/faults.py` does not follow `restore`'s advice on `--absent`. Only read.
 - The simulator missed the planted bug `2-discard-keeps-hashes` in 100 seeds.
+- The simulator's operator dismisses any auditor that a cold start awaits as refilled. So a sound one that is wrongly marked, or never unmarked, shows as no stall there, and stops counting for receipts.
 - `plant-bugs --check` does not compile the patches.
 - `retention --keep` counts what would go from the store's last batch, so its refusal names too few batches while the store lags.

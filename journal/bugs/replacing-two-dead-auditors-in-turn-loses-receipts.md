@@ -1,6 +1,6 @@
 # Replacing two dead auditors in turn left batches without receipts
 
-**Status:** fixed
+**Status:** open for a separate `revoke` and `enrol`, and fixed for `--replaces`
 
 **Found by** a model that tested the fixes of where auditors begin.
 
@@ -14,4 +14,6 @@
 
 **Cost** The second command refuses once and names a `--last-batch`, and its successor replays from there. By reading, it also refuses if the batch that it checks was given up, or is no longer kept.
 
-**Not covered** By reading, a separate `revoke` and `enrol` still start the second successor after the first dead auditor's last batch. Use `--replaces`.
+**Not covered** A separate `revoke` and `enrol` still start the second successor after the first dead auditor's last batch. Use `--replaces`.
+
+**Test of what is left** `testing/known/operator/second-successor-enrolled-separately-skips-batches.py`, expected to fail.

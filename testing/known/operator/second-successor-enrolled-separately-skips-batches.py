@@ -1,27 +1,30 @@
-"""Of four founders, with a demand of three, two are down. One is replaced at batch 10, which counts on the other to catch up. That one has
-never started, and is replaced at batch 20. Any advice is followed. With BEGUN=1 it has cosigned batch 1. In the control only it is down."""
+"""Of four founders, with a demand of three, two are down. One is replaced at batch 10, which counts on the other to catch up. That one is
+revoked at batch 20, following any advice, and its successor is enrolled separately. In the control only it is down."""
 
 import re
 from lib import *
 
 
-def replace(s, old):
-    own = s.home / f"after-{old}"
-    key = re.search("[0-9a-f]{64}", must("auditor", "keygen", own, "--name", own.name).stdout)[0]
-    words = "auditor", "enrol", "-c", s.c, "--name", own.name, "--key", key, "--replaces", old
+def as_advised(*words):
     if (done := run(*words)).returncode:
         must(*words, "--last-batch", need(re.search(r"--last-batch (\d+)", done.stderr), done.stderr)[1], "--not-stolen")
+
+
+def enrol(s, name, *flags):
+    own = s.home / name
+    key = re.search("[0-9a-f]{64}", must("auditor", "keygen", own, "--name", name).stdout)[0]
+    as_advised("auditor", "enrol", "-c", s.c, "--name", name, "--key", key, *flags)
     return own
 
 
 def trial():
     with Site(ledgers=1, auditors=4, apart=False) as s:
-        s.start(*(name for name in s.names if os.environ.get("BEGUN") or name != "auditor-3"))
-        s.level().stream(1, 1).level(), time.sleep(2)
+        s.up().stream(1, 1).level(), time.sleep(2)
         s.kill("auditor-3", *(() if CONTROL else ("auditor-4",))), s.stream(2, 10).level()
-        first = replace(s, "auditor-4")
+        first = enrol(s, "first", "--replaces", "auditor-4")
         s.kill("auditor-4"), s.stream(11, 20).level()
-        for own in first, replace(s, "auditor-3"):
+        as_advised("auditor", "revoke", "-c", s.c, "--name", "auditor-3")
+        for own in first, enrol(s, "second"):
             for file in "ca.pem", "roster.toml", "trust.json":
                 shutil.copy(s.c / own.name / file, own)
             s.servers[own.name] = s.spawn(own.name, [BIN, "node", own])
