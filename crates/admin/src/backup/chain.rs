@@ -278,6 +278,15 @@ impl Chain {
         headers::header(&self.kept, batch).await
     }
 
+    /// Side by side, since each takes several requests and there may be one for every witness.
+    pub async fn headers(&self, batches: Vec<BatchNumber>) -> Vec<Result<SignedHeader>> {
+        stream::iter(batches)
+            .map(|batch| self.header(batch))
+            .buffered(BATCHES_AT_ONCE)
+            .collect()
+            .await
+    }
+
     pub async fn header_by_id(&self, id: BatchId) -> Result<Option<SignedHeader>> {
         let found = headers::first_where(&self.kept, self.newest.signed, |it| it.id >= id).await?;
         Ok((found.header.id == id).then_some(found))

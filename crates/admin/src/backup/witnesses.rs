@@ -146,20 +146,20 @@ impl Witnesses {
 
     /// Fails unless everybody is on the history in `chain`, which must be as long as theirs.
     pub async fn check_against(&self, chain: &Chain) -> Result<()> {
-        for (who, signed) in &self.headers {
-            let own = chain.header(signed.header.batch).await?.header;
+        let own = chain.headers(self.headers.iter().map(|(_, it)| it.header.batch).collect()).await;
+        for ((who, signed), own) in self.headers.iter().zip(own) {
+            let own = own?.header;
             ensure!(own == signed.header, "{who} has another header for batch {}", own.batch);
         }
-        for NodeStatus { name, batch, root, time_ms, .. } in &self.positions {
-            if let (Some(batch), Some(root)) = (batch, root) {
-                let own = chain.header(*batch).await?.header;
-                ensure!(
-                    own.post_root.to_hex() == *root,
-                    "{name} has another root for batch {batch}"
-                );
-                let is_same = time_ms.is_none_or(|time_ms| time_ms == own.time_ms);
-                ensure!(is_same, "{name} has another header for batch {batch}");
-            }
+        let roots = Vec::from_iter(
+            self.positions.iter().filter_map(|it| Some((it.batch?, it.root.as_ref()?, it))),
+        );
+        let own = chain.headers(roots.iter().map(|(batch, ..)| *batch).collect()).await;
+        for ((batch, root, NodeStatus { name, time_ms, .. }), own) in roots.into_iter().zip(own) {
+            let own = own?.header;
+            ensure!(own.post_root.to_hex() == *root, "{name} has another root for batch {batch}");
+            let is_same = time_ms.is_none_or(|time_ms| time_ms == own.time_ms);
+            ensure!(is_same, "{name} has another header for batch {batch}");
         }
         self.anchored.require_in(chain).await?;
         self.anchored.require_reaches(chain)
