@@ -17,6 +17,7 @@ None of these has a script on real processes, so none is among [the known issues
 | Waits for cosignatures or freshness may fill a proof server, and one with a key range is ready without the other range. | [Seen or read](runs/mixed-faults.md#why-proofs-fail-while-a-server-is-up). |
 | After a short cut, a spool [waited ten seconds](bugs/spool-waits-ten-seconds-after-a-short-cut.md) for a request that had stopped in mid-body. | Seen in the simulator, whose network never sends again. |
 | With a slow store, `restore` and `anchor found` can outlast the simulated operator's 30 s. | Seen in [new seeds](runs/seeds.md). |
+| `anchor found` can keep refusing for a damaged recent batch, and one pin after a restore is called lost. | Seen in [three seeds](runs/seeds.md), and not explained. |
 | On a saturated machine, the ledger may slow itself further by changing leader. | Seen once in `a_range_is_added_and_a_machine_is_lost_under_load`, with roots after up to 30 s. It may be plain overload. |
 
 ## Around the anchor

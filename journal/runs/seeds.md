@@ -53,3 +53,22 @@ Of 226 scripts that testers wrote for earlier bugs, many with a set-up adapted t
 | `da816ef9`, `3d39eece`: the storms' caches, and the small cluster's length | Both cover more, and no limit has changed. |
 | `4a119f15`: 429 and 507 of `raiseMaxRows` are not provoked | No earlier check is lost. Neither status is tested on that route. |
 | `cf7e7591`: a backup may lack a wounded pack | Too wide. Only the first fault is named, so a pack excused any number behind it. |
+
+## Five thousand more, at `24b90192`
+
+9000000 to 9004999 ran once each, dealt as above. 9 failed. None showed a wrong answer, a second header or a lost batch.
+
+| Seeds | Cause | At `7594340c` |
+|---|---|---|
+| 9000146, 9000383, 9000851, 9002255 | **Product:** [`restore` read each witness's header in turn](../bugs/restore-reads-each-witness-header-in-turn.md). | Pass |
+| 9000136, 9002863 | The ledger is still down at the end. In the first, with requests of up to 100 ms, `anchor found` twice outlasts the operator's 30 s. The second was not read. | **Fail** |
+| 9004426, 9004527 | `anchor found` refuses, since the store has no sound copy of a recent batch. The cause is not known. Letting a move's reading back pass over damage changed nothing, and was not kept. | **Fail** |
+| 9004984 | "The store has let go of pinned batch 8". That batch had expired, and was pinned after a restore. The check fails at the instant of the pin, so by reading it has not forgotten the expiry, though the restore took the batch back. Not confirmed. | **Fails** |
+
+## The testers' scripts, at `24b90192`
+
+Of 363 scripts, 328 gave the right result, 6 a fault, and 29 no verdict. Of the first 362 controls to end, 336 were right, and the other 26 belong to scripts among those 35.
+
+- Four faults are open bugs: three ledgers that wait at a restart, and MinIO's power cut.
+- The other two, and most without a verdict, stop at a refusal that is new: a shorter retention without `--drop-older`, a key retired at once, or a copied anchor without `dismiss`. Copies of 24 with only their set-up changed are right. A model that wrote none of them found that the changes which it read keep their triggers.
+- Seven have no verdict. In `late-no-data-node-never-starts` nothing now expires while a node is away, and in `resumed-machine-signs-twice` the ledger now waits. `moved-store-is-never-synced` and `replaced-auditor-lets-two-histories-verify` meet a further refusal. The other three were not adapted: `node-away-over-a-key-change-halts`, `moving-the-store-onto-a-backup-sweeps-it` and `replaced-node-sweeps-the-restored-history`.
