@@ -1,6 +1,8 @@
 //! Where past batches come from: the node's own disk first, then the feed.
 
+use std::future::pending;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
@@ -11,6 +13,7 @@ use rootbook_io::Host;
 use rootbook_protocol::{
     AssetList, BatchNumber, Evidence, Form, Header, Published, SignedHeader, SliceRange,
 };
+use tokio::time::sleep;
 
 use super::kept_table;
 use crate::batch_info::{BatchInfo, require_link, require_same};
@@ -18,6 +21,9 @@ use crate::batch_info::{BatchInfo, require_link, require_same};
 /// Batches that are read from the archive and checked side by side, unless they are large.
 const READ_AHEAD: u64 = 8;
 const READ_AHEAD_BYTES: u64 = 32 << 20;
+
+/// How often the archive is asked again for a batch that the feed is slow to give.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Sources<'a> {
     pub feed: &'a FeedClient,
@@ -190,23 +196,42 @@ pub struct Deltas<'a> {
 
 impl Deltas<'_> {
     pub async fn next(&mut self) -> Result<Batch, FeedError> {
-        let Sources { feed, archive, form, .. } = *self.sources;
-        let batch = if let Some(batch) = self.next_kept().await {
-            self.stream = None;
-            require_link(self.last, batch.published.signed).map_err(contradiction)?;
-            batch
-        } else {
-            // An archive takes only whole batches.
-            let range = archive.is_none().then_some(self.range);
-            let stream = self.stream.get_or_insert_with(|| feed.follow(self.last, form, range));
-            let batch =
-                self.sources.unless_skipped(self.last.header.batch + 1, stream.next()).await?;
-            self.sources.keep(&batch).await?;
-            self.fetched_bytes += batch.bytes();
-            batch
+        let batch = loop {
+            if let Some(batch) = self.next_kept().await {
+                self.stream = None;
+                require_link(self.last, batch.published.signed).map_err(contradiction)?;
+                break batch;
+            } else if let Some(batch) = self.next_fetched().await? {
+                break batch;
+            }
         };
         self.last = batch.published.signed;
         Ok(batch)
+    }
+
+    /// `None` if the archive has come by the batch meanwhile. A stream waits for its sources for ever,
+    /// while the archive is mended from the store too.
+    async fn next_fetched(&mut self) -> Result<Option<Batch>, FeedError> {
+        let Sources { feed, archive, form, .. } = *self.sources;
+        let (number, range) = (self.last.header.batch + 1, self.range);
+        let regained = async {
+            let Some(archive) = archive else { return pending().await };
+            sleep(LOOK_AGAIN_AFTER).await;
+            while archive.batch(number, form, Some(range)).await.is_err() {
+                sleep(LOOK_AGAIN_AFTER).await;
+            }
+        };
+        // An archive takes only whole batches.
+        let range = archive.is_none().then_some(range);
+        let stream = self.stream.get_or_insert_with(|| feed.follow(self.last, form, range));
+        let batch = tokio::select! {
+            biased;
+            batch = self.sources.unless_skipped(number, stream.next()) => batch?,
+            () = regained => return Ok(None),
+        };
+        self.sources.keep(&batch).await?;
+        self.fetched_bytes += batch.bytes();
+        Ok(Some(batch))
     }
 
     /// Whether those that were fetched since it last said so are a third of the archive's room. They

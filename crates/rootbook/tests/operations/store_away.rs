@@ -11,6 +11,9 @@ use crate::shell::{Shell, own_ports};
 use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
 use crate::stores::{last_slot, wait_for_checkpoints};
 
+/// With this a tree's segments soon hold the early batches, so that a restart does not replay those.
+const QUICK_FOLDS: &str = "replica.store = { retained_versions = 3, fold_cycle_batches = 2 }";
+
 fn founded(variables: Vec<(String, String)>, places: &str) -> Shell {
     let mut shell = Shell::new();
     shell.set_variables(variables);
@@ -20,13 +23,12 @@ fn founded(variables: Vec<(String, String)>, places: &str) -> Shell {
 }
 
 /// Batch 1 is stored and 2 to 12 are not. Gives the address at which the store is expected.
-fn in_an_outage(server: &S3Server, etcd: &EtcdCluster) -> (Site, String) {
+fn in_an_outage(server: &S3Server, etcd: &EtcdCluster, settings: &str) -> (Site, String) {
     let way = own_address();
     let open = gate(&way, &server.address().to_string());
     let places = format!("--store {} --anchor {}", server.location("main"), etcd.location("books"));
     let shell = founded(S3Server::variables_through(way.parse().unwrap()), &places);
-    let store = "replica.store = { retained_versions = 3, fold_cycle_batches = 2 }";
-    shell.configure("ledger-1", &format!("[settings]\n{store}"));
+    shell.configure("ledger-1", &format!("[settings]\n{settings}"));
     let site = Site::run_by(THIS_BUILD, shell);
     site.pay(1);
     site.wait_until_stored();
@@ -46,7 +48,7 @@ fn lose_the_others(site: &Site) {
 #[test]
 fn a_survivor_goes_on_without_the_store_on_the_operators_word() {
     let (server, etcd) = (S3Server::start(), EtcdCluster::start());
-    let (site, way) = in_an_outage(&server, &etcd);
+    let (site, way) = in_an_outage(&server, &etcd, QUICK_FOLDS);
     lose_the_others(&site);
     site.shell.run("restore -c c --timeout 1").fails_with("--absent store");
     let restored = site.shell.run("restore -c c --absent store --json").json(0);
@@ -58,8 +60,18 @@ fn a_survivor_goes_on_without_the_store_on_the_operators_word() {
 
 #[test]
 fn a_survivor_stores_a_delta_that_only_a_relay_has() {
+    restore_without_a_delta(QUICK_FOLDS);
+}
+
+/// Its segments are all of genesis, so its tree needs the delta, and no ledger node is left to ask.
+#[test]
+fn a_survivor_replays_a_delta_that_its_archive_regains() {
+    restore_without_a_delta("");
+}
+
+fn restore_without_a_delta(settings: &str) {
     let (server, etcd) = (S3Server::start(), EtcdCluster::start());
-    let (site, way) = in_an_outage(&server, &etcd);
+    let (site, way) = in_an_outage(&server, &etcd, settings);
     // Or its log would give the delta again.
     wait_for_checkpoints(&site, last_slot(&site.shell, "c").number);
     lose_the_others(&site);
