@@ -1,6 +1,6 @@
 # Replacing two dead auditors in turn left batches without receipts
 
-**Status:** open for a separate `revoke` and `enrol`, and fixed for `--replaces`
+**Status:** fixed
 
 **Found by** a model that tested the fixes of where auditors begin.
 
@@ -14,6 +14,8 @@
 
 **Cost** The second command refuses once and names a `--last-batch`, and its successor replays from there. By reading, it also refuses if the batch that it checks was given up, or is no longer kept.
 
-**Not covered** A separate `revoke` and `enrol` still start the second successor after the first dead auditor's last batch. Use `--replaces`.
+**With a separate `revoke` and `enrol`** that fix did not help: a newcomer still began after every revoked auditor, and `first_without_receipt` never looked at the batches up to a revoked key's last. Now a newcomer takes the seat that was left last: it begins after the last revocation whose batch would otherwise have more names than serve, or that ended a key of its own name. If `enrol` comes first, no seat is free yet. The newcomer then begins before a revoked auditor's end only where receipts are missing, and the serving auditors were counted on to give them. Either way no batch gets more names than serve, so a majority of those is a majority for that batch.
 
-**Test of what is left** `testing/known/operator/second-successor-enrolled-separately-skips-batches.py`, expected to fail.
+**Tests of that** `a_second_successor_that_is_enrolled_after_the_revocation_cosigns_what_both_have_missed` and its twin for the other order, in the same file.
+
+**Cost of that** Such a newcomer replays from the first batch without a receipt. If it is enrolled after some revocation while the store is away, it cannot be told which have one, and may replay all that is kept.

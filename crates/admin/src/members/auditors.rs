@@ -77,9 +77,19 @@ impl Cluster {
         let mut roster = self.roster()?;
         let mut trust = self.trust()?;
         let is_new = trust.auditors.iter().all(|it| it.key != newcomer.auditor.key);
+        let is_new_node = roster.named(&newcomer.auditor.name).is_none();
         let listed = self.list_newcomer(newcomer, &mut roster, &mut trust)?;
-        if is_new && let Some(batch) = self.first_due_of(&listed.name).await? {
+        let earliest = match listed.first_batch().filter(|_| is_new_node) {
+            Some(first) => {
+                Some(first.min(seats::earliest_batch_of_newcomer(&self.trust()?, &listed.name)))
+            }
+            None => None,
+        };
+        if is_new && let Some(batch) = self.first_due_of(&listed.name, earliest).await? {
             listed.need_from(batch);
+            if let Some((first, earliest)) = listed.first_batch().zip(earliest) {
+                listed.begin_at(batch.clamp(earliest, first));
+            }
         }
         if require.is_none() {
             require_majority(&trust)?;
@@ -135,10 +145,11 @@ impl Cluster {
             "the parts of {} must all be open or all be blind: see that --open is as for the others",
             auditor.name
         );
+        let name = auditor.name.clone();
         trust.auditors.push(auditor);
         let first_batch = match entry_so_far {
             Some(same_node) => same_node.first_batch(),
-            None => seats::first_batch_of_newcomer(trust),
+            None => seats::first_batch_of_newcomer(trust, &name),
         };
         let listed = trust.auditors.last_mut().expect("it was just added");
         if let Some(batch) = first_batch {

@@ -7,12 +7,33 @@ use std::collections::BTreeSet;
 
 use rootbook_protocol::{Auditor, BatchNumber, PublicKey, Trust};
 
-/// Starts a listed newcomer after every revoked auditor. If there is none, but it leaves the
-/// present demand no majority, it gets a first batch of 0, which [`make_room`] may raise.
-pub(super) fn first_batch_of_newcomer(trust: &Trust) -> Option<BatchNumber> {
-    let after_the_revoked = ends(trust).last().map(|last| next(*last));
+/// Starts a listed newcomer in the seat that was left last, or else after every revoked auditor. If
+/// there is none, but it leaves the present demand no majority, it gets a first batch of 0, which
+/// [`make_room`] may raise.
+pub(super) fn first_batch_of_newcomer(trust: &Trust, name: &str) -> Option<BatchNumber> {
+    let ends = ends(trust);
+    let left_seat = ends.iter().rfind(|end| has_no_seat_for(trust, name, **end));
     let takes_extra_seat = trust.demand().is_some_and(|demand| 2 * demand <= serving(trust));
+    let after_the_revoked = left_seat.or(ends.last()).map(|end| next(*end));
     after_the_revoked.or(takes_extra_seat.then_some(BatchNumber::GENESIS))
+}
+
+/// How early a newcomer that `trust` does not list yet could begin. One that adds a seat may yet
+/// take that of a dead auditor, on which earlier revocations have counted.
+pub(super) fn earliest_batch_of_newcomer(trust: &Trust, name: &str) -> BatchNumber {
+    let is_left_to_the_serving =
+        |end| trust.can_be_met_by(|it| it.last_batch.is_none() && it.counts_at(end));
+    let is_closed =
+        |end: &BatchNumber| has_no_seat_for(trust, name, *end) || !is_left_to_the_serving(*end);
+    ends(trust).into_iter().rfind(is_closed).map_or(BatchNumber::GENESIS, next)
+}
+
+/// Whether a new key of `name` would give batch `end` more names than serve, or follow one of its own.
+fn has_no_seat_for(trust: &Trust, name: &str, end: BatchNumber) -> bool {
+    let others =
+        |counts: &dyn Fn(&Auditor) -> bool| names(trust, |it| it.name != name && counts(it));
+    others(&|it| it.counts_at(end)) > others(&|it| it.last_batch.is_none())
+        || trust.auditors.iter().any(|it| it.name == name && it.last_batch == Some(end))
 }
 
 /// Starts a listed successor after `end`, where `trust` ends those that it replaces. If they served

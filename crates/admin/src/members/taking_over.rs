@@ -143,7 +143,13 @@ impl Cluster {
     /// Where a new node of the auditor `name` must begin: where receipts have stopped, or where an
     /// auditor that it may have to stand in for has left off, or else at the newest batch. `None` if
     /// the ledger does not run, and then it is spared no batch.
-    pub(super) async fn first_due_of(&self, name: &str) -> Result<Option<BatchNumber>> {
+    ///
+    /// A newcomer that could count from `earliest` also owes what revocations since have left undone.
+    pub(super) async fn first_due_of(
+        &self,
+        name: &str,
+        earliest: Option<BatchNumber>,
+    ) -> Result<Option<BatchNumber>> {
         let (trust, names) = (self.trust()?, self.roster()?);
         let serving = trust.auditors.iter().filter(|it| it.last_batch.is_none());
         // An earlier batch would do no harm, so this need not wait for a ledger that has yet to start.
@@ -153,7 +159,7 @@ impl Cluster {
             return Ok(None);
         };
         let servers = self.feed_peers()?;
-        let mut first = end.min(self.first_without_receipt(&servers, end).await?);
+        let mut first = end.min(self.first_without_receipt(&servers, earliest, end).await?);
         for auditor in Vec::from_iter(serving.filter(|it| it.name == name || trust.needs(&it.name)))
         {
             let next = self.next_of(&servers, auditor, &names, end).await?.unwrap_or(end);
@@ -165,11 +171,13 @@ impl Cluster {
         Ok(Some(first))
     }
 
-    /// Looks where receipts can be missing: in a run up to `end`, and just after a revoked key's last
-    /// batch. A batch of which no server tells counts as one without.
+    /// Looks where receipts can be missing: in a run up to `end`, just after a revoked key's last
+    /// batch, and from `earliest` on in a run up to that batch. A batch of which no server tells counts
+    /// as one without.
     async fn first_without_receipt(
         &self,
         servers: &[Peer],
+        earliest: Option<BatchNumber>,
         end: BatchNumber,
     ) -> Result<BatchNumber> {
         let (trust, names, all) = (&self.trust()?, &self.roster()?, self.slicing()?.all());
@@ -214,6 +222,13 @@ impl Cluster {
         for batch in seats::ends(trust).into_iter().map(seats::next) {
             if batch < first && !is_settled(batch).await {
                 first = batch;
+            }
+        }
+        if let Some(earliest) = earliest.map(|it| it.max(seats::next(BatchNumber::GENESIS))) {
+            for &last in seats::ends(trust).range(earliest..) {
+                if last < first && !is_settled(last).await {
+                    first = after_the_last(earliest..=last, is_settled).await;
+                }
             }
         }
         Ok(first)

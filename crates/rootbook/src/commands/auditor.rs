@@ -156,7 +156,7 @@ impl Enrol {
             format!("Enrolled {name}. Send it the three files in {files}.\n{SPREAD_THE_FILES}");
         if first_batch > BatchNumber::GENESIS {
             text += &format!(
-                "\nIt cosigns from batch {first_batch} on, since a revoked auditor counts until then."
+                "\nIt cosigns from batch {first_batch} on, since other auditors count until then."
             );
         }
         if trust.needs(&name) && cluster.roster()?.second_key(&name).is_none() {

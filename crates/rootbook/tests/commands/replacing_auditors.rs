@@ -109,6 +109,47 @@ fn the_second_of_two_dead_auditors_leaves_its_successor_what_both_have_missed() 
     assert_eq!(due, [4, 1, 4, 4]);
 }
 
+/// A receipt needs three of the four. One never starts, and another stops after batch 2. The successor
+/// of that one gives the newest batches their receipts, so only batches 3 and 4 lack one.
+fn with_one_of_two_dead_auditors_replaced(replace_the_other: impl Fn(&Shell)) {
+    let shell = Shell::with_cluster(&SMALL.replace("--auditors 1", "--auditors 4"));
+    let _nodes = ["ledger-1", "relay-1", "prover-1", "auditor-1", "auditor-2"]
+        .map(|node| shell.start(&format!("node c/{node}")));
+    let auditor = shell.start("node c/auditor-4");
+    stream(&shell, 1..=2);
+    await_receipt(&shell, "--batch 2");
+    auditor.stop(Signal::KILL);
+    stream(&shell, 3..=4);
+    newcomer(&shell, "first")("--replaces auditor-4 --last-batch 4 --not-stolen").succeeds();
+    let _first = shell.start("node first");
+    stream(&shell, 5..=6);
+    await_receipt(&shell, "--batch 6");
+
+    replace_the_other(&shell);
+    let trust: Trust = serde_json::from_str(&shell.read("c/trust.json")).unwrap();
+    assert!((1..=3).contains(&trust.auditors[5].due_from().0), "{trust:?}");
+    let _second = shell.start("node second");
+    await_receipt(&shell, "--batch 3");
+}
+
+const REVOKE_THE_OTHER: &str = "auditor revoke -c c --name auditor-3 --last-batch 0 --not-stolen";
+
+#[test]
+fn a_second_successor_that_is_enrolled_after_the_revocation_cosigns_what_both_have_missed() {
+    with_one_of_two_dead_auditors_replaced(|shell| {
+        shell.run(REVOKE_THE_OTHER).succeeds();
+        newcomer(shell, "second")("").succeeds();
+    });
+}
+
+#[test]
+fn a_second_successor_that_is_enrolled_before_the_revocation_cosigns_what_both_have_missed() {
+    with_one_of_two_dead_auditors_replaced(|shell| {
+        newcomer(shell, "second")("").succeeds();
+        shell.run(REVOKE_THE_OTHER).succeeds();
+    });
+}
+
 #[test]
 fn a_demand_is_not_raised_past_the_auditors_that_count_for_the_newest_batch() {
     let shell = Shell::with_cluster(SMALL);
