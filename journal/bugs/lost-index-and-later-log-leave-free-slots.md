@@ -10,7 +10,7 @@
 
 **Fix** A slot with no sound entry is sought in the spare, which holds only winners, and then in the log. Either find mends the log and the index.
 
-**Left** A lost file is mended only at the slots that are read, and `fill_spare` covers only the newest. So an anchor that loses its spare and its log in turn still loses old slots. Filling every segment again after a loss would fix that, and has not been tried.
+**Left** An anchor that lost its spare and its log in turn still lost old slots. That was [fixed later](anchor-files-lost-in-turn-leave-free-slots.md).
 
 **Cost** Each look at a free slot also opens the spare and asks its size. That was not timed.
 

@@ -7,7 +7,9 @@
 //!
 //! Damage to the index is mended from the log. Damage to the log is mended from the spare, which has
 //! each winner at the same place and nothing else. The spare is never synced, so after a power cut it
-//! may lack the newest, until the next process to use the anchor [fills it](Segment::fill_spare).
+//! may lack the newest, until the next process to use the anchor [fills it](Segment::refill).
+
+mod refilling;
 
 use std::io;
 use std::ops::Range;
@@ -108,23 +110,6 @@ impl Segment {
         record.map(Some).ok_or_else(|| self.lost(slot))
     }
 
-    /// Gives the spare each winner of these slots that it lacks.
-    pub fn fill_spare(&self, slots: Range<u64>) -> io::Result<()> {
-        let spare = self.spare()?;
-        for slot in slots {
-            if let Entry::Sound(span) = self.entry(slot)?
-                && !matches!(
-                    spare.as_ref().map(|it| record_at(&**it, slot, span)),
-                    Some(Ok(Some(_)))
-                )
-                && let Some(record) = record_at(&*self.log, slot, span)?
-            {
-                self.keep_spare(span, &record)?;
-            }
-        }
-        Ok(())
-    }
-
     fn entry(&self, slot: u64) -> io::Result<Entry> {
         let mut entry = [0; ENTRY_BYTES];
         self.index.read_at(self.bounds.entry_offset(slot), &mut entry)?;
@@ -160,10 +145,10 @@ impl Segment {
         logged
     }
 
-    fn keep_spare(&self, span: Span, record: &Record) -> io::Result<()> {
+    fn make_spare(&self) -> io::Result<Arc<dyn File>> {
         let name = self.bounds.spare_name();
         self.folder.append(&name, &[])?;
-        self.folder.open(&name)?.write_at(span.offset, &record.encode())
+        self.folder.open(&name)
     }
 
     /// Finds the winner, and makes it durable.
@@ -172,7 +157,7 @@ impl Segment {
         // After its writer's sync has failed, a record still reads back, and no sync would save it.
         self.log.write_at(span.offset, &record.encode())?;
         self.log.sync()?;
-        self.keep_spare(span, &record)?;
+        self.make_spare()?.write_at(span.offset, &record.encode())?;
         self.index.write_at(self.bounds.entry_offset(slot), &span.encode(slot))?;
         self.index.sync()?;
         Ok(Some(record))
@@ -222,6 +207,15 @@ fn first_record(
     slot: u64,
     within: Range<u64>,
 ) -> io::Result<Option<(Span, Record)>> {
+    find_in_records(file, within, |span, record| (record.slot == slot).then_some((span, record)))
+}
+
+/// Shows `pick` the sound records in order, until it gives something.
+fn find_in_records<T>(
+    file: &dyn File,
+    within: Range<u64>,
+    mut pick: impl FnMut(Span, Record) -> Option<T>,
+) -> io::Result<Option<T>> {
     let mut position = within.start;
     let mut framed = Vec::new();
     while position < within.end {
@@ -232,10 +226,10 @@ fn first_record(
             }
             framed.push(byte);
             if byte == END {
-                if let Some(record) = Record::decode(slot, &framed) {
-                    let length = framed.len() as u32;
-                    let offset = position - u64::from(length);
-                    return Ok(Some((Span { offset, length }, record)));
+                let length = framed.len() as u32;
+                let span = Span { offset: position - u64::from(length), length };
+                if let Some(found) = Record::decode_any(&framed).and_then(|it| pick(span, it)) {
+                    return Ok(Some(found));
                 }
                 framed.clear();
             }

@@ -27,12 +27,12 @@ const UNNOTED_SLOTS: u64 = 20_000;
 pub struct FolderSlots {
     folder: Folder,
     segment_slots: u64,
-    has_filled_spares: Arc<AtomicBool>,
+    has_refilled: Arc<AtomicBool>,
 }
 
 impl FolderSlots {
     pub fn new(folder: Folder) -> Self {
-        Self { folder, segment_slots: SEGMENT_SLOTS, has_filled_spares: Arc::default() }
+        Self { folder, segment_slots: SEGMENT_SLOTS, has_refilled: Arc::default() }
     }
 
     /// Lets a test reach the end of a segment.
@@ -46,11 +46,11 @@ impl FolderSlots {
         job: impl FnOnce(Segments<'_>) -> io::Result<T> + Send + 'static,
     ) -> Result<T, StoreError> {
         let slots_each = self.segment_slots;
-        let has_filled_spares = self.has_filled_spares.clone();
+        let has_refilled = self.has_refilled.clone();
         let job = move |root: Arc<dyn Disk>| {
             let segments = Segments { root: &*root, slots_each };
-            if !has_filled_spares.swap(true, Relaxed) {
-                let _no_answer_rests_on_them = segments.fill_spares();
+            if !has_refilled.swap(true, Relaxed) {
+                let _no_answer_rests_on_them = segments.refill(UNSYNCED_SLOTS);
             }
             job(segments)
         };
@@ -116,13 +116,17 @@ impl Segments<'_> {
         Ok(if is_own { Claim::Won } else { Claim::Held(winner.contents) })
     }
 
-    fn fill_spares(&self) -> io::Result<()> {
+    /// Gives each file what it lacks of the `newest` slots, and of every segment that has lost a file.
+    fn refill(&self, newest: u64) -> io::Result<()> {
         let end = self.last(0)?.map_or(0, |last| last + 1);
-        let mut next = end.saturating_sub(UNSYNCED_SLOTS);
-        while next < end {
-            let slots = next..end.min(self.bounds_of(next).first + self.slots_each);
-            next = slots.end;
-            self.segment_of(slots.start)?.map_or(Ok(()), |segment| segment.fill_spare(slots))?;
+        for first in (0..end).step_by(self.slots_each as usize) {
+            let won = first..end.min(first + self.slots_each);
+            let _the_others_may_be_sound = self.segment_of(first).and_then(|segment| {
+                let Some(segment) = segment else { return Ok(()) };
+                let has_lost = segment.shows_a_loss(&won, end)?;
+                let start = if has_lost { first } else { end.saturating_sub(newest).max(first) };
+                segment.refill(start..won.end)
+            });
         }
         Ok(())
     }
@@ -163,6 +167,7 @@ impl Slots for FolderSlots {
     async fn note_servers(&self, newest: u64) -> Result<(), StoreError> {
         if self.folder.is_on_a_real_disk() && self.read(newest).await?.is_some() {
             self.with_births(Births::note).await?;
+            self.run(|segments| segments.refill(0)).await?;
         }
         Ok(())
     }

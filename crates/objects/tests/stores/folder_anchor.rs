@@ -1,8 +1,11 @@
 //! One fault of a folder's anchor leaves it able to bear the next.
 
-use rootbook_io::{Disk, MemoryDisk};
+use std::fs;
+use std::sync::Arc;
+
+use rootbook_io::{Disk, Inline, MemoryDisk};
 use rootbook_objects::StoreErrorKind::Damaged;
-use rootbook_objects::{Claim, Slots};
+use rootbook_objects::{Claim, Folder, FolderSlots, Slots};
 
 use crate::contract::text;
 use crate::folder::{anchor, contested};
@@ -65,5 +68,34 @@ async fn a_winner_that_only_the_spare_still_has_keeps_its_slot() {
         let anchor = anchor(&MemoryDisk::new().restore(image.clone()));
         assert_eq!(anchor.claim(slot, text("fork")).await, Ok(Claim::Held(text(slot))));
         assert_eq!(anchor.last(0).await, Ok(Some(5)));
+    }
+}
+
+#[tokio::test]
+async fn files_that_are_lost_in_turn_are_filled_again_by_a_start_or_by_a_leader() {
+    const SLOTS: u64 = 20;
+    let orders = [["index", "spare", "log"], ["log", "spare", "index"], ["spare", "index", "log"]];
+    for (order, restarts) in orders.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let home = tempfile::tempdir().unwrap();
+        let folder = Folder::at(home.path().into(), Arc::new(Inline));
+        folder.make().await.unwrap();
+        let start = || FolderSlots::with_segments_of(folder.clone(), 12);
+        let running = start();
+        for slot in 0..SLOTS {
+            assert_eq!(running.claim(slot, text(slot)).await, Ok(Claim::Won));
+        }
+        for kind in order {
+            for first in [0, 12] {
+                fs::remove_file(home.path().join(format!("anchor/{first:012}.{kind}"))).unwrap();
+            }
+            if restarts {
+                assert_eq!(start().read(SLOTS).await, Ok(None));
+            } else {
+                running.note_servers(SLOTS - 1).await.unwrap();
+            }
+        }
+        for slot in 0..SLOTS {
+            assert_eq!(running.read(slot).await, Ok(Some(text(slot))), "{order:?} {restarts}");
+        }
     }
 }
