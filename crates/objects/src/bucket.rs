@@ -2,28 +2,31 @@
 
 mod failure;
 mod line;
+mod marks;
 mod renewal;
-mod replicas;
 mod settings;
+mod syncing;
 
 use std::ops::Range;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use object_store::client::HttpClient;
 use object_store::list::PaginatedListOptions;
 use object_store::path::Path;
-use object_store::{GetOptions, GetResult, ObjectStoreExt, PutMode};
+use object_store::{Extensions, GetOptions, GetResult, ObjectStoreExt, PutMode};
 use tokio::time::{Instant, sleep};
 
 pub use self::failure::with_first_cause;
 use self::failure::{Action, Failure, keys};
 use self::line::in_time;
-use self::replicas::Replica;
+use self::marks::{Replica, Unsynced};
 use self::settings::Client;
 pub use self::settings::Variables;
 use crate::error::{StoreError, StoreErrorKind};
-use crate::linked::Service;
+use crate::linked::{Reply, Service};
 use crate::location::BucketUrl;
 use crate::objects::{Creation, Objects, Room, check_name, check_prefix};
 
@@ -37,11 +40,18 @@ pub struct Bucket {
     client: Box<dyn Client>,
     url: BucketUrl,
     variables: Variables,
+    /// From the first answer that was [`Unsynced`].
+    tagger: OnceLock<HttpClient>,
 }
 
 impl Bucket {
     pub fn open(url: &BucketUrl, variables: &Variables) -> Result<Self, StoreError> {
-        Ok(Self { client: variables.client(url)?, url: url.clone(), variables: variables.clone() })
+        Ok(Self {
+            client: variables.client(url)?,
+            url: url.clone(),
+            variables: variables.clone(),
+            tagger: OnceLock::new(),
+        })
     }
 
     fn key(&self, name: &str) -> String {
@@ -96,28 +106,43 @@ impl Bucket {
         StoreError::new(kind, message)
     }
 
+    fn is_synced(&self, answer: &Extensions) -> bool {
+        let Some(Unsynced(client)) = answer.get() else { return true };
+        self.tagger.get_or_init(|| client.clone());
+        false
+    }
+
     /// Never a HEAD, whose 404 has no body to tell a missing object from a missing bucket.
-    async fn get(&self, path: &Path, range: Option<Range<u64>>) -> Result<Option<Bytes>, Failure> {
+    async fn get(
+        &self,
+        path: &Path,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Reply<Bytes>>, Failure> {
         match in_time(0, self.client.get_opts(path, GetOptions::new().with_range(range))).await {
             Ok(found) => {
-                in_time(found.range.end - found.range.start, found.bytes()).await.map(Some)
+                let is_synced = self.is_synced(&found.extensions);
+                let value = in_time(found.range.end - found.range.start, found.bytes()).await?;
+                Ok(Some(Reply { value, is_synced }))
             }
             Err(failure) if failure.says_absent() => Ok(None),
-            Err(failure) if failure.says_past_the_end() => Ok(Some(Bytes::new())),
+            Err(failure) if failure.says_past_the_end() => Ok(Some(Reply::synced(Bytes::new()))),
             Err(failure) => Err(failure),
         }
     }
 
-    async fn put(&self, path: &Path, bytes: &Bytes) -> Result<Creation, Failure> {
+    async fn put(&self, path: &Path, bytes: &Bytes) -> Result<Reply<Creation>, Failure> {
         let put = self.client.put_opts(path, bytes.clone().into(), PutMode::Create.into());
+        let taken = Reply { value: Creation::Taken, is_synced: false };
         match in_time(bytes.len() as u64, put).await {
-            Ok(_) => Ok(Creation::Created),
-            Err(failure) if failure.says_taken() => Ok(Creation::Taken),
+            Ok(done) => {
+                Ok(Reply { value: Creation::Created, is_synced: self.is_synced(&done.extensions) })
+            }
+            Err(failure) if failure.says_taken() => Ok(taken),
             Err(Failure::Silence) => Err(Failure::Silence),
             // For a name that is taken, a service may hang up before the body is sent, or speak of
             // its lock or of the right to overwrite.
             Err(failure) => match self.get(path, Some(0..1)).await {
-                Ok(Some(_)) => Ok(Creation::Taken),
+                Ok(Some(_)) => Ok(taken),
                 Ok(None) | Err(_) => Err(failure),
             },
         }
@@ -143,24 +168,20 @@ impl Objects for Bucket {
     }
 
     async fn create(&self, name: &str, bytes: Bytes) -> Result<Creation, StoreError> {
-        let path = self.path(name)?;
-        self.persist(Action::Create, name, || self.put(&path, &bytes)).await
+        Ok(self.create_slot(name, bytes).await?.value)
     }
 
     async fn read(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
-        let path = self.path(name)?;
-        self.persist(Action::Read, name, || self.get(&path, None)).await
+        Ok(self.read_slot(name, None).await?.map(|found| found.value))
     }
 
     async fn read_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, StoreError> {
-        let path = self.path(name)?;
         // HTTP cannot ask for no bytes, and services read offsets as signed numbers.
         const FURTHEST: u64 = 1 << 62;
         let start = range.start.min(FURTHEST - 1);
         let asked = start..range.end.clamp(start + 1, FURTHEST);
-        let found =
-            self.persist(Action::Read, name, || self.get(&path, Some(asked.clone()))).await?;
-        Ok(found.map(|bytes| if range.is_empty() { Bytes::new() } else { bytes }))
+        let found = self.read_slot(name, Some(asked)).await?;
+        Ok(found.map(|found| if range.is_empty() { Bytes::new() } else { found.value }))
     }
 
     async fn list(
@@ -207,6 +228,26 @@ impl Objects for Bucket {
 
 #[async_trait]
 impl Service for Bucket {
+    async fn create_slot(&self, name: &str, bytes: Bytes) -> Result<Reply<Creation>, StoreError> {
+        let path = self.path(name)?;
+        self.persist(Action::Create, name, || self.put(&path, &bytes)).await
+    }
+
+    async fn read_slot(
+        &self,
+        name: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Reply<Bytes>>, StoreError> {
+        let path = self.path(name)?;
+        self.persist(Action::Read, name, || self.get(&path, range.clone())).await
+    }
+
+    async fn sync(&self, name: &str) -> Result<(), StoreError> {
+        let Some(tagger) = self.tagger.get() else { return Ok(()) };
+        let path = self.path(name)?;
+        self.persist(Action::Tag, name, || syncing::tag(&*self.client, tagger, &path)).await
+    }
+
     async fn origin(&self, name: &str) -> Result<Option<String>, StoreError> {
         let path = self.path(name)?;
         let ask = || async {

@@ -30,7 +30,7 @@ pub use conditions::{Purpose, Removal, check_conditions};
 pub use error::{StoreError, StoreErrorKind};
 pub use etcd::{Etcd, EtcdSlots};
 pub use folder::{Folder, FolderSlots};
-pub use linked::{LinkedSlots, Service, slot_name};
+pub use linked::{LinkedSlots, Reply, Service, slot_name};
 pub use location::{BucketUrl, EtcdUrl, Location, LocationError, Provider};
 #[cfg(feature = "in-memory")]
 pub use memory::{Faults, MemoryStore, Reach};

@@ -9,11 +9,14 @@
 //! - A writer names only an object that it has seen count. So nothing ever follows a stray.
 //!
 //! Calls look at the next slot too, so that one lost object is not taken for the end.
+//!
+//! A service may show an object that a power cut could still take. Such a one counts only once it has
+//! been synced, which whoever finds it at the end may do. One that has a successor has counted.
 
 mod link;
 
-use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,19 +43,55 @@ const NAMES_LISTED: usize = 1000;
 /// has given one, this object says so, and each origin that a leader has relied on has an object too.
 const ORIGINS_ARE_NOTED: &str = "origins/noted";
 
-/// Objects kept outside the ledger's machines. Reads are linearizable, and give only durable bytes.
+pub struct Reply<T> {
+    pub value: T,
+    /// Whether the object is known to be durable.
+    pub is_synced: bool,
+}
+
+impl<T> Reply<T> {
+    pub fn synced(value: T) -> Self {
+        Self { value, is_synced: true }
+    }
+}
+
+/// Objects kept outside the ledger's machines. Reads are linearizable. The methods that are provided
+/// suit a service that shows only what is durable.
 #[async_trait]
 pub trait Service: Objects {
     /// Where the object is and when the service made it, which a copy does not share.
     async fn origin(&self, name: &str) -> Result<Option<String>, StoreError>;
+
+    async fn create_slot(&self, name: &str, bytes: Bytes) -> Result<Reply<Creation>, StoreError> {
+        self.create(name, bytes).await.map(Reply::synced)
+    }
+
+    async fn read_slot(
+        &self,
+        name: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Reply<Bytes>>, StoreError> {
+        let found = match range {
+            Some(range) => self.read_range(name, range).await?,
+            None => self.read(name).await?,
+        };
+        Ok(found.map(Reply::synced))
+    }
+
+    /// Makes durable whatever has the name by now, after a reply that was not synced. Fails if nothing has.
+    async fn sync(&self, _name: &str) -> Result<(), StoreError> {
+        Ok(())
+    }
 }
 
-/// A claim takes one round trip if this handle has just seen the slot before, and otherwise two.
+/// A claim takes one round trip if this handle has just seen the slot before, and otherwise two. A
+/// service that must be asked to sync adds two more.
 pub struct LinkedSlots {
     service: Arc<dyn Service>,
     entropy: Arc<dyn Entropy>,
     newest_seen: Mutex<Option<(Link, Instant)>>,
     noted_origin: Mutex<Option<String>>,
+    refused_sync: Mutex<Option<StoreError>>,
 }
 
 /// What was found of some neighbouring slots.
@@ -62,6 +101,7 @@ struct View {
     links: BTreeMap<u64, Option<Link>>,
     /// Of the one slot that was read whole.
     contents: Option<Bytes>,
+    unsynced: BTreeSet<u64>,
 }
 
 impl View {
@@ -104,7 +144,13 @@ fn around(slot: u64, before: u64, after: u64) -> RangeInclusive<u64> {
 
 impl LinkedSlots {
     pub fn new(service: Arc<dyn Service>, entropy: Arc<dyn Entropy>) -> Self {
-        Self { service, entropy, newest_seen: Mutex::default(), noted_origin: Mutex::default() }
+        Self {
+            service,
+            entropy,
+            newest_seen: Mutex::default(),
+            noted_origin: Mutex::default(),
+            refused_sync: Mutex::default(),
+        }
     }
 
     async fn origin(&self) -> Result<String, StoreError> {
@@ -136,15 +182,15 @@ impl LinkedSlots {
         view: &mut View,
     ) -> Result<(), StoreError> {
         let reads = slots.iter().map(|&slot| async move {
-            if whole == Some(slot) {
-                self.service.read(&slot_name(slot)).await
-            } else {
-                self.service.read_range(&slot_name(slot), 0..HEAD_BYTES as u64).await
-            }
+            let range = (whole != Some(slot)).then_some(0..HEAD_BYTES as u64);
+            self.service.read_slot(&slot_name(slot), range).await
         });
         let objects = try_join_all(reads).await?;
         for (slot, object) in slots.into_iter().zip(objects) {
-            let link = match object {
+            if object.as_ref().is_some_and(|it| !it.is_synced) {
+                view.unsynced.insert(slot);
+            }
+            let link = match object.map(|it| it.value) {
                 Some(object) if whole == Some(slot) => {
                     let (link, contents) = Link::decode_whole(slot, &object)?;
                     view.contents = Some(contents);
@@ -172,13 +218,41 @@ impl LinkedSlots {
         Ok(view)
     }
 
+    /// Fails unless all that `view` has up to `slot` counts.
+    async fn settle(&self, view: &View, slot: u64) -> Result<(), StoreError> {
+        view.check()?;
+        let is_in_doubt = |end: &Link| end.slot <= slot && view.unsynced.contains(&end.slot);
+        let Some(end) = view.highest().filter(is_in_doubt) else { return Ok(()) };
+        let name = slot_name(end.slot);
+        match self.service.sync(&name).await {
+            // A reader's keys may not do it, nor a writer's with the rights that earlier releases needed.
+            // A service that only looks like MinIO may have no such call.
+            Err(refusal)
+                if matches!(
+                    refusal.kind,
+                    StoreErrorKind::Denied | StoreErrorKind::Misconfigured
+                ) =>
+            {
+                let message =
+                    format!("a power cut can take the anchor's newest slot: {}", refusal.message);
+                *self.refused_sync.lock() = Some(StoreError { message, ..refusal });
+            }
+            synced => synced?,
+        }
+        // The power may have gone just before, and another writer have taken the slot since.
+        if self.view(end.slot..=end.slot, None).await?.link(end.slot) != Some(end) {
+            return Err(StoreError::unreachable(format!("{name} was lost before it was synced")));
+        }
+        Ok(())
+    }
+
     /// What a claim of `slot` would meet, without writing.
     async fn prospect(&self, slot: u64) -> Result<Prospect, StoreError> {
         let view = self.view(around(slot, 2, 1), Some(slot)).await?;
         if view.lacks_predecessor_of(slot) {
             return Ok(Prospect::Settled(Claim::NoPredecessor));
         }
-        view.check()?;
+        self.settle(&view, slot).await?;
         let before = slot.checked_sub(1).and_then(|before| view.link(before));
         Ok(match view.link(slot).zip(view.contents) {
             Some((link, contents)) => {
@@ -210,11 +284,12 @@ impl Slots for LinkedSlots {
         let mut view = View::default();
         let neighbours = around(slot, 1, 1).filter(|&other| other != slot).collect();
         let (creation, fetched) = join(
-            self.service.create(&slot_name(slot), link.encode(&bytes)),
+            self.service.create_slot(&slot_name(slot), link.encode(&bytes)),
             self.fetch(neighbours, None, &mut view),
         )
         .await;
-        if creation? == Creation::Taken {
+        let creation = creation?;
+        if creation.value == Creation::Taken {
             return match self.prospect(slot).await? {
                 Prospect::Settled(claim) => Ok(claim),
                 Prospect::Free { .. } => Err(StoreError::unreachable(format!(
@@ -228,7 +303,8 @@ impl Slots for LinkedSlots {
             return Ok(Claim::NoPredecessor);
         }
         view.links.insert(slot, Some(link));
-        view.check()?;
+        view.unsynced.extend((!creation.is_synced).then_some(slot));
+        self.settle(&view, slot).await?;
         self.remember(link);
         Ok(Claim::Won)
     }
@@ -237,6 +313,7 @@ impl Slots for LinkedSlots {
         let view = self.view(around(slot, 1, 1), Some(slot)).await?;
         view.check()?;
         if let Some(link) = view.link(slot) {
+            self.settle(&view, slot).await?;
             self.remember(link);
         }
         Ok(view.contents)
@@ -252,6 +329,7 @@ impl Slots for LinkedSlots {
             let view = self.view(around(slot, 1, 2), None).await?;
             view.check()?;
             if let Some(link) = view.highest().filter(|link| link.slot == slot) {
+                self.settle(&view, slot).await?;
                 self.remember(link);
                 return Ok(Some(slot));
             }
@@ -310,6 +388,10 @@ impl Slots for LinkedSlots {
         let _taken_if_it_was_sent_twice = self.service.create(&name, "trial".into()).await?;
         let _a_lock_may_keep_it = self.service.remove(&name).await;
         Ok(())
+    }
+
+    fn refused_upkeep(&self) -> Option<StoreError> {
+        self.refused_sync.lock().take()
     }
 
     fn newest_sighting(&self) -> Option<Sighting> {

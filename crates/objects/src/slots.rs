@@ -44,7 +44,7 @@ pub trait Slots: Send + Sync {
     /// `None` if the slot is free.
     async fn read(&self, slot: u64) -> Result<Option<Bytes>, StoreError>;
 
-    /// [`Self::read`] in one request, which may give a stray, or take a lost slot for a free one.
+    /// [`Self::read`] in one request, which may give a stray or what is not yet durable, or take a lost slot for a free one.
     async fn glance_at(&self, slot: u64) -> Result<Option<Bytes>, StoreError> {
         self.read(slot).await
     }
@@ -80,7 +80,8 @@ pub trait Slots: Send + Sync {
         Ok(())
     }
 
-    /// Why the service would not let this handle free the room of old slots. Each refusal is given once.
+    /// What the service would not let this handle do beside its claims, and what that risks. Each refusal
+    /// is given once.
     fn refused_upkeep(&self) -> Option<StoreError> {
         None
     }

@@ -315,12 +315,9 @@ impl KnownAnchor {
         let _done_again_soon = self.anchor.slots().note_servers(newest).await;
     }
 
-    /// Why the anchor's service will fill, if it refuses this node's upkeep.
+    /// What is at risk, if the anchor's service refuses this node's upkeep.
     pub fn refused_upkeep(&self) -> Option<String> {
-        let refusal = self.anchor.slots().refused_upkeep()?;
-        Some(format!(
-            "the anchor's old slots cannot be compacted, so etcd fills unless it has --auto-compaction-retention: {refusal}"
-        ))
+        self.anchor.slots().refused_upkeep().map(|refusal| refusal.message)
     }
 
     fn noted<T>(&self, call: Call, result: Result<T, AnchorError>) -> Result<T, AnchorError> {

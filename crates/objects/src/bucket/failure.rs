@@ -20,6 +20,7 @@ pub enum Action {
     Read,
     List,
     Remove,
+    Tag,
 }
 
 pub enum Failure {
@@ -48,13 +49,16 @@ impl From<object_store::Error> for Failure {
 }
 
 impl Failure {
+    pub fn answer(status: u16, body: &str) -> Self {
+        Self::Answer { status, code: code_in(body).unwrap_or_default().into() }
+    }
+
     fn of(error: &(dyn Error + 'static)) -> Self {
         let causes = || successors(Some(error), |&cause| cause.source());
         let request = causes().find_map(|cause| cause.downcast_ref::<RetryError>());
         let transport = causes().find_map(|cause| cause.downcast_ref::<HttpError>());
         if let Some((status, request)) = request.and_then(RetryError::status).zip(request) {
-            let code = request.body().and_then(code_in).unwrap_or_default();
-            return Self::Answer { status: status.as_u16(), code: code.into() };
+            return Self::answer(status.as_u16(), request.body().unwrap_or_default());
         }
         // Azure's client removes by Blob Batch, and of one blob's answer keeps only the status, in
         // a private type. That is 409 for a lock, and for a blob with snapshots, which also keep it.
@@ -205,6 +209,7 @@ pub fn keys(provider: Provider) -> &'static str {
 
 fn right(provider: Provider, action: Action) -> &'static str {
     match (provider, action) {
+        (_, Action::Tag) => "s3:PutObjectTagging",
         (Provider::Amazon, Action::Create) => "s3:PutObject",
         // Without the second, S3 answers 403 for an object that is absent.
         (Provider::Amazon, Action::Read) => "s3:GetObject, and s3:ListBucket on the bucket",
@@ -226,6 +231,7 @@ impl Action {
             Self::Read => "reading",
             Self::List => "listing",
             Self::Remove => "removing",
+            Self::Tag => "tagging",
         }
     }
 }

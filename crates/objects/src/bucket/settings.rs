@@ -7,17 +7,18 @@ use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::azure::MicrosoftAzureBuilder;
 use object_store::gcp::GoogleCloudStorageBuilder;
 use object_store::list::PaginatedListStore;
+use object_store::signer::Signer;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
 
 use super::failure::with_first_cause;
+use super::marks::MarkingAnswers;
 use super::renewal::renewed_aside;
-use super::replicas::MarkingReplicas;
 use crate::error::StoreError;
 use crate::location::{BucketUrl, Provider};
 
-pub trait Client: ObjectStore + PaginatedListStore {}
+pub trait Client: ObjectStore + PaginatedListStore + Signer {}
 
-impl<T: ObjectStore + PaginatedListStore> Client for T {}
+impl<T: ObjectStore + PaginatedListStore + Signer> Client for T {}
 
 /// They hold keys, so this has no `Debug`.
 #[derive(Clone)]
@@ -182,7 +183,7 @@ impl Variables {
                 // this one anyway.
                 let builder = AmazonS3Builder::new()
                     .with_client_options(options)
-                    .with_http_connector(MarkingReplicas)
+                    .with_http_connector(MarkingAnswers)
                     .with_checksum_algorithm(Checksum::SHA256)
                     .with_s3_express(url.bucket.ends_with(DIRECTORY_BUCKET))
                     .with_disable_bulk_delete(true);

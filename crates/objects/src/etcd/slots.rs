@@ -152,7 +152,12 @@ impl Slots for EtcdSlots {
     }
 
     fn refused_upkeep(&self) -> Option<StoreError> {
-        self.refused_upkeep.lock().take()
+        let refusal = self.refused_upkeep.lock().take()?;
+        let message = format!(
+            "the anchor's old slots cannot be compacted, so etcd fills unless it has --auto-compaction-retention: {}",
+            refusal.message
+        );
+        Some(StoreError { message, ..refusal })
     }
 
     fn is_outside(&self) -> bool {

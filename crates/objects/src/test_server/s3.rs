@@ -90,23 +90,23 @@ impl S3Server {
         let rule = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule>\
             <DefaultRetention><Mode>COMPLIANCE</Mode><Days>1</Days></DefaultRetention>\
             </Rule></ObjectLockConfiguration>";
-        for (path, body) in [("locked", ""), ("locked?object-lock=", rule)] {
-            let output = Command::new("curl")
-                .args(["-sS", "--fail-with-body", "--noproxy", "*", "-X", "PUT", "--data", body])
-                .args(["--aws-sigv4", "aws:amz:us-east-1:s3", "-u", &format!("{KEY_ID}:{SECRET}")])
-                .args([
-                    "-H",
-                    "x-amz-bucket-object-lock-enabled: true",
-                    "-H",
-                    "content-type: text/xml",
-                ])
-                .args(["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"])
-                .arg(format!("http://{}/{path}", self.address))
-                .output()
-                .expect("curl is installed");
-            assert!(output.status.success(), "{path}: {output:?}");
-        }
+        self.request("PUT", "locked", "");
+        self.request("PUT", "locked?object-lock=", rule);
         "s3://locked/books".parse().expect("it is plain")
+    }
+
+    /// Gives the body of the answer, which must be a success. A bucket that it makes has a lock.
+    pub fn request(&self, method: &str, path: &str, body: &str) -> String {
+        let output = Command::new("curl")
+            .args(["-sS", "--fail-with-body", "--noproxy", "*", "-X", method, "--data", body])
+            .args(["--aws-sigv4", "aws:amz:us-east-1:s3", "-u", &format!("{KEY_ID}:{SECRET}")])
+            .args(["-H", "x-amz-bucket-object-lock-enabled: true", "-H", "content-type: text/xml"])
+            .args(["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"])
+            .arg(format!("http://{}/{path}", self.address))
+            .output()
+            .expect("curl is installed");
+        assert!(output.status.success(), "{path}: {output:?}");
+        String::from_utf8_lossy(&output.stdout).into_owned()
     }
 
     pub fn address(&self) -> SocketAddr {

@@ -12,3 +12,4 @@ mod replicas;
 mod roles;
 mod services;
 mod thin_line;
+mod unsynced;
