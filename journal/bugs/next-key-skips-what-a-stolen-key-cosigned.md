@@ -1,17 +1,21 @@
-# An auditor's next key does not cosign the batches that `revoke --key --stolen --last-batch` voids
+# An auditor's next key did not cosign the batches that `revoke --key --stolen --last-batch` voids
 
-**Status:** open for a key that has joined, and otherwise fixed
+**Status:** fixed, but for a Python or TypeScript auditor that has joined
 
 **Found by** a model that tested the fixes of where auditors begin.
 
-**How it shows** An auditor's next key does not cosign the batches that `revoke --key --stolen --last-batch` voids, so they get no receipt.
+**How it showed** An auditor's next key did not cosign the batches that `revoke --key --stolen --last-batch` voids, so they got no receipt.
 
-**Cause** Nothing ever lowered a `needed-from-batch`.
+**Cause** Nothing ever lowered a `needed-from-batch`, and an auditor read that only when it joined.
 
-**Fix** A revocation or a higher demand lowers that of every serving auditor to the first batch that it affects.
+**Fix** A revocation or a higher demand lowers that of every serving auditor to the first batch that it affects. That alone left out a key that had joined.
 
-**Test** `what_a_stolen_key_cosigned_falls_to_keys_enrolled_before_and_after_its_revocation` in `crates/rootbook/tests/commands/replacing_auditors.rs`.
+Now an auditor whose trust file needs it from before it joined asks the feed servers which of those batches lack its cosignature, and replays them in a second tree (`crates/follower/src/auditor/going_back.rs`). That tree signs nothing. It must end at the very header that the accepted ones descend from, and only then does the backlog cosign the stretch. A wrong batch or another history there halts the auditor with evidence.
 
-**Left open** A next key that has already joined does not go back. A key that is enrolled after the revocation begins at the first voided batch, and so gives those batches their receipts. `revoke --stolen` says so. To go back by itself, an auditor would need a second tree, which was not built.
+**Options that were not taken** To rejoin at the earlier batch would stop new receipts until it had caught up, and forget the headers that it has accepted. To sign the old headers from the hash chain alone would vouch for batches that it never replayed. A whole second tree would double its memory, so it takes an eighth of the slices at a time.
 
-**Test of what is left** `testing/known/operator/running-next-key-skips-what-a-stolen-key-cosigned.py`, expected to fail.
+**Tests** `crates/follower/tests/auditor/going_back.rs`, and `what_a_stolen_key_cosigned_falls_to_keys_enrolled_before_and_after_its_revocation` in `crates/rootbook/tests/commands/replacing_auditors.rs`.
+
+**Cost** While it goes back, an auditor needs about an eighth more memory and disk, and more if it holds under eight slices. It reads the old headers once for each part. It goes back even if other auditors could give those batches their receipts. None of this was timed at full size.
+
+**Left open** The Python and TypeScript auditors, and earlier releases, do not go back. A key that is enrolled after the revocation begins at the first voided batch, and `revoke --stolen` says so.

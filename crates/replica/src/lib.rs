@@ -44,7 +44,7 @@ mod versions;
 pub use check::{Holder, check, check_complete};
 pub use compaction::Compaction;
 pub use comparison::{AcceptedHeaders, Comparison};
-pub use follower::accepted_log::{ended_stretches, newest_accepted};
+pub use follower::accepted_log::{add_stretch, ended_stretches, newest_accepted};
 pub use follower::{
     ACCEPTED_FILE, Accepted, BatchTotals, EVIDENCE_FILE, Follower, NewestTotals, Phase, Progress,
     accepted_sums,

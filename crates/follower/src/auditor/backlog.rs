@@ -26,7 +26,8 @@ pub enum Failure {
 impl Outbox {
     /// Posts all that `feed_server` says it lacks, newest first.
     pub async fn fill_gaps(&self, feed_server: &Peer) -> Result<(), Failure> {
-        for last in self.stretches().await.into_iter().rev() {
+        let earlier = self.earlier.borrow().clone();
+        for last in earlier.into_iter().chain(self.stretches().await).rev() {
             self.fill_stretch(feed_server, last).await?;
         }
         Ok(())
@@ -93,6 +94,20 @@ impl Outbox {
             }
         }
     }
+}
+
+/// The header of `batch` that `later` descends from.
+pub async fn ancestor(
+    mut later: SignedHeader,
+    feed_server: &Peer,
+    batch: BatchNumber,
+) -> Result<SignedHeader, Failure> {
+    while batch < later.header.batch {
+        let last = later.header.batch - 1;
+        let from = batch.max(later.header.batch.saturating_sub(MAX_COSIGNATURES as u64));
+        later = headers_up_to(later.header.previous, feed_server, from..=last).await?[0];
+    }
+    Ok(later)
 }
 
 /// The headers of `batches`, if they lead to one whose hash is `hash`.

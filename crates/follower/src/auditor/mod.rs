@@ -4,6 +4,7 @@
 //! every feed server told. An auditor only dials out, and no feed server can hold it up.
 
 mod backlog;
+mod going_back;
 mod header_ring;
 mod joining;
 mod level;
@@ -97,16 +98,8 @@ impl<R: StoredRecord> Auditor<R> {
         // versions compaction stops a batch short, so a restart replays that delta and has them.
         settings.replica.store.retained_versions = if R::FORM == Form::Open { 2 } else { 1 };
         settings.replica.store.serves_proofs = false;
-        let feed = FeedClient::new(
-            &host,
-            transport.clone(),
-            trust.clone(),
-            Sources::FeedServers,
-            settings.feed,
-        );
-        let follower = Follower::new(host.clone(), feed.clone(), settings.replica.clone())
-            .auditing(kept_header)
-            .with_short_slices(settings.short_slices);
+        let feed = feed_client(&host, &transport, &trust, &settings);
+        let follower = follower(host.clone(), feed.clone(), &settings);
         let (sender, recent) = watch::channel(VecDeque::new());
         let progress = follower.progress();
         let held_up_by = watch::Sender::default();
@@ -119,6 +112,7 @@ impl<R: StoredRecord> Auditor<R> {
             trust,
             progress,
             recent,
+            earlier: watch::Sender::default(),
             settings,
             held_up_by,
             is_unconfirmed,
@@ -152,6 +146,22 @@ impl<R: StoredRecord> Auditor<R> {
         let following =
             follower.owing_from(outbox.clone().owed_from(R::FORM)).run(cosign, shutdown.clone());
         let confirming = shutdown.run_until_cancelled(Box::pin(outbox.unmark_once_level()));
-        tokio::join!(following, uploaders, confirming);
+        let going_back = shutdown.run_until_cancelled(Box::pin(outbox.go_back_when_needed::<R>()));
+        tokio::join!(following, uploaders, confirming, going_back);
     }
+}
+
+fn feed_client(
+    host: &Host,
+    transport: &Transport,
+    trust: &LiveTrust,
+    settings: &Settings,
+) -> FeedClient {
+    FeedClient::new(host, transport.clone(), trust.clone(), Sources::FeedServers, settings.feed)
+}
+
+fn follower<R: StoredRecord>(host: Host, feed: FeedClient, settings: &Settings) -> Follower<R> {
+    Follower::new(host, feed, settings.replica.clone())
+        .auditing(kept_header)
+        .with_short_slices(settings.short_slices)
 }

@@ -32,6 +32,8 @@ pub struct Outbox {
     /// The last [`MOST_UNSENT`], oldest first. Older ones are made again when a feed server lacks
     /// them.
     pub recent: watch::Receiver<VecDeque<(Accepted, Cosignature)>>,
+    /// The stretches from before it joined, which it has [gone back](super::going_back) to.
+    pub earlier: watch::Sender<Vec<Accepted>>,
     pub settings: Settings,
     /// Why it does not yet know where to join.
     pub held_up_by: watch::Sender<Option<String>>,

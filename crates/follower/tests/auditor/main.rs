@@ -6,6 +6,7 @@ mod crashes;
 mod damage;
 mod feed_servers;
 mod forgeries;
+mod going_back;
 mod own_history;
 mod short_slices;
 mod skipping;

@@ -101,7 +101,7 @@ async fn a_server_that_is_behind_does_not_make_an_auditor_pass_for_level() {
     }
 }
 
-fn listing(key: &SigningKey, group: &str) -> Arc<Trust> {
+pub fn listing(key: &SigningKey, group: &str) -> Arc<Trust> {
     let listed =
         json!({ "name": "follower", "key": key.public(), "form": "blind", "groups": [group] });
     let auditors = vec![serde_json::from_value(listed).unwrap()];

@@ -212,6 +212,28 @@ pub fn ended_stretches(data: &dyn Disk) -> Vec<Accepted> {
     ended.into_values().collect()
 }
 
+/// Durably adds the stretch that ends with `last` to the [ended ones](ended_stretches). Blocks.
+pub fn add_stretch(data: &dyn Disk, last: Accepted) -> io::Result<()> {
+    let mut ended = match data.read(STRETCHES_FILE) {
+        Ok(bytes) => {
+            let bytes = bytes.unwrap_or_default();
+            bytes.chunks(SLOT_BYTES).filter_map(|slot| Accepted::from_slot(slot).ok()).collect()
+        }
+        // New cosignatures must not wait for what only serves to repeat old ones.
+        Err(error) => {
+            reached!("follower: the list of stretches cannot be read");
+            tracing::warn!(%error, "cannot read {STRETCHES_FILE}, so it becomes {SET_ASIDE_FILE}");
+            let readable = ended_stretches(data);
+            data.rename(STRETCHES_FILE, SET_ASIDE_FILE)?;
+            readable
+        }
+    };
+    ended.retain(|earlier| earlier.stretch() != last.stretch());
+    ended.push(last);
+    let newest = ended[ended.len().saturating_sub(STRETCHES)..].iter();
+    data.replace(STRETCHES_FILE, &Vec::from_iter(newest.flat_map(|it| it.to_slot())))
+}
+
 /// The slots that are neither unused nor whole, and the files that were cut short.
 pub fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
     let found =
@@ -307,7 +329,7 @@ impl AcceptedLog {
         if let (Some(last), Some(next)) = (self.last(), group.first())
             && last.stretch() != next.stretch()
         {
-            self.end_stretch(last)?;
+            add_stretch(&*self.disk, last)?;
         }
         // A file whose write or sync has failed can never be believed again, so it is replaced.
         match self.files.take() {
@@ -326,27 +348,6 @@ impl AcceptedLog {
         self.entries.extend(group);
         self.entries.drain(..self.entries.len().saturating_sub(ENTRIES));
         Ok(())
-    }
-
-    fn end_stretch(&self, last: Accepted) -> io::Result<()> {
-        let mut ended = match self.disk.read(STRETCHES_FILE) {
-            Ok(bytes) => {
-                let bytes = bytes.unwrap_or_default();
-                bytes.chunks(SLOT_BYTES).filter_map(|slot| Accepted::from_slot(slot).ok()).collect()
-            }
-            // New cosignatures must not wait for what only serves to repeat old ones.
-            Err(error) => {
-                reached!("follower: the list of stretches cannot be read");
-                tracing::warn!(%error, "cannot read {STRETCHES_FILE}, so it becomes {SET_ASIDE_FILE}");
-                let readable = ended_stretches(&*self.disk);
-                self.disk.rename(STRETCHES_FILE, SET_ASIDE_FILE)?;
-                readable
-            }
-        };
-        ended.retain(|earlier| earlier.stretch() != last.stretch());
-        ended.push(last);
-        let newest = ended[ended.len().saturating_sub(STRETCHES)..].iter();
-        self.disk.replace(STRETCHES_FILE, &Vec::from_iter(newest.flat_map(|it| it.to_slot())))
     }
 
     fn rewrite(&mut self, group: &[Accepted]) -> io::Result<()> {

@@ -202,8 +202,9 @@ impl Revoke {
         let next = last_batch.saturating_add(1);
         if ending.stolen && trust.auditors.iter().any(|it| it.needed_from() == Some(next)) {
             note(format_args!(
-                "An auditor that has joined after batch {next} does not go back to it. If batches \
-                 from there on now lack receipts, enrol a next key for one, which begins there."
+                "An auditor that has joined after batch {next} goes back to it once it has the new \
+                 trust.json. One in Python, TypeScript or an earlier release does not: if batches from \
+                 there on stay without receipts, enrol a next key for it, which begins there."
             ));
         }
         if let Some(batch) = last_crowded_batch(&trust) {

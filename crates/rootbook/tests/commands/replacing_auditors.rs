@@ -241,7 +241,7 @@ fn what_a_stolen_key_cosigned_falls_to_keys_enrolled_before_and_after_its_revoca
     assert_eq!(newest_is_needed_from(&shell), 5);
     let revoke = format!("auditor revoke -c c --name auditor-1 --key {stolen}");
     let revoked = shell.run(&format!("{revoke} --stolen --last-batch 1"));
-    assert!(revoked.stderr.contains("joined after batch 2 does not go back"), "{}", revoked.stderr);
+    assert!(revoked.stderr.contains("joined after batch 2 goes back to it"), "{}", revoked.stderr);
     revoked.succeeds();
     assert_eq!(newest_is_needed_from(&shell), 2);
     newcomer(&shell, "other")("--require 1").succeeds();
