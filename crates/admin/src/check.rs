@@ -2,23 +2,30 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use rootbook_archive::{History, HistoryError, Verified};
 use rootbook_follower::auditor::{HISTORY_FOLDER, TOTALS_FILE, check_headers};
-use rootbook_io::{Disk, Inline, ReadOnlyDisk};
+use rootbook_io::{Disk, Inline, ReadOnlyDisk, Retry};
 use rootbook_objects::StoreErrorKind;
 use rootbook_protocol::{BatchNumber, LedgerId, Opening, SignedHeader};
 use rootbook_replica::{ACCEPTED_FILE, AcceptedHeaders, Holder};
 use rootbook_rpc::Role;
 use serde::Serialize;
+use tokio::time::timeout;
 
 use crate::backup::verify_store;
 use crate::config::Config;
 use crate::folder::{self, Folder};
 use crate::store::DEFAULT_FOLDER;
 use crate::{Cluster, files};
+
+const ANCHOR_PATIENCE: Duration = Duration::from_secs(15);
+/// A batch is stored within a second, unless its ledger node has just failed.
+const STORING_PATIENCE: Duration = Duration::from_secs(10);
+const STORING_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Serialize)]
 pub struct Damage {
@@ -34,6 +41,9 @@ pub struct Checked {
     /// The last batch of the store's history, if that was read.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stored: Option<BatchNumber>,
+    /// The anchor's last batch, if the store stays short of it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub saved: Option<BatchNumber>,
     pub damage: Vec<Damage>,
     /// Why a history could not be read, which says nothing of its state.
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -78,8 +88,39 @@ pub async fn check(path: &Path, data: Option<&Path>) -> Result<Checked> {
 
 /// Reads all of the history in a cluster's store, which may be in use. A bucket needs its keys.
 pub async fn check_store(path: &Path) -> Result<Checked> {
+    let cluster = Cluster::open(path)?;
+    // First, so that a running ledger has had time to store it.
+    let saved = last_anchored(&cluster).await;
     let mut checked = Checked::default();
-    read_store(path, &mut checked).await.map(|()| checked)
+    read_store(path, &mut checked).await?;
+    if let Some(saved) = saved.filter(|&saved| checked.stored.is_some_and(|last| last < saved)) {
+        checked.saved = (!comes_to_have(&cluster.history()?, saved).await).then_some(saved);
+    }
+    Ok(checked)
+}
+
+/// No object shows that the store's newest are lost. A reader's keys need not reach the anchor.
+async fn last_anchored(cluster: &Cluster) -> Option<BatchNumber> {
+    let read = async {
+        let anchor = cluster.anchor()?;
+        let last = timeout(ANCHOR_PATIENCE, anchor.last_past_gaps(0)).await??;
+        anyhow::Ok(last.newest().map(|saved| saved.batch))
+    };
+    read.await.unwrap_or_else(|error| {
+        tracing::warn!("without the anchor, a loss of the newest batches does not show: {error:#}");
+        None
+    })
+}
+
+async fn comes_to_have(history: &History, batch: BatchNumber) -> bool {
+    let mut retry = Retry::every(STORING_PAUSE).within(STORING_PATIENCE);
+    loop {
+        let last = async { history.current().await?.last_batch().await };
+        let has_it = last.await.is_ok_and(|last| last >= batch);
+        if has_it || !retry.again().await {
+            return has_it;
+        }
+    }
 }
 
 async fn read_store(path: &Path, checked: &mut Checked) -> Result<()> {

@@ -8,6 +8,7 @@ use clap::Args;
 use rootbook_admin::Damage;
 
 use super::threads::on_this_thread;
+use crate::not_known::NOT_KNOWN;
 use crate::output::{Output, counted};
 use crate::paths::DataFlag;
 
@@ -16,6 +17,8 @@ const NODE_ADVICE: &str = "A node repairs itself from its peers when it runs. It
     the anchor. ";
 const STORE_ADVICE: &str = "Ledger nodes mend an object in the store if others have the same \
     history. Put any other back from a backup.";
+const END_ADVICE: &str = "What it lacks is lost there, or not stored yet. Running ledger nodes \
+    store it, so keep their disks and the submitted files, and check again.";
 
 #[derive(Args)]
 pub struct Check {
@@ -46,7 +49,8 @@ impl Check {
             (false, Some(_)) => format!("{nodes} and the store"),
             (false, None) => nodes,
         };
-        if checked.damage.is_empty() && checked.unread.is_empty() {
+        let is_sound = checked.damage.is_empty() && checked.unread.is_empty();
+        if is_sound && checked.saved.is_none() {
             return output.print(&checked, format_args!("No damage in {nodes}."));
         }
         let mut lines = Vec::from_iter(checked.damage.iter().map(spot));
@@ -57,7 +61,10 @@ impl Check {
         }
         lines
             .extend(checked.unread.iter().map(|why| format!("The history was not checked: {why}")));
+        lines.extend(checked.saved.zip(checked.stored).map(|(saved, stored)| {
+            format!("The store ends at batch {stored}, but batch {saved} is saved. {END_ADVICE}")
+        }));
         output.print(&checked, lines.join("\n"))?;
-        Ok(ExitCode::FAILURE)
+        Ok(if is_sound { ExitCode::from(NOT_KNOWN) } else { ExitCode::FAILURE })
     }
 }

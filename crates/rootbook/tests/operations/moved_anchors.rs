@@ -6,6 +6,7 @@ use rootbook_archive::{Layer, Life, Name};
 use rootbook_protocol::BatchNumber;
 use rustix::process::Signal;
 
+use crate::shell::eventually;
 use crate::site::{SMALL, Site};
 
 fn stop_all(site: &Site) {
@@ -97,4 +98,23 @@ fn a_damaged_newest_batch_does_not_hide_that_the_anchor_is_short() {
     fs::remove_file(site.shell.path(&newest)).unwrap();
     site.shell.write(&newest, "damaged");
     site.shell.run("anchor found -c c").fails_with("the anchor lacks batch 2");
+}
+
+/// The store alone cannot show that its end is gone, so `check --store` once passed it.
+#[test]
+fn a_store_without_its_newest_batch_passes_no_check_until_that_is_put_back_after_a_move() {
+    let site = Site::running("--ledgers 1 --provers 0 --relays 0 --auditors 0 --slice-bits 2");
+    let shell = &site.shell;
+    site.pay(3);
+    site.wait_until_stored();
+    site.stop("ledger-1", Signal::TERM);
+    site.unstore_after(2);
+    shell.run(&format!("anchor found -c c --store {}", shell.path("other").display())).succeeds();
+    let found = shell.run("check c --store --json").json(2);
+    assert_eq!([&found["stored"], &found["saved"]], [2, 3]);
+
+    site.start("ledger-1");
+    let last = shell.path(&format!("other/{}", Name::Batch(BatchNumber(3))));
+    eventually("the batch is put back", || last.exists());
+    assert_eq!(shell.run("check c --store").succeeds(), "No damage in the store, up to batch 3.\n");
 }
