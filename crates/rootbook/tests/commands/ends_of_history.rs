@@ -66,6 +66,17 @@ fn while_batches_wait_for_the_store_no_answer_passes_for_the_newest() {
     }
 }
 
+/// The guard once counted only stored batches, so it let a mistyped period through.
+#[test]
+fn a_short_retention_is_refused_for_batches_that_wait_for_the_store() {
+    let flags = "--ledgers 1 --relays 0 --provers 0 --auditors 0 --slice-bits 1 --anchor anchor";
+    let shell = Shell::with_cluster(flags);
+    let _ledger = Unstoring::start(&shell);
+    shell.wait_for_node("ledger-1", "ready", None);
+    stream(&shell, 1..=110);
+    shell.run("retention -c c --keep 2s").fails_with("batches 0 to 9 would go at once");
+}
+
 #[test]
 fn an_auditor_says_where_its_own_history_ends() {
     let shell = Shell::with_cluster(&format!("{SMALL} --auditors 1"));

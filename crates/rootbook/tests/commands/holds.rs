@@ -97,7 +97,7 @@ fn a_mistaken_retention_loses_nothing_that_a_backup_has() {
     stream(&shell, 1..=100);
     shell.run("backup -c c b").succeeds();
     stream(&shell, 101..=170);
-    // The refusal counts back from the store's last batch, which lags the last that is saved.
+    // The floor counts back from the store's last batch, which lags the last that is saved.
     eventually("all are stored", || shell.run("status -c c --json").json(0)["stored_id"] == 170);
     // In its first hour a ledger once took any retention at its word.
     shell.run("retention -c c --keep 2s").fails_with("batches 0 to 69 would go at once");

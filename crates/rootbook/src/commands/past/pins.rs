@@ -10,6 +10,7 @@ use rootbook_admin::{Cluster, Way};
 use rootbook_archive::{Command, Layer, Life, Name, Policy, Term};
 use rootbook_client::trust_files::TrustFiles;
 use rootbook_protocol::{BatchId, BatchNumber, Cosignature, Header, Root};
+use rootbook_rpc::newest::{PATIENCE, newest};
 use serde::Serialize;
 use serde_json::json;
 
@@ -63,8 +64,13 @@ impl Retention {
 
 async fn require_nothing_goes(cluster: &Cluster, keep_ms: u64) -> Result<()> {
     let kept = cluster.past_by(Way::ThroughNodes).await?.kept().await?;
-    let (policy, stored) = (&kept.policy, kept.last_batch().await?);
-    match policy.floor_under(keep_ms, stored) {
+    let policy = &kept.policy;
+    if keep_ms >= policy.keep_ms() {
+        return Ok(());
+    }
+    // Batches that still wait for the store push older ones out of the latest too.
+    let last = newest(&cluster.transport()?, PATIENCE).await.context("nothing is changed")?;
+    match policy.floor_under(keep_ms, last) {
         Some(floor) => bail!(
             "nothing is changed: with {} in place of {}, batches {} to {} would go at once or within two hours, and for good. If you mean that, add --drop-older",
             calendar::period(keep_ms),
