@@ -14,6 +14,7 @@ Testers showed a dozen faults from it, most of them losses.
 | `swept/EDITION-BATCH` | All that this edition keeps is still there. The newest counts. | The next sweep |
 | `spared/EDITION-BATCH` | A later edition let batches go early, so nothing is removed. | `--drop-older` |
 | `unpinned/BATCH` | This batch stays, and a restore pins it again. | `--drop-older` |
+| `unpinned/BATCH-UNTIL-FOR` or `-endless` | A restore gives this pin its later date back. | `--drop-older` |
 | `owed/NAME` | The store could not give it. While a snapshot or block is owed, nothing is removed. | Nobody: it counts only while the object is absent and kept |
 
 A run reads the backup's edition, then the store's, writes its notes, copies, writes the editions, reads all notes again, and sweeps by the edition that it brought. An old edition removes too little and never too much, so a run may be paused anywhere.

@@ -64,7 +64,7 @@ pub struct Copied {
     pub passed_over: Vec<HistoryError>,
     /// The copy removes nothing, since the source has let batches go early, or was about to.
     pub is_spared: bool,
-    /// The copy holds these, though the source has ended their holds.
+    /// The copy holds these, though the source has ended or shortened their holds.
     pub unpinned: BTreeSet<BatchNumber>,
 }
 
@@ -192,6 +192,7 @@ impl Copier {
         self.packed = Some(packed);
         let mut unpinned = notes.unpinned();
         unpinned.retain(|&batch| !judged.policy.is_held(batch));
+        unpinned.extend(notes.shortened_in(&judged.policy).into_iter().map(|(batch, _)| batch));
         Ok(Copied {
             newest: judged.claimed_published(newest).await?,
             objects,

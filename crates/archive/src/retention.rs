@@ -150,6 +150,10 @@ impl Term {
     pub fn between(now_ms: u64, until_ms: u64) -> Self {
         Self { for_ms: until_ms.saturating_sub(now_ms), until_ms }
     }
+
+    pub(crate) fn date_of(term: Option<Self>) -> u64 {
+        term.map_or(Self::FOR_EVER_MS, |term| term.until_ms)
+    }
 }
 
 impl Hold {
@@ -415,8 +419,7 @@ impl Policy {
 
     /// Each held batch, with the date that it stays until at least, or [`Term::FOR_EVER_MS`].
     pub fn hold_dates(&self) -> impl Iterator<Item = (BatchNumber, u64)> {
-        let date = |hold: &Hold| hold.term().map_or(Term::FOR_EVER_MS, |term| term.until_ms);
-        self.holds.iter().map(move |(&batch, hold)| (batch, date(hold)))
+        self.holds.iter().map(|(&batch, hold)| (batch, Term::date_of(hold.term())))
     }
 
     /// Those from the floor on, in order.

@@ -4,7 +4,7 @@
 //! relies on a lock. A run writes its notes before the editions that call for them, reads all notes
 //! after that, and sweeps only by the edition that it brought. See `journal/what-a-backup-keeps.md`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -13,8 +13,10 @@ use rootbook_protocol::BatchNumber;
 use crate::error::HistoryError;
 use crate::history::{History, Kept};
 use crate::names::Name;
+use crate::retention::{Policy, Term};
 
 const FOLDERS: [&str; 4] = ["swept/", "spared/", "unpinned/", "owed/"];
+const NO_END: &str = "endless";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Note {
@@ -25,6 +27,9 @@ pub(super) enum Note {
     /// Likewise for one batch, whose hold a later edition has ended or shortened. It counts
     /// whenever the newest edition has no hold of its own on that batch.
     Unpinned(BatchNumber),
+    /// The hold that it had until a later edition replaced that with a shorter one. It counts
+    /// while the newest edition's hold ends earlier.
+    Shortened(BatchNumber, Option<Term>),
     /// An edition relies on it, and the source could not give it.
     Owed(Name),
 }
@@ -47,6 +52,10 @@ impl Note {
             Self::Swept(Stage { edition, packed }) => format!("swept/{edition}-{packed}"),
             Self::Spared(Stage { edition, packed }) => format!("spared/{edition}-{packed}"),
             Self::Unpinned(batch) => format!("unpinned/{batch}"),
+            Self::Shortened(batch, None) => format!("unpinned/{batch}-{NO_END}"),
+            Self::Shortened(batch, Some(Term { until_ms, for_ms })) => {
+                format!("unpinned/{batch}-{until_ms}-{for_ms}")
+            }
             Self::Owed(name) => format!("owed/{name}"),
         }
     }
@@ -60,7 +69,16 @@ impl Note {
         match folder {
             "swept" => stage().map(Self::Swept),
             "spared" => stage().map(Self::Spared),
-            "unpinned" => rest.parse().ok().map(Self::Unpinned),
+            "unpinned" => match Vec::from_iter(rest.split('-'))[..] {
+                [batch] => batch.parse().ok().map(Self::Unpinned),
+                [batch, NO_END] => Some(Self::Shortened(batch.parse().ok()?, None)),
+                [batch, until_ms, for_ms] => {
+                    let term =
+                        Term { until_ms: until_ms.parse().ok()?, for_ms: for_ms.parse().ok()? };
+                    Some(Self::Shortened(batch.parse().ok()?, Some(term)))
+                }
+                _ => None,
+            },
             "owed" => Name::parse(rest).map(Self::Owed),
             _ => None,
         }
@@ -72,6 +90,7 @@ impl Note {
             Self::Swept(_) => "This backup has all that this edition of the policy keeps.\n",
             Self::Spared(_) => "This backup keeps more than its store.\n",
             Self::Unpinned(_) => "This backup keeps a batch that was unpinned.\n",
+            Self::Shortened(..) => "This backup keeps a pin that was replaced by a shorter one.\n",
             Self::Owed(_) => "The store could not give this object.\n",
         }
     }
@@ -131,7 +150,8 @@ impl<'a> Notes<'a> {
 
     /// Those that stand until the operator has spoken.
     pub fn doubts(&self) -> Vec<Note> {
-        let is_doubt = |note: &Note| matches!(note, Note::Spared(_) | Note::Unpinned(_));
+        let is_doubt =
+            |note: &Note| matches!(note, Note::Spared(_) | Note::Unpinned(_) | Note::Shortened(..));
         self.all.iter().copied().filter(is_doubt).collect()
     }
 
@@ -154,6 +174,19 @@ impl<'a> Notes<'a> {
     pub fn unpinned(&self) -> BTreeSet<BatchNumber> {
         self.pick(|note| if let Note::Unpinned(batch) = note { Some(batch) } else { None })
             .collect()
+    }
+
+    /// The holds that `policy` has only until an earlier date.
+    pub fn shortened_in(&self, policy: &Policy) -> Vec<(BatchNumber, Option<Term>)> {
+        let dates = BTreeMap::from_iter(policy.hold_dates());
+        let is_shortened = |(batch, term): &(BatchNumber, Option<Term>)| {
+            dates.get(batch).is_some_and(|&date| date < Term::date_of(*term))
+        };
+        let noted = self.pick(|note| match note {
+            Note::Shortened(batch, term) => Some((batch, term)),
+            _ => None,
+        });
+        noted.filter(is_shortened).collect()
     }
 
     /// The backup may have got them since.

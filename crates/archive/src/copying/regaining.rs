@@ -17,6 +17,7 @@ use tokio::time::sleep;
 use self::filling::Filling;
 use self::joining::Joining;
 use super::holdings::{Holding, Holdings};
+use super::notes::Notes;
 use super::{Copier, Need};
 use crate::error::HistoryError;
 use crate::history::{History, Kept};
@@ -89,7 +90,9 @@ impl Copier {
     /// A batch that the store still keeps needs none of the backup's runs, only its hold.
     async fn hold_again(&self, backup: &Policy) -> Result<(), HistoryError> {
         let store = self.to.current().await?.policy;
-        for (batch, term) in Vec::from_iter(backup.holds_cut_short_by(&store)) {
+        let mut holds = Notes::of(&self.from).await?.shortened_in(&store);
+        holds.extend(backup.holds_cut_short_by(&store));
+        for (batch, term) in holds {
             let hold = Command::Hold { batch, term };
             match self.to.change(&hold).await? {
                 // Joining has named each batch that is gone.

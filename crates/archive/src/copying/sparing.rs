@@ -33,7 +33,12 @@ impl Pass<'_> {
             source.keep_ms() < keep_ms || copy.policy.has_young_batches_lost_to(source, keep_ms);
         let mut unpinned = self.unpinned_since(copy).await?;
         // The retention may still keep these, and a restore must then pin them again.
-        unpinned.extend(copy.policy.holds_cut_short_by(source).map(|(batch, _)| batch));
+        for (batch, term) in Vec::from_iter(copy.policy.holds_cut_short_by(source)) {
+            unpinned.insert(batch);
+            if source.is_held(batch) {
+                notes.add(Note::Shortened(batch, term)).await?;
+            }
+        }
         let has_expired = |&batch: &BatchNumber| {
             copy.policy.run_of(batch).is_some() && source.run_of(batch).is_none()
         };

@@ -302,6 +302,31 @@ async fn pins_of_batches_that_are_still_kept_come_back_unless_they_ran_out() {
     assert_eq!(Vec::from_iter(site.restore().await.holds()), [(unpinned, None), (shortened, None)]);
 }
 
+/// A run between the mistake and the restore once said nothing, and the shorter date then stood.
+#[tokio::test(start_paused = true)]
+async fn a_pin_that_was_replaced_by_a_shorter_one_gets_its_date_back_unless_that_was_meant() {
+    let batch = BASE + 5;
+    let hold = |ms: Option<u64>| Command::Hold { batch, term: ms.map(|ms| Term::between(0, ms)) };
+    for (first_ms, is_meant) in [(None, false), (Some(LONG_MS), false), (None, true)] {
+        let site = Site::new(LONG_MS).await;
+        site.tended.change(hold(first_ms)).await;
+        site.back_up().await.unwrap();
+        site.tended.change(Command::Release(batch)).await;
+        site.tended.change(hold(Some(LONG_MS / 2))).await;
+        for _ in 0..2 {
+            assert_eq!(site.back_up().await.unwrap().unpinned, [batch].into());
+        }
+        if is_meant {
+            assert_eq!(site.back_up_by(CopyRetention::Sources).await.unwrap().unpinned, [].into());
+        }
+        let date = if is_meant { LONG_MS / 2 } else { first_ms.unwrap_or(Term::FOR_EVER_MS) };
+        for site in [&site.with_a_refilled_store().await, &site] {
+            assert_eq!(Vec::from_iter(site.restore().await.hold_dates()), [(batch, date)]);
+        }
+        assert_eq!(site.back_up().await.unwrap().unpinned, [].into());
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_unpin_of_a_kept_batch_outlasts_later_runs_only_if_it_was_meant() {
     let [unpinned, pinned_again] = [BASE + 5, BASE + 6];
