@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rootbook_admin::{Alert, LiveTotals, Reserves};
 use rootbook_protocol::{Asset, BatchNumber, Header, Owed};
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::time::timeout;
 use tracing::Level;
 
@@ -60,6 +60,9 @@ pub async fn follow(
             let before = last.as_ref().filter(|(last, _)| *last + 1 == batch);
             let before = before.map(|(_, totals)| &totals[..]);
             fields["alerts"] = json!(watch.raise_alerts(batch, before, &totals));
+            if let Some((since, earlier)) = last.as_ref().filter(|_| before.is_none()) {
+                fields["moved_while_missed"] = watch.raise_moves(*since, earlier, batch, &totals);
+            }
         }
         output.print(fields, line_of(&header, &totals))?;
         last = Some((batch, totals));
@@ -116,6 +119,26 @@ impl<'a> Watch<'a> {
         }
         self.standing = alerts;
         &self.standing
+    }
+
+    /// Gives the totals that moved, over batches that were missed, by more than one batch may move them.
+    fn raise_moves(
+        &self,
+        since: BatchNumber,
+        before: &[Owed],
+        batch: BatchNumber,
+        totals: &[Owed],
+    ) -> Value {
+        let mut moves = Vec::new();
+        for alert in self.reserves.alerts(Some(before), totals) {
+            let Alert::Jump { asset, total, before } = alert else { continue };
+            let text = format!(
+                "ALERT at batch {batch}: the total of {asset} may have jumped: it went from {before} to {total} since batch {since}"
+            );
+            note_at(Level::ERROR, text);
+            moves.push(json!({ "asset": asset, "total": total, "before": before }));
+        }
+        moves.into()
     }
 
     fn read_again(&mut self) {

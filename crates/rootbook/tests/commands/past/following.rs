@@ -116,6 +116,9 @@ fn missed_batches_make_no_jump() {
     let lines = paused_through(&shell, 1..=1200);
     assert!(lines.len() < 1199, "none was missed");
     lines.iter().for_each(|line| assert_eq!(line["alerts"], json!([]), "{line}"));
+
+    // It cannot tell this growth from one batch's jump, and once said nothing of either.
+    assert!(lines.iter().any(|line| line["moved_while_missed"][0]["asset"] == "BTC"));
 }
 
 #[test]
