@@ -12,7 +12,7 @@ use rootbook_io::{Lane, Workers};
 use rootbook_protocol::BatchId;
 use rootbook_rpc::header::{CONTENT_RANGE, CONTENT_TYPE, EXPECT, USER_AGENT};
 use rootbook_rpc::{self as rpc, BodyReader, Refusal, Response, StatusCode, reply};
-use rootbook_submit::api::{Answer, LEAST_FENCE_MARGIN, TIME_HEADER};
+use rootbook_submit::api::{AFTER_ROWS_HEADER, Answer, LEAST_FENCE_MARGIN, TIME_HEADER};
 use rootbook_submit::frames::Close;
 use rootbook_submit::request::After;
 use rootbook_submit::{ChunkBuilder, ChunkTable, Kind, Reason, RowsChunk};
@@ -75,6 +75,11 @@ impl Asked {
             let whole =
                 "a batch cannot be sent in parts: send the whole file, with no Content-Range";
             return Err(Refusal::bad_request(whole));
+        }
+        if call.headers().contains_key(AFTER_ROWS_HEADER) {
+            return Err(Refusal::bad_request(format!(
+                "a file takes no {AFTER_ROWS_HEADER}: send it once the batch before it is saved"
+            )));
         }
         let no_after = "give ?after= with the last saved id, or after=any to follow any";
         let has_length = rpc::declared_bytes(call).is_some();

@@ -105,6 +105,17 @@ async fn a_file_whose_headers_show_that_it_may_be_cut_is_not_saved() {
     assert_eq!(put("content-type", "text/csv; charset=UTF-8").await, StatusCode::OK);
 }
 
+/// The header was once ignored, so the file was saved behind another writer's rows.
+#[tokio::test(start_paused = true)]
+async fn a_file_that_must_follow_certain_rows_is_refused() {
+    let mut cluster = Cluster::start(1).await;
+    let _ = cluster.save(BatchId(1), &deposits("BTC", 2)).await;
+    let leader = cluster.peer(cluster.leader().await);
+    let put = || leader.request(Method::PUT, "/v1/batches/2?after=1", FILE);
+    assert_eq!(status_of(put().header("rootbook-after-rows", "07".repeat(32))).await, 400);
+    assert_eq!(status_of(put()).await, 200);
+}
+
 const FILE: &str = "account,asset,change\nkim,BTC,12\n";
 
 async fn status_of(call: rootbook_rpc::Call) -> u16 {
