@@ -89,7 +89,7 @@ paths:
       summary: Submit a file of CSV or JSON Lines
       description: |
         One call, which is safe to repeat. The status line comes once the batch is decided, and only 200
-        means saved. A body that is cut short is never saved.
+        means saved. A body that is cut short is never saved. A call with `rootbook-after-rows` gets 400.
       security: [exchange: []]
       parameters:
         - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
@@ -555,6 +555,7 @@ paths:
       summary: A signed list of one account's changes in a period
       description: |
         With a check at each end, it makes a statement. The server signs under a ledger node's mandate, so it answers 503 while it reaches none.
+        With no end named, it also answers 503 while it is stale.
         It answers 413 for over 256 tags, over 50,000 changes, or if the tags times the period's blocks of 131,072 batches are over 8,192.
         A time that is not settled gets 404, and a period that is not kept whole gets 410.
       requestBody:

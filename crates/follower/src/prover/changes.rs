@@ -19,6 +19,8 @@ const BODY_LIMIT_BYTES: usize = 128 * 1024;
 /// A batch is stored within a second, unless its ledger node has just failed.
 const STORING_PATIENCE: Duration = Duration::from_secs(5);
 const STORING_PAUSE: Duration = Duration::from_millis(200);
+const CATCHING_UP_PATIENCE: Duration = Duration::from_secs(3);
+const CATCHING_UP_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -93,7 +95,10 @@ async fn period_of(prover: &Prover, asked: &Asked) -> Result<Period, Refusal> {
     if least < first || asked.to_ms.is_some_and(|to_ms| Some(to_ms) < asked.from_ms) {
         return Err(Refusal::bad_request("the period ends before it begins"));
     }
-    let wanted = named.unwrap_or(prover.newest()?.published().batch());
+    let wanted = match named {
+        Some(named) => named,
+        None => fresh_end(prover).await?,
+    };
     let mut retry = Retry::every(STORING_PAUSE).within(STORING_PATIENCE);
     let mut stored = prover.past.last_stored().await?;
     while stored < wanted && retry.again().await {
@@ -109,6 +114,22 @@ async fn period_of(prover: &Prover, asked: &Asked) -> Result<Period, Refusal> {
         from_ms: asked.from_ms,
         to_ms: asked.to_ms,
     })
+}
+
+/// A list has no `stale`, so only a fresh server may call its own newest batch the end.
+async fn fresh_end(prover: &Prover) -> Result<BatchNumber, Refusal> {
+    let own = *prover.newest()?.published().header();
+    // With no ledger node in reach, nothing could be signed after the wait.
+    prover.lister.mandate(&own).await?;
+    let mut retry = Retry::every(CATCHING_UP_PAUSE).within(CATCHING_UP_PATIENCE);
+    while !moments::catch_up(prover).await? {
+        if !retry.again().await {
+            return Err(Refusal::unavailable(
+                "this proof server is stale, so its list would end early",
+            ));
+        }
+    }
+    Ok(prover.newest()?.published().batch())
 }
 
 async fn end_at(

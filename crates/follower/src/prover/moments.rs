@@ -35,16 +35,7 @@ pub async fn answer(
 /// A time among the latest roots needs no store, and so no turn.
 pub async fn place(prover: &Prover, time_ms: u64) -> Result<Place, Refusal> {
     let is_before = |signed: &SignedHeader| signed.header.time_ms < time_ms;
-    let mut is_fresh = true;
-    if is_before(&prover.newest()?.published().signed) {
-        let _waiting = prover.root_waits.enter()?;
-        let freshness = prover.freshness(true).await;
-        if let Some(published) = freshness.ledger_at_most() {
-            // That seal may never commit.
-            let _ = timeout(prover.batch_wait, prover.until_held(published)).await;
-        }
-        is_fresh = freshness.holding(prover.newest()?.published().batch()).is_fresh();
-    }
+    let is_fresh = !is_before(&prover.newest()?.published().signed) || catch_up(prover).await?;
     let window = BatchNumber::each(prover.reader.window().ok_or_else(catching_up)?);
     let header_of = |batch| Some(prover.reader.pin(batch).ok()?.published().signed);
     let latest = Vec::from_iter(window.filter_map(header_of));
@@ -59,4 +50,15 @@ pub async fn place(prover: &Prover, time_ms: u64) -> Result<Place, Refusal> {
         // Another server may well have a later batch.
         _ => Err(Refusal::unavailable("this proof server is stale, and has no batch since then")),
     }
+}
+
+/// Waits a while for all that is published by now, and says whether the server is then fresh.
+pub async fn catch_up(prover: &Prover) -> Result<bool, Refusal> {
+    let _waiting = prover.root_waits.enter()?;
+    let freshness = prover.freshness(true).await;
+    if let Some(published) = freshness.ledger_at_most() {
+        // That seal may never commit.
+        let _ = timeout(prover.batch_wait, prover.until_held(published)).await;
+    }
+    Ok(freshness.holding(prover.newest()?.published().batch()).is_fresh())
 }

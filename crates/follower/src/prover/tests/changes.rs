@@ -76,6 +76,20 @@ async fn what_cannot_be_listed_or_signed_is_refused() {
     }
 }
 
+/// A server that was resumed once ended the list at its own newest batch.
+#[tokio::test]
+async fn a_server_that_is_behind_lists_only_a_period_whose_end_is_named() {
+    let mut ledger = Ledger::start().await;
+    ledger.publish(9).await;
+    let settings = Settings { rounds: giving_up_after(100), batch_wait_ms: 50, ..patient() };
+    let running = Running::start(&ledger, settings).await;
+    ledger.switches.seals_ahead.store(3, SeqCst);
+    let mut asked = json!({ "tags": [tag(1)], "from_batch": 2 });
+    assert_eq!(ask(&running, asked.clone()).await, Err(503));
+    asked["to_batch"] = json!(9);
+    assert_eq!(ask(&running, asked).await.unwrap()["to_batch"], 9);
+}
+
 #[tokio::test]
 async fn a_crowd_that_waits_for_lists_is_limited_and_keeps_no_recent_proof_waiting() {
     let mut ledger = Ledger::start().await;
