@@ -10,12 +10,12 @@
 
 **Fix** A revocation or a higher demand lowers that of every serving auditor to the first batch that it affects. That alone left out a key that had joined.
 
-Now an auditor whose trust file needs it from before it joined asks the feed servers which of those batches lack its cosignature, and replays them in a second tree (`crates/follower/src/auditor/going_back.rs`). That tree signs nothing. It must end at the very header that the accepted ones descend from, and only then does the backlog cosign the stretch. A wrong batch or another history there halts the auditor with evidence.
+Now an auditor whose trust file needs it from before it joined asks the feed servers which of those batches lack its cosignature and a receipt, and replays them in a second tree (`crates/follower/src/auditor/going_back.rs`). That tree signs nothing. It must end at the very header that the accepted ones descend from, and only then does the backlog cosign the stretch. A wrong batch or another history there halts the auditor with evidence.
 
-**Options that were not taken** To rejoin at the earlier batch would stop new receipts until it had caught up, and forget the headers that it has accepted. To sign the old headers from the hash chain alone would vouch for batches that it never replayed. A whole second tree would double its memory, so it takes an eighth of the slices at a time.
+**Options that were not taken** To rejoin at the earlier batch would stop new receipts until it had caught up, and forget the headers that it has accepted. To sign the old headers from the hash chain alone would vouch for batches that it never replayed. The first version went back for every batch that lacked its cosignature, so `revoke --last-batch 0` of a founder that had never run would have made all later auditors replay the whole history. A whole second tree would double its memory, so it takes an eighth of the slices at a time.
 
 **Tests** `crates/follower/tests/auditor/going_back.rs`, and `what_a_stolen_key_cosigned_falls_to_keys_enrolled_before_and_after_its_revocation` in `crates/rootbook/tests/commands/replacing_auditors.rs`.
 
-**Cost** While it goes back, an auditor needs about an eighth more memory and disk, and more if it holds under eight slices. It reads the old headers once for each part. It goes back even if other auditors could give those batches their receipts. None of this was timed at full size.
+**Cost** While it goes back, an auditor needs about an eighth more memory and disk, and more if it holds under eight slices. It reads the old headers once for each part. None of this was timed at full size.
 
 **Left open** The Python and TypeScript auditors, and earlier releases, do not go back. A key that is enrolled after the revocation begins at the first voided batch, and `revoke --stolen` says so.

@@ -1,4 +1,4 @@
-//! Replaying batches from before the auditor joined, once its trust file says that receipts need them.
+//! Replaying batches from before the auditor joined, if its trust file owes them and they lack receipts.
 //!
 //! That follows the revocation of a stolen key, whose cosignatures are void from some old batch on.
 //! New batches must not wait, so a second tree replays the old ones, a part of the slices at a time to
@@ -11,26 +11,31 @@ use std::convert::Infallible;
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use rootbook_feed::calls::{Cosigner, uncosigned};
-use rootbook_io::{Disk, Host, Lane, Metrics};
+use rootbook_io::{Disk, Host, Lane, Metrics, Retry};
 use rootbook_protocol::{BatchNumber, Encoded, Evidence, SignedHeader, SliceRange};
 use rootbook_replica::{
     Accepted, EVIDENCE_FILE, Phase, StoredRecord, add_stretch, ended_stretches,
 };
-use rootbook_rpc::Peer;
-use tokio::time::{sleep, timeout};
+use rootbook_rpc::{CallError, Peer};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::auditor::outbox::Outbox;
+use crate::auditor::receipts::Runs;
 use crate::auditor::{backlog, feed_client, follower};
 
 const FOLDER: &str = "earlier";
 const MOST_PARTS: usize = 8;
+const LONGEST_PAUSE: Duration = Duration::from_secs(120);
 
 #[derive(Debug, thiserror::Error)]
 enum Failure {
+    #[error(transparent)]
+    Call(#[from] CallError),
     #[error(transparent)]
     Headers(#[from] backlog::Failure),
     #[error(transparent)]
@@ -55,6 +60,7 @@ impl Outbox {
     async fn keep_going_back<R: StoredRecord>(&self) -> Infallible {
         let mut trust = self.trust.clone();
         let mut given_up_from = BatchNumber::MAX;
+        let mut pauses = Retry::doubling(self.retry_pause().min(LONGEST_PAUSE), LONGEST_PAUSE);
         loop {
             trust.mark_unchanged();
             if let Some(due) = self.due_before_joining()
@@ -63,8 +69,10 @@ impl Outbox {
                 tracing::warn!(%error, "cannot replay the earlier batches yet");
             }
             // A feed server may learn of an old gap only later.
-            if let Ok(Err(_it_is_final)) = timeout(self.repost_period(), trust.changed()).await {
-                sleep(self.repost_period()).await;
+            tokio::select! {
+                biased;
+                Ok(()) = trust.changed() => pauses.reset(),
+                () = sleep(pauses.next_pause()) => {}
             }
         }
     }
@@ -85,14 +93,14 @@ impl Outbox {
     ) -> Result<(), Failure> {
         loop {
             let mut stretches = self.stretches().await;
-            let Some(&Accepted { form, slices, .. }) = stretches.last() else { return Ok(()) };
+            let Some(&newest) = stretches.last() else { return Ok(()) };
+            let Accepted { form, slices, .. } = newest;
             let mut earlier = self.in_folder(|folder| Ok(ended_stretches(folder))).await?;
             earlier.retain(|it| (it.form, it.slices) == (form, slices));
             stretches.extend(&earlier);
             self.earlier.send_replace(earlier);
 
-            let oldest = *stretches.iter().min_by_key(|it| it.since).expect("it has a last");
-            let end = oldest.since.min(*given_up_from);
+            let end = newest.since.min(*given_up_from);
             let own = Cosigner { auditor: self.key.public(), form, slices };
             if end <= due {
                 return Ok(());
@@ -100,11 +108,15 @@ impl Outbox {
             let Some((server, gaps)) = self.fewest_gaps(own, due..=end - 1).await else {
                 return Ok(());
             };
+            let gaps = stretches.iter().fold(gaps, outside);
+            let slicing = newest.signed.header.slicing;
+            let gaps = self.without_receipts(&server, slicing, gaps).await?;
             let Some((first_gap, last_gap)) = gaps.first().zip(gaps.last()) else {
                 return Ok(self.in_folder(|folder| remove_trees(folder, None)).await?);
             };
-            let (from, to) = (due.max(*first_gap.start()), (end - 1).min(*last_gap.end()));
-            let goal = backlog::ancestor(oldest.signed, &server, to).await?;
+            let (from, to) = (*first_gap.start(), *last_gap.end());
+            let later = stretches.iter().filter(|it| it.batch() > to).min_by_key(|it| it.batch());
+            let goal = backlog::ancestor(later.unwrap_or(&newest).signed, &server, to).await?;
             tracing::info!(from = from.0, to = to.0, "it goes back to batches that receipts need");
             let outcome = self.replay_earlier::<R>(slices, from, goal).await;
             if !matches!(outcome, Err(Failure::Disk(_))) {
@@ -122,7 +134,7 @@ impl Outbox {
                 }
                 Err(Failure::Hopeless(cause)) => {
                     tracing::warn!(cause, to = to.0, "it cannot cosign the earlier batches");
-                    *given_up_from = to.min(*last_gap.start());
+                    *given_up_from = *last_gap.start();
                 }
                 Err(Failure::Contradicted(evidence)) if !self.feed.is_a_thiefs(&evidence) => {
                     // The first tree halts once it finds this.
@@ -141,11 +153,14 @@ impl Outbox {
         &self,
         own: Cosigner,
         batches: RangeInclusive<BatchNumber>,
-    ) -> Option<(Peer, Vec<RangeInclusive<BatchNumber>>)> {
+    ) -> Option<(Peer, Runs)> {
         let roster = self.transport.roster();
         let ask = async |server: Peer| {
             let gaps = uncosigned(&server, own, batches.clone()).await.ok()?;
-            Some((server, gaps))
+            let is_asked_for = |gap: &RangeInclusive<_>| {
+                !gap.is_empty() && batches.contains(gap.start()) && batches.contains(gap.end())
+            };
+            gaps.iter().all(is_asked_for).then_some((server, gaps))
         };
         let servers = roster.feed_servers().map(|it| self.transport.peer(&it.name));
         let answers = join_all(servers.map(ask)).await.into_iter().flatten();
@@ -234,6 +249,17 @@ impl Outbox {
         let disk = self.host.disk.clone();
         self.host.workers.run(Lane::Disk, move || call(&*disk.folder(FOLDER)?)).await
     }
+}
+
+/// What is left of `runs` without the batches of `stretch`, which the backlog can cosign already.
+fn outside(runs: Runs, stretch: &Accepted) -> Runs {
+    let split = |run: RangeInclusive<BatchNumber>| {
+        let (first, last) = run.into_inner();
+        let before = (first < stretch.since).then(|| first..=last.min(stretch.since - 1));
+        let after = (stretch.batch() < last).then(|| first.max(stretch.batch() + 1)..=last);
+        before.into_iter().chain(after)
+    };
+    runs.into_iter().flat_map(split).collect()
 }
 
 fn parts(whole: SliceRange) -> impl Iterator<Item = SliceRange> {

@@ -11,6 +11,7 @@ mod level;
 mod live_totals;
 mod outbox;
 mod own_history;
+mod receipts;
 mod settings;
 mod totals_file;
 mod totals_log;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rootbook_follower::auditor::Auditor;
 use rootbook_io::{Disk, MemoryDisk};
 use rootbook_protocol::{
-    BatchNumber, BlindRecord, Evidence, Fault, Form, OpenRecord, SigningKey, Trust,
+    BatchNumber, BlindRecord, Evidence, Fault, Form, OpenRecord, Requirement, SigningKey, Trust,
 };
 use rootbook_replica::StoredRecord;
 use rootbook_rpc::StatusCode;
@@ -25,7 +25,9 @@ fn key() -> SigningKey {
 }
 
 fn needed_from(batch: u64) -> Arc<Trust> {
-    listing(&key(), &format!("needed-from-batch-{batch}"))
+    let listed = listing(&key(), &format!("needed-from-batch-{batch}"));
+    let require = vec![Requirement { at_least: 1, open: false, group: None }];
+    Arc::new(Trust { require, ..Trust::clone(&listed) })
 }
 
 fn start(rig: &mut Rig, file: &watch::Sender<Arc<Trust>>) {
@@ -78,6 +80,30 @@ async fn it_cosigns_what_it_comes_to_owe_and_new_batches_do_not_wait_for_that() 
             assert!(!has_second_tree(&rig));
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_does_not_go_back_to_batches_that_have_receipts_without_it() {
+    let (rig, file) = join_late(Rig::new(Form::Blind, 1).await).await;
+    rig.world.feed_server().pieces_served.clear();
+    file.send_replace(listing(&key(), "needed-from-batch-120"));
+    sleep(Duration::from_secs(30)).await;
+    assert!(rig.world.feed_server().pieces_served.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn batches_that_it_passed_over_while_going_back_are_replayed_once_they_lack_receipts() {
+    let (rig, file) = join_late(Rig::new(Form::Blind, 1).await).await;
+    // The mock goes by the form and range alone, so this stands for the others' cosignatures.
+    let any = rig.world.feed_server().cosignatures[&JOINED];
+    let passed_over = BatchNumber(125).through(JOINED - 1);
+    rig.world.feed_server().cosignatures.extend(passed_over.map(|batch| (batch, any)));
+    file.send_replace(needed_from(120));
+    rig.cosigns(BatchNumber(120)).await;
+
+    rig.world.feed_server().cosignatures.remove(&BatchNumber(127));
+    file.send_replace(needed_from(120));
+    rig.cosigns(BatchNumber(127)).await;
 }
 
 #[tokio::test(start_paused = true)]
