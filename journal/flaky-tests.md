@@ -83,3 +83,14 @@ The OpenAPI suite got a documented 503 from the one leader that it holds on to: 
 |---|---|---|
 | TypeScript's `delivers every cosignature…` | [242 blocking syncs in 30 s](bugs/typescript-auditor-syncs-each-batch-of-a-backlog.md). | The auditor saves a backlog together. |
 | OpenAPI's `test_json_lines_in_chunks…` | A leader whose sync takes a second hands over, whatever the election time-outs, and the test holds on to one leader. With the leader's syncs delayed by 1.3 s it got "this node does not lead the term" in 2 of 2 runs, and passed without. The first failure's log was not at hand. | `test_rejected_is_final_for_a_call_that_comes_late` later got the same answer in CI. The suite's cluster now has a `slow_disk_ms` of a minute, beside its longer election time-outs. Its assertions are the same, and Raft's own tests cover the hand-over. |
+
+## A search after `a_survivor_stores_a_delta_that_only_a_relay_has` failed
+
+That was [a bug in the product](bugs/replay-never-looks-at-its-archive-again.md). The suites then ran beside other work, to find more. No test was changed for these.
+
+| Conditions | Failed | Likely cause |
+|---|---|---|
+| Load average of up to 400 | None | |
+| The disk saturated 96% of the time. The run was cut short | `a_late_disk_undoes_neither…`, `a_new_auditor_starts_though_nothing…` | An auditor took 59 s to move its files. On an idle machine the tests take 4 and 12 s. |
+| Uneven delays as above, folders in memory, a load average of 600 and a fraction of the cores | `survivors_that_missed_the_last_batches…` | A starved survivor was silent for seconds, so `restore` refused. |
+| The same | Python's `test_it_starts_again_from_pieces_when_its_batch_is_gone` | Starvation, by guess. It passed 72 further runs, in 1.6 s at most. |

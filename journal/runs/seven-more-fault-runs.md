@@ -44,3 +44,13 @@ In the table's order, 1, 15, 0, 0 and 3 receipts were refused, and `outcome` was
 
 - At ten million entries: 20,000 proofs a second, 30 auditors, cuts of the network or the power, and a run of over two minutes.
 - A folder store, key ranges, a move of the store, the loss of every ledger node, all disks put back, and changes of auditors.
+
+## Again at `1f0f5ba2`
+
+A model that had written some of the fixes ran the first two, with the same harnesses. A model that had written none ran the upgrades.
+
+| Run | Result |
+|---|---|
+| Ten million entries, five ledger nodes, 50,000 changes each 500 ms and 4,000 proofs a second, for 61 s | 242,382 proofs, none wrong. 7,161 got no answer, all after every node was killed. |
+| 30 auditors and 85 faults | No promise broken. 4,819 proofs, beside which 123 requests got no answer, 135 got 503 and 24 got 404. |
+| Upgrades from each of the four releases, with a folder and MinIO, and three old auditors left running | Held in ten runs, on small ledgers without load. |
