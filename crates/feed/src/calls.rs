@@ -25,6 +25,8 @@ pub(crate) const MAX_GAPS: usize = 1024;
 
 /// A request with this header gets 410 for a batch that only the store has.
 pub const CACHED_ONLY: &str = "rootbook-cached-only";
+/// In an answer to [`Route::Seen`]: the server's disk is new, so an earlier one may have held more.
+pub(crate) const UNCONFIRMED: &str = "rootbook-unconfirmed";
 
 /// Above a cosignature for every part of 500 auditors.
 const MAX_BATCH_COSIGNATURES_BYTES: usize = 8 << 20;
@@ -48,9 +50,10 @@ pub struct Report {
     /// The newest header that it accepted.
     pub header: Option<SignedHeader>,
     pub detail: Option<String>,
-    /// Its disk began empty, and has not been level with the ledger since.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_unconfirmed: bool,
+    /// Whether its disk began empty, and has not been level with the ledger since. Not every auditor
+    /// keeps track of that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_unconfirmed: Option<bool>,
 }
 
 /// A row of `GET /v1/reports`.
@@ -188,14 +191,22 @@ pub async fn post_evidence(server: &Peer, evidence: &Evidence) -> Result<(), Cal
     deliver(server.post(Route::PostEvidence.path(), evidence.encode()), EVIDENCE_TIMEOUT).await
 }
 
-/// The newest header that a relay or a proof server knows of, with or without its delta. It is not
-/// checked. One that is too busy to say, or does not know yet, gives an error.
-pub async fn newest_seen(
-    relay: &Peer,
-    timeout: Duration,
-) -> Result<Option<SignedHeader>, CallError> {
-    let seen = relay.get(Route::Seen.path()).timeout(timeout).bytes(SignedHeader::BYTES).await?;
-    Ok(SignedHeader::decode_joined(&seen).map_err(malformed)?.pop())
+/// What a relay or proof server says as a witness.
+#[derive(Debug)]
+pub struct Seen {
+    /// The newest header that it knows of, with or without its delta. It is not checked.
+    pub newest: Option<SignedHeader>,
+    /// Its disk has no header yet, or began empty and has not been level with the ledger since.
+    pub is_unconfirmed: bool,
+}
+
+/// One that is too busy to say, or does not know yet, gives an error.
+pub async fn newest_seen(server: &Peer, timeout: Duration) -> Result<Seen, CallError> {
+    let answer = server.get(Route::Seen.path()).timeout(timeout).send().await?;
+    let is_unconfirmed = answer.headers().contains_key(UNCONFIRMED);
+    let seen = answer.bytes(SignedHeader::BYTES).await?;
+    let newest = SignedHeader::decode_joined(&seen).map_err(malformed)?.pop();
+    Ok(Seen { newest, is_unconfirmed })
 }
 
 /// A mandate for the caller's own key that reaches `closing`. Its signature is not checked.

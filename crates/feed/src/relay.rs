@@ -324,7 +324,7 @@ impl Relay {
             head.into_iter().chain(self.ledgers.newest_seen()).max_by_key(|it| it.header.batch)
         };
         let has_stored = || self.archive.durable().borrow().is_some();
-        if let Some(answer) = answer_rollback_check(&request, has_stored, newest) {
+        if let Some(answer) = answer_rollback_check(&request, has_stored, || false, newest) {
             return Ok(self.newest_fence.swap(caller.role, &request, answer));
         }
         let route = Route::find(request.method(), request.uri().path());

@@ -11,7 +11,7 @@ use rootbook_rpc::{CallError, Method, Peer, Request, Response, Role, Route, repl
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::calls::joined;
+use crate::calls::{UNCONFIRMED, joined};
 
 /// The request header in which a caller shows the newest signed header that it has seen.
 pub const SEEN: &str = "rootbook-seen";
@@ -34,11 +34,19 @@ pub fn seen_header(request: &Request) -> Option<SignedHeader> {
 pub fn answer_rollback_check(
     request: &Request,
     has_stored: impl FnOnce() -> bool,
+    is_unconfirmed: impl FnOnce() -> bool,
     newest: impl FnOnce() -> Option<SignedHeader>,
 ) -> Option<Response> {
     let is_asked = (request.method(), request.uri().path()) == (&Method::GET, Route::Seen.path());
-    let shown = || newest().filter(|signed| signed.header.batch > 0 || has_stored());
-    is_asked.then(|| reply::bytes(joined(shown().as_slice())))
+    is_asked.then(|| {
+        let has_stored = has_stored();
+        let shown = newest().filter(|signed| signed.header.batch > 0 || has_stored);
+        let mut answer = reply::bytes(joined(shown.as_slice()));
+        if !has_stored || is_unconfirmed() {
+            answer.headers_mut().insert(UNCONFIRMED, 1.into());
+        }
+        answer
+    })
 }
 
 /// The newest fence that ledger nodes have told a relay of.

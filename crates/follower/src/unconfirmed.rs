@@ -1,7 +1,8 @@
 //! `data/unconfirmed`: this disk began empty, and has not been level with the ledger since.
 //!
 //! A relay that lags can fill it, and its headers then look like those of a follower that kept up. But
-//! the disk before may have held later ones, so `restore` must not take it for a witness.
+//! the disk before may have held later ones, so neither a cold start nor `restore` may take it for a
+//! witness.
 
 use rootbook_io::{Host, Lane};
 use rootbook_replica::newest_accepted;

@@ -147,7 +147,7 @@ pub const REQUESTS: Target = Target {
             root: None,
             header,
             detail,
-            is_unconfirmed: true,
+            is_unconfirmed: Some(true),
         };
         let posts = [
             post("reports", &serde_json::to_vec(&report).unwrap()),

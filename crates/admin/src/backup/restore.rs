@@ -499,6 +499,9 @@ impl Restore<'_> {
             let mut witnesses = self.gather(newest).await?;
             let is_worth_waiting = !witnesses.awaited.is_nobody();
             witnesses.awaited.0.append(&mut witnesses.emptied.0);
+            if !anchored.is_all {
+                witnesses.awaited.0.append(&mut witnesses.untracked.0);
+            }
             if anchored.is_all
                 && began.elapsed() >= SILENT_WITNESS_WAIT.min(self.restoring.patience / 2)
             {

@@ -63,7 +63,7 @@ impl Trees {
         let slicing = cluster.slicing()?;
         let ask = async |member: &Member| {
             let peer = transport.peer(&member.name);
-            let Held { batches, saved, .. } = held_by(&peer).await.ok()?;
+            let Held { batches, saved } = held_by(&peer).await.ok()?;
             Some(Holder { peer, slices: member.slices().unwrap_or(slicing.all()), batches, saved })
         };
         let holders = join_all(transport.roster().with_role(Role::Prover).map(ask)).await;
@@ -151,7 +151,7 @@ impl Trees {
     }
 }
 
-pub async fn held_by(prover: &Peer) -> Result<Held, CallError> {
+async fn held_by(prover: &Peer) -> Result<Held, CallError> {
     prover.get(Route::Held.path()).timeout(ANSWER_PATIENCE).json().await
 }
 

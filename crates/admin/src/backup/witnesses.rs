@@ -4,18 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures::future::{join, try_join_all};
+use futures::future::join;
 use rootbook_client::status::status;
 use rootbook_follower::UNCONFIRMED_FILE;
 use rootbook_io::Knowledge;
 use rootbook_ledger::{Answers, Awaited, Reach, Rule, Survey, Why};
 use rootbook_protocol::{BatchNumber, SignedHeader};
-use rootbook_rpc::{Member, NodeStatus, Role, State, StatusCode, Transport};
+use rootbook_rpc::{NodeStatus, Role, State};
 
 use super::anchored::AnchoredBatches;
 use super::chain::Chain;
 use super::machine::stopped_followers;
-use super::trees::held_by;
 use crate::{Cluster, files};
 
 /// For a follower's answer, and the most that an auditor's report may have aged.
@@ -32,6 +31,8 @@ pub struct Witnesses {
     pub awaited: Awaited,
     /// More of those, whose disks here were found empty. Waiting would bring no more from them.
     pub emptied: Awaited,
+    /// Likewise, the auditors that cannot say whether a node that was behind has refilled them.
+    pub untracked: Awaited,
     pub anchored: AnchoredBatches,
     /// Those whose disks have answered for them.
     pub stopped_relays: Vec<String>,
@@ -49,8 +50,10 @@ impl Witnesses {
     ) -> Result<Self> {
         let (transport, seen) = (cluster.transport()?, cluster.seen()?);
         let survey = Survey::take(&transport, ANSWER_PATIENCE, ANSWER_PATIENCE);
-        let (Survey { mut followers, mut headers, mut numbers, refusing, unconfirmed }, status) =
-            join(survey, status(&transport)).await;
+        let (
+            Survey { mut followers, mut headers, mut numbers, refusing, unconfirmed, untracked },
+            status,
+        ) = join(survey, status(&transport)).await;
         let stopped = BTreeMap::from_iter(stopped_followers(cluster).await?);
         for (name, &held) in &stopped {
             _ = followers.insert(name.clone(), held);
@@ -58,8 +61,14 @@ impl Witnesses {
                 headers.push((name.clone(), signed));
             }
         }
-        let renewed =
-            with_new_disks(cluster, &transport, &followers, &stopped, &unconfirmed).await?;
+        let renewed = with_new_disks(cluster, &followers, &stopped, &unconfirmed)?;
+        let is_untracked = |name: &String| {
+            matches!(followers.get(name), Some(Knowledge::Has(_)))
+                && !stopped.contains_key(name)
+                && !absent.contains(name)
+        };
+        let untracked = untracked.into_iter().filter(is_untracked);
+        let untracked = Awaited(untracked.map(|name| (name, Why::Untracked)).collect());
         let batch = |signed: SignedHeader| signed.header.batch;
         let is_emptied = |name: &String| matches!(stopped.get(name), Some(Knowledge::HasNone));
         let believed =
@@ -78,6 +87,8 @@ impl Witnesses {
             trust: &trust,
             // The disks that knew better are lost, and a backup is behind by its nature.
             reach: Reach::Audited,
+            // Every new disk is asked about below.
+            former_witnesses: &BTreeSet::new(),
             level: None,
             newest,
             dismissed: absent,
@@ -112,6 +123,7 @@ impl Witnesses {
             positions,
             awaited,
             emptied,
+            untracked,
             anchored: AnchoredBatches::default(),
             stopped_relays: relays.filter(has_header).collect(),
             reach: reach.unwrap_or(Reach::Unfollowed),
@@ -167,32 +179,23 @@ impl Witnesses {
 }
 
 /// The followers that have answered, but may have lost a later header with an earlier disk.
-async fn with_new_disks(
+fn with_new_disks(
     cluster: &Cluster,
-    transport: &Transport,
     answers: &BTreeMap<String, Knowledge<SignedHeader>>,
     stopped: &BTreeMap<String, Knowledge<SignedHeader>>,
-    unconfirmed_auditors: &BTreeSet<String>,
+    unconfirmed: &BTreeSet<String>,
 ) -> Result<Vec<(String, Why)>> {
-    let doubt = async |Member { name, role, .. }: &Member| {
-        let why = match (role, answers.get(name)) {
-            (_, Some(Knowledge::HasNone)) => Some(Why::Empty),
-            (_, Some(Knowledge::Has(_))) if stopped.contains_key(name) => {
+    let mut doubts = Vec::new();
+    for (name, answer) in answers {
+        let why = match answer {
+            Knowledge::HasNone => Some(Why::Empty),
+            Knowledge::Has(_) if stopped.contains_key(name) => {
                 let mark = cluster.folder(name).data().join(UNCONFIRMED_FILE);
                 files::is_there(&mark)?.then_some(Why::Refilled)
             }
-            (Role::Prover, Some(Knowledge::Has(_))) => {
-                match held_by(&transport.peer(name)).await {
-                    Ok(held) => held.is_unconfirmed.then_some(Why::Refilled),
-                    // An earlier release keeps no such note.
-                    Err(refusal) if refusal.status() == Some(StatusCode::NOT_FOUND) => None,
-                    Err(_) => Some(Why::Silent),
-                }
-            }
-            _ => unconfirmed_auditors.contains(name).then_some(Why::Refilled),
+            _ => unconfirmed.contains(name).then_some(Why::Refilled),
         };
-        anyhow::Ok(why.map(|why| (name.clone(), why)))
-    };
-    let doubts = try_join_all(transport.roster().members().iter().map(doubt)).await?;
-    Ok(doubts.into_iter().flatten().collect())
+        doubts.extend(why.map(|why| (name.clone(), why)));
+    }
+    Ok(doubts)
 }

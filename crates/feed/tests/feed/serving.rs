@@ -133,7 +133,7 @@ async fn reports_and_evidence_reach_the_operator() {
         root: None,
         header,
         detail,
-        is_unconfirmed: true,
+        is_unconfirmed: Some(true),
     };
     post_report(&auditor, &report).await.unwrap();
     pass_seconds(2).await;

@@ -94,7 +94,7 @@ impl Outbox {
             Phase::Halted => (State::Halted, detail),
         };
         let root = accepted.map(|signed| signed.header.post_root);
-        let is_unconfirmed = *self.is_unconfirmed.borrow();
+        let is_unconfirmed = Some(*self.is_unconfirmed.borrow());
         Report { state, batch, root, header: accepted, detail, is_unconfirmed }
     }
 }

@@ -18,8 +18,6 @@ pub struct Held {
     /// Those whose deltas it has on disk, with no entries.
     #[serde(default)]
     pub saved: BTreeSet<BatchNumber>,
-    /// Its disk began empty, and has not been level with the ledger since.
-    pub is_unconfirmed: bool,
 }
 
 #[derive(Clone, Copy)]

@@ -1,5 +1,6 @@
 //! When a proof server's [new disk](crate::unconfirmed) is level with the ledger.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use rootbook_io::Host;
@@ -12,12 +13,15 @@ use crate::unconfirmed::unmark;
 const ASKING_PAUSE: Duration = Duration::from_secs(5);
 
 /// Whether it has every batch that was published before this process began.
-pub(super) fn is_level(prover: &Prover) -> bool {
+fn is_level(prover: &Prover) -> bool {
     let bound = *prover.freshness_checker.lowest_bound().borrow();
     bound.is_some() && prover.reader.window().map(|held| *held.end()) >= bound
 }
 
-pub(super) async fn unmark_once_level(host: &Host, prover: &Prover) {
+pub(super) async fn unmark_once_level(host: &Host, prover: &Prover, is_unconfirmed: &AtomicBool) {
+    if !is_unconfirmed.load(Ordering::SeqCst) {
+        return;
+    }
     let mut bounds = prover.freshness_checker.lowest_bound();
     let mut batches = prover.reader.subscribe();
     let level = async {
@@ -42,5 +46,7 @@ pub(super) async fn unmark_once_level(host: &Host, prover: &Prover) {
         () = level => {}
         () = asking => {}
     }
+    // First, since a ledger that has heard the answer relies on it after a power cut.
     unmark(host).await;
+    is_unconfirmed.store(false, Ordering::SeqCst);
 }

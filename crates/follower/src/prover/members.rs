@@ -6,14 +6,12 @@ use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{Refusal, Request, Response, Route, Transport, parse, query, reply};
 
 use crate::prover::held::{self, Held, Records};
-use crate::prover::level::is_level;
 use crate::prover::routing::serve_shares;
 use crate::prover::server::Prover;
 
 pub async fn handle(
     prover: Arc<Prover>,
     transport: Transport,
-    began_unconfirmed: bool,
     request: Request,
 ) -> Result<Response, Refusal> {
     let uri = request.uri().clone();
@@ -32,7 +30,6 @@ pub async fn handle(
         (Route::Held, _) => Ok(reply::json(&Held {
             batches: prover.reader.window(),
             saved: held::saved_batches(&prover).await,
-            is_unconfirmed: began_unconfirmed && !is_level(&prover),
         })),
         (Route::HeldBatch, [batch, ..]) => held::front(&prover, parse(batch, "the batch")?).await,
         (route @ (Route::HeldEntries | Route::HeldChanges), [batch, slice, ..]) => {

@@ -41,9 +41,9 @@ mod tests;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use futures::future::{Either, OptionFuture, ready};
+use futures::future::{Either, ready};
 use rootbook_archive::History;
 use rootbook_feed::seen::answer_rollback_check;
 use rootbook_feed::{CosignatureStore, FeedClient, LiveTrust, Sources};
@@ -81,7 +81,7 @@ pub async fn run(
     let cosignature_store =
         CosignatureStore::open(&host, trust.clone(), settings.cosignature_store).await?;
     host.metrics.start().lap("cosignatures");
-    let is_new = crate::unconfirmed::mark_if_empty(&host).await;
+    let is_unconfirmed = Arc::new(AtomicBool::new(crate::unconfirmed::mark_if_empty(&host).await));
     let sources = Sources::RelaysThenLedgers;
     let feed = FeedClient::new(&host, transport.clone(), trust.clone(), sources, settings.feed);
     let mut follower =
@@ -145,8 +145,7 @@ pub async fn run(
             copying().await
         };
         let handovers = prover.handovers.keep_current(&prover.reader, &feed);
-        let confirming =
-            OptionFuture::from(is_new.then(|| level::unmark_once_level(&host, &prover)));
+        let confirming = level::unmark_once_level(&host, &prover, &is_unconfirmed);
         tokio::join!(catching_up, handovers, confirming, prover.totals.keep(&host, accepted_totals))
     };
     let answer_user = {
@@ -160,20 +159,17 @@ pub async fn run(
     let answer_member = {
         let (prover, transport) = (prover.clone(), transport.clone());
         let (feed, progress) = (feed.clone(), follower.progress());
+        let is_unconfirmed = is_unconfirmed.clone();
         move |_, request| {
             // Until its accepted headers are read, it would answer wrongly that it has none.
             let may_answer_rollback_check = progress.borrow().has_read_accepted_log;
             let has_stored = || progress.borrow().accepted.is_some();
-            match answer_rollback_check(&request, has_stored, || feed.newest_seen()) {
+            let is_new = || is_unconfirmed.load(Ordering::SeqCst);
+            match answer_rollback_check(&request, has_stored, is_new, || feed.newest_seen()) {
                 Some(answer) => Either::Left(ready(
                     may_answer_rollback_check.then_some(answer).ok_or_else(catching_up),
                 )),
-                None => Either::Right(members::handle(
-                    prover.clone(),
-                    transport.clone(),
-                    is_new,
-                    request,
-                )),
+                None => Either::Right(members::handle(prover.clone(), transport.clone(), request)),
             }
         }
     };

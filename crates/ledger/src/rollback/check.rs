@@ -16,7 +16,7 @@ use rootbook_rpc::{CallError, Peer, Refusal, Role, Route, State, StatusCode};
 use tokio::time::{Instant, sleep};
 
 use super::contradiction::{Finding, Signature, examine, signature};
-use super::marks::mark;
+use super::marks::{mark, mark_witnesses};
 use super::rejections::{self, tell_relays};
 use super::routes::RollbackAnswer;
 use super::rule::{
@@ -50,7 +50,9 @@ async fn inherit_marks(node: &Node) -> Infallible {
     loop {
         node.log.until_empty().await;
         let peers = ask_peers(node).await;
-        if save_reach(node, peers.reach).await {
+        if save_reach(node, peers.reach).await
+            && save_witnesses(node, &peers.former_witnesses).await
+        {
             node.log.allow_refill_from(peers.with_log);
         }
         node.witnesses.pause().await;
@@ -69,6 +71,18 @@ async fn save_reach(node: &Node, reach: Reach) -> bool {
         *saved = reach.max(*saved);
     }
     is_saved
+}
+
+/// Whether the disk now has a mark for each of these servers.
+async fn save_witnesses(node: &Node, names: &BTreeSet<String>) -> bool {
+    let new = names - &node.witnesses.former.lock();
+    if new.is_empty() {
+        return true;
+    }
+    let disk = node.host.disk.clone();
+    let save = move || mark_witnesses(&*disk, &new).map(|()| new);
+    let saved = node.host.workers.run(Lane::Disk, save).await;
+    saved.map(|new| node.witnesses.former.lock().extend(new)).is_ok()
 }
 
 async fn check_the_start(node: &Node, store: StoreWitness<'_>) -> Infallible {
@@ -160,7 +174,13 @@ async fn keep_watch(node: &Node) -> Infallible {
             true => Reach::Followed,
         };
         save_reach(node, seen.max(peers.reach)).await;
-        if node.witnesses.reach() >= furthest {
+        let servers = [Role::Relay, Role::Prover].into_iter().flat_map(|it| roster.with_role(it));
+        let servers = BTreeSet::from_iter(servers.map(|server| server.name.clone()));
+        let mut witnesses = peers.former_witnesses;
+        witnesses.extend(servers.iter().filter(|name| is_level(name)).cloned());
+        save_witnesses(node, &witnesses).await;
+        if node.witnesses.reach() >= furthest && node.witnesses.former.lock().is_superset(&servers)
+        {
             sleep(WATCH_EVERY).await;
         } else {
             node.witnesses.pause().await;
@@ -229,10 +249,12 @@ impl StartCheck<'_> {
         // reached anybody else either.
         let in_flight = newest.saturating_sub(node.settings.max_unsealed as u64)..=newest;
         let level = node.witnesses.archived.filter(|batch| in_flight.contains(batch));
+        let former_witnesses = &peers.former_witnesses | &node.witnesses.former.lock();
         let rule = Rule {
             roster: &node.transport.roster(),
             trust: &node.trust(),
             reach,
+            former_witnesses: &former_witnesses,
             newest,
             level: level.or(Some(newest)),
             dismissed: &node.witnesses.dismissed_despite(&answers.objections),
@@ -250,6 +272,7 @@ impl StartCheck<'_> {
         }
         // The peer that remembers may be emptied while this node waits.
         save_reach(node, peers.heeded_reach(node.newest_seal())).await;
+        save_witnesses(node, &peers.former_witnesses).await;
         (survey, peers)
     }
 
@@ -360,6 +383,7 @@ struct Peers {
     reach: Reach,
     /// That of those which are not vouched for yet, and so know only what their disks said.
     remembered_reach: Reach,
+    former_witnesses: BTreeSet<String>,
     shown: Vec<(String, SignedHeader)>,
     ever_shown: Vec<(String, SignedHeader)>,
 }
@@ -373,18 +397,28 @@ impl Peers {
 }
 
 async fn ask_peers(node: &Node) -> Peers {
-    let (silent, with_log, terms, shown, ever_shown) = Default::default();
+    let (silent, with_log, terms, former_witnesses, shown, ever_shown) = Default::default();
     let (name, own_boot) = (node.transport.name(), node.log.boot());
     let heard = Boots::from([(name.to_owned(), own_boot)]);
     let (reach, remembered_reach) = (Reach::Unfollowed, Reach::Unfollowed);
-    let mut peers =
-        Peers { silent, with_log, heard, terms, reach, remembered_reach, shown, ever_shown };
+    let mut peers = Peers {
+        silent,
+        with_log,
+        heard,
+        terms,
+        reach,
+        remembered_reach,
+        former_witnesses,
+        shown,
+        ever_shown,
+    };
     let others = node.transport.peers(Role::Ledger);
     let answers = join_all(others.iter().map(|peer| ask_peer(node, peer))).await;
     for (peer, answer) in others.iter().zip(answers) {
         match answer {
             Ok(RollbackAnswer {
                 reach,
+                former_witnesses,
                 is_empty,
                 shown,
                 ever_shown,
@@ -408,6 +442,7 @@ async fn ask_peers(node: &Node) -> Peers {
                 if term.is_none() {
                     peers.remembered_reach = peers.remembered_reach.max(reach);
                 }
+                peers.former_witnesses.extend(former_witnesses);
                 peers.shown.extend(shown);
                 peers.ever_shown.extend(ever_shown);
             }
@@ -430,6 +465,7 @@ async fn ask_peer(node: &Node, peer: &Peer) -> Result<RollbackAnswer, CallError>
     let status: Status = peer.get(Route::Status.path()).timeout(patience).json().await?;
     Ok(RollbackAnswer {
         reach: if status.relayed { Reach::Followed } else { Reach::Unfollowed },
+        former_witnesses: BTreeSet::new(),
         is_empty: false,
         shown: Vec::new(),
         ever_shown: headers.into_iter().map(|seen| (peer.name().to_owned(), seen)).collect(),

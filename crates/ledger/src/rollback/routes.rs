@@ -21,6 +21,9 @@ const MAX_JSON_BYTES: usize = 128 << 10;
 #[derive(Serialize, Deserialize)]
 pub struct RollbackAnswer {
     pub reach: Reach,
+    /// The servers that its disk knows to have been witnesses.
+    #[serde(default)]
+    pub former_witnesses: BTreeSet<String>,
     /// It has no log, and may have yet to get its marks back.
     #[serde(default)]
     pub is_empty: bool,
@@ -60,6 +63,7 @@ pub async fn handle(node: &Node, route: Route, request: Request) -> Result<Respo
                 // Read first, since a disk gets its marks before its log.
                 is_empty: node.log.is_empty(),
                 reach: witnesses.reach(),
+                former_witnesses: witnesses.former.lock().clone(),
                 shown,
                 ever_shown,
                 boot: Some(node.log.boot()),

@@ -36,7 +36,7 @@ pub struct Answers {
     /// Each relay, proof server and auditor, and the newest batch of our history that it holds now.
     /// A name that is missing is unknown.
     pub followers: BTreeMap<String, Knowledge<BatchNumber>>,
-    /// The auditors whose disks began empty, and have not been level with the ledger since.
+    /// The followers whose disks began empty, and have not been level with the ledger since.
     pub unconfirmed: BTreeSet<String>,
     /// The newest batch of our history that the exchange or a follower has shown unasked.
     pub shown: Knowledge<BatchNumber>,
@@ -50,6 +50,9 @@ pub struct Rule<'a> {
     pub roster: &'a Roster,
     pub trust: &'a Trust,
     pub reach: Reach,
+    /// The relays and proof servers that once had a header, on a disk that was not new. One of these
+    /// that now has a new disk has lost one. Any other may simply be on its first.
+    pub former_witnesses: &'a BTreeSet<String>,
     /// Our newest batch.
     pub newest: BatchNumber,
     /// A witness at this batch kept up until the stop, and speaks for auditors that are
@@ -67,6 +70,8 @@ pub enum Why {
     Empty,
     /// Likewise, and what it has now may have come from a node that was behind.
     Refilled,
+    /// It may have been refilled, and keeps no note of that.
+    Untracked,
     Uncheckable,
     RefusesOurKey,
     /// It was told of a rejection that the log lacks.
@@ -77,7 +82,7 @@ pub enum Why {
 
 impl Why {
     pub fn is_objection(self) -> bool {
-        !matches!(self, Self::Silent | Self::Empty | Self::Refilled)
+        !matches!(self, Self::Silent | Self::Empty | Self::Refilled | Self::Untracked)
     }
 }
 
@@ -109,8 +114,14 @@ impl Rule<'_> {
         // Auditors are other firms' machines, and any one of them could otherwise hold up a start.
         let awaits_auditors = is_followed && self.level.is_none_or(|level| furthest < Some(level));
         let awaited = |member: &Member| {
+            let was_a_witness = self.former_witnesses.contains(&member.name);
+            let is_unconfirmed = answers.unconfirmed.contains(&member.name);
             let why = match (member.role, answers.of(&member.name)) {
                 (Role::Relay | Role::Prover, Unknown) => Why::Silent,
+                (Role::Relay | Role::Prover, HasNone) if was_a_witness => Why::Empty,
+                (Role::Relay | Role::Prover, Has(_)) if was_a_witness && is_unconfirmed => {
+                    Why::Refilled
+                }
                 (Role::Relay | Role::Prover, HasNone) if is_followed && furthest.is_none() => {
                     Why::Empty
                 }
@@ -215,6 +226,7 @@ impl fmt::Display for Awaited {
                 Why::Silent => "no answer from",
                 Why::Empty => "an empty disk on",
                 Why::Refilled => "a new disk, which has yet to be level with the ledger, on",
+                Why::Untracked => "a program that cannot say whether its disk is new on",
                 Why::Uncheckable => "a later header that cannot be checked from",
                 Why::RefusesOurKey => "a roster without our key, as after a restore elsewhere, on",
                 Why::LostRejection => {

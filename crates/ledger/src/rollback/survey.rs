@@ -19,8 +19,10 @@ pub struct Survey {
     pub numbers: Vec<(String, BatchNumber)>,
     /// The relays whose roster lacks the asker's key.
     pub refusing: Vec<String>,
-    /// The auditors whose disks began empty, and have not been level with the ledger since.
+    /// The followers whose disks began empty, and have not been level with the ledger since.
     pub unconfirmed: BTreeSet<String>,
+    /// The auditors whose reports do not say whether that is so.
+    pub untracked: BTreeSet<String>,
 }
 
 impl Survey {
@@ -43,11 +45,14 @@ impl Survey {
             join(join_all(servers().map(ask)), join_all(roster.feed_servers().map(read_reports)))
                 .await;
 
-        let (followers, headers, numbers, refusing, unconfirmed) = Default::default();
-        let mut survey = Self { followers, headers, numbers, refusing, unconfirmed };
+        let (followers, headers, numbers, refusing, unconfirmed, untracked) = Default::default();
+        let mut survey = Self { followers, headers, numbers, refusing, unconfirmed, untracked };
         for (Member { name, role, .. }, answer) in servers().zip(answers) {
             match &answer {
-                Ok(header) => survey.headers.extend(header.map(|header| (name.clone(), header))),
+                Ok(seen) => {
+                    survey.headers.extend(seen.newest.map(|header| (name.clone(), header)));
+                    survey.unconfirmed.extend(seen.is_unconfirmed.then(|| name.clone()));
+                }
                 Err(error)
                     if (*role, error.status()) == (Role::Relay, Some(StatusCode::FORBIDDEN)) =>
                 {
@@ -55,7 +60,9 @@ impl Survey {
                 }
                 Err(_) => {}
             }
-            _ = survey.followers.insert(name.clone(), Knowledge::of(answer));
+            _ = survey
+                .followers
+                .insert(name.clone(), Knowledge::of(answer.map(|seen| seen.newest)));
         }
         // An auditor that reported only to a silent feed server is left unknown.
         let reports: Vec<Reported> = reports.into_iter().flatten().flatten().collect();
@@ -68,8 +75,10 @@ impl Survey {
         for auditor in roster.members().iter().filter(|member| member.role.is_auditor()) {
             let is_recent = |one: &&Reported| Duration::from_millis(one.age_ms) <= max_age;
             let own = reports.iter().filter(|one| one.name == auditor.name).filter(is_recent);
-            if own.clone().any(|one| one.report.is_unconfirmed) {
-                survey.unconfirmed.insert(auditor.name.clone());
+            match own.clone().filter_map(|one| one.report.is_unconfirmed).max() {
+                Some(true) => _ = survey.unconfirmed.insert(auditor.name.clone()),
+                Some(false) => {}
+                None => _ = survey.untracked.insert(auditor.name.clone()),
             }
             _ = survey.followers.insert(auditor.name.clone(), reported(own));
         }

@@ -39,6 +39,8 @@ pub struct Witnesses {
     pub(super) unexamined: Unexamined,
     /// As the disk has it.
     pub(super) reach: Mutex<Reach>,
+    /// Likewise.
+    pub(super) former: Mutex<BTreeSet<String>>,
     pub(super) contradiction: Mutex<Knowledge<SignedHeader>>,
     /// As of the last round of the rollback check.
     pub(super) awaited: Mutex<Awaited>,
@@ -60,6 +62,7 @@ impl Witnesses {
             shown: Mutex::default(),
             unexamined: Unexamined::default(),
             reach: Mutex::new(memory.reach),
+            former: Mutex::new(memory.former_witnesses),
             contradiction: Mutex::new(memory.contradiction),
             awaited: Mutex::default(),
             dismissed: Mutex::new(absent.map(|name| (name.clone(), Why::Silent)).collect()),

@@ -95,6 +95,14 @@ async fn once_followed() -> Cluster {
     cluster
 }
 
+/// As on the disks of an earlier release. Otherwise only the operator speaks for an emptied relay.
+fn forget_that_the_relay_was_a_witness(cluster: &Cluster) {
+    for machine in &cluster.machines {
+        let _if_it_has_one = rootbook_io::Disk::remove(&machine.disk, "witness-relay");
+        rootbook_io::Disk::sync(&machine.disk).unwrap();
+    }
+}
+
 /// It had been vouched for long ago, and once passed that on to the nodes that restarted.
 #[tokio::test(start_paused = true)]
 async fn a_node_that_was_left_behind_does_not_vouch_for_a_rolled_back_majority() {
@@ -129,6 +137,7 @@ async fn a_node_that_has_lost_its_mark_does_not_take_slow_peers_for_unfollowed()
     let newest = cluster.submitter.newest_header().unwrap();
     start_relay(&cluster);
     cluster.kill_all();
+    forget_that_the_relay_was_a_witness(&cluster);
     rootbook_io::Disk::remove(&cluster.machines[0].disk, "relayed").unwrap();
     cluster.machines[0].settings.canvass_ms = 8;
     cluster.wires.delay_all(Duration::from_millis(5));
@@ -152,6 +161,7 @@ async fn a_header_that_is_shown_to_the_leader_alone_ends_the_wait_after_a_restar
     let newest = cluster.submitter.newest_header().unwrap();
     start_relay(&cluster);
     cluster.kill_all();
+    forget_that_the_relay_was_a_witness(&cluster);
     cluster.start_all().await;
     sleep(Duration::from_secs(5)).await;
     let leader = cluster.leader().await;
@@ -290,7 +300,7 @@ fn report_of(header: Option<SignedHeader>, batch: BatchNumber) -> Report {
         root: None,
         header,
         detail: None,
-        is_unconfirmed: false,
+        is_unconfirmed: None,
     }
 }
 

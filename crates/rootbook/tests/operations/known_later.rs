@@ -10,6 +10,7 @@ use rootbook_replica::newest_accepted;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use crate::released;
 use crate::shell::{eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site};
 
@@ -232,6 +233,57 @@ fn a_proof_server_that_a_lagging_relay_has_refilled_is_no_witness_for_a_restore(
     site.shell.wait_for_node("prover-1", "stale", Some(BatchNumber(1)));
 
     assert_restore_asks_about(&site, "prover-1", &["relay-1", "prover-1"]);
+}
+
+/// The ledger went back to the relay's last header, and took the proof server for a second witness.
+#[test]
+fn a_server_with_a_new_disk_is_no_witness_for_a_start() {
+    let site = Site::running(&SMALL.replace("--auditors 1", "--auditors 0"));
+    let servers = ["relay-1", "prover-1"];
+    site.pay(1);
+    site.wait_until_level();
+    site.wait_until_servers_are_witnesses();
+    let until_each_awaits = |ending: &str| {
+        let awaits_it = |node: &Value| {
+            assert_ne!(node["state"], "ready");
+            node["detail"].as_str().is_some_and(|detail| detail.ends_with(ending))
+        };
+        eventually("each awaits it", || site.status().iter().take(3).all(awaits_it));
+    };
+
+    stop(&site, &[&LEDGERS[..], &servers].concat());
+    site.rename("c/relay-1/data", "relays-disk");
+    start(&site, &[&servers[..], &LEDGERS].concat());
+    until_each_awaits("an empty disk on relay-1");
+
+    stop(&site, &[&LEDGERS[..], &servers].concat());
+    fs::remove_dir_all(site.shell.path("c/relay-1/data")).unwrap();
+    site.rename("relays-disk", "c/relay-1/data");
+    site.rename("c/prover-1/data", "lost-disk");
+    start(&site, &servers);
+    site.shell.wait_for_node("prover-1", "stale", Some(BatchNumber(1)));
+    start(&site, &LEDGERS);
+    until_each_awaits("has yet to be level with the ledger, on prover-1");
+    site.shell.run("dismiss -c c prover-1").succeeds();
+    site.assert_sound();
+    let mark = site.shell.path("c/prover-1/data/unconfirmed");
+    eventually("it is a witness again", || !mark.exists());
+}
+
+/// It keeps no note of a new disk, so it looked like one that had kept up until the loss.
+#[test]
+fn an_auditor_of_an_earlier_release_is_no_witness_for_a_restore() {
+    let site = Site::running(SMALL);
+    site.stop("auditor-1", Signal::TERM);
+    site.rename("c/auditor-1/data", "lost-disk");
+    site.start_with(released::command(), "auditor-1", |_| {});
+    site.pay(1);
+    site.wait_until_level();
+    site.wait_until_stored();
+    site.lose_ledger("lost");
+    let refusal = "cannot say whether its disk is new on auditor-1";
+    site.shell.run("restore -c c").fails_with(refusal);
+    site.shell.run("restore -c c --absent auditor-1").succeeds();
 }
 
 /// The two that died may have gone further, and users may hold receipts that it cosigned for them.

@@ -294,6 +294,11 @@ fn disks_that_lack_only_a_rejection_wait_for_a_restore() {
 fn a_server_that_refills_from_an_old_store_does_not_speak_for_a_silent_auditor() {
     let site = Site::running(&SMALL.replace("--auditors 1", "--auditors 3"));
     let behind = ["relay-1", "auditor-1", "auditor-2"];
+    // They await the servers with new disks too.
+    let awaits_the_auditor = |node: &Value| {
+        let mut reasons = node["detail"].as_str().unwrap_or_default().split(';');
+        reasons.any(|reason| reason.ends_with("no answer from auditor-3"))
+    };
     site.pay(1);
     site.wait_until_audited();
     behind.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
@@ -311,7 +316,7 @@ fn a_server_that_refills_from_an_old_store_does_not_speak_for_a_silent_auditor()
         site.status().iter().any(|node| node["name"] == "prover-1" && node["batch"] == 1)
     });
     start(&site, &LEDGERS);
-    until_they_await(&site, "no answer from auditor-3");
+    until_every_ledger_node(&site, "awaits auditor-3", awaits_the_auditor);
     assert!(refusal(&site).contains("auditor-3"));
 
     for name in SERVERS {
@@ -319,6 +324,6 @@ fn a_server_that_refills_from_an_old_store_does_not_speak_for_a_silent_auditor()
         empty(name);
     }
     start(&site, &SERVERS);
-    until_they_await(&site, "no answer from auditor-3");
+    until_every_ledger_node(&site, "awaits auditor-3", awaits_the_auditor);
     assert!(refusal(&site).contains("auditor-3"));
 }

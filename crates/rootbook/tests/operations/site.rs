@@ -229,6 +229,14 @@ impl Site {
         eventually("the auditors are known of", || LEDGERS.into_iter().all(is_aware));
     }
 
+    /// Until each ledger node has noted on its disk that the first relay and proof server are witnesses.
+    pub fn wait_until_servers_are_witnesses(&self) {
+        for (ledger, server) in LEDGERS.iter().flat_map(|it| [(it, "relay-1"), (it, "prover-1")]) {
+            let mark = self.shell.path(&format!("c/{ledger}/data/witness-{server}"));
+            eventually("the server is known of", || mark.exists());
+        }
+    }
+
     /// Until each follower answers, or has reported to a relay. Then a short `--timeout` of `restore`
     /// need not cover a start.
     pub fn wait_for_followers(&self) {

@@ -180,6 +180,11 @@ fn nodes_that_wait_for_a_witness_are_not_ready_until_one_comes() {
     for name in ["relay-1", "prover-1"] {
         site.rename(&format!("c/{name}/data"), name);
         site.start(name);
+        // As on the disks of an earlier release. Otherwise only the operator speaks for the emptied.
+        for ledger in LEDGERS {
+            let mark = site.shell.path(&format!("c/{ledger}/data/witness-{name}"));
+            let _if_it_has_one = fs::remove_file(mark);
+        }
     }
     start_at_batch_1(&site, &LEDGERS);
     for node in site.status().iter().filter(|node| node["role"] == "ledger") {

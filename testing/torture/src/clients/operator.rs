@@ -154,7 +154,8 @@ impl Clients {
 
 /// One that is called empty with no fault to blame has lost its disk to a bug, which must show.
 fn wiped(awaited: BTreeMap<String, String>, harmed: &BTreeSet<String>) -> Vec<String> {
-    let wiped = awaited.into_iter().filter(|(name, why)| why == "empty" && harmed.contains(name));
+    let is_new = |why: &str| matches!(why, "empty" | "refilled");
+    let wiped = awaited.into_iter().filter(|(name, why)| is_new(why) && harmed.contains(name));
     wiped.map(|(name, _)| name).collect()
 }
 

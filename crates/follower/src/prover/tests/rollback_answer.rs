@@ -23,9 +23,9 @@ async fn a_server_that_has_not_read_its_headers_does_not_say_that_it_has_none() 
     let witness = transport(&rolled_back.network, "ledger-1").peer("prover-1");
     eventually(async || witness.get("/v1/status").send().await.ok()).await;
     let early = newest_seen(&witness, PATIENCE).await.map_err(|error| error.status());
-    assert_eq!(early, Err(Some(StatusCode::SERVICE_UNAVAILABLE)));
+    assert_eq!(early.unwrap_err(), Some(StatusCode::SERVICE_UNAVAILABLE));
 
     disk.set_unreadable(ACCEPTED_FILE, None);
     let seen = eventually(async || newest_seen(&witness, PATIENCE).await.ok()).await;
-    assert_eq!(seen.map(|signed| signed.header), Some(ledger.headers[5]));
+    assert_eq!(seen.newest.map(|signed| signed.header), Some(ledger.headers[5]));
 }

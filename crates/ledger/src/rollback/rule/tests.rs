@@ -55,10 +55,18 @@ fn everybody(held: Knowledge<BatchNumber>) -> Answers {
 /// Calls `check` with each rule and each set of answers, and says how many went on.
 fn for_every_input(check: impl Fn(&Rule<'_>, &Answers, &Awaited)) -> usize {
     let ((roster, trust), dismissed, mut goes) = (members(), &BTreeSet::new(), 0);
+    let former_witnesses = &BTreeSet::new();
     for reach in [Reach::Unfollowed, Reach::Followed, Reach::Audited] {
         for level in [Some(NEWEST), None] {
-            let rule =
-                Rule { roster: &roster, trust: &trust, reach, newest: NEWEST, level, dismissed };
+            let rule = Rule {
+                roster: &roster,
+                trust: &trust,
+                reach,
+                former_witnesses,
+                newest: NEWEST,
+                level,
+                dismissed,
+            };
             let mut answers = everybody(Unknown);
             for mut digits in 0..HELD.len().pow(followers().len() as u32 + 1) {
                 for held in answers.followers.values_mut().chain([&mut answers.shown]) {
@@ -122,6 +130,33 @@ fn it_never_goes_on_without_a_relay_or_proof_server() {
 }
 
 #[test]
+fn a_server_with_a_new_disk_is_awaited_only_if_it_was_a_witness() {
+    let ((roster, trust), none) = (members(), &BTreeSet::new());
+    let (reach, newest, level) = (Reach::Followed, NEWEST, Some(NEWEST));
+    let first_disks = Rule {
+        roster: &roster,
+        trust: &trust,
+        reach,
+        former_witnesses: none,
+        newest,
+        level,
+        dismissed: none,
+    };
+    let servers = BTreeSet::from(SERVERS.map(str::to_owned));
+    let later_disks = Rule { former_witnesses: &servers, ..first_disks };
+    assert!(later_disks.awaited(&everybody(Has(NEWEST))).is_nobody());
+    for name in SERVERS {
+        for (held, why) in [(HasNone, Why::Empty), (Has(NEWEST), Why::Refilled)] {
+            let mut answers = everybody(Has(NEWEST));
+            answers.followers.insert(name.into(), held);
+            answers.unconfirmed.insert(name.into());
+            assert!(first_disks.awaited(&answers).is_nobody());
+            assert_eq!(later_disks.awaited(&answers), Awaited([(name.into(), why)].into()));
+        }
+    }
+}
+
+#[test]
 fn every_auditor_is_awaited_unless_somebody_is_level() {
     let mut answers = everybody(Has(BatchNumber(NEWEST.0 - 1)));
     answers.followers.insert("b".into(), Unknown);
@@ -164,7 +199,8 @@ fn awaited(trust: impl FnOnce(&mut Trust), answers: &Answers, reach: Reach) -> S
     let ((roster, mut changed), dismissed) = (members(), &BTreeSet::new());
     trust(&mut changed);
     let (newest, level) = (NEWEST, Some(NEWEST));
-    Rule { roster: &roster, trust: &changed, reach, newest, level, dismissed }
+    let former_witnesses = &BTreeSet::new();
+    Rule { roster: &roster, trust: &changed, reach, former_witnesses, newest, level, dismissed }
         .awaited(answers)
         .to_string()
 }
