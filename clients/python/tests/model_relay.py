@@ -60,6 +60,8 @@ class ModelRelay(ThreadingHTTPServer):
         self.stalls_within_batches = False
         self.closes_kept_connections = False
         self.seconds_a_batch = 0.01
+        self.newest: int | None = None
+        """The ledger's newest batch, or None while the ledger is silent."""
         self.contradiction = b""
         self.contradictions_asked = 0
         self.down = threading.Event()
@@ -108,6 +110,8 @@ class _Handler(BaseHTTPRequestHandler):
             case ["contradiction"]:
                 relay.contradictions_asked += 1
                 self._answer(200 if relay.contradiction else 404, relay.contradiction)
+            case ["newest"]:
+                self._answer(503 if relay.newest is None else 200, str(relay.newest).encode())
             case ["handovers"]:
                 self._answer(200, ledger.handovers)
             case ["batches", batch]:

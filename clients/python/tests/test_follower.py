@@ -96,6 +96,28 @@ def cluster(request: pytest.FixtureRequest) -> Iterator[Cluster]:
             relay.close()
 
 
+def test_a_new_folder_is_unconfirmed_until_it_is_level_with_the_ledger(cluster: Cluster) -> None:
+    relay = cluster.relays[0]
+
+    def is_unconfirmed_at(batch: int) -> object:
+        eventually(lambda: relay.report.get("batch") == batch)
+        return relay.report["is_unconfirmed"]
+
+    cluster.grow(1)
+    with cluster.auditing():
+        assert is_unconfirmed_at(1) is True
+    relay.newest = 3
+    cluster.grow(1)
+    with cluster.auditing():
+        assert is_unconfirmed_at(2) is True
+        cluster.grow(1)
+        eventually(lambda: is_unconfirmed_at(3) is False)
+    relay.newest = None
+    cluster.grow(1)
+    with cluster.auditing():
+        assert is_unconfirmed_at(4) is False
+
+
 def test_it_joins_from_pieces_of_different_batches(cluster: Cluster) -> None:
     cluster.ledger.publish({39: 5}, hand_over=True)
     cluster.grow(5)

@@ -20,6 +20,9 @@ export class MockRelay {
   cosignatures: Cosignature[] = [];
   evidence: Uint8Array | null = null;
   state: string | null = null;
+  report: { batch?: number; is_unconfirmed?: boolean } = {};
+  /** The ledger's newest batch, or null while the ledger is silent. */
+  newest: number | null = null;
   pieces: Slices;
   /** The store's pieces by batch, in order. Null if it ignores `near`, and empty while the store is silent. */
   stored: Map<number, Slices> | null = null;
@@ -132,6 +135,8 @@ export class MockRelay {
           response.write(concat([uint(8, batch), uint(8, batch)]));
     }
     if (call === "reports") this.state = (JSON.parse(body.toString()) as { state: string }).state;
+    if (call === "reports") this.report = JSON.parse(body.toString()) as typeof this.report;
+    if (call === "newest") response.writeHead(this.newest === null ? 503 : 200).write(String(this.newest));
     if (call === "evidence") this.evidence = body;
     if (call === "contradiction") {
       this.contradictionsAsked++;

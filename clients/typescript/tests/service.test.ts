@@ -66,6 +66,28 @@ async function setUp(t: TestContext, form: Form = "blind") {
   return { ledger, first, second, dataFolder, logged, start, stop };
 }
 
+test("a new folder is unconfirmed until it is level with the ledger", async (t) => {
+  const { ledger, first, start, stop } = await setUp(t);
+  const isUnconfirmedAt = async (batch: number) => {
+    ledger.publish([[1, 1000 + batch]]);
+    await until(() => first.report.batch === batch);
+    return first.report.is_unconfirmed;
+  };
+  const restartWith = async (newest: number | null) => {
+    await stop();
+    first.newest = newest;
+    start();
+  };
+  start();
+  assert.equal(await isUnconfirmedAt(1), true);
+  await restartWith(3);
+  assert.equal(await isUnconfirmedAt(2), true);
+  await isUnconfirmedAt(3);
+  await until(() => first.report.is_unconfirmed === false);
+  await restartWith(null);
+  assert.equal(await isUnconfirmedAt(4), false);
+});
+
 for (const form of ["open", "blind"] as const) {
   test(`${form}: joins from pieces at different batches, one a bad download, and fails over`, async (t) => {
     const { ledger, first, second, dataFolder, start } = await setUp(t, form);

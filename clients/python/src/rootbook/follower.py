@@ -37,6 +37,7 @@ _STALL_SECONDS = 5
 _SILENT_RELAY_SECONDS = 300
 _SAVE_EVIDENCE_SECONDS = 1
 _ROSTER_SECONDS = 2
+_ASK_NEWEST_SECONDS = 1
 
 log = logging.getLogger(__name__)
 
@@ -86,6 +87,8 @@ class Follower:
             for address in settings.relays
         ]
         self._durable = store.last_header()
+        self._is_unconfirmed = store.mark_if_empty()
+        self._level_at: int | None = None
         self._auditor: Auditor | None = None
         self._repair_to = store.repair_limit()
         self._uncosigned: deque[SignedHeader] = deque(maxlen=RESENT_COSIGNATURES)
@@ -114,6 +117,7 @@ class Follower:
                 self._stopping,
             ).start()
             threading.Thread(target=self._follow_rosters, args=[address], daemon=True).start()
+            threading.Thread(target=self._ask_for_newest, args=[address], daemon=True).start()
         try:
             if evidence is None:
                 self._audit_until_stopped()
@@ -137,6 +141,22 @@ class Follower:
                 offered = relay.later_roster()
             self._settings.relay_keys.learn(offered)
             self._stopping.wait(_ROSTER_SECONDS)
+
+    def _ask_for_newest(self, address: str) -> None:
+        """A relay's own head would not do, since the relay may lag."""
+        relay = self._relay(address)
+        while self._is_unconfirmed and self._level_at is None:
+            with suppress(FeedError, ValueError), closing(relay):
+                self._level_at = int(relay.get("/v1/newest"))
+            if self._stopping.wait(_ASK_NEWEST_SECONDS):
+                return
+
+    def _unmark_if_level(self) -> None:
+        header, level_at = self._durable, self._level_at
+        if self._is_unconfirmed and header and level_at is not None and header.batch >= level_at:
+            # First, since a ledger that has heard the report relies on it after a power cut.
+            self._store.unmark()
+            self._is_unconfirmed = False
 
     def _stay_halted(self, why: str, evidence: bytes, is_saved: bool) -> None:
         """Others are told whether or not the disk takes the evidence."""
@@ -254,6 +274,7 @@ class Follower:
                     pace.check(published.header.batch, max(others, default=0), received_at)
                 self._observe_heads(auditor)
                 self._heed_contradictions(auditor)
+                self._unmark_if_level()
                 batch = auditor.last.header.batch
                 if kind != _HEARTBEAT or batch >= max(self._heads.values(), default=0):
                     caught_up_at = time.monotonic()
@@ -323,6 +344,7 @@ class Follower:
                 "root": header and header.post_root.hex(),
                 "header": header and header.encoded.hex(),
                 "detail": detail,
+                "is_unconfirmed": self._is_unconfirmed,
             }
         if (state, detail) != self._last_status:
             self._last_status = (state, detail)

@@ -45,6 +45,7 @@ class Store:
         self._header_path = folder / "last-header.bin"
         self._repair_path = folder / "repairing"
         self._roster_path = folder / "last-roster.toml"
+        self._unconfirmed_path = folder / "unconfirmed"
         # Two processes on one folder could each cosign a side of a fork.
         self._lock = (folder / "lock").open("w")
         try:
@@ -88,6 +89,19 @@ class Store:
         headers = (*older, newest.last)[-_HEADERS_KEPT:]
         self._replace_durably(self._header_path, _encode(headers, stretches))
         self.headers, self.stretches = headers, stretches
+
+    def mark_if_empty(self) -> bool:
+        """Whether this folder began empty, and has not been level with the ledger since.
+
+        A relay that lags can fill it, but the folder before may have held later headers.
+        """
+        if not self.headers:
+            self._replace_durably(self._unconfirmed_path, b"")
+        return _read_if_there(self._unconfirmed_path) is not None
+
+    def unmark(self) -> None:
+        self._unconfirmed_path.unlink(missing_ok=True)
+        sync_folder(self.folder)
 
     def repair_limit(self) -> int | None:
         """The batch that a repair under way must not pass without replaying the next."""

@@ -96,6 +96,13 @@ export class Relay {
     return collect(this.call(path, signal, (key) => this.keys.admits(key), undefined, STORE_SILENCE_MS));
   }
 
+  /** The newest batch, as most ledger nodes confirm it. */
+  async newest(signal: AbortSignal): Promise<bigint> {
+    const text = (await this.get("/v1/newest", signal)).toString();
+    if (!/^\d+$/.test(text)) throw new FeedError("/v1/newest: the answer is no number");
+    return BigInt(text);
+  }
+
   async handovers(signal: AbortSignal): Promise<SignedHeader[]> {
     return decodeJoined(await this.get("/v1/handovers", signal), readSignedHeader);
   }

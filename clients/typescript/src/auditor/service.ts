@@ -29,6 +29,7 @@ const FORK_CHECK_MS = 2_000;
 const IDLE_MS = 2_000;
 const GAP_CHECK_MS = 5_000;
 const ROSTER_MS = 2_000;
+const ASK_NEWEST_MS = 1_000;
 const SILENT_RELAY_MS = 300_000;
 
 export interface AuditorOptions {
@@ -72,6 +73,7 @@ class Service {
   private halt: Halt | null = null;
   private state: "joining" | "ready" | "stale" | "halted" = "joining";
   private detail: string | null = null;
+  private isUnconfirmed: boolean;
   private failure: Error | null = null;
 
   constructor(private readonly options: AuditorOptions) {
@@ -81,6 +83,7 @@ class Service {
     this.store = new Store(dataFolder);
     demand(equal(this.store.header?.ledger ?? trust.ledger, trust.ledger), "the data folder is of another ledger");
     this.store.claim(identity.publicKey);
+    this.isUnconfirmed = this.store.markIfEmpty();
     const authorities = () => current(caPem);
     const keys = (this.relayKeys = new RelayKeys(authorities, this.store, log));
     keys.learn(options.roster?.() ?? null);
@@ -99,6 +102,7 @@ class Service {
       this.watchForEvidence(outbox.relay),
       this.sendOlder(outbox.relay),
       this.followRosters(outbox.relay),
+      this.unmarkOnceLevel(outbox.relay),
     ]);
     await Promise.all([this.audit(), ...tasks].map((task) => task.catch(this.fail)));
     signal.removeEventListener("abort", this.stop);
@@ -380,6 +384,25 @@ class Service {
     }
   }
 
+  /** A relay's own head would not do, since the relay may lag. */
+  private async unmarkOnceLevel(relay: Relay): Promise<void> {
+    const { signal } = this.stopping;
+    let newest: bigint | null = null;
+    while (this.isUnconfirmed && !signal.aborted) {
+      try {
+        newest ??= await relay.newest(signal);
+      } catch (error) {
+        if (!isPassing(error)) throw error;
+      }
+      const { header } = this.store;
+      if (header && newest !== null && header.batch >= newest) {
+        // First, since a ledger that has heard the report relies on it after a power cut.
+        this.store.unmark();
+        this.isUnconfirmed = false;
+      } else await this.pause(newest === null ? ASK_NEWEST_MS : REPORT_MS);
+    }
+  }
+
   /** Apart from the outbox, so that a long absence does not delay the newest cosignature. */
   private async sendOlder(relay: Relay): Promise<void> {
     const { signal } = this.stopping;
@@ -404,6 +427,7 @@ class Service {
       root: header && toHex(header.postRoot),
       header: header && toHex(header.bytes),
       detail: this.detail?.slice(0, 300) ?? null,
+      is_unconfirmed: this.isUnconfirmed,
     });
   }
 

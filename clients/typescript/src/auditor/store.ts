@@ -75,6 +75,7 @@ export class Store {
   private readonly headerPath: string;
   private readonly repairPath: string;
   private readonly rosterPath: string;
+  private readonly unconfirmedPath: string;
   readonly evidencePath: string;
 
   constructor(private readonly folder: string) {
@@ -83,6 +84,7 @@ export class Store {
     this.headerPath = join(folder, "header.bin");
     this.repairPath = join(folder, "repairing");
     this.rosterPath = join(folder, "last-roster.toml");
+    this.unconfirmedPath = join(folder, "unconfirmed");
     this.evidencePath = join(folder, "evidence.bin");
     const stored = readIfThere(this.headerPath);
     if (!stored) return;
@@ -123,6 +125,20 @@ export class Store {
     this.headers = headers;
     this.stretches = stretches;
     if (hasAdvanced) rmSync(this.repairPath, { force: true });
+  }
+
+  /**
+   * Whether this folder began empty, and has not been level with the ledger since. A relay that lags can fill it, but
+   * the folder before may have held later headers.
+   */
+  markIfEmpty(): boolean {
+    if (!this.header) this.write(this.unconfirmedPath, new Uint8Array());
+    return readIfThere(this.unconfirmedPath) !== null;
+  }
+
+  unmark(): void {
+    rmSync(this.unconfirmedPath, { force: true });
+    sync(this.folder);
   }
 
   beginRepair(): void {
