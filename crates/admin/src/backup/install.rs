@@ -31,7 +31,7 @@ use crate::files::{self, DraftFolder, Readers};
 use crate::folder::{self, Folder};
 use crate::members::rosters::push;
 use crate::node::editions::copies::send_papers;
-use crate::upgrade::mark_moved;
+use crate::upgrade::{give_back_lost_pins, mark_moved};
 
 /// Stands in for the first run's key, as the sign that it had begun, once a second replaces that.
 const RESUMED: &str = "resumed";
@@ -168,7 +168,11 @@ impl NewLedger<'_> {
         // Before any old disk is set aside, so that a run after a kill finds their batches.
         chain.store().await.context("cannot give the store what it lacks")?;
         reached!("restore: the store has every batch");
-        let store = cluster.history()?.patient().current().await?.store;
+        let history = cluster.history()?.patient();
+        give_back_lost_pins(&history)
+            .await
+            .context("cannot give the store the pins that it lacks")?;
+        let store = history.current().await?.store;
         for folder in folders.iter().chain(&start.other_disk) {
             self.keep_pins(folder).await.context("cannot give the store the pins that it lacks")?;
             send_papers(&ReadOnlyDisk::unlocked(&folder.data()), &store)
@@ -233,7 +237,7 @@ impl NewLedger<'_> {
         }
         let disk = folder.claim_data(|data| self.cluster.platform().lock_to_read(data));
         match disk.and_then(|disk| Ok(Promised::read(&*disk)?)) {
-            Ok(Some(promised)) => self.cluster.history()?.patient().uphold(&[promised]).await?,
+            Ok(Some(promised)) => _ = self.cluster.history()?.patient().uphold(&[promised]).await?,
             Ok(None) => {}
             Err(error) => {
                 let path = folder.path.display();

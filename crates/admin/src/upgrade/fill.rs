@@ -15,6 +15,7 @@ use rootbook_protocol::{BatchNumber, Encoded, Keyring, SignedHeader, Slicing};
 
 use super::listing::{self, small_block, stretches};
 use super::losses::{Accepts, Loss, Lost};
+use super::lost_pins::note_lost_pins;
 use super::notes::Notes;
 use super::old_pins::{FOR_EVER_MS, ends_ms, withdrawals};
 use super::pieces::Piece;
@@ -221,8 +222,9 @@ impl Work {
         if promised.is_empty() {
             return Ok(kept);
         }
-        self.filling.history.uphold(&promised).await?;
-        Ok(self.filling.history.current().await?)
+        let history = &self.filling.history;
+        note_lost_pins(history, history.uphold(&promised).await?).await?;
+        Ok(history.current().await?)
     }
 
     async fn found(self: &Arc<Self>) -> Result<Filled> {
@@ -305,7 +307,12 @@ impl Work {
         for command in commands {
             self.filling.history.change(&command).await??;
         }
-        let kept = self.filling.history.release_lost_holds().await?;
+        let history = &self.filling.history;
+        let before = history.current().await?.policy;
+        let kept = history.release_lost_holds().await?;
+        let ended = before.holds_cut_short_by(&kept.policy);
+        let lost = ended.filter(|&(batch, _)| kept.policy.run_of(batch).is_none()).collect();
+        note_lost_pins(history, lost).await?;
         Ok(Filled { kept, newest, losses, deltas_sent: 0 })
     }
 

@@ -7,7 +7,7 @@
 //! | Subject | Modules |
 //! |---|---|
 //! | Reading a disk | `source`, `old_pins`, `pieces`, `checksum`, `chain` |
-//! | Filling a store | `fill`, `gaps`, `work`, `send`, `read_back`, `staging`, `notes`, `runs`, `listing`, `losses` |
+//! | Filling a store | `fill`, `gaps`, `work`, `send`, `read_back`, `staging`, `notes`, `runs`, `listing`, `losses`, `lost_pins` |
 //! | Old data and settings | `gate`, `settings` |
 //! | The commands | `flags`, `cluster`, `machine`, `refill`, `own_history` |
 
@@ -20,6 +20,7 @@ mod gaps;
 mod gate;
 mod listing;
 mod losses;
+mod lost_pins;
 mod machine;
 mod notes;
 mod old_pins;
@@ -41,6 +42,7 @@ pub(crate) use fill::{Filled, if_founded};
 pub use flags::{UpgradeFlags, Upgraded};
 pub(crate) use gate::{admit, has_archive, mark_moved};
 pub use losses::Accepts;
+pub(crate) use lost_pins::give_back_lost_pins;
 pub use machine::upgrade_nodes;
 pub(crate) use own_history::move_own_history;
 pub(crate) use settings::require_none_removed;

@@ -1,6 +1,6 @@
 //! A ledger node's own copy of the pins and the retention, for a store that goes back to before them.
 //!
-//! `data/promised` is the last edition that changed either. While the store's chain has that edition,
+//! `data/promised` is the last edition that may have changed either. While the store's chain has that edition,
 //! every later change is a command's or time's. If it lacks it, what that edition kept is asked for again.
 
 use std::collections::BTreeSet;
@@ -14,7 +14,7 @@ use tokio::sync::OwnedMutexGuard;
 use super::{Edition, History, Kept, Promises, VERSION};
 use crate::error::HistoryError;
 use crate::names::Name;
-use crate::retention::{Command, Policy};
+use crate::retention::{Command, Policy, Term};
 
 const FILE: &str = "promised";
 /// The same again.
@@ -83,7 +83,13 @@ fn save(data: &dyn Disk, edition: &[u8]) -> io::Result<()> {
 
 /// A full disk must stop no command, since a shorter retention may be the way to room.
 async fn note(mut promises: OwnedMutexGuard<Promises>, host: &Host, kept: &Kept) {
-    if promises.noted.as_ref().is_none_or(|it| it.policy.promises() != kept.policy.promises()) {
+    let upheld = promises.upheld.as_ref().filter(|it| it.is_of_one_chain_with(kept));
+    let still_serves = |noted: &Edition| {
+        // An edition that this node never saw may lack a pin, and the store may go back to it.
+        let has_seen_all = kept.edition <= upheld.map_or(noted.number, |it| it.edition) + 1;
+        has_seen_all && noted.policy.promises() == kept.policy.promises()
+    };
+    if !promises.noted.as_ref().is_some_and(still_serves) {
         promises.is_unsaved = true;
         promises.noted = Some(Edition {
             version: VERSION,
@@ -140,12 +146,20 @@ impl History {
     }
 
     /// Gives the store what it lacks of stopped disks, which may be replaced before they run again.
-    pub async fn uphold(&self, disks: &[Promised]) -> Result<(), HistoryError> {
+    /// Returns the holds that it cannot take, since their batches are lost.
+    pub async fn uphold(
+        &self,
+        disks: &[Promised],
+    ) -> Result<Vec<(BatchNumber, Option<Term>)>, HistoryError> {
         let mut forgotten = Vec::new();
         for Promised(noted) in disks.iter().filter(|it| it.0.ledger == self.ledger) {
             forgotten.extend((!self.has_had(noted).await?).then_some(&noted.policy));
         }
-        if forgotten.is_empty() { Ok(()) } else { self.give_again(&forgotten).await.map(drop) }
+        if forgotten.is_empty() {
+            return Ok(Vec::new());
+        }
+        let kept = self.give_again(&forgotten).await?;
+        Ok(forgotten.iter().flat_map(|it| it.holds_cut_short_by(&kept.policy)).collect())
     }
 
     async fn give_again(&self, noted: &[&Policy]) -> Result<Kept, HistoryError> {
@@ -169,7 +183,8 @@ impl History {
     /// Whether the copy on disk keeps all that `policy` does.
     pub async fn has_saved(&self, policy: &Policy) -> bool {
         let promises = self.promises.lock().await;
-        promises.saved.as_ref().is_some_and(|saved| policy.next_owed_to(saved).is_none())
+        let saved = promises.saved.as_ref().filter(|_| !promises.is_unsaved);
+        saved.is_some_and(|saved| policy.next_owed_to(saved).is_none())
     }
 
     /// Whether its retention, at least, is as long.

@@ -38,7 +38,7 @@ impl Policy {
     }
 
     /// Its holds that `later` has ended or shortened before their time.
-    pub(crate) fn holds_cut_short_by(
+    pub fn holds_cut_short_by(
         &self,
         later: &Self,
     ) -> impl Iterator<Item = (BatchNumber, Option<Term>)> {

@@ -119,6 +119,23 @@ async fn a_pin_outlasts_a_put_back_and_the_death_of_the_node_that_has_just_confi
     expect_the_pin_to_outlast_its_run(&store).await;
 }
 
+/// The peers had missed the release, and took their note of the first pin for one of the second.
+#[tokio::test(start_paused = true)]
+async fn a_pin_just_after_a_release_outlasts_a_put_back_to_between_the_two() {
+    let (mut cluster, store) = start(Cluster::found(3)).await;
+    cluster.trade(5).await;
+    expect_all_stored(&cluster, &store).await;
+    assert!(obeys(&cluster, open(&store).await.edition, &HOLD).await);
+    sleep(10 * SECOND).await;
+    assert!(obeys(&cluster, open(&store).await.edition, &Command::Release(BatchNumber(3))).await);
+    let earlier = store.copy();
+    assert!(obeys(&cluster, open(&store).await.edition, &HOLD).await);
+    cluster.kill(0);
+    put_back(&store, &earlier);
+    let has_the_pin = async || open(&store).await.policy.holds().next();
+    assert_eq!(eventually(has_the_pin).await, Some((BatchNumber(3), None)));
+}
+
 /// The two cannot tell this from a start on old disks, so expiry waits for the dead node.
 #[tokio::test(start_paused = true)]
 async fn a_pin_outlasts_a_put_back_a_death_and_restarts_in_turn() {

@@ -60,6 +60,37 @@ fn a_pin_that_ends_with_a_lost_store_is_named() {
     assert_eq!(said.matches("its pin is ended").count(), 1, "{said}");
 }
 
+/// The refill took the disks' word and dropped it, so only disks at hand could give `restore` the pin.
+#[test]
+fn a_pin_that_ended_with_a_lost_store_returns_once_with_its_batch() {
+    let site = with_small_caches();
+    let shell = &site.shell;
+    site.pay(3);
+    pay_until_forgotten(&site, &LEDGERS, 3);
+    back_up(&site);
+    let pin = shell.run("pin -c c --batch 1 --keep 20years --json").json(0);
+    site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    fs::remove_dir_all(shell.path("c/store")).unwrap();
+    let found = shell.run("anchor found -c c --lost");
+    assert!(found.stderr.contains("batch 1 is lost, so its pin is ended"), "{}", found.stderr);
+    found.succeeds();
+    for name in LEDGERS {
+        site.rename(&format!("c/{name}/data"), name);
+    }
+    shell.run("restore -c c b").succeeds();
+    site.nodes().iter().for_each(|name| site.start(name));
+    assert_stores_the_next(&site);
+    let pins = shell.run("pins -c c --json").json(0);
+    assert_eq!(
+        json!([pins["pins"][0]["batch"], pins["pins"][0]["until_ms"]]),
+        json!([1, pin["until_ms"]])
+    );
+    // So no later restore can undo an `unpin`.
+    let history = Cluster::open(&shell.path("c")).unwrap().history().unwrap();
+    let notes = Runtime::new().unwrap().block_on(history.objects().list("upgrade/", None, 1));
+    assert_eq!(notes.unwrap(), [""; 0]);
+}
+
 #[test]
 fn disks_on_other_machines_give_a_refilled_store_its_batches_pins_and_retention() {
     let site = Site::running("--ledgers 1 --provers 0 --relays 0 --auditors 0 --slice-bits 0");
