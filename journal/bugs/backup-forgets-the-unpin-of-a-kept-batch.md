@@ -14,6 +14,6 @@
 
 **Cost** Every `unpin` that was meant needs one `backup --drop-older`, as that of an expired batch already did. Without it, the backup stops removing anything once that batch expires, and says so.
 
-**Left** A pin that was replaced by a shorter one has [its own fix](restore-keeps-a-shortened-pin.md). A pin of a kept batch that came and went between two runs is not noted.
+**Fixed later** [A pin that was replaced by a shorter one](restore-keeps-a-shortened-pin.md), and [one that came and went between two runs](backup-forgets-a-pin-that-ended-between-its-runs.md).
 
 **Test** `the_unpin_of_a_kept_batch_outlasts_later_runs_only_if_it_was_meant` in `crates/archive/tests/history/holdings.rs`.

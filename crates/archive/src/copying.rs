@@ -130,12 +130,13 @@ impl Copier {
         let pass = self.begin(source);
         let first_new = copy.map_or(0, |copy| copy.edition + 1);
         let mut reached = BatchNumber::GENESIS;
+        let mut awaited_pins = Vec::new();
         if let Some(copy) = copy {
             reached = copy.last_copied().await?;
             pass.require_continues(copy, reached).await?;
             pass.editions(pass.start_of_gap_before(copy.edition).await?..copy.edition).await?;
             if self.retention.is_some() && source.edition >= first_new && overruled.is_none() {
-                pass.spare(copy, &mut notes).await?;
+                awaited_pins = pass.spare(copy, &mut notes).await?;
             }
         }
         let merged = copy.map_or(BatchNumber::GENESIS, |copy| copy.policy.merged());
@@ -173,6 +174,9 @@ impl Copier {
         }
         pass.packed(since, merged, packed).await?;
         let newest = pass.unpacked(packed, last).await?;
+        for batch in awaited_pins.into_iter().filter(|&batch| batch <= newest) {
+            notes.add(Note::Unpinned(batch)).await?;
+        }
         pass.listed(since.saturating_sub(late)).await?;
         pass.policy(first_lacking, &mut notes).await?;
 

@@ -3,7 +3,7 @@
 //! The backup still copies every edition, but first [notes](super::notes) what those let go early.
 //! Objects are written once, so all that it had stays whole.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, stream};
 use rootbook_protocol::BatchNumber;
@@ -13,16 +13,17 @@ use super::{OBJECTS_AT_ONCE, Pass};
 use crate::error::HistoryError;
 use crate::history::Kept;
 use crate::names::{Layer, Life, Name};
-use crate::retention::Policy;
+use crate::retention::{Policy, Term};
 use crate::sweep::Sweeper;
 
 impl Pass<'_> {
-    /// To be called before the backup, which keeps `copy`, gets anything under a later edition.
+    /// To be called before the backup, which keeps `copy`, gets anything under a later edition. Gives
+    /// the unpinned batches that it has yet to copy, which are to be noted once it has them.
     pub(super) async fn spare(
         &self,
         copy: &Kept,
         notes: &mut Notes<'_>,
-    ) -> Result<(), HistoryError> {
+    ) -> Result<Vec<BatchNumber>, HistoryError> {
         let stage = Stage { edition: copy.edition, packed: copy.last_packed().await? };
         if notes.oldest_whole().is_none() {
             notes.add(Note::Swept(stage)).await?;
@@ -31,9 +32,9 @@ impl Pass<'_> {
         // The source may have been set back since, but too late.
         let mut is_spared =
             source.keep_ms() < keep_ms || copy.policy.has_young_batches_lost_to(source, keep_ms);
-        let mut unpinned = self.unpinned_since(copy).await?;
+        let mut unpinned = BTreeSet::new();
         // The retention may still keep these, and a restore must then pin them again.
-        for (batch, term) in Vec::from_iter(copy.policy.holds_cut_short_by(source)) {
+        for (batch, term) in self.cut_short_since(copy).await? {
             unpinned.insert(batch);
             if source.is_held(batch) {
                 notes.add(Note::Shortened(batch, term)).await?;
@@ -43,6 +44,7 @@ impl Pass<'_> {
             copy.policy.run_of(batch).is_some() && source.run_of(batch).is_none()
         };
         unpinned.extend(notes.unpinned().into_iter().filter(has_expired));
+        let mut awaited = Vec::new();
         for batch in unpinned {
             let has_snapshot =
                 self.to.has(Name::Manifest(Layer::Snapshot(Life::Lasting, batch))).await?;
@@ -52,28 +54,40 @@ impl Pass<'_> {
                 notes.add(Note::Unpinned(batch)).await?;
                 // Only its run can give it.
                 is_spared |= !has_snapshot && source.run_of(batch).is_none();
+            } else if source.run_of(batch).is_some() {
+                awaited.push(batch);
             }
         }
-        if is_spared { notes.add(Note::Spared(stage)).await } else { Ok(()) }
+        if is_spared {
+            notes.add(Note::Spared(stage)).await?;
+        }
+        Ok(awaited)
     }
 
-    /// The batches that the source has let go at an `unpin`, which the copy may never have seen pinned.
-    async fn unpinned_since(&self, copy: &Kept) -> Result<BTreeSet<BatchNumber>, HistoryError> {
+    /// The holds that the source has ended or shortened, and not made up for. The copy may never have
+    /// seen them.
+    async fn cut_short_since(
+        &self,
+        copy: &Kept,
+    ) -> Result<Vec<(BatchNumber, Option<Term>)>, HistoryError> {
+        let source = &*self.source.policy;
         let mut policies = stream::iter(copy.edition + 1..self.source.edition)
             .map(|edition| self.history.policy_of(edition))
             .buffered(OBJECTS_AT_ONCE);
         let mut before = Policy::clone(&copy.policy);
-        let mut unpinned = BTreeSet::new();
+        let mut cut = Vec::from_iter(before.holds_cut_short_by(source));
         while let Some(read) = policies.next().await {
             let policy = match read {
                 Err(failure) if failure.is_of_one_object() => continue,
                 read => read?,
             };
-            unpinned.extend(before.holds_lost_early_to(&policy));
+            cut.extend(before.holds_cut_short_by(&policy));
             before = policy;
         }
-        unpinned.extend(before.holds_lost_early_to(&self.source.policy));
-        Ok(unpinned)
+        cut.extend(before.holds_cut_short_by(source));
+        let dates = BTreeMap::from_iter(source.hold_dates());
+        cut.retain(|(batch, term)| dates.get(batch).is_none_or(|&it| it < Term::date_of(*term)));
+        Ok(cut)
     }
 }
 

@@ -285,6 +285,30 @@ async fn a_batch_that_expired_and_was_unpinned_between_two_runs_comes_back() {
     }
 }
 
+/// A run once noted only those that had expired by then, so the others later left the backup too.
+#[tokio::test(start_paused = true)]
+async fn a_kept_batch_that_was_pinned_and_unpinned_between_two_runs_comes_back() {
+    let site = Site::new(SHORT_MS).await;
+    let [copied, pinned_again, newer] = [BASE + 5, BASE + 6, BASE + 25];
+    site.go_on(10).await;
+    let term = Some(Term::between(0, 1000));
+    for batch in [copied, pinned_again, newer] {
+        let term = term.filter(|_| batch == pinned_again);
+        site.tended.change(Command::Hold { batch, term }).await;
+        site.tended.change(Command::Release(batch)).await;
+    }
+    site.tended.change(Command::Hold { batch: pinned_again, term }).await;
+    for _ in 0..3 {
+        assert_eq!(site.back_up().await.unwrap().unpinned, [copied, newer].into());
+        site.go_on(130).await;
+    }
+    assert!(site.tended.kept().await.policy.floor() > newer);
+    assert_eq!(site.faults().await, []);
+    let restored = site.restore().await;
+    let endless = restored.holds().filter(|(_, left_ms)| left_ms.is_none());
+    assert_eq!(Vec::from_iter(endless.map(|(batch, _)| batch)), [copied, newer]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn pins_of_batches_that_are_still_kept_come_back_unless_they_ran_out() {
     let site = Site::new(LONG_MS).await;
