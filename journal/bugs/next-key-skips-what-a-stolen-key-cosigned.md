@@ -1,6 +1,6 @@
 # An auditor's next key did not cosign the batches that `revoke --key --stolen --last-batch` voids
 
-**Status:** fixed, but for a Python or TypeScript auditor that has joined
+**Status:** fixed
 
 **Found by** a model that tested the fixes of where auditors begin.
 
@@ -18,4 +18,6 @@ Now an auditor whose trust file needs it from before it joined asks the feed ser
 
 **Cost** While it goes back, an auditor needs about an eighth more memory and disk, and more if it holds under eight slices. It reads the old headers once for each part. None of this was timed at full size.
 
-**Left open** The Python and TypeScript auditors, and earlier releases, do not go back. A key that is enrolled after the revocation begins at the first voided batch, and `revoke --stolen` says so.
+**The Python and TypeScript auditors** do the same, in `going_back.py` and `going-back.ts`, with tests beside those of their joining. They keep nothing of it on disk, so a restart begins it again. They judge receipts by the newest demand alone, and count no auditor that is split into parts, so they may go back without need. The TypeScript one holds a whole second tree, and says so instead if half of its heap is in use.
+
+**Not covered** Auditors of earlier releases do not go back. A key that is enrolled after the revocation begins at the first voided batch, and `revoke --stolen` says so.

@@ -22,6 +22,7 @@ from rootbook.identity import client_context
 from rootbook.keyring import LedgerKey
 from rootbook.relay_keys import RelayKeys
 from rootbook.store import Store
+from rootbook.trust import Requirement, Trust, TrustedAuditor
 from rootbook.wire import decode
 
 
@@ -38,6 +39,7 @@ class Cluster:
         context = server_context(folder)
         self.relays = [ModelRelay(self.ledger, context) for _ in range(2)]
         self.keyring = KEYRING
+        self.trust: Trust | None = None
         self.key = write_key(folder / "key.pem")
 
     @contextmanager
@@ -57,7 +59,9 @@ class Cluster:
                 slices,
                 lambda: first or 0,
             )
-            follower = Follower(replace(settings, due_from=lambda: first), store)
+            follower = Follower(
+                replace(settings, due_from=lambda: first, trust=lambda: self.trust), store
+            )
             thread = threading.Thread(target=follower.run, daemon=True)
             thread.start()
             try:
@@ -209,6 +213,53 @@ def test_a_late_auditor_joins_at_any_first_batch_and_once_emptied_where_it_left_
                 cluster.await_cosignature(batch)
         assert cluster.relays[0].cosignatures[head].since == start
         shutil.rmtree(cluster.folder / "data")
+
+
+@contextmanager
+def joined_at_batch_6(cluster: Cluster) -> Iterator[Callable[[int], None]]:
+    """Gives a way to owe the batches from 2 on, under a demand for so many cosigners."""
+
+    def owe(demand: int) -> None:
+        key, groups = cluster.key.public_key().public_bytes_raw(), {"needed-from-batch-2"}
+        listed = TrustedAuditor("own", key, cluster.form == "open", frozenset(groups), None)
+        cluster.trust = Trust(KEYRING, {key: listed}, (Requirement(demand),))
+
+    cluster.grow(7 - len(cluster.ledger.batches))
+    for relay in cluster.relays:
+        relay.piece_batches = [6 for _ in SLICES]
+        relay.stored_batches = list(range(7))
+    with cluster.auditing():
+        cluster.await_cosignature(6)
+        yield owe
+
+
+def test_it_goes_back_to_batches_that_it_comes_to_owe_if_they_lack_receipts(
+    cluster: Cluster,
+) -> None:
+    first, second = cluster.relays
+    with joined_at_batch_6(cluster) as owe:
+        first.stored_batches = second.stored_batches = []
+        owe(0)
+        time.sleep(1.5)
+        assert first.pieces_refused == second.pieces_refused == 0
+        owe(1)
+        eventually(lambda: first.pieces_refused or second.pieces_refused)
+        cluster.grow(1)
+        cluster.await_cosignature(7)
+        first.stored_batches = second.stored_batches = list(range(7))
+        eventually(lambda: 2 in first.cosignatures and 2 in second.cosignatures, 60)
+        cluster.await_cosignature(2)
+    assert sorted(first.cosignatures) == [2, 3, 4, 5, 6, 7]
+    assert (first.cosignatures[5].since, first.cosignatures[5].slices) == (2, SLICES)
+
+
+def test_a_wrong_batch_that_it_goes_back_to_halts_it(cluster: Cluster) -> None:
+    cluster.grow(3)
+    cluster.ledger.publish({11: 0, 12: 9}, unlisted={13: 1_000_000})
+    with joined_at_batch_6(cluster) as owe:
+        owe(1)
+        assert cluster.await_halt() == "bad slice: subtree"
+    assert sorted(cluster.relays[0].cosignatures) == [6]
 
 
 def test_it_does_not_sign_again_a_header_that_it_never_replayed(

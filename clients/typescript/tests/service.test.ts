@@ -656,6 +656,50 @@ test("cosigns nothing before the first batch that the trust file gives its key",
   assert.deepEqual(new Set(first.cosignatures.map(({ batch }) => batch)), new Set([3n]));
 });
 
+/** Has it join at batch 6, and gives a way to owe the batches from 2 on, under a demand for so many cosigners. */
+async function joinAtBatch6(t: TestContext, balanceAt: (batch: number) => number) {
+  const site = await setUp(t);
+  const { ledger, first, second } = site;
+  const stored = new Map([[0, ledger.pieces()]]);
+  for (let batch = 1; batch <= 6; batch++) {
+    ledger.publish([[1, balanceAt(batch)]]);
+    stored.set(batch, ledger.pieces());
+  }
+  for (const relay of [first, second]) Object.assign(relay, { stored, pieces: ledger.pieces() });
+  let trust = TRUST;
+  site.start(() => trust);
+  await until(() => cosigned(first, 6n) && cosigned(second, 6n));
+  const owe = (atLeast: bigint) => {
+    const own = { name: "own", key: identity.publicKey, lastBatch: null, groups: ["needed-from-batch-2"] };
+    trust = { ...TRUST, require: [{ atLeast, open: false, group: null }], auditors: [{ ...own, form: "blind" }] };
+  };
+  return { ...site, stored, owe };
+}
+
+test("goes back to batches that it comes to owe, if they lack receipts", async (t) => {
+  const { ledger, first, second, stored, owe } = await joinAtBatch6(t, (batch) => 100 + batch);
+  first.stored = second.stored = new Map();
+  owe(0n);
+  await sleep(1_500);
+  assert.equal(first.piecesRefused + second.piecesRefused, 0);
+  owe(1n);
+  await until(() => first.piecesRefused + second.piecesRefused);
+  ledger.publish([[1, 7]]);
+  await until(() => cosigned(first, 7n));
+  first.stored = second.stored = stored;
+  await until(() => cosigned(first, 2n));
+  assert.deepEqual(new Set(first.cosignatures.map(({ batch }) => batch)), new Set([2n, 3n, 4n, 5n, 6n, 7n]));
+  assert.equal(cosigned(first, 5n)?.since, 2n);
+});
+
+test("halts on a wrong batch that it goes back to", async (t) => {
+  const { first, owe } = await joinAtBatch6(t, (batch) => (batch === 4 ? 103 : 100 + batch));
+  owe(1n);
+  await until(() => first.evidence);
+  assert.deepEqual(verdictAt(first), { fault: "bad slice", rule: "no-op" });
+  assert.deepEqual(new Set(first.cosignatures.map(({ batch }) => batch)), new Set([6n]));
+});
+
 for (const [group, joinsAt] of [
   ["from-batch-2", 2n],
   ["founders", 0n],

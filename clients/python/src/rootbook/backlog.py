@@ -2,7 +2,7 @@
 
 import logging
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -11,7 +11,7 @@ from .cosigner import Cosigner
 from .errors import Refused, require
 from .feed import FeedError, Relay
 from .headers import SignedHeader
-from .store import Store, Stretch
+from .store import Stretch
 from .wire import decode_joined
 
 _ASK_SECONDS = 5
@@ -26,19 +26,19 @@ class Backlog(threading.Thread):
     def __init__(
         self,
         relay: Relay,
-        store: Store,
+        stretches: Callable[[], Sequence[Stretch]],
         key: Ed25519PrivateKey,
         first_batch: Callable[[], int],
         stopping: threading.Event,
     ) -> None:
         super().__init__(name=f"backlog {relay.address}", daemon=True)
-        self._relay, self._store, self._key, self._stopping = relay, store, key, stopping
-        self._first_batch = first_batch
+        self._relay, self._key, self._stopping = relay, key, stopping
+        self._stretches, self._first_batch = stretches, first_batch
 
     def run(self) -> None:
         while not self._stopping.wait(_ASK_SECONDS):
             try:
-                for stretch in reversed(self._store.stretches):
+                for stretch in reversed(self._stretches()):
                     self._fill(stretch)
             except FeedError as error:
                 # The uploader logs a lost relay, and one of release 0.3.0 cannot be asked.
@@ -56,28 +56,33 @@ class Backlog(threading.Thread):
         gaps = [range(max(gap.start, first), gap.stop) for gap in gaps if gap.stop > first]
         if not gaps:
             return
-        for run in self._headers_back(stretch.last, max(since, gaps[0].start)):
+        oldest = max(since, gaps[0].start)
+        for run in headers_back(self._relay, stretch.last, oldest, self._stopping):
             lacking = [header for header in run if any(header.batch in gap for gap in gaps)]
             if lacking:
                 signed = (cosign(self._key, header, is_open, slices, since) for header in lacking)
                 self._relay.post("/v1/cosignatures", b"".join(signed))
 
-    def _headers_back(self, accepted: SignedHeader, oldest: int) -> Iterator[list[SignedHeader]]:
-        """Runs of headers, newest first. Their hashes show them to be those that were replayed."""
-        later = accepted
-        yield [later]
-        while later.batch > oldest and not self._stopping.is_set():
-            run = self._headers(max(oldest, later.batch - _BATCHES_A_CALL), later.batch)
-            for header in reversed(run):
-                require(header.hash == later.previous, f"it has another batch {later.batch - 1}")
-                later = header
-            yield run
 
-    def _headers(self, start: int, stop: int) -> list[SignedHeader]:
-        run: list[SignedHeader] = []
-        while (wanted := stop - start - len(run)) > 0:
-            answer = self._relay.get(f"/v1/headers?from={stop - wanted}&count={wanted}")
-            more = decode_joined(SignedHeader.read, answer)
-            require(0 < len(more) <= wanted, "it sent the wrong number of headers")
-            run += more
-        return run
+def headers_back(
+    relay: Relay, accepted: SignedHeader, oldest: int, stopping: threading.Event
+) -> Iterator[list[SignedHeader]]:
+    """Runs of headers, newest first. Their hashes show them to be those that were replayed."""
+    later = accepted
+    yield [later]
+    while later.batch > oldest and not stopping.is_set():
+        run = _headers(relay, max(oldest, later.batch - _BATCHES_A_CALL), later.batch)
+        for header in reversed(run):
+            require(header.hash == later.previous, f"it has another batch {later.batch - 1}")
+            later = header
+        yield run
+
+
+def _headers(relay: Relay, start: int, stop: int) -> list[SignedHeader]:
+    run: list[SignedHeader] = []
+    while (wanted := stop - start - len(run)) > 0:
+        answer = relay.get(f"/v1/headers?from={stop - wanted}&count={wanted}")
+        more = decode_joined(SignedHeader.read, answer)
+        require(0 < len(more) <= wanted, "it sent the wrong number of headers")
+        run += more
+    return run

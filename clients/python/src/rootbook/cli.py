@@ -151,6 +151,7 @@ def _audit(arguments: argparse.Namespace) -> int:
             arguments.slices,
             first_batch=lambda: trust().first_batch_of(public_key),
             due_from=lambda: trust().due_from(public_key),
+            trust=trust,
         )
         follower = Follower(settings, store)
         with suppress(KeyboardInterrupt):

@@ -5,7 +5,7 @@ import ssl
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass
 from functools import partial
@@ -20,20 +20,18 @@ from .cosignatures import cosign
 from .cosigner import Cosigner
 from .errors import Halted, Refused, StateDamaged, require
 from .feed import FeedError, Relay
+from .going_back import GoingBack
 from .headers import SignedHeader
 from .joining import join, require_not_misled
 from .keyring import Keyring
-from .published import PublishedBatch
 from .relay_keys import RelayKeys
-from .slices import form_name
 from .store import Store, Stretch
+from .stream import STALL_SECONDS, Heartbeat, replay_stream
+from .trust import Trust
 from .uploader import RESENT_COSIGNATURES, Uploader
-from .wire import decode
 
-_HEARTBEAT, _PUBLISHED, _ASSETS, _SLICE = range(4)
 _GONE = 410
 _RETRY_SECONDS = 0.25
-_STALL_SECONDS = 5
 _SILENT_RELAY_SECONDS = 300
 _SAVE_EVIDENCE_SECONDS = 1
 _ROSTER_SECONDS = 2
@@ -55,6 +53,8 @@ class Settings:
     """`Trust.first_batch_of` its key. It replays earlier batches, and cosigns none of them."""
     due_from: Callable[[], int | None] = lambda: None
     """`Trust.due_from` of its key."""
+    trust: Callable[[], Trust | None] = lambda: None
+    """With it, the auditor goes back to earlier batches that receipts come to need."""
 
 
 class _Pace:
@@ -66,7 +66,7 @@ class _Pace:
     def check(self, batch: int, newest_elsewhere: int, received_at: float) -> None:
         now = time.monotonic()
         if batch >= self._goal:
-            self._goal, self._due = newest_elsewhere, now + _STALL_SECONDS
+            self._goal, self._due = newest_elsewhere, now + STALL_SECONDS
         else:
             require(received_at < self._due, "it has fallen behind")
             # Replay would take as long from any relay.
@@ -86,6 +86,13 @@ class Follower:
             Contradictions(self._relay(address), self._position, self._stopping)
             for address in settings.relays
         ]
+        self._going_back = GoingBack(
+            [self._relay(address) for address in settings.relays],
+            store,
+            settings.key.public_key().public_bytes_raw(),
+            lambda: settings.trust() if self.evidence is None else None,
+            self._stopping,
+        )
         self._durable = store.last_header()
         self._is_unconfirmed = store.mark_if_empty()
         self._level_at: int | None = None
@@ -111,7 +118,7 @@ class Follower:
         for address in self._settings.relays:
             Backlog(
                 self._relay(address),
-                self._store,
+                lambda: (*self._going_back.stretches, *self._store.stretches),
                 self._settings.key,
                 self._settings.first_batch,
                 self._stopping,
@@ -182,6 +189,7 @@ class Follower:
     def _audit_until_stopped(self) -> None:
         for contradictions in self._contradictions:
             contradictions.start()
+        self._going_back.start()
         for relay in cycle(self._relays):
             try:
                 with closing(relay):
@@ -207,9 +215,9 @@ class Follower:
         return auditor.last.header.batch if auditor and self.evidence is None else None
 
     def _heed_contradictions(self, auditor: Auditor) -> None:
-        for contradictions in self._contradictions:
-            if not contradictions.found.empty():
-                auditor.heed(contradictions.found.get())
+        for found in (*(asking.found for asking in self._contradictions), self._going_back.found):
+            if not found.empty():
+                auditor.heed(found.get())
 
     def _is_gone_for_good(self) -> bool:
         """A silent relay may have the batch, and a batch that is skipped is never audited."""
@@ -244,45 +252,38 @@ class Follower:
         return own.left_off(relay, due, head) or due
 
     def _follow(self, relay: Relay, auditor: Auditor) -> None:
-        path = (
-            f"/v1/stream/{form_name(auditor.is_open)}?from={auditor.last.header.batch + 1}"
-            f"&slices={auditor.slices[0]}-{auditor.slices[-1]}"
-        )
         self._take_up_trust(auditor)
         self._heed_contradictions(auditor)
         require_not_misled(relay, self._trusted, auditor.last.header)
         auditor.learn(relay.handovers())
-        asset_list, newest_here, caught_up_at = None, 0, time.monotonic()
+        newest_here, caught_up_at = 0, time.monotonic()
         pace = _Pace()
-        with closing(relay.frames(path)) as frames:
-            for kind, payload in frames:
-                if self._stopping.is_set():
-                    return
-                require(self._settings.keyring() == self._trusted, "the trusted keys have changed")
-                if kind == _HEARTBEAT:
-                    newest_here = decode(lambda reader: reader.uint(8), payload)
+        with closing(replay_stream(relay, auditor, self._may_go_on)) as stream:
+            for step in stream:
+                batch = auditor.last.header.batch
+                if isinstance(step, Heartbeat):
+                    newest_here = step.newest
                 else:
-                    require(kind == _PUBLISHED, f"a frame of kind {kind} is out of place")
-                    published = decode(PublishedBatch.read, payload)
-                    auditor.screen(published)
-                    asset_list, slices = _read_delta(frames, len(auditor.slices), asset_list)
-                    received_at = time.monotonic()
-                    auditor.accept(published, asset_list, slices)
                     self._cosign_last(auditor)
                     self._gone_at.clear()
                     others = (at for address, at in self._heads.items() if address != relay.address)
-                    pace.check(published.header.batch, max(others, default=0), received_at)
+                    pace.check(batch, max(others, default=0), step.received_at)
                 self._observe_heads(auditor)
                 self._heed_contradictions(auditor)
                 self._unmark_if_level()
-                batch = auditor.last.header.batch
-                if kind != _HEARTBEAT or batch >= max(self._heads.values(), default=0):
+                if not isinstance(step, Heartbeat) or batch >= max(self._heads.values(), default=0):
                     caught_up_at = time.monotonic()
-                require(time.monotonic() - caught_up_at < _STALL_SECONDS, "it has fallen behind")
+                require(time.monotonic() - caught_up_at < STALL_SECONDS, "it has fallen behind")
                 if batch >= max(newest_here, auditor.since) and not self._is_retracing(auditor):
                     self._report("ready")
                 else:
                     self._report("stale", "catching up")
+
+    def _may_go_on(self) -> bool:
+        if self._stopping.is_set():
+            return False
+        require(self._settings.keyring() == self._trusted, "the trusted keys have changed")
+        return True
 
     def _take_up_trust(self, auditor: Auditor) -> None:
         if (keyring := self._settings.keyring()) != self._trusted:
@@ -351,21 +352,3 @@ class Follower:
             level = logging.ERROR if state == "halted" else logging.INFO
             place = "no batch" if header is None else f"batch {header.batch}"
             log.log(level, "%s at %s%s", state, place, f": {detail}" if detail else "")
-
-
-def _read_delta(
-    frames: Iterator[tuple[int, bytes]], slice_count: int, asset_list: bytes | None
-) -> tuple[bytes | None, list[bytes]]:
-    slices: list[bytes] = []
-    sent_at = time.monotonic()
-    while len(slices) < slice_count:
-        kind, payload = next(frames)
-        if kind == _SLICE:
-            slices.append(payload)
-            sent_at = time.monotonic()
-        elif kind == _ASSETS and not slices:
-            asset_list = payload
-        else:
-            require(kind == _HEARTBEAT, f"a frame of kind {kind} is out of place")
-            require(time.monotonic() - sent_at < _STALL_SECONDS, "it has stalled within a batch")
-    return asset_list, slices

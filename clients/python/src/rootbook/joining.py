@@ -32,7 +32,7 @@ def join(
     keyring: Keyring,
     is_open: bool,
     slices: range | None,
-    store: Store,
+    store: Store | None,
     no_later_than: int | None,
     gone: int,
     owed_from: Callable[[range, int], int | None],
@@ -42,10 +42,10 @@ def join(
     `gone` is the latest batch whose delta no relay keeps, as far as is known. Given its slices and
     the newest batch, `owed_from` says where one with no stored header must begin.
     """
-    chain = Chain(keyring.after_handovers(relay.handovers()), store.headers)
+    chain = Chain(keyring.after_handovers(relay.handovers()), store.headers if store else ())
     # Pieces may be of any batch, however far the stored headers reach.
     require_not_misled(relay, keyring, None)
-    remembered = store.last_header()
+    remembered = store.last_header() if store else None
     if remembered is not None:
         chain.observe(remembered)
         chain.hold(remembered)
@@ -79,7 +79,7 @@ def join(
     if remembered is not None:
         _walk_headers(relay, chain, remembered, oldest.header.batch)
     auditor = Auditor(chain, is_open, oldest, states)
-    for stretch in store.stretches[-1:]:
+    for stretch in store.stretches[-1:] if store else ():
         # Replay must arrive at the stretch's last header before anything is cosigned.
         is_unbroken = auditor.since <= stretch.last.batch
         if is_unbroken and (stretch.is_open, stretch.slices) == (is_open, slices):

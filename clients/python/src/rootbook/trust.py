@@ -34,6 +34,10 @@ class TrustedAuditor:
         """Where it must begin, however late it starts."""
         return max([self.first_batch, *self._batches_in(_NEEDED_FROM)])
 
+    @property
+    def has_needed_from(self) -> bool:
+        return bool(self._batches_in(_NEEDED_FROM))
+
     def _batches_in(self, pattern: re.Pattern[str]) -> list[int]:
         return [int(match[1]) for match in map(pattern.fullmatch, self.groups) if match]
 

@@ -31,7 +31,7 @@ export async function fillGaps(
 }
 
 /** Runs of headers, newest first. Their hashes show them to be those that were replayed. */
-async function* headersBack(
+export async function* headersBack(
   relay: Relay,
   accepted: SignedHeader,
   oldest: bigint,

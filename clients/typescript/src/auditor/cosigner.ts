@@ -9,6 +9,12 @@ import { hasStatus, type Relay } from "./relay.js";
 
 const PROVABLE_ROOTS = 100n;
 
+/** Batches in a row, with both ends. */
+export interface Run {
+  from: bigint;
+  to: bigint;
+}
+
 export class Cosigner {
   constructor(
     readonly key: Uint8Array,
@@ -17,7 +23,7 @@ export class Cosigner {
   ) {}
 
   /** The runs of kept batches that are known to lack its cosignature, oldest first. */
-  async gaps(relay: Relay, first: bigint, last: SignedHeader): Promise<{ from: bigint; to: bigint }[]> {
+  async gaps(relay: Relay, first: bigint, last: Pick<SignedHeader, "batch" | "sliceBits">): Promise<Run[]> {
     const query = `slices=0-${2 ** last.sliceBits - 1}&from=${first}&to=${last.batch}`;
     const answer = await relay.get(`/v1/uncosigned/${this.form}/${toHex(this.key)}?${query}`, this.signal);
     return decodeJoined(answer, (reader) => ({ from: reader.bigint(8), to: reader.bigint(8) }));

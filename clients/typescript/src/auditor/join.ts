@@ -44,7 +44,7 @@ export class Join {
     private readonly relays: readonly Relay[],
     private readonly trust: Trust,
     private readonly form: Form,
-    private readonly store: Store,
+    private readonly store: Pick<Store, "header" | "headers" | "stretches" | "isRepairing">,
     /** The latest batch whose delta no relay keeps, as far as is known. */
     private readonly gone: bigint,
     private readonly signal: AbortSignal,
@@ -52,7 +52,8 @@ export class Join {
     this.keyring = Keyring.of(trust);
   }
 
-  async run(key: Uint8Array): Promise<Auditor> {
+  /** With no saved header it joins no later than `owed`, or else than where that key's duty begins. */
+  async run(key: Uint8Array, owed?: bigint): Promise<Auditor> {
     const saved = this.store.header;
     const newest = await this.fromAnyRelay(async (relay) => {
       const head = decode(await relay.get("/v1/head", this.signal), readPublished);
@@ -71,7 +72,7 @@ export class Join {
       return head;
     });
 
-    if (!saved) this.owed = await this.findOwed(key);
+    if (!saved) this.owed = owed ?? (await this.findOwed(key));
     const pieces: Piece[] = [];
     while (pieces.length < newest.rows.length)
       pieces.push(await this.fromAnyRelay((relay) => this.fetchPiece(relay, pieces.length)));

@@ -8,6 +8,7 @@ import { firstBatchOf, type Form, type Trust } from "../verifier/trust.js";
 import { OwnDamage, type Auditor } from "./auditor.js";
 import { fillGaps } from "./backlog.js";
 import { Halt } from "./evidence.js";
+import { GoingBack } from "./going-back.js";
 import { readSignedHeader, type SignedHeader } from "./header.js";
 import type { Identity } from "./identity.js";
 import { demandNotMisled, Join } from "./join.js";
@@ -30,6 +31,8 @@ const IDLE_MS = 2_000;
 const GAP_CHECK_MS = 5_000;
 const ROSTER_MS = 2_000;
 const ASK_NEWEST_MS = 1_000;
+const LOOK_BACK_MS = 1_000;
+const LONGEST_LOOK_BACK_MS = 120_000;
 const SILENT_RELAY_MS = 300_000;
 
 export interface AuditorOptions {
@@ -59,6 +62,7 @@ class Service {
   private readonly store: Store;
   private readonly relayKeys: RelayKeys;
   private readonly outboxes: Outbox[];
+  private readonly goingBack: GoingBack;
   private readonly stopping = new AbortController();
   private readonly halting = new AbortController();
   /** Each relay's newest batch, by a trusted header. */
@@ -88,6 +92,7 @@ class Service {
     const keys = (this.relayKeys = new RelayKeys(authorities, this.store, log));
     keys.learn(options.roster?.() ?? null);
     this.outboxes = relays.map((address) => new Outbox(new Relay(address, authorities, keys, identity), log));
+    this.goingBack = new GoingBack(identity.publicKey, log, this.halting.signal);
     setMaxListeners(0, this.stopping.signal, this.halting.signal);
   }
 
@@ -104,7 +109,7 @@ class Service {
       this.followRosters(outbox.relay),
       this.unmarkOnceLevel(outbox.relay),
     ]);
-    await Promise.all([this.audit(), ...tasks].map((task) => task.catch(this.fail)));
+    await Promise.all([this.audit(), this.goBack(), ...tasks].map((task) => task.catch(this.fail)));
     signal.removeEventListener("abort", this.stop);
     for (const { relay } of this.outboxes) relay.close();
     if (this.failure) throw this.failure;
@@ -403,13 +408,46 @@ class Service {
     }
   }
 
+  private async goBack(): Promise<void> {
+    const { signal } = this.halting;
+    let askedUnder: Trust | null = null;
+    let [askAt, pauseMs, turn] = [0, LOOK_BACK_MS, 0];
+    while (!signal.aborted) {
+      await this.pause(LOOK_BACK_MS);
+      if (this.stopping.signal.aborted) return;
+      const trust = current(this.options.trust);
+      if (!this.auditor || !this.store.header || (trust === askedUnder && performance.now() < askAt)) continue;
+      pauseMs = trust === askedUnder ? Math.min(2 * pauseMs, LONGEST_LOOK_BACK_MS) : LOOK_BACK_MS;
+      askedUnder = trust;
+      const { relay } = this.outboxes[turn++ % this.outboxes.length] as Outbox;
+      try {
+        await this.goingBack.replayOwed(relay, trust, this.store.stretches);
+      } catch (error) {
+        if (error instanceof Halt) this.heedOwn(error);
+        else if (!isPassing(error) && !(error instanceof OwnDamage)) throw error;
+        this.options.log(`cannot replay the earlier batches from ${relay.address}: ${error.message}`);
+      }
+      askAt = performance.now() + pauseMs;
+    }
+  }
+
+  /** Only the first tree knows enough of the present to tell a thief's evidence. */
+  private heedOwn(halt: Halt): void {
+    try {
+      this.auditor?.heed(halt.evidence);
+    } catch (error) {
+      if (error instanceof Halt) this.enterHalt(halt);
+      else if (!isPassing(error)) throw error;
+    }
+  }
+
   /** Apart from the outbox, so that a long absence does not delay the newest cosignature. */
   private async sendOlder(relay: Relay): Promise<void> {
     const { signal } = this.stopping;
     while (!signal.aborted) {
       await this.pause(GAP_CHECK_MS);
       try {
-        for (const stretch of [...this.store.stretches].reverse())
+        for (const stretch of [...this.goingBack.stretches, ...this.store.stretches].reverse())
           await fillGaps(relay, stretch, this.options.identity, this.firstBatch(), signal);
       } catch (error) {
         // A relay may be down, and one of release 0.3.0 cannot be asked.

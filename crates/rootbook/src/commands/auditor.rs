@@ -203,8 +203,8 @@ impl Revoke {
         if ending.stolen && trust.auditors.iter().any(|it| it.needed_from() == Some(next)) {
             note(format_args!(
                 "An auditor that has joined after batch {next} goes back to it once it has the new \
-                 trust.json. One in Python, TypeScript or an earlier release does not: if batches from \
-                 there on stay without receipts, enrol a next key for it, which begins there."
+                 trust.json. One of an earlier release does not: if batches from there on \
+                 stay without receipts, enrol a next key for it, which begins there."
             ));
         }
         if let Some(batch) = last_crowded_batch(&trust) {
