@@ -76,7 +76,7 @@ impl Anchor {
         }
         let last_step = match (report.fields.contains_key("runs"), places.store) {
             (false, _) => {
-                "The store has no history. Run `rootbook restore` with a backup, or for an earlier release `rootbook upgrade`."
+                "The store has no history. If ledger nodes have their disks on other machines, first copy out what was written, run `rootbook upgrade --node FOLDER --ahead` there, and then this again with --lost. If those are lost, run `rootbook restore` with a backup. For an earlier release, run `rootbook upgrade`."
             }
             (true, None) => "Start the ledger nodes.",
             (true, Some(_)) => "Start the ledger nodes, and restart the relays and proof servers.",

@@ -118,3 +118,21 @@ fn a_store_without_its_newest_batch_passes_no_check_until_that_is_put_back_after
     eventually("the batch is put back", || last.exists());
     assert_eq!(shell.run("check c --store").succeeds(), "No damage in the store, up to batch 3.\n");
 }
+
+#[test]
+fn a_store_that_is_emptied_with_its_anchor_is_led_to_the_disks_on_other_machines() {
+    let site = Site::running("--ledgers 1 --provers 0 --relays 0 --auditors 0 --slice-bits 0");
+    let shell = &site.shell;
+    site.pay(2);
+    site.wait_until_stored();
+    site.stop("ledger-1", Signal::TERM);
+    fs::remove_dir_all(shell.path("c/store")).unwrap();
+    fs::create_dir(shell.path("c/store")).unwrap();
+    fs::write(shell.path("c/store/ROOTBOOK-STORE"), "").unwrap();
+    site.rename("c/ledger-1/data", "elsewhere");
+    let said = shell.run("anchor found -c c --lost").succeeds();
+    assert!(said.contains("upgrade --node FOLDER --ahead"), "{said}");
+    shell.run("upgrade --node c/ledger-1 --data elsewhere --ahead").succeeds();
+    let said = shell.run("anchor found -c c --lost").succeeds();
+    assert!(said.contains("every batch from 0 on"), "{said}");
+}
