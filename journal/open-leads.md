@@ -37,7 +37,7 @@ These were read in the code, unless they say that they were seen.
 
 - The reserve can take nearly all of a short MinIO's room. With 0.8 of 12 MB left, 300 batches were still saved. Seen.
 - A put-back between the write of an asset list and a retried upload should leave a stored batch without that list until a scrub.
-- For 2 to 7 s after a put-back, `prove -c` said as a verdict that cosigned batches have no receipt. Seen, and none was missing at the end.
+- For 2 to 7 s after a put-back, `prove -c` said as a verdict that cosigned batches have no receipt. Seen, and none was missing at the end. It did not repeat in eight later runs, none of which had a batch with no running auditor.
 - After flipped bits in MinIO in `kept/fronts` and a small block's manifest, `check --store` still found one after about 30 s. Seen.
 - Under kills and cuts of the bucket, `status --json` gave a `stored_id` below ids that the spool had deleted. Seen, and in the run that looked the bucket had them.
 - A trust file that is stored after an outage is dated by the store's last batch then.
@@ -54,20 +54,34 @@ These were read in the code, unless they say that they were seen.
 | The last batch of a restored stretch had no cosignatures 9 s after `restore`. | Seen once, with no longer wait. |
 | Right after a `backup` under a short retention, `--verify` warns that it lacks objects such as `kept/fronts/`, and exits 0. | Seen often. |
 | After `restore`, a running `totals -c c --follow` exits with "copy it again", though `c` has the new key. | Seen once. |
-| `anchor found --store` passes a damaged or lost group of headers, on which `restore --drill` fails. | Seen. |
+| `anchor found --store` passes a damaged or lost group of headers, on which `restore --drill` fails. | Seen. The old store has the same harm. |
 | The drill does not name the damaged snapshots of old pins. | Seen. |
-| `check --store` and a move pass a store that has lost its newest batch, which the anchor knows. | Seen. |
+| A lone survivor with a bad bit in a segment or its first delta does not mend from the store or a relay. `restore` gives up the others, waits 120 s and fails. The repeat's advice works. | Seen twice. |
+| A running node with an empty disk, which the heir's old log does not list, would be dropped from the roster. | Read. |
+| `anchor found --lost` ignores `c/NAME/data` of a node whose host is another machine, though `restore` takes it. | Seen. |
+| In a refill, `upgrade --node --ahead` ends with the advice for an upgrade, which is not the manual's next step. | Seen. |
+| With a retention of 15 to 25 s, a batch can expire before a backup has its cosignatures. | Seen. |
+
+## Proofs and statements
+
+| Lead | Ground |
+|---|---|
+| With batches 5 and 6 pinned and past the retention, a statement from 5 to 6 says that batch 6 is no longer kept, though `prove` gives it. | Seen. |
+| With the first of two relays frozen, `prove --desk` took 23 s, and 37 s with `--all`. The answers were right. | Seen. |
+| On a slow store, `statement` failed on the relay's limit of 256 connections. | Seen. |
+| `prove --offline --at` an unsettled time exits 1, and 2 by every other way. | Seen. |
+| `verify` of a statement does not say that its closing receipt is stale. | Read. |
+| `prove --all` asks each server for the asset list once, so one 503 or 404 behind a balancer ends it. | Read. |
+| Level proof servers said `stale` 21 to 57 times in each of four runs with a bucket or etcd. | Seen at a load of up to 620. It looks like the known slow anchor. |
 
 ## Submitters and the PostgreSQL recipe
 
 These were read in the code, but for the last two.
 
-- Two processes prepare `.seen.last` with no lock, so an older copy could land there. Python drops a header in `.seen.next` before its own draft is synced.
+- Two processes prepare `.seen.last` with no lock, so an older copy could land there. After a power cut, a submit would then refuse until `seen` is copied again. Python drops a header in `.seen.next` before its own draft is synced.
 - `spool follow` exits if `exchange.toml` is unreadable for a moment, or `saved/` is on another file system.
-- A `PUT` silently ignores `rootbook-after-rows`.
 - While the database's clock is over 5 s fast, `follow` reconciles at each restart, and so cannot restart with the store away.
 - A restart of `spool follow` forgets when it first saw other programs' files, so those from a slow clock stay early.
-- Rounded amounts such as `1.23457E+11` are refused only in CSV, and not in JSON Lines or by `stream`.
 - PostgreSQL allows an `update` of `rootbook.changes`, and deleting a middle row of `rootbook.batches`. Their effect on `follow` was not run.
 - A `PUT` with no ticket whose first answer was lost is told `fenced` on its retry, and never the first reason.
 
@@ -91,7 +105,6 @@ These were read in the code, unless they say that they were seen.
 
 - An anchor that lacks only batches whose objects are damaged is moved as a sound one. A start still waits on their names.
 - Plain `anchor found` does not ask about a folder that is a copy, and the anchor that it founds does not either.
-- An emptied auditor that a lagging relay refills should count as a witness in `restore`. In the one try, it stayed `joining` while the ledger was down.
 - `move` counts a stopped node on this machine as knowing, though it may run from a copy.
 
 **The store and backups**
@@ -100,8 +113,8 @@ These were read in the code, unless they say that they were seen.
 - A put-back that loses only older packs of cosignatures is noticed after up to 600 s.
 - `backup` drops `--drop-older` after its first pass, even if that fails.
 - A roster or trust file that was replaced before the store ever had it is stored only by a running node, so a restore drops it.
-- A pin that was replaced by a shorter one keeps the shorter date in a restore. A backup does not note the pin of a kept batch that came and went between two runs.
-- A failed sync can leave a draft for good, and a folder anchor's spare is filled in only one try.
+- A failed sync can leave a draft for good.
+- Without `MINIO_FS_OSYNC=on`, a power cut should be able to take the history's last object, which is not tagged.
 
 **Followers**
 
@@ -112,7 +125,6 @@ These were read in the code, unless they say that they were seen.
 - The floor may overtake an auditor's slow join again and again.
 - After a gap, an auditor's own history may take a snapshot at each pin.
 - With the ledger down, the store away and a relay that keeps nothing, a restarted proof server proved nothing for 40 s. Seen.
-- A jump among batches that `totals --follow` missed raises no alert.
 - Only a good answer ends `totals --follow`'s count of refusals, so two that are far apart, with an outage between, would end it.
 
 **Trust files and input**
@@ -120,7 +132,7 @@ These were read in the code, unless they say that they were seen.
 - A desk, auditor or submitting machine with an outdated `trust.json` can still make evidence under the old demand after a rise.
 - After a killed and repeated `enrol --replaces --require`, a key that ends at batch 3 had the group `counted-0-to-39`, beside a successor from 4. That was seen, but not whether both can count.
 - With the store away and the relay restarted, `enrol --replaces` said that no feed server knows how far a running auditor has cosigned. Seen once.
-- `prover remove` counts a proof server that was added and has never run.
+- `prover remove` counts a proof server that was added and has never run, since it goes by the roster.
 
 ## Behind the changed checks
 
@@ -131,4 +143,3 @@ These come from [three](readings/changed-checks.md) [separate](readings/changed-
 - The simulator missed the planted bug `2-discard-keeps-hashes` in 100 seeds.
 - The simulator's operator dismisses any auditor that a cold start awaits as refilled. So a sound one that is wrongly marked, or never unmarked, shows as no stall there, and stops counting for receipts.
 - `plant-bugs --check` does not compile the patches.
-- `retention --keep` counts what would go from the store's last batch, so its refusal names too few batches while the store lags.

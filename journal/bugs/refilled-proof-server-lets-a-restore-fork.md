@@ -29,3 +29,5 @@ That costs a `dismiss` behind a folder, or 3 s behind a bucket, when most ledger
 - At a cold start, a refilled auditor of an earlier release counts. So does its disk in a `restore` that reads it on a stopped machine, and a proof server that an earlier release refilled.
 - A relay keeps no mark, so it counts once a ledger node that was behind has refilled it.
 - Ledger disks from before a server was first level do not know that it was a witness.
+
+**Test of what is left** `testing/known/admitted/refilled-older-follower-lets-a-cold-start-fork.py`, expected to fail. It shows the proof server of an earlier release.
