@@ -25,6 +25,10 @@ fn group_of(signed: &SignedHeader) -> BatchNumber {
     signed.header.batch.round_down(Name::HEADER_BATCHES)
 }
 
+fn has_header_of(headers: &[SignedHeader], batch: BatchNumber) -> bool {
+    headers.iter().any(|signed| signed.header.batch == batch)
+}
+
 /// They may leave gaps.
 fn are_in_order(headers: &[SignedHeader]) -> bool {
     headers.is_sorted_by(|one, next| {
@@ -102,8 +106,13 @@ impl HistoryStore {
         Ok(headers.any(|signed| signed.header.batch == batch))
     }
 
-    /// Those of a small span that have been written.
-    async fn headers_in_fronts(&self, span: Span) -> Result<Vec<SignedHeader>, HistoryError> {
+    /// Those of a small span that have been written. It does without a harmed batch whose header is
+    /// `known`.
+    async fn headers_in_fronts(
+        &self,
+        span: Span,
+        known: &[SignedHeader],
+    ) -> Result<Vec<SignedHeader>, HistoryError> {
         let failure = match self.packed_fronts(span, span.first, span.last).await {
             Err(failure) if failure.calls_for_another_copy() => failure,
             fronts => return Ok(fronts?.iter().map(|front| front.published.signed).collect()),
@@ -111,8 +120,12 @@ impl HistoryStore {
         let mut headers = Vec::new();
         if self.has(Name::Batch(span.first)).await? {
             let batches = span.first.through(span.last);
-            for found in join_all(batches.map(|batch| self.claimed_batch(batch, 0..0))).await {
-                headers.extend(unless_missing(found)?.map(|(front, _)| front.published.signed));
+            let read = async |batch| match self.claimed_batch(batch, 0..0).await {
+                Err(harm) if harm.is_of_one_object() && has_header_of(known, batch) => Ok(None),
+                found => unless_missing(found),
+            };
+            for found in join_all(batches.map(read)).await {
+                headers.extend(found?.map(|(front, _)| front.published.signed));
             }
         }
         if (headers.len() as u64) < span.count() {
@@ -132,7 +145,7 @@ impl Kept {
         self.claimed_headers_beside(batch, &[]).await
     }
 
-    /// The same, for a caller that has `own` headers and so needs no harmed snapshot for those batches.
+    /// The same, for a caller that has `own` headers and so needs no harmed object for those batches.
     pub async fn claimed_headers_beside(
         &self,
         batch: BatchNumber,
@@ -222,7 +235,7 @@ impl Kept {
     }
 
     /// Those of a group that kept snapshots and fronts have, in order. It does without a harmed
-    /// snapshot whose header is `known`.
+    /// snapshot or batch whose header is `known`.
     async fn headers_of_runs(
         &self,
         first: BatchNumber,
@@ -233,7 +246,7 @@ impl Kept {
         for run in self.policy.runs() {
             if (first..=last).contains(&run.base) {
                 let manifest = self.store.manifest(Layer::Snapshot(Life::Lasting, run.base));
-                let is_known = known.iter().any(|signed| signed.header.batch == run.base);
+                let is_known = has_header_of(known, run.base);
                 match manifest.await {
                     Err(failure) if failure.calls_for_another_copy() && is_known => {}
                     read => headers.extend(read?.top.map(|top| top.front.published.signed)),
@@ -241,7 +254,8 @@ impl Kept {
             }
             let deltas = first.max(run.base + 1)..=last.min(run.last.unwrap_or(last));
             let spans = run.spans(Level::Small, deltas).into_iter();
-            let found = try_join_all(spans.map(|span| self.store.headers_in_fronts(span))).await?;
+            let found =
+                try_join_all(spans.map(|span| self.store.headers_in_fronts(span, known))).await?;
             headers.extend(found.into_iter().flatten().filter(|it| it.header.batch > run.base));
         }
         headers.retain(|signed| group_of(signed) == first);

@@ -19,7 +19,7 @@ use super::lost_pins::note_lost_pins;
 use super::notes::Notes;
 use super::old_pins::{FOR_EVER_MS, ends_ms, withdrawals};
 use super::pieces::Piece;
-use super::read_back::sound_ones;
+use super::read_back::{harmed_outside_blocks, sound_ones};
 use super::runs::SEND_ALL_FIRST;
 use super::source::Source;
 use super::work::{Filling, KnownBy, Whose, Work};
@@ -158,8 +158,14 @@ impl Filling {
         }
         let unsettled = settled + 1..=end;
         let mut deltas = listing::batches(objects, Name::Batch, unsettled.clone()).await?;
+        let packed = listing::batches(objects, small_block, unsettled).await?;
         if is_founded {
             deltas = sound_ones(&kept, &deltas).await?;
+        } else {
+            for (batch, harm) in harmed_outside_blocks(&kept, &deltas, &packed).await? {
+                deltas.remove(&batch);
+                notes.losses.insert(Loss::certain(Lost::Delta(batch), harm.to_string()));
+            }
         }
         let work = Work {
             filling: self.clone(),
@@ -172,7 +178,7 @@ impl Filling {
             pieces: Mutex::new(pieces),
             deltas: Mutex::new(deltas),
             harmed: Mutex::default(),
-            packed: Mutex::new(listing::batches(objects, small_block, unsettled).await?),
+            packed: Mutex::new(packed),
             snapshots: Mutex::default(),
             asset_counts: Default::default(),
             kept,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::Result;
-use rootbook_archive::{HistoryError, Kept, Layer, Level, Name, Span, is_sound};
+use rootbook_archive::{HistoryError, Kept, Layer, Level, Name, Run, Span, is_sound};
 use rootbook_protocol::BatchNumber;
 
 use super::losses::{Loss, Lost};
@@ -28,6 +28,32 @@ pub async fn sound_ones(
             store.assets(front.header()).await
         };
         jobs.push(async move { Ok(is_sound(read.await)?.then_some(batch)) });
+    }
+    Ok(side_by_side(READS_AT_ONCE, jobs).await?.into_iter().flatten().collect())
+}
+
+/// For a store without a policy, where a name may be all that a failed write has left. Packing has read
+/// the batches of the small blocks that start at `packed`. Asset lists may still be on their way.
+pub async fn harmed_outside_blocks(
+    kept: &Kept,
+    batches: &BTreeSet<BatchNumber>,
+    packed: &BTreeSet<BatchNumber>,
+) -> Result<Vec<(BatchNumber, HistoryError)>> {
+    let is_packed = |batch| {
+        let span = Run::FROM_GENESIS.span_of(Level::Small, batch);
+        span.is_some_and(|span| packed.contains(&span.first))
+    };
+    let mut jobs = Vec::new();
+    for &batch in batches.iter().filter(|&&batch| !is_packed(batch)) {
+        let store = kept.store.clone();
+        jobs.push(async move {
+            match store.claimed_batch(batch, 0..store.slicing().count()).await {
+                Err(harm @ (HistoryError::Missing(_) | HistoryError::Damaged { .. })) => {
+                    Ok(Some((batch, harm)))
+                }
+                read => Ok(read.map(|_| None)?),
+            }
+        });
     }
     Ok(side_by_side(READS_AT_ONCE, jobs).await?.into_iter().flatten().collect())
 }

@@ -161,6 +161,52 @@ fn an_emptied_store_beside_a_sound_anchor_is_refilled_from_another_machine() {
     assert_store_gives_the_newest(&site);
 }
 
+/// `--ahead` once took the object for sound by its name, and then failed on it at every try.
+#[test]
+fn a_damaged_batch_in_an_emptied_store_is_sent_again_from_another_machine() {
+    let site = Site::running(
+        "--ledgers 1 --provers 0 --relays 0 --auditors 0 --slice-bits 0 --anchor apart",
+    );
+    let shell = &site.shell;
+    site.pay(2);
+    site.wait_until_stored();
+    site.stop("ledger-1", Signal::TERM);
+    for folder in Name::TOP_FOLDERS {
+        fs::remove_dir_all(shell.path("c/store").join(folder)).unwrap();
+    }
+    fs::create_dir_all(shell.path("c/store/recent/batches/000000/000")).unwrap();
+    shell.write("c/store/recent/batches/000000/000/002", "damaged");
+    site.rename("c/ledger-1/data", "elsewhere");
+    shell.run("upgrade --node c/ledger-1 --data elsewhere --ahead").succeeds();
+    let said = shell.run("anchor found -c c --lost --json").json(0);
+    assert_eq!(said["runs"], json!([{"from": 0, "to": null}]));
+    assert_store_gives_the_newest(&site);
+}
+
+/// The command once failed on the header in that object, before it had sent anything.
+#[test]
+fn a_damaged_batch_that_no_block_has_is_sent_again() {
+    let site = Site::running("--ledgers 1 --provers 0 --relays 0 --auditors 0 --slice-bits 0");
+    site.pay(2);
+    site.wait_until_stored();
+    site.stop("ledger-1", Signal::TERM);
+    site.shell.write("c/store/recent/batches/000000/000/002", "damaged");
+    let said = site.shell.run("anchor found -c c --lost --json").json(0);
+    assert_eq!(said["runs"], json!([{"from": 0, "to": null}]));
+    assert_store_gives_the_newest(&site);
+}
+
+#[test]
+fn a_damaged_batch_that_no_block_or_disk_has_becomes_a_gap() {
+    let site = with_small_caches();
+    pay_until_forgotten(&site, &LEDGERS, 3);
+    site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    site.shell.write("c/store/recent/batches/000000/000/003", "damaged");
+    let said = site.shell.run("anchor found -c c --lost --json").json(0);
+    assert_eq!(said["runs"][0], json!({"from": 0, "to": 2}));
+    assert_store_gives_the_newest(&site);
+}
+
 #[test]
 fn an_edition_that_lands_in_an_emptied_store_does_not_keep_it_from_being_filled() {
     let site = with_small_caches();
