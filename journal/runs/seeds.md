@@ -65,6 +65,14 @@ Of 226 scripts that testers wrote for earlier bugs, many with a set-up adapted t
 | 9004426, 9004527 | `anchor found` refuses, since the store has no sound copy of a recent batch. The cause is not known. Letting a move's reading back pass over damage changed nothing, and was not kept. | **Fail** |
 | 9004984 | "The store has let go of pinned batch 8". That batch had expired, and was pinned after a restore. The check fails at the instant of the pin, so by reading it has not forgotten the expiry, though the restore took the batch back. Not confirmed. | **Fails** |
 
+### Those five again
+
+| Seeds | Cause | Now |
+|---|---|---|
+| 9004426, 9004527 | **Product:** [one damaged batch stopped a refill](../bugs/damaged-batch-stops-a-refill.md). | Pass |
+| 9004984 | The check. The restore had put the floor back at 0, and batch 8 was rebuilt from the store alone just after the pin. The check now lets a batch come back only during a restore with a backup, and only if it was not pinned when it went. `a_batch_that_a_restore_took_back_can_be_pinned` follows it through a second expiry. | Passes |
+| 9000136, 9002863 | With requests of up to 100 ms and silent machines, `anchor found`, `upgrade --ahead` and `anchor found` again take about 45 s and 35 s together. The operator interrupts them after 30 s, and begins with the first again. None of them is stuck: with an interruption after 90 s, both seeds meet every other limit. | **Fail.** The limit is unchanged. |
+
 ## The testers' scripts, at `24b90192`
 
 Of 363 scripts, 328 gave the right result, 6 a fault, and 29 no verdict. Of the first 362 controls to end, 336 were right, and the other 26 belong to scripts among those 35.

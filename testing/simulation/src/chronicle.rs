@@ -30,6 +30,10 @@ pub struct Chronicle {
     pub holds: BTreeMap<u64, Duration>,
     /// The batches that some edition has not kept.
     pub let_go: BTreeSet<u64>,
+    /// A restore has been given a backup, and has yet to succeed.
+    pub may_regain: bool,
+    /// Those of `let_go` that such a restore took back, and that every edition since has kept.
+    regained: BTreeSet<u64>,
     /// The auditors that the floor has passed, which may then skip to a batch that is kept.
     pub overtaken: BTreeSet<PublicKey>,
     /// The furthest that a node has called stored.
@@ -110,6 +114,7 @@ impl Chronicle {
                 Edition::deserialize(&mut serde_json::Deserializer::from_slice(&bytes))?.policy;
             self.editions.insert(bytes, policy.clone());
             let before = std::mem::replace(&mut self.policy, policy);
+            self.note_regained();
             let floor = self.policy.floor();
             let behind =
                 observer.cosigned_by.iter().filter(|(_, signed)| signed.last() < Some(&floor));
@@ -122,10 +127,20 @@ impl Chronicle {
             }
         }
         self.holds.retain(|_, until| now() < *until);
-        let is_back = |batch| store.has_lost_history() && self.policy.keeps(batch);
+        let is_back = |batch| {
+            self.regained.contains(&batch) || (store.has_lost_history() && self.policy.keeps(batch))
+        };
         let dropped = self.holds.keys().find(|&&it| self.let_go.contains(&it) && !is_back(it));
         ensure!(dropped.is_none(), "the store has let go of pinned batch {dropped:?}");
         Ok(())
+    }
+
+    /// A batch that went while it was pinned is not made good by coming back.
+    fn note_regained(&mut self) {
+        if self.may_regain {
+            self.regained.extend(self.let_go.iter().filter(|it| !self.holds.contains_key(it)));
+        }
+        self.regained.retain(|&batch| self.policy.keeps(batch));
     }
 
     fn require_aged(&self, batch: u64, observer: &Observer) -> Result<()> {

@@ -10,6 +10,7 @@ mod exchange;
 mod faults;
 mod folders;
 mod forks;
+mod levels;
 mod links;
 mod machine;
 mod notebook;

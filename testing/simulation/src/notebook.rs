@@ -73,6 +73,8 @@ pub struct Notebook {
 #[derive(Clone, Default)]
 pub struct Remedies {
     pub absent: BTreeSet<String>,
+    /// Otherwise chance decides, unless the store has lost history.
+    pub gives_backup: bool,
     pub gives_last_saved_id: bool,
     pub accepts_damaged_log: bool,
     /// The batches whose rows are given.

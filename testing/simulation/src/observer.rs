@@ -63,6 +63,8 @@ pub struct Observer {
     pub wiped: BTreeSet<String>,
     /// Those, and nodes whose disk was ever rolled back.
     pub replaced: BTreeSet<String>,
+    /// Followers that were once [level with the ledger](crate::levels).
+    pub been_level: BTreeSet<String>,
     /// Until when a node ran on a `node.toml` that was put back, perhaps to name an earlier anchor.
     pub misconfigured: BTreeMap<String, Duration>,
     pub losses: Vec<Loss>,
@@ -315,6 +317,16 @@ impl Observer {
         self.replaced.insert(name.to_owned());
         self.vouched.remove(name);
         self.note_gone(name);
+    }
+
+    /// Whether it may be true that the follower's disk has yet to be level with the ledger.
+    pub fn may_be_refilled(&self, name: &str) -> bool {
+        self.replaced.contains(name) || !self.been_level.contains(name)
+    }
+
+    /// When the last fault or chore ended, or will.
+    pub fn calm_from(&self) -> Duration {
+        Duration::from_micros(self.faults.iter().map(|it| it.span.ended).max().unwrap_or(0))
     }
 
     /// The ledger can no longer ask it for the headers that it had.

@@ -28,7 +28,7 @@ use crate::process::USERS;
 use crate::shape::{Mode, Shape};
 use crate::users::Users;
 use crate::world::World;
-use crate::{forks, points};
+use crate::{forks, levels, points};
 
 /// Sooner than a sweep can take what was written since.
 const CHRONICLE_MS: u128 = 200;
@@ -104,6 +104,7 @@ impl Run {
         if now().as_millis().is_multiple_of(CHRONICLE_MS) {
             drop(world.chronicle());
             note_harmed_anchor(world);
+            levels::note_unmarked(world);
         }
         require_anchored(world)?;
         is_over

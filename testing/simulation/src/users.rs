@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout};
 use crate::books::{SLOTS, credit};
 use crate::clock::{CALM, now};
 use crate::exchange::{FOR_EVER, Session};
+use crate::levels::Lull;
 use crate::observer::{micros, since};
 use crate::process::{OPERATOR, Process, Stage, USERS};
 use crate::proofs::prove;
@@ -194,7 +195,8 @@ impl Users {
         let is_refilled =
             |name: &String| statuses.iter().flatten().any(|it| it["awaited"][name] == "refilled");
         let nodes = self.world.nodes().into_iter().map(|node| node.name.clone());
-        names.extend(nodes.filter(is_refilled));
+        let may_be = |name: &String| self.world.observer.lock().may_be_refilled(name);
+        names.extend(nodes.filter(is_refilled).filter(may_be));
         if !names.is_empty() {
             self.world.observer.lock().cosigners.retain(|name, _| !names.contains(name));
             cluster.dismiss(&names).await?;
@@ -228,10 +230,12 @@ impl Users {
 
     /// Only a ledger node has cause to halt, and only once most of their disks have been lost.
     async fn monitor(&self) {
+        let mut lull = Lull::default();
         loop {
             let asked_at = now();
             if let Ok(nodes) = self.status().await {
                 let observer = &mut *self.world.observer.lock();
+                lull.note(observer, &nodes);
                 for node in nodes {
                     let may_halt = observer.has_lost_most() && node.name.starts_with("ledger");
                     observer.has_failed |= node.state == State::Halted && !may_halt;

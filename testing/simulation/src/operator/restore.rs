@@ -44,6 +44,7 @@ impl Operator<'_> {
 
     pub(super) fn note_restored(&self, restored: &Restored, remedies: Remedies) {
         tracing::warn!("{restored:?}");
+        self.world.chronicle().may_regain = false;
         self.check_restored(restored.at.batch.0, &remedies);
         self.world.observer.lock().vacant.clear();
         self.world.observer.lock().note_restored();
@@ -56,7 +57,9 @@ impl Operator<'_> {
     }
 
     pub(super) fn restoring(&mut self, remedies: &Remedies) -> Result<Restoring> {
-        let backup = self.backup_to_name();
+        let backup =
+            if remedies.gives_backup { Some(self.backup_place()) } else { self.backup_to_name() };
+        self.world.chronicle().may_regain |= backup.is_some();
         let segments_by =
             [SegmentsBy::Restore, SegmentsBy::EachNode][self.random.random_range(0..2)];
         // The operator has stopped them, and the network may hide that.
@@ -146,7 +149,9 @@ impl Operator<'_> {
                 remedies.absent.insert(name.to_owned());
             }
             let refilled = word_after("has yet to be level with the ledger, on ").into_iter();
-            remedies.absent.extend(refilled.flat_map(|it| it.split(',')).map(str::to_owned));
+            let refilled = refilled.flat_map(|it| it.split(','));
+            let refilled = refilled.filter(|name| self.world.observer.lock().may_be_refilled(name));
+            remedies.absent.extend(refilled.map(str::to_owned));
             // A revoked auditor still counts for the batches between the backup and its end.
             // And with no relay, no auditor can be heard.
             let has_no_relay = self.nodes(Role::Relay).is_empty();

@@ -6,6 +6,7 @@ use anyhow::Result;
 use rootbook_objects::{Faults, StoreErrorKind};
 
 use super::storing::small_caches;
+use crate::notebook::Remedies;
 use crate::object_names::{BATCHES, BLOCKS, FRONTS, LOOSE_HEADERS, SNAPSHOTS, name_in};
 use crate::script::Proof::{Fresh, TooOld};
 use crate::script::Told::Saved;
@@ -14,6 +15,7 @@ use crate::wounds::Wound::Lost;
 
 pub const ALL: &[Scenario] = &[
     scenario!(a_pin_outlasts_the_retention),
+    scenario!(a_batch_that_a_restore_took_back_can_be_pinned),
     scenario!(a_pin_races_the_floor),
     scenario!(the_floor_waits_for_lost_headers),
     scenario!(no_clock_or_pause_shortens_the_retention),
@@ -42,6 +44,26 @@ fn a_pin_outlasts_the_retention(s: &mut Script) -> Result<()> {
     s.kill("provers")?;
     s.start("provers")?;
     s.within(20, |s| s.prove("provers", Some(5), Fresh))
+}
+
+fn a_batch_that_a_restore_took_back_can_be_pinned(s: &mut Script) -> Result<()> {
+    s.within(10, |s| s.ready_at("nodes", 0))?;
+    s.submit_all(1..=170)?;
+    s.within(30, |s| s.history_is_whole())?;
+    s.back_up()?;
+    s.keep_for(1)?;
+    s.within(50, |s| s.store_lacks(&name_in(SNAPSHOTS, 0)))?;
+    s.within(50, |s| s.store_lacks(&name_in(BATCHES, 8)))?;
+    s.refused("no longer kept", |s| s.pin(8, None))?;
+    s.wipe("ledgers")?;
+    s.within(50, |s| s.restore(Remedies { gives_backup: true, ..Remedies::default() }, 170))?;
+    s.start("ledgers")?;
+    s.saved_within(20, 171)?;
+    s.pin(8, None)?;
+    s.within(20, |s| s.prove("provers", Some(8), Fresh))?;
+    s.keep_for(1)?;
+    s.within(50, |s| s.store_lacks(&name_in(SNAPSHOTS, 0)))?;
+    s.within(20, |s| s.prove("provers", Some(8), Fresh))
 }
 
 /// The keeper is held up once it has made a snapshot for each hold that it knows of.
