@@ -788,7 +788,7 @@ components:
         last_id: {$ref: "#/components/schemas/Id", description: The last saved id.}
         reading:
           type: array
-          description: The submits that have a request at the leader whose close is not in the log yet.
+          description: The submits that have a request at the leader whose close is not in the log yet, unless that has been silent for over 4 s.
           items: {type: string, pattern: "^[0-9a-f]{32}$"}
         held:
           type: [object, "null"]

@@ -82,7 +82,8 @@ pub struct Ticket {
     pub last_id: Option<BatchId>,
     /// The newest batch in the leader's log, open or closed, unless it was dropped.
     pub held: Option<Held>,
-    /// The submits that have a request at the leader whose close is not in the log yet.
+    /// The submits that have a request at the leader whose close is not in the log yet, unless that
+    /// has been silent for over 4 s.
     #[serde(default)]
     pub reading: Vec<SubmitName>,
 }

@@ -32,7 +32,7 @@ use super::shared::Shared;
 use super::ticket::take_ticket;
 use super::{Outcome, Reason, SlowClock};
 
-/// Well within the 10 s for which a leader waits on a silent request.
+/// A leader stops naming a request that misses two, and waits on a silent one for 10 s.
 const KEEP_ALIVE: Duration = Duration::from_secs(2);
 /// A call lasts as long as its batch is open, and its rows may take any time to arrive.
 const NO_TIMEOUT: Duration = Duration::from_secs(10 * 365 * 24 * 3600);

@@ -19,6 +19,7 @@ use rootbook_submit::{ChunkTable, Kind, Reason, RowsChunk};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
+use crate::leader::reading::Listed;
 use crate::leader::term::{Leader, Proposed, busy, deposed, refusal};
 use crate::node::Node;
 use crate::node::timings::Stage;
@@ -40,7 +41,7 @@ pub struct Upload {
     admission: Admission,
     received: Received,
     /// With one, another request may carry on where this one ends.
-    name: Option<Arc<SubmitName>>,
+    name: Option<Arc<Listed>>,
     /// The newest entry of rows, until it is in the log. Rows that come meanwhile make the next.
     proposed: Option<Proposed>,
 }
@@ -97,6 +98,7 @@ impl Upload {
     /// The body's next bytes, or `None` at its end. Meanwhile it logs the rows so far.
     pub async fn read(&mut self, body: &mut BodyReader) -> Result<Option<Bytes>, Refusal> {
         let leader = self.admission.leader.clone();
+        self.name.iter().for_each(|listed| listed.await_bytes());
         loop {
             if self.proposed.is_none() {
                 let rows = self.received.chunks.last().map_or(0, RowsChunk::end_row);
@@ -109,7 +111,10 @@ impl Upload {
                 biased;
                 () = leader.over.cancelled() => return Err(deposed()),
                 logged = self.logged(), if self.proposed.is_some() => logged?,
-                bytes = body.next() => return bytes,
+                bytes = body.next() => {
+                    self.name.iter().for_each(|listed| listed.hear_bytes());
+                    return bytes;
+                }
             }
         }
     }

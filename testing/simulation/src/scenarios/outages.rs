@@ -14,6 +14,7 @@ pub const ALL: &[Scenario] = &[
         shape.window = 10;
     }),
     scenario!(an_empty_disk_makes_no_majority),
+    scenario!(a_request_that_stops_in_mid_body_is_sent_again),
 ];
 
 fn two_leaders_fail_in_turn(s: &mut Script) -> Result<()> {
@@ -59,4 +60,16 @@ fn an_empty_disk_makes_no_majority(s: &mut Script) -> Result<()> {
     s.heal()?;
     s.saved_within(15, 3)?;
     s.outcome(2, Saved)
+}
+
+/// The cut takes a keep-alive, so nothing more of that connection arrives, and neither end is told.
+fn a_request_that_stops_in_mid_body_is_sent_again(s: &mut Script) -> Result<()> {
+    s.submit(1, Saved)?;
+    s.within(10, |s| s.ready_at("nodes", 1))?;
+    let open = s.open(2)?;
+    s.wait(1)?;
+    s.cut_one_way("exchange", "ledgers")?;
+    s.wait(2)?;
+    s.heal()?;
+    s.close_within(5, open)
 }

@@ -140,6 +140,12 @@ impl Script {
         self.answer(call, expected)
     }
 
+    #[track_caller]
+    pub fn close_within(&mut self, seconds: u64, open: Open) -> Result<()> {
+        let call = self.send_close(open);
+        self.answer_within(call, Told::Saved, Duration::from_secs(seconds))
+    }
+
     pub fn send_close(&mut self, open: Open) -> Call {
         let _answer_tells_of_a_kill = open.close.send(());
         open.call
