@@ -32,6 +32,7 @@ The anchor already lets one node recover from any log that reaches its last slot
 | A saved batch or a rejection is in no survivor's log | The heir refuses unless its log reaches the entry that the marker names. |
 | A lost leader's write lands late | The marker has its slot. |
 | The lost nodes were only cut off, and elect a leader | A node takes slots in order, and halts at one that has it as removed. |
+| The heir's log is from before some of them joined | The marker has as removed every other name that a roster has given a ledger node. |
 | They answer a proof server's question for the newest seal | Its roster no longer lists them. For a silent one, `restore` asks for the operator's word. It also outwaits [their leases](freshness.md#across-a-restore). |
 | Two entries get one log id | A marker's term is given out once, and this marker names who may use it. |
 | `restore` is killed | Until step 5 the heir's log still lacks a majority, so the next run starts again, with a new marker. |
@@ -62,5 +63,5 @@ Both include the wait until the survivors give up on their dead leader. Neither 
 ## Limits
 
 - Survivors that are stopped, with their disks in the cluster folder, take the old way: their trees are not used.
-- An heir that is over eight days behind finds no object for its next batch, and refuses.
+- An heir that is behind the retention cannot catch up. `restore` refuses before it changes anything, and makes new nodes once the survivors are stopped.
 - The rule has scenarios in the simulator, and is not in [the anchor's model](anchor.md#the-model) or the random search.

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use rootbook_archive::{History, HistoryError, Kept};
+use futures::future::join_all;
+use rootbook_archive::{History, HistoryError, Kept, Name, Unpacked};
 use rootbook_feed::Batch;
+use rootbook_io::{Lane, drive};
 use rootbook_protocol::{BatchNumber, SignedHeader, SigningKey};
 use rootbook_raft::{Basis, Succession};
 use rootbook_rpc::Refusal;
@@ -15,6 +16,8 @@ use crate::offline::restore::{Inherited, first_checkpoint};
 use crate::rules::slot::Content;
 
 const BATCHES_AT_ONCE: usize = 8;
+/// The most deltas that one pass over a block gives, since they are in memory beside the tree.
+const UNPACK_BYTES: u64 = 256 << 20;
 
 /// What `restore` sends to the heir, once it has marked the anchor.
 #[derive(Serialize, Deserialize)]
@@ -71,14 +74,15 @@ async fn archive_up_to(node: &Node, store: &History, newest: SignedHeader) -> Re
     let head = archive.head().ok_or_else(|| Refusal::unavailable("this node has no batch"))?;
     let mut previous = *head.header();
     let mut keyring = node.keyring();
-    let numbers = stream::iter((previous.batch + 1).through(newest.header.batch));
-    let mut batches = numbers.map(|number| stored_batch(&kept, number)).buffered(BATCHES_AT_ONCE);
-    while let Some(batch) = batches.try_next().await.map_err(Refusal::unavailable)? {
-        batch.header().check_follows(&previous).map_err(Refusal::unavailable)?;
-        keyring.introduce(previous.key_id, previous.next_key);
-        keyring.check(&batch.published.signed).map_err(Refusal::unavailable)?;
-        previous = *batch.header();
-        archive.append(batch).await.map_err(Refusal::unavailable)?;
+    while previous.batch < newest.header.batch {
+        let batches = stored_batches(node, &kept, previous.batch + 1, newest.header.batch).await;
+        for batch in batches.map_err(Refusal::unavailable)? {
+            batch.header().check_follows(&previous).map_err(Refusal::unavailable)?;
+            keyring.introduce(previous.key_id, previous.next_key);
+            keyring.check(&batch.published.signed).map_err(Refusal::unavailable)?;
+            previous = *batch.header();
+            archive.append(batch).await.map_err(Refusal::unavailable)?;
+        }
     }
     if previous != newest.header {
         return Err(Refusal::bad_request("this node's history does not end at that header"));
@@ -87,10 +91,44 @@ async fn archive_up_to(node: &Node, store: &History, newest: SignedHeader) -> Re
     Ok(())
 }
 
-/// Its delta is held against its header, which the caller must check.
-async fn stored_batch(kept: &Kept, number: BatchNumber) -> Result<Batch, HistoryError> {
-    let claimed = *kept.claimed_published(number).await?.header();
-    let (front, slices) = kept.store.batch(&claimed, claimed.slicing.all()).await?;
-    let assets = kept.store.assets(&claimed).await?;
-    Ok(Batch::whole(front.published.into(), assets.into(), slices))
+/// `first`, and some of those up to `last`. Each delta is held against its header, which the caller
+/// must check.
+async fn stored_batches(
+    node: &Node,
+    kept: &Kept,
+    first: BatchNumber,
+    last: BatchNumber,
+) -> Result<Vec<Batch>, HistoryError> {
+    let read = async |number| {
+        let claimed = *kept.claimed_published(number).await?.header();
+        let (front, slices) = kept.store.batch(&claimed, claimed.slicing.all()).await?;
+        Ok::<_, HistoryError>(Unpacked { published: front.published, slices })
+    };
+    let mut read = join_all(first.through(last).take(BATCHES_AT_ONCE).map(read)).await.into_iter();
+    let deltas = match (read.next().expect("`first` is not past `last`"), kept.policy.run_of(first))
+    {
+        (Ok(delta), _) => [delta].into_iter().chain(read.map_while(Result::ok)).collect(),
+        // A batch's own object is swept long before its block.
+        (Err(failure), Some(run)) if failure.calls_for_another_copy() => {
+            let apart = |read| drive(node.host.workers.clone(), Lane::History, read);
+            match kept.store.unpack(run, first, UNPACK_BYTES, apart).await {
+                Err(HistoryError::Missing(Name::Fronts(_))) => return Err(failure),
+                unpacked => unpacked?,
+            }
+        }
+        (Err(failure), _) => return Err(failure),
+    };
+    let mut batches = Vec::<Batch>::new();
+    for Unpacked { published, slices } in
+        deltas.into_iter().filter(|it| it.published.batch() <= last)
+    {
+        let assets = match batches.last() {
+            Some(before) if before.header().assets == published.header().assets => {
+                before.assets.clone()
+            }
+            _ => kept.store.assets(published.header()).await?.into(),
+        };
+        batches.push(Batch::whole(published.into(), assets, slices));
+    }
+    Ok(batches)
 }

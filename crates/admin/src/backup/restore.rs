@@ -122,9 +122,10 @@ impl Cluster {
             Some(_) => None,
             None => survivors::find(self, &restoring.absent).await?,
         };
-        let is_ledger =
-            |name: &String| roster.named(name).is_some_and(|it| it.role == Role::Ledger);
-        let gone_ledgers = restoring.absent.extract_if(.., is_ledger).collect();
+        // A run that was cut short may have taken them off the roster.
+        let edition = self.folder(EXCHANGE).signed_roster()?;
+        let ever = edition.ledger_nodes_ever();
+        let gone_ledgers = restoring.absent.extract_if(.., |name| ever.contains(&**name)).collect();
         for name in &restoring.absent {
             let is_follower = |one: &Member| !matches!(one.role, Role::Worker | Role::Exchange);
             let is_follower = roster.named(name).is_some_and(is_follower)
@@ -238,8 +239,9 @@ impl Restore<'_> {
             // A refusal up to here leaves the cluster as it was.
             self.catch_up(&mut chain, &disks, Round::Trial, anchored).await?;
             match survivors {
-                Some(_) => {
-                    self.require_anchor_reaches(&last, (chain.newest().batch(), "a witness"))?
+                Some(survivors) => {
+                    self.require_anchor_reaches(&last, (chain.newest().batch(), "a witness"))?;
+                    self.require_heir_can_catch_up(&survivors.heir, &chain).await?;
                 }
                 None => base = Some(chain.prepare_start(restoring.segments_by).await?),
             }

@@ -13,6 +13,7 @@ use rootbook_rpc::{Member, NodeStatus, Peer, Role, Route, State};
 
 use super::work::WorkFolder;
 use crate::Cluster;
+use crate::cluster::EXCHANGE;
 use crate::members::can_stop::lacks_a_worker;
 
 const ASK_EVERY: Duration = Duration::from_millis(200);
@@ -33,6 +34,8 @@ pub fn stays(survivors: &Survivors, member: &Member) -> bool {
 pub async fn find(cluster: &Cluster, absent: &BTreeSet<String>) -> Result<Option<Survivors>> {
     let transport = cluster.transport()?;
     let roster = transport.roster();
+    let edition = cluster.folder(EXCHANGE).signed_roster()?;
+    let ever = edition.ledger_nodes_ever();
     // A run that was cut short may have replaced the key that they know.
     let mut transports = WorkFolder::of(cluster).former_transports(cluster)?;
     transports.push(transport);
@@ -53,7 +56,7 @@ pub async fn find(cluster: &Cluster, absent: &BTreeSet<String>) -> Result<Option
             let can_compute = !lacks_a_worker(&roster, &name, &nodes);
             (name, Survivor { log, can_compute })
         }));
-        let Some(survivors) = Survivors::among(&answers) else { return Ok(None) };
+        let Some(survivors) = Survivors::among(&answers, &ever) else { return Ok(None) };
         let is_any = |state| {
             let is_asked = |node: &NodeStatus| peers.iter().any(|peer| peer.name() == node.name);
             nodes.iter().any(|node| is_asked(node) && node.state == state)

@@ -1,6 +1,6 @@
 //! Who carries the ledger on once most of its nodes are lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rootbook_raft::{LogId, LogSummary, MemberState, Members, Term};
 
@@ -20,7 +20,7 @@ pub struct Survivors {
     pub term: Term,
     /// From now on. One that answers and cannot vote yet is a learner, and gets its vote back by itself.
     pub members: Members,
-    /// Those that were members until now, and are given up.
+    /// Those that may have been members until now, and are given up.
     pub lost: Vec<String>,
     /// Whether, with the empty ones, they are enough to recover unaided through an anchor outside.
     pub can_refill: bool,
@@ -28,7 +28,10 @@ pub struct Survivors {
 
 impl Survivors {
     /// `None` unless some voters are left, and too few to elect a leader.
-    pub fn among(answers: &BTreeMap<String, Survivor>) -> Option<Self> {
+    ///
+    /// `ever` names each ledger node that a roster has had. The heir may have missed the joining of
+    /// some, and the marker halts only those that it lists.
+    pub fn among(answers: &BTreeMap<String, Survivor>, ever: &BTreeSet<&str>) -> Option<Self> {
         let is_member = |members: &Members, name: &str| members.polled().any(|it| it == name);
         let fit =
             answers.iter().filter(|(name, it)| it.can_compute && is_member(&it.log.members, name));
@@ -45,16 +48,15 @@ impl Survivors {
         };
         // An empty disk does not count itself.
         let first_empty = old.voters().find(|name| answers.contains_key(*name) && !has_log(name));
+        let unheard_of = ever.iter().copied().filter(|name| old.state_of(name).is_none());
+        let all = old.iter().map(|(name, _)| name).chain(unheard_of.clone());
+        let silent = old.polled().filter(|name| !answers.contains_key(*name));
         Some(Self {
             heir: heir.clone(),
             log_end,
             term: answers.values().map(|it| it.log.term).fold(log_end.term, Term::max),
-            members: old.iter().map(|(name, _)| (name, next(name))).collect(),
-            lost: old
-                .polled()
-                .filter(|name| !answers.contains_key(*name))
-                .map(String::from)
-                .collect(),
+            members: all.map(|name| (name, next(name))).collect(),
+            lost: silent.chain(unheard_of).map(String::from).collect(),
             can_refill: old
                 .is_majority(|name| answers.contains_key(name) && Some(name) != first_empty),
         })
@@ -71,6 +73,10 @@ mod tests {
 
     /// Of the voters `a` to `e`, each that answers with the end of its log, and whether it can compute.
     fn among(answers: &[(&str, Option<u64>, bool)]) -> Option<Survivors> {
+        among_with(answers, &[])
+    }
+
+    fn among_with(answers: &[(&str, Option<u64>, bool)], ever: &[&str]) -> Option<Survivors> {
         let five = Members::from(["a", "b", "c", "d", "e"].map(String::from).to_vec());
         let answer = |&(name, end, can_compute): &(&str, Option<u64>, bool)| {
             let last = end.map(|index| LogId { term: Term(1), index });
@@ -78,7 +84,7 @@ mod tests {
             let log = LogSummary { boot: 0, term: Term(1), members, last, lost_up_to: None };
             (name.to_owned(), Survivor { log, can_compute })
         };
-        Survivors::among(&answers.iter().map(answer).collect())
+        Survivors::among(&answers.iter().map(answer).collect(), &ever.iter().copied().collect())
     }
 
     fn members(survivors: &Survivors) -> String {
@@ -94,6 +100,14 @@ mod tests {
             None
         );
         assert_eq!(among(&[("a", None, true)]), None);
+    }
+
+    #[test]
+    fn nodes_that_the_heir_never_heard_of_are_removed_whether_or_not_they_answer() {
+        let answers = [("a", Some(9), true), ("g", None, true)];
+        let one = among_with(&answers, &["a", "b", "f", "g"]).unwrap();
+        assert_eq!(members(&one), "a !b !c !d !e !f !g");
+        assert_eq!(one.lost, ["b", "c", "d", "e", "f", "g"]);
     }
 
     #[test]

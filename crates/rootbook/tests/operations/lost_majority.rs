@@ -7,6 +7,7 @@ use rootbook_protocol::BatchId;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use crate::from_the_store::stream;
 use crate::shell::{Shell, eventually, own_ports};
 use crate::site::{SMALL, Site};
 
@@ -105,6 +106,61 @@ fn survivors_that_missed_the_last_batches_get_them_through_the_store() {
     assert_eq!(restore(&site, "--batch pay.csv")["way"], "new_log");
     assert_eq!(shell.submit(BatchId(5), "kim,BTC,1").json(0)["batch"], 5);
     site.assert_sound();
+}
+
+/// `ledger-1` has missed every batch after the first. The other two do `meanwhile`, and are then lost.
+fn with_survivor_far_behind(meanwhile: impl FnOnce(&Shell)) -> Site {
+    let site = Site::running(SMALL);
+    site.pay(1);
+    site.wait_until_level();
+    site.stop("ledger-1", Signal::TERM);
+    stream(&site, 2..=170);
+    site.wait_until_stored();
+    meanwhile(&site.shell);
+    site.wait_until_level();
+    for name in ["ledger-2", "ledger-3"] {
+        kill(&site, &[name]);
+        fs::remove_dir_all(site.shell.path(&format!("c/{name}/data"))).unwrap();
+    }
+    site.start("ledger-1");
+    site.shell.wait_for_node("ledger-1", "joining", None);
+    site
+}
+
+#[test]
+fn a_survivor_takes_from_a_block_the_batch_whose_own_object_is_gone() {
+    let blocks = "c/store/recent/small-blocks/000000/000";
+    let site = with_survivor_far_behind(|shell| {
+        eventually("the first block is made", || {
+            shell.path(&format!("{blocks}/001/manifest")).exists()
+        });
+    });
+    fs::remove_file(site.shell.path("c/store/recent/batches/000000/000/010")).unwrap();
+
+    // The repeat names nodes that the first run has taken off the roster.
+    let absent = "--absent ledger-2,ledger-3";
+    let part = format!("{blocks}/001/part-000000");
+    site.rename(&part, "aside");
+    site.shell.run(&format!("restore -c c {absent}")).fails_with("ledger-1 cannot go on yet");
+    site.rename("aside", &part);
+    assert_eq!(restore(&site, absent)["way"], "new_log");
+    site.assert_sound();
+}
+
+#[test]
+fn a_survivor_that_is_behind_the_retention_is_not_handed_the_ledger() {
+    let site = with_survivor_far_behind(|shell| {
+        shell.run("retention -c c --keep 1s --drop-older").succeeds();
+        eventually("batch 2 expires", || {
+            shell.run("retention -c c --json").json(0)["from"].as_u64() > Some(2)
+        });
+    });
+    let shell = &site.shell;
+    let roster = shell.read("c/exchange/roster.toml");
+    shell.run("restore -c c").fails_with("the store no longer keeps");
+    assert_eq!(shell.read("c/exchange/roster.toml"), roster);
+    kill(&site, &["ledger-1"]);
+    assert_eq!(restore(&site, "")["way"], "new_nodes");
 }
 
 /// Its worker could get its slices from no one, so it would never compute a root.

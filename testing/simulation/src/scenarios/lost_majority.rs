@@ -1,4 +1,4 @@
-//! Three ledger nodes of five are lost, and `restore` goes on with the two that still run.
+//! Most ledger nodes are lost, as a rule three of five, and `restore` goes on with those that still run.
 
 use anyhow::{Result, ensure};
 use rootbook_admin::RestoredAs::{NewLog, SameLog};
@@ -16,6 +16,7 @@ pub const ALL: &[Scenario] = &[
     scenario!(survivors_keep_every_result_and_decide_those_in_flight, five),
     scenario!(a_majority_in_a_lull_is_not_given_up, five),
     scenario!(a_majority_that_was_only_cut_off_halts_at_the_marker, five),
+    scenario!(nodes_that_the_heir_never_heard_of_halt_at_the_marker, three),
     scenario!(a_refused_connection_is_silence, five),
     scenario!(survivors_that_were_behind_go_on_from_the_store, five),
     scenario!(the_survivor_with_the_newest_log_inherits_across_power_cuts, five),
@@ -23,6 +24,11 @@ pub const ALL: &[Scenario] = &[
 
 fn five(shape: &mut Shape) {
     shape.ledgers = 5;
+    shape.store = Bucket;
+}
+
+fn three(shape: &mut Shape) {
+    shape.ledgers = 3;
     shape.store = Bucket;
 }
 
@@ -68,6 +74,31 @@ fn a_majority_that_was_only_cut_off_halts_at_the_marker(s: &mut Script) -> Resul
     s.submit(2, Saved)?;
     s.status(SURVIVORS, |it| it.state != Halted)?;
     s.scrap(LOST)
+}
+
+/// The marker once listed only the members in the heir's log, so these two went on saving batches.
+fn nodes_that_the_heir_never_heard_of_halt_at_the_marker(s: &mut Script) -> Result<()> {
+    const NEWCOMERS: &str = "ledger-4 ledger-5";
+    s.submit(1, Saved)?;
+    s.within(10, |s| s.ready_at("nodes", 1))?;
+    s.stop("ledger-3")?;
+    for replaced in ["ledger-1", "ledger-2"] {
+        let newcomer = s.add("ledger")?;
+        s.within(20, |s| s.ready_at(&newcomer, 1))?;
+        s.within(120, |s| s.remove(replaced))?;
+    }
+    s.saved_within(15, 2)?;
+    s.wait(3)?;
+    s.kill(NEWCOMERS)?;
+    s.start("ledger-3")?;
+    s.wait(5)?;
+    s.restore_on_survivors(NewLog)?;
+    s.start(NEWCOMERS)?;
+    s.wait(20)?;
+    let halts = s.times_passed("anchor: a restore has given this node up");
+    ensure!(halts == 2, "{halts} of them have halted");
+    s.saved_within(15, 3)?;
+    s.scrap(NEWCOMERS)
 }
 
 /// A firewall refuses too, and behind it a proof server would hear a majority.

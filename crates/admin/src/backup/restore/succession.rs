@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rootbook_archive::Name;
 use rootbook_client::status::status;
 use rootbook_io::{Retry, reached};
-use rootbook_ledger::{NewLog, Slot, SuccessionOrder, Survivors};
+use rootbook_ledger::{NewLog, Slot, Status, SuccessionOrder, Survivors};
 use rootbook_protocol::{BatchNumber, Encoded, Published};
 use rootbook_rpc::{NodeStatus, Peer, Role, Route, State};
 use tokio::time::sleep_until;
@@ -17,6 +17,7 @@ use tokio::time::sleep_until;
 use super::{RETRY_PAUSE, Restore, Restored, RestoredAs, Round};
 use crate::backup::Backup;
 use crate::backup::anchored::AnchoredBatches;
+use crate::backup::chain::Chain;
 use crate::backup::survivors::stays;
 
 /// A survivor that has restarted must first load its tree.
@@ -99,6 +100,26 @@ impl Restore<'_> {
         Ok(())
     }
 
+    /// The heir replays every batch after its own last, and has only the store to take them from.
+    pub(super) async fn require_heir_can_catch_up(&self, heir: &str, chain: &Chain) -> Result<()> {
+        let call = self.cluster.transport()?.peer(heir).get(Route::Status.path());
+        let status = call.timeout(self.restoring.patience).json::<Status>().await;
+        let status = status.with_context(|| format!("{heir} no longer answers: run this again"))?;
+        let hindrance = match status.archived {
+            None => Some("it has lost its archive".to_owned()),
+            Some(own) => (own + 1)
+                .through(chain.newest().batch())
+                .find(|&batch| !chain.kept.policy.has_delta(batch))
+                .map(|batch| format!("the store no longer keeps batch {batch}")),
+        };
+        match hindrance {
+            Some(why) => bail!(
+                "{heir} is still running, but cannot catch up, since {why}: stop every ledger node, and run this again"
+            ),
+            None => Ok(()),
+        }
+    }
+
     /// Orders the heir to go on, and gives the leader once that takes batches.
     pub(super) async fn hand_over(
         &self,
@@ -112,7 +133,12 @@ impl Restore<'_> {
         reached!("restore: about to give the heir its order");
         let call = transport.peer(&survivors.heir).post_json(Route::Succession.path(), &order);
         let obeyed = call.repeatable().timeout(SuccessionOrder::PATIENCE).send().await;
-        obeyed.with_context(|| format!("{} cannot go on yet: run this again", survivors.heir))?;
+        obeyed.with_context(|| {
+            format!(
+                "{} cannot go on yet: run this again, and if it gets no further, stop every ledger node first",
+                survivors.heir
+            )
+        })?;
 
         let mut retry =
             Retry::every(RETRY_PAUSE).within(START_PATIENCE.max(self.restoring.patience));
