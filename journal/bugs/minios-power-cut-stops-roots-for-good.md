@@ -20,6 +20,6 @@ With curl against one drive, a power cut straight after a `PUT` lost the object 
 
 **Cost** On MinIO a claim takes three round trips for one, and two syncs. Other services are asked nothing more.
 
-**Left** Keys without `s3:PutObjectTagging` work as before, and the node warns each minute. The fix rests on a journal that commits in order, so other file systems still need `MINIO_FS_OSYNC=on`. So do the history's objects, which are not tagged.
+**Left** Keys without `s3:PutObjectTagging` pay the round trips and gain nothing, and the node warns of that. The fix rests on a journal that commits in order, so other file systems still need `MINIO_FS_OSYNC=on`. So do the history's objects, which are not tagged.
 
 **Test** `crates/objects/tests/stores/unsynced.rs`. `no_power_cut_takes_a_slot_that_anybody_was_told_of` starts a second caller, and cuts the power, at every step of a claim. It fails without the tag, and without the second read.

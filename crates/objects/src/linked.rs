@@ -91,6 +91,7 @@ pub struct LinkedSlots {
     entropy: Arc<dyn Entropy>,
     newest_seen: Mutex<Option<(Link, Instant)>>,
     noted_origin: Mutex<Option<String>>,
+    newest_made_unsynced: Mutex<Option<u64>>,
     refused_sync: Mutex<Option<StoreError>>,
 }
 
@@ -149,6 +150,7 @@ impl LinkedSlots {
             entropy,
             newest_seen: Mutex::default(),
             noted_origin: Mutex::default(),
+            newest_made_unsynced: Mutex::default(),
             refused_sync: Mutex::default(),
         }
     }
@@ -221,7 +223,10 @@ impl LinkedSlots {
     /// Fails unless all that `view` has up to `slot` counts.
     async fn settle(&self, view: &View, slot: u64) -> Result<(), StoreError> {
         view.check()?;
-        let is_in_doubt = |end: &Link| end.slot <= slot && view.unsynced.contains(&end.slot);
+        let counted = self.newest_seen.lock().map(|(link, _)| link);
+        let is_in_doubt = |end: &Link| {
+            end.slot <= slot && view.unsynced.contains(&end.slot) && Some(*end) != counted
+        };
         let Some(end) = view.highest().filter(is_in_doubt) else { return Ok(()) };
         let name = slot_name(end.slot);
         match self.service.sync(&name).await {
@@ -303,10 +308,17 @@ impl Slots for LinkedSlots {
             return Ok(Claim::NoPredecessor);
         }
         view.links.insert(slot, Some(link));
-        view.unsynced.extend((!creation.is_synced).then_some(slot));
+        if !creation.is_synced {
+            view.unsynced.insert(slot);
+            *self.newest_made_unsynced.lock() = Some(slot);
+        }
         self.settle(&view, slot).await?;
         self.remember(link);
         Ok(Claim::Won)
+    }
+
+    fn has_made_unsynced(&self, slot: u64) -> bool {
+        *self.newest_made_unsynced.lock() == Some(slot)
     }
 
     async fn read(&self, slot: u64) -> Result<Option<Bytes>, StoreError> {

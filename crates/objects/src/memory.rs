@@ -17,7 +17,7 @@ use rootbook_io::Entropy;
 use tokio::time::{Instant, sleep};
 
 use crate::error::{StoreError, StoreErrorKind};
-use crate::linked::{LinkedSlots, Service, slot_name};
+use crate::linked::{LinkedSlots, Reply, Service, slot_name};
 use crate::objects::{Creation, Objects, check_name, check_prefix, within};
 use crate::slots::Slots;
 
@@ -49,6 +49,8 @@ pub struct Faults {
     pub listing_lag: Duration,
     /// A create writes over what is there, and reports success.
     pub ignores_conditions: bool,
+    /// A slot's writer must ask for it to be synced, as on MinIO.
+    pub wants_syncs: bool,
     pub refuses_creates: Option<StoreErrorKind>,
     pub refuses_removes: Option<StoreErrorKind>,
 }
@@ -65,6 +67,7 @@ impl Faults {
             lateness: self.lateness.clone().or(other.lateness.clone()),
             listing_lag: self.listing_lag.max(other.listing_lag),
             ignores_conditions: self.ignores_conditions || other.ignores_conditions,
+            wants_syncs: self.wants_syncs || other.wants_syncs,
             refuses_creates: self.refuses_creates.or(other.refuses_creates),
             refuses_removes: self.refuses_removes.or(other.refuses_removes),
         }
@@ -321,11 +324,7 @@ fn refuse(kind: Option<StoreErrorKind>) -> Result<(), StoreError> {
 #[async_trait]
 impl Objects for MemoryStore {
     async fn create(&self, name: &str, bytes: Bytes) -> Result<Creation, StoreError> {
-        check_name(name)?;
-        let (faults, one_way) = self.send().await?;
-        refuse(faults.refuses_creates)?;
-        let write = if faults.ignores_conditions { Write::Overwrite } else { Write::Create };
-        self.write(write(name.into(), bytes), faults, one_way).await
+        Ok(self.create_slot(name, bytes).await?.value)
     }
 
     async fn read(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
@@ -373,6 +372,20 @@ impl Objects for MemoryStore {
 
 #[async_trait]
 impl Service for MemoryStore {
+    async fn create_slot(&self, name: &str, bytes: Bytes) -> Result<Reply<Creation>, StoreError> {
+        check_name(name)?;
+        let (faults, one_way) = self.send().await?;
+        refuse(faults.refuses_creates)?;
+        let write = if faults.ignores_conditions { Write::Overwrite } else { Write::Create };
+        let is_synced = !faults.wants_syncs;
+        let value = self.write(write(name.into(), bytes), faults, one_way).await?;
+        Ok(Reply { value, is_synced })
+    }
+
+    async fn sync(&self, _name: &str) -> Result<(), StoreError> {
+        self.look(|_, _| ()).await
+    }
+
     async fn origin(&self, name: &str) -> Result<Option<String>, StoreError> {
         let describe = |object: &Object| format!("memory {:016x}", object.origin);
         self.look(|state, _| state.objects.get(name).map(describe)).await

@@ -41,6 +41,12 @@ pub struct Sighting(pub(crate) Link);
 pub trait Slots: Send + Sync {
     async fn claim(&self, slot: u64, bytes: Bytes) -> Result<Claim, StoreError>;
 
+    /// Whether this handle's claim has made the slot, and then had to wait for a sync. Another may see
+    /// the slot count before that claim ends. This says nothing of what the slot holds now.
+    fn has_made_unsynced(&self, _slot: u64) -> bool {
+        false
+    }
+
     /// `None` if the slot is free.
     async fn read(&self, slot: u64) -> Result<Option<Bytes>, StoreError>;
 

@@ -84,7 +84,8 @@ async fn advance(node: &Node) -> Infallible {
             never = get(node, wanted, &mut began) => match never {},
         }
         node.anchor.forget_failed_writes();
-        let was_overtaken = began.is_some_and(|began| began.elapsed() >= LEADERS_HEAD_START);
+        let was_overtaken = began.is_some_and(|began| began.elapsed() >= LEADERS_HEAD_START)
+            && !wanted.is_some_and(|slot| node.anchor.has_made_unsynced(slot));
         if was_overtaken && node.leadership.current().is_some() {
             reached!("anchor: a peer has written what the leader could not");
             node.leadership.offer();

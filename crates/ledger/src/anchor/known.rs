@@ -180,6 +180,11 @@ impl KnownAnchor {
         Ok(held)
     }
 
+    /// Whether the slot is this node's own write, though a peer may be the first to see it synced.
+    pub(super) fn has_made_unsynced(&self, number: u64) -> bool {
+        self.anchor.slots().has_made_unsynced(number)
+    }
+
     /// A slot that was lost may have been taken again, as by the marker that closes the anchor. No store
     /// refuses the next slot for that.
     async fn require_confirmed(&self, number: u64) -> Result<(), AnchorError> {

@@ -142,6 +142,20 @@ async fn the_lead_stays_where_it_is_while_the_anchor_is_away_for_all() {
     assert_eq!(cluster.status(0).await.unwrap().term, term);
 }
 
+/// A follower's read then shows the slot before the leader has finished with it.
+#[tokio::test(start_paused = true)]
+async fn the_lead_stays_where_it_is_while_a_slow_anchor_syncs_the_leaders_slots() {
+    for delay in [SECOND / 2, SECOND] {
+        let mut cluster = with_bucket(3).await;
+        let term = cluster.status(0).await.unwrap().term;
+        cluster.store.set_store_faults(Faults { wants_syncs: true, ..slow(delay) });
+        for _ in 0..10 {
+            cluster.pipeline(1).await;
+        }
+        assert_eq!(cluster.status(0).await.unwrap().term, term, "{delay:?}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_node_whose_next_slot_is_gone_takes_a_peers_checkpoint() {
     let mut cluster = with_bucket(3).await;
