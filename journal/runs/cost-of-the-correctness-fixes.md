@@ -48,3 +48,18 @@ The two commits differ by many fixes, so that the read is the cause rests on the
 | Proof, p99 | 8.3, 8.6, 9.2 | 8.1, 9.5, 8.7 | 10.1, 8.0, 9.1 | 24.1, 23.1, 26.5 |
 
 Both halves of a run together took 355 to 384 CPU seconds, up from 311 to 340. No proof of a whole run was stale, failed or wrong. These show no cost beyond that of the table above.
+
+## With a tag that syncs each slot on MinIO
+
+`19374bec` and `7ebcb316` ran in turn in the same way. In the second run of `7ebcb316` and the third of both, the machine waited 39 to 54 s for its host's processors.
+
+| | Folder, before | Folder, after | MinIO, before | MinIO, after |
+|---|---|---|---|---|
+| Close to root, p50 | 9.3, 9.6, 12.9 | 9.4, 10.1, 12.5 | 11.5, 12.9, 18.7 | 16.4, 23.6, 22.9 |
+| The same, worst | 35.0, 16.1, 29.7 | 14.7, 14.2, 20.8 | 14.3, 17.2, 26.1 | 66.5, 98.8, 133.1 |
+| Close to cosigned, p50 | 89.6, 83.8, 96.8 | 83.1, 84.0, 93.8 | 86.2, 88.2, 103.5 | 94.6, 117.1, 111.5 |
+| Proof, p50 | 3.67, 3.81, 4.51 | 3.80, 3.80, 4.27 | 3.75, 3.87, 4.36 | 5.27, 6.96, 6.62 |
+| Proof, p99 | 9.4, 9.7, 15.9 | 9.0, 8.7, 11.0 | 9.4, 9.5, 11.4 | 27.5, 39.9, 30.3 |
+
+A folder is unchanged. With MinIO a root takes 4 to 5 ms longer where both runs of a pair met the same conditions. Both halves of a run together took 375 to 427 CPU seconds, up from 317 to 365.
+No root was late, and no proof was stale, failed or wrong.
