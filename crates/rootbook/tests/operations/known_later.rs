@@ -242,6 +242,7 @@ fn a_server_with_a_new_disk_is_no_witness_for_a_start() {
     let servers = ["relay-1", "prover-1"];
     site.pay(1);
     site.wait_until_level();
+    site.wait_until_stored();
     site.wait_until_servers_are_witnesses();
     let until_each_awaits = |ending: &str| {
         let awaits_it = |node: &Value| {
