@@ -16,7 +16,7 @@ use rootbook_rpc::{CallError, Peer, Refusal, Role, Route, State, StatusCode};
 use tokio::time::{Instant, sleep};
 
 use super::contradiction::{Finding, Signature, examine, signature};
-use super::marks::{mark, mark_witnesses};
+use super::marks::{mark, mark_witnesses, witness_ids};
 use super::rejections::{self, tell_relays};
 use super::routes::RollbackAnswer;
 use super::rule::{
@@ -74,8 +74,8 @@ async fn save_reach(node: &Node, reach: Reach) -> bool {
 }
 
 /// Whether the disk now has a mark for each of these servers.
-async fn save_witnesses(node: &Node, names: &BTreeSet<String>) -> bool {
-    let new = names - &node.witnesses.former.lock();
+async fn save_witnesses(node: &Node, ids: &BTreeSet<String>) -> bool {
+    let new = ids - &node.witnesses.former.lock();
     if new.is_empty() {
         return true;
     }
@@ -174,10 +174,12 @@ async fn keep_watch(node: &Node) -> Infallible {
             true => Reach::Followed,
         };
         save_reach(node, seen.max(peers.reach)).await;
-        let servers = [Role::Relay, Role::Prover].into_iter().flat_map(|it| roster.with_role(it));
-        let servers = BTreeSet::from_iter(servers.map(|server| server.name.clone()));
+        let servers =
+            roster.members().iter().filter(|it| matches!(it.role, Role::Relay | Role::Prover));
+        let ids = |server| witness_ids(&roster, server);
         let mut witnesses = peers.former_witnesses;
-        witnesses.extend(servers.iter().filter(|name| is_level(name)).cloned());
+        witnesses.extend(servers.clone().filter(|server| is_level(&server.name)).flat_map(ids));
+        let servers = BTreeSet::from_iter(servers.flat_map(ids));
         save_witnesses(node, &witnesses).await;
         if node.witnesses.reach() >= furthest && node.witnesses.former.lock().is_superset(&servers)
         {
@@ -249,9 +251,13 @@ impl StartCheck<'_> {
         // reached anybody else either.
         let in_flight = newest.saturating_sub(node.settings.max_unsealed as u64)..=newest;
         let level = node.witnesses.archived.filter(|batch| in_flight.contains(batch));
-        let former_witnesses = &peers.former_witnesses | &node.witnesses.former.lock();
+        let roster = node.transport.roster();
+        let marked = &peers.former_witnesses | &node.witnesses.former.lock();
+        let members = roster.members().iter();
+        let former = members.filter(|member| !witness_ids(&roster, member).is_disjoint(&marked));
+        let former_witnesses = former.map(|member| member.name.clone()).collect();
         let rule = Rule {
-            roster: &node.transport.roster(),
+            roster: &roster,
             trust: &node.trust(),
             reach,
             former_witnesses: &former_witnesses,

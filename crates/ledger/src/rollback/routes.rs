@@ -21,7 +21,7 @@ const MAX_JSON_BYTES: usize = 128 << 10;
 #[derive(Serialize, Deserialize)]
 pub struct RollbackAnswer {
     pub reach: Reach,
-    /// The servers that its disk knows to have been witnesses.
+    /// The ids of the servers that its disk knows to have been witnesses.
     #[serde(default)]
     pub former_witnesses: BTreeSet<String>,
     /// It has no log, and may have yet to get its marks back.

@@ -98,8 +98,11 @@ async fn once_followed() -> Cluster {
 /// As on the disks of an earlier release. Otherwise only the operator speaks for an emptied relay.
 fn forget_that_the_relay_was_a_witness(cluster: &Cluster) {
     for machine in &cluster.machines {
-        let _if_it_has_one = rootbook_io::Disk::remove(&machine.disk, "witness-relay");
-        rootbook_io::Disk::sync(&machine.disk).unwrap();
+        let disk: &dyn rootbook_io::Disk = &machine.disk;
+        for mark in disk.list().unwrap().iter().filter(|file| file.starts_with("witness-relay")) {
+            disk.remove(mark).unwrap();
+        }
+        disk.sync().unwrap();
     }
 }
 

@@ -271,6 +271,22 @@ fn a_server_with_a_new_disk_is_no_witness_for_a_start() {
     eventually("it is a witness again", || !mark.exists());
 }
 
+/// The ledger's note of the removed one went by the name alone, and so asked about a first disk.
+#[test]
+fn a_server_with_the_name_of_a_removed_one_holds_up_no_start() {
+    let site = Site::running("--ledgers 3 --relays 2 --provers 1 --auditors 0 --slice-bits 0");
+    site.wait_until_servers_are_witnesses();
+    eventually("it is removed", || site.shell.run("relay remove -c c relay-1").code == Some(0));
+    site.stop("relay-1", Signal::TERM);
+    fs::remove_dir_all(site.shell.path("c/relay-1")).unwrap();
+    site.shell.run(&format!("relay add -c c --at 127.0.0.1:{}", own_ports())).succeeds();
+    stop(&site, &LEDGERS);
+    site.start("relay-1");
+    start(&site, &LEDGERS);
+    site.pay(1);
+    site.wait_until_level();
+}
+
 /// It keeps no note of a new disk, so it looked like one that had kept up until the loss.
 #[test]
 fn an_auditor_of_an_earlier_release_is_no_witness_for_a_restore() {

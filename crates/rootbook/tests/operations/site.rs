@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::fs;
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -232,9 +233,15 @@ impl Site {
     /// Until each ledger node has noted on its disk that the first relay and proof server are witnesses.
     pub fn wait_until_servers_are_witnesses(&self) {
         for (ledger, server) in LEDGERS.iter().flat_map(|it| [(it, "relay-1"), (it, "prover-1")]) {
-            let mark = self.shell.path(&format!("c/{ledger}/data/witness-{server}"));
-            eventually("the server is known of", || mark.exists());
+            eventually("the server is known of", || !self.witness_marks(ledger, server).is_empty());
         }
+    }
+
+    pub fn witness_marks(&self, ledger: &str, server: &str) -> Vec<PathBuf> {
+        let data = format!("c/{ledger}/data");
+        let mut files = self.shell.list(&data);
+        files.retain(|file| file.starts_with(&format!("witness-{server}")));
+        files.iter().map(|file| self.shell.path(&data).join(file)).collect()
     }
 
     /// Until each follower answers, or has reported to a relay. Then a short `--timeout` of `restore`

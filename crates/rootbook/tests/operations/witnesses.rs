@@ -181,9 +181,8 @@ fn nodes_that_wait_for_a_witness_are_not_ready_until_one_comes() {
         site.rename(&format!("c/{name}/data"), name);
         site.start(name);
         // As on the disks of an earlier release. Otherwise only the operator speaks for the emptied.
-        for ledger in LEDGERS {
-            let mark = site.shell.path(&format!("c/{ledger}/data/witness-{name}"));
-            let _if_it_has_one = fs::remove_file(mark);
+        for mark in LEDGERS.iter().flat_map(|ledger| site.witness_marks(ledger, name)) {
+            fs::remove_file(mark).unwrap();
         }
     }
     start_at_batch_1(&site, &LEDGERS);
