@@ -99,3 +99,23 @@ async fn files_that_are_lost_in_turn_are_filled_again_by_a_start_or_by_a_leader(
         }
     }
 }
+
+#[tokio::test]
+async fn a_leader_notices_a_loss_of_only_a_segments_first_few_slots() {
+    let home = tempfile::tempdir().unwrap();
+    let folder = Folder::at(home.path().into(), Arc::new(Inline));
+    folder.make().await.unwrap();
+    let anchor = FolderSlots::with_segments_of(folder, 100);
+    let lose = |kind| fs::remove_file(home.path().join(format!("anchor/000000000000.{kind}")));
+    for slot in 0..42 {
+        assert_eq!(anchor.claim(slot, text(slot)).await, Ok(Claim::Won));
+        if slot == 4 {
+            lose("log").unwrap();
+        }
+    }
+    anchor.note_servers(41).await.unwrap();
+    lose("spare").unwrap();
+    for slot in 0..42 {
+        assert_eq!(anchor.read(slot).await, Ok(Some(text(slot))));
+    }
+}

@@ -12,7 +12,9 @@ use super::{Segment, find_in_records, record_at};
 use crate::folder::record::{Entry, Record, Span};
 
 /// A file that was made anew lacks all of the earlier slots but the few that were read since.
-const SAMPLES: u64 = 4;
+const FIRST_SAMPLES: usize = 8;
+/// A refill that was cut short leaves a run of later ones.
+const SPREAD_SAMPLES: u64 = 4;
 
 /// A read that fails counts as no copy, since all that follows from it is a write of the other.
 fn copy_in(file: &dyn File, slot: u64, span: Span) -> Option<Record> {
@@ -20,13 +22,14 @@ fn copy_in(file: &dyn File, slot: u64, span: Span) -> Option<Record> {
 }
 
 impl Segment {
-    /// Whether a file lacks one of a few slots that are spread over `won`. Each `shift` tries others.
+    /// Whether a file lacks one of a few slots of `won`. Each `shift` tries some others.
     pub fn shows_a_loss(&self, won: &Range<u64>, shift: u64) -> io::Result<bool> {
         let Some(spare) = self.spare()? else { return Ok(true) };
         let count = won.end - won.start;
-        for sample in 0..SAMPLES {
-            // The shift grows as the newest segment does, and so is scaled to move within that too.
-            let slot = won.start + (shift / 7 + sample * count / SAMPLES) % count;
+        // The shift grows as the newest segment does, and so is scaled to move within that too.
+        let spread = (0..SPREAD_SAMPLES)
+            .map(|sample| won.start + (shift / 7 + sample * count / SPREAD_SAMPLES) % count);
+        for slot in won.clone().take(FIRST_SAMPLES).chain(spread) {
             let Entry::Sound(span) = self.entry(slot)? else { return Ok(true) };
             if copy_in(&*self.log, slot, span).is_some() != copy_in(&*spare, slot, span).is_some() {
                 return Ok(true);
