@@ -15,9 +15,8 @@ None of these has a script on real processes, so none is among [the known issues
 | One bad sector makes a node repair the readable headers after it again and again. | Seen in logs. |
 | With the store silent, two moved ledger nodes were `joining` for over 105 s, copying about 2,300 small deltas. | Seen in [r10](runs/mixed-faults.md), at a load of up to 185. |
 | Waits for cosignatures or freshness may fill a proof server, and one with a key range is ready without the other range. | [Seen or read](runs/mixed-faults.md#why-proofs-fail-while-a-server-is-up). |
-| After a short cut, a spool [waited ten seconds](bugs/spool-waits-ten-seconds-after-a-short-cut.md) for a request that had stopped in mid-body. | Seen in the simulator, whose network never sends again. |
-| With a slow store, `restore` and `anchor found` can outlast the simulated operator's 30 s. | Seen in [new seeds](runs/seeds.md). |
-| `anchor found` can keep refusing for a damaged recent batch, and one pin after a restore is called lost. | Seen in [three seeds](runs/seeds.md), and not explained. |
+| With requests to the store of up to 100 ms, a refill takes 35 to 45 s, and the simulated operator interrupts it after 30 s. | [Two seeds](runs/seeds.md) fail so, and pass with 90 s. |
+| A leader whose requests to tag a slot hang keeps the lead, and batches take 0.55 s. | Seen. |
 | On a saturated machine, the ledger may slow itself further by changing leader. | Seen once in `a_range_is_added_and_a_machine_is_lost_under_load`, with roots after up to 30 s. It may be plain overload. |
 
 ## Around the anchor
@@ -58,6 +57,7 @@ These were read in the code, unless they say that they were seen.
 | The drill does not name the damaged snapshots of old pins. | Seen. |
 | A lone survivor with a bad bit in a segment or its first delta does not mend from the store or a relay. `restore` gives up the others, waits 120 s and fails. The repeat's advice works. | Seen twice. |
 | A running node with an empty disk, which the heir's old log does not list, would be dropped from the roster. | Read. |
+| If a batch that a survivor needs is lost from both its object and its block, `restore` finds that only after it has given up the others. Its message gives the way on. | Read. |
 | `anchor found --lost` ignores `c/NAME/data` of a node whose host is another machine, though `restore` takes it. | Seen. |
 | In a refill, `upgrade --node --ahead` ends with the advice for an upgrade, which is not the manual's next step. | Seen. |
 | With a retention of 15 to 25 s, a batch can expire before a backup has its cosignatures. | Seen. |
@@ -106,6 +106,8 @@ These were read in the code, unless they say that they were seen.
 - An anchor that lacks only batches whose objects are damaged is moved as a sound one. A start still waits on their names.
 - Plain `anchor found` does not ask about a folder that is a copy, and the anchor that it founds does not either.
 - `move` counts a stopped node on this machine as knowing, though it may run from a copy.
+- With `--absent`, `restore` drops an earlier release's auditor's later header if that is under a signing key which `c` lacks. Without the flag it refuses.
+- `restore`'s refusal for running auditors of an earlier release says to start what is down, and not whether one of them is ahead. Seen.
 
 **The store and backups**
 
@@ -114,7 +116,8 @@ These were read in the code, unless they say that they were seen.
 - `backup` drops `--drop-older` after its first pass, even if that fails.
 - A roster or trust file that was replaced before the store ever had it is stored only by a running node, so a restore drops it.
 - A failed sync can leave a draft for good.
-- Without `MINIO_FS_OSYNC=on`, a power cut should be able to take the history's last object, which is not tagged.
+- Without `MINIO_FS_OSYNC=on`, a power cut just after `stored` took that batch's object, which is not tagged, and the running ledger put it back within 8 s. Seen four times of four. It was not tried with the ledger's disks lost too.
+- A backup's warning calls a shortened pin unpinned. Seen.
 
 **Followers**
 
@@ -123,6 +126,7 @@ These were read in the code, unless they say that they were seen.
 - If the nearest snapshot is damaged, a feed server does not try an earlier sound one, so an auditor waits.
 - A newcomer that is enrolled while the store is away still owes all since the last revocation. It owes all history if no server has read the store since its start, or receipts lag by 50 batches.
 - The floor may overtake an auditor's slow join again and again.
+- With two auditors dead, one replaced and the other revoked with no successor, two batches had no receipt. Seen once. Enrolling one should mend that.
 - After a gap, an auditor's own history may take a snapshot at each pin.
 - With the ledger down, the store away and a relay that keeps nothing, a restarted proof server proved nothing for 40 s. Seen.
 - Only a good answer ends `totals --follow`'s count of refusals, so two that are far apart, with an outage between, would end it.
@@ -141,5 +145,4 @@ These come from [three](readings/changed-checks.md) [separate](readings/changed-
 - Nothing cuts the power under a backup to a folder, between its new objects, its policy and its sweep.
 - `storms/faults.py` does not follow `restore`'s advice on `--absent`. Only read.
 - The simulator missed the planted bug `2-discard-keeps-hashes` in 100 seeds.
-- The simulator's operator dismisses any auditor that a cold start awaits as refilled. So a sound one that is wrongly marked, or never unmarked, shows as no stall there, and stops counting for receipts.
 - `plant-bugs --check` does not compile the patches.
