@@ -8,6 +8,7 @@ use clap::Args;
 use rootbook_admin::Damage;
 
 use super::threads::on_this_thread;
+use crate::logging::show_history_warnings;
 use crate::not_known::NOT_KNOWN;
 use crate::output::{Output, counted};
 use crate::paths::DataFlag;
@@ -35,6 +36,7 @@ pub struct Check {
 impl Check {
     pub fn run(self, output: Output) -> Result<ExitCode> {
         let checked = if self.store {
+            show_history_warnings();
             on_this_thread(rootbook_admin::check_store(&self.path))?
         } else {
             on_this_thread(rootbook_admin::check(&self.path, self.data.path()))?

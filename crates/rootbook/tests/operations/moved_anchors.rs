@@ -136,3 +136,14 @@ fn a_store_that_is_emptied_with_its_anchor_is_led_to_the_disks_on_other_machines
     let said = shell.run("anchor found -c c --lost").succeeds();
     assert!(said.contains("every batch from 0 on"), "{said}");
 }
+
+#[test]
+fn a_check_of_the_store_says_that_it_could_not_read_the_anchor() {
+    let site = Site::running("--ledgers 1 --provers 0 --relays 0 --auditors 0 --slice-bits 0");
+    site.pay(1);
+    site.wait_until_stored();
+    site.stop("ledger-1", Signal::TERM);
+    fs::remove_dir_all(site.shell.path("c/store/anchor")).unwrap();
+    let said = site.shell.run("check c --store").stderr;
+    assert!(said.contains("without the anchor"), "{said}");
+}
