@@ -62,8 +62,14 @@ impl Witnesses {
             }
         }
         let renewed = with_new_disks(cluster, &followers, &stopped, &unconfirmed)?;
+        let trust = cluster.trust()?;
+        let mut keyring = trust.keyring();
+        cluster.signing_keys()?.values().for_each(|key| keyring.learn(key.public()));
+        // To ask about one that shows such a header would have it named absent, and so disbelieved.
+        let is_later_under_another_key =
+            |signed: &SignedHeader| signed.header.batch > newest && keyring.check(signed).is_err();
         let is_untracked = |name: &String| {
-            matches!(followers.get(name), Some(Knowledge::Has(_)))
+            matches!(followers.get(name), Some(Knowledge::Has(it)) if !is_later_under_another_key(it))
                 && !stopped.contains_key(name)
                 && !absent.contains(name)
         };
@@ -81,7 +87,6 @@ impl Witnesses {
             silent_ledgers: BTreeSet::new(),
             objections: refusing.into_iter().map(|name| (name, Why::RefusesOurKey)).collect(),
         };
-        let trust = cluster.trust()?;
         let rule = Rule {
             roster: &transport.roster(),
             trust: &trust,
@@ -93,8 +98,6 @@ impl Witnesses {
             newest,
             dismissed: absent,
         };
-        let mut keyring = trust.keyring();
-        cluster.signing_keys()?.values().for_each(|key| keyring.learn(key.public()));
         let is_later = |signed: &_| keyring.check(signed).is_ok_and(|it| it.batch > newest);
         headers.retain(|(name, signed)| !absent.contains(name) || is_later(signed));
         headers.extend(seen.map(|seen| ("the exchange".to_owned(), seen)));

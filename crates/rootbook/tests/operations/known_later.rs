@@ -10,6 +10,7 @@ use rootbook_replica::newest_accepted;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use crate::leaked_keys::hand_over;
 use crate::released;
 use crate::shell::{eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site};
@@ -302,6 +303,40 @@ fn an_auditor_of_an_earlier_release_is_no_witness_for_a_restore() {
     let refusal = "cannot say whether its disk is new on auditor-1";
     site.shell.run("restore -c c").fails_with(refusal);
     site.shell.run("restore -c c --absent auditor-1").succeeds();
+}
+
+/// `restore` advised `--absent` for it, under which a header counts only if its key is known.
+#[test]
+fn an_earlier_releases_auditor_that_is_ahead_under_a_lost_key_stops_a_restore() {
+    let (site, everybody) = (Site::running(SMALL), [LEDGERS, FOLLOWERS].concat());
+    let start_old_auditor = || site.start_with(released::command(), "auditor-1", |_| {});
+    site.stop("auditor-1", Signal::TERM);
+    site.rename("c/auditor-1/data", "lost-disk");
+    start_old_auditor();
+    site.pay(1);
+    site.wait_until_level();
+    site.wait_until_stored();
+    stop(&site, &everybody);
+    site.copy("c", "old-c");
+    fs::remove_dir_all(site.shell.path("old-c/auditor-1/data")).unwrap();
+    site.pass_for_a_snapshot("old-c/store");
+    start(&site, &everybody[..5]);
+    start_old_auditor();
+    site.wait_until_level();
+    hand_over(&site);
+    site.pay(2);
+    site.wait_until_audited();
+
+    stop(&site, &everybody);
+    site.rename("c/auditor-1/data", "old-c/auditor-1/data");
+    site.rename("c", "later-c");
+    site.rename("old-c", "c");
+    start(&site, &FOLLOWERS[..2]);
+    start_old_auditor();
+    eventually("the relay has its report", || {
+        site.status().iter().any(|node| node["name"] == "auditor-1" && node["batch"] == 4)
+    });
+    site.shell.run("restore -c c --timeout 6").fails_with("auditor-1 knows of batch 4");
 }
 
 /// The two that died may have gone further, and users may hold receipts that it cosigned for them.

@@ -11,7 +11,7 @@ use crate::rosters::copy_without_nodes;
 use crate::shell::{Shell, eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site};
 
-fn hand_over(site: &Site) {
+pub fn hand_over(site: &Site) {
     site.shell.run("signing-key add -c c").succeeds();
     for name in LEDGERS {
         site.stop(name, Signal::TERM);
