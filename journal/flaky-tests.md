@@ -94,3 +94,6 @@ That was [a bug in the product](bugs/replay-never-looks-at-its-archive-again.md)
 | The disk saturated 96% of the time. The run was cut short | `a_late_disk_undoes_neither…`, `a_new_auditor_starts_though_nothing…` | An auditor took 59 s to move its files. On an idle machine the tests take 4 and 12 s. |
 | Uneven delays as above, folders in memory, a load average of 600 and a fraction of the cores | `survivors_that_missed_the_last_batches…` | A starved survivor was silent for seconds, so `restore` refused. |
 | The same | Python's `test_it_starts_again_from_pieces_when_its_batch_is_gone` | Starvation, by guess. It passed 72 further runs, in 1.6 s at most. |
+
+In the next run of CI, beside other work, `a_range_is_added_and_a_machine_is_lost_under_load` failed as it once had before. Its roots fell 30 s behind, so the run ended before the last five were cosigned. Nothing was wrong.
+Syncs that were delayed by up to 130 ms did not make it fail. One core that it shared with 24 busy loops did, with the same late roots and changes of leader. It now runs alone, and is otherwise unchanged.

@@ -325,7 +325,11 @@ fn an_earlier_releases_auditor_that_is_ahead_under_a_lost_key_stops_a_restore() 
     site.wait_until_level();
     hand_over(&site);
     site.pay(2);
-    site.wait_until_audited();
+    let disk = ReadOnlyDisk::unlocked(&site.shell.path("c/auditor-1/data"));
+    eventually(
+        "its disk has the last batch",
+        || matches!(newest_accepted(&disk), Ok(Some(it)) if it.header.batch == BatchNumber(4)),
+    );
 
     stop(&site, &everybody);
     site.rename("c/auditor-1/data", "old-c/auditor-1/data");
