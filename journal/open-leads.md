@@ -15,8 +15,9 @@ None of these has a script on real processes, so none is among [the known issues
 | One bad sector makes a node repair the readable headers after it again and again. | Seen in logs. |
 | With the store silent, two moved ledger nodes were `joining` for over 105 s, copying about 2,300 small deltas. | Seen in [r10](runs/mixed-faults.md), at a load of up to 185. |
 | Waits for cosignatures or freshness may fill a proof server, and one with a key range is ready without the other range. | [Seen or read](runs/mixed-faults.md#why-proofs-fail-while-a-server-is-up). |
-| With requests to the store of up to 100 ms, a refill takes 35 to 45 s, and the simulated operator interrupts it after 30 s. | [Two seeds](runs/seeds.md) fail so, and pass with 90 s. |
+| With requests to the store of up to 100 ms, a refill takes 35 to 45 s, and the simulated operator interrupts it after 30 s. | [Two seeds](runs/seeds.md) failed so, and passed with 90 s. Seed 9100057, of 740 at `40c5e198`, fails and looks the same, but was not run with a longer limit. |
 | A leader whose requests to tag a slot hang keeps the lead, and batches take 0.55 s. | Seen. |
+| On one shared line of 2.5 kB/s, a submit of 4,000 rows opened over 460 connections, and was `unknown` after 100 s. | Seen once, and at `1f0f5ba2` too. |
 | On a saturated machine, the ledger may slow itself further by changing leader. | Seen once in `a_range_is_added_and_a_machine_is_lost_under_load`, with roots after up to 30 s. It may be plain overload. |
 
 ## Around the anchor
@@ -55,9 +56,7 @@ These were read in the code, unless they say that they were seen.
 | After `restore`, a running `totals -c c --follow` exits with "copy it again", though `c` has the new key. | Seen once. |
 | `anchor found --store` passes a damaged or lost group of headers, on which `restore --drill` fails. | Seen. The old store has the same harm. |
 | The drill does not name the damaged snapshots of old pins. | Seen. |
-| A lone survivor with a bad bit in a segment or its first delta does not mend from the store or a relay. `restore` gives up the others, waits 120 s and fails. The repeat's advice works. | Seen twice. |
 | A running node with an empty disk, which the heir's old log does not list, would be dropped from the roster. | Read. |
-| If a batch that a survivor needs is lost from both its object and its block, `restore` finds that only after it has given up the others. Its message gives the way on. | Read. |
 | `anchor found --lost` ignores `c/NAME/data` of a node whose host is another machine, though `restore` takes it. | Seen. |
 | In a refill, `upgrade --node --ahead` ends with the advice for an upgrade, which is not the manual's next step. | Seen. |
 | With a retention of 15 to 25 s, a batch can expire before a backup has its cosignatures. | Seen. |
