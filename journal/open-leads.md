@@ -105,8 +105,8 @@ These were read in the code, unless they say that they were seen.
 - An anchor that lacks only batches whose objects are damaged is moved as a sound one. A start still waits on their names.
 - Plain `anchor found` does not ask about a folder that is a copy, and the anchor that it founds does not either.
 - `move` counts a stopped node on this machine as knowing, though it may run from a copy.
-- With `--absent`, `restore` drops an earlier release's auditor's later header if that is under a signing key which `c` lacks. Without the flag it refuses.
-- `restore`'s refusal for running auditors of an earlier release says to start what is down, and not whether one of them is ahead. Seen.
+- `restore` does not compare the header of an auditor that is named in `--absent` with the store's for that batch. It now demands that flag for every running auditor of an earlier release, unless the anchor vouches.
+- `restore`'s refusal for running auditors of an earlier release says to start what is down, though they run. Seen.
 
 **The store and backups**
 
