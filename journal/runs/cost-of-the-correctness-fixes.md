@@ -63,3 +63,15 @@ Both halves of a run together took 355 to 384 CPU seconds, up from 311 to 340. N
 
 A folder is unchanged. With MinIO a root takes 4 to 5 ms longer where both runs of a pair met the same conditions. Both halves of a run together took 375 to 427 CPU seconds, up from 317 to 365.
 No root was late, and no proof was stale, failed or wrong.
+
+The last code, `67ee8fe5`, also notes when each piece of a submit arrives. It ran against `19374bec` in the same way, and no run waited over 2 s for its host.
+
+| | Folder, before | Folder, after | MinIO, before | MinIO, after |
+|---|---|---|---|---|
+| Close to root, p50 | 10.1, 9.2, 10.3 | 9.1, 9.5, 9.9 | 12.3, 13.4, 13.0 | 15.0, 17.0, 18.8 |
+| The same, worst | 37.2, 14.8, 14.8 | 11.6, 16.9, 14.2 | 16.9, 19.6, 19.2 | 64.8, 109.2, 103.9 |
+| Close to cosigned, p50 | 95.6, 83.5, 86.0 | 82.9, 84.1, 84.9 | 86.6, 89.9, 89.3 | 93.2, 98.2, 96.6 |
+| Proof, p50 | 3.82, 3.74, 3.88 | 3.74, 3.77, 3.86 | 3.61, 3.84, 3.89 | 5.26, 5.78, 5.60 |
+| Proof, p99 | 9.4, 9.2, 11.0 | 9.7, 9.3, 9.5 | 8.8, 9.5, 9.5 | 27.2, 27.6, 27.9 |
+
+Both halves of a run together took 357 to 386 CPU seconds, up from 312 to 335. No root was late, and no proof was stale, failed or wrong.
