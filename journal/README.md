@@ -143,6 +143,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Runs under faults](runs/faults.md)
 - [Twelve runs with mixed faults](runs/mixed-faults.md)
 - [Seven more runs with faults](runs/seven-more-fault-runs.md)
+- [The final check](runs/final-check.md)
 - [At full size, with the store](runs/full-size.md)
 - [A crash day and a crowd](runs/crash-day.md)
 - [What the fixes after dcf91ee cost](cost-of-the-fixes.md)
