@@ -20,7 +20,7 @@ Users asked for up to 4,000 proofs a second, half at the newest root and half am
 | Plan 2 | 150 to 250 | 118 in 67 s | 7.4 s | 258,949 | 1,504 | 7,487; 48,762; 10 | 299 |
 | Plan 1 | about 75 | 124 in 62 s | 5.1 s | 242,738 | 23,875 | 6,094; 3,900; 2 | 9,725 |
 
-In the first and last runs, all that neither server proved came after every node was killed. In plan 2 it came after the leader's kill, while the wiped server was still catching up. In the second run, 1,154 came with both servers up. One `submit` there was `unknown`, and saved when repeated.
+In the first and last runs, all that neither server proved came after every node was killed. In plan 2 it came after the leader's kill, while the wiped server was still catching up. In the second run, 1,154 were asked before every node was killed. One `submit` there was `unknown`, and saved when repeated.
 
 Each proof was checked by the spec, against a model of the balances, and against the root that `submit` gave. None called an old root fresh, went back or got 410.
 After each run every node held the root that the checker computed from all entries. Both servers had every header, cosigned, and proved the latest 100 roots. `outcome` was right for every id, and so were all 17 receipts. No node panicked or halted.
@@ -46,7 +46,7 @@ That fits [the known `stale` under a slow anchor](../../docs/known-issues.md#wro
 
 ## Upgrades
 
-0.3.0, `dcf91ee`, `2124f31e` and `19374bec` were each upgraded by the changelog's steps, once with a folder and once with MinIO. Each had three ledger nodes, two relays, two proof servers, three old auditors, 130 small batches and two pins.
+0.3.0, `dcf91ee`, `2124f31e` and `19374bec` were each upgraded, by `upgrade` or for the last by a rolling restart, once with a folder and once with MinIO. Each had three ledger nodes, two relays, two proof servers, three old auditors, 130 small batches and two pins.
 A user asked for proofs throughout, and batches were sent between the steps. Then all servers were killed, a backup was taken and verified, and the ledger nodes were wiped and restored.
 
 - In all eight runs the old auditors were the same processes at the end, and both servers had all three cosignatures for every batch.
