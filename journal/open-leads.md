@@ -71,7 +71,7 @@ These were read in the code, unless they say that they were seen.
 | `prove --offline --at` an unsettled time exits 1, and 2 by every other way. | Seen. |
 | `verify` of a statement does not say that its closing receipt is stale. | Read. |
 | `prove --all` asks each server for the asset list once, so one 503 or 404 behind a balancer ends it. | Read. |
-| Level proof servers said `stale` 21 to 57 times in each of four runs with a bucket or etcd. | Seen at a load of up to 620. It looks like the known slow anchor. |
+| On an overloaded machine, with a bucket or etcd, level proof servers go in and out of `stale` with no fault. That failed one run's rule on recovery. | Seen at loads over 200 in [the final check](runs/final-check.md#thirty-auditors) and four earlier runs. It fits the known slow anchor, whose times were not measured. |
 
 ## Submitters and the PostgreSQL recipe
 
