@@ -2,6 +2,8 @@
 
 None of these has a script on real processes, so none is among [the known issues](../docs/known-issues.md). Models noted them while they tested or fixed other bugs.
 
+Three of [the latest seeds](runs/seeds.md#five-thousand-more-at-67ee8fe5) may show a fork or a loss: a second header after everything went back to a snapshot, and twice a batch 0 with no receipt. Five more do not recover in time.
+
 | Lead on availability | Ground |
 |---|---|
 | After every ledger disk was rolled back, a node that was being removed halted while four went on. | Seed 380 with `--members`, at `faa4ae0a`. Whether the halt is right is not known. |

@@ -80,3 +80,19 @@ Of 363 scripts, 328 gave the right result, 6 a fault, and 29 no verdict. Of the 
 - Four faults are open bugs: three ledgers that wait at a restart, and MinIO's power cut.
 - The other two, and most without a verdict, stop at a refusal that is new: a shorter retention without `--drop-older`, a key retired at once, or a copied anchor without `dismiss`. Copies of 24 with only their set-up changed are right. A model that wrote none of them found that the changes which it read keep their triggers.
 - Seven have no verdict. In `late-no-data-node-never-starts` nothing now expires while a node is away, and in `resumed-machine-signs-twice` the ledger now waits. `moved-store-is-never-synced` and `replaced-auditor-lets-two-histories-verify` meet a further refusal. The other three were not adapted: `node-away-over-a-key-change-halts`, `moving-the-store-onto-a-backup-sweeps-it` and `replaced-node-sweeps-the-restored-history`.
+
+## Five thousand more, at `67ee8fe5`
+
+9200000 to 9204999 ran once each, dealt as above. Eight failed, and all still do. Their logs were read only briefly, so no cause is confirmed.
+
+| Seeds | What fails |
+|---|---|
+| 9203840 | **A second header for batch 1.** Every node, the exchange and the folder anchor had gone back to a snapshot at genesis, which is [a known fork](../bugs/copied-folder-passes-for-the-anchor.md). After the ledger had started, one node's disk was changed for a snapshot from the first history. The check holds that this node should have stopped the second header. Whether it could have is not known. |
+| 9203105 and 9204371, with `--history` | **Batch 0 has no receipt,** since "the store has lost cosignatures of batch 0". In the first, the retention had been one second before every ledger disk was lost, so it may be like 8003738. |
+| 9200497 with `--workers`, 9201315, 9202675 | The operator's command is interrupted, and the cluster is not whole by the end. |
+| 9202824 with `--ranges`, 9204445 | They end like 9201315 and 9202675, and were not read. |
+
+## The testers' scripts, at `67ee8fe5`
+
+Of 363 scripts, 329 gave the right result, 5 a fault, and 29 no verdict. Of their controls, 337 were right, 2 gave a fault, and 24 no verdict. MinIO's power cut is now right, and the other 34 are those above.
+Of 28 copies with a changed set-up, 25 are right. `late-no-data-node-never-starts`, `moved-store-is-never-synced` and `replaced-auditor-lets-two-histories-verify` still have no verdict.
