@@ -1,4 +1,4 @@
-//! A cluster folder, as its operator uses it. Each job adds its methods in its own module.
+//! A cluster folder, as its operator uses it.
 
 use std::fs::File;
 use std::net::UdpSocket;
@@ -8,16 +8,24 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rootbook_client::folder::{ClusterFolder, Platform};
-pub(crate) use rootbook_client::folder::{EXCHANGE, ISSUER, TERMS, Terms};
-use rootbook_rpc::Roster;
+pub use rootbook_client::folder::{EXCHANGE, ISSUER, TERMS, Terms};
+use rootbook_protocol::Trust;
+use rootbook_rpc::{BACKUP, DESK, MONITOR, Roster, Transport};
 use serde::Deserialize;
 
+use crate::addresses::is_this_machine;
 use crate::files::{self, Readers};
 use crate::folder;
+use crate::trust_names::EARLIER_TRUST;
 
-pub(crate) const AUTHORITY_KEY: &str = "ca-key.pem";
+pub const AUTHORITY_KEY: &str = "ca-key.pem";
+/// A spare of the signing keys, for the day when the ledger nodes' folders are lost.
+pub const OFFLINE: &str = "offline";
 
-/// A [`ClusterFolder`], with the commands that change or inspect the cluster.
+/// The exchange's own folders, whose names no auditor may take.
+pub const RESERVED: [&str; 6] = [MONITOR, BACKUP, DESK, ISSUER, OFFLINE, EARLIER_TRUST];
+
+/// A [`ClusterFolder`], with the commands that inspect the cluster.
 #[derive(Clone, Debug)]
 pub struct Cluster(ClusterFolder);
 
@@ -46,19 +54,19 @@ impl Cluster {
     }
 
     /// Keeps two changes from each overwriting the other.
-    pub(crate) fn lock(&self) -> Result<File> {
+    pub fn lock(&self) -> Result<File> {
         lock(&self.folder(EXCHANGE).path)
     }
 
     /// Keeps two removals from each counting on the other's member. It is held while one waits for
     /// that to be spare, so it is not [`Self::lock`], which an urgent change needs.
-    pub(crate) fn lock_for_removal(&self) -> Result<File> {
+    pub fn lock_for_removal(&self) -> Result<File> {
         lock(self.path())
     }
 
     /// The first proof server with HTTPS has it from the cluster's own authority. If `roster` has
     /// some already, who vouches for them is the operator's choice.
-    pub(crate) fn vouch_for_public_ports(&self, roster: &Roster) -> Result<()> {
+    pub fn vouch_for_public_ports(&self, roster: &Roster) -> Result<()> {
         let mut urls = roster.members().iter().flat_map(|member| &member.public_url);
         if urls.any(|url| url.starts_with("https:")) {
             return Ok(());
@@ -68,7 +76,7 @@ impl Cluster {
     }
 
     /// The members that have a folder here.
-    pub(crate) fn nodes(&self) -> Result<Vec<String>> {
+    pub fn nodes(&self) -> Result<Vec<String>> {
         let roster = self.roster()?;
         let mut names = Vec::new();
         for member in roster.members() {
@@ -79,13 +87,34 @@ impl Cluster {
         Ok(names)
     }
 
-    pub(crate) fn host_of(&self, name: &str) -> Result<String> {
+    pub fn host_of(&self, name: &str) -> Result<String> {
         #[derive(Deserialize)]
         struct Host {
             host: String,
         }
         let path = self.folder(name).file(folder::CONFIG);
         Ok(files::parse(&path, |text| toml::from_str::<Host>(text))?.host)
+    }
+
+    /// Whether the node's own folder is the one here, so that commands read and write its roster.
+    pub fn runs_from_here(&self, name: &str) -> bool {
+        files::is_free(&self.folder(name).data()).is_ok_and(|is_free| !is_free)
+            && self.host_of(name).is_ok_and(|host| is_this_machine(&host))
+    }
+
+    /// A way in for [`MONITOR`] or [`BACKUP`]. With no key of its own, it has the exchange's.
+    pub fn transport_of(&self, name: &str) -> Result<Transport> {
+        let own = self.folder(name);
+        match own.has(folder::KEY)? {
+            true => own.transport(&**self.platform(), name),
+            false => self.transport(),
+        }
+    }
+
+    /// The trust file that came with that member's roster, since its own copy may be older.
+    pub fn trust_of(&self, name: &str) -> Result<Trust> {
+        let roster = self.folder(name).signed_roster().ok();
+        roster.and_then(|roster| roster.trust()).map_or_else(|| self.trust(), Ok)
     }
 
     /// The members that have a folder here and are meant for this machine.

@@ -15,7 +15,7 @@ use crate::folder::{self, Folder};
 use crate::store::{StoreSection, uses_store};
 
 /// Where a proof server's HTTPS certificate from the cluster's own authority goes.
-pub(crate) const ISSUED_PUBLIC_CERTIFICATE: &str = "public-cert.pem";
+pub const ISSUED_PUBLIC_CERTIFICATE: &str = "public-cert.pem";
 
 const MOST_THREADS: usize = 1024;
 

@@ -43,7 +43,7 @@ impl Heads {
     }
 
     /// There may be none.
-    pub(crate) fn read(folder: Folder) -> Result<Self> {
+    pub fn read(folder: Folder) -> Result<Self> {
         let Config { name, role, .. } = Config::read(&folder)?;
         ensure!(role.is_auditor(), "{name} is not an auditor");
         let held =

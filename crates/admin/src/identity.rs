@@ -6,7 +6,7 @@ use rootbook_rpc::{Member, Role};
 use crate::cluster::EXCHANGE;
 
 /// The exchange stays last, which [shows a roster to be whole](crate::membership::require_whole).
-pub(crate) fn add_member(members: &mut Vec<Member>, member: Member) {
+pub fn add_member(members: &mut Vec<Member>, member: Member) {
     members.push(member);
     members.sort_by_key(|member| member.name == EXCHANGE);
 }

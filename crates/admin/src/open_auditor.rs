@@ -17,10 +17,10 @@ use tokio::time::{Instant, sleep};
 
 use crate::RealPlatform;
 use crate::config::Config;
+use crate::data_folder::has_archive;
 use crate::folder::{self, Folder};
 use crate::heads::Heads;
 use crate::past::Way;
-use crate::upgrade::has_archive;
 
 const NO_HISTORY: &str = "this auditor has kept no history, only its newest totals. To keep it from \
     now on, set `history_days` under [settings] in its node.toml, and restart it";

@@ -7,12 +7,12 @@ use rootbook_protocol::{Form, Requirement, Slicing, Trust};
 use rootbook_rpc::Roster;
 
 /// The one that `--require` sets.
-pub(crate) fn general_requirement(trust: &mut Trust) -> Option<&mut Requirement> {
+pub fn general_requirement(trust: &mut Trust) -> Option<&mut Requirement> {
     trust.require.iter_mut().find(|one| !one.open && one.group.is_none())
 }
 
 /// Sets how many cosigners of any kind are needed, and refuses demands that nobody is left to meet.
-pub(crate) fn set_requirement(
+pub fn set_requirement(
     trust: &mut Trust,
     at_least: Option<usize>,
     roster: &Roster,

@@ -18,7 +18,7 @@ pub enum Service {
 
 impl Service {
     /// What stops for want of that role.
-    pub(crate) fn of(role: Role) -> Self {
+    pub fn of(role: Role) -> Self {
         match role {
             Role::Ledger | Role::Worker | Role::Exchange => Self::Roots,
             Role::Prover => Self::Proofs,
@@ -26,7 +26,7 @@ impl Service {
         }
     }
 
-    pub(crate) fn name(self) -> &'static str {
+    pub fn name(self) -> &'static str {
         match self {
             Self::Roots => "roots",
             Self::Proofs => "proofs",
@@ -36,13 +36,13 @@ impl Service {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Absence {
+pub enum Absence {
     Brief,
     /// Of one node. The others are then all there are.
     ForGood,
 }
 
-pub(crate) struct Demands {
+pub struct Demands {
     /// Of ledger nodes. That many also let one rejoin: both others of three, or three of five.
     pub majority: usize,
     trust: Trust,
@@ -88,7 +88,7 @@ pub(crate) fn can_cosign(mut trust: Trust, running: &[&Member], slicing: Slicing
 }
 
 /// A ledger node that lacks one worker gives no results, just as if it had stopped.
-pub(crate) fn with_heads_for_workers<'a>(roster: &'a Roster, nodes: &[&Member]) -> Vec<&'a Member> {
+pub fn with_heads_for_workers<'a>(roster: &'a Roster, nodes: &[&Member]) -> Vec<&'a Member> {
     let names = Vec::from_iter(nodes.iter().map(|node| node.head().unwrap_or(&node.name)));
     roster.members().iter().filter(|member| names.contains(&member.name.as_str())).collect()
 }

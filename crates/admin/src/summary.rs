@@ -57,7 +57,7 @@ pub fn summarize(
     summary_of(&Passes::new(dump, secret, loading)?, slicing)
 }
 
-pub(crate) fn summary_of(passes: &Passes, slicing: Slicing) -> Result<Summary, Error> {
+pub fn summary_of(passes: &Passes, slicing: Slicing) -> Result<Summary, Error> {
     let finest = finest_slicing();
     let (mut assets, mut piles) = (Vec::new(), Vec::new());
     passes.each(finest, |range, sorted| {

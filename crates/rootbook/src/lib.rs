@@ -63,7 +63,7 @@ pub fn run_program<C: Subcommand>(
         Err(help) => help.exit(),
     };
     privacy::forbid_core_dumps();
-    rootbook_admin::raise_file_limit();
+    rootbook_node::raise_file_limit();
     let output = Output { json };
     finish(output, run(command, output))
 }

@@ -9,7 +9,8 @@ use std::path::Path;
 use std::process::{Command, Output, Stdio};
 use std::time::Duration;
 
-use rootbook_admin::{Cluster, Supervisor};
+use rootbook_admin::Cluster;
+use rootbook_node::Supervisor;
 use rootbook_protocol::BatchNumber;
 use serde_json::Value;
 

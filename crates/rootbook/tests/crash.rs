@@ -10,10 +10,12 @@ mod ports;
 use std::path::Path;
 use std::time::Duration;
 
-use rootbook_admin::{Cluster, Plan, Supervisor};
+use rootbook_admin::Cluster;
 use rootbook_books::Loading;
 use rootbook_client::status::status;
+use rootbook_control::Plan;
 use rootbook_load::{Books, Load, Report, Run, Traffic, found};
+use rootbook_node::Supervisor;
 use rootbook_protocol::{BatchNumber, PROVABLE_ROOTS};
 
 const PATIENCE: Duration = Duration::from_secs(120);

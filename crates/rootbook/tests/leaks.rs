@@ -10,9 +10,11 @@ use std::io::Cursor;
 use std::path::Path;
 use std::time::Duration;
 
-use rootbook_admin::{Cluster, Plan, Supervisor, init_with};
+use rootbook_admin::Cluster;
 use rootbook_books::{Dump, Input, Loading, read_batch};
 use rootbook_client::submit::{Batch, Outcome};
+use rootbook_control::{Plan, init_with};
+use rootbook_node::Supervisor;
 use rootbook_protocol::BatchNumber;
 use rootbook_protocol::*;
 

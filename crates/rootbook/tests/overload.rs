@@ -11,13 +11,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 use std::{env, fs, io};
 
-use rootbook_admin::{Cluster, Plan, Supervisor};
+use rootbook_admin::Cluster;
 use rootbook_books::Loading;
 use rootbook_client::prove::ProofServer;
 use rootbook_client::status::status;
 use rootbook_client::submit::{Batch, Kind, Outcome, Row, RowsBuilder, Sign, Submitter};
+use rootbook_control::Plan;
 use rootbook_io::Tcp;
 use rootbook_load::{Books, found};
+use rootbook_node::Supervisor;
 use rootbook_protocol::{
     BatchNumber, Cosignature, Encoded, Form, ProofRequest, SigningKey, Tag, sha256,
 };
@@ -74,7 +76,7 @@ impl Crowd {
 
 impl Rig {
     async fn start() -> Self {
-        rootbook_admin::raise_file_limit();
+        rootbook_node::raise_file_limit();
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("cluster");
         let plan = Plan {

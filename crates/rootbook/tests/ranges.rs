@@ -9,9 +9,10 @@ mod ports;
 use std::path::Path;
 use std::time::Duration;
 
-use rootbook_admin::{Cluster, Plan, Supervisor};
 use rootbook_books::Loading;
+use rootbook_control::{Control, Plan};
 use rootbook_load::{Books, Load, Run, Traffic, found};
+use rootbook_node::Supervisor;
 use rootbook_protocol::{BatchNumber, PROVABLE_ROOTS};
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -36,7 +37,7 @@ async fn a_range_is_added_and_a_machine_is_lost_under_load() {
         ..Plan::default()
     };
     found(&path, &Books::new(20_000, 1), &plan, Loading::default()).unwrap();
-    let cluster = Cluster::open(&path).unwrap();
+    let cluster = Control::open(&path).unwrap();
     let mut nodes = Supervisor::start(Path::new(env!("CARGO_BIN_EXE_rootbook")), &cluster).unwrap();
     nodes.ready(PATIENCE).await.unwrap();
 

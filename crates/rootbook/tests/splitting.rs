@@ -9,10 +9,11 @@ mod ports;
 use std::path::Path;
 use std::time::Duration;
 
-use rootbook_admin::{Cluster, Plan, Supervisor};
 use rootbook_books::Loading;
 use rootbook_client::status::status;
+use rootbook_control::{Control, Plan};
 use rootbook_load::{Books, Load, Run, Traffic, found};
+use rootbook_node::Supervisor;
 use rootbook_rpc::{NodeStatus, State};
 use tokio::time::{sleep, timeout};
 
@@ -24,7 +25,7 @@ fn free_addresses(count: usize) -> Vec<String> {
 }
 
 /// The steps that `ledger split` prints.
-async fn split(cluster: &Cluster, nodes: &mut Supervisor, head: &str, workers: usize) {
+async fn split(cluster: &Control, nodes: &mut Supervisor, head: &str, workers: usize) {
     // An earlier yes from `can-stop` need not last: under load any node or worker may fall behind.
     let may_pass =
         |said: String| said.contains("cannot do without") || said.contains("finish with");
@@ -77,7 +78,7 @@ async fn each_node_is_split_and_split_anew_under_load() {
         ..Plan::default()
     };
     found(&path, &Books::new(20_000, 1), &plan, Loading::default()).unwrap();
-    let cluster = Cluster::open(&path).unwrap();
+    let cluster = Control::open(&path).unwrap();
     let mut nodes = Supervisor::start(Path::new(env!("CARGO_BIN_EXE_rootbook")), &cluster).unwrap();
     nodes.ready(PATIENCE).await.unwrap();
 

@@ -5,9 +5,9 @@ use std::fs;
 use std::io::Cursor;
 use std::str::FromStr;
 
-use rootbook_admin::Node;
 use rootbook_books::{DecimalMark, Input, read_batch};
 use rootbook_client::submit::api::{Answer, KeyChange, Ticket, TicketQuery};
+use rootbook_node::Node;
 use rootbook_protocol::*;
 use rootbook_protocol::{BatchId, BatchNumber};
 use rootbook_rpc::{Member, NodeKey, Role, Roster};

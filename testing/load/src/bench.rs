@@ -8,8 +8,9 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use indicatif::HumanCount;
-use rootbook_admin::{Cluster, FollowerGenesis, Plan, make_genesis};
+use rootbook_admin::{Cluster, make_genesis};
 use rootbook_books::Dump;
+use rootbook_control::{FollowerGenesis, Plan};
 use rootbook_protocol::{Root, Slicing};
 use rootbook_workload::Books;
 use serde::Serialize;

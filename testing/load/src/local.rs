@@ -8,11 +8,11 @@ use std::time::Duration;
 use std::{env, fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
-use rootbook_admin::{
-    Cluster, Founded, Plan, Summary, Supervisor, init_with, stop_signal, summarize,
-};
+use rootbook_admin::{Cluster, Summary, summarize};
 use rootbook_books::{Dump, Loading};
 use rootbook_client::status::status;
+use rootbook_control::{Founded, Plan, init_with};
+use rootbook_node::{Supervisor, stop_signal};
 use rootbook_protocol::{Secret, Slicing};
 use rootbook_rpc::{Role, State};
 use rootbook_workload::Books;

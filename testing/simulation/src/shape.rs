@@ -7,7 +7,8 @@ use clap::ValueEnum;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
-use rootbook_admin::{Plan, StoreFlags};
+use rootbook_admin::StoreFlags;
+use rootbook_control::Plan;
 use rootbook_rpc::Role;
 use toml::Value;
 

@@ -13,6 +13,7 @@ use rootbook_checker::spec::SIGNED_HEADER_BYTES;
 use rootbook_client::prove::ProofServer;
 use rootbook_client::status::status;
 use rootbook_client::submit::Outcome;
+use rootbook_control::Control;
 use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{NodeStatus, Peer, Role, State};
 use serde_json::{Value, json};
@@ -199,7 +200,7 @@ impl Users {
         names.extend(nodes.filter(is_refilled).filter(may_be));
         if !names.is_empty() {
             self.world.observer.lock().cosigners.retain(|name, _| !names.contains(name));
-            cluster.dismiss(&names).await?;
+            Control::from(cluster.clone()).dismiss(&names).await?;
         }
         Ok(())
     }

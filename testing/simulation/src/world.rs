@@ -80,7 +80,7 @@ impl World {
 
         let operator = world.add(OPERATOR, Role::Exchange);
         let platform = Arc::new(operator.machine.clone());
-        rootbook_admin::init_on(
+        rootbook_control::init_on(
             platform,
             Path::new(CLUSTER),
             &shape.plan(books.secret()),

@@ -5,8 +5,9 @@ use std::path::Path;
 
 use anyhow::Result;
 use fastrand::Rng;
-use rootbook_admin::{Cluster, Plan, StoreFlags};
+use rootbook_admin::{Cluster, StoreFlags};
 use rootbook_books::Loading;
+use rootbook_control::Plan;
 use rootbook_load::found;
 use rootbook_rpc::Role;
 use rootbook_workload::Books;

@@ -5,9 +5,11 @@
 //! node needs another port and Prometheus needs no key.
 
 mod metrics;
+mod port;
 mod server;
 mod survey;
 
+pub use port::{assign_port, plain_port};
 pub use server::Monitor;
 pub use survey::Survey;
 

@@ -77,18 +77,18 @@ impl Sites {
     }
 
     /// Those that have a node.
-    pub(crate) fn in_use(&self, roster: &Roster) -> BTreeSet<&Site> {
+    pub fn in_use(&self, roster: &Roster) -> BTreeSet<&Site> {
         roster.members().iter().filter_map(|node| self.of(node)).collect()
     }
 
     /// The nodes that may go with `site`. A server with no site may be in any, but an auditor with
     /// none is taken to be outside.
-    pub(crate) fn at_stake<'a>(&self, site: &Site, roster: &'a Roster) -> Vec<&'a Member> {
+    pub fn at_stake<'a>(&self, site: &Site, roster: &'a Roster) -> Vec<&'a Member> {
         let may_go = |node: &&Member| self.of(node).map_or(node.address.is_some(), |it| it == site);
         roster.members().iter().filter(may_go).collect()
     }
 
-    pub(crate) fn require_all_placed(&self, roster: &Roster) -> Result<()> {
+    pub fn require_all_placed(&self, roster: &Roster) -> Result<()> {
         let hosts = BTreeSet::from_iter(roster.members().iter().filter_map(host_of));
         let unplaced = Vec::from_iter(hosts.into_iter().filter(|host| !self.0.contains_key(*host)));
         ensure!(

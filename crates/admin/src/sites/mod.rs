@@ -2,5 +2,5 @@
 //!
 //! Only the operator's commands know of them. Nodes go by the round trips that they measure.
 
-pub(crate) mod file;
-pub(crate) mod losses;
+pub mod file;
+pub mod losses;

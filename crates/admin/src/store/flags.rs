@@ -10,8 +10,7 @@ use clap::{Arg, Args, Command};
 use rootbook_objects::Location;
 
 use super::{DEFAULT_FOLDER, Places};
-use crate::cluster::EXCHANGE;
-use crate::keys::split_keys::RESERVED;
+use crate::cluster::{EXCHANGE, RESERVED};
 
 #[derive(Args, Clone, Debug, Default)]
 pub struct StoreFlags {
@@ -27,7 +26,7 @@ pub struct StoreFlags {
 
 impl StoreFlags {
     /// As the cluster folder at `cluster` names them. `in_use` is what it names now.
-    pub(crate) fn places(&self, cluster: &Path, in_use: Option<Places>) -> Result<Places> {
+    pub fn places(&self, cluster: &Path, in_use: Option<Places>) -> Result<Places> {
         let named = |flag: &Option<Location>| {
             flag.as_ref().map(|location| seen_from(cluster, location)).transpose()
         };
@@ -44,7 +43,7 @@ impl StoreFlags {
 }
 
 /// A folder inside the cluster's moves with it, and any other stays where it is.
-pub(crate) fn seen_from(cluster: &Path, location: &Location) -> Result<Location> {
+pub fn seen_from(cluster: &Path, location: &Location) -> Result<Location> {
     let Location::Folder(path) = location else { return Ok(location.clone()) };
     let path = absolute(path)?;
     let inside = path.strip_prefix(absolute(cluster)?).ok();

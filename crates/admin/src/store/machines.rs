@@ -14,24 +14,24 @@ use crate::addresses::{is_this_machine, parse_address};
 use crate::{Cluster, Platform};
 
 const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
-pub(crate) const BUCKET_ADVICE: &str = "Name a bucket, with --store s3://BUCKET/PREFIX";
+pub const BUCKET_ADVICE: &str = "Name a bucket, with --store s3://BUCKET/PREFIX";
 
 /// Ledger nodes write to it, and the others only read.
-pub(crate) fn uses_store(role: Role) -> bool {
+pub fn uses_store(role: Role) -> bool {
     matches!(role, Role::Ledger | Role::Relay | Role::Prover)
 }
 
-pub(crate) fn store_users(roster: &Roster) -> impl Iterator<Item = &Member> {
+pub fn store_users(roster: &Roster) -> impl Iterator<Item = &Member> {
     roster.members().iter().filter(|member| uses_store(member.role))
 }
 
-pub(crate) fn store_hosts(roster: &Roster) -> Result<Vec<&str>> {
+pub fn store_hosts(roster: &Roster) -> Result<Vec<&str>> {
     let addresses = store_users(roster).flat_map(|node| &node.address);
     addresses.map(|address| Ok(parse_address(address)?.0)).collect()
 }
 
 /// Fails unless servers on all of `hosts` would find the same thing at `places`.
-pub(crate) fn require_reach(places: &Places, hosts: &[&str], advice: &str) -> Result<()> {
+pub fn require_reach(places: &Places, hosts: &[&str], advice: &str) -> Result<()> {
     let Some(folder) = places.all().find(|place| !place.is_outside()) else { return Ok(()) };
     let machines = hosts.iter().map(|&it| if is_this_machine(it) { "this machine" } else { it });
     let machines = Vec::from_iter(BTreeSet::from_iter(machines));
@@ -46,11 +46,11 @@ pub(crate) fn require_reach(places: &Places, hosts: &[&str], advice: &str) -> Re
 
 impl Cluster {
     /// For a server that is added at `host`, or moved there.
-    pub(crate) fn require_store_in_reach_of(&self, host: &str) -> Result<()> {
+    pub fn require_store_in_reach_of(&self, host: &str) -> Result<()> {
         self.require_in_reach(&self.store_section()?.places(), Some(host))
     }
 
-    pub(crate) fn require_in_reach(&self, places: &Places, new_host: Option<&str>) -> Result<()> {
+    pub fn require_in_reach(&self, places: &Places, new_host: Option<&str>) -> Result<()> {
         let roster = self.roster()?;
         let mut hosts = store_hosts(&roster)?;
         hosts.extend(new_host);
@@ -62,7 +62,7 @@ impl Cluster {
     }
 
     /// One that is only out of reach passes.
-    pub(crate) async fn require_stopped(&self, is_meant: impl Fn(&Member) -> bool) -> Result<()> {
+    pub async fn require_stopped(&self, is_meant: impl Fn(&Member) -> bool) -> Result<()> {
         require_stopped(
             &**self.platform(),
             self.roster()?.members().iter().filter(|it| is_meant(it)),
@@ -72,7 +72,7 @@ impl Cluster {
 }
 
 /// Fails if anything answers at one of their ports.
-pub(crate) async fn require_stopped(
+pub async fn require_stopped(
     platform: &dyn Platform,
     nodes: impl Iterator<Item = &Member>,
 ) -> Result<()> {

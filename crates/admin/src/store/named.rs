@@ -34,12 +34,12 @@ pub struct Anchoring {
 }
 
 impl StoreSection {
-    pub(crate) fn write_for_exchange(&self, exchange: &Folder) -> Result<()> {
+    pub fn write_for_exchange(&self, exchange: &Folder) -> Result<()> {
         self.write_to(&exchange.file(FILE)).map(drop)
     }
 
     /// Says whether that changed the file.
-    pub(crate) fn write_to(&self, path: &Path) -> Result<bool> {
+    pub fn write_to(&self, path: &Path) -> Result<bool> {
         if Self::read_from(path)?.as_ref() == Some(self) {
             return Ok(false);
         }
@@ -50,7 +50,7 @@ impl StoreSection {
         files::replace(path, edited, Readers::Anyone).map(|()| true)
     }
 
-    pub(crate) fn read_from(path: &Path) -> Result<Option<Self>> {
+    pub fn read_from(path: &Path) -> Result<Option<Self>> {
         #[derive(Deserialize)]
         struct File {
             store: Option<StoreSection>,
@@ -79,7 +79,7 @@ impl Cluster {
     }
 
     /// Whether the store and its anchor are folders that were neither moved nor copied here.
-    pub(crate) fn has_its_first_folder_store(&self) -> Result<bool> {
+    pub fn has_its_first_folder_store(&self) -> Result<bool> {
         let section = StoreSection::read_from(&self.folder(EXCHANGE).file(FILE))?;
         Ok(section.is_some_and(|it| {
             !it.places().all().any(Location::is_outside) && it.is_where_it_was_founded(self.path())
@@ -96,12 +96,12 @@ impl Cluster {
         self.history_of(&self.store_section()?)
     }
 
-    pub(crate) fn history_of(&self, section: &StoreSection) -> Result<History> {
+    pub fn history_of(&self, section: &StoreSection) -> Result<History> {
         self.store_at(&section.base(self.path()), section.places())?.history()
     }
 
     /// The history's folder, if it is in one and ledger nodes run from here.
-    pub(crate) fn own_history_folder(&self) -> Result<Option<PathBuf>> {
+    pub fn own_history_folder(&self) -> Result<Option<PathBuf>> {
         let Some(section) = self.newest_section()? else { return Ok(None) };
         let Location::Folder(path) = section.places().store.under(&section.base(self.path()))
         else {
@@ -115,7 +115,7 @@ impl Cluster {
     }
 
     /// The anchor's folder and why it is of no use, if ledger nodes run from here. No bucket is asked.
-    pub(crate) fn harm_to_own_anchor(&self) -> Result<Option<(PathBuf, AnchorError)>> {
+    pub fn harm_to_own_anchor(&self) -> Result<Option<(PathBuf, AnchorError)>> {
         let Some(section) = self.newest_section()? else { return Ok(None) };
         let id = section.anchor_id();
         let place = section.places().of_anchor(id.generation)?.under(&section.base(self.path()));
@@ -129,7 +129,7 @@ impl Cluster {
     }
 
     /// The inner error says why the anchor is not sound, or does not reach `tip`.
-    pub(crate) async fn last_slot(
+    pub async fn last_slot(
         &self,
         section: &StoreSection,
         tip: Option<Tip>,
@@ -146,12 +146,12 @@ impl Cluster {
         self.store_at(&section.base(self.path()), section.places())?.anchor(section.anchor_id())
     }
 
-    pub(crate) fn store_at(&self, base: &Path, places: Places) -> Result<Store> {
+    pub fn store_at(&self, base: &Path, places: Places) -> Result<Store> {
         Ok(Store::new(self.platform(), Arc::new(Inline), base, self.trust()?.ledger, places))
     }
 
     /// A store in which an anchor can be founded for these ledger nodes.
-    pub(crate) async fn checked_store(&self, base: &Path, places: Places) -> Result<Store> {
+    pub async fn checked_store(&self, base: &Path, places: Places) -> Result<Store> {
         require_reach(&places, &store_hosts(&self.roster()?)?, BUCKET_ADVICE)?;
         for place in places.all() {
             let Location::Folder(path) = place else { continue };
@@ -173,7 +173,7 @@ impl Cluster {
     }
 
     /// The latest anchor that any file here names. Among equals the exchange's file counts.
-    pub(crate) fn newest_section(&self) -> Result<Option<StoreSection>> {
+    pub fn newest_section(&self) -> Result<Option<StoreSection>> {
         let mut sections = Vec::new();
         for path in self.naming_files()?.iter().rev() {
             sections.extend(StoreSection::read_from(path)?);
@@ -184,7 +184,7 @@ impl Cluster {
     }
 
     /// The files that do not have this very section.
-    pub(crate) fn naming_otherwise(&self, section: &StoreSection) -> Result<Vec<PathBuf>> {
+    pub fn naming_otherwise(&self, section: &StoreSection) -> Result<Vec<PathBuf>> {
         let mut paths = Vec::new();
         for path in self.naming_files()? {
             let differs = StoreSection::read_from(&path)?.as_ref() != Some(section);
@@ -193,14 +193,14 @@ impl Cluster {
         Ok(paths)
     }
 
-    pub(crate) fn names_everywhere(&self, section: &StoreSection) -> Result<bool> {
+    pub fn names_everywhere(&self, section: &StoreSection) -> Result<bool> {
         self.naming_files()?.iter().try_fold(true, |all, path| {
             let named = StoreSection::read_from(path)?.map(|it| it.anchor_id());
             Ok(all && named == Some(section.anchor_id()))
         })
     }
 
-    pub(crate) fn name_everywhere(&self, section: StoreSection) -> Result<Anchoring> {
+    pub fn name_everywhere(&self, section: StoreSection) -> Result<Anchoring> {
         let was_upgraded = self.newest_section()?.is_some_and(|named| named.is_upgraded());
         let section = if was_upgraded { section.upgraded(true) } else { section };
         let written = self.naming_otherwise(&section)?;
@@ -208,11 +208,7 @@ impl Cluster {
         self.anchoring(section, written)
     }
 
-    pub(crate) fn anchoring(
-        &self,
-        section: StoreSection,
-        written: Vec<PathBuf>,
-    ) -> Result<Anchoring> {
+    pub fn anchoring(&self, section: StoreSection, written: Vec<PathBuf>) -> Result<Anchoring> {
         let roster = self.roster()?;
         let names = store_users(&roster).map(|node| node.name.clone());
         let hosts = store_hosts(&roster)?.into_iter().map(str::to_owned);
@@ -221,11 +217,11 @@ impl Cluster {
     }
 
     /// The furthest that a checkpoint in this folder has come, in any anchor. Its node may be running.
-    pub(crate) fn furthest_tip(&self) -> Result<Option<Tip>> {
+    pub fn furthest_tip(&self) -> Result<Option<Tip>> {
         self.furthest_tip_without(&[])
     }
 
-    pub(crate) fn furthest_tip_without(&self, names: &[String]) -> Result<Option<Tip>> {
+    pub fn furthest_tip_without(&self, names: &[String]) -> Result<Option<Tip>> {
         let mut tips = Vec::new();
         for node in self.roster()?.with_role(Role::Ledger).filter(|it| !names.contains(&it.name)) {
             let data = ReadOnlyDisk::unlocked(&self.folder(&node.name).data());

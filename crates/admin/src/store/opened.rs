@@ -19,7 +19,7 @@ use crate::Platform;
 use crate::folder::TRUST;
 
 /// Holds the id of the ledger whose store this is, wherever that ledger's anchor is by now.
-pub(crate) const OWNER: &str = "ledger-id";
+pub const OWNER: &str = "ledger-id";
 /// Beside an anchor that was replaced. It has a line with the next one's `--store`, and one with its
 /// `--anchor`. If that one is given up for another, `successor-1` names the other, and so on.
 const SUCCESSOR: &str = "successor";
@@ -28,7 +28,7 @@ const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(5);
 const MARKING_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
-pub(crate) struct Store {
+pub struct Store {
     platform: Arc<dyn Platform>,
     access: Access,
     ledger: LedgerId,

@@ -23,11 +23,11 @@ pub struct Places {
 }
 
 impl Places {
-    pub(crate) fn all(&self) -> impl Iterator<Item = &Location> {
+    pub fn all(&self) -> impl Iterator<Item = &Location> {
         std::iter::once(&self.store).chain(&self.anchor)
     }
 
-    pub(crate) fn anchor_place(&self) -> &Location {
+    pub fn anchor_place(&self) -> &Location {
         self.anchor.as_ref().unwrap_or(&self.store)
     }
 
@@ -64,7 +64,7 @@ pub struct StoreSection {
 }
 
 impl StoreSection {
-    pub(crate) fn new(places: Places, AnchorId { generation, nonce }: AnchorId) -> Self {
+    pub fn new(places: Places, AnchorId { generation, nonce }: AnchorId) -> Self {
         Self {
             url: places.store,
             anchor: places.anchor,
@@ -75,15 +75,15 @@ impl StoreSection {
         }
     }
 
-    pub(crate) fn upgraded(self, upgraded: bool) -> Self {
+    pub fn upgraded(self, upgraded: bool) -> Self {
         Self { upgraded, ..self }
     }
 
-    pub(crate) fn is_upgraded(&self) -> bool {
+    pub fn is_upgraded(&self) -> bool {
         self.upgraded
     }
 
-    pub(crate) fn based_at(self, base: &Path) -> Result<Self> {
+    pub fn based_at(self, base: &Path) -> Result<Self> {
         let base = absolute(base)?;
         let is_of_use = self.places().relative_folder().is_some() && base.to_str().is_some();
         Ok(Self { base: is_of_use.then_some(base), ..self })
@@ -157,7 +157,7 @@ impl StoreSection {
 }
 
 /// By name, since a node's folder may be a link to a volume of its own.
-pub(crate) fn holder_of(folder: &Path) -> Result<PathBuf> {
+pub fn holder_of(folder: &Path) -> Result<PathBuf> {
     let folder = std::path::absolute(folder)?;
     Ok(folder.file_name().and(folder.parent()).map_or_else(|| folder.join(".."), Path::to_owned))
 }

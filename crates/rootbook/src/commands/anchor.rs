@@ -5,10 +5,11 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use rootbook_admin::{Anchoring, Discreet, OldAnchor, StoreFlags};
+use rootbook_admin::{Anchoring, Discreet, StoreFlags};
 use rootbook_archive::{Kept, Run};
 use rootbook_objects::Location;
 use rootbook_protocol::BatchNumber;
+use rootbook_recovery::{OldAnchor, Recovery};
 use serde_json::{Map, Value, json};
 
 use super::ClusterFlag;
@@ -47,7 +48,7 @@ impl Anchor {
             None if lost => OldAnchor::Lost,
             None => OldAnchor::Readable,
         };
-        let opened = cluster.open()?;
+        let opened = Recovery::open(&cluster.path)?;
         let anchoring = opened.found_next_anchor(&places, old, &gone).await?;
         let mut report = Report::default();
         let unstored = if lost { opened.unstored_batches().await? } else { None };

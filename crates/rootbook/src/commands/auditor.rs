@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use rootbook_admin::{Newcomer, Revoking, last_crowded_batch};
+use rootbook_control::{Newcomer, Revoking, last_crowded_batch};
 use rootbook_protocol::{BatchNumber, Form, PublicKey, SliceRange};
 use rootbook_rpc::{NodeKey, Part};
 use serde_json::json;
@@ -91,7 +91,7 @@ pub struct Keygen {
 impl Keygen {
     fn run(self, output: Output) -> Result<ExitCode> {
         let (name, form) = (&self.identity.name, self.identity.form());
-        let key = rootbook_admin::make_auditor(&self.folder, name, form, &NodeKey::generate())?;
+        let key = rootbook_control::make_auditor(&self.folder, name, form, &NodeKey::generate())?;
         let (folder, open) =
             (self.folder.display(), if self.identity.open { " --open" } else { "" });
         let text = format!(

@@ -7,15 +7,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use rootbook_admin::{
-    BackingUp, Cluster, Depth, Platform, RealPlatform, Restored, RestoredAs, Restoring, SegmentsBy,
-    Way, read_trust_with_retired_keys, stop_signal, verify_backup,
-};
+use rootbook_admin::{Platform, RealPlatform, Way, read_trust_with_retired_keys};
 use rootbook_archive::Unmended;
 use rootbook_books::read_batch;
 use rootbook_exchange::spool;
+use rootbook_node::stop_signal;
 use rootbook_objects::Location;
 use rootbook_protocol::{BatchId, Root};
+use rootbook_recovery::{
+    BackingUp, Depth, Recovery, Restored, RestoredAs, Restoring, SegmentsBy, verify_backup,
+};
 use tokio::time::{Instant, sleep};
 
 use super::{ClusterFlag, NotationFlag};
@@ -85,13 +86,13 @@ impl Backup {
         let Some(cluster) = self.cluster.as_ref().filter(|_| !self.verify) else {
             let trust = match (&self.trust, &self.cluster) {
                 (Some(path), _) => Some(read_trust_with_retired_keys(path)?),
-                (None, Some(cluster)) => Some(Cluster::open(cluster)?.trust()?),
+                (None, Some(cluster)) => Some(Recovery::open(cluster)?.trust()?),
                 (None, None) => None,
             };
             let platform: Arc<dyn Platform> = Arc::new(RealPlatform);
             return self.print(verify_backup(&platform, &self.place, trust).await?, output);
         };
-        let cluster = Cluster::open(cluster)?;
+        let cluster = Recovery::open(cluster)?;
         let way = if self.offline { Way::Offline } else { Way::ThroughNodes };
         let mut backing_up = cluster.backing_up(&self.place, way).await?;
         if self.drop_older {
@@ -129,7 +130,7 @@ impl Backup {
         Ok(())
     }
 
-    fn print(&self, backup: rootbook_admin::Backup, output: Output) -> Result<ExitCode> {
+    fn print(&self, backup: rootbook_recovery::Backup, output: Output) -> Result<ExitCode> {
         let text = format!(
             "{} holds batch {} of {}: {}, root {}",
             self.place,
@@ -194,7 +195,7 @@ pub struct Restore {
 impl Restore {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         show_history_warnings();
-        let cluster = self.cluster.open()?;
+        let cluster = Recovery::open(&self.cluster.path)?;
         let mut restoring = Restoring {
             backup: self.backup.clone(),
             segments_by: if self.no_data { SegmentsBy::EachNode } else { SegmentsBy::Restore },
@@ -220,7 +221,7 @@ impl Restore {
         if self.drill {
             let has_backup = restoring.backup.is_some();
             let drilled = cluster.drill(restoring).await?;
-            let rootbook_admin::Backup { batch, id, root, entries, .. } = drilled.at;
+            let rootbook_recovery::Backup { batch, id, root, entries, .. } = drilled.at;
             let entries = counted(entries, "entry", "entries");
             let of_backup = match has_backup {
                 true => format!(" The backup alone reaches batch {}.", drilled.backup_batch),
@@ -273,7 +274,7 @@ impl Restore {
 }
 
 /// The ledger is restored, so what is wrong with its past only warns.
-async fn mend_store(cluster: &Cluster, backup: &Location) {
+async fn mend_store(cluster: &Recovery, backup: &Location) {
     const ADVICE: &str = "Keep the backup, and run `rootbook check --store`";
     let unread = match cluster.mend_store_from(backup).await {
         Ok(Unmended { faults, unread }) => {
@@ -297,7 +298,7 @@ fn next_steps(restored: &Restored, source: &str) -> String {
     const NEW_KEYS: &str = "copy exchange/, monitor/ and backup/ to wherever they are used, and destroy the old copies.\n\
         From now on a PUT, as from curl, needs a new ticket. The first is fenced: add the \
         ticket= from its answer to every later call. The commands and libraries need nothing.";
-    let rootbook_admin::Backup { batch, id, root, .. } = restored.at;
+    let rootbook_recovery::Backup { batch, id, root, .. } = restored.at;
     let reached = format!("Restored to batch {batch} (id {id}, root {root})");
     let ledgers = restored.ledgers.join(", ");
     let mut going_on = format!("{reached}.\nThe ledger takes batches again, on {ledgers}.");

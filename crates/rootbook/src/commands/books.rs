@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use clap::Args;
-use rootbook_admin::{Cluster, Commitment, Founded, Plan, read_secret, stop_signal};
+use rootbook_admin::{Cluster, Commitment, read_secret};
 use rootbook_books::{Dump, Loading};
+use rootbook_control::{Founded, Plan};
+use rootbook_node::stop_signal;
 use serde_json::json;
 
 use super::NotationFlag;
@@ -45,7 +47,7 @@ impl Init {
         let (path, plan) = (self.path.clone(), Plan { secret, genesis_time_ms, ..self.plan });
         let input = self.notation.open(&self.genesis)?;
         let init =
-            move |loading| rootbook_admin::init_with(&path, &plan, Dump::File(input), loading);
+            move |loading| rootbook_control::init_with(&path, &plan, Dump::File(input), loading);
         let Founded { batch, root, entries } =
             interruptibly(init).await.map_err(|error| in_file(error, &self.genesis))?;
 

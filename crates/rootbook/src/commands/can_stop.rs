@@ -31,7 +31,7 @@ pub struct CanStop {
 
 impl CanStop {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
-        let cluster = self.cluster.open()?;
+        let cluster = self.cluster.control()?;
         let site = self.site.as_ref();
         let name = site.map(|site| format!("site {site}")).or(self.name).expect("one is required");
         let ask = async || match site {

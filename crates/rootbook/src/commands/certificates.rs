@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 
-use rootbook_admin::{Cluster, Needs};
+use rootbook_control::{Control, Needs};
 
 use super::ClusterFlag;
 use crate::output::Output;
@@ -47,10 +47,10 @@ impl Certificates {
                 "Now run `certificates use`.",
             ),
             Self::Add(Add { cluster, names, authority: true }) => {
-                let add = async |it: &Cluster| it.add_certificates(&names, true);
+                let add = async |it: &Control| it.add_certificates(&names, true);
                 // No other machine can take this roster yet, and `use` checks that each has.
                 let (rotated, _awaiting_the_authority) =
-                    cluster.open()?.change_if(Needs::MostOnceStarted, add).await?;
+                    cluster.control()?.change_if(Needs::MostOnceStarted, add).await?;
                 (
                     rotated,
                     "Listed a next key for",
@@ -59,7 +59,7 @@ impl Certificates {
                 )
             }
             Self::Use(Step { cluster }) => (
-                cluster.change(Cluster::use_certificates).await?,
+                cluster.change(Control::use_certificates).await?,
                 "Wrote a new key for",
                 // A job that has not run since `add` knows none of the new keys, so it can fetch
                 // no roster. And `*.pem` would take the authority's key off this machine.
@@ -67,7 +67,7 @@ impl Certificates {
                  machine, then run `certificates retire`.",
             ),
             Self::Retire(Step { cluster }) => (
-                cluster.change(Cluster::retire_certificates).await?,
+                cluster.change(Control::retire_certificates).await?,
                 "Shut out the old key of",
                 "If the authority has changed, copy ca.pem to every other machine.",
             ),

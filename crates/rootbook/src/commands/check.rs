@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Args;
-use rootbook_admin::Damage;
+use rootbook_recovery::Damage;
 
 use super::threads::on_this_thread;
 use crate::logging::show_history_warnings;
@@ -37,9 +37,9 @@ impl Check {
     pub fn run(self, output: Output) -> Result<ExitCode> {
         let checked = if self.store {
             show_history_warnings();
-            on_this_thread(rootbook_admin::check_store(&self.path))?
+            on_this_thread(rootbook_recovery::check_store(&self.path))?
         } else {
-            on_this_thread(rootbook_admin::check(&self.path, self.data.path()))?
+            on_this_thread(rootbook_recovery::check(&self.path, self.data.path()))?
         };
         let spot = |Damage { file, offset, problem, .. }: &Damage| {
             format!("{} at byte {offset}: {problem}", file.display())

@@ -22,7 +22,7 @@ pub struct Dismiss {
 impl Dismiss {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let names = self.names.into_iter().collect();
-        let dismissed = Vec::from_iter(self.cluster.open()?.dismiss(&names).await?);
+        let dismissed = Vec::from_iter(self.cluster.control()?.dismiss(&names).await?);
         let text = format!("This start no longer waits for {}.", dismissed.join(", "));
         output.print(json!({ "dismissed": dismissed }), text)
     }

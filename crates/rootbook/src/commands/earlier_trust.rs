@@ -3,9 +3,10 @@
 use std::path::Path;
 
 use anyhow::Result;
-use rootbook_admin::{Cluster, earlier_trust_in, read_trust};
+use rootbook_admin::{Cluster, read_trust};
 use rootbook_client::folder::member::TRUST;
 use rootbook_client::trust_files::TrustFiles;
+use rootbook_control::earlier_trust_in;
 use rootbook_protocol::TrustError;
 
 use crate::output::note;

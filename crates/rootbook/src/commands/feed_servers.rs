@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use rootbook_admin::Cluster;
+use rootbook_control::Control;
 use serde_json::json;
 
 use super::{ClusterFlag, SiteFlag};
@@ -46,8 +46,8 @@ pub struct Remove {
 impl Relay {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         match self {
-            Self::Add(add) => add.run(Cluster::add_relay, output).await,
-            Self::Remove(remove) => remove.run(Cluster::remove_relay, output).await,
+            Self::Add(add) => add.run(Control::add_relay, output).await,
+            Self::Remove(remove) => remove.run(Control::remove_relay, output).await,
         }
     }
 }
@@ -55,10 +55,10 @@ impl Relay {
 impl Add {
     pub async fn run(
         self,
-        add: impl FnOnce(&Cluster, &str) -> Result<(String, PathBuf)>,
+        add: impl FnOnce(&Control, &str) -> Result<(String, PathBuf)>,
         output: Output,
     ) -> Result<ExitCode> {
-        let add = async |it: &Cluster| self.site.place(it, &self.at, || add(it, &self.at));
+        let add = async |it: &Control| self.site.place(it, &self.at, || add(it, &self.at));
         let (name, folder) = self.cluster.admit(add).await?;
         let (roster, folder) = (self.cluster.open()?.roster()?, folder.display().to_string());
         let workers = Vec::from_iter(roster.workers_of(&name).map(|worker| &worker.name));
@@ -75,7 +75,7 @@ impl Add {
 impl Remove {
     pub async fn run(
         self,
-        remove: impl AsyncFnOnce(&Cluster, &str, Duration) -> Result<bool>,
+        remove: impl AsyncFnOnce(&Control, &str, Duration) -> Result<bool>,
         output: Output,
     ) -> Result<ExitCode> {
         let (name, patience) = (&self.name, Duration::from_secs(self.timeout.into()));

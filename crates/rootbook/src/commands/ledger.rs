@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Subcommand;
-use rootbook_admin::Cluster;
+use rootbook_control::Control;
 
 use super::feed_servers::{Add, Remove};
 use super::split::{Split, Unsplit};
@@ -34,7 +34,7 @@ impl Ledger {
             Self::Add { node, workers } => {
                 node.run(|it, at| it.add_ledger(at, &workers), output).await
             }
-            Self::Remove(remove) => remove.run(Cluster::remove_ledger, output).await,
+            Self::Remove(remove) => remove.run(Control::remove_ledger, output).await,
             Self::Split(split) => split.run(output).await,
             Self::Unsplit(unsplit) => unsplit.run(output).await,
         }

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Args;
-use rootbook_admin::{Raised, Raising};
+use rootbook_control::{Raised, Raising};
 use serde_json::json;
 
 use super::ClusterFlag;
@@ -24,7 +24,7 @@ pub struct MaxRows {
 
 impl MaxRows {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
-        let cluster = self.cluster.open()?;
+        let cluster = self.cluster.control()?;
         let Some(rows) = self.rows else {
             let max_rows = cluster.learn_max_rows().await?;
             return output.print(json!({ "max_rows": max_rows }), limit(max_rows));

@@ -40,8 +40,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
-use rootbook_admin::{Cluster, Needs, Site};
+use rootbook_admin::{Cluster, Site};
 use rootbook_books::{DecimalMark, Input};
+use rootbook_control::{Control, Needs};
 
 pub use self::run::Node;
 pub use self::table::Command;
@@ -61,22 +62,26 @@ impl ClusterFlag {
         Cluster::open(&self.path)
     }
 
+    fn control(&self) -> Result<Control> {
+        Control::open(&self.path)
+    }
+
     /// Makes a change of members, and says on standard error who has yet to hear of it.
-    async fn change<T>(&self, change: impl AsyncFnOnce(&Cluster) -> Result<T>) -> Result<T> {
+    async fn change<T>(&self, change: impl AsyncFnOnce(&Control) -> Result<T>) -> Result<T> {
         self.change_if(Needs::MostLedgerNodes, change).await
     }
 
     /// For a change that shuts nobody out.
-    async fn admit<T>(&self, change: impl AsyncFnOnce(&Cluster) -> Result<T>) -> Result<T> {
+    async fn admit<T>(&self, change: impl AsyncFnOnce(&Control) -> Result<T>) -> Result<T> {
         self.change_if(Needs::MostOnceStarted, change).await
     }
 
     async fn change_if<T>(
         &self,
         needs: Needs<'_>,
-        change: impl AsyncFnOnce(&Cluster) -> Result<T>,
+        change: impl AsyncFnOnce(&Control) -> Result<T>,
     ) -> Result<T> {
-        let cluster = self.open()?;
+        let cluster = self.control()?;
         let warned = cluster.layout_warnings();
         let (changed, unreached) = cluster.change_if(needs, change).await?;
         cluster.layout_warnings().iter().filter(|it| !warned.contains(it)).for_each(note);
@@ -113,7 +118,7 @@ struct SiteFlag {
 }
 
 impl SiteFlag {
-    fn place<T>(&self, cluster: &Cluster, at: &str, put: impl FnOnce() -> Result<T>) -> Result<T> {
+    fn place<T>(&self, cluster: &Control, at: &str, put: impl FnOnce() -> Result<T>) -> Result<T> {
         cluster.in_site(self.site.as_ref(), at, put)
     }
 }

@@ -5,8 +5,9 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
+use rootbook_admin::Cluster;
 use rootbook_admin::monitor::{ALERT_RULES, DEFAULT_ADDRESS, scrape_config};
-use rootbook_admin::{Cluster, stop_signal};
+use rootbook_node::stop_signal;
 use serde_json::json;
 
 use crate::logging::LogFlag;

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use rootbook_admin::{Cluster, Needs, Platform, Supervisor, stop_signal};
+use rootbook_admin::{Cluster, Platform};
+use rootbook_control::Needs;
+use rootbook_node::{Supervisor, stop_signal};
 use rootbook_rpc::Role;
 use serde_json::json;
 
@@ -90,18 +92,18 @@ pub struct Node {
 
 impl Node {
     pub fn run(self, output: Output) -> Result<ExitCode> {
-        self.play(rootbook_admin::Node::with_data(&self.path, self.data.path())?, output)
+        self.play(rootbook_node::Node::with_data(&self.path, self.data.path())?, output)
     }
 
     /// With another disk and clock than the machine's own. Only `rootbook-tools` has one to give.
     pub fn run_on(self, platform: Arc<dyn Platform>, output: Output) -> Result<ExitCode> {
         self.play(
-            rootbook_admin::Node::with_data(&self.path, self.data.path())?.on(platform),
+            rootbook_node::Node::with_data(&self.path, self.data.path())?.on(platform),
             output,
         )
     }
 
-    fn play(&self, node: rootbook_admin::Node, output: Output) -> Result<ExitCode> {
+    fn play(&self, node: rootbook_node::Node, output: Output) -> Result<ExitCode> {
         if self.settings {
             let settings = node.settings()?;
             return output.print(&settings, &settings);

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use rootbook_admin::{Handover, NextKey, Retired};
+use rootbook_control::{Handover, NextKey, Retired};
 use rootbook_protocol::PublicKey;
 use serde_json::json;
 
@@ -62,7 +62,7 @@ impl SigningKey {
                 output.print(json!({ "key": key, "file": file }), text)
             }
             Self::Use(Step { cluster }) => {
-                let key = cluster.open()?.use_signing_key().await;
+                let key = cluster.control()?.use_signing_key().await;
                 let (key, handover) = key.context("the ledger has not confirmed the change")?;
                 let text = match handover {
                     Handover::Due => format!(

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Args;
-use rootbook_admin::NewWorker;
+use rootbook_control::NewWorker;
 use serde_json::json;
 
 use super::ClusterFlag;

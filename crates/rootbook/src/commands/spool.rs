@@ -7,11 +7,11 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use rootbook_admin::stop_signal;
 use rootbook_books::{Input, read_batch};
 use rootbook_client::submit::CloseTime;
 use rootbook_exchange::spool::{self, Adding, Drain, Event, Format, Name, Stop, Until};
 use rootbook_io::SystemClock;
+use rootbook_node::stop_signal;
 use rootbook_protocol::BatchId;
 use serde_json::json;
 use tracing::Level;

@@ -6,9 +6,9 @@ use std::process::ExitCode;
 
 use anyhow::{Result, anyhow, bail};
 use clap::Args;
-use rootbook_admin::stop_signal;
 use rootbook_exchange::Exchange;
 use rootbook_exchange::stream::{self, End, Event};
+use rootbook_node::stop_signal;
 use rootbook_protocol::BatchId;
 use serde_json::json;
 use tracing::Level;

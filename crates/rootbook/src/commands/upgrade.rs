@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use clap::Args;
-use rootbook_admin::{Platform, RealPlatform, UpgradeFlags, Upgraded, upgrade_nodes};
+use rootbook_admin::{Platform, RealPlatform};
+use rootbook_migrate::{Migration, UpgradeFlags, Upgraded, upgrade_nodes};
 use serde_json::json;
 
 use super::ClusterFlag;
@@ -49,7 +50,8 @@ impl Upgrade {
         let mut report = Report::default();
         let mut anchoring = None;
         let Upgraded { kept, moved, edited, losses } = if let Some(cluster) = &cluster {
-            let (named, upgraded) = cluster.open()?.upgrade(&flags, &without).await?;
+            let (named, upgraded) =
+                Migration::open(&cluster.path)?.upgrade(&flags, &without).await?;
             anchoring = Some(named);
             upgraded
         } else {

@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use rootbook_admin::Desk;
 use rootbook_archive::{Document, Name};
+use rootbook_control::Desk;
 use rootbook_protocol::{BatchId, BatchNumber, Digest};
 use rootbook_rpc::{Method, Route, StatusCode};
 use serde_json::json;

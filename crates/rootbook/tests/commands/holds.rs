@@ -4,6 +4,7 @@ use std::fs;
 
 use rootbook_admin::Cluster;
 use rootbook_archive::{Command, Layer, Life, Name};
+use rootbook_control::Control;
 use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -181,7 +182,7 @@ fn only_a_stored_batch_is_pinned_and_the_pin_needs_no_node_after_that() {
     shell.run("pin -c c --batch 2").fails_with("not in the store yet");
     fs::remove_dir(obstacle).unwrap();
 
-    let cluster = Cluster::open(&shell.path("c")).unwrap();
+    let cluster = Control::open(&shell.path("c")).unwrap();
     let tick = Command::Tick { running_ms: 3_600_000, stored: BatchNumber(1) };
     let refused = tokio::runtime::Runtime::new().unwrap().block_on(cluster.change_policy(&tick));
     assert!(refused.unwrap_err().to_string().contains("only a keep, a hold or a release"));

@@ -9,7 +9,7 @@ use crate::shell::{Shell, eventually, own_ports};
 const FILES: usize = 1024;
 
 fn hold(port: u16) -> Vec<TcpStream> {
-    rootbook_admin::raise_file_limit();
+    rootbook_node::raise_file_limit();
     (0..FILES + 100).map(|_| TcpStream::connect(("127.0.0.1", port)).unwrap()).collect()
 }
 

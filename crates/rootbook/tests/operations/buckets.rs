@@ -5,9 +5,11 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rootbook_admin::{Cluster, Plan, Platform, Restoring, StoreFlags, init_on};
+use rootbook_admin::{Cluster, Platform, StoreFlags};
 use rootbook_books::{Dump, Input, Loading};
+use rootbook_control::{Plan, init_on};
 use rootbook_objects::{Access, Faults, Location, MemoryStore, Objects, S3Server, Slots};
+use rootbook_recovery::{Recovery, Restoring};
 use tokio::runtime::Runtime;
 
 use crate::shell::{Shell, own_ports};
@@ -93,7 +95,7 @@ fn init_and_restore_outlast_dropped_calls_to_the_anchor() {
     init_on(platform.clone(), &shell.path("c"), &plan, dump, Loading::default()).unwrap();
 
     platform.anchor.set_faults(Faults::default());
-    let cluster = Cluster::open(&shell.path("c")).unwrap().on(platform);
+    let cluster = Recovery::from(Cluster::open(&shell.path("c")).unwrap().on(platform));
     let roster = cluster.roster().unwrap();
     let nodes = roster.members().iter().filter(|it| it.address.is_some() || it.role.is_auditor());
     let restoring = Restoring {

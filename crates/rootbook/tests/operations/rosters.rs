@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rootbook_admin::Cluster;
+use rootbook_control::Control;
 use rootbook_rpc::Route;
 use rustix::process::Signal;
 
@@ -60,7 +60,7 @@ async fn no_older_altered_or_foreign_roster_is_taken() {
     let (shell, older) = (&site.shell, site.shell.read(NEWEST));
     add_prover(shell, "c");
     let newest = shell.read(NEWEST);
-    let cluster = Cluster::open(&shell.path("c")).unwrap();
+    let cluster = Control::open(&shell.path("c")).unwrap();
     let relay = cluster.transport().unwrap().peer("relay-1");
     let offer = async |text: &str| {
         relay.post(Route::OfferRoster.path(), text.to_owned()).send().await.map(drop)
@@ -89,7 +89,7 @@ async fn no_older_altered_or_foreign_roster_is_taken() {
 fn a_damaged_authority_file_is_handed_to_nobody() {
     let shell = Shell::with_cluster(SMALL);
     let (sound, cluster) =
-        (shell.read("c/relay-1/ca.pem"), Cluster::open(&shell.path("c")).unwrap());
+        (shell.read("c/relay-1/ca.pem"), Control::open(&shell.path("c")).unwrap());
     for damaged in [&sound[..100], &Shell::with_cluster(SMALL).read("c/relay-1/ca.pem")] {
         shell.write("c/exchange/ca.pem", damaged);
         assert!(cluster.add_relay("127.0.0.1:1").unwrap_err().to_string().contains("ca.pem"));
@@ -162,7 +162,7 @@ async fn a_roster_that_an_old_copy_signed_while_out_of_touch_undoes_no_change_of
         site.copy("c/trust.json", "copy/trust.json");
         let change = change.replace("PORT", &own_ports().to_string());
         shell.run(&format!("ledger {change} -c c")).succeeds();
-        let (newest, copy) = (shell.read(NEWEST), Cluster::open(&shell.path("copy")).unwrap());
+        let (newest, copy) = (shell.read(NEWEST), Control::open(&shell.path("copy")).unwrap());
         let at = format!("127.0.0.1:{}", own_ports());
         copy.add_relay(&at).unwrap();
 
@@ -173,12 +173,12 @@ async fn a_roster_that_an_old_copy_signed_while_out_of_touch_undoes_no_change_of
 }
 
 /// Only what is needed to sign, as a copy that is kept off site has.
-pub fn copy_without_nodes(site: &Site) -> Cluster {
+pub fn copy_without_nodes(site: &Site) -> Control {
     std::fs::create_dir(site.shell.path("copy")).unwrap();
     for part in ["exchange", "offline", "trust.json"] {
         site.copy(&format!("c/{part}"), &format!("copy/{part}"));
     }
-    Cluster::open(&site.shell.path("copy")).unwrap()
+    Control::open(&site.shell.path("copy")).unwrap()
 }
 
 #[tokio::test]

@@ -5,8 +5,10 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
-use rootbook_admin::{Anchoring, OldAnchor, StoreFlags, UpgradeFlags, upgrade_nodes};
+use rootbook_admin::{Anchoring, StoreFlags};
 use rootbook_client::status::status;
+use rootbook_migrate::{UpgradeFlags, upgrade_nodes};
+use rootbook_recovery::OldAnchor;
 use rootbook_rpc::Role;
 use tokio::time::timeout;
 

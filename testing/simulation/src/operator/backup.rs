@@ -2,9 +2,10 @@
 
 use anyhow::Result;
 use rand::Rng;
-use rootbook_admin::{Backup, Depth, Way, verify_backup};
+use rootbook_admin::Way;
 use rootbook_checker::Rule;
 use rootbook_objects::Location;
+use rootbook_recovery::{Backup, Depth, verify_backup};
 
 use super::shell::{Operator, PATIENCE};
 use crate::folders;

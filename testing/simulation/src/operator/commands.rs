@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail};
-use rootbook_admin::{RestoredAs, Restoring, Revoking};
+use rootbook_control::Revoking;
+use rootbook_recovery::{RestoredAs, Restoring};
 use rootbook_rpc::Role;
 
 use super::shell::Operator;

@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use rootbook_admin::{Cluster, Newcomer, Revoking, make_auditor};
 use rootbook_client::status::status;
+use rootbook_control::{Control, Newcomer, Revoking, make_auditor};
 use rootbook_io::DiskImage;
 use rootbook_protocol::{Auditor, Form};
 use rootbook_rpc::{Member, Role, State};
@@ -64,7 +64,7 @@ impl Operator<'_> {
 
     pub(super) async fn add_feed_server_as(&self, role: Role, name: &str) -> Result<()> {
         let at = format!("{name}:7000");
-        let add = async |cluster: &Cluster| match role {
+        let add = async |cluster: &Control| match role {
             Role::Ledger => cluster.add_ledger(&at, &[]),
             _ => cluster.add_relay(&at),
         };
@@ -108,7 +108,7 @@ impl Operator<'_> {
 
     /// Gives whether it was running.
     pub(super) async fn remove_feed_server(&self, role: Role, name: &str) -> Result<bool> {
-        let remove = async |cluster: &Cluster| match role {
+        let remove = async |cluster: &Control| match role {
             Role::Ledger => cluster.remove_ledger(name, PATIENCE).await,
             _ => cluster.remove_relay(name, PATIENCE).await,
         };

@@ -7,12 +7,12 @@ use std::fs;
 
 use anyhow::{Context, Result};
 use rand::Rng;
-use rootbook_admin::{OldAnchor, Restored, Restoring, SegmentsBy};
 use rootbook_checker::record::Answer;
 use rootbook_checker::{Rule, saved_rows};
 use rootbook_client::status::status;
 use rootbook_objects::Location;
 use rootbook_protocol::{BatchId, BatchNumber};
+use rootbook_recovery::{OldAnchor, Restored, Restoring, SegmentsBy};
 use rootbook_rpc::{Role, State};
 
 use super::shell::{Operator, PATIENCE};

@@ -9,8 +9,8 @@ use parking_lot::MutexGuard;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
-use rootbook_admin::Cluster;
 use rootbook_checker::Rule;
+use rootbook_recovery::Recovery;
 use rootbook_rpc::Role;
 use tokio::time::sleep;
 
@@ -29,13 +29,13 @@ pub const DEADLINE: Duration = Duration::from_secs(40);
 pub struct Operator<'a> {
     pub world: &'a World,
     pub shell: &'a Process,
-    pub cluster: Cluster,
+    pub cluster: Recovery,
     pub random: SmallRng,
 }
 
 impl<'a> Operator<'a> {
     pub fn new(world: &'a World, shell: &'a Process) -> Result<Self> {
-        Ok(Self { world, shell, cluster: shell.cluster()?, random: shell.machine.random() })
+        Ok(Self { world, shell, cluster: shell.cluster()?.into(), random: shell.machine.random() })
     }
 
     /// Now and then somebody presses Ctrl-C.

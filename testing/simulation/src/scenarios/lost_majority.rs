@@ -1,7 +1,7 @@
 //! Most ledger nodes are lost, as a rule three of five, and `restore` goes on with those that still run.
 
 use anyhow::{Result, ensure};
-use rootbook_admin::RestoredAs::{NewLog, SameLog};
+use rootbook_recovery::RestoredAs::{NewLog, SameLog};
 use rootbook_rpc::State::Halted;
 
 use crate::script::Told::{Rejected, Saved};

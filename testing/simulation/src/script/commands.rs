@@ -1,7 +1,7 @@
 //! The operator's commands. Each must succeed, unless it is inside [`Script::refused`].
 
 use anyhow::{Result, bail, ensure};
-use rootbook_admin::RestoredAs;
+use rootbook_recovery::RestoredAs;
 
 use super::time::LONGEST;
 use super::{Miss, Script, note_line};

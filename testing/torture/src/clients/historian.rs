@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use rootbook_admin::{Cluster, Way, check_store};
+use rootbook_admin::{Cluster, Way};
 use rootbook_checker::record::{Command, Event, Hex, Purpose, Rebuilt};
 use rootbook_checker::spec::Claim;
 use rootbook_history::{Entry, Past};
 use rootbook_protocol::BatchNumber;
+use rootbook_recovery::check_store;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 

@@ -277,7 +277,7 @@ impl Fault<'_> {
         while addresses.len() < wanted {
             addresses.insert(free_address());
         }
-        if let Err(refusal) = stage.cluster.split(head, &Vec::from_iter(addresses)).await {
+        if let Err(refusal) = stage.control().split(head, &Vec::from_iter(addresses)).await {
             eprintln!("{head} is left as it is: {refusal:#}");
             return Ok(None);
         }
@@ -286,7 +286,7 @@ impl Fault<'_> {
         stage.terminate(head).await?;
         stage.revive(head)?;
         let finishing = async {
-            while wanted > 0 && stage.cluster.finish_split(head).await.is_err() {
+            while wanted > 0 && stage.control().finish_split(head).await.is_err() {
                 sleep(Duration::from_millis(100)).await;
             }
         };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use rootbook_admin::Cluster;
+use rootbook_control::Control;
 use rootbook_rpc::Role;
 use tokio::time::sleep;
 
@@ -37,7 +37,7 @@ impl Fault<'_> {
         if is_full && !removes {
             return Ok(None);
         }
-        let change = async |cluster: &Cluster| match (role, removes) {
+        let change = async |cluster: &Control| match (role, removes) {
             (Role::Ledger, true) => {
                 cluster.remove_ledger(&chosen, REMOVAL_PATIENCE).await.map(drop)
             }
@@ -46,7 +46,7 @@ impl Fault<'_> {
             (_, false) => cluster.add_relay(&free_address()).map(drop),
         };
         let changing = async {
-            stage.cluster.change(change).await?;
+            stage.control().change(change).await?;
             if !removes { stage.follow_roster() } else { Ok(()) }
         };
         let struck = &ledgers[..[0, 1, 1, ledgers.len()][self.random.usize(..4)]];

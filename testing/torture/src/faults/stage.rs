@@ -8,8 +8,10 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use parking_lot::Mutex;
-use rootbook_admin::{Cluster, Supervisor};
+use rootbook_admin::Cluster;
 use rootbook_checker::record::{Event, Exit, Start, Time};
+use rootbook_control::Control;
+use rootbook_node::Supervisor;
 use rootbook_rpc::{Role, Roster};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
@@ -71,6 +73,10 @@ impl Stage {
             processes,
             spoiled: Mutex::default(),
         })
+    }
+
+    pub fn control(&self) -> Control {
+        self.cluster.clone().into()
     }
 
     /// After a change of members, ends for good those that have left, and starts the newcomers.

@@ -9,6 +9,7 @@ use jiff::{Span, Timestamp};
 use rootbook_admin::{Cluster, Way};
 use rootbook_archive::{Command, Layer, Life, Name, Policy, Term};
 use rootbook_client::trust_files::TrustFiles;
+use rootbook_control::Control;
 use rootbook_protocol::{BatchId, BatchNumber, Cosignature, Header, Root};
 use rootbook_rpc::newest::{PATIENCE, newest};
 use serde::Serialize;
@@ -21,7 +22,7 @@ use crate::output::{Output, harmless, time, with_causes};
 
 const ROWS_AT_ONCE: usize = 16;
 
-async fn change(cluster: &Cluster, command: Command) -> Result<Policy> {
+async fn change(cluster: &Control, command: Command) -> Result<Policy> {
     // The reasons come from other machines.
     cluster.change_policy(&command).await.map_err(|error| anyhow!(harmless(&with_causes(&error))))
 }
@@ -44,7 +45,7 @@ pub struct Retention {
 
 impl Retention {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
-        let cluster = self.cluster.open()?;
+        let cluster = self.cluster.control()?;
         let policy = match self.keep {
             Some(period) => {
                 let ms = calendar::longest_ms(period).context("--keep: that is too long")?;
@@ -201,8 +202,9 @@ pub struct Pin {
 
 impl Pin {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
-        let cluster = self.cluster.open()?;
-        let Asker { past, .. } = Asker::exchange(cluster.clone(), Way::ThroughNodes).await?;
+        let cluster = self.cluster.control()?;
+        let Asker { past, .. } =
+            Asker::exchange(Cluster::clone(&cluster), Way::ThroughNodes).await?;
         let files = published_by(&cluster)?;
         let header = self.batch.find(&past).await?;
         let batch = header.batch;
@@ -236,7 +238,7 @@ pub struct Unpin {
 impl Unpin {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let batch = self.batch;
-        let cluster = self.cluster.open()?;
+        let cluster = self.cluster.control()?;
         let is_held = policy_of(&cluster).await?.holds().any(|(held, _)| held == batch);
         ensure!(is_held, "nobody ordered batch {batch} pinned, or its pin has ended");
         let fate = match change(&cluster, Command::Release(batch)).await?.run_of(batch) {

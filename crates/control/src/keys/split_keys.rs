@@ -1,0 +1,72 @@
+//! Gives each of the exchange's jobs a key that can do that job and no other.
+
+use anyhow::{Result, ensure};
+use rootbook_admin::cluster::{EXCHANGE, ISSUER, OFFLINE};
+use rootbook_admin::identity::{add_member, dialling_member};
+use rootbook_admin::trust_names::EARLIER_TRUST;
+use rootbook_io::reached;
+use rootbook_rpc::{BACKUP, MONITOR, Role, Roster};
+
+use crate::Control;
+use crate::folder::{self, Purpose};
+
+impl Control {
+    /// Writes `monitor/`, `backup/` and `issuer/`, and moves the signing keys from `exchange/` to
+    /// `offline/`. It is a step of `init`, and what a folder of 0.3.0 lacks. It is safe to repeat.
+    pub fn split_keys(&self) -> Result<()> {
+        self.split_keys_among(&[MONITOR, BACKUP])
+    }
+
+    pub(crate) fn split_keys_among(&self, jobs: &[&str]) -> Result<()> {
+        let _alone = self.lock()?;
+        let (old, mut trust) = (self.roster()?, self.trust()?);
+        for name in jobs.iter().chain(&[ISSUER, OFFLINE, EARLIER_TRUST]) {
+            self.require_free_for_keys(name, &old)?;
+        }
+        self.add_secret_checks()?;
+        let roster = self.with_jobs(&old, jobs)?;
+        self.write_issuer(1, &mut trust)?;
+        reached!("split keys: the new keys are written, and not yet listed");
+        self.publish(&roster, &trust)?;
+
+        // Last, since until now they were what certified.
+        let exchange = self.folder(EXCHANGE);
+        for (number, key) in exchange.keys(Purpose::Signing)? {
+            let name = self.folder(OFFLINE).made()?.write_signing_key(number, &key)?;
+            exchange.remove(&name)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn require_free_for_keys(&self, name: &str, roster: &Roster) -> Result<()> {
+        let folder = self.folder(name);
+        let is_taken = roster.named(name).is_some_and(|member| member.role != Role::Exchange)
+            || folder.has(folder::DATA)?
+            || rootbook_objects::Folder::is_at(&folder.path)?;
+        ensure!(!is_taken, "{} is needed for keys: move what is there", folder.path.display());
+        Ok(())
+    }
+
+    /// Writes a new key into the folder of each job that `old` lacks.
+    pub(crate) fn with_jobs(&self, old: &Roster, jobs: &[&str]) -> Result<Roster> {
+        let mut members = old.members().to_vec();
+        for name in jobs.iter().filter(|name| old.named(name).is_none()) {
+            let key = self.platform().new_key();
+            let member = dialling_member(name, Role::Exchange, key.public());
+            self.folder(name).made()?.write_credentials(&self.credentials_for(&member, &key)?)?;
+            add_member(&mut members, member);
+        }
+        Ok(old.with_members(members)?)
+    }
+
+    fn add_secret_checks(&self) -> Result<()> {
+        let secret = self.secret()?;
+        let same = self.ledger_secrets()?.into_iter().filter(|(_, copy)| copy.0 == secret.0);
+        for folder in same.map(|(folder, _)| folder).chain([self.folder(EXCHANGE)]) {
+            if !folder.has(folder::SECRET_CHECK)? {
+                folder.write_secret_check(&secret)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,104 @@
+//! Moving a node to another machine.
+//!
+//! Majorities count names, and a move gives one name two machines. So half of the ledger nodes must know
+//! of it, and then the old machine is in no majority. `crates/raft/tests/moves_model.rs` checks that.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use rootbook_admin::addresses::{address, is_stopped_here, listen_address, parse_address};
+use rootbook_admin::config::Config;
+use rootbook_admin::store::uses_store;
+use rootbook_raft::LogSummary;
+use rootbook_rpc::{Member, Peer, Role, Route};
+
+use super::changes::ANSWER_PATIENCE;
+use crate::Control;
+
+/// The ledger nodes as they are before one of them moves.
+pub(super) struct Moving<'a> {
+    name: &'a str,
+    /// Each list of which the old machine may count a majority.
+    lists: Vec<Vec<String>>,
+    /// These read the roster from this folder when they start.
+    stopped_here: BTreeSet<String>,
+}
+
+impl Moving<'_> {
+    /// The old machine counts too, since it stops once it knows.
+    pub(super) fn require_known(&self, knows: impl Fn(&str) -> bool) -> Result<()> {
+        for names in &self.lists {
+            let is_unaware = |name: &&str| !knows(name) && !self.stopped_here.contains(*name);
+            let unaware = Vec::from_iter(names.iter().map(String::as_str).filter(is_unaware));
+            ensure!(
+                2 * unaware.len() <= names.len(),
+                "there is no word from {}. If they are only cut off, they go on as a second ledger. \
+                 If {}'s old machine is off for good, add --gone",
+                unaware.join(", "),
+                self.name
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Control {
+    pub(super) async fn plan_move<'a>(&self, name: &'a str) -> Result<Moving<'a>> {
+        let roster = self.roster()?;
+        let nodes = || roster.with_role(Role::Ledger);
+        let lists = match self.voters().await? {
+            Some(voters) => vec![voters],
+            // The roster also lists those that have no vote yet, and a log may lack the last change.
+            None => vec![nodes().map(|it| it.name.clone()).collect(), self.logged_voters().await?],
+        };
+        let is_here = |it: &&Member| self.runs_from_here(&it.name) && is_stopped_here(it);
+        let stopped_here = nodes().filter(is_here).map(|it| it.name.clone()).collect();
+        Ok(Moving { name, lists, stopped_here })
+    }
+
+    /// By the newest log in reach.
+    async fn logged_voters(&self) -> Result<Vec<String>> {
+        let ask = async |node: Peer| {
+            let call = node.get(Route::LogSummary.path()).timeout(ANSWER_PATIENCE);
+            call.json::<LogSummary>().await.ok()
+        };
+        let logs = join_all(self.transport()?.peers(Role::Ledger).into_iter().map(ask)).await;
+        let newest = logs.into_iter().flatten().max_by_key(|log| log.last);
+        Ok(newest.iter().flat_map(|log| log.members.voters()).map(str::to_owned).collect())
+    }
+
+    /// Gives a ledger node, worker or relay a new address and a new key. The old machine is then
+    /// shut out, so that one voter can never be in two places.
+    pub fn move_node(&self, name: &str, to: &str) -> Result<()> {
+        let _alone = self.lock_if_up_to_date()?;
+        let (host, port) = parse_address(to)?;
+        let mut members = self.roster()?.members().to_vec();
+        let address = Some(address(host, port));
+        if let Some(other) = members.iter().find(|one| one.address == address && one.name != name) {
+            bail!("{to} is the address of {}", other.name);
+        }
+        let member = members.iter_mut().find(|member| member.name == name);
+        let member = member
+            .filter(|member| matches!(member.role, Role::Ledger | Role::Worker | Role::Relay));
+        let member =
+            member.with_context(|| format!("{name} is not a ledger node, a worker or a relay"))?;
+        let key = self.platform().new_key();
+        (member.key, member.address) = (key.public(), address);
+
+        let folder = self.folder(name);
+        let has_store = uses_store(member.role);
+        if has_store {
+            self.require_store_in_reach_of(host)?;
+        }
+        if member.role == Role::Ledger {
+            self.hand_signing_keys_to(&folder)?;
+        }
+        let mut config = Config::read(&folder)?;
+        config.store = has_store.then(|| self.store_section()).transpose()?;
+        (config.host, config.listen) = (host.to_owned(), Some(listen_address(host, port)));
+        folder.write_credentials(&self.authority()?.issue(name, &[host.to_owned()], &key)?)?;
+        config.write(&folder)?;
+        self.publish(&self.roster()?.with_members(members)?, &self.trust()?)
+    }
+}

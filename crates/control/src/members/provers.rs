@@ -1,0 +1,52 @@
+//! Adding and removing proof servers while a cluster runs.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use rootbook_protocol::SliceRange;
+use rootbook_rpc::Role;
+
+use crate::Control;
+
+impl Control {
+    /// Admits a proof server, and returns its name and folder. `at` is its members' port, and
+    /// users get the next. Others route to it as soon as it has caught up.
+    pub fn add_prover(
+        &self,
+        at: &str,
+        slices: Option<SliceRange>,
+        behind_proxy: bool,
+    ) -> Result<(String, PathBuf)> {
+        self.add_server(Role::Prover, at, slices, behind_proxy, &[])
+    }
+
+    /// Shuts a proof server out, unless that would leave some slice with no other.
+    pub fn remove_prover(&self, name: &str) -> Result<()> {
+        self.withdraw_prover(name, false)
+    }
+
+    /// [`Self::remove_prover`]. If its key `was_stolen`, no statement that it signed holds any more.
+    pub fn withdraw_prover(&self, name: &str, was_stolen: bool) -> Result<()> {
+        let _in_turn = self.lock_for_removal()?;
+        let _alone = self.lock()?;
+        let old = self.roster()?;
+        let prover = old.named(name).cloned().or_else(|| self.former_member(name));
+        let prover = prover.filter(|member| member.role == Role::Prover);
+        let prover = prover.with_context(|| format!("{name} is not a proof server"))?;
+        let keys = Vec::from_iter([prover.key].into_iter().chain(old.second_key(name)));
+        let roster = old.without_keys(&keys);
+        if let Some(gap) =
+            self.slicing()?.gap(roster.with_role(Role::Prover).map(|one| one.slices()))
+        {
+            bail!("no proof server would hold slices {gap}; add another first");
+        }
+        self.publish(&roster, &self.trust_without_delegates(if was_stolen { &keys } else { &[] })?)
+    }
+
+    pub(crate) fn check_range(&self, range: Option<SliceRange>) -> Result<()> {
+        let slicing = self.slicing()?;
+        let fits = range.is_none_or(|range| range.fits(slicing));
+        ensure!(fits, "--slices: this ledger has slices {}", slicing.all());
+        Ok(())
+    }
+}

@@ -1,0 +1,177 @@
+//! The proof servers' trees, which have every entry at each of their latest batches.
+//!
+//! No server is believed: all that it gives is held against the batch's slice table.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use rootbook_admin::Cluster;
+use rootbook_feed::Batch;
+use rootbook_follower::prover::Held;
+use rootbook_protocol::{
+    AssetList, BatchNumber, Digest, Encoded, OpenRecord, Published, Reader, Record, Secret,
+    SliceRange, Slicing, encode_slice,
+};
+use rootbook_rpc::{CallError, Member, Peer, Role, Route};
+use rootbook_store::SubtreeHasher;
+
+const ANSWER_PATIENCE: Duration = Duration::from_secs(10);
+/// The server reads a whole slice from its disk first.
+const SLICE_PATIENCE: Duration = Duration::from_secs(600);
+const SLICES_AT_ONCE: usize = 8;
+const MOST_FRONT_BYTES: usize = 32 << 20;
+
+pub struct Trees {
+    slicing: Slicing,
+    holders: Vec<Holder>,
+}
+
+struct Holder {
+    peer: Peer,
+    slices: SliceRange,
+    batches: Option<RangeInclusive<BatchNumber>>,
+    saved: BTreeSet<BatchNumber>,
+}
+
+impl Holder {
+    fn has_entries(&self, batch: BatchNumber) -> bool {
+        self.batches.as_ref().is_some_and(|batches| batches.contains(&batch))
+    }
+
+    fn has_delta(&self, batch: BatchNumber) -> bool {
+        self.saved.contains(&batch) || (self.has_entries(batch - 1) && self.has_entries(batch))
+    }
+}
+
+/// Its signature is not checked.
+pub struct Front {
+    pub published: Arc<Published>,
+    pub assets: Arc<AssetList>,
+}
+
+impl Trees {
+    /// Those of the proof servers that answer.
+    pub async fn find(cluster: &Cluster) -> Result<Self> {
+        let transport = cluster.transport()?;
+        let slicing = cluster.slicing()?;
+        let ask = async |member: &Member| {
+            let peer = transport.peer(&member.name);
+            let Held { batches, saved } = held_by(&peer).await.ok()?;
+            Some(Holder { peer, slices: member.slices().unwrap_or(slicing.all()), batches, saved })
+        };
+        let holders = join_all(transport.roster().with_role(Role::Prover).map(ask)).await;
+        Ok(Self { slicing, holders: holders.into_iter().flatten().collect() })
+    }
+
+    fn holders_of(&self, slice: usize, has: impl Fn(&Holder) -> bool) -> Vec<&Holder> {
+        self.holders.iter().filter(|it| it.slices.slices().contains(&slice) && has(it)).collect()
+    }
+
+    fn have_each_slice(&self, has: impl Fn(&Holder) -> bool) -> bool {
+        self.slicing.all().slices().all(|slice| !self.holders_of(slice, &has).is_empty())
+    }
+
+    /// `least` if they can give its delta, or else the first later batch that they can give together
+    /// with the entries before it.
+    pub fn first_delta(&self, least: BatchNumber) -> Option<BatchNumber> {
+        if self.have_each_slice(|it| it.has_delta(least)) {
+            return Some(least);
+        }
+        let starts = self.holders.iter().filter_map(|it| Some(*it.batches.as_ref()?.start() + 1));
+        let has_all = |&batch: &BatchNumber| {
+            batch > least
+                && self.have_each_slice(|it| it.has_entries(batch - 1) && it.has_delta(batch))
+        };
+        starts.filter(has_all).min()
+    }
+
+    pub async fn front(&self, batch: BatchNumber) -> Result<Front> {
+        let holders =
+            self.holders.iter().filter(|it| it.has_entries(batch) || it.saved.contains(&batch));
+        let path = Route::HeldBatch.with(&[&batch]);
+        first_sound(holders.collect(), &path, MOST_FRONT_BYTES, |bytes| {
+            let mut reader = Reader::new(&bytes);
+            let published = Published::read(&mut reader)?;
+            let assets = AssetList::read(&mut reader)?;
+            let is_sound = published.batch() == batch && published.header().slicing == self.slicing;
+            ensure!(is_sound && assets.digest() == published.header().assets, "it is another's");
+            Ok(Front { published: Arc::new(published), assets: Arc::new(assets) })
+        })
+        .await
+    }
+
+    /// With the very delta that the ledger made.
+    pub async fn batch(&self, batch: BatchNumber, secret: &Secret) -> Result<Batch> {
+        let Front { published, assets } = self.front(batch).await?;
+        let slices = stream::iter(self.slicing.all().slices())
+            .map(|slice| self.delta(&published, slice, secret))
+            .buffered(SLICES_AT_ONCE);
+        let slices = slices.try_collect().await?;
+        Ok(Batch::whole(published, assets, slices))
+    }
+
+    async fn delta(&self, published: &Published, slice: usize, secret: &Secret) -> Result<Bytes> {
+        let batch = published.batch();
+        let blinder = secret.blinder(&published.header().ledger, batch, slice);
+        let path = Route::HeldChanges.with(&[&batch, &slice]);
+        let most_bytes = rootbook_client::submit::MAX_ROWS as usize * OpenRecord::BYTES;
+        first_sound(self.holders_of(slice, |it| it.has_delta(batch)), &path, most_bytes, |bytes| {
+            let delta = encode_slice(batch, slice, blinder, records_in(&bytes));
+            ensure!(Digest::of(&delta) == published.table[slice].open, "it is not what was signed");
+            Ok(delta.into())
+        })
+        .await
+    }
+
+    pub async fn entries(&self, front: &Front, slice: usize) -> Result<Vec<OpenRecord>> {
+        let batch = front.published.batch();
+        let signed = front.published.table[slice].subtree;
+        let path = Route::HeldEntries.with(&[&batch, &slice]);
+        let most_bytes = signed.count as usize * OpenRecord::BYTES;
+        first_sound(
+            self.holders_of(slice, |it| it.has_entries(batch)),
+            &path,
+            most_bytes,
+            |bytes| {
+                let records = Vec::from_iter(records_in(&bytes));
+                let mut hasher = SubtreeHasher::new(self.slicing, slice);
+                hasher.push(&records, &front.assets)?;
+                ensure!(hasher.finish() == signed, "it is not what was signed");
+                Ok(records)
+            },
+        )
+        .await
+    }
+}
+
+async fn held_by(prover: &Peer) -> Result<Held, CallError> {
+    prover.get(Route::Held.path()).timeout(ANSWER_PATIENCE).json().await
+}
+
+fn records_in(bytes: &[u8]) -> impl ExactSizeIterator<Item = OpenRecord> {
+    bytes.chunks_exact(OpenRecord::BYTES).map(<OpenRecord as Record>::read)
+}
+
+async fn first_sound<T>(
+    holders: Vec<&Holder>,
+    path: &str,
+    most_bytes: usize,
+    check: impl Fn(Bytes) -> Result<T>,
+) -> Result<T> {
+    let mut found = Err(anyhow!("no proof server has {path}"));
+    for Holder { peer, .. } in holders {
+        let answer = peer.get(path).timeout(SLICE_PATIENCE).bytes(most_bytes).await;
+        let checked = answer.map_err(Into::into).and_then(&check);
+        found = checked.with_context(|| format!("{} cannot give {path}", peer.name()));
+        if found.is_ok() {
+            break;
+        }
+    }
+    found
+}
