@@ -3,6 +3,9 @@
 --
 -- A batch is a snapshot of the database, and holds the transactions that it sees and the one before did
 -- not. A time or a sequence number would not do: transactions do not commit in their order.
+--
+-- `changes` and `batches` grow all day and are then emptied, so their statistics mislead the planner. Functions
+-- that need only a part of them set `enable_seqscan` off, and `jit` too, which would take longer than the query.
 
 -- The trigger keeps its owner, who could not use what another role makes here, so every trade would fail.
 do $$
@@ -140,21 +143,24 @@ begin
 end $$;
 
 -- A closed batch cannot change, so what the ledger would reject must not commit.
+create or replace function rootbook.is_fit(account text, asset text, balance numeric) returns boolean stable language sql
+return octet_length(convert_to(account, 'UTF8')) between 1 and 128
+    and octet_length(asset) between 1 and 20 and asset !~ '[^A-Za-z0-9._-]'
+    and balance between 0 and 340282366920938463463.374607431768211455 and min_scale(balance) <= 18;
+
 -- Were it not volatile, the planner would run it even on entries that a `where` leaves out.
 create or replace function rootbook.require_fit(account text, asset text, balance numeric)
 returns numeric volatile language plpgsql as $$
 begin
-    if balance = 0 or octet_length(convert_to(account, 'UTF8')) between 1 and 128 and asset ~ '^[A-Za-z0-9._-]{1,20}$'
-        and balance between 0 and 340282366920938463463.374607431768211455 and min_scale(balance) <= 18
-    then
+    if balance = 0 or rootbook.is_fit(account, asset, balance) then
         return balance;
     end if;
     raise 'the ledger cannot hold this row' using errcode = 'check_violation', hint =
         'An account has 1 to 128 bytes, an asset 1 to 20 of A-Z 0-9 . _ -, and a balance at most 18 decimals.';
 end $$;
 
--- The same goes for a transaction that no batch could hold. This gives the number of its entries.
-create or replace function rootbook.require_few_entries() returns bigint language plpgsql as $$
+-- The same goes for a transaction that no batch could hold. This gives how many more entries it may change.
+create or replace function rootbook.require_room() returns bigint language plpgsql set enable_seqscan = off set jit = off as $$
 declare
     most integer := (select max_rows from rootbook.settings);
     counted bigint := (
@@ -167,41 +173,38 @@ begin
         raise 'this transaction changes more than the % entries that a batch can hold', most
             using errcode = 'program_limit_exceeded', hint = 'Commit it in parts, a second apart.';
     end if;
-    return counted;
+    return most - counted;
 end $$;
 
--- Changes are cheap to count, so entries are counted only when there may be too many, at most once for each
--- tenth of the limit. A transaction that comes closer to the limit than that is counted again as it commits.
-create or replace procedure rootbook.require_room(added bigint) language plpgsql as $$
+-- Changes are cheap to count, so entries are counted only when the changes have used up the room, at most once for
+-- each tenth of the limit. A transaction that comes closer to the limit than that is counted again as it commits.
+create or replace function rootbook.renew_room() returns void language plpgsql set enable_seqscan = off set jit = off as $$
 declare
-    most integer := (select max_rows from rootbook.settings);
-    counted bigint := added + coalesce(nullif(current_setting('rootbook.counted', true), ''), '0')::bigint;
+    room bigint := rootbook.require_room();
+    least_room bigint := (select max_rows / 10 from rootbook.settings);
 begin
-    if counted > most then
-        counted := rootbook.require_few_entries();
-        if counted > most - most / 10 then
-            counted := most - most / 10;
-            perform set_config('rootbook.recount', 'due', true);
-        end if;
+    perform set_config('rootbook.room', greatest(room, least_room)::text, true);
+    if room < least_room then
+        -- This sets off `recount`. A trigger on inserts would have its condition compiled for every change.
+        update rootbook.changes set xact = xact
+        where ctid = (select ctid from rootbook.changes where xact = pg_current_xact_id() limit 1);
     end if;
-    perform set_config('rootbook.counted', counted::text, true);
 end $$;
 
+-- It may run before the transaction's end, under `set constraints`, so it leaves only the room that there is.
 create or replace function rootbook.recount() returns trigger language plpgsql
 security definer set search_path = pg_catalog, pg_temp as $$
 begin
-    if current_setting('rootbook.recount') = 'due' then
-        perform rootbook.require_few_entries(), set_config('rootbook.recount', 'done', true);
-    end if;
+    perform set_config('rootbook.room', rootbook.require_room()::text, true);
     return null;
 end $$;
 drop trigger if exists recount on rootbook.changes;
-create constraint trigger recount after insert on rootbook.changes initially deferred
-for each row when (current_setting('rootbook.recount', true) = 'due') execute function rootbook.recount();
+create constraint trigger recount after update of xact on rootbook.changes initially deferred
+for each row execute function rootbook.recount();
 
 -- A batch that has lost its changes looks like an idle one. Only those that the oldest batch has taken in may go.
 create or replace function rootbook.keep_needed_changes() returns trigger language plpgsql
-security definer set search_path = pg_catalog, pg_temp as $$
+security definer set search_path = pg_catalog, pg_temp set enable_seqscan = off set jit = off as $$
 declare
     oldest pg_snapshot := (select snapshot::pg_snapshot from rootbook.batches order by id limit 1);
     is_needed boolean := oldest is not null;
@@ -219,46 +222,65 @@ execute function rootbook.keep_needed_changes();
 create or replace trigger keep_on_truncate after truncate on rootbook.changes execute function rootbook.keep_needed_changes();
 
 -- It runs with its owner's rights, so roles that trade need no grant, and cannot write changes of their own.
+-- Most of its cost is in starting statements and expressions, so it has few: see journal/postgres-rate.md.
 create or replace function rootbook.record() returns trigger language plpgsql
 security definer set search_path = pg_catalog, pg_temp as $$
 declare
     added bigint;
-    lacks_formats boolean := false;
+    lacks_formats boolean;
+    account_now text;
+    asset_now text;
+    balance_now numeric;
+    difference numeric;
 begin
-    if tg_op = 'TRUNCATE' then
+    -- With no argument, a row gives at most one entry. Most trades only move that entry's balance.
+    if tg_nargs = 0 and tg_op = 'UPDATE' then
+        select now.account, now.asset, now.balance, now.balance - was.balance into account_now, asset_now, balance_now, difference
+        from rootbook.entries(new) as now, rootbook.entries(old) as was where (now.account, now.asset) = (was.account, was.asset);
+    end if;
+    if difference is not null and rootbook.is_fit(account_now, asset_now, balance_now) then
+        if difference = 0 then
+            return null;
+        end if;
+        insert into rootbook.changes (account, asset, change) values (account_now, asset_now, difference);
+    elsif tg_op = 'TRUNCATE' then
         -- A table that has left keeps this trigger, since it may be busy, or another role's.
         if tg_relid <> all (rootbook.tables()::oid[]) then
             return null;
         end if;
         raise 'the ledger would not see this: delete the rows instead';
+    else
+        -- The argument is `system_formats()`. If the system has dropped one of those names, `follow` stops, and trading does not.
+        if tg_argv[0] <> '{}' then
+            begin
+                perform set_config(key, value, true) from jsonb_each_text(tg_argv[0]::jsonb);
+            exception when invalid_parameter_value then
+                lacks_formats := true;
+            end;
+        end if;
+        insert into rootbook.changes (account, asset, change, is_stray)
+        select account, asset, sum(balance), lacks_formats
+        from (
+            select account, asset, rootbook.require_fit(account, asset, balance) as balance
+            from rootbook.entries(new) where tg_op <> 'DELETE' and balance is not null
+            union all
+            select account, asset, -balance from rootbook.entries(old) where tg_op <> 'INSERT'
+        ) as sides
+        group by account, asset having sum(balance) <> 0 or lacks_formats;
+        get diagnostics added = row_count;
     end if;
-    if current_setting('rootbook.recount', true) = 'done' then
-        perform set_config('rootbook.recount', 'due', true);
+    -- A transaction starts with room for eight changes, so that a trade need not look up the limit.
+    if set_config(
+        'rootbook.room', (coalesce(nullif(current_setting('rootbook.room', true), '')::bigint, 8) - coalesce(added, 1))::text, true
+    ) ^@ '-' then
+        perform rootbook.renew_room();
     end if;
-    -- The argument is `system_formats()`. If the system has dropped one of those names, `follow` stops, and trading does not.
-    if tg_argv[0] <> '{}' then
-        begin
-            perform set_config(key, value, true) from jsonb_each_text(tg_argv[0]::jsonb);
-        exception when invalid_parameter_value then
-            lacks_formats := true;
-        end;
-    end if;
-    insert into rootbook.changes (account, asset, change, is_stray)
-    select account, asset, sum(balance), lacks_formats
-    from (
-        select account, asset, rootbook.require_fit(account, asset, balance) as balance
-        from rootbook.entries(new) where tg_op <> 'DELETE' and balance is not null
-        union all
-        select account, asset, -balance from rootbook.entries(old) where tg_op <> 'INSERT'
-    ) as sides
-    group by account, asset having sum(balance) <> 0 or lacks_formats;
-    get diagnostics added = row_count;
-    call rootbook.require_room(added);
     return null;
 end $$;
 
 -- Another server numbers its transactions anew, so a copied snapshot would lose changes and repeat others.
-create or replace function rootbook.snapshot(batch bigint) returns pg_snapshot stable language plpgsql as $$
+create or replace function rootbook.snapshot(batch bigint) returns pg_snapshot stable language plpgsql
+set enable_seqscan = off set jit = off as $$
 declare
     found_snapshot pg_snapshot := (select snapshot::pg_snapshot from rootbook.batches where id = batch);
     -- The oldest tells even once a copy has closed batches of its own.
@@ -317,13 +339,19 @@ begin
     end if;
 end $$;
 
+-- Whether the parsed body of `entries` is one `select` with no `from`, and no function that gives a set.
+create or replace function rootbook.gives_one_entry() returns boolean stable language sql
+begin atomic
+    select prosqlbody::text !~ ':rtekind |:hasTargetSRFs true' from pg_proc where oid = rootbook_migrations.entries_of('balances');
+end;
+
 create or replace function rootbook.has_event_triggers() returns boolean stable language sql
 begin atomic
     select count(*) = 4 from pg_event_trigger where evtname = 'rootbook_' || evtevent and evtenabled = 'A';
 end;
 
 -- Whether the trigger has seen all that happened to the books since the last `watch`.
-create or replace function rootbook.is_watched() returns boolean stable language sql
+create or replace function rootbook.is_watched() returns boolean stable language sql set jit = off
 begin atomic
     select not has_migrated
         -- `detach partition concurrently` commits before its event. And a migration may be open while `watch` takes in its object.
@@ -336,17 +364,20 @@ begin atomic
     from rootbook.settings, rootbook_migrations.watched, rootbook.tables() as tables;
 end;
 
+create or replace function rootbook.newest_id() returns bigint stable language sql set enable_seqscan = off set jit = off
+return (select max(id) from rootbook.batches);
+
 create or replace function rootbook.next_id() returns bigint stable language plpgsql as $$
 begin
     if rootbook.is_watched() is not true then
         raise 'the name, columns, partitions or triggers of balances have changed: see "When follow stops" in clients/postgres/README.md';
     end if;
-    return (select coalesce(max(id) + 1, 0) from rootbook.batches);
+    return coalesce(rootbook.newest_id() + 1, 0);
 end $$;
 
 -- Call it in a transaction of its own, with no savepoint. It must see the last batch to number the next, so
 -- snapshots are in the order of their ids. Of two calls at once, one does nothing.
-create or replace function rootbook.close() returns bigint language sql
+create or replace function rootbook.close() returns bigint language sql set jit = off
 begin atomic
     -- Even when it finds no row, this takes the lock by which `watch` holds up closes.
     with noted as (
@@ -423,6 +454,7 @@ declare
     closed bigint;
     portable_formats jsonb;
     system_formats jsonb;
+    argument text;
 begin
     if not rootbook.has_event_triggers() then
         raise 'an event trigger of the recipe is missing or disabled: see "Rights" in clients/postgres/README.md';
@@ -453,14 +485,19 @@ begin
     update rootbook.settings set formats = coalesce(formats, rootbook.session_formats())
     returning formats || rootbook.neutral_formats() into portable_formats;
     system_formats := rootbook.system_formats();
-    call rootbook.pin_formats('rootbook.record', portable_formats);
+    -- Each setting costs every change a little. With no system formats, `entries` has no date, time or money at all.
+    call rootbook.pin_formats('rootbook.record', case system_formats
+        when '{}' then portable_formats - '{TimeZone, DateStyle, IntervalStyle, lc_monetary, lc_numeric, lc_time}'::text[]
+        else portable_formats
+    end);
+    argument := case when system_formats <> '{}' or not rootbook.gives_one_entry() then quote_literal(system_formats) end;
     call rootbook.pin_formats('rootbook.books', portable_formats || system_formats);
     call rootbook.pin_formats('rootbook.accounts', portable_formats || system_formats);
     foreach one in array rootbook.tables() loop
         -- A partition gets its parent's row trigger, but not its statement trigger.
         if one = 'balances'::regclass or not (select relispartition from pg_class where oid = one) then
             execute format('create or replace trigger rootbook after insert or update or delete on %s
-                for each row execute function rootbook.record(%L)', one, system_formats);
+                for each row execute function rootbook.record(%s)', one, argument);
         end if;
         execute format('create or replace trigger rootbook_truncate before truncate on %s
             execute function rootbook.record()', one);
@@ -491,9 +528,23 @@ end $$;
 
 create or replace function rootbook.changes_after(seen pg_snapshot) returns setof rootbook.changes stable language sql
 begin atomic
-    select * from rootbook.changes
-    where xact >= pg_snapshot_xmax(seen) or xact = any (array(select pg_snapshot_xip(seen)));
+    -- With `or`, a caller's upper bound might be applied only after the index has been read to its end.
+    select * from rootbook.changes where xact >= pg_snapshot_xmax(seen)
+    union all
+    select * from rootbook.changes where xact = any (array(select pg_snapshot_xip(seen)));
 end;
+
+-- For callers that must be free to scan other tables.
+create or replace function rootbook.changes_after_batch(batch bigint)
+returns table (account text, asset text, change numeric) stable language sql set enable_seqscan = off set jit = off
+begin atomic
+    select account, asset, change from rootbook.changes_after(rootbook.snapshot(batch));
+end;
+
+create or replace function rootbook.may_lack_changes_after(batch bigint) returns boolean stable language sql
+set enable_seqscan = off set jit = off
+return exists (select from rootbook.batches where id > batch and lacks_changes)
+    or exists (select from rootbook.changes_after(rootbook.snapshot(batch)) where is_stray);
 
 -- To a snapshot from before a migration that rewrote it, a table is empty. Call this with the tables locked.
 create or replace function rootbook.require_no_rewrite() returns boolean stable language plpgsql as $$
@@ -527,9 +578,7 @@ security definer set search_path = pg_catalog, pg_temp as $$
 declare
     cause text := case
         when rootbook.is_watched() is not true then 'the name, columns, partitions or triggers of balances have changed'
-        when exists (select from rootbook.batches where id > batch and lacks_changes)
-            or exists (select from rootbook.changes_after(rootbook.snapshot(batch)) where is_stray)
-            then 'a later batch may lack changes'
+        when rootbook.may_lack_changes_after(batch) then 'a later batch may lack changes'
     end;
 begin
     if cause is not null then
@@ -547,7 +596,10 @@ begin atomic
     from (
         select entry.* from balances, rootbook.entries(balances) as entry where entry.balance <> 0
         union all
-        select account, asset, -change from rootbook.changes_after(rootbook.snapshot(batch))
+        select account, asset, -change from rootbook.changes_after_batch(batch)
+        union all
+        -- This gives no row, but locks the table before `require_no_rewrite` looks at it.
+        select account, asset, change from rootbook.changes where false
         union all
         -- This gives no row. It comes last, since a migration can commit during the scan.
         select null, null, null where not rootbook.require_all_changes(batch)
@@ -566,6 +618,7 @@ end;
 
 -- When a batch closed, as a header has it. It tells apart two batches with one id.
 create or replace function rootbook.closed_ms(batch bigint) returns bigint stable language sql
+set enable_seqscan = off set jit = off
 begin atomic
     select floor(extract(epoch from closed_at) * 1000)::bigint
     from rootbook.snapshot(batch) left join rootbook.batches on id = batch;
@@ -576,7 +629,7 @@ drop function if exists rootbook.next_lines();
 -- What `rootbook stream` reads for the next few batches, and the last of those. The caller keeps its own place,
 -- since a pooler may give each call another session, or even another server.
 create or replace function rootbook.next_lines(inout sent bigint, inout sent_ms bigint, out lines text)
-stable language plpgsql as $$
+stable language plpgsql set enable_seqscan = off set jit = off set work_mem = '64MB' as $$
 declare
     previous pg_snapshot := rootbook.snapshot(sent);
     batch record;
@@ -628,8 +681,11 @@ begin
         set transaction isolation level read committed;
     end if;
     -- These go first, so that no batch is left with only some of its changes.
+    perform set_config('enable_seqscan', 'off', true);
     delete from rootbook.batches where id < saved;
     loop
+        -- A procedure that commits can have no `set` clause. A sort would read all that is left, at every step.
+        perform set_config(name, 'off', true) from unnest('{enable_seqscan, enable_sort, jit}'::text[]) as name;
         with gone as (
             delete from rootbook.changes where ctid = any (array(
                 select ctid from rootbook.changes
@@ -646,6 +702,8 @@ end $$;
 
 -- What earlier releases installed.
 drop function if exists rootbook.require_no_newer_catalog, rootbook.still_has, rootbook.versions, rootbook.table_name;
+drop function if exists rootbook.require_few_entries;
+drop procedure if exists rootbook.require_room(bigint);
 drop sequence if exists rootbook.failed_watch;
 alter table rootbook.settings drop column if exists watched, drop column if exists watched_name,
     drop column if exists watched_versions, drop column if exists watched_by;

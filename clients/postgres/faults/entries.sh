@@ -9,6 +9,9 @@ faults=(
   a_turkish_locale
   an_unfit_row
   entries_of_one_select
+  updates_with_one_entry
+  updates_with_several_entries
+  updates_with_a_set_of_entries
   a_large_transaction
   a_transaction_just_over_the_limit
   a_lost_time_zone_that_is_not_used
@@ -95,11 +98,44 @@ an_unfit_row() {
 # The planner merges such a function into the trigger's query.
 entries_of_one_select() {
   create_table
-  sed -i "/held.amount, 0)),/d; s/^ *(held.user_id.*/select held.user_id, held.currency, held.amount where held.currency is distinct from 'play money';/" entries.sql
+  sed -i "s/upper([^)]*)/held.currency/; s/abs(held.amount)/& where held.currency is distinct from 'play money'/" entries.sql
   step 1 >/dev/null 2>&1
   sql "insert into balances values ('1', 'play money', 1); delete from balances where currency = 'luna'"
   [[ $(sql 'select account, asset, change from rootbook.changes') == '1|luna|-7' ]]
   fails_with 'the ledger cannot hold this row' sql "insert into balances values ('1', 'b c', 1)"
+}
+
+# Whatever an update does to a row's entries, taking its changes back out must give the books from before it.
+updates_are_recorded() {
+  create_table
+  step 1 >/dev/null 2>&1
+  close
+  local books change
+  books=$(sql 'select * from rootbook.books(0) order by 1, 2')
+  sql 'update balances set amount = amount'
+  [[ $(sql 'select count(*) from rootbook.changes') == 0 ]]
+  sql 'alter table balances alter amount drop not null'
+  for change in 'amount = '{101.5,0,3,-4,-5,null,6} "currency = 'btc'" "user_id = '02', amount = 7"; do
+    sql "update balances set $change where user_id::int = 2"
+    [[ $(sql 'select * from rootbook.books(0) order by 1, 2') == "$books" ]]
+  done
+  for change in 'amount = '{1e-19,1e21,\'NaN\'} "currency = 'b c'" "user_id = ''" 'user_id = null'; do
+    fails_with 'the ledger cannot hold this row' sql "update balances set $change where user_id = '3'"
+  done
+  sql "insert into balances values ('', 'btc', 0)"
+  fails_with 'the ledger cannot hold this row' sql "update balances set amount = 1 where user_id = ''"
+}
+
+updates_with_one_entry() { updates_are_recorded; }
+
+updates_with_several_entries() {
+  sed -i "s/select held/values (held/; s/abs(held.amount)/&), (held.user_id, 'POINTS', 2 * abs(held.amount))/" entries.sql
+  updates_are_recorded
+}
+
+updates_with_a_set_of_entries() {
+  sed -i "s/held.user_id::text/& || unnest(array['', repeat('-', length(held.user_id))])/" entries.sql
+  updates_are_recorded
 }
 
 a_large_transaction() {

@@ -7,6 +7,9 @@ faults=(
   upgrading_the_batches
   upgrading_with_an_older_snapshot
   upgrading_as_another_role
+  upgrading_from_76499c28
+  upgrading_from_19374bec
+  taking_the_new_entries
   upgrading_from_2124f31e
   upgrading_from_dcf91ee
   upgrading_after_a_migration
@@ -75,9 +78,14 @@ upgrading_as_another_role() {
 use_release() {
   sql 'drop schema rootbook_migrations cascade' 2>/dev/null
   git -C "$recipe" show "$1:./batches.sql" >batches.sql
+  git -C "$recipe" show "$1:./entries.sql" >entries.sql
+  if git -C "$recipe" cat-file -e "$1:./migrations.sql" 2>/dev/null; then
+    git -C "$recipe" show "$1:./migrations.sql" >migrations.sql
+    step 0 >/dev/null 2>&1
+  fi
 }
 upgrade() {
-  cp "$recipe/batches.sql" .
+  cp "$recipe"/{batches,migrations}.sql .
   PGUSER=postgres step 0
   step 8
 }
@@ -100,8 +108,23 @@ upgrade_under_trades_from() {
   catch_up
   is_noticed 'alter table luna disable trigger user; alter table luna enable trigger user'
 }
+upgrading_from_76499c28() { upgrade_under_trades_from 76499c28; }
+upgrading_from_19374bec() { upgrade_under_trades_from 19374bec; }
 upgrading_from_2124f31e() { upgrade_under_trades_from 2124f31e; }
 upgrading_from_dcf91ee() { upgrade_under_trades_from dcf91ee; }
+
+taking_the_new_entries() {
+  use_release 76499c28
+  go_live
+  upgrade >/dev/null 2>&1
+  cp "$recipe/entries.sql" .
+  step 1 >/dev/null 2>&1
+  sql "update balances set amount = 8 where user_id = '3'"
+  close
+  ./mend c >/dev/null
+  catch_up
+  [[ $(sql "select tgnargs from pg_trigger where tgname = 'rootbook'") == 0 ]]
+}
 
 # What the release had noticed, in either of its ways, must still stop `follow`.
 upgrading_after_a_migration() {
