@@ -28,7 +28,7 @@ pub fn holder(world: &World, second: &SignedHeader) -> Option<String> {
     let signed_at = observer.headers[&batch.0].1;
     let loss = observer.losses.iter().find(|loss| loss.at >= signed_at).or(observer.losses.last());
     let fork = Fork { observer: &observer, batch: batch.0, loss: loss? };
-    let node = nodes.iter().find(|node| fork.had_to_be_heard(node));
+    let node = nodes.iter().find(|node| fork.had_to_be_heard(node, &nodes));
     Some(match node {
         Some(node) if observer.contradicted.contains_key(&node.name) => {
             format!("{}, halted,", node.name)
@@ -47,13 +47,14 @@ struct Fork<'a> {
 }
 
 impl Fork<'_> {
-    fn had_to_be_heard(&self, node: &Process) -> bool {
-        let calm_since = self.observer.disturbed.get(&node.name).copied().unwrap_or_default();
+    fn had_to_be_heard(&self, node: &Process, nodes: &[Arc<Process>]) -> bool {
+        let calm_since = self.calm_since(node);
         let was_in_reach = calm_since <= (self.loss.restarted_at + SAME_START).min(now());
         let shown = self.observer.shown.get(&node.name).is_some_and(|&shown| shown >= self.batch);
         let stores = |wanted: &dyn Fn(&str) -> bool| self.is_stored(node, wanted);
         match node.role {
             _ if calm_since == Duration::MAX => false,
+            Role::Ledger if self.came_after_the_check(node, nodes) => false,
             Role::Ledger => {
                 let halted_at = self.observer.contradicted.get(&node.name);
                 let could_warn = halted_at.is_some_and(|&at| calm_since.max(at) + WARNING <= now());
@@ -65,6 +66,19 @@ impl Fork<'_> {
             Role::Prover => shown && (was_in_reach || stores(&|_| true)),
             _ => was_in_reach && shown && self.was_followed(),
         }
+    }
+
+    fn calm_since(&self, node: &Process) -> Duration {
+        self.observer.disturbed.get(&node.name).copied().unwrap_or_default()
+    }
+
+    /// Whether a ledger node has had no time to speak from its present disk, and nobody had to wait for
+    /// that: it passed the rollback check on another disk, and most ledger nodes have run on since.
+    fn came_after_the_check(&self, node: &Process, nodes: &[Arc<Process>]) -> bool {
+        let Some(&came) = self.observer.replaced_when_ready.get(&node.name) else { return false };
+        let ledgers = Vec::from_iter(nodes.iter().filter(|it| it.role == Role::Ledger));
+        let running_on = ledgers.iter().filter(|it| self.calm_since(it) < came).count();
+        2 * running_on > ledgers.len() && now() < self.calm_since(node) + WARNING
     }
 
     /// Whether the first header, or one that follows it, is in any of those files of its disk.

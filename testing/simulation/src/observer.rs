@@ -54,6 +54,8 @@ pub struct Observer {
     pub disturbed: BTreeMap<String, Duration>,
     /// When each ledger node's disk was first seen to hold a contradiction.
     pub contradicted: BTreeMap<String, Duration>,
+    /// When each node's disk was last replaced, if it was ready on the one before.
+    pub replaced_when_ready: BTreeMap<String, Duration>,
     /// Ledger nodes that may have forgotten a promise, and from when they may be found to have
     /// made up for it. Every promise holds while these are a minority.
     pub forgetful: BTreeMap<String, Duration>,
@@ -341,6 +343,16 @@ impl Observer {
             |name| self.faults.iter().any(|it| it.damages() && it.nodes.contains(name));
         let vouchers = self.vouched.iter().filter(move |(_, newest)| **newest >= batch);
         vouchers.map(|(name, _)| name).filter(move |name| !is_damaged(name))
+    }
+
+    /// To be called before the node is killed for it.
+    pub fn note_disk_change(&mut self, name: &str) {
+        let calm_since = self.disturbed.get(name).copied().unwrap_or_default();
+        if matches!(self.states.get(name), Some(&(State::Ready, at)) if at >= calm_since) {
+            self.replaced_when_ready.insert(name.to_owned(), now());
+        } else {
+            self.replaced_when_ready.remove(name);
+        }
     }
 
     pub fn disturb(&mut self, name: &str, until: Duration) {

@@ -189,6 +189,7 @@ impl Faults {
     }
 
     fn replace_state(&mut self, process: &Process, state: Tree, until: Duration) {
+        self.world.observer.lock().note_disk_change(&process.name);
         process.kill(until);
         if process.name == EXCHANGE {
             return self
