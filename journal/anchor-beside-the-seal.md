@@ -1,8 +1,8 @@
 # Writing the anchor while the seal commits
 
-**Not kept, since it is not yet safe.** It is [a patch](../experiments/anchor-beside-the-seal.patch), with its model.
+## The problem
 
-## The round trips
+A root waited for four round trips in turn. At full size the ledger nodes computed for 18% of its time, and over three sites the last three trips were 36 ms of 46.
 
 | In turn | Why |
 |---|---|
@@ -11,9 +11,86 @@
 | The seal to a follower, and back | A published batch is sealed in most logs. |
 | The write to the anchor | No rollback gets past it. |
 
-With sites 12 ms apart, and etcd across them, the last three are at least 36 ms. Only the last two could overlap.
+The last two can overlap. But much rests on their order: whatever the anchor has is sealed in every log that may start. The rollback check halts on a header that most logs
+lack, freshness counts logged seals, and `restore` replays them.
 
-## The design
+## The rules
+
+**The slot is one more copy of the seal's entry.** It names a committed entry, as before, and says that the very next one is the seal of its last batch.
+
+1. A leader writes a slot *early* only for a batch of its own term, and only while that batch's seal is the entry right after the committed one. Otherwise it waits for the commit, as before.
+2. It writes nothing early behind a slot that names a later term.
+3. A batch takes effect once the anchor has it **and** its seal is committed.
+4. A leader cancels an earlier term's commands only once a slot names its own term. Any node writes that slot if the leader does not.
+5. A leader that finds the anchor's last batch unsealed in its log seals it on the slot's word, with no report. Nobody halts meanwhile.
+6. That seal is another entry than the slot names. So the batch takes effect only once a later slot names a commit that covers it.
+7. A start that writes a marker, and an heir, append the seal from the slot if their log ends just before it. Markers, and the founding slot of a moved anchor, repeat it.
+8. `restore` takes the anchor's last batch as sealed in any log that has its close.
+
+Rules 6 and 7 keep the old invariant for all that is released, so the rollback check and freshness are unchanged. To Raft, rule 7 is a message from the old leader that comes late.
+An earlier release cancels without rule 4. It halts at any close that this one logs, which is why rule 1 leaves out inherited ones.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| The slot is the seal, and the log has none | As quick in a trial. A start can then neither cancel nor finish an unanchored close: either forks, or saves what nobody sent again. |
+| Let a released seal be lost, and have every check ask the anchor before it halts | The first plan. **It forks with one old disk:** the seal is lost at a marker, the next leader overwrites the last copy, and the anchor is lost before it seals again. Under the new anchor the batch is cancelled. Before this change, that start would have waited. |
+| A start waits for a log that has the seal | Safe, but a power cut just after the slot would then need the old leader's disk. A restart is promised with any majority. |
+| A start logs the seal in its marker's term | Its log then outranks entries that others commit meanwhile, so a plain cold start could make sound nodes restart. |
+| The early result is void unless its seal commits | No rule about cancels. But after a rollback nobody can tell whether it did. |
+| **The slot stands for the seal's own entry** | Chosen. It costs the overlap whenever other entries lie before the seal. Rows of the next batch do that only in a backlog, where slots are shared anyway. |
+
+## The model
+
+`crates/ledger/tests/model/early_slot/` is the anchor's model with closes, fences, seals and cancels as entries of their own. A leader may seal or cancel whatever the rules allow, which
+covers every report and every doubt. No rule rests on a node's own result, so a split head differs only in giving no report.
+
+It checks one released chain, one entry for each log id, that every running majority has every released seal, that any log which reaches the last slot gives `restore` all
+that is anchored, no halt, and that a leader needs no report to release what is anchored. After a restore, a resumed machine or a lost slot, only the single chain is promised.
+
+| Nodes | Batches | Elections | Besides | States | Every test run |
+|--:|--:|--:|---|--:|---|
+| 3 | 1 | 1 | A fence | 216,112 | yes |
+| 3 | 1 | 2 | A succession | 27,832 | yes |
+| 3 | 1 | 1 | An old disk, a marker and a change of voters | 402,433 | yes |
+| 3 | 1 | 1 | An old disk, a marker, and an anchor that is moved or lost | 199,376 | yes |
+| 3 | 2 | 0 | A restore or a resumed machine | 73,565 | yes |
+| 3 | 2 | 1 | The anchor loses its last slot | 423,821 | yes |
+| 5 | 1 | 1 | | 82,403 | yes |
+| 5 | 1 | 0 | An old disk and a marker | 24,824 | yes |
+| 3 | 2 | 2 | | 988,886 | no |
+| 3 | 1 | 1 | An old disk, a restart and two markers | 657,545 | no |
+| 3 | 1 | 1 | An old disk, a marker and two changes of voters | 2,154,344 | no |
+| 3 | 1 | 2 | An old disk, a marker and two new anchors | 4,495,495 | no |
+| 3 | 2 | 1 | Two restores or resumed machines | 9,357,693 | no |
+| 5 | 1 | 1 | An old disk and a marker | 3,040,608 | no |
+
+None broke a promise. The fork of the first plan takes 23 steps, which is past any of these searches, so a test gives the kind of each step.
+
+Each weaker rule breaks a promise:
+
+| Without | What happens |
+|---|---|
+| 1: entries may lie between the commit and the seal | A start appends the seal where the close was, and one log id names two entries. |
+| 2 | The deposed leader's slot lands behind the one that was to shut it out, and the batch is cancelled. |
+| 3: the slot alone releases | A running majority lacks a released seal. |
+| 4 | The slot lands after the cancel, and the ledger halts. |
+| 5: only reports make a seal | The batch waits for reports, and the rollback check of those who would give them waits for the batch. |
+| 5: a missing seal halts | The writer itself halts, with no fault at all. |
+| 6 | The second seal is released, and an old disk and a marker lose it. |
+| 7, for a start or for an heir | A running majority lacks a released seal. With a lost anchor too, two chains are released. |
+| 7, for a marker or a move | The next leader finds a batch in the anchor that it cannot seal, and halts. |
+| 8 | `restore` asks for a file whose rows are on the disk that it was given. |
+
+It leaves out checkpoints, which `anchor.rs` has, several writes in flight, the limit of two waiting seals, and nodes that get a new anchor one at a time, which `new_anchor.rs` has
+for committed seals. The simulator has all of those, and its scenarios in `early_slots.rs` leave the seal with the leader alone.
+
+## The first trial
+
+It is [a patch](../experiments/anchor-beside-the-seal.patch), with a smaller model.
+
+### Its design
 
 A slot may end with one batch whose close is committed and whose result a majority has reported, though its seal is not committed. Release still waits for both.
 A later leader seals that batch from the slot. It cancels nothing of an earlier term until it has taken a slot itself, and a deposed leader that has seen such a slot writes nothing early.
@@ -21,18 +98,16 @@ A later leader seals that batch from the slot. It cancels nothing of an earlier 
 The model has three terms and two batches, with deposed leaders and late writes. In its 4,876,568 states the log can always follow the anchor. It cannot if the close is uncommitted,
 if a leader cancels at once or cancels what it has promised, or if a deposed leader goes on.
 
-## What it gains
+### What it gained
 
 - On one machine with a folder, [0.8 ms of 7.1](close-to-root.md). Across sites it should save a round trip, which was not timed.
 - A slot can take three batches of a backlog with only two seals logged, so proof servers stay fresh. At 100 ms a write that is a ceiling of 28 batches a second, against 18.7. That was not timed either.
   Without it, 20 a second cannot be met, unless freshness allows a lag of three.
 
-## Why it stays out
+### Why it stayed out
 
 - **A slot no longer names its seal's commit.** A node with an old disk may start on any log that reaches the commit in the last slot. With the third node away, a majority could then run without the seal
   of a *released* batch, until its leader logs that again. A follower that shows the header just then would halt them for good, since `examine` counts on a seal in most logs.
   This was found by reading. The model takes Raft as given, so it has no old disks, and no scenario of the simulator met it.
 - Three batches to a slot need `max_unsealed = 6`. `restore` and the rollback check take that setting for how far a witness may trail, and a test of `restore` failed at once.
 - A change of members waits for the anchor to know the newest commit, so even the first would need the anchor. One scenario failed for that.
-
-Whoever takes it up should put closes and seals into `tests/model/anchor.rs`, and have `examine` and `pass_to_log` ask the anchor before they halt. The patch's cluster tests compile, but have not been run.

@@ -8,6 +8,7 @@
 mod agreement;
 mod anchor;
 mod chain;
+mod early_slot;
 mod new_anchor;
 mod requests;
 
