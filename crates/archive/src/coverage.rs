@@ -207,6 +207,23 @@ impl HistoryStore {
         self.put_document(Document::Coverage, newest, coverage.encode().into()).await
     }
 
+    /// Has the packs before `batch` surveyed again. A coverage still lists those that have been swept.
+    pub(crate) async fn doubt_coverage_before(
+        &self,
+        batch: BatchNumber,
+        newest: BatchNumber,
+    ) -> Result<(), HistoryError> {
+        let Some((last, mut coverage)) = self.coverage(newest).await? else { return Ok(()) };
+        let doubted = BatchNumber(batch.0.next_multiple_of(Name::COSIGNED_BATCHES));
+        if coverage.known_from >= doubted {
+            return Ok(());
+        }
+        coverage.forget(BatchNumber::GENESIS..doubted);
+        coverage.known_from = doubted;
+        // Those of one batch are merged, so only a later name takes their place.
+        self.put_coverage(last + 1, &coverage).await
+    }
+
     /// Whose cosignatures of `batch` the packs had soon after it.
     pub(crate) async fn early_cosigners(
         &self,

@@ -79,6 +79,11 @@ impl Copier {
         }
         let has_more = !follows || newest.kept.policy.keeps_more_than(&store.policy, newest.last);
         let wanted = Vec::from_iter(spared.iter().chain(has_more.then_some(&newest)));
+        if !wanted.is_empty() {
+            // A backup may lack the cosignatures of its last batches, and auditors must then be asked.
+            let oldest = store.policy.newest_run().base;
+            store.store.doubt_coverage_before(oldest, store.last_batch().await?).await?;
+        }
         let holdings = Vec::from_iter(spared.iter().chain([&newest]));
         let joined = self.join(&store, &newest, wanted, holdings).await?;
         if joined.is_ok() {

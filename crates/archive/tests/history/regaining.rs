@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use rootbook_archive::{BackupEditions, Command, Copier, HistoryError, Name, Run};
+use rootbook_archive::{
+    BackupEditions, Command, Copier, Cosigner, Coverage, HistoryError, Name, Run,
+};
 use rootbook_objects::{Faults, MemoryStore};
-use rootbook_protocol::{BatchNumber, SignedHeader};
+use rootbook_protocol::{BatchNumber, Form, PublicKey, SignedHeader};
 use tokio::time::timeout;
 
 use crate::holdings::{BASE, LONG_MS, REQUEST, SHORT_MS, Site, history, pins, snapshot_part};
@@ -311,4 +313,26 @@ async fn after_any_disasters_a_killed_and_repeated_restore_leaves_all_that_eithe
             );
         }
     }
+}
+
+/// The sweep took their packs and the coverage still listed them, so nobody asked the auditors again.
+#[tokio::test(start_paused = true)]
+async fn batches_that_come_back_are_not_taken_for_cosigned() {
+    let site = Site::new(LONG_MS).await.with_no_backup();
+    site.back_up().await.unwrap();
+    site.keep(SHORT_MS).await;
+    site.go_on(200).await;
+    site.keep(LONG_MS).await;
+    let store = site.tended.kept().await.store;
+    let slices = store.slicing().all();
+    let cosigner = Cosigner { auditor: PublicKey([1; 32]), form: Form::Blind, slices };
+    let all = Coverage::from_iter([(cosigner, BASE..=site.stored())]);
+    store.put_coverage(site.stored(), &all).await.unwrap();
+
+    assert_eq!(site.restore().await.runs()[0].base, BASE);
+    let (_, coverage) = store.coverage(site.stored()).await.unwrap().unwrap();
+    assert!(coverage.known_from > BASE + 20, "their packs are yet to be surveyed");
+    let unlisted =
+        Vec::from_iter(all.beyond(&Coverage::from_iter(coverage.beyond(&Coverage::default()))));
+    assert_eq!(unlisted, [(cosigner, BASE..=coverage.known_from - 1)]);
 }

@@ -54,6 +54,10 @@ fn is_kept(kept: &Kept, batch: BatchNumber) -> bool {
     kept.policy.keeps(Name::Document(Document::Cosignatures, group_of(batch), Digest::ZERO))
 }
 
+fn has_more(now: &[RangeInclusive<BatchNumber>], before: &[RangeInclusive<BatchNumber>]) -> bool {
+    now.iter().any(|stretch| !before.iter().any(|earlier| earlier.contains(stretch.start())))
+}
+
 /// The first batch of each group that `batches` touch, newest first.
 pub(super) fn groups(batches: RangeInclusive<BatchNumber>) -> Vec<BatchNumber> {
     let numbers =
@@ -182,11 +186,14 @@ impl CosignatureStore {
         }
     }
 
-    /// A store that is put back loses its newest packs, so only those are read again.
+    /// A store that is put back loses its newest packs, so only those are read again. Batches that a
+    /// restore brings back may have lost theirs to a sweep.
     async fn until_packs_are_lost(&self) {
         let recent = || self.beside().head().unwrap_or_default().saturating_sub(PROVABLE_ROOTS);
+        let needed = || self.beside().history.last_known().map(|kept| kept.policy.cosigned());
         let mut from = recent();
         loop {
+            let needed_before = needed();
             // Other tasks read groups too, and so may be the first to forget what was lost.
             let mut remembered = self.0.held.lock().packed.clone();
             sleep(LOOK_FOR_LOSSES).await;
@@ -196,7 +203,9 @@ impl CosignatureStore {
                 Ok(()) => from = next,
                 Err(error) => tracing::debug!(%error, "cannot look for cosignatures"),
             }
-            if remembered.beyond(&self.0.held.lock().packed).next().is_some() {
+            let has_regained =
+                needed().zip(needed_before).is_some_and(|(now, before)| has_more(&now, &before));
+            if has_regained || remembered.beyond(&self.0.held.lock().packed).next().is_some() {
                 return;
             }
         }

@@ -1,0 +1,13 @@
+# One bad bit in a relay's only batch blocks a restart
+
+**Status:** open
+
+**Found by** a model that checked the promises from outside. Simulator seeds 9202675 and 9204445 are this.
+
+**How it shows** The ledger has no batch past genesis, and the default store. A bit flips in a relay's `archive/000000000000.batch`, and most ledger nodes restart. They wait for "an empty disk" on that relay until `dismiss`. With one batch or more, the same harm mends itself.
+
+**Cause** The relay has no earlier header, so it counts as an emptied witness. It cannot repair its cache, since a ledger node feeds nobody before the rollback check.
+
+**Why it stays** The relay cannot tell a ledger at genesis from one whose later batches it has lost, and that doubt is what a witness is for. It needs the same cure as an emptied auditor's deadlock.
+
+**Test** `testing/known/admitted/bad-bit-in-a-relays-only-batch-blocks-a-restart.py`, expected to fail.
