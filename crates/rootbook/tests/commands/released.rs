@@ -13,7 +13,7 @@ use serde_json::json;
 use crate::shell::{Shell, eventually, own_ports};
 
 /// The ports that the fixtures' clusters had.
-const PORTS: [Range<u16>; 2] = [26000..26006, 28000..28008];
+const PORTS: [Range<u16>; 3] = [9000..9006, 26000..26006, 28000..28008];
 const LEDGERS: [&str; 3] = ["ledger-1", "ledger-2", "ledger-3"];
 const FOLLOWERS: [&str; 4] = ["relay-1", "prover-1", "auditor-1", "auditor-2"];
 const ROOT_AT_130: &str = "f257be65fca452b543f68bee79d6159fe4006fe904b8fb25e07c2bd7ad023a41";
@@ -38,6 +38,9 @@ pub fn old_fixture(release: &str) -> Shell {
     let mut tar = Command::new("tar");
     tar.args(["xzf", "cluster.tar.gz", "--no-same-owner"]).current_dir(shell.path(""));
     assert!(tar.status().unwrap().success());
+
+    // As on the machine that wrote them, the anchor's files must not show as copies.
+    let _most_releases_have_none = fs::remove_file(shell.path("c/store/anchor/births"));
 
     let first_port = own_ports();
     for folder in shell.list("c") {

@@ -1,4 +1,4 @@
-//! What commits dcf91ee, 2124f31e and 61ff8d5d stored still opens, and their logs give the same results.
+//! What commits dcf91ee, 2124f31e, 61ff8d5d and 76499c28 stored still opens, and their logs give the same results.
 //! `../fixtures/README.md` tells the fixtures' story.
 
 use std::fs;
@@ -10,7 +10,8 @@ use crate::released::fixture;
 use crate::shell::Shell;
 
 /// Each with the batch of its last checkpoint.
-const RELEASES: [(&str, u64); 3] = [("dcf91ee", 0), ("2124f31e", 3), ("61ff8d5d", 3)];
+const RELEASES: [(&str, u64); 4] =
+    [("dcf91ee", 0), ("2124f31e", 3), ("61ff8d5d", 3), ("76499c28", 3)];
 const LEDGERS: [&str; 3] = ["ledger-1", "ledger-2", "ledger-3"];
 const FOLLOWERS: [&str; 3] = ["relay-1", "prover-1", "auditor-1"];
 

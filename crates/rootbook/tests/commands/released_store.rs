@@ -1,4 +1,4 @@
-//! The store, anchor, backups and caches of `19374bec` still open. `../fixtures/README.md` tells their story.
+//! The store, anchor, backups and caches of `19374bec` and `76499c28` still open. `../fixtures/README.md` tells their story.
 
 use std::fs;
 
@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use crate::released::old_fixture;
 use crate::shell::{Shell, eventually};
 
-const RELEASE: &str = "19374bec";
+const RELEASES: [&str; 2] = ["19374bec", "76499c28-store"];
 
 fn assert_proves(shell: &Shell, batch: u64) {
     eventually(&format!("batch {batch} is proved"), || {
@@ -19,48 +19,54 @@ fn assert_proves(shell: &Shell, batch: u64) {
 
 #[test]
 fn the_cluster_goes_on_with_its_history_pins_and_rejections() {
-    let shell = old_fixture(RELEASE);
-    assert_eq!(shell.run("check c --json").json(0)["damage"], json!([]));
-    let _up = shell.up();
-    let before: Value = serde_json::from_str(&shell.read("pins.json")).unwrap();
-    let pins = shell.run("pins -c c --json").json(0);
-    assert_eq!(pins["rebuildable"], before["rebuildable"]);
-    assert_eq!(pins["pins"][0]["root"], before["pins"][0]["root"]);
-    assert_eq!(shell.run("outcome -c c --id 2005 --json").json(1)["outcome"], "rejected");
+    for shell in RELEASES.map(old_fixture) {
+        assert_eq!(shell.run("check c --json").json(0)["damage"], json!([]));
+        let _up = shell.up();
+        let before: Value = serde_json::from_str(&shell.read("pins.json")).unwrap();
+        let pins = shell.run("pins -c c --json").json(0);
+        assert_eq!(pins["rebuildable"], before["rebuildable"]);
+        assert_eq!(pins["pins"][0]["root"], before["pins"][0]["root"]);
+        assert_eq!(shell.run("outcome -c c --id 2005 --json").json(1)["outcome"], "rejected");
 
-    assert_eq!(shell.submit(BatchId(2010), "1001,BTC,1").json(0)["batch"], 201);
-    for batch in [10, before["archived_from"].as_u64().unwrap(), 140, 201] {
-        assert_proves(&shell, batch);
+        assert_eq!(shell.submit(BatchId(2010), "1001,BTC,1").json(0)["batch"], 201);
+        for batch in [10, before["archived_from"].as_u64().unwrap(), 140, 201] {
+            assert_proves(&shell, batch);
+        }
     }
 }
 
 #[test]
 fn the_auditors_own_history_proves_offline() {
-    let shell = old_fixture(RELEASE);
-    for batch in [1, 70, 200] {
-        let from = "--proof-key proof-key --auditor c/auditor-1 --offline";
-        let receipt = shell.run(&format!("prove 1001 BTC {from} --batch {batch}")).json(0);
-        assert_eq!(receipt["balance"], batch.to_string());
+    for shell in RELEASES.map(old_fixture) {
+        for batch in [1, 70, 200] {
+            let from = "--proof-key proof-key --auditor c/auditor-1 --offline";
+            let receipt = shell.run(&format!("prove 1001 BTC {from} --batch {batch}")).json(0);
+            assert_eq!(receipt["balance"], batch.to_string());
+        }
     }
 }
 
 #[test]
 fn a_backup_keeps_what_it_spared_through_another_run_and_a_restore() {
-    let shell = old_fixture(RELEASE);
-    for backup in ["backup", "young-backup"] {
-        assert_eq!(shell.run(&format!("backup --verify {backup} --json")).json(0)["batch"], 200);
-    }
-    shell.run("backup -c c backup --offline").succeeds();
+    for shell in RELEASES.map(old_fixture) {
+        for backup in ["backup", "young-backup"] {
+            assert_eq!(
+                shell.run(&format!("backup --verify {backup} --json")).json(0)["batch"],
+                200
+            );
+        }
+        shell.run("backup -c c backup --offline").succeeds();
 
-    let ledgers = ["ledger-1", "ledger-2", "ledger-3"];
-    for name in ledgers {
-        fs::remove_dir_all(shell.path(&format!("c/{name}/data"))).unwrap();
+        let ledgers = ["ledger-1", "ledger-2", "ledger-3"];
+        for name in ledgers {
+            fs::remove_dir_all(shell.path(&format!("c/{name}/data"))).unwrap();
+        }
+        let start = |name| shell.start(&format!("node c/{name}"));
+        let _followers = ["relay-1", "prover-1", "auditor-1"].map(start);
+        shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(200)));
+        assert_eq!(shell.run("restore -c c backup --json").json(0)["batch"], 200);
+        let _ledgers = ledgers.map(start);
+        assert_eq!(shell.submit(BatchId(2010), "1001,BTC,1").json(0)["batch"], 201);
+        [1, 10, 20, 201].into_iter().for_each(|batch| assert_proves(&shell, batch));
     }
-    let start = |name| shell.start(&format!("node c/{name}"));
-    let _followers = ["relay-1", "prover-1", "auditor-1"].map(start);
-    shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(200)));
-    assert_eq!(shell.run("restore -c c backup --json").json(0)["batch"], 200);
-    let _ledgers = ledgers.map(start);
-    assert_eq!(shell.submit(BatchId(2010), "1001,BTC,1").json(0)["batch"], 201);
-    [1, 10, 20, 201].into_iter().for_each(|batch| assert_proves(&shell, batch));
 }
