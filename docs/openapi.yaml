@@ -241,6 +241,39 @@ paths:
         "503": {$ref: "#/components/responses/NotTheLeader"}
         "507": {$ref: "#/components/responses/DiskFull"}
 
+  /v1/note:
+    servers: *ledger
+    get:
+      operationId: getLastNote
+      tags: [ledger]
+      summary: Read the last saved id and the newest saved note
+      description: Both are of one moment. A note is sent as a frame of an open batch, and outlasts later batches that have none.
+      security: [exchange: []]
+      parameters: [$ref: "#/components/parameters/Seen"]
+      responses:
+        "200":
+          description: Where a writer goes on from.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [last_id, note]
+                properties:
+                  last_id: {$ref: "#/components/schemas/Id"}
+                  note:
+                    type: object
+                    required: [state]
+                    properties:
+                      state:
+                        type: string
+                        enum: [none, saved, lost]
+                        description: "`none` if no batch has ever had a note. `lost` after a restore that could not tell. Only `saved` has the other fields."
+                      batch: {$ref: "#/components/schemas/BatchNumber"}
+                      id: {$ref: "#/components/schemas/Id"}
+                      note: {type: string, pattern: "^([0-9a-f]{2})*$"}
+        "403": {$ref: "#/components/responses/NotTheExchange"}
+        "503": {$ref: "#/components/responses/NotTheLeader"}
+
   /v1/stopped:
     servers: *ledger
     post:
@@ -848,8 +881,8 @@ components:
         code:
           type: string
           enum: [overdraft, overflow, duplicate, bad_account, bad_asset, negative_balance, too_many_assets,
-            too_many_rows, unreadable, saved_with_other_rows, id_too_low, id_too_high, not_after,
-            after_rejected, fenced]
+            too_many_rows, unreadable, saved_with_other_rows, saved_with_other_note, id_too_low, id_too_high,
+            not_after, after_rejected, fenced]
         row: {$ref: "#/components/schemas/Count", description: "The row at fault, from 0."}
         first_row: {$ref: "#/components/schemas/Count", description: The row that `row` repeats.}
         limit: {$ref: "#/components/schemas/Count"}

@@ -109,6 +109,12 @@ def test_outcome_ends_a_submit_and_the_one_behind_it(leader: Server) -> None:
     assert behind["reason"] == {"code": "after_rejected", "after": 7}
 
 
+def test_a_ledger_without_notes_says_so_with_its_last_id(leader: Server) -> None:
+    last_id = call(leader, "getTicket", {"id": 0}).expect(200)["last_id"]
+    position = call(leader, "getLastNote").expect(200)
+    assert position == {"last_id": last_id, "note": {"state": "none"}}
+
+
 def test_the_status_gives_a_reported_stop_until_it_is_taken_back(leader: Server) -> None:
     before = call(leader, "getStatus").expect(200).get("rejected")
     call(leader, "reportStop", {"reason": "a file is missing"}).expect(204)
@@ -125,6 +131,8 @@ def test_the_ledger_refuses_what_it_cannot_take(cluster: Cluster, leader: Server
         call(cluster.member(leader_name, caller="relay-1"), name, b"").expect(403)
         call(leader, name, b"", {"Content-Length": str(1 << 30)}).expect(413)
         call(follower, name, b'{"id": 1}').expect(503)
+    call(cluster.member(leader_name, caller="relay-1"), "getLastNote").expect(403)
+    call(follower, "getLastNote").expect(503)
     leave = call(leader, "getTicket", {"id": 9}).expect(200)
     ticket, term = leave["ticket"], leave["term"]
     call(leader, "submit", request(9, ticket + 1000, term, [])).expect(400)

@@ -1,5 +1,8 @@
 //! One object for each batch, which is its front and then its signed open slices. And one for the
 //! fronts of each small span, which outlives them.
+//!
+//! The batch's note may follow its slices, as `N`, the note and a CRC-32 of both. No header binds it,
+//! and a writer that lacks it leaves it out.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -11,12 +14,30 @@ use rootbook_protocol::{
     BatchNumber, Digest, Encoded, Header, Published, Reader, SignedHeader, SliceRange,
 };
 
+use crate::checksum;
 use crate::error::{HistoryError, require};
 use crate::front::Front;
 use crate::history::Kept;
 use crate::names::Name;
 use crate::spans::{Level, Span};
 use crate::store::{HistoryStore, Put, Stored};
+
+const NOTE: u8 = b'N';
+/// More than any note takes.
+const MOST_TRAILER_BYTES: u64 = 64 << 10;
+
+/// The note in what follows a batch's slices.
+fn note_in(trailer: &[u8]) -> Result<Option<&[u8]>, &'static str> {
+    match trailer.split_last_chunk() {
+        _ if trailer.is_empty() => Ok(None),
+        Some((covered @ [NOTE, note @ ..], sum))
+            if crc32fast::hash(covered).to_be_bytes() == *sum =>
+        {
+            Ok(Some(note))
+        }
+        _ => Err("its note is damaged"),
+    }
+}
 
 /// `count` fronts from that of `first` on, which start at the `place`th of the object.
 async fn read_fronts(
@@ -40,11 +61,21 @@ pub(crate) async fn read_slices(
     front: &Front,
     slices: Range<usize>,
 ) -> Result<Vec<Bytes>, HistoryError> {
+    read_slices_and_more(stored, front, slices, 0).await.map(|(slices, _)| slices)
+}
+
+/// The same, with up to `more` of the bytes after them.
+async fn read_slices_and_more(
+    stored: Stored<'_>,
+    front: &Front,
+    slices: Range<usize>,
+    more: u64,
+) -> Result<(Vec<Bytes>, Bytes), HistoryError> {
     let front_bytes = Front::bytes(front.header().slicing);
     let offset = |slice| {
         front_bytes + (0..slice).map(|before| front.slice_bytes(before) as u64).sum::<u64>()
     };
-    let mut rest = stored.range(offset(slices.start)..offset(slices.end)).await?;
+    let mut rest = stored.range(offset(slices.start)..offset(slices.end) + more).await?;
     let mut found = Vec::new();
     for slice in slices {
         let bytes = rest.split_to(front.slice_bytes(slice).min(rest.len()));
@@ -53,7 +84,7 @@ pub(crate) async fn read_slices(
         }
         found.push(bytes);
     }
-    Ok(found)
+    Ok((found, rest))
 }
 
 /// A batch's own object. Making or checking one hashes the whole delta, so a caller that must not
@@ -61,24 +92,36 @@ pub(crate) async fn read_slices(
 pub struct BatchObject {
     header: Header,
     bytes: Bytes,
+    /// How many of them come before any note.
+    delta_bytes: usize,
 }
 
 impl BatchObject {
-    pub fn new(published: &Published, slices: &[Bytes]) -> Result<Self, HistoryError> {
+    pub fn new(
+        published: &Published,
+        slices: &[Bytes],
+        note: Option<&[u8]>,
+    ) -> Result<Self, HistoryError> {
         let mut bytes = Front::of_delta(published, slices)?.encode();
         bytes.reserve(slices.iter().map(Bytes::len).sum());
         slices.iter().for_each(|slice| bytes.extend_from_slice(slice));
-        Ok(Self { header: *published.header(), bytes: bytes.into() })
+        let delta_bytes = bytes.len();
+        if let Some(note) = note {
+            bytes.push(NOTE);
+            bytes.extend_from_slice(note);
+            checksum::close(&mut bytes, delta_bytes);
+        }
+        Ok(Self { header: *published.header(), bytes: bytes.into(), delta_bytes })
     }
 
-    /// Whether `found` is exactly the object of the batch that has this header.
+    /// Whether `found` is the object of the batch that has this header.
     pub fn is_sound(found: &Bytes, signed: &SignedHeader) -> bool {
         let mut reader = Reader::new(found);
         let Ok(front) = Front::read(&mut reader) else { return false };
         let mut rest = found.slice_ref(reader.rest());
         let cut = |slice| rest.split_to(front.slice_bytes(slice).min(rest.len()));
         let slices = Vec::from_iter((0..front.slices.len()).map(cut));
-        rest.is_empty()
+        note_in(&rest).is_ok()
             && front.published.signed == *signed
             && Front::of_delta(&front.published, &slices).is_ok_and(|it| it == front)
     }
@@ -104,31 +147,33 @@ impl HistoryStore {
         published: &Published,
         slices: &[Bytes],
     ) -> Result<(), HistoryError> {
-        self.put_batch_object(BatchObject::new(published, slices)?, |_| true).await.map(drop)
+        self.put_batch_object(BatchObject::new(published, slices, None)?, |_| true).await.map(drop)
     }
 
     /// The same. Another header under its name is mere damage unless it `is_genuine`.
     pub async fn put_batch_object(
         &self,
-        BatchObject { header, bytes }: BatchObject,
+        BatchObject { header, bytes, delta_bytes }: BatchObject,
         is_genuine: impl Fn(&SignedHeader) -> bool,
     ) -> Result<Creation, HistoryError> {
         require(header.ledger == self.ledger && header.slicing == self.slicing, || {
             "this store's ledger".into()
         })?;
         let is_forged = AtomicBool::new(false);
-        let object = |found: &[u8]| match Front::read(&mut Reader::new(found)) {
+        let delta = bytes.slice(..delta_bytes);
+        let judge = |found: &[u8]| match Front::read(&mut Reader::new(found)) {
             Ok(front) if front.header().batch == header.batch => match front.expect(&header) {
                 Err(_) if !is_genuine(&front.published.signed) => {
                     is_forged.store(true, Relaxed);
-                    Ok(())
+                    Ok(false)
                 }
-                verdict => verdict,
+                Err(other) => Err(other),
+                Ok(()) => Ok(found.strip_prefix(&*delta).is_some_and(|rest| note_in(rest).is_ok())),
             },
-            Ok(_) | Err(_) => Ok(()),
+            Ok(_) | Err(_) => Ok(false),
         };
         let name = Name::Batch(header.batch);
-        let Put { copy: sound, creation } = self.put_unless(name, bytes, object).await?;
+        let Put { copy: sound, creation } = self.put_unless(name, bytes, judge).await?;
         // Readers pass over other damage, but those that have no header yet cannot tell a forgery.
         if is_forged.into_inner() {
             for copy in 0..sound {
@@ -172,6 +217,27 @@ impl HistoryStore {
             }
             let found = read_slices(stored, &front, slices.clone()).await?;
             Ok((front, found))
+        })
+        .await
+    }
+
+    /// [`Self::claimed_batch`] for all slices, with the batch's note. That is left out if it is damaged,
+    /// which must not cost the batch.
+    pub async fn claimed_with_note(
+        &self,
+        batch: BatchNumber,
+    ) -> Result<(Front, Vec<Bytes>, Option<Bytes>), HistoryError> {
+        let front_bytes = Front::bytes(self.slicing);
+        self.get(Name::Batch(batch), 0, |stored| async move {
+            let front = read_fronts(stored, front_bytes, 0, batch, 1).await?.remove(0);
+            if batch == BatchNumber::GENESIS {
+                return Ok((front, Vec::new(), None));
+            }
+            let all = 0..self.slicing.count();
+            let (slices, rest) =
+                read_slices_and_more(stored, &front, all, MOST_TRAILER_BYTES).await?;
+            let note = note_in(&rest).ok().flatten().map(Bytes::copy_from_slice);
+            Ok((front, slices, note))
         })
         .await
     }

@@ -63,14 +63,14 @@ impl HistoryStore {
             return self.put_document(Document::Headers, first, bytes.into()).await;
         }
         checksum::close(&mut bytes, 0);
-        let object = |found: &[u8]| {
-            let Ok(found) = decode(found, first) else { return Ok(()) };
+        let judge = |found: &[u8]| {
+            let Ok(found) = decode(found, first) else { return Ok(false) };
             let other =
                 found.into_iter().zip(headers).find(|(theirs, ours)| theirs.header != ours.header);
-            other.map_or(Ok(()), |(theirs, _)| Err(HistoryError::OtherHeader(Box::new(theirs))))
+            other.map_or(Ok(false), |(theirs, _)| Err(HistoryError::OtherHeader(Box::new(theirs))))
         };
         let bytes = Bytes::from(bytes);
-        self.put_unless(Name::Headers(first), bytes.clone(), object).await?;
+        self.put_unless(Name::Headers(first), bytes.clone(), judge).await?;
         self.put_trace(Name::Headers(first), bytes).await
     }
 

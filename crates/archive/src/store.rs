@@ -125,13 +125,13 @@ impl HistoryStore {
         Self { part_versions, ..self }
     }
 
-    /// Makes sure that some copy has exactly `bytes`, durably. `object` says whether other bytes under
-    /// the name are worse than damage.
+    /// Makes sure that some copy has `bytes`, durably. `judge` says whether other bytes under the name
+    /// do as well, and fails if they are worse than damage.
     pub(crate) async fn put_unless(
         &self,
         name: Name,
         bytes: Bytes,
-        object: impl Fn(&[u8]) -> Result<(), HistoryError>,
+        judge: impl Fn(&[u8]) -> Result<bool, HistoryError>,
     ) -> Result<Put, HistoryError> {
         let mut failure =
             HistoryError::damaged(name, "its spare names are used up. Remove its copies");
@@ -142,8 +142,10 @@ impl HistoryStore {
                 Err(error) => Err(error.into()),
             };
             match found {
-                Ok(found) if found == bytes => return Ok(Put { copy, creation: Creation::Taken }),
-                Ok(found) => object(&found)?,
+                Ok(found) if found == bytes || judge(&found)? => {
+                    return Ok(Put { copy, creation: Creation::Taken });
+                }
+                Ok(_) => {}
                 Err(next) if next.is_unreadable() => failure = next,
                 Err(other) => return Err(other),
             }
@@ -152,7 +154,7 @@ impl HistoryStore {
     }
 
     pub(crate) async fn put(&self, name: Name, bytes: Bytes) -> Result<u8, HistoryError> {
-        self.put_unless(name, bytes, |_| Ok(())).await.map(|put| put.copy)
+        self.put_unless(name, bytes, |_| Ok(false)).await.map(|put| put.copy)
     }
 
     pub(crate) async fn get<'a, T, F>(

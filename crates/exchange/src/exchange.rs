@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use rootbook_books::without_amounts;
 use rootbook_client::folder::{ClusterFolder, SeenKeeper};
 use rootbook_client::status::stored_id;
+use rootbook_client::submit::api::Position;
 use rootbook_client::submit::{Dated, Outcome, Pending, Submitter, SubmitterSettings};
 use rootbook_protocol::BatchId;
 use rootbook_rpc::Transport;
@@ -108,6 +109,12 @@ impl Exchange {
     pub async fn last_id(&self) -> Result<u64> {
         let submitter = self.submitter();
         submitter.last_id().await.map(u64::from).with_context(|| submitter.trouble())
+    }
+
+    /// The last saved id, and the newest [note](crate::OpenBatch::set_note) that was saved.
+    pub async fn last_note(&self) -> Result<Position> {
+        let submitter = self.submitter();
+        submitter.last_note().await.with_context(|| submitter.trouble())
     }
 
     /// The last id up to which the store has every batch. Keep later ones, though they are saved:

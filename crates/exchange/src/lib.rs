@@ -22,8 +22,9 @@ pub mod stream;
 pub use exchange::Exchange;
 pub use issuer::Issuer;
 pub use open::OpenBatch;
+pub use rootbook_client::submit::api::Position;
 pub use rootbook_client::submit::{
-    Batch, Dated, Kind, Malformed, Outcome, Reason, Row, Rows, Sign,
+    Batch, Dated, Kind, LastNote, Malformed, Note, Outcome, Reason, Row, Rows, SavedNote, Sign,
 };
 pub use rootbook_protocol::{Account, Amount, Asset, Credential};
 pub use rows::{Balances, Changes};

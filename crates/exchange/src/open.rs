@@ -4,7 +4,7 @@ use std::marker::PhantomData;
 use std::ops::RangeInclusive;
 use std::time::SystemTime;
 
-use rootbook_client::submit::{self, CloseTime, Kind, Malformed, Outcome, Row, Sign};
+use rootbook_client::submit::{self, CloseTime, Kind, Malformed, Note, Outcome, Row, Sign};
 use rootbook_protocol::{Account, Amount, Asset, BatchId};
 use tokio::time::Instant;
 
@@ -70,6 +70,11 @@ impl<K> OpenBatch<K> {
     /// The rows added so far.
     pub fn count(&self) -> u32 {
         self.batch.count()
+    }
+
+    /// Has `note` saved with the batch, for [`Exchange::last_note`] to give back.
+    pub fn set_note(&mut self, note: Note) {
+        self.batch.set_note(note);
     }
 
     /// Closes the batch now, whether or not its outcome is awaited at once.

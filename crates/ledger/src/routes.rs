@@ -127,6 +127,10 @@ impl Routes {
                 admit_exchange().await?;
                 requests::outcome(node, read_json(request, MAX_JSON_BYTES).await?).await
             }
+            Route::LastNote => {
+                admit_exchange().await?;
+                requests::last_note(node).await
+            }
             Route::Stopped => requests::note_stop(node, read_json(request, MAX_JSON_BYTES).await?),
             Route::SigningKey => {
                 admit_exchange().await?;

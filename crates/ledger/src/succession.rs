@@ -56,7 +56,9 @@ impl SuccessionOrder {
             Some(NewLog { newest, max_rows, edition }) => {
                 let signing_keys =
                     &Vec::from_iter(node.keys.signing.iter().map(SigningKey::public));
-                let inherited = Inherited { newest: &newest.header, max_rows, signing_keys };
+                // `restore` takes this way only if the anchor knows all, and so has the note.
+                let inherited =
+                    Inherited { newest: &newest.header, max_rows, signing_keys, stored_note: None };
                 let checkpoint = first_checkpoint(inherited, edition, &marker);
                 let checkpoint = checkpoint.map_err(Refusal::bad_request)?;
                 archive_up_to(node, store, newest).await?;

@@ -14,7 +14,8 @@ use rootbook_admin::cluster::EXCHANGE;
 use rootbook_admin::config::Config;
 use rootbook_admin::papers::send_papers;
 use rootbook_admin::segments::owe;
-use rootbook_archive::Promised;
+use rootbook_archive::{HistoryStore, Promised};
+use rootbook_client::submit::Note;
 use rootbook_control::push;
 use rootbook_feed::CosignatureStore;
 use rootbook_io::{Disk, ReadOnlyDisk, inherit_owner, reached};
@@ -57,6 +58,12 @@ pub struct NewLedger<'a> {
     pub work: &'a WorkFolder,
     /// Workers come first, so that a head with a log never meets one with an old disk.
     pub members: &'a [Member],
+}
+
+/// Without one, the anchor has the note, or the new ledger says that it is lost.
+async fn stored_note(store: &HistoryStore, header: &Header) -> Option<Note> {
+    let (front, _, note) = store.claimed_with_note(header.batch).await.ok()?;
+    Note::new(note.filter(|_| front.header() == header)?).ok()
 }
 
 impl NewLedger<'_> {
@@ -181,6 +188,7 @@ impl NewLedger<'_> {
         }
         let newest = *chain.newest().header();
         drop(chain);
+        let stored_note = stored_note(&store, &newest).await;
         let max_rows = cluster.max_rows_to_restore().await?;
 
         let drafts = places.par_iter().zip(self.members).map(|(data, member)| {
@@ -203,7 +211,12 @@ impl NewLedger<'_> {
         let Start { marker, reach, .. } = &start;
         let signing_keys =
             &Vec::from_iter(cluster.signing_keys()?.values().map(SigningKey::public));
-        let inherited = Inherited { newest: &newest, max_rows, signing_keys };
+        let inherited = Inherited {
+            newest: &newest,
+            max_rows,
+            signing_keys,
+            stored_note: stored_note.as_ref(),
+        };
         // A lost anchor takes a change of key with it.
         if let Some(added) = signing_keys.last().filter(|&&key| key != inherited.next_key(marker)) {
             tracing::warn!(

@@ -181,6 +181,7 @@ impl OldPlaces<'_> {
             AnchorState::Open(last) | AnchorState::Closed(last) => {
                 let mut marker = anchor.close(last.number).await?;
                 marker.carried = unstored::read(&anchor, &marker, stored).await?;
+                marker.carried_notes = unstored::notes(&anchor, &marker).await?;
                 Ok(Some(marker))
             }
             AnchorState::Harmed => {

@@ -107,6 +107,8 @@ routes! {
     PassedFile: PUT "/v1/passed-batches/{id}" => LEDGER;
     /// Settles whether a batch was saved
     Outcome: POST "/v1/outcome" => EXCHANGE;
+    /// The last saved id and the newest saved note, from the leader
+    LastNote: GET "/v1/note" => EXCHANGE;
     /// Tells the leader why the exchange sends no batch
     Stopped: POST "/v1/stopped" => EXCHANGE;
     /// Hands over to another signing key

@@ -7,8 +7,8 @@ use std::time::Duration;
 use rootbook_protocol::{BatchId, BatchNumber, PublicKey, Root, SignedHeader};
 use serde::{Deserialize, Serialize};
 
-use crate::Reason;
 use crate::frames::SubmitName;
+use crate::{LastNote, Reason};
 
 /// An HTTP header on a submit's answer: the ticket that will be issued once that request is decided,
 /// until another is.
@@ -86,6 +86,13 @@ pub struct Ticket {
     /// has been silent for over 4 s.
     #[serde(default)]
     pub reading: Vec<SubmitName>,
+}
+
+/// Where a writer goes on from. Both are of one moment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub last_id: BatchId,
+    pub note: LastNote,
 }
 
 /// Rows that need not be sent again.

@@ -4,16 +4,18 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use rootbook_protocol::BatchId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Encoding, Kind, Malformed, RowsChunk};
+use crate::{Encoding, Kind, Malformed, Note, RowsChunk};
 
 const VERSION: u8 = 1;
 const OPEN: u8 = b'O';
 const ROWS: u8 = b'R';
+const NOTE: u8 = b'N';
 const CLOSE: u8 = b'C';
 const ABORT: u8 = b'A';
 const KEEP_ALIVE: u8 = b'K';
 /// What a frame of rows takes besides its chunk's bytes.
 pub const ROWS_HEAD_BYTES: usize = 1 + 4 + 4 + 1 + 4 + 32 + 4;
+const NOTE_HEAD_BYTES: usize = 1 + 4 + 4 + 4;
 const MAX_CHUNK_BYTES: usize = 1 << 20;
 
 /// Drawn at random for each submit, and the same on all of its attempts.
@@ -64,6 +66,8 @@ pub struct Close {
 pub enum Frame {
     Open(Open),
     Rows(RowsChunk),
+    /// For the close that follows.
+    Note(Note),
     Close(Close),
     Abort,
     /// Keeps a request from timing out while there are no rows to send.
@@ -96,6 +100,11 @@ impl Frame {
                 out.put_u32(chunk.bytes.len() as u32);
                 out.put_slice(&chunk.checksum);
             }
+            Self::Note(note) => {
+                out.put_u8(NOTE);
+                out.put_u32(note.as_bytes().len() as u32);
+                out.put_u32(crc32fast::hash(note.as_bytes()));
+            }
             Self::Close(close) => {
                 out.put_u8(CLOSE);
                 out.put_u64(close.ticket);
@@ -110,8 +119,10 @@ impl Frame {
             Self::KeepAlive => out.put_u8(KEEP_ALIVE),
         }
         out.put_u32(crc32fast::hash(&out[start..]));
-        if let Self::Rows(chunk) = self {
-            out.put_slice(&chunk.bytes);
+        match self {
+            Self::Rows(chunk) => out.put_slice(&chunk.bytes),
+            Self::Note(note) => out.put_slice(note.as_bytes()),
+            Self::Open(_) | Self::Close(_) | Self::Abort | Self::KeepAlive => {}
         }
     }
 
@@ -151,6 +162,16 @@ impl Frame {
                     bytes: frame.slice(4..),
                 })
             }
+            NOTE => {
+                let _length = frame.get_u32();
+                let checksum = frame.get_u32();
+                // A copy, since it outlives the buffer that the rows came in.
+                let bytes = frame[4..].to_vec();
+                if crc32fast::hash(&bytes) != checksum {
+                    return Err(Malformed::Checksum);
+                }
+                Self::Note(Note::new(bytes).map_err(|_| Malformed::Format)?)
+            }
             CLOSE => Self::Close(Close {
                 ticket: frame.get_u64(),
                 rows: frame.get_u32(),
@@ -174,6 +195,7 @@ fn length(bytes: &[u8]) -> Result<Option<usize>, Malformed> {
         None => return Ok(None),
         Some(&OPEN) => 1 + 1 + 8 + 8 + 1 + 16 + 4,
         Some(&ROWS) => ROWS_HEAD_BYTES,
+        Some(&NOTE) => NOTE_HEAD_BYTES,
         Some(&CLOSE) => 1 + 8 + 4 + 32 + 9 + 17 + 33 + 4,
         Some(&(ABORT | KEEP_ALIVE)) => 1 + 4,
         Some(_) => return Err(Malformed::Format),
@@ -183,8 +205,12 @@ fn length(bytes: &[u8]) -> Result<Option<usize>, Malformed> {
     if crc32fast::hash(checked) != checksum.get_u32() {
         return Err(Malformed::Checksum);
     }
-    let chunk_bytes = if head[0] == ROWS { (&head[10..]).get_u32() as usize } else { 0 };
-    Ok(Some(head_bytes + chunk_bytes))
+    let body_bytes = match head[0] {
+        ROWS => (&head[10..]).get_u32(),
+        NOTE => (&head[1..]).get_u32(),
+        _ => 0,
+    };
+    Ok(Some(head_bytes + body_bytes as usize))
 }
 
 fn put_optional<const N: usize>(out: &mut Vec<u8>, value: Option<[u8; N]>) {
@@ -253,7 +279,8 @@ mod tests {
             after: Some(After { id: BatchId(6), ticket: 4 }),
             after_rows: None,
         };
-        let ends = [Frame::KeepAlive, Frame::Close(close), Frame::Abort];
+        let note = Frame::Note(Note::new("offsets").unwrap());
+        let ends = [Frame::KeepAlive, note, Frame::Close(close), Frame::Abort];
         [Frame::Open(open)]
             .into_iter()
             .chain(rows.to_chunks().map(Frame::Rows))

@@ -7,6 +7,7 @@
 pub mod api;
 mod chunk;
 pub mod frames;
+mod note;
 mod packed;
 mod plain;
 mod reason;
@@ -15,6 +16,7 @@ mod row;
 mod rows;
 
 pub use chunk::{ChunkBuilder, ChunkTable, Encoding, PlainChunk, RowsChunk};
+pub use note::{LastNote, Note, NoteTooLong, SavedNote};
 pub use reason::Reason;
 pub use row::{Kind, Malformed, Row, Sign};
 pub use rows::{Rows, RowsBuilder};

@@ -29,6 +29,9 @@ pub enum Reason {
     /// The id stays saved, with the rows that it had.
     #[error("this id is already saved, as batch {batch}, with different rows")]
     SavedWithOtherRows { batch: u64 },
+    /// The id stays saved, with these rows and the note that it had, if any.
+    #[error("this id is already saved, as batch {batch}, without this note")]
+    SavedWithOtherNote { batch: u64 },
     #[error("ids must increase, and the last saved id is {last_id}")]
     IdTooLow { last_id: u64 },
     #[error("this id would leave too few for later batches: the highest allowed is {highest_id}")]

@@ -346,6 +346,9 @@ impl Submit {
             (None, after) => (after.map(|id| After { id, ticket }), None),
         };
         let closed_ms = Some(self.shared.clock_record.lock().date(close_time));
+        if let Some(note) = self.outbox.note() {
+            body.put(Frame::Note(note));
+        }
         body.put(Frame::Close(Close { ticket, rows, digest, closed_ms, after, after_rows }));
         drop(body);
         pending().await

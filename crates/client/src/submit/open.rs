@@ -12,7 +12,7 @@ use super::batch::unix_ms;
 use super::outbox::Outbox;
 use super::overtime::Sending;
 use super::pipeline::Untaken;
-use super::{CloseTime, Malformed, Outcome, Row};
+use super::{CloseTime, Malformed, Note, Outcome, Row};
 
 /// A batch that takes rows until it is closed. One that is dropped unclosed is never saved.
 #[must_use]
@@ -30,6 +30,11 @@ impl OpenBatch {
 
     pub fn count(&self) -> u32 {
         self.outbox.count()
+    }
+
+    /// Has `note` saved with the batch, in place of any that was set before.
+    pub fn set_note(&mut self, note: Note) {
+        self.outbox.set_note(note);
     }
 
     /// Closes the batch, with the time now in its header.

@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    ChunkBuilder, ChunkTable, CloseTime, Kind, Malformed, PlainChunk, Row, Rows, RowsChunk,
+    ChunkBuilder, ChunkTable, CloseTime, Kind, Malformed, Note, PlainChunk, Row, Rows, RowsChunk,
 };
 
 /// Few enough that the first chunk's sending does not queue behind the packing of the rest.
@@ -35,12 +35,13 @@ struct Unsent {
     filling: ChunkBuilder,
     count: u32,
     close_time: Option<CloseTime>,
+    note: Option<Note>,
 }
 
 impl Outbox {
     pub fn new(kind: Kind) -> Self {
         let (full, filling) = (VecDeque::new(), ChunkBuilder::new(kind));
-        let rows = Mutex::new(Unsent { full, filling, count: 0, close_time: None });
+        let rows = Mutex::new(Unsent { full, filling, count: 0, close_time: None, note: None });
         let (closed, dated) = Default::default();
         Self { kind, rows, changed: Notify::new(), closed, dated }
     }
@@ -71,6 +72,14 @@ impl Outbox {
 
     pub fn count(&self) -> u32 {
         self.rows.lock().count
+    }
+
+    pub fn set_note(&self, note: Note) {
+        self.rows.lock().note = Some(note);
+    }
+
+    pub fn note(&self) -> Option<Note> {
+        self.rows.lock().note.clone()
     }
 
     /// Waits for the close.

@@ -7,11 +7,11 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use rootbook_io::{Clock, Entropy, SystemClock, SystemEntropy};
 use rootbook_protocol::{BatchId, PublicKey, SignedHeader};
-use rootbook_rpc::{CallError, Route, Transport};
+use rootbook_rpc::{CallError, Route, StatusCode, Transport};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::api::{KeyChange, MaxRows, StopNotice};
+use super::api::{KeyChange, MaxRows, Position, StopNotice};
 use super::attempts::Submit;
 use super::frames::SubmitName;
 use super::leader::{Leader, LeaderFinder, NO_ID};
@@ -168,6 +168,26 @@ impl Submitter {
     /// The last saved id, unless no leader says in time.
     pub async fn last_id(&self) -> Option<BatchId> {
         self.leader().await.ok()?.ticket.last_id
+    }
+
+    /// The last saved id and the newest note, as of some moment after the call began.
+    pub async fn last_note(&self) -> Result<Position, CallError> {
+        let Shared { finder, settings, .. } = &*self.0;
+        let ask = async {
+            loop {
+                let leader = finder.find(NO_ID).await;
+                let call = leader.peer.get(Route::LastNote.path());
+                match call.timeout(settings.ticket_timeout).json().await {
+                    // A node of an earlier release has no such route.
+                    Err(error) if error.status() != Some(StatusCode::NOT_FOUND) => {
+                        finder.note_trouble(&leader.peer, &error);
+                    }
+                    answer => return answer,
+                }
+                sleep(settings.retry_pause).await;
+            }
+        };
+        timeout(settings.patience, ask).await.map_err(|_| CallError::TimedOut)?
     }
 
     /// The most rows that the ledger takes in a batch, unless no leader says in time.

@@ -1,6 +1,7 @@
 //! Reading and writing the anchor's slots. Whatever is not provably this anchor is an error, and
 //! never an empty slot.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::{try_join, try_join_all};
@@ -8,6 +9,7 @@ use parking_lot::Mutex;
 use rootbook_objects::{Claim, Patient, Place, Slots, StoreError, StoreErrorKind};
 use rootbook_protocol::{BatchNumber, Digest, LedgerId, sha256};
 use rootbook_raft::Term;
+use rootbook_submit::SavedNote;
 
 use crate::rules::slot::{AnchorId, Content, FOUNDING_SLOT, Past, SavedBatch, Slot, Unreadable};
 use crate::rules::survivors::Survivors;
@@ -180,23 +182,52 @@ impl Anchor {
         batch: BatchNumber,
         last: &Slot,
     ) -> Result<Vec<SavedBatch>, AnchorError> {
-        let mut saved = Vec::new();
+        let mut saved = BTreeMap::new();
+        self.walk_back(batch, last, |slot| {
+            let known = slot.saved().chain(slot.carried.iter().copied());
+            let founded_at = slot.newest().filter(|_| slot.number == 0);
+            saved.extend(known.chain(founded_at).map(|it| (it.batch, it)));
+        })
+        .await?;
+        Ok(saved.split_off(&(batch + 1)).into_values().collect())
+    }
+
+    /// The notes of those batches, oldest first.
+    pub async fn notes_after(
+        &self,
+        batch: BatchNumber,
+        last: &Slot,
+    ) -> Result<Vec<SavedNote>, AnchorError> {
+        let mut notes = BTreeMap::new();
+        self.walk_back(batch, last, |slot| {
+            let known = slot.notes().chain(slot.carried_notes.iter().cloned());
+            notes.extend(known.map(|it| (it.batch, it)));
+        })
+        .await?;
+        Ok(notes.split_off(&(batch + 1)).into_values().collect())
+    }
+
+    /// Visits `last` and the slots before it, until it has passed every batch after `batch`.
+    async fn walk_back(
+        &self,
+        batch: BatchNumber,
+        last: &Slot,
+        mut visit: impl FnMut(&Slot),
+    ) -> Result<(), AnchorError> {
         let mut slots = vec![last.clone()];
         while let Some(oldest) = slots.last() {
-            saved.extend(slots.iter().flat_map(|slot| slot.saved().rev()));
+            slots.iter().for_each(&mut visit);
             if oldest.newest().is_none_or(|newest| newest.batch <= batch) {
                 break;
             }
-            if let Some(newest) = oldest.newest().filter(|_| oldest.number == FOUNDING_SLOT) {
+            if oldest.number == FOUNDING_SLOT {
                 let first = self.slots.read(0).await?.ok_or(AnchorError::Missing(0))?;
-                let carried = decode(0, &first)?.carried.into_iter().rev();
-                saved.push(newest);
-                saved.extend(carried.filter(|it| it.batch < newest.batch));
+                visit(&decode(0, &first)?);
             }
             let earlier = (FOUNDING_SLOT..oldest.number).rev().take(READ_AHEAD as usize);
             slots = try_join_all(earlier.map(|number| self.require(number))).await?;
         }
-        Ok(saved.into_iter().rev().filter(|saved| saved.batch > batch).collect())
+        Ok(())
     }
 
     /// Takes the next slot, so that the old ledger can release nothing more. `edition` is the

@@ -327,6 +327,10 @@ impl Driver {
         node.timings.reach_once(position, Stage::Sealed);
         node.timings.reach(position, Stage::Anchored);
         self.read_at = self.read_at.split_off(&position);
+        // Before the batch is published, from when on the uploader may take it.
+        if let Some(saved) = result.saved_note(&command) {
+            node.notes.add(saved.batch, saved.note);
+        }
         match (result, candidate) {
             (_, Some(candidate)) => {
                 self.publish(*candidate).await?;

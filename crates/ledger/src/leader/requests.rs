@@ -9,8 +9,8 @@ use rootbook_raft::Term;
 use rootbook_rpc::{self as rpc, BodyReader, Refusal, Response, Route, StatusCode, reply};
 use rootbook_submit::MAX_ROWS;
 use rootbook_submit::api::{
-    AFTER_ROWS_HEADER, Answer, KeyChange, MaxRows, OutcomeQuery, ROUND_TRIPS_HEADER, RoundTrips,
-    StopNotice, TIME_HEADER, Ticket, TicketQuery,
+    AFTER_ROWS_HEADER, Answer, KeyChange, MaxRows, OutcomeQuery, Position, ROUND_TRIPS_HEADER,
+    RoundTrips, StopNotice, TIME_HEADER, Ticket, TicketQuery,
 };
 use rootbook_submit::frames::{Close, Frame, FrameReader, Open};
 use rootbook_submit::request::{Request, RequestReader};
@@ -63,6 +63,11 @@ pub async fn ticket(
     }))
 }
 
+pub async fn last_note(node: &Node) -> Result<Response, Refusal> {
+    let state = &node.catch_up().await?.state;
+    Ok(reply::json(&Position { last_id: state.last_id, note: state.last_note.clone() }))
+}
+
 /// `POST /v1/batches`.
 pub async fn frames(node: &Arc<Node>, call: rpc::Request) -> Result<Response, Refusal> {
     let admission = Admission::take(node)?;
@@ -90,6 +95,7 @@ pub async fn frames(node: &Arc<Node>, call: rpc::Request) -> Result<Response, Re
                 return Err(Refusal::bad_request("a chunk is longer than its rows can be"));
             }
             Some(Frame::Rows(chunk)) => upload.push(chunk)?,
+            Some(Frame::Note(note)) => upload.note = Some(note),
             Some(Frame::KeepAlive) => {}
             Some(Frame::Close(close)) => return Ok(upload.close(close).await?.respond(body)),
             Some(Frame::Abort) => {

@@ -15,7 +15,7 @@ use rootbook_raft::{LogId, Refused, Term};
 use rootbook_rpc::{Body, BodyReader, Refusal, Response, StatusCode, reply};
 use rootbook_submit::api::{Answer, NEXT_TICKET_HEADER};
 use rootbook_submit::frames::{self, SubmitName};
-use rootbook_submit::{ChunkTable, Kind, Reason, RowsChunk};
+use rootbook_submit::{ChunkTable, Kind, Note, Reason, RowsChunk};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
@@ -44,6 +44,7 @@ pub struct Upload {
     name: Option<Arc<Listed>>,
     /// The newest entry of rows, until it is in the log. Rows that come meanwhile make the next.
     proposed: Option<Proposed>,
+    pub note: Option<Note>,
 }
 
 impl Admission {
@@ -77,7 +78,7 @@ impl Admission {
         let open = |number: u64| Open { id, kind, submit: name.unwrap_or(made_up(number)) };
         let received = self.leader.sequencer().begin(open);
         let name = name.map(|name| self.leader.reading.enter(name));
-        Ok(Upload { admission: self, received, name, proposed: None })
+        Ok(Upload { admission: self, received, name, proposed: None, note: None })
     }
 }
 
@@ -146,10 +147,10 @@ impl Upload {
         let node = self.admission.node.clone();
         let close = self.admit(close).await?;
         *leader.exchange_stop.lock() = None;
-        if let Some(repeat) = self.repeat_of_no_rows(close).await {
+        if let Some(repeat) = self.repeat_of_no_rows(&close).await {
             return Ok(repeat);
         }
-        let (position, was_logged_earlier) = match self.log_close(close).await {
+        let (position, was_logged_earlier) = match self.log_close(close.clone()).await {
             Err(full) if full.status == StatusCode::INSUFFICIENT_STORAGE => {
                 return self.refuse_for_room(close, full).await;
             }
@@ -187,6 +188,7 @@ impl Upload {
             after,
             after_rows: after_rows.map(Digest),
             limits_id: true,
+            note: self.note.take(),
         };
         Ok(node.view().ok_or_else(deposed)?.state.spared(self.received.open.id, close))
     }
@@ -206,7 +208,7 @@ impl Upload {
                 must_wait = true;
                 continue;
             }
-            break match sequencer.close(&self.received, close) {
+            break match sequencer.close(&self.received, close.clone()) {
                 Ok(Closing::Log(record)) => leader.propose(&sequencer, record),
                 Ok(Closing::Logged(position)) => return Ok((position, true)),
                 Err(Gap) if self.received.is_from_start() => {
@@ -220,11 +222,12 @@ impl Upload {
 
     /// No rows are the same rows in either kind, but a header's mark includes the kind. A repeat
     /// changes nothing, so this one is answered without the log, whose rules would tell them apart.
-    async fn repeat_of_no_rows(&mut self, close: Close) -> Option<Closed> {
+    async fn repeat_of_no_rows(&mut self, close: &Close) -> Option<Closed> {
         let (node, open) = (&self.admission.node, self.received.open);
         if close.rows > 0
+            || close.note.is_some()
             || open.id > node.view()?.state.last_id
-            || !(Submit { open, close })
+            || !(Submit { open, close: close.clone() })
                 .is_completed_by(ChunkTable::default(), &self.received.chunks)
         {
             return None;
@@ -242,11 +245,13 @@ impl Upload {
         answer(node, open.id, Some(node.host.workers.run(Lane::Compute, compare).await)).await
     }
 
-    /// A saved id sent again changes nothing, so it can be answered when the log has no room.
+    /// A saved id sent again changes nothing, so it can be answered when the log has no room. Only the
+    /// log compares notes.
     async fn refuse_for_room(&mut self, close: Close, full: Refusal) -> Result<Closed, Refusal> {
         self.abort();
         let (node, open) = (&self.admission.node, self.received.open);
-        let Ok(Some(saved)) = node.history.archive.header_by_id(open.id).await else {
+        let saved = node.history.archive.header_by_id(open.id).await.ok().flatten();
+        let Some(saved) = saved.filter(|_| close.note.is_none()) else {
             let is_offered = node.leadership.offer_to_others().await;
             return Err(if is_offered { Refusal::unavailable(full.message) } else { full });
         };

@@ -3,6 +3,7 @@
 pub mod clocks;
 mod fence_ages;
 mod history;
+mod notes;
 mod reports;
 mod stored;
 pub mod timings;
@@ -21,6 +22,7 @@ use tokio::time::timeout;
 use self::clocks::Clocks;
 pub use self::fence_ages::{FenceAge, FenceAges};
 pub use self::history::PublishedBatches;
+use self::notes::RecentNotes;
 use self::reports::Reports;
 pub use self::stored::Crowding;
 use self::stored::Stored;
@@ -55,6 +57,7 @@ pub struct Node {
     pub lease: Lease,
     pub history: PublishedBatches,
     pub stored: Stored,
+    pub notes: RecentNotes,
     pub reports: Reports,
     pub leadership: Leadership,
     /// One permit for each request that is arriving or waiting for room.
@@ -100,6 +103,7 @@ impl Node {
             lease,
             history,
             stored,
+            notes: RecentNotes::default(),
             reports,
             leadership,
             admissions,

@@ -26,7 +26,7 @@ pub struct View {
 }
 
 /// A command that has taken effect.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Applied {
     pub position: LogId,
     pub command: Command,
@@ -63,7 +63,7 @@ impl Views {
 
     /// Oldest first.
     pub fn newest_applied(&self) -> Vec<Applied> {
-        self.newest_applied.lock().iter().rev().copied().collect()
+        self.newest_applied.lock().iter().rev().cloned().collect()
     }
 
     /// Waits until the log has taken effect up to `position`. `None` if the command there was

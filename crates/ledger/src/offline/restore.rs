@@ -4,8 +4,9 @@ use std::io;
 use std::sync::Arc;
 
 use rootbook_io::{Disk, Knowledge};
-use rootbook_protocol::{Header, PublicKey};
+use rootbook_protocol::{BatchNumber, Header, PublicKey};
 use rootbook_raft::{Checkpoint, LogId};
+use rootbook_submit::{LastNote, Note, SavedNote};
 
 use crate::rollback::{Memory, Reach, mark};
 use crate::rules::chain::Tip;
@@ -30,6 +31,8 @@ pub struct Inherited<'a> {
     pub max_rows: u32,
     /// Those that the nodes have, oldest first.
     pub signing_keys: &'a [PublicKey],
+    /// What the store has with the newest batch.
+    pub stored_note: Option<&'a Note>,
 }
 
 impl Inherited<'_> {
@@ -41,6 +44,16 @@ impl Inherited<'_> {
         let in_force = self.newest.next_key;
         let from_that_on = self.signing_keys.iter().skip_while(|&&key| key != in_force);
         from_that_on.copied().find(|&key| marker.due_key() == Some(key)).unwrap_or(in_force)
+    }
+
+    fn last_note(&self, marker: &Slot) -> LastNote {
+        let Header { batch, id, .. } = *self.newest;
+        let anchored = marker.newest().map_or(BatchNumber::GENESIS, |saved| saved.batch);
+        match self.stored_note {
+            Some(note) => LastNote::Saved(SavedNote { batch, id, note: note.clone() }),
+            None if anchored == batch => marker.last_note(),
+            None => LastNote::Lost,
+        }
     }
 }
 
@@ -82,6 +95,7 @@ pub(crate) fn first_checkpoint(
     // The caller's folder may be from before a raise.
     let mut state = State::at(newest, max_rows.max(marker.max_rows().unwrap_or(0)));
     state.next_key = inherited.next_key(marker);
+    state.last_note = inherited.last_note(marker);
     let index = edition.checked_mul(ENTRIES_A_MILLISECOND);
     let index = index.ok_or_else(|| io::Error::other("the roster's edition is too high"))?;
     let applied = LogId { term: marker.epoch, index };

@@ -186,9 +186,9 @@ impl Chain {
     pub fn admits(&self, decided: impl Iterator<Item = (Seal, Command)>) -> bool {
         let mut decided = decided.peekable();
         let Some((first, _)) = decided.peek() else { return false };
-        let named = match self.earlier {
+        let named = match &self.earlier {
             _ if first.anchor > self.generation() => return true,
-            _ if self.is_before_its_results(first) => self.ahead().first().copied(),
+            _ if self.is_before_its_results(first) => self.ahead().first(),
             Some(last) if first.position <= last.position => Some(last),
             _ => return !self.ahead().is_empty(),
         };
@@ -206,7 +206,7 @@ impl Chain {
         has_applied: impl Fn(&Anchored) -> bool,
     ) -> Option<Vec<Anchored>> {
         let slot = self.slot.as_deref()?;
-        match self.earlier {
+        match self.earlier.clone() {
             // No checkpoint has been saved since it was recalled in the anchor before this one.
             Some(last) => {
                 let may_be_past = last.position.index == newest || !slot.knows_all;
@@ -216,7 +216,7 @@ impl Chain {
                 })
             }
             None => {
-                let results = Vec::from_iter(self.ahead().iter().copied().take_while(has_applied));
+                let results = Vec::from_iter(self.ahead().iter().cloned().take_while(has_applied));
                 self.tip = Tip { slot: slot.number, link: results.last()?.link, ..self.tip };
                 Some(results)
             }
@@ -229,7 +229,7 @@ impl Chain {
             return Err(Halt::OtherAnchor);
         }
         let slot = self.slot.clone().expect("only a slot admits this seal");
-        match self.earlier {
+        match &self.earlier {
             _ if self.is_before_its_results(seal) => {}
             Some(_) if contradicts(seal, &slot) => {
                 return Err(Halt::PutBack { extent: slot.extent() });
@@ -256,7 +256,7 @@ impl Chain {
         committed: LogId,
         next: Option<Seal>,
     ) -> Result<(), Halt> {
-        match (self.earlier, &self.slot) {
+        match (&self.earlier, &self.slot) {
             (None, Some(slot))
                 if next.is_some_and(|it| self.is_unknown(&it))
                     && self.is_behind()
@@ -300,7 +300,7 @@ impl Chain {
 }
 
 /// It goes without the link, since a node may have missed the start of that chain.
-fn is_same(result: Anchored, seal: &Seal, command: &Command) -> bool {
+fn is_same(result: &Anchored, seal: &Seal, command: &Command) -> bool {
     let own = anchored(result.link, seal, command);
     own.position == result.position && own.effect == result.effect
 }
@@ -319,7 +319,9 @@ fn anchored(previous: Link, &Seal { position, result, .. }: &Seal, command: &Com
         Command::Submit(submit) => {
             let id = submit.open.id.to_be_bytes();
             let ticket = submit.close.ticket.0.to_be_bytes();
-            (sha256(&[b"s", &id, &ticket, &submit.close.digest.0]), submit.close.time_ms)
+            let note = submit.close.note.as_ref().map(|note| sha256(&[note.as_bytes()]));
+            let note = note.as_ref().map_or(&[][..], |digest| digest);
+            (sha256(&[b"s", &id, &ticket, &submit.close.digest.0, note]), submit.close.time_ms)
         }
         Command::Fence { id } => (sha256(&[b"f", &id.to_be_bytes()]), 0),
         Command::ChangeKey { key } => (sha256(&[b"k", &key.0]), 0),
@@ -345,7 +347,8 @@ fn anchored(previous: Link, &Seal { position, result, .. }: &Seal, command: &Com
     let term = position.term.0.to_be_bytes();
     let index = position.index.to_be_bytes();
     let link = sha256(&[b"rootbook result", &previous.0.0, &term, &index, &asked, &decided]);
-    Anchored { position, effect, link: Link(Digest(link)) }
+    let note = result.saved_note(command).map(|saved| saved.note);
+    Anchored { position, effect, link: Link(Digest(link)), note }
 }
 
 #[cfg(test)]
@@ -366,10 +369,10 @@ mod tests {
         let key = PublicKey([3; 32]);
         let submit = Command::Submit(Submit { open: open(id), close: close(2) });
         let decided = [
-            (submit, CommandResult::Void),
+            (submit.clone(), CommandResult::Void),
             (Command::Fence { id }, CommandResult::Fence { id, reason: Reason::Fenced }),
-            (submit, CommandResult::Stopped { reason: Reason::Fenced }),
-            (submit, CommandResult::Publish { id, batch, header: HeaderHash([4; 32]) }),
+            (submit.clone(), CommandResult::Stopped { reason: Reason::Fenced }),
+            (submit.clone(), CommandResult::Publish { id, batch, header: HeaderHash([4; 32]) }),
             (submit, CommandResult::AlreadySaved { batch }),
             (Command::ChangeKey { key }, CommandResult::ChangeKey { key }),
         ];

@@ -3,11 +3,11 @@
 use rootbook_protocol::{BatchId, Digest, PublicKey};
 use rootbook_submit::frames::SubmitName;
 use rootbook_submit::request::{After, Request};
-use rootbook_submit::{ChunkTable, Kind, RowsChunk};
+use rootbook_submit::{ChunkTable, Kind, Note, RowsChunk};
 use serde::{Deserialize, Serialize};
 
 /// Every node works out a result, which counts once it is sealed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Command {
     Submit(Submit),
     Fence { id: BatchId },
@@ -16,7 +16,7 @@ pub enum Command {
 }
 
 /// A closed batch, without its rows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Submit {
     pub open: Open,
     pub close: Close,
@@ -37,7 +37,7 @@ pub struct Open {
 #[serde(transparent)]
 pub struct Ticket(pub u64);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Close {
     pub ticket: Ticket,
     pub rows: u32,
@@ -51,6 +51,8 @@ pub struct Close {
     /// limit, which must replay to the result that was sealed.
     #[serde(default)]
     pub limits_id: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub note: Option<Note>,
 }
 
 /// The highest id that may follow `last_id`: halfway from there to 2^64 − 1, so 2^63 − 1 at first.
@@ -71,9 +73,9 @@ enum KindFields {
 impl Command {
     /// The exchange's id that it is about.
     pub fn id(&self) -> Option<BatchId> {
-        match *self {
+        match self {
             Self::Submit(submit) => Some(submit.open.id),
-            Self::Fence { id } => Some(id),
+            Self::Fence { id } => Some(*id),
             Self::ChangeKey { .. } | Self::RaiseMaxRows { .. } => None,
         }
     }
@@ -102,6 +104,7 @@ impl Submit {
                 after,
                 after_rows: None,
                 limits_id: false,
+                note: None,
             },
         }
     }
@@ -146,6 +149,7 @@ pub mod examples {
             after: None,
             after_rows: None,
             limits_id: true,
+            note: None,
         }
     }
 }

@@ -115,6 +115,12 @@ impl Execution {
             _ if !submit.is_completed_by(ChunkTable::default(), chunks) => return Ok(garbled()),
             Some(saved) => match repeat(workers, secret, submit.open, chunks, saved) {
                 CommandResult::Stopped { reason } => reason,
+                CommandResult::AlreadySaved { batch }
+                    if let Some(note) = &submit.close.note
+                        && state.last_note.denies(batch, note) =>
+                {
+                    Reason::SavedWithOtherNote { batch: batch.0 }
+                }
                 result => return Ok(result),
             },
             None if submit.open.id < last_id => Reason::IdTooLow { last_id: last_id.0 },

@@ -196,7 +196,7 @@ impl Pending {
     pub fn all_decided(&self) -> impl Iterator<Item = (Seal, Command)> {
         self.items.iter().map_while(|item| {
             let end = item.end.as_ref().filter(|end| end.at.index <= self.committed_index)?;
-            end.sealed.zip(item.command)
+            end.sealed.zip(item.command.clone())
         })
     }
 

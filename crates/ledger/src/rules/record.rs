@@ -1,8 +1,8 @@
 //! What the ledger writes in the replicated log.
 //!
 //! An entry's head is a version byte, and [`Head`] in JSON. Only rows have a body: the client's own
-//! frames. This release writes version 3, and also reads version 2, whose seals name no anchor, and
-//! the version 1 of 0.3.0.
+//! frames. This release writes version 4. It also reads version 3, which has the same layout,
+//! version 2, whose seals name no anchor, and the version 1 of 0.3.0.
 
 use bytes::Bytes;
 use rootbook_protocol::{BatchId, BatchNumber, Digest, PublicKey};
@@ -16,8 +16,9 @@ use crate::rules::command::{Close, Open, Submit};
 use crate::rules::result::CommandResult;
 use crate::rules::slot::Generation;
 
-/// Earlier releases halt at this version, and so cannot release a result before it is anchored.
-const VERSION: u8 = 3;
+/// Earlier releases halt at this version before they can seal or cancel anything after it. They would
+/// pass over the fields that they do not know, and so decide or remember otherwise.
+const VERSION: u8 = 4;
 /// Release 0.3.0, which halts at an entry of any other version.
 const OLD_VERSION: u8 = 1;
 

@@ -1,9 +1,10 @@
 //! What a node concludes about a command.
 
 use rootbook_protocol::{BatchId, BatchNumber, HeaderHash, PublicKey};
-use rootbook_submit::Reason;
+use rootbook_submit::{Reason, SavedNote};
 use serde::{Deserialize, Serialize};
 
+use crate::rules::command::Command;
 use crate::rules::fences::Rejection;
 
 /// A fixed function of the log up to the command, so honest nodes reach the same one.
@@ -45,4 +46,13 @@ pub enum CommandResult {
     },
     /// The rows were damaged on their way to the log, and decide nothing.
     Void,
+}
+
+impl CommandResult {
+    /// The note that it saves as the result of `command`, if it does.
+    pub fn saved_note(self, command: &Command) -> Option<SavedNote> {
+        let Self::Publish { batch, id, .. } = self else { return None };
+        let Command::Submit(submit) = command else { return None };
+        Some(SavedNote { batch, id, note: submit.close.note.clone()? })
+    }
 }

@@ -152,9 +152,11 @@ impl Sequencer {
 
     /// Fails if the rows that are at hand are not those that `close` names.
     pub fn close(&mut self, request: &Received, close: Close) -> Result<Closing, Gap> {
-        let (open, submit) = (request.open, Submit { open: request.open, close });
-        let is_same =
-            |it: &Submit| it.open == open && Close { time_ms: close.time_ms, ..it.close } == close;
+        let open = request.open;
+        let submit = Submit { open, close: close.clone() };
+        let is_same = |it: &Submit| {
+            it.open == open && Close { time_ms: close.time_ms, ..it.close.clone() } == close
+        };
         let own = self.open.as_ref().filter(|batch| batch.open == open);
         let rest = own.map(|batch| (&batch.table, request.after(batch.table.rows())));
         let chunks = match rest {

@@ -6,11 +6,13 @@
 use bytes::Bytes;
 use rootbook_protocol::{BatchId, BatchNumber, Digest, HeaderHash, LedgerId, PublicKey, sha256};
 use rootbook_raft::{LogId, MemberState, Members, Term};
+use rootbook_submit::{LastNote, Note, SavedNote};
 use serde::{Deserialize, Serialize};
 
 use crate::rules::survivors::Survivors;
 
-const VERSION: u32 = 1;
+/// Version 1 lacks notes. Its writers stop at this one, since they would not pass on what it adds.
+const VERSION: u32 = 2;
 /// Slot 0 reserves the place. A bucket says when it was made only afterwards, so this one names it.
 pub const FOUNDING_SLOT: u64 = 1;
 /// A marker's term is this far above every term that its writer knows of. Nodes that it cannot hear
@@ -63,9 +65,15 @@ pub struct Slot {
     /// Likewise, the signing key to which the next batch is to hand over.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     due_key_before: Option<PublicKey>,
+    /// Likewise, the newest note. Left out if this slot has a newer one, so that it holds one copy.
+    #[serde(default, skip_serializing_if = "LastNote::is_none")]
+    note_before: LastNote,
     /// Only in slot 0: the batches that the anchor before this one held and the store lacked, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub carried: Vec<SavedBatch>,
+    /// Likewise, the notes of the newest of those.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub carried_notes: Vec<SavedNote>,
     /// On a start's marker: the next leader is to write a slot at once, to show that there is one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub calls_for_leader: bool,
@@ -96,11 +104,14 @@ pub enum Content {
     Closing,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Anchored {
     pub position: LogId,
     pub effect: Effect,
     pub link: Link,
+    /// That of the batch which it saves.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub note: Option<Note>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -156,7 +167,12 @@ impl Slot {
             result_before: None,
             max_rows_before: None,
             due_key_before: None,
+            note_before: match past {
+                Past::Nothing => LastNote::None,
+                Past::Unknown | Past::Closed(_) => LastNote::Lost,
+            },
             carried: Vec::new(),
+            carried_notes: Vec::new(),
             calls_for_leader: false,
             is_short: false,
             previous: Link(anchor.nonce),
@@ -180,7 +196,9 @@ impl Slot {
             result_before: self.last_result(),
             max_rows_before: self.max_rows(),
             due_key_before: self.due_key(),
+            note_before: self.last_note(),
             carried: Vec::new(),
+            carried_notes: Vec::new(),
             calls_for_leader: false,
             is_short: false,
             previous: self.link(),
@@ -190,7 +208,16 @@ impl Slot {
     }
 
     pub(crate) fn next_results(&self, results: Vec<Anchored>, committed: LogId) -> Self {
-        Self { committed: committed.max(self.committed), ..self.next(Content::Results(results)) }
+        let mut next = self.next(Content::Results(results));
+        next.committed = committed.max(self.committed);
+        let due = self.newest().map_or(BatchNumber::GENESIS, |saved| saved.batch) + 1;
+        if next.notes().next().is_some() {
+            next.note_before = LastNote::None;
+        } else if next.saved().next().is_some_and(|first| first.batch != due) {
+            // A restore went past this anchor's end, to batches that witnesses showed.
+            next.note_before = LastNote::Lost;
+        }
+        next
     }
 
     /// For a writer that has passed the rollback check, whose batch is therefore the newest of all.
@@ -262,9 +289,23 @@ impl Slot {
         self.saved().next_back().or(self.saved_before)
     }
 
-    /// The newest result up to this slot's end.
+    /// The notes of the batches in this slot, oldest first.
+    pub fn notes(&self) -> impl DoubleEndedIterator<Item = SavedNote> {
+        self.results().iter().filter_map(|result| {
+            let Effect::Saved(SavedBatch { batch, id, .. }) = result.effect else { return None };
+            Some(SavedNote { batch, id, note: result.note.clone()? })
+        })
+    }
+
+    /// As of the [newest](Self::newest) batch.
+    pub fn last_note(&self) -> LastNote {
+        self.notes().next_back().map_or_else(|| self.note_before.clone(), LastNote::Saved)
+    }
+
+    /// The newest result up to this slot's end, without its note.
     pub(crate) fn last_result(&self) -> Option<Anchored> {
-        self.results().last().copied().or(self.result_before)
+        let last = self.results().last().or(self.result_before.as_ref())?;
+        Some(Anchored { note: None, ..*last })
     }
 
     /// At this slot's end, if it has been raised.
@@ -311,8 +352,8 @@ impl Slot {
         if rest != format!("{}\n", Digest(sha256(&[json.as_bytes()]))) {
             return Err(Unreadable::Damaged);
         }
-        let slot = serde_json::from_str(json).ok().filter(|slot: &Self| slot.version == VERSION);
-        slot.ok_or(Unreadable::LaterVersion)
+        let slot = serde_json::from_str(json).ok().filter(|slot: &Self| slot.version <= VERSION);
+        Ok(Self { version: VERSION, ..slot.ok_or(Unreadable::LaterVersion)? })
     }
 }
 

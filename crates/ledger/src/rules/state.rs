@@ -6,8 +6,8 @@ use bytes::Bytes;
 use rootbook_io::reached;
 use rootbook_protocol::{BatchId, BatchNumber, Digest, Header, PublicKey};
 use rootbook_raft::{Checkpoint, LogId};
-use rootbook_submit::Reason;
 use rootbook_submit::request::After;
+use rootbook_submit::{LastNote, Reason};
 use serde::{Deserialize, Serialize};
 
 use crate::rules::chain::Tip;
@@ -16,8 +16,8 @@ use crate::rules::fences::Fences;
 use crate::rules::result::CommandResult;
 use crate::rules::slot::{Anchored, Effect};
 
-/// Version 1 lacks `anchored`.
-const VERSION: u8 = 2;
+/// Version 1 lacks `anchored`, and version 2 `last_note`.
+const VERSION: u8 = 3;
 /// Each writer needs only its own.
 const MAX_LAST_DIGESTS: usize = 8;
 
@@ -42,6 +42,8 @@ pub struct State {
     /// Where the newest command is in the anchor. A draft's state has not moved it.
     #[serde(default)]
     pub anchored: Option<Tip>,
+    #[serde(default)]
+    pub last_note: LastNote,
 }
 
 /// A checkpoint of 0.3.0 lies at its newest command, which [`State::decode`] goes by.
@@ -62,6 +64,7 @@ impl State {
             max_rows,
             fences,
             anchored: None,
+            last_note: LastNote::None,
         }
     }
 
@@ -85,6 +88,9 @@ impl State {
         }
         if let Command::Submit(submit) = command {
             next.note_submit(submit, result);
+        }
+        if let Some(saved) = result.saved_note(command) {
+            next.last_note = LastNote::Saved(saved);
         }
         Arc::new(next)
     }

@@ -16,6 +16,7 @@ use rootbook_feed::FeedError;
 use rootbook_io::{Counter, Histogram, Lane, reached};
 use rootbook_objects::{Creation, StoreErrorKind};
 use rootbook_protocol::{BatchNumber, SignedHeader};
+use rootbook_submit::{LastNote, Note};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -115,7 +116,13 @@ async fn upload(
     let delta = node.history.delta(batch).await;
     let delta = delta.map_err(|error| Failure::NoDelta(batch, Box::new(error)))?;
     let bytes = delta.bytes() as usize;
-    let encode = move || BatchObject::new(&delta.published, &delta.slices);
+    let note = node.notes.of(batch).or_else(|| match &node.view()?.state.last_note {
+        LastNote::Saved(last) if last.batch == batch => Some(last.note.clone()),
+        _ => None,
+    });
+    let encode = move || {
+        BatchObject::new(&delta.published, &delta.slices, note.as_ref().map(Note::as_bytes))
+    };
     let object = node.host.workers.run(Lane::Background, encode).await?;
     Ok((bytes, kept.store.put_batch_object(object, |other| contradicts(node, other)).await?))
 }

@@ -18,6 +18,7 @@ mod fences;
 mod hindered;
 mod inodes;
 mod new_anchors;
+mod notes;
 mod open_batches;
 mod pipelines;
 mod reasons;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rootbook_archive::History;
+use rootbook_client::submit::SavedNote;
 use rootbook_ledger::{Anchor, AnchorError, MAX_UNANCHORED, SavedBatch, Slot, Tip};
 use rootbook_objects::StoreErrorKind;
 use rootbook_protocol::BatchNumber;
@@ -17,6 +18,9 @@ const MOST_CARRIED: u64 = 10_000;
 /// Uploads overlap, and a batch that is in no block yet may be damaged. So this many before the store's
 /// last are carried too.
 const DOUBTED: u64 = 256;
+/// They are written in hex, beside the batches, and a request to etcd may have 1.5 MiB.
+const MOST_NOTE_BYTES: usize = 128 << 10;
+const NOTE_OVERHEAD_BYTES: usize = 32;
 const STORE_PATIENCE: Duration = Duration::from_secs(15);
 
 impl Recovery {
@@ -88,6 +92,25 @@ pub(super) async fn read(
             Ok(Vec::new())
         }
     }
+}
+
+/// The notes of the batches that `marker` carries, as far back as they fit.
+pub(super) async fn notes(anchor: &Anchor, marker: &Slot) -> Result<Vec<SavedNote>> {
+    let Some(oldest) = marker.carried.first() else { return Ok(Vec::new()) };
+    if marker.last_note().is_none() {
+        return Ok(Vec::new());
+    }
+    let mut notes = anchor.notes_after(oldest.batch - 1, marker).await?;
+    let mut bytes = 0;
+    let last_left_out = notes.iter().rposition(|saved| {
+        bytes += NOTE_OVERHEAD_BYTES + saved.note.as_bytes().len();
+        bytes > MOST_NOTE_BYTES
+    });
+    if let Some(last) = last_left_out {
+        tracing::warn!("the next anchor will lack the notes up to batch {}", notes[last].batch);
+        notes.drain(..=last);
+    }
+    Ok(notes)
 }
 
 #[cfg(test)]

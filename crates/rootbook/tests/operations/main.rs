@@ -32,6 +32,7 @@ mod members;
 mod moved_anchors;
 mod new_certificates;
 mod newest;
+mod notes;
 mod other_ledgers;
 mod released;
 mod replacing;

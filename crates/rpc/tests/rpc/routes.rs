@@ -31,6 +31,7 @@ const USUAL: &str = "
     ------E--- PUT /v1/batches/7
     L--------- PUT /v1/passed-batches/7
     ------E--- POST /v1/outcome
+    ------E--- GET /v1/note
     ------E--- POST /v1/stopped
     ------E--- POST /v1/signing-key
     ------E--- POST /v1/max-rows

@@ -360,7 +360,7 @@ impl Machine {
         let item = self.pending.live().nth(self.drafts.len())?;
         let (position, state) = (item.position(), self.drafted_state().clone());
         let applied = self.working.map_or(0, |working| working.chunks);
-        let Some(command) = item.command else {
+        let Some(command) = item.command.clone() else {
             // A repeat of a saved id needs no tree, and waits for its close.
             let open = item.still_open().expect("a live item is open or a command");
             let chunks = item
@@ -373,13 +373,11 @@ impl Machine {
         };
         let saved = self.headers().find(|header| Some(header.id) == command.id()).copied();
         let (chunks, previous) = (item.chunks.clone(), *self.tip());
+        let look_up = command.id().filter(|id| *id < self.newest.id);
+        (self.working, self.job) =
+            (None, Some(Job::Execute { position, command: command.clone() }));
         let execution = Box::new(Execution { command, chunks, applied, state, previous, saved });
-        (self.working, self.job) = (None, Some(Job::Execute { position, command }));
-        Some(Action::Execute {
-            position,
-            execution,
-            look_up: command.id().filter(|id| *id < self.newest.id),
-        })
+        Some(Action::Execute { position, execution, look_up })
     }
 
     fn finish_job(&mut self, executed: Option<Executed>) {
@@ -489,7 +487,9 @@ impl Machine {
         leading.takes_requests = true;
         let live = || self.pending.live();
         let inherited = Inherited {
-            commands: live().filter_map(|item| Some((item.position(), item.command?))).collect(),
+            commands: live()
+                .filter_map(|item| Some((item.position(), item.command.clone()?)))
+                .collect(),
             open: live().find_map(|item| Some((item.still_open()?, item.chunks.clone()))),
         };
         Some(Action::Lead { term: leading.term, inherited })
