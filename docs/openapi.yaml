@@ -415,7 +415,7 @@ paths:
       security: [exchange: [], monitor: []]
       responses:
         "200":
-          description: Latencies count from the time in a batch's header.
+          description: A root's time counts from its header's time, and an auditor's from the batch's arrival here.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Recent"}
@@ -954,7 +954,7 @@ components:
               age_ms: {type: [integer, "null"], description: "How long this node has had the batch, if this process saw it arrive."}
               cosigners: {$ref: "#/components/schemas/Count"}
               is_cosigned: {type: boolean, description: Whether they meet the trust file's demands.}
-              cosigned_ms: {type: [integer, "null"], description: "How long that took from its arrival, if this process saw it."}
+              cosigned_ms: {type: [integer, "null"], description: "How long that took from its close, if this process saw it."}
         auditors:
           type: array
           description: The newest cosignature that was timed under each key.

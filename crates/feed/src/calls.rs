@@ -56,6 +56,17 @@ pub struct Report {
     pub is_unconfirmed: Option<bool>,
 }
 
+/// What `POST /v1/reports` takes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TracedReport {
+    #[serde(flatten)]
+    pub report: Report,
+    /// Of the batches since its last report, by the feed server's clock. They are read apart from the
+    /// report, which must count even if they name a stage that this release lacks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub notes: Vec<serde_json::Value>,
+}
+
 /// A row of `GET /v1/reports`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reported {
@@ -182,7 +193,7 @@ pub(crate) async fn evidence(server: &Peer, name: &str) -> Result<Bytes, CallErr
     server.get(&path).timeout(EVIDENCE_TIMEOUT).bytes(EVIDENCE_BYTES).await
 }
 
-pub async fn post_report(server: &Peer, report: &Report) -> Result<(), CallError> {
+pub async fn post_report(server: &Peer, report: &impl Serialize) -> Result<(), CallError> {
     deliver(server.post_json(Route::PostReport.path(), report), TIMEOUT).await
 }
 

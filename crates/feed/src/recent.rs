@@ -1,5 +1,4 @@
-//! The answer to a feed server's `GET /v1/recent`. Latencies count from when the batch reached the
-//! feed server.
+//! The answer to a feed server's `GET /v1/recent`.
 
 use rootbook_protocol::{BatchId, BatchNumber, PublicKey, Root, Slicing};
 use serde::{Deserialize, Serialize};
@@ -24,11 +23,11 @@ pub struct RecentRoot {
     pub cosigners: usize,
     /// Whether they meet the trust file's demands.
     pub is_cosigned: bool,
-    /// How long that took, unless the batch is older than the feed server's process.
+    /// How long that took from its close, unless the batch is older than the feed server's process.
     pub cosigned_ms: Option<u64>,
 }
 
-/// The newest cosignature that was timed under one key.
+/// The newest cosignature that was timed under one key, from when its batch reached the feed server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AuditorTime {
     pub key: PublicKey,

@@ -36,6 +36,7 @@ mod retry;
 mod scheduling;
 mod start;
 mod sync;
+pub mod trace;
 mod turns;
 #[allow(unsafe_code)]
 mod uptime;

@@ -12,6 +12,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::{Metric, Registry};
 
 use crate::StartTimer;
+use crate::trace::Tracer;
 
 pub use prometheus_client::metrics::counter::Counter;
 pub use prometheus_client::metrics::histogram::Histogram;
@@ -26,11 +27,12 @@ const BOUNDS_S: [f64; 18] = [
 
 /// Cheap to clone. Names are given without their `rootbook_`, and counters without `_total`.
 #[derive(Clone)]
-pub struct Metrics(Arc<Mutex<Registry>>, Arc<StartTimer>);
+pub struct Metrics(Arc<Mutex<Registry>>, Arc<StartTimer>, Tracer);
 
 impl Default for Metrics {
     fn default() -> Self {
-        Self(Arc::new(Mutex::new(Registry::with_prefix("rootbook"))), Arc::default())
+        let registry = Registry::with_prefix("rootbook");
+        Self(Arc::new(Mutex::new(registry)), Arc::default(), Tracer::default())
     }
 }
 
@@ -39,6 +41,10 @@ impl Metrics {
 
     pub fn start(&self) -> &StartTimer {
         &self.1
+    }
+
+    pub fn tracer(&self) -> &Tracer {
+        &self.2
     }
 
     pub fn counter(&self, name: &str, help: &str) -> Counter {

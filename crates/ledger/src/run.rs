@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use rootbook_archive::History;
 use rootbook_feed::{Beside, CosignatureStore, FeedServer, LiveTrust, WriteError};
+use rootbook_io::trace::Meter;
 use rootbook_io::{Host, Lane, reached};
 use rootbook_protocol::BatchNumber;
 use rootbook_raft::Consensus;
@@ -146,6 +147,7 @@ pub async fn run_on(
     tasks.spawn(stop.clone().run_until_cancelled_owned(storing).map(drop));
     let storing_cells = cells::run(node.clone(), replica.reader(), store.clone());
     tasks.spawn(stop.clone().run_until_cancelled_owned(storing_cells).map(drop));
+    tasks.spawn(stop.clone().run_until_cancelled_owned(meter_elections(node.clone())).map(drop));
     let timing = time_start(node.clone());
     tasks.spawn(stop.clone().run_until_cancelled_owned(timing).map(drop));
     let (refuse, refused) = oneshot::channel();
@@ -191,6 +193,15 @@ async fn time_start(node: Arc<Node>) {
     until(|| status::status(&node).node.state == State::Ready).await;
     timer.lap("catching-up");
     timer.end();
+}
+
+/// A batch that closes while nobody leads cannot even be sent, so no mark would show that wait.
+async fn meter_elections(node: Arc<Node>) {
+    let mut status = node.log.status();
+    while status.wait_for(|status| status.leader.is_none()).await.is_ok() {
+        let _waiting = node.host.metrics.tracer().spend(Meter::Majority);
+        drop(status.wait_for(|status| status.leader.is_some()).await);
+    }
 }
 
 /// A head's workers are fixed at its start, by a roster that may have been an old one.

@@ -7,6 +7,7 @@ use std::mem;
 use rootbook_feed::{Batch, ShortSlice};
 use rootbook_hash::Lanes;
 use rootbook_io::Lane;
+use rootbook_io::trace::Meter;
 use rootbook_protocol::{Blinder, Digest, Form, Path, SliceHead, decode_slice, encode_slice};
 use rootbook_store::{Change, Damage, Error};
 
@@ -40,6 +41,7 @@ impl<R: StoredRecord> Replica<R> {
     /// Stages `batch` in every slice that is just before it, and whose changes have arrived.
     /// If any differs, none keeps it.
     pub(crate) async fn replay(&mut self, batch: &Batch) -> Result<(), Vec<(usize, Mismatch)>> {
+        let _replaying = self.host.metrics.tracer().spend(Meter::Replay);
         let (batch, parent, lanes) = (batch.clone(), batch.number() - 1, self.settings.lanes());
         let arrived = batch.range.first() + batch.slices.len();
         let is_due =

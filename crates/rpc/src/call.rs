@@ -22,6 +22,7 @@ use crate::body::{ReadError, next_chunk, read_whole};
 use crate::connection::UPGRADE_PROTOCOL;
 use crate::pool::{Connection, Pool};
 use crate::revocable::Revocable;
+use crate::traces::clock_in;
 use crate::{Body, Peer, Refusal, reply};
 use crate::{MAX_ROSTER_BYTES, Route};
 
@@ -288,9 +289,14 @@ impl Drop for Reply {
 
 impl Peer {
     /// Times a call that costs a member nothing. The first on a connection includes dialling.
+    /// It also tells the tracer of the member's clock.
     pub async fn round_trip(&self) -> Result<Duration, CallError> {
         let began = Instant::now();
-        self.get(Route::Health.path()).bytes(REFUSAL_LIMIT_BYTES).await?;
+        let reply = self.get(Route::Health.path()).send().await?;
+        if let Some((transport, theirs)) = self.transport().zip(clock_in(reply.headers())) {
+            transport.tracer().hear_clock(self.name(), began, theirs);
+        }
+        reply.bytes(REFUSAL_LIMIT_BYTES).await?;
         Ok(began.elapsed())
     }
 

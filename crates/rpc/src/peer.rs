@@ -59,6 +59,14 @@ impl Peer {
         Self { name: name.into(), target, pool }
     }
 
+    /// `None` for a public server.
+    pub(crate) fn transport(&self) -> Option<&Transport> {
+        match &self.target {
+            Target::Member(transport) => Some(transport),
+            Target::Public(_) => None,
+        }
+    }
+
     /// A public server at an `http` or `https` URL. Its certificate must come from `authority_pem`,
     /// or without one, from an authority that the operating system trusts.
     pub fn public(

@@ -128,6 +128,8 @@ routes! {
     Readiness: GET "/readyz" => ROLES | MONITOR_KEY;
     /// Prometheus metrics
     Metrics: GET "/metrics" => EXCHANGE | MONITOR_KEY;
+    /// When recent batches reached each stage on the node
+    Trace: GET "/v1/trace" => EXCHANGE | MONITOR_KEY;
     /// The node's state and newest batch
     Status: GET "/v1/status" => ROLES | MONITOR_KEY | BACKUP_KEY | DESK_KEY;
     /// The signed roster, if it is later than the caller's

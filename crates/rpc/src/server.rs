@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use crate::connection::{Http, accept_all, listen, speak_http, turn_away};
 use crate::guarded::Guarded;
 use crate::slots::{Newcomer, Slots};
+use crate::traces;
 use crate::{Limits, Member, PortKind, Probe, Refusal, Request, Response, Role, Route, Transport};
 
 /// The member that sent a request, as the roster lists it.
@@ -167,11 +168,13 @@ where
         let (route, params) = Route::find(request.method(), request.uri().path())?;
         route.admit(params, self.kind, caller)?;
         let vitals = self.transport.vitals();
+        let tracer = self.transport.tracer();
         match route {
             Route::Roster | Route::OfferRoster => {
                 self.transport.roster_sync().answer(request).await
             }
-            Route::Health => vitals.answer(Probe::Health).await,
+            Route::Health => Ok(traces::with_clock(tracer, vitals.answer(Probe::Health).await?)),
+            Route::Trace => traces::answer(tracer, &request),
             Route::Readiness => vitals.answer(Probe::Readiness).await,
             Route::Metrics => vitals.answer(Probe::Metrics).await,
             _ => (self.handler)(caller.clone(), request).await,

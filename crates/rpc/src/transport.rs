@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rootbook_io::trace::Tracer;
 use rootbook_io::{Network, Stream};
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
@@ -136,6 +137,10 @@ impl Transport {
     /// What the member's port answers to probes with.
     pub fn vitals(&self) -> &Vitals {
         &self.shared.vitals
+    }
+
+    pub fn tracer(&self) -> &Tracer {
+        self.shared.vitals.metrics().tracer()
     }
 
     pub fn roster_sync(&self) -> &RosterSync {

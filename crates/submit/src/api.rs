@@ -27,6 +27,8 @@ pub const TIME_HEADER: &str = "rootbook-time";
 pub const AFTER_ROWS_HEADER: &str = "rootbook-after-rows";
 /// An HTTP header on a submit, with its sender's [`RoundTrips`].
 pub const ROUND_TRIPS_HEADER: &str = "rootbook-round-trips";
+/// The exchange's wall time as it sends a batch, in milliseconds. Only traces use it.
+pub const CLOCK_HEADER: &str = "rootbook-clock-ms";
 
 /// From a submitter to ledger nodes. As text it is in microseconds: `ledger-1=300,ledger-2=12400`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -21,7 +21,7 @@ use rootbook_rpc::{Body, CallError, Route, StatusCode};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::api::{Answer, NEXT_TICKET_HEADER, ROUND_TRIPS_HEADER, Ticket};
+use super::api::{Answer, CLOCK_HEADER, NEXT_TICKET_HEADER, ROUND_TRIPS_HEADER, Ticket};
 use super::frames::{Close, Frame, Open, SubmitName};
 use super::leader::{Leader, NO_ID};
 use super::outbox::{Chunks, Next, Outbox};
@@ -297,6 +297,7 @@ impl Submit {
             leader.peer.post(Route::SubmitFrames.path(), Body::stream(queued)).timeout(NO_TIMEOUT);
         let call =
             call.header(ROUND_TRIPS_HEADER, self.shared.finder.round_trips.read().to_string());
+        let call = call.header(CLOCK_HEADER, self.shared.clock.unix_ms());
         // This leader's disk may have been put back since it gave the ticket, so it must see our
         // newest header.
         let Some(call) = self.shared.finder.showing_header(call) else { return Ok(Answer::Retry) };

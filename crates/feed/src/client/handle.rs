@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use rootbook_io::trace::Tracer;
 use rootbook_io::{Host, Workers};
 use rootbook_protocol::{AssetList, BatchNumber, KeyId, PublicKey, SignedHeader};
 use rootbook_rpc::{Call, CallError, Peer, Role, StatusCode, Transport};
@@ -30,6 +31,7 @@ pub struct FeedClient(pub(super) Arc<Shared>, pub(super) Sources);
 pub(super) struct Shared {
     pub(super) transport: Transport,
     pub(super) workers: Arc<dyn Workers>,
+    pub(super) tracer: Tracer,
     pub(super) trust: LiveTrust,
     pub(super) settings: ClientSettings,
     /// The ledger node that was last known to lead, if anything is finding that out.
@@ -77,6 +79,7 @@ impl FeedClient {
         let shared = Shared {
             transport,
             workers,
+            tracer: host.metrics.tracer().clone(),
             trust,
             settings,
             leader,
@@ -166,7 +169,7 @@ impl FeedClient {
         )
     }
 
-    /// Keeps timing a round trip to each source.
+    /// Keeps timing a round trip to each source, even an only one, since traces need its clock.
     pub(super) async fn measure_sources(&self) -> Infallible {
         let measure = async |source: String| {
             let took = timeout(self.stall(), self.0.transport.peer(&source).round_trip()).await;
@@ -175,10 +178,8 @@ impl FeedClient {
         loop {
             let sources = self.tiers().concat();
             let pause = PAUSE_A_SOURCE * sources.len() as u32;
-            if sources.len() > 1 {
-                let answered = join_all(sources.into_iter().map(measure)).await;
-                self.0.nearness.lock().note(answered.into_iter().flatten().collect());
-            }
+            let answered = join_all(sources.into_iter().map(measure)).await;
+            self.0.nearness.lock().note(answered.into_iter().flatten().collect());
             sleep(pause.clamp(*MEASURING_PAUSES.start(), *MEASURING_PAUSES.end())).await;
         }
     }

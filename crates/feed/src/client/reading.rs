@@ -10,6 +10,7 @@ use futures::FutureExt;
 use futures::future::pending;
 use parking_lot::Mutex;
 use rootbook_io::reached;
+use rootbook_io::trace::Stage;
 use rootbook_protocol::{AssetList, Encoded, Evidence, Form, FrameKind, LinkError, Published};
 use rootbook_protocol::{SignedHeader, SliceRange};
 use rootbook_rpc::{CallError, Peer, Route};
@@ -179,13 +180,9 @@ impl<'a> Reading<'a> {
                 }
                 FrameKind::Published => {
                     let published = self.client.accept(source, &payload).await?;
-                    tracing::debug!(
-                        source = source.name(),
-                        batch = published.batch().0,
-                        "arriving"
-                    );
+                    self.client.0.tracer.reach(published.batch().0, Stage::Announced);
                     self.start(source, frames, &published, assets, mem::take(inserts)).await?;
-                    if let Some(to) = self.read_slices(frames, &published).await? {
+                    if let Some(to) = self.read_slices(source, frames, &published).await? {
                         return Ok(Move { to, from: None });
                     }
                 }
@@ -268,6 +265,7 @@ impl<'a> Reading<'a> {
     /// Gives a better source if the batch is to be finished there.
     async fn read_slices(
         &mut self,
+        source: &Peer,
         frames: &mut Frames,
         published: &Published,
     ) -> Result<Option<Peer>, Miss> {
@@ -296,12 +294,14 @@ impl<'a> Reading<'a> {
             });
             if group_bytes >= self.client.0.settings.check_bytes || slice == self.range.last() {
                 batch_bytes += mem::take(&mut group_bytes) as u64;
+                if slice == self.range.last() {
+                    self.client.0.tracer.delivered(published.batch().0, source.name(), batch_bytes);
+                }
                 let (first, group) = (slice + 1 - group.len(), mem::take(&mut group));
                 self.pass_on(self.merger.slices(published.signed, first, group)).await?;
             }
         }
         self.last = published.signed;
-        tracing::debug!(batch = published.batch().0, bytes = batch_bytes, "arrived");
         self.state.finish(published.batch(), batch_bytes);
         Ok(None)
     }

@@ -1,12 +1,13 @@
 //! How long each batch takes to be cosigned, and by each auditor, as this feed server sees it.
 //!
-//! Times count from when the batch gets here. A header's time is its close, which shows neither a root
-//! that was held up nor whether it is the auditors who are slow.
+//! A batch's time counts from its close. An auditor's counts from when the batch got here, so that it
+//! is not blamed for a root that was held up.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rootbook_io::trace::Stage;
 use rootbook_io::{Histogram, Host, Labelled};
 use rootbook_protocol::{
     BatchNumber, Cosignature, Header, HeaderHash, PROVABLE_ROOTS, PublicKey, Trust,
@@ -20,6 +21,8 @@ use crate::{Ages, Archive, CosignatureStore};
 const ROOTS_SHOWN: usize = 20;
 /// Cosignatures that came before their batch did. Past this many the oldest go untimed.
 const EARLY_KEPT: usize = 4096;
+/// A batch that waits for cosignatures is watched past the window, since its trace matters most.
+const UNCOSIGNED_KEPT: usize = 2048;
 
 /// Reads the archive and the cosignature store from a task of its own, so neither ever waits for
 /// it.
@@ -63,6 +66,13 @@ impl Latencies {
         Self { cosignatures, timings, _task: AbortOnDropHandle::new(task) }
     }
 
+    pub(super) fn keep_notes(&self, auditor: &str, notes: Vec<serde_json::Value>) {
+        let timings = self.timings.lock();
+        for note in notes.into_iter().flat_map(serde_json::from_value) {
+            timings.ages.tracer().keep_auditors_note(auditor, note);
+        }
+    }
+
     pub(super) fn recent(&self) -> Recent {
         let (newest, auditors): (Vec<_>, _) = {
             let timings = self.timings.lock();
@@ -98,13 +108,14 @@ async fn watch(
     heads.mark_changed();
     let (mut next_batch, mut cursor, mut untimed) = (BatchNumber::default(), 0, VecDeque::new());
     loop {
-        let from = next_batch.saturating_sub(PROVABLE_ROOTS);
+        let oldest = timings.lock().batches.keys().next().copied().unwrap_or(next_batch);
+        let from = oldest.min(next_batch.saturating_sub(PROVABLE_ROOTS));
         tokio::select! {
             biased;
             Ok(()) = heads.changed() => {
                 let head = heads.borrow_and_update().as_ref().map(|head| head.batch());
                 let end = head.map_or(BatchNumber::GENESIS, |head| head + 1);
-                for batch in BatchNumber::each(next_batch.max(end.saturating_sub(ROOTS_SHOWN as u64))..end) {
+                for batch in BatchNumber::each(next_batch.max(end.saturating_sub(PROVABLE_ROOTS))..end) {
                     if let Ok(signed) = archive.header(batch).await {
                         let arrived = (batch > held).then(Instant::now);
                         timings.lock().begin(signed.header, arrived, &cosignatures.trust());
@@ -132,7 +143,9 @@ async fn watch(
 
 impl Timings {
     fn begin(&mut self, header: Header, arrived: Option<Instant>, trust: &Trust) {
-        self.ages.reach("received", &header);
+        if arrived.is_some() {
+            self.ages.reach(Stage::Taken, &header);
+        }
         let before = header.batch.checked_sub(1).and_then(|before| self.batches.get(&before));
         if let Some(interval_ms) = before.and_then(Timing::age_ms) {
             self.intervals.observe(interval_ms as f64 / 1e3);
@@ -140,9 +153,11 @@ impl Timings {
         let cosignatures = Some(Vec::new());
         let mut timing =
             Timing { header, hash: header.hash(), arrived, cosignatures, cosigned_ms: None };
-        timing.finish_if_enough(trust, &self.ages);
+        timing.finish_if_enough(trust, &self.ages, None);
         self.batches.insert(header.batch, timing);
-        if self.batches.len() > PROVABLE_ROOTS as usize {
+        while let Some((_, oldest)) = self.batches.first_key_value()
+            && self.batches.len() > oldest.batches_kept()
+        {
             self.batches.pop_first();
         }
     }
@@ -151,6 +166,9 @@ impl Timings {
         let Cosignature { auditor: key, batch, header: hash, .. } = *cosignature;
         let timing = self.batches.get_mut(&batch).filter(|timing| timing.hash == hash);
         let (Some(timing), Some(auditor)) = (timing, trust.auditor_of(cosignature)) else { return };
+        if timing.arrived.is_some() {
+            self.ages.tracer().returned(batch.0, &auditor.name);
+        }
         if let Some(latency_ms) = timing.age_ms()
             && self.auditors.get(&key).is_none_or(|last| last.batch < batch)
         {
@@ -161,7 +179,7 @@ impl Timings {
             && cosignature.slices.fits(timing.header.slicing)
         {
             so_far.push(*cosignature);
-            timing.finish_if_enough(trust, &self.ages);
+            timing.finish_if_enough(trust, &self.ages, Some(&auditor.name));
         }
     }
 }
@@ -171,15 +189,23 @@ impl Timing {
         self.arrived.map(|arrived| arrived.elapsed().as_millis() as u64)
     }
 
-    fn finish_if_enough(&mut self, trust: &Trust, ages: &Ages) {
+    fn batches_kept(&self) -> usize {
+        let is_awaited = self.arrived.is_some() && self.cosignatures.is_some();
+        if is_awaited { UNCOSIGNED_KEPT } else { PROVABLE_ROOTS as usize }
+    }
+
+    fn finish_if_enough(&mut self, trust: &Trust, ages: &Ages, decider: Option<&str>) {
         let Some(so_far) = &self.cosignatures else { return };
         // The full count looks up every key, so it is skipped until it could succeed.
         if trust.require.iter().all(|needed| so_far.len() >= needed.at_least)
             && trust.count_cosigners(&self.header, so_far).is_ok()
         {
             self.cosignatures = None;
-            self.cosigned_ms = self.age_ms();
-            ages.reach("cosigned", &self.header);
+            if self.arrived.is_some() {
+                self.cosigned_ms = Some(ages.age_ms(&self.header));
+                ages.tracer().cosigned(self.header.batch.0, decider);
+                ages.reach(Stage::Cosigned, &self.header);
+            }
         }
     }
 }

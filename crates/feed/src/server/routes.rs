@@ -16,7 +16,7 @@ use super::stored_pieces::stored_piece;
 use super::streams::Manner;
 use super::{FeedServer, streams, unreadable};
 use crate::archive::Wanted;
-use crate::calls::{CACHED_ONLY, Cosigner, MAX_COSIGNATURES, MAX_GAPS, Report, joined};
+use crate::calls::{CACHED_ONLY, Cosigner, MAX_COSIGNATURES, MAX_GAPS, TracedReport, joined};
 use crate::cosignature_store::Due;
 use crate::frames::Extra;
 use crate::{Chunks, MAX_HEADERS, Unaccepted};
@@ -153,7 +153,8 @@ impl FeedServer {
             (Route::Recent, _) => Ok(reply::json(&self.0.latencies.recent())),
             (Route::Reports, _) => Ok(reply::json(&inbox.reports())),
             (Route::PostReport, _) => {
-                let report: Report = read_json(request, MAX_REPORT_BYTES).await?;
+                let TracedReport { report, notes } = read_json(request, MAX_REPORT_BYTES).await?;
+                self.0.latencies.keep_notes(&caller.name, notes);
                 inbox.keep_report(&caller.name, report);
                 Ok(reply::empty())
             }

@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 
-use rootbook_feed::calls::{post_cosignatures, post_evidence, post_report};
+use rootbook_feed::calls::{TracedReport, post_cosignatures, post_evidence, post_report};
+use rootbook_io::trace::Stage;
 use rootbook_protocol::{BatchNumber, Cosignature, PROVABLE_ROOTS};
 use rootbook_replica::{Accepted, Phase, Progress};
 use rootbook_rpc::{CallError, Peer, StatusCode};
@@ -19,6 +20,8 @@ use crate::auditor::outbox::Outbox;
 
 /// Evidence can be large, so the pause before it is posted again is this many times a post's length.
 const EVIDENCE_PAUSES: u32 = 100;
+/// A note has under 1,400 bytes, and a feed server of any release takes a report of 16 KiB.
+const NOTES_A_REPORT: usize = 8;
 
 impl Outbox {
     /// Runs an uploader for each feed server, as the roster changes.
@@ -129,10 +132,11 @@ impl Uploader {
             return std::future::pending().await;
         }
         let mut was_failing = false;
+        let mut untold = 0;
         loop {
             let reported = position(&progress.borrow());
             let sent_at = Instant::now();
-            let posted = post_report(&self.feed_server, &self.outbox.report()).await;
+            let posted = post_report(&self.feed_server, &self.traced_report(&mut untold)).await;
             match (&posted, was_failing) {
                 (Err(error), false) => {
                     tracing::info!(feed_server = self.feed_server.name(), %error, "lost a feed server")
@@ -149,6 +153,22 @@ impl Uploader {
             // A backlog moves it many times a second, which the feed server need not hear of.
             sleep_until(sent_at + self.outbox.report_period() / 10).await;
         }
+    }
+
+    /// With the notes of the accepted batches from `untold` on. A note that is lost is not sent again.
+    fn traced_report(&self, untold: &mut u64) -> TracedReport {
+        let report = self.outbox.report();
+        let tracer = self.outbox.host.metrics.tracer();
+        let mut notes = Vec::new();
+        if let Some((batch, ahead)) = report.batch.zip(tracer.ahead(self.feed_server.name())) {
+            for mut note in tracer.notes(*untold..=batch.0, NOTES_A_REPORT, false) {
+                *untold = note.batch + u64::from(note.at(Stage::Accepted).is_some());
+                note.ahead_us.clear();
+                note.shift(ahead);
+                notes.extend(serde_json::to_value(note));
+            }
+        }
+        TracedReport { report, notes }
     }
 
     async fn send_evidence(&self) {

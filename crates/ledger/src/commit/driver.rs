@@ -334,7 +334,7 @@ impl Driver {
         match (result, candidate) {
             (_, Some(candidate)) => {
                 self.publish(*candidate).await?;
-                node.timings.publish(position, self.newest.header.batch);
+                node.timings.publish(position, &self.newest.header);
             }
             // The batch came from an archive, so it is held against its seal.
             (CommandResult::Publish { batch, header, .. }, None) => {

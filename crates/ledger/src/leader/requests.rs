@@ -9,8 +9,8 @@ use rootbook_raft::Term;
 use rootbook_rpc::{self as rpc, BodyReader, Refusal, Response, Route, StatusCode, reply};
 use rootbook_submit::MAX_ROWS;
 use rootbook_submit::api::{
-    AFTER_ROWS_HEADER, Answer, KeyChange, MaxRows, OutcomeQuery, Position, ROUND_TRIPS_HEADER,
-    RoundTrips, StopNotice, TIME_HEADER, Ticket, TicketQuery,
+    AFTER_ROWS_HEADER, Answer, CLOCK_HEADER, KeyChange, MaxRows, OutcomeQuery, Position,
+    ROUND_TRIPS_HEADER, RoundTrips, StopNotice, TIME_HEADER, Ticket, TicketQuery,
 };
 use rootbook_submit::frames::{Close, Frame, FrameReader, Open};
 use rootbook_submit::request::{Request, RequestReader};
@@ -71,6 +71,9 @@ pub async fn last_note(node: &Node) -> Result<Response, Refusal> {
 /// `POST /v1/batches`.
 pub async fn frames(node: &Arc<Node>, call: rpc::Request) -> Result<Response, Refusal> {
     let admission = Admission::take(node)?;
+    if let Some(unix_ms) = header(&call, CLOCK_HEADER, whole_milliseconds)? {
+        node.host.metrics.tracer().hear_exchange(unix_ms, &*node.host.clock);
+    }
     let (mut body, mut reader) = (BodyReader::endless(call, MOST_SILENCE), FrameReader::default());
     let mut cut = |bytes: Option<bytes::Bytes>| {
         let bytes = bytes.ok_or_else(|| Refusal::bad_request("the body ends before a close"))?;

@@ -12,6 +12,7 @@ mod views;
 use std::sync::Arc;
 
 use rootbook_feed::LiveTrust;
+use rootbook_io::trace::Meter;
 use rootbook_io::{Host, reached};
 use rootbook_protocol::{BatchNumber, Keyring, Secret, SignedHeader, SigningKey, Trust};
 use rootbook_raft::{Consensus, NewestFlagged, Phase};
@@ -87,7 +88,7 @@ impl Node {
         let (reports, leadership, views, halted) = Default::default();
         let clocks = Clocks::new(host.clone(), transport.clone(), log.clone());
         let fence_ages = FenceAges::new(log.last().index, log.status());
-        let timings = Timings::new(&host.metrics);
+        let timings = Timings::new(&host);
         let archived = history.archive.head().map(|head| head.batch());
         let witnesses = Witnesses::new(memory, archived, &settings);
         let workers = WorkerStates::new(&settings.workers, &host.metrics);
@@ -180,6 +181,7 @@ impl Node {
 
     /// A view with everything that was committed before the call.
     pub async fn catch_up(&self) -> Result<Arc<View>, Refusal> {
+        let _waiting = self.host.metrics.tracer().spend(Meter::Majority);
         let barrier = self.log.barrier().await.map_err(Refusal::unavailable)?;
         let caught_up = self.views.when(|view| view.settled.index >= barrier.index);
         let waited = timeout(self.settings.queue_wait(), caught_up).await;

@@ -1,41 +1,19 @@
-//! When each of the newest batches reached each stage on this node.
+//! Holds the marks of a command until it has a batch number, and then gives them to the tracer.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use rootbook_io::{Histogram, Labelled, Metrics};
-use rootbook_protocol::BatchNumber;
+pub use rootbook_io::trace::Stage;
+use rootbook_io::trace::{Meter, Micros, Spending, Tracer};
+use rootbook_io::{Histogram, Host, Labelled};
+use rootbook_protocol::{BatchNumber, Header};
 use rootbook_raft::LogId;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-const KEPT_TRACES: usize = 64;
+const KEPT_COMMANDS: usize = 64;
 
-/// The first two and `Agreed` are seen by the leader alone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Stage {
-    /// The request's first bytes came in.
-    Arrived,
-    /// Its close came in.
-    Received,
-    /// This node read the close from its log.
-    Logged,
-    /// The batches before it were computed, and work on the close began.
-    Started,
-    /// Its last rows had their tags.
-    Tagged,
-    /// The header was finished, and its hash reported.
-    Computed,
-    Agreed,
-    /// The seal was seen committed.
-    Sealed,
-    /// The anchor was known to hold the result.
-    Anchored,
-    /// The header was signed and handed to the feed.
-    Published,
-}
-
+/// A row of `timings` in `GET /v1/status`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BatchTimings {
     pub batch: BatchNumber,
@@ -44,81 +22,108 @@ pub struct BatchTimings {
 }
 
 pub struct Timings {
-    traces: Mutex<VecDeque<Trace>>,
+    host: Host,
+    commands: Mutex<BTreeMap<LogId, Command>>,
     stages: Labelled<Histogram>,
     whole: Histogram,
 }
 
-struct Trace {
-    position: LogId,
+#[derive(Default)]
+struct Command {
     batch: Option<BatchNumber>,
-    stages: BTreeMap<Stage, Instant>,
+    stages: BTreeMap<Stage, Micros>,
+    waiting: Option<Spending>,
 }
 
 impl Timings {
-    pub fn new(metrics: &Metrics) -> Self {
+    pub fn new(host: &Host) -> Self {
         let stages = "What a batch took to reach a stage of the commit from the stage before";
         let whole = "From a batch's close at the leader to its published root";
         Self {
-            traces: Mutex::default(),
-            stages: metrics.histograms("batch_stage_seconds", stages, ["stage"]),
-            whole: metrics.histogram("batch_publish_seconds", whole),
+            host: host.clone(),
+            commands: Mutex::default(),
+            stages: host.metrics.histograms("batch_stage_seconds", stages, ["stage"]),
+            whole: host.metrics.histogram("batch_publish_seconds", whole),
         }
     }
 
     pub fn reach(&self, position: LogId, stage: Stage) {
-        self.reached_at(position, stage, Instant::now());
+        self.mark(position, stage, self.tracer().stamp());
     }
 
     /// Unless it has already.
     pub fn reach_once(&self, position: LogId, stage: Stage) {
-        self.update(position, |trace| _ = trace.stages.entry(stage).or_insert_with(Instant::now));
+        let has = |command: &Command| command.stages.contains_key(&stage);
+        if !self.commands.lock().get(&position).is_some_and(has) {
+            self.reach(position, stage);
+        }
     }
 
     pub fn reached_at(&self, position: LogId, stage: Stage, time: Instant) {
-        self.update(position, |trace| _ = trace.stages.insert(stage, time));
+        self.mark(position, stage, self.tracer().moment(time));
     }
 
-    pub fn publish(&self, position: LogId, batch: BatchNumber) {
+    pub fn publish(&self, position: LogId, header: &Header) {
         self.reach(position, Stage::Published);
-        self.update(position, |trace| {
-            trace.batch = Some(batch);
-            self.observe(&trace.stages);
-        });
-    }
-
-    fn observe(&self, stages: &BTreeMap<Stage, Instant>) {
-        let mut times = stages.iter();
-        let Some((_, &began)) = times.next() else { return };
-        // Followers may agree before the leader has computed, so a stage can take no time.
-        let ended = times.fold(began, |before, (stage, &time)| {
-            let name = format!("{stage:?}").to_lowercase();
-            self.stages.of([&name]).observe(time.saturating_duration_since(before).as_secs_f64());
-            time.max(before)
-        });
-        if let Some(&closed) = stages.get(&Stage::Received) {
-            self.whole.observe((ended - closed).as_secs_f64());
+        let mut commands = self.commands.lock();
+        let command = commands.entry(position).or_default();
+        command.batch = Some(header.batch);
+        self.tracer().closed(header.batch.0, header.time_ms, &*self.host.clock);
+        for (&stage, &at) in &command.stages {
+            self.tracer().reached_at(header.batch.0, stage, at);
         }
+        self.observe(&command.stages);
     }
 
     /// Newest first.
     pub fn batches(&self) -> Vec<BatchTimings> {
-        let summarize = |trace: &Trace| {
-            let first = *trace.stages.values().min()?;
-            let offsets = trace.stages.iter().map(|(&stage, &time)| (stage, time - first));
-            let stages_us = offsets.map(|(stage, offset)| (stage, offset.as_micros() as u64));
-            Some(BatchTimings { batch: trace.batch?, stages_us: stages_us.collect() })
+        let summarize = |command: &Command| {
+            let first = *command.stages.values().min()?;
+            let offsets = command.stages.iter().map(|(&stage, &at)| (stage, (at - first) as u64));
+            Some(BatchTimings { batch: command.batch?, stages_us: offsets.collect() })
         };
-        self.traces.lock().iter().filter_map(summarize).collect()
+        self.commands.lock().values().rev().filter_map(summarize).collect()
     }
 
-    fn update(&self, position: LogId, change: impl FnOnce(&mut Trace)) {
-        let mut traces = self.traces.lock();
-        let index = traces.iter().position(|trace| trace.position == position);
-        if index.is_none() {
-            traces.truncate(KEPT_TRACES - 1);
-            traces.push_front(Trace { position, batch: None, stages: BTreeMap::new() });
+    fn tracer(&self) -> &Tracer {
+        self.host.metrics.tracer()
+    }
+
+    fn mark(&self, position: LogId, stage: Stage, at: Micros) {
+        let mut commands = self.commands.lock();
+        if commands.len() >= KEPT_COMMANDS && !commands.contains_key(&position) {
+            commands.pop_first();
         }
-        change(&mut traces[index.unwrap_or(0)]);
+        let command = commands.entry(position).or_default();
+        command.stages.insert(stage, at);
+        if let Some(batch) = command.batch {
+            return self.tracer().reached_at(batch.0, stage, at);
+        }
+        let has = |stage| command.stages.contains_key(&stage);
+        let awaited = match (has(Stage::Computed), has(Stage::Sealed), has(Stage::Anchored)) {
+            (_, true, false) => Some(Meter::Anchor),
+            (true, false, _) => Some(Meter::Majority),
+            _ => None,
+        };
+        command.waiting = awaited.map(|meter| self.tracer().spend(meter));
+        if has(Stage::Sealed) && has(Stage::Anchored) {
+            // An earlier command that still waits was cut from the log.
+            commands.range_mut(..position).for_each(|(_, earlier)| earlier.waiting = None);
+        }
+    }
+
+    fn observe(&self, stages: &BTreeMap<Stage, Micros>) {
+        let seconds = |micros: Micros| micros.max(0) as f64 / 1e6;
+        let mut times = stages.iter();
+        let Some((_, &began)) = times.next() else { return };
+        // Followers may agree before the leader has computed, so a stage can take no time.
+        let ended = times.fold(began, |before, (stage, &at)| {
+            let name = format!("{stage:?}").to_lowercase();
+            self.stages.of([&name]).observe(seconds(at - before));
+            at.max(before)
+        });
+        if let Some(&closed) = stages.get(&Stage::Received) {
+            self.whole.observe(seconds(ended - closed));
+        }
     }
 }

@@ -13,6 +13,7 @@ use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use rootbook_archive::{BatchObject, History, HistoryError, Kept, Name};
 use rootbook_feed::FeedError;
+use rootbook_io::trace::Stage;
 use rootbook_io::{Counter, Histogram, Lane, reached};
 use rootbook_objects::{Creation, StoreErrorKind};
 use rootbook_protocol::{BatchNumber, SignedHeader};
@@ -206,6 +207,7 @@ impl Uploader<'_> {
 
     async fn raise_stored(&self, batch: BatchNumber) {
         self.node.stored.set(Some(&self.node.history.header(batch).await.header));
+        self.node.host.metrics.tracer().reach_up_to(batch.0, Stage::Stored);
     }
 
     /// It begins with one at a time, since on a thin line many at once might all time out.

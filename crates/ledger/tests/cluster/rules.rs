@@ -352,7 +352,7 @@ async fn status_shows_every_stage_and_seal_the_newest_batch() {
     let newest = &cluster.status(cluster.leader().await).await.unwrap().timings[0];
     assert_eq!(
         (newest.batch, newest.stages_us.len()),
-        (BatchNumber(2), Stage::Published as usize + 1)
+        (BatchNumber(2), Stage::Published as usize - Stage::Arrived as usize + 1)
     );
     for node in cluster.nodes() {
         assert_eq!(

@@ -23,6 +23,7 @@ use std::{io, mem};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
+use rootbook_io::trace::{Meter, Tracer};
 use rootbook_io::{Disk, Entropy, Host, Lane, Workers};
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep;
@@ -49,6 +50,7 @@ pub struct Log {
     disk: Arc<dyn Disk>,
     workers: Arc<dyn Workers>,
     entropy: Arc<dyn Entropy>,
+    tracer: Tracer,
     settings: Settings,
     /// Never held across a call to the disk.
     state: Mutex<State>,
@@ -65,6 +67,7 @@ impl Log {
             disk: host.workers.run(Lane::Disk, move || data.folder(FOLDER)).await?,
             workers: host.workers.clone(),
             entropy: host.entropy.clone(),
+            tracer: host.metrics.tracer().clone(),
             settings: settings.clone(),
             state: Mutex::default(),
             manifest_file: Mutex::default(),
@@ -382,6 +385,7 @@ impl Log {
     }
 
     fn write_group(self: &Arc<Self>, group: &mut Group, term: Term, last: LogId) -> io::Result<()> {
+        let _syncing = self.tracer.spend(Meter::Sync);
         let (mut tail, full) = self.tail_for(group.bytes())?;
         // A crash from here to the sync leaves a torn tail, of which nobody has been told.
         let places = tail.write_and_sync(group, term)?;

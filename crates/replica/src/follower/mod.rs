@@ -17,6 +17,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture, Shared};
 use rootbook_feed::{Ages, Batch, FeedClient, FeedError};
+use rootbook_io::trace::Stage;
 use rootbook_io::{Host, Lane, reached};
 use rootbook_protocol::{
     BatchNumber, Encoded, Evidence, Finding, Form, OpenRecord, SignedHeader, SliceRange, TrustError,
@@ -351,7 +352,7 @@ impl<R: StoredRecord> Follower<R> {
                 }
                 continue;
             }
-            self.ages.reach("received", batch.published.header());
+            self.ages.reach(Stage::Taken, batch.published.header());
             let info = match BatchInfo::new(batch.published.clone(), batch.assets.clone()) {
                 Ok(info) => info,
                 Err(evidence) => return Stop::Contradicted(evidence),
@@ -371,7 +372,7 @@ impl<R: StoredRecord> Follower<R> {
                 batches =
                     self.short_slices.follow(&self.feed, info.signed(), R::FORM, start.slices);
             }
-            self.ages.reach("replayed", batch.published.header());
+            self.ages.reach(Stage::Replayed, batch.published.header());
             metrics.start().lap("catching-up");
             if is_starting && batch.number() >= batches.source_head() {
                 metrics.start().end();
@@ -390,7 +391,7 @@ impl<R: StoredRecord> Follower<R> {
             self.replica.advance(&totals.info);
             self.replica.show();
             self.announce(accepted, on_accepted);
-            self.ages.reach("accepted", &accepted.signed.header);
+            self.ages.reach(Stage::Accepted, &accepted.signed.header);
             self.tell_totals(totals);
         }
         self.show_totals();

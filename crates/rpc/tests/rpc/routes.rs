@@ -41,6 +41,7 @@ const USUAL: &str = "
     LWRPOBEM-- GET /healthz
     LWRPOBEM-- GET /readyz
     ------EM-- GET /metrics
+    ------EM-- GET /v1/trace
     LWRPOBEMKD GET /v1/status
     LWRPOBEMK- GET /v1/roster
     LWRPOBE--- POST /v1/roster
