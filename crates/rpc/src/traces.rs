@@ -22,5 +22,6 @@ pub(crate) fn answer(tracer: &Tracer, request: &Request) -> Result<Response, Ref
     let uri = request.uri();
     let range = query(uri, "from")?.unwrap_or(0)..=query(uri, "to")?.unwrap_or(u64::MAX);
     let all_auditors = query(uri, "all_auditors")?.unwrap_or(false);
-    Ok(reply::json(&Page { notes: tracer.notes(range, MOST_NOTES, all_auditors) }))
+    let notes = tracer.notes(range, MOST_NOTES, all_auditors);
+    Ok(reply::json(&Page { notes, newest_cosigned: tracer.newest_cosigned() }))
 }

@@ -23,6 +23,7 @@ use crate::naming::OpeningDump;
 use crate::report::Report;
 use crate::run::{Load, Run};
 use crate::stages::{Sent, Stages, Survey};
+use crate::table::Table;
 use crate::usage::{Meter, Usage};
 
 #[derive(clap::Subcommand, Debug)]
@@ -67,6 +68,9 @@ pub struct ClusterBench {
     /// Write a line of JSON for each second to this file
     #[arg(long, value_name = "FILE")]
     timeline: Option<PathBuf>,
+    /// Write the table of where the time goes to this file, in Markdown
+    #[arg(long, value_name = "FILE", conflicts_with = "proofs_only")]
+    table: Option<PathBuf>,
     #[command(flatten)]
     scratch: Scratch,
     #[command(flatten, next_help_heading = "Books")]
@@ -85,6 +89,8 @@ struct Summary {
     sent_bytes_a_batch: Option<Sent>,
     #[serde(skip_serializing_if = "Option::is_none")]
     usage: Option<Usage>,
+    #[serde(skip)]
+    table: Option<String>,
 }
 
 impl Bench {
@@ -176,6 +182,7 @@ impl ClusterBench {
             File::create(path).with_context(|| format!("cannot write {}", path.display()))
         };
         let timeline = self.timeline.as_ref().map(create).transpose()?;
+        let table_file = self.table.as_ref().map(create).transpose()?;
         let summary = match &self.cluster {
             Some(path) => {
                 interrupt.ends(self.measure(&Cluster::open(path)?, None, timeline)).await?
@@ -191,6 +198,9 @@ impl ClusterBench {
             write!(out, "\n{}", summary.stages_ms)?;
             summary.sent_bytes_a_batch.iter().try_for_each(|sent| write!(out, "{sent}"))?;
             write!(out, "\n{}", summary.report)?;
+        }
+        if let Some((mut file, table)) = table_file.zip(summary.table) {
+            file.write_all(table.as_bytes()).context("cannot write the table")?;
         }
         Ok(if summary.report.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
@@ -221,9 +231,12 @@ impl ClusterBench {
         mut local: Option<&mut Local>,
         mut timeline: Option<File>,
     ) -> Result<Summary> {
+        // Before the schedule is made, since no moment can be earlier than its clock.
+        let transport = cluster.transport()?;
         let mut run = Run::start(cluster, self.load.clone()).await?;
         let meter = local.as_deref().map(Meter::start).transpose()?;
-        let mut survey = Survey::new(cluster.transport()?, run.published().0, self.load.streamed);
+        let mut survey =
+            Survey::new(transport, run.timetable(), self.table.as_ref().map(|_| Table::default()));
         let each_second = async {
             while let Some(second) = run.next_second().await {
                 eprintln!("{second}");
@@ -241,10 +254,13 @@ impl ClusterBench {
             never = survey.keep_asking(), if !self.load.proofs_only => never,
         }
         let usage = meter.map(|meter| meter.read());
-        survey.ask().await;
+        if !self.load.proofs_only {
+            survey.finish().await;
+        }
         let (stages_ms, sent_bytes_a_batch) = (survey.stages(), survey.sent_a_batch());
         let report = run.finish().await;
         local.map_or(Ok(()), Local::check_running)?;
-        Ok(Summary { report, stages_ms, sent_bytes_a_batch, usage })
+        let table = survey.table(&report).await;
+        Ok(Summary { report, stages_ms, sent_bytes_a_batch, usage, table })
     }
 }

@@ -23,6 +23,7 @@ mod floor;
 mod local;
 mod product;
 mod stages;
+mod table;
 mod usage;
 
 #[cfg(test)]

@@ -20,7 +20,7 @@ use crate::auditor::outbox::Outbox;
 
 /// Evidence can be large, so the pause before it is posted again is this many times a post's length.
 const EVIDENCE_PAUSES: u32 = 100;
-/// A note has under 1,400 bytes, and a feed server of any release takes a report of 16 KiB.
+/// A note has under 1,500 bytes, and a feed server of any release takes a report of 16 KiB.
 const NOTES_A_REPORT: usize = 8;
 
 impl Outbox {
@@ -160,11 +160,10 @@ impl Uploader {
         let report = self.outbox.report();
         let tracer = self.outbox.host.metrics.tracer();
         let mut notes = Vec::new();
-        if let Some((batch, ahead)) = report.batch.zip(tracer.ahead(self.feed_server.name())) {
+        if let Some((batch, clock)) = report.batch.zip(tracer.clock_of(self.feed_server.name())) {
             for mut note in tracer.notes(*untold..=batch.0, NOTES_A_REPORT, false) {
                 *untold = note.batch + u64::from(note.at(Stage::Accepted).is_some());
-                note.ahead_us.clear();
-                note.shift(ahead);
+                note.shift(clock.ahead);
                 notes.extend(serde_json::to_value(note));
             }
         }

@@ -22,10 +22,11 @@ pub(super) struct Clocks {
 }
 
 #[derive(Clone, Copy)]
-struct Reading {
+pub struct Reading {
     at: Micros,
-    ahead: Micros,
-    round_trip: Micros,
+    /// How far the peer's clock was ahead.
+    pub ahead: Micros,
+    pub round_trip: Micros,
 }
 
 impl Clocks {
@@ -39,16 +40,16 @@ impl Clocks {
     }
 
     /// By the reading that leaves the least doubt: half its round trip, and the drift since.
-    pub fn ahead(&self, peer: &str, at: Micros) -> Option<Micros> {
+    pub fn best(&self, peer: &str, at: Micros) -> Option<Reading> {
         let readings = self.peers.get(peer)?;
         let later = readings.partition_point(|reading| reading.at > at);
         let nearby = readings.iter().skip(later.saturating_sub(NEARBY)).take(2 * NEARBY);
         let doubt = |reading: &&Reading| reading.round_trip / 2 + (reading.at - at).abs() / DRIFT;
-        nearby.min_by_key(doubt).map(|reading| reading.ahead)
+        nearby.min_by_key(doubt).copied()
     }
 
     pub fn all_ahead(&self, at: Micros) -> BTreeMap<String, Micros> {
-        let each = |peer: &String| Some((peer.clone(), self.ahead(peer, at)?));
+        let each = |peer: &String| Some((peer.clone(), self.best(peer, at)?.ahead));
         self.peers.keys().filter_map(each).collect()
     }
 
@@ -76,8 +77,8 @@ mod tests {
         clocks.hear("peer", 0, 50_500, 1000);
         clocks.hear("peer", 1_000_000, 1_050_500, 1_300_000);
         clocks.hear("peer", hour, hour + 80_200, hour + 400);
-        assert_eq!(clocks.ahead("peer", 1_100_000), Some(50_000));
-        assert_eq!(clocks.ahead("peer", hour), Some(80_000));
-        assert_eq!(clocks.ahead("stranger", 0), None);
+        assert_eq!(clocks.best("peer", 1_100_000).unwrap().ahead, 50_000);
+        assert_eq!(clocks.best("peer", hour).unwrap().ahead, 80_000);
+        assert!(clocks.best("stranger", 0).is_none());
     }
 }

@@ -1,6 +1,7 @@
 //! Running totals of what a node spends its time on, which can be read at any recent moment.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +10,7 @@ use super::tracer::KEPT_US;
 
 /// Enough for a log that syncs 70 times a second for an hour. It is 8 MiB.
 const MOST_POINTS: usize = 1 << 19;
+const POINTS_SEARCHED: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -23,8 +25,12 @@ pub enum Meter {
     Majority,
     /// A sealed result awaited the anchor.
     Anchor,
-    /// The process was paused, starved or not yet started.
+    /// It was writing to the anchor.
+    AnchorWrite,
+    /// The process was paused or starved.
     Stopped,
+    /// The process had not started.
+    Down,
     /// Some task of the machine waited for a core.
     CoreStall,
     /// Some task of the machine waited for a disk.
@@ -74,6 +80,15 @@ impl Series {
         self.open -= 1;
     }
 
+    /// Among the last few spells that lie within `span`.
+    pub fn shortest_spell(&self, span: RangeInclusive<Micros>) -> Option<Micros> {
+        let end = self.points.partition_point(|point| point.at <= *span.end());
+        let points = self.points.range(..end).rev().take(POINTS_SEARCHED);
+        let points = points.take_while(|point| point.at >= *span.start());
+        let rises = points.clone().zip(points.skip(1)).map(|(end, start)| end.total - start.total);
+        rises.filter(|&rise| rise > 0).min()
+    }
+
     pub fn total_at(&self, at: Micros) -> Micros {
         let later = self.points.partition_point(|point| point.at <= at);
         let before = later.checked_sub(1).map(|index| self.points[index]);
@@ -103,5 +118,7 @@ mod tests {
         series.begin(50);
         let totals = [0, 10, 25, 30, 45, 50, 57].map(|at| series.total_at(at));
         assert_eq!(totals, [0, 0, 15, 20, 20, 20, 27]);
+        series.end(58);
+        assert_eq!([0..=60, 0..=55].map(|span| series.shortest_spell(span)), [Some(8), Some(20)]);
     }
 }

@@ -10,6 +10,7 @@ mod meters;
 mod note;
 mod tracer;
 
+pub use clocks::Reading;
 pub use meters::Meter;
 pub use note::{Mark, Note, Page, Stage};
 pub use tracer::{Micros, Spending, Tracer};

@@ -67,8 +67,19 @@ pub struct Note {
     /// Where a follower got the delta.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub source: Option<String>,
+    /// Where it got the one before, if that was elsewhere.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub earlier_source: Option<String>,
     /// The size of that delta.
     pub bytes: u64,
+    /// The shortest of late, to its source.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub round_trip_us: Option<Micros>,
+    /// The quickest sync of the log and write to the anchor during the batch, for a benchmark's floors.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub shortest_us: BTreeMap<Meter, Micros>,
+    /// How many the node may use.
+    pub cores: usize,
     /// How far its sources' clocks were ahead just then.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub ahead_us: BTreeMap<String, Micros>,
@@ -85,6 +96,8 @@ pub struct Note {
 pub struct Page {
     /// Oldest first.
     pub notes: Vec<Note>,
+    /// From a feed server: the newest batch that it saw cosigned.
+    pub newest_cosigned: Option<u64>,
 }
 
 impl Note {
@@ -103,9 +116,7 @@ impl Note {
         for mark in self.marks.values_mut() {
             mark.at_us = mark.at_us.saturating_add(ahead_us);
         }
-        for theirs in self.ahead_us.values_mut() {
-            *theirs = theirs.saturating_sub(ahead_us);
-        }
+        self.ahead_us.clear();
         for note in self.auditors.values_mut() {
             note.shift(ahead_us);
         }

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use super::clocks::Clocks;
 use super::machine::Machine;
 use super::meters::Series;
-use super::{Mark, Meter, Note, Stage};
+use super::{Mark, Meter, Note, Reading, Stage};
 use crate::Clock;
 
 /// A length of time, or a moment on some node's own clock. No setting of the wall clock moves that.
@@ -50,6 +50,7 @@ struct Shared {
 struct Process {
     /// The wall time at `began`, so that a restart hardly moves the clock that peers have measured.
     began_us: Micros,
+    cores: usize,
     machine: Machine,
 }
 
@@ -60,12 +61,15 @@ struct Batches {
     newest: u64,
     /// Those before it have no auditor's note but the decider's.
     thinned: u64,
+    newest_cosigned: Option<u64>,
+    last_source: Option<String>,
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct Record {
     marks: Vec<(Stage, Micros)>,
     source: Option<String>,
+    earlier_source: Option<String>,
     bytes: u64,
     decider: Option<String>,
     auditors: BTreeMap<String, Note>,
@@ -99,8 +103,9 @@ impl Tracer {
     pub fn watch_process(&self) -> io::Result<()> {
         let unix_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as Micros;
         let began_us = unix_us - self.now();
-        self.0.process.get_or_init(|| Process { began_us, machine: Machine::open() });
-        self.series(Meter::Stopped, |series| {
+        let cores = thread::available_parallelism().map_or(0, usize::from);
+        self.0.process.get_or_init(|| Process { began_us, cores, machine: Machine::open() });
+        self.series(Meter::Down, |series| {
             series.push(began_us - KEPT_US, 0);
             series.push(began_us, KEPT_US);
         });
@@ -155,11 +160,13 @@ impl Tracer {
 
     pub fn delivered(&self, batch: u64, source: &str, bytes: u64) {
         let now = self.stamp();
+        let earlier = self.0.batches.lock().last_source.replace(source.into());
         self.update(batch, |record| {
             // A follower that is catching up may read a batch's slices on several streams.
             record.marks.retain(|&(stage, _)| stage != Stage::Delivered);
             record.mark(Stage::Delivered, now);
             record.source = Some(source.into());
+            record.earlier_source = earlier.filter(|earlier| earlier != source);
             record.bytes += bytes;
         });
     }
@@ -179,6 +186,7 @@ impl Tracer {
         let now = self.now();
         let mut batches = self.0.batches.lock();
         let is_thinned = batch < batches.thinned;
+        batches.newest_cosigned = batches.newest_cosigned.max(Some(batch));
         let Some(record) = batches.records.get_mut(&batch) else { return };
         record.mark(Stage::Cosigned, now);
         record.decider = decider.map(String::from);
@@ -200,10 +208,22 @@ impl Tracer {
             return;
         }
         let kept = record.auditors.entry(auditor.into()).or_default();
-        kept.marks.extend(told.marks.into_iter().filter(|&(stage, _)| stage != Stage::Returned));
-        kept.source = told.source.filter(|source| source.len() <= MOST_NAME_BYTES);
-        kept.batch = told.batch;
-        kept.bytes = told.bytes;
+        let Note { batch, mut marks, bytes, round_trip_us, cores, .. } = told;
+        marks.remove(&Stage::Returned);
+        marks.extend(kept.marks.remove_entry(&Stage::Returned));
+        let is_name = |name: &String| name.len() <= MOST_NAME_BYTES;
+        let source = told.source.filter(is_name);
+        let earlier_source = told.earlier_source.filter(is_name);
+        *kept = Note {
+            batch,
+            marks,
+            source,
+            earlier_source,
+            bytes,
+            round_trip_us,
+            cores,
+            ..Note::default()
+        };
     }
 
     pub fn spend(&self, meter: Meter) -> Spending {
@@ -216,9 +236,13 @@ impl Tracer {
         self.0.clocks.lock().hear(peer, self.moment(asked), theirs, self.now());
     }
 
-    /// How far a peer's clock is ahead now, if it has ever told it.
-    pub fn ahead(&self, peer: &str) -> Option<Micros> {
-        self.0.clocks.lock().ahead(peer, self.now())
+    /// The best recent reading of a peer's clock.
+    pub fn clock_of(&self, peer: &str) -> Option<Reading> {
+        self.clock_at(peer, self.now())
+    }
+
+    pub fn clock_at(&self, peer: &str, at: Micros) -> Option<Reading> {
+        self.0.clocks.lock().best(peer, at)
     }
 
     /// A submit has just come, with the exchange's wall time. Its close times are by that clock.
@@ -231,36 +255,39 @@ impl Tracer {
         if range.is_empty() {
             return Vec::new();
         }
-        let records: Vec<_> = {
+        let notes: Vec<_> = {
             let batches = self.0.batches.lock();
             let newest = batches.records.range(range).rev().take(count);
-            newest.map(|(&batch, record)| (batch, record.copy(all_auditors))).collect()
+            newest.map(|(&batch, record)| record.note(batch, all_auditors)).collect()
         };
-        records.into_iter().rev().map(|(batch, record)| self.note(batch, record)).collect()
+        notes.into_iter().rev().map(|note| self.complete(note)).collect()
     }
 
-    fn note(&self, batch: u64, record: Record) -> Note {
-        let Record { marks, source, bytes, decider, auditors } = record;
-        let first = marks.iter().map(|&(_, at)| at).min().unwrap_or(0);
-        let mark = |&(stage, at_us): &(Stage, Micros)| {
-            let meters = self.0.meters.lock();
-            let spent = |(&meter, series): (&Meter, &Series)| {
-                Some((meter, series.total_at(at_us) - series.total_at(first))).filter(|it| it.1 > 0)
-            };
-            (stage, Mark { at_us, spent_us: meters.iter().filter_map(spent).collect() })
-        };
-        let delivered = marks.iter().find(|(stage, _)| *stage == Stage::Delivered);
-        let ahead_us = delivered.map(|&(_, at)| self.0.clocks.lock().all_ahead(at));
-        let marks = marks.iter().map(mark).collect();
-        Note {
-            batch,
-            marks,
-            source,
-            bytes,
-            ahead_us: ahead_us.unwrap_or_default(),
-            decider,
-            auditors,
+    pub fn newest_cosigned(&self) -> Option<u64> {
+        self.0.batches.lock().newest_cosigned
+    }
+
+    /// Adds what the meters and the clocks say.
+    fn complete(&self, mut note: Note) -> Note {
+        let times = note.marks.values().map(|mark| mark.at_us);
+        let Some((first, last)) = times.clone().min().zip(times.max()) else { return note };
+        for (&meter, series) in &*self.0.meters.lock() {
+            let before = series.total_at(first);
+            for mark in note.marks.values_mut() {
+                let spent = series.total_at(mark.at_us) - before;
+                mark.spent_us.extend((spent > 0).then_some((meter, spent)));
+            }
+            if matches!(meter, Meter::Sync | Meter::AnchorWrite) {
+                note.shortest_us.extend(series.shortest_spell(first..=last).map(|it| (meter, it)));
+            }
         }
+        if let Some((at, source)) = note.at(Stage::Delivered).zip(note.source.as_ref()) {
+            let clocks = self.0.clocks.lock();
+            note.round_trip_us = clocks.best(source, at).map(|reading| reading.round_trip);
+            note.ahead_us = clocks.all_ahead(at);
+        }
+        note.cores = self.0.process.get().map_or(0, |process| process.cores);
+        note
     }
 
     fn update(&self, batch: u64, change: impl FnOnce(&mut Record)) {
@@ -340,15 +367,19 @@ impl Record {
         self.auditors.retain(|name, _| Some(name) == self.decider.as_ref());
     }
 
-    fn copy(&self, all_auditors: bool) -> Self {
+    fn note(&self, batch: u64, all_auditors: bool) -> Note {
         let is_wanted = |name: &String| all_auditors || Some(name) == self.decider.as_ref();
         let auditors = self.auditors.iter().filter(|(name, _)| is_wanted(name));
-        Self {
-            marks: self.marks.clone(),
+        let mark = |&(stage, at_us): &(Stage, Micros)| (stage, Mark { at_us, ..Mark::default() });
+        Note {
+            batch,
+            marks: self.marks.iter().map(mark).collect(),
             source: self.source.clone(),
+            earlier_source: self.earlier_source.clone(),
             bytes: self.bytes,
             decider: self.decider.clone(),
             auditors: auditors.map(|(name, note)| (name.clone(), note.clone())).collect(),
+            ..Note::default()
         }
     }
 }

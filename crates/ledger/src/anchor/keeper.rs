@@ -7,6 +7,7 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rootbook_io::trace::Meter;
 use rootbook_io::{LeastTime, Retry, reached};
 use rootbook_rpc::Refusal;
 use tokio::time::{Instant, sleep, timeout};
@@ -160,6 +161,7 @@ async fn try_to_get(node: &Node, number: u64) -> bool {
     }
     if let Some((slot, _)) = to_write(node).filter(|_| !is_known()) {
         reached!("anchor: about to write");
+        let _writing = node.host.metrics.tracer().spend(Meter::AnchorWrite);
         _ = node.anchor.write(slot).await;
     }
     is_known()

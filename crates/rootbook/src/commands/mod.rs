@@ -33,6 +33,7 @@ mod stream;
 mod submit;
 mod table;
 mod threads;
+mod trace;
 mod upgrade;
 mod verify;
 

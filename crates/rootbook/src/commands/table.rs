@@ -14,7 +14,7 @@ use super::{
 };
 use super::{
     prove, prover, reconcile, run, signing_key, sites, split_keys, spool, status, stream, submit,
-    upgrade, verify,
+    trace, upgrade, verify,
 };
 use crate::help::Group;
 use crate::output::Output;
@@ -193,6 +193,8 @@ pub enum Operate {
     Genesis(books::Genesis),
     /// Serve a live status page, and all nodes' metrics for Prometheus
     Monitor(monitor::Monitor),
+    /// Say where a recent batch's time went, and name its slowest phase and machine
+    Trace(trace::Trace),
     /// Say whether the cluster can do without a node or site just now. Exits 0 if so
     CanStop(can_stop::CanStop),
     /// Show or set which site each machine is in
@@ -242,6 +244,7 @@ impl Operate {
             Self::Node(node) => node.run(output),
             Self::Genesis(genesis) => on_this_thread(genesis.run(output)),
             Self::Monitor(monitor) => on_this_thread(monitor.run(output)),
+            Self::Trace(trace) => on_this_thread(trace.run(output)),
             Self::CanStop(question) => on_this_thread(question.run(output)),
             Self::Sites(sites) => sites.run(output),
             Self::MaxRows(limit) => on_this_thread(limit.run(output)),

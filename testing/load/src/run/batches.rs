@@ -209,6 +209,7 @@ async fn publish(
         return shared.stop.cancel();
     }
 
+    shared.saved_at.lock().insert(number, Instant::now());
     let (time, leader) = (shared.schedule.close_of(number).elapsed(), shared.leader());
     shared.record(|tally| {
         tally.published.record(time);

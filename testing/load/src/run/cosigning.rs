@@ -1,7 +1,7 @@
 //! Follows a batch from its close to a proof that a user can rely on, and on to the last auditor.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rootbook_client::prove::{FetchError, ProofServer};
 use rootbook_protocol::{Attested, BatchNumber, Cosignature, TrustError};
@@ -47,6 +47,7 @@ impl Watch<'_> {
             if is_trusted && !self.cosigned {
                 shared.oracle.prove(server, Some(batch), &shared.telling_slots(batch, 1)).await?;
                 shared.record(|tally| tally.cosigned.record(close.elapsed()));
+                shared.proved_at.lock().insert(batch, Instant::now());
                 shared.waiting.lock().cosigned.remove(&batch);
                 self.cosigned = true;
             }

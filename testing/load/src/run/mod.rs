@@ -13,6 +13,7 @@ mod proofs;
 mod proofs_only;
 mod sender;
 mod shared;
+mod timetable;
 mod whole_check;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,6 +37,7 @@ use self::load::Schedule;
 pub use self::load::{Form, Load};
 use self::sender::BatchSender;
 use self::shared::{Shared, Waiting};
+pub(crate) use self::timetable::Timetable;
 use crate::oracle::Oracle;
 use crate::recipe::Recipe;
 use crate::report::{Backlog, Latency, Percentiles, Report, Second};
@@ -108,6 +110,8 @@ impl Run {
             servers,
             published: watch::Sender::new(head.batch),
             waiting: Mutex::new(Waiting { published: all(), cosigned: all(), audited: all() }),
+            saved_at: Mutex::default(),
+            proved_at: Mutex::default(),
             nodes: Mutex::new(nodes),
             tally: Mutex::default(),
             tasks: TaskTracker::new(),
@@ -177,6 +181,10 @@ impl Run {
     pub fn published(&self) -> (BatchNumber, Root) {
         let batch = self.shared.published();
         (batch, self.shared.oracle.root(batch).expect("a saved batch came with its root"))
+    }
+
+    pub(crate) fn timetable(&self) -> Timetable {
+        Timetable(self.shared.clone())
     }
 
     /// All that has happened up to the last [`next_second`](Self::next_second).

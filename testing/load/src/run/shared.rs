@@ -1,6 +1,6 @@
 //! The state that all the threads and tasks of a run share.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -34,6 +34,9 @@ pub struct Shared {
     /// The newest batch that is known to be saved.
     pub published: watch::Sender<BatchNumber>,
     pub waiting: Mutex<Waiting>,
+    pub saved_at: Mutex<BTreeMap<BatchNumber, Instant>>,
+    /// When a cosigned proof under each root had been checked.
+    pub proved_at: Mutex<BTreeMap<BatchNumber, Instant>>,
     pub nodes: Mutex<Vec<NodeStatus>>,
     pub tally: Mutex<Tally>,
     pub tasks: TaskTracker,
