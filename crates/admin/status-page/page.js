@@ -4,6 +4,9 @@
 const PERIOD_MS = 1000;
 const TIMEOUT_MS = 4000;
 const ROOTS_SHOWN = 12;
+const SLOW_SHOWN = 8;
+/** For this long, a slow batch is named at the top. */
+const SLOW_NEWS_MS = 60_000;
 const TROUBLES_SHOWN = 5;
 const AUDITOR_TARGET_MS = 1000;
 // These three match the alert rules.
@@ -29,7 +32,7 @@ const count = (number) => number?.toLocaleString("en") ?? "–";
 
 function duration(ms) {
   if (ms == null) return "–";
-  if (ms < 1000) return `${ms} ms`;
+  if (ms < 1000) return `${Math.round(ms)} ms`;
   if (ms < 60_000) return `${(ms / 1000).toFixed(1)} s`;
   return ms < 7_200_000 ? `${Math.floor(ms / 60_000)} min` : `${Math.floor(ms / 3_600_000)} h`;
 }
@@ -40,7 +43,11 @@ const state = (node) => element("span", `state ${TONES[node.state]}`, stateName(
 const remark = (...parts) => element("div", "remark", parts.filter(Boolean).join(" · "));
 const slices = (node) => node.part && `slices ${node.part.slices}`;
 
+const culprit = (trace) => `${trace.slowest} at ${trace.machine}`;
+
 function rootRow(root) {
+  const isSlow = root.trace?.is_slow;
+  const time = root.is_cosigned ? duration(root.cosigned_ms) : "waiting";
   return element(
     "tr",
     "",
@@ -49,8 +56,26 @@ function rootRow(root) {
     element("td", "wide", new Date(root.time_ms).toLocaleTimeString()),
     element("td", "root", root.root),
     element("td", `number ${root.is_cosigned ? "good" : "slow"}`, root.cosigners),
-    element("td", "number", root.is_cosigned ? duration(root.cosigned_ms) : "waiting"),
+    element("td", `number ${isSlow ? "slow" : ""}`, time, remark(isSlow && root.trace.slowest)),
   );
+}
+
+function slowRow(trace) {
+  return element(
+    "tr",
+    "",
+    element("td", "", count(trace.batch)),
+    element("td", "wide", new Date(trace.time_ms).toLocaleTimeString()),
+    element("td", "cause", culprit(trace), remark(duration(trace.slowest_ms), trace.cause)),
+    element("td", "number slow", (trace.is_cosigned ? "" : "over ") + duration(trace.total_ms)),
+  );
+}
+
+/** The slowest batch of the last minute, if any was slow. */
+function slowNews(survey) {
+  const recent = survey.slow_batches.filter((trace) => survey.time_ms - trace.time_ms < SLOW_NEWS_MS);
+  const [worst] = recent.sort((a, b) => b.total_ms - a.total_ms);
+  return worst && `Batch ${count(worst.batch)} was slow, at ${duration(worst.total_ms)}: ${culprit(worst)}`;
 }
 
 function serverRow(node) {
@@ -139,11 +164,15 @@ function draw(survey) {
   const servers = survey.nodes.filter((node) => node.role !== "auditor");
   const isIdle = survey.root_age_ms > OLD_ROOT_MS;
   // An exchange that is idle looks the same from here as one whose writer has died.
-  const calm = isIdle ? ["slow", "Ready, but no batch arrives"] : ["good", "All is well"];
+  const news = slowNews(survey);
+  const isStillSlow = survey.roots.slice(0, ROOTS_SHOWN).some((root) => root.trace?.is_slow);
+  const working = news && isStillSlow ? ["slow", news] : ["good", "All is well"];
+  const calm = isIdle ? ["slow", "Ready, but no batch arrives"] : working;
   const [worst = calm, ...others] = troubles(survey);
   const listed = others.slice(0, TROUBLES_SHOWN).map(([, text]) => text);
   if (others.length > listed.length) listed.push(`and ${others.length - listed.length} more`);
   if (isIdle) listed.push(`No new batch for ${duration(survey.root_age_ms)}`);
+  if (news && news !== worst[1]) listed.push(news);
   announce(worst, listed);
 
   const times = survey.roots.flatMap((root) => root.cosigned_ms ?? []).sort((a, b) => a - b);
@@ -154,6 +183,8 @@ function draw(survey) {
   fill("cosigned", duration(times[times.length >> 1]));
   fill("auditing", `${ready.length} of ${auditors.length}`);
   fill("roots", ...survey.roots.slice(0, ROOTS_SHOWN).map(rootRow));
+  document.getElementById("slow-section").hidden = survey.slow_batches.length === 0;
+  fill("slow", ...survey.slow_batches.slice(0, SLOW_SHOWN).map(slowRow));
   fill("servers", ...servers.map(serverRow));
   fill("auditors", ...auditors.map((node) => auditorItem(node, survey)));
 }

@@ -32,6 +32,8 @@ pub struct Node {
     absent_voters: Vec<String>,
     platform: Arc<dyn Platform>,
     store_sync: Option<StoreSync>,
+    /// In a simulation, many nodes share one.
+    has_own_process: bool,
 }
 
 impl Node {
@@ -57,6 +59,7 @@ impl Node {
             folder,
             absent_voters: Vec::new(),
             store_sync: None,
+            has_own_process: false,
             platform: Arc::new(RealPlatform),
         })
     }
@@ -99,6 +102,7 @@ impl Node {
 
     /// Runs until SIGTERM or Ctrl-C, or until the node cannot go on.
     pub fn run(mut self) -> Result<()> {
+        self.has_own_process = true;
         let Config { role, machine, .. } = &self.config;
         if role.is_auditor() && machine.share < 1.0 {
             let _best_effort = rustix::process::nice(AUDITOR_NICENESS);
@@ -137,6 +141,9 @@ impl Node {
     /// Like [`Self::run`], on a runtime that is the node's alone and ends with it.
     pub async fn run_until(self, stop: impl Future<Output = ()>) -> Result<()> {
         let (platform, transport) = (&self.platform, self.transport()?);
+        if self.has_own_process {
+            transport.tracer().watch_process()?;
+        }
         genesis::forgo_if_founded(&self.folder, &transport).await?;
         let mut prepared = Prepared::read(&self.folder, &self.config, self.absent_voters.clone())?;
         if let Some(replica) = prepared.replica() {

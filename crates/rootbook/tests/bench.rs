@@ -53,6 +53,37 @@ fn a_benchmark_accounts_for_every_request_and_leaves_only_its_timeline() {
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
 }
 
+#[test]
+fn the_table_has_every_phase_with_its_floor_and_every_roles_shares() {
+    let folder = tempfile::tempdir().unwrap();
+    let arguments = format!("bench cluster --json {SMALL_CLUSTER} {LIGHT_LOAD} --table table.md");
+    let report = report(rootbook(folder.path(), &arguments), 0);
+    let table = fs::read_to_string(folder.path().join("table.md")).unwrap();
+    let cells = |title: &str| {
+        let row = table.lines().find(|line| line.starts_with(&format!("| {title} |")));
+        Vec::from_iter(row.unwrap_or_else(|| panic!("{title}: {table}")).split('|').map(str::trim))
+    };
+    let median = |cell: &str| cell.split('/').next().unwrap().parse::<f64>().expect(&table);
+
+    let phases = ["Published", "Delta at relays", "Provable at proof servers", "Replayed"];
+    for (title, machines) in phases.into_iter().zip(["3", "1", "1", "2"]) {
+        let row = cells(title);
+        assert!(
+            row[2] == machines && 0.0 < median(row[3]) && median(row[3]) <= median(row[4]),
+            "{table}"
+        );
+    }
+    let (tabled, reported) =
+        (median(cells("**Root at the exchange**")[4]), &report["published_p50_ms"]);
+    assert!((tabled / reported.as_f64().unwrap() - 1.0).abs() < 0.1, "{reported}: {table}");
+    for role in ["Ledger nodes", "Relays", "Proof servers", "Auditors"] {
+        let words = cells(role).into_iter().flat_map(|cell| cell.split(' '));
+        let percent: u32 =
+            words.filter_map(|word| word.strip_suffix('%')?.parse::<u32>().ok()).sum();
+        assert!((96..=104).contains(&percent), "{table}");
+    }
+}
+
 #[tokio::test]
 async fn runs_carry_on_from_each_other_and_notice_books_that_differ_from_the_model() {
     let folder = tempfile::tempdir().unwrap();

@@ -8,7 +8,7 @@ use crate::monitor::Survey;
 const STATES: [State; 5] = [State::Joining, State::Ready, State::Stale, State::Halted, State::Down];
 
 /// From a new registry each time, so that a member's series end when it leaves the roster.
-pub fn encode(survey: &Survey) -> String {
+pub fn of(survey: &Survey) -> Metrics {
     let metrics = Metrics::default();
     let set = |name, help, value: Option<f64>| value.map(|it| metrics.gauge(name, help).set(it));
     let (status, roots) = (&survey.status, &survey.roots);
@@ -50,7 +50,7 @@ pub fn encode(survey: &Survey) -> String {
             latency.of([name, role]).set(seconds(latency_ms));
         }
     }
-    Metrics::encode(&[&metrics])
+    metrics
 }
 
 fn seconds(ms: u64) -> f64 {
@@ -71,14 +71,9 @@ mod tests {
                 NodeStatus { leader: true, ..NodeStatus::new("ledger-1", Role::Ledger, state) };
             let status = ClusterStatus { nodes: vec![node], ..Default::default() };
             let (root_age_ms, roots, latencies_ms) = Default::default();
-            let text = encode(&Survey {
-                status,
-                time_ms: 0,
-                root_age_ms,
-                roots,
-                latencies_ms,
-                slicing: None,
-            });
+            let metrics =
+                of(&Survey { status, time_ms: 0, root_age_ms, roots, latencies_ms, slicing: None });
+            let text = Metrics::encode(&[&metrics]);
             let gauge =
                 text.lines().find_map(|line| line.strip_prefix("rootbook_cluster_leaders "));
             assert_eq!(gauge.unwrap().parse(), Ok(leaders));

@@ -5,16 +5,19 @@ use std::time::Duration;
 
 use crate::{Cluster, plain_port};
 use anyhow::{Context, Result};
-use rootbook_io::Metrics;
+use rootbook_feed::recent::RecentRoot;
+use rootbook_io::{Clock, Metrics, SystemClock};
 use rootbook_rpc::{CallError, Member, Method, Probe, PublicServer, Refusal, Request, Response};
 use rootbook_rpc::{MONITOR, Role, State, Transport, header, reply, segments};
+use rootbook_trace::Watcher;
 use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::sync::CancellationToken;
 
-use crate::monitor::{Survey, metrics};
+use crate::monitor::batches::{Batches, Summary};
+use crate::monitor::{Survey, Tracing, metrics};
 use crate::services::can_cosign;
 
 const SURVEY_PERIOD: Duration = Duration::from_secs(1);
@@ -33,6 +36,7 @@ struct Routes {
     transport: Transport,
     /// However many watch, the nodes are asked once a period.
     survey: watch::Sender<Arc<Survey>>,
+    batches: Batches,
 }
 
 #[derive(Serialize)]
@@ -43,13 +47,23 @@ struct Shown<'a> {
     can_cosign: Option<bool>,
     /// Whether the proof servers that answer hold every slice between them.
     can_prove: Option<bool>,
+    roots: Vec<ShownRoot>,
+    slow_batches: Vec<Summary>,
+}
+
+#[derive(Serialize)]
+struct ShownRoot {
+    #[serde(flatten)]
+    root: RecentRoot,
+    trace: Option<Summary>,
 }
 
 impl Monitor {
-    pub async fn listen(cluster: Cluster, address: &str) -> Result<Self> {
+    pub async fn listen(cluster: Cluster, address: &str, tracing: Tracing) -> Result<Self> {
         let (transport, port) = (cluster.transport_of(MONITOR)?, plain_port(address).await?);
         let survey = watch::Sender::new(Arc::new(Survey::take(&transport).await));
-        Ok(Self { port, routes: Arc::new(Routes { cluster, transport, survey }) })
+        let batches = Batches::start(tracing, transport.tracer().clone());
+        Ok(Self { port, routes: Arc::new(Routes { cluster, transport, survey, batches }) })
     }
 
     pub fn port(&self) -> std::io::Result<u16> {
@@ -65,6 +79,7 @@ impl Monitor {
             port.serve(answer, CancellationToken::new()),
             routes.cluster.keep_current(routes.transport.clone()),
             routes.keep_surveying(),
+            routes.keep_tracing(),
         );
     }
 }
@@ -85,6 +100,33 @@ impl Routes {
         }
     }
 
+    /// Apart from the surveys, so that a silent node holds up each only once.
+    async fn keep_tracing(&self) {
+        let mut surveys = self.survey.subscribe();
+        let mut watcher = Watcher::default();
+        loop {
+            let newest = surveys.borrow_and_update().status.batch;
+            if let Some(newest) = newest {
+                let look = watcher.look(&self.transport, newest.0).await;
+                let is_full = look.is_full();
+                self.batches.take(look, SystemClock.unix_ms());
+                if is_full {
+                    continue;
+                }
+            }
+            surveys.changed().await.expect("these routes hold the sender");
+        }
+    }
+
+    /// A feed server's own figure is off by as much as its clock differs from the exchange's.
+    fn with_trace(&self, mut root: RecentRoot) -> ShownRoot {
+        let trace = self.batches.of(root.batch.0);
+        if let Some(trace) = trace.as_ref().filter(|trace| trace.is_cosigned) {
+            root.cosigned_ms = Some(trace.total_ms.round() as u64);
+        }
+        ShownRoot { root, trace }
+    }
+
     async fn answer(self: Arc<Self>, request: Request) -> Result<Response, Refusal> {
         if request.method() != Method::GET {
             return Err(Refusal::no_route());
@@ -102,9 +144,14 @@ impl Routes {
             ["status.json"] => reply::json(&Shown {
                 can_cosign: self.can_cosign(&survey).ok(),
                 can_prove: self.can_prove(&survey),
+                roots: survey.roots.iter().map(|&root| self.with_trace(root)).collect(),
+                slow_batches: self.batches.slow(survey.time_ms),
                 survey: &survey,
             }),
-            ["metrics"] => reply::typed(Metrics::CONTENT_TYPE, metrics::encode(&survey)),
+            ["metrics"] => {
+                let text = Metrics::encode(&[&metrics::of(&survey), &self.batches.metrics]);
+                reply::typed(Metrics::CONTENT_TYPE, text)
+            }
             ["healthz"] => reply::typed("text/plain", "alive\n"),
             ["targets"] => reply::json(&self.targets(&request)?),
             ["nodes", name, path] if let Some(probe) = Probe::at(&format!("/{path}")) => {

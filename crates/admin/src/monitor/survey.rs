@@ -26,7 +26,8 @@ pub struct Survey {
     pub time_ms: u64,
     /// How long ago the newest batch was published, or closed if no feed server saw that.
     pub root_age_ms: Option<u64>,
-    /// Newest first, each with an age.
+    /// Newest first, each with an age. The monitor gives them with their traces.
+    #[serde(skip)]
     pub roots: Vec<RecentRoot>,
     /// For each auditor's node, from a batch's arrival at a feed server to its newest cosignature.
     pub latencies_ms: BTreeMap<String, u64>,

@@ -48,6 +48,7 @@ mod spool_faults;
 mod spool_until_stored;
 mod statements;
 mod stream;
+mod traces;
 mod unread_output;
 mod upgrade;
 mod workers;
