@@ -1,6 +1,7 @@
 //! How far other machines' clocks are from this one's.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 
 use super::Micros;
 use super::tracer::KEPT_US;
@@ -13,6 +14,8 @@ const DRIFT: Micros = 20_000;
 const EXCHANGE_READINGS: usize = 16;
 /// A greater difference is taken for a request that was held up, which a trace must show.
 const MOST_EXCHANGE_SKEW_US: Micros = 500_000;
+/// A difference up to this is taken for the request's trip, and the clocks for equal.
+const USUAL_TRIP_US: RangeInclusive<Micros> = -1000..=5000;
 
 #[derive(Default)]
 pub(super) struct Clocks {
@@ -62,13 +65,25 @@ impl Clocks {
 
     /// It includes the quickest recent trip from the exchange, which one side cannot tell from skew.
     pub fn exchange_behind(&self) -> Micros {
-        self.exchange_behind.iter().copied().min().unwrap_or(0)
+        let least = self.exchange_behind.iter().copied().min();
+        least.filter(|least| !USUAL_TRIP_US.contains(least)).unwrap_or(0)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_exchanges_skew_is_told_from_a_request_that_was_held_up() {
+        let behind = |readings: &[Micros]| {
+            let mut clocks = Clocks::default();
+            readings.iter().for_each(|&ms| clocks.hear_exchange(ms * 1000));
+            clocks.exchange_behind() / 1000
+        };
+        let cases: [&[_]; 4] = [&[51, 300, 50], &[-50, 200], &[300, 2], &[3000]];
+        assert_eq!(cases.map(behind), [50, -50, 0, 0]);
+    }
 
     #[test]
     fn a_slow_answer_is_passed_over_and_an_old_moment_has_the_difference_of_its_own_time() {

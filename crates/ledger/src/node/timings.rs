@@ -23,6 +23,7 @@ pub struct BatchTimings {
 
 pub struct Timings {
     host: Host,
+    started_ms: u64,
     commands: Mutex<BTreeMap<LogId, Command>>,
     stages: Labelled<Histogram>,
     whole: Histogram,
@@ -41,6 +42,7 @@ impl Timings {
         let whole = "From a batch's close at the leader to its published root";
         Self {
             host: host.clone(),
+            started_ms: host.clock.unix_ms(),
             commands: Mutex::default(),
             stages: host.metrics.histograms("batch_stage_seconds", stages, ["stage"]),
             whole: host.metrics.histogram("batch_publish_seconds", whole),
@@ -68,11 +70,15 @@ impl Timings {
         let mut commands = self.commands.lock();
         let command = commands.entry(position).or_default();
         command.batch = Some(header.batch);
+        self.observe(&command.stages);
+        if header.time_ms < self.started_ms && !command.stages.contains_key(&Stage::Received) {
+            // A start goes through its log again, and those times are not the batch's.
+            return;
+        }
         self.tracer().closed(header.batch.0, header.time_ms, &*self.host.clock);
         for (&stage, &at) in &command.stages {
             self.tracer().reached_at(header.batch.0, stage, at);
         }
-        self.observe(&command.stages);
     }
 
     /// Newest first.

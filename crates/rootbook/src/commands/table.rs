@@ -193,7 +193,7 @@ pub enum Operate {
     Genesis(books::Genesis),
     /// Serve a live status page, and all nodes' metrics for Prometheus
     Monitor(monitor::Monitor),
-    /// Say where a recent batch's time went, and name its slowest phase and machine
+    /// Say where a recent batch's time went. It names the slowest phase and machine
     Trace(trace::Trace),
     /// Say whether the cluster can do without a node or site just now. Exits 0 if so
     CanStop(can_stop::CanStop),
