@@ -27,7 +27,7 @@ impl Ages {
     /// The age of a batch from before this node started says only how long the node was down, and is
     /// left out.
     pub fn reach(&self, stage: Stage, header: &Header) {
-        self.tracer.closed(header.batch.0, header.time_ms, &*self.clock);
+        self.tracer.closed(header.batch.0, header.time_ms, self.clock.unix_ms());
         self.tracer.reach(header.batch.0, stage);
         if header.time_ms >= self.started_ms {
             let label = match stage {

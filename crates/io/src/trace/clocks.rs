@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use super::Micros;
-use super::tracer::KEPT_US;
+use super::time::KEPT_US;
 
 const MOST_READINGS: usize = 8192;
 /// How many readings on either side of a moment are weighed.

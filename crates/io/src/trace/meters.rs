@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use super::Micros;
-use super::tracer::KEPT_US;
+use super::time::KEPT_US;
 
 /// Enough for a log that syncs 70 times a second for an hour. It is 8 MiB.
 const MOST_POINTS: usize = 1 << 19;

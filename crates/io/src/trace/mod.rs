@@ -8,9 +8,11 @@ mod clocks;
 mod machine;
 mod meters;
 mod note;
+mod time;
 mod tracer;
 
 pub use clocks::Reading;
 pub use meters::Meter;
 pub use note::{Mark, Note, Page, Stage};
-pub use tracer::{Micros, Spending, Tracer};
+pub use time::Micros;
+pub use tracer::{Spending, Tracer};

@@ -12,13 +12,9 @@ use tokio::time::Instant;
 use super::clocks::Clocks;
 use super::machine::Machine;
 use super::meters::Series;
+use super::time::{KEPT_US, Micros};
 use super::{Mark, Meter, Note, Reading, Stage};
-use crate::Clock;
 
-/// A length of time, or a moment on some node's own clock. No setting of the wall clock moves that.
-pub type Micros = i64;
-
-pub(super) const KEPT_US: Micros = 65 * 60 * 1_000_000;
 /// However old they are, so an idle ledger's last batches can be traced.
 const LEAST_BATCHES: usize = 256;
 /// An hour of 36 batches a second.
@@ -151,9 +147,9 @@ impl Tracer {
         }
     }
 
-    /// Marks the time in a batch's header.
-    pub fn closed(&self, batch: u64, time_ms: u64, clock: &dyn Clock) {
-        let age_us = micros_between(time_ms, clock.unix_ms());
+    /// Marks the time in a batch's header. `now_ms` is by this machine's wall clock.
+    pub fn closed(&self, batch: u64, time_ms: u64, now_ms: u64) {
+        let age_us = micros_between(time_ms, now_ms);
         let age_us = age_us.saturating_sub(self.0.clocks.lock().exchange_behind());
         self.reached_at(batch, Stage::Closed, self.now().saturating_sub(age_us));
     }
@@ -246,8 +242,8 @@ impl Tracer {
     }
 
     /// A submit has just come, with the exchange's wall time. Its close times are by that clock.
-    pub fn hear_exchange(&self, unix_ms: u64, clock: &dyn Clock) {
-        self.0.clocks.lock().hear_exchange(micros_between(unix_ms, clock.unix_ms()));
+    pub fn hear_exchange(&self, theirs_ms: u64, now_ms: u64) {
+        self.0.clocks.lock().hear_exchange(micros_between(theirs_ms, now_ms));
     }
 
     /// Up to `count` notes, the newest of those in `range`, oldest first.

@@ -72,7 +72,7 @@ pub async fn last_note(node: &Node) -> Result<Response, Refusal> {
 pub async fn frames(node: &Arc<Node>, call: rpc::Request) -> Result<Response, Refusal> {
     let admission = Admission::take(node)?;
     if let Some(unix_ms) = header(&call, CLOCK_HEADER, whole_milliseconds)? {
-        node.host.metrics.tracer().hear_exchange(unix_ms, &*node.host.clock);
+        node.host.metrics.tracer().hear_exchange(unix_ms, node.host.clock.unix_ms());
     }
     let (mut body, mut reader) = (BodyReader::endless(call, MOST_SILENCE), FrameReader::default());
     let mut cut = |bytes: Option<bytes::Bytes>| {

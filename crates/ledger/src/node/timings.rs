@@ -75,7 +75,7 @@ impl Timings {
             // A start goes through its log again, and those times are not the batch's.
             return;
         }
-        self.tracer().closed(header.batch.0, header.time_ms, &*self.host.clock);
+        self.tracer().closed(header.batch.0, header.time_ms, self.host.clock.unix_ms());
         for (&stage, &at) in &command.stages {
             self.tracer().reached_at(header.batch.0, stage, at);
         }

@@ -37,7 +37,7 @@ use self::load::Schedule;
 pub use self::load::{Form, Load};
 use self::sender::BatchSender;
 use self::shared::{Shared, Waiting};
-pub(crate) use self::timetable::Timetable;
+pub(crate) use self::timetable::{Moments, Timetable};
 use crate::oracle::Oracle;
 use crate::recipe::Recipe;
 use crate::report::{Backlog, Latency, Percentiles, Report, Second};

@@ -5,12 +5,19 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use rootbook_io::trace::Tracer;
+use rootbook_io::trace::{Micros, Tracer};
 use rootbook_protocol::BatchNumber;
 
 use super::Load;
 use super::shared::Shared;
-use crate::table::Moments;
+
+/// What this process saw of a batch.
+pub struct Moments {
+    /// The scheduled one.
+    pub close: Micros,
+    pub saved: Option<Micros>,
+    pub proved: Option<Micros>,
+}
 
 pub struct Timetable(pub(super) Arc<Shared>);
 

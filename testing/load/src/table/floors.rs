@@ -9,8 +9,8 @@ use rootbook_hash::Lanes;
 use rootbook_io::trace::{Meter, Micros, Stage};
 use rootbook_rpc::{Role, Route, Transport};
 
-use super::phases::Point;
-use super::{GROUPS, Group, Sample, heading, ms, row};
+use super::markdown::{heading, ms, row};
+use super::sample::{GROUPS, Group, Point, Sample, reached_by};
 use crate::run::Load;
 
 /// About what a row with a numeric account takes on the wire.
@@ -149,7 +149,7 @@ impl Floors {
     fn typical(&self, group: Group, of: impl Fn(&Follower) -> Option<Micros>) -> Option<Micros> {
         let mut values = Vec::from_iter(self.followers.get(&group)?.values().filter_map(of));
         values.sort_unstable();
-        super::reached_by(&values, 50)
+        reached_by(&values, 50)
     }
 
     pub fn write(&self, out: &mut String) -> fmt::Result {

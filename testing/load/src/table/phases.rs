@@ -6,16 +6,9 @@ use std::fmt::{self, Write};
 use rootbook_io::trace::{Micros, Stage};
 
 use super::floors::Floors;
-use super::{Group, Sample, heading, ms, reached_by, row, spread};
+use super::markdown::{heading, ms, row, spread};
+use super::sample::{Group, Point, Sample, reached_by};
 use crate::report::Report;
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Point {
-    Machines(Group, Stage),
-    Saved,
-    Returned,
-    Proved,
-}
 
 const ROWS: [(&str, Point); 13] = [
     ("Close at ledger nodes", Point::Machines(Group::Ledger, Stage::Logged)),

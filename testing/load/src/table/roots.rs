@@ -6,7 +6,8 @@ use std::fmt::{self, Write};
 use rootbook_io::trace::Micros;
 use rootbook_trace::{Phase, Trace};
 
-use super::{Sample, heading, ms, row, spread};
+use super::markdown::{heading, ms, row, spread};
+use super::sample::Sample;
 
 const SLOWEST_PERCENT: usize = 5;
 const CAUSES_SHOWN: usize = 3;

@@ -5,7 +5,8 @@ use std::fmt;
 
 use rootbook_io::trace::{Meter, Micros, Note, Stage};
 
-use super::{GROUPS, Group, Sample, heading, ms, reached_by, row};
+use super::markdown::{heading, ms, row};
+use super::sample::{GROUPS, Group, Sample, reached_by};
 
 const METERS: [Meter; 4] = [Meter::Cpu, Meter::CoreStall, Meter::DiskStall, Meter::Stolen];
 

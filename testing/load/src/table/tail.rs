@@ -5,7 +5,8 @@ use std::fmt;
 
 use rootbook_io::trace::{Meter, Micros, Note, Stage};
 
-use super::{GROUPS, Group, Sample, heading, ms, reached_by, row};
+use super::markdown::{heading, ms, row};
+use super::sample::{GROUPS, Group, Sample, reached_by};
 
 const CAUSES_SHOWN: usize = 3;
 /// A delta that is larger than the median machine's by this share is more work.
