@@ -396,9 +396,19 @@ paths:
           in: header
           description: The edition of the caller's roster. A node that has a later one does the same.
           schema: {type: integer}
+        - name: rootbook-lookers
+          in: header
+          description: >
+            Which nodes are to look at an anchor in a bucket or etcd before they answer. With `leader`, so does
+            any node that knows of no leader. A caller who sends this needs one answer whose look was taken.
+          schema: {type: string, enum: [all, leader, none], default: all}
       responses:
         "200":
           description: The batch number, as 8 big-endian bytes.
+          headers:
+            rootbook-look:
+              description: Unless it is `skipped`, the anchor held no later batch when the call came.
+              schema: {type: string, enum: [taken, taken-as-leader, skipped]}
           content:
             application/octet-stream: {}
         "503":

@@ -1,21 +1,16 @@
 //! A ledger node's one port. [`Route`] says who may call what, and is checked before any of this.
 
-use std::sync::Arc;
-use std::time::Duration;
+mod seal;
 
+use std::sync::Arc;
+
+use futures::FutureExt;
 use futures::future::BoxFuture;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use rootbook_archive::History;
 use rootbook_feed::{FeedServer, Standby, seen_header};
-use rootbook_io::reached;
-use rootbook_protocol::BatchNumber;
-use rootbook_raft::{Members, Term};
+use rootbook_raft::Term;
 
-use rootbook_rpc::newest::{EDITION_HEADER, VOTERS_HEADER, seal_path};
-use rootbook_rpc::{
-    Caller, Method, Peer, Refusal, Request, Response, Role, Route, read_json, reply,
-};
+use rootbook_rpc::{Caller, Method, Refusal, Request, Response, Role, Route, read_json, reply};
 use rootbook_submit::api::MIN_TERM_HEADER;
 
 use crate::commit::reports;
@@ -30,7 +25,6 @@ use crate::storing::{promises, tending};
 use crate::succession::SuccessionOrder;
 
 const MAX_JSON_BYTES: usize = 4096;
-const PEER_PATIENCE: Duration = Duration::from_secs(2);
 
 struct Routes {
     node: Arc<Node>,
@@ -171,11 +165,7 @@ impl Routes {
             Route::Blinder => serve_blinder(node, first, second),
             Route::Mandate => delegates::mandate(node, &caller, &request),
             Route::Credentials => delegates::credentials(node, request).await,
-            Route::Seal => {
-                let edition = requests::header(&request, EDITION_HEADER, |it| it.parse().ok())?;
-                newest_seal(node, caller.role, uri.path_and_query().map(|it| it.as_str()), edition)
-                    .await
-            }
+            Route::Seal => seal::answer(node, caller.role, &request).await,
             _ => {
                 if rollback::is_witness(caller.role, &method) && method == Method::GET {
                     node.witnesses.require_vouched()?;
@@ -198,50 +188,4 @@ async fn remove(node: &Node, name: String) -> Result<Response, Refusal> {
         }
     }
     Ok(reply::json(&node.log.remove(&name).await?))
-}
-
-/// `asked` is the call's path and query, which name the voters that the caller counts by that
-/// `edition` of the roster.
-async fn newest_seal(
-    node: &Node,
-    caller: Role,
-    asked: Option<&str>,
-    edition: Option<u64>,
-) -> Result<Response, Refusal> {
-    // An old disk's answer would have a proof server call an old root fresh.
-    node.witnesses.wait_until_vouched().await?;
-    // Only for a caller who counts the same voters do any two majorities share a node.
-    let members = node.log.members().borrow().clone();
-    let counts_others = asked.is_none_or(|asked| asked != seal_path(members.voters()));
-    if counts_others || edition.is_some_and(|it| it < node.transport.roster_sync().edition()) {
-        reached!("seal: the caller counts other voters");
-        node.log.catch_up().await.map_err(Refusal::unavailable)?;
-    }
-    let anchored = tokio::select! {
-        biased;
-        own = node.lease.newest_anchored() => own?,
-        Some(batch) = under_a_peers_lease(node, &members), if caller != Role::Ledger => batch,
-    };
-    let sealed = node.newest_seal().ok_or_else(|| Refusal::unavailable("not voting"))?;
-    // A machine that was resumed with its memory may have lost what the anchor has.
-    let mut answer = reply::bytes(sealed.max(anchored).to_be_bytes().to_vec());
-    if counts_others && let Ok(voters) = Vec::from_iter(members.voters()).join(",").parse() {
-        answer.headers_mut().insert(VOTERS_HEADER, voters);
-    }
-    Ok(answer)
-}
-
-/// For a node that cannot read the anchor itself. Any lease of this ledger will do, if it holds after
-/// the question came. A restored ledger does not answer this node's key.
-async fn under_a_peers_lease(node: &Node, members: &Members) -> Option<BatchNumber> {
-    node.lease.until_overdue().await;
-    let path = seal_path(members.voters());
-    let ask = |peer: Peer| peer.get(&path).timeout(PEER_PATIENCE).bytes(size_of::<u64>());
-    let peers = node.transport.peers(Role::Ledger).into_iter();
-    let mut answers = FuturesUnordered::from_iter(peers.map(ask));
-    loop {
-        if let Ok(seal) = answers.next().await? {
-            return Some(BatchNumber::from_be_bytes(seal[..].try_into().ok()?));
-        }
-    }
 }

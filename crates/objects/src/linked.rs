@@ -78,6 +78,26 @@ pub trait Service: Objects {
         Ok(found.map(Reply::synced))
     }
 
+    /// A read that may be held back or refused, to leave room for the others.
+    async fn glance_at(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
+        Ok(self.read_slot(name, None).await?.map(|found| found.value))
+    }
+
+    /// [`Objects::list`], under a prefix whose folders each have at most a thousand entries.
+    async fn list_slots(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<String>, StoreError> {
+        self.list(prefix, after, limit).await
+    }
+
+    /// See [`Slots::locks_names`].
+    fn locks_names(&self) -> bool {
+        false
+    }
+
     /// Makes durable whatever has the name by now, after a reply that was not synced. Fails if nothing has.
     async fn sync(&self, _name: &str) -> Result<(), StoreError> {
         Ok(())
@@ -321,6 +341,10 @@ impl Slots for LinkedSlots {
         *self.newest_made_unsynced.lock() == Some(slot)
     }
 
+    fn locks_names(&self) -> bool {
+        self.service.locks_names()
+    }
+
     async fn read(&self, slot: u64) -> Result<Option<Bytes>, StoreError> {
         let view = self.view(around(slot, 1, 1), Some(slot)).await?;
         view.check()?;
@@ -332,7 +356,8 @@ impl Slots for LinkedSlots {
     }
 
     async fn glance_at(&self, slot: u64) -> Result<Option<Bytes>, StoreError> {
-        Ok(self.view(slot..=slot, Some(slot)).await?.contents)
+        let Some(object) = self.service.glance_at(&slot_name(slot)).await? else { return Ok(None) };
+        Ok(Some(Link::decode_whole(slot, &object)?.1))
     }
 
     async fn last(&self, at_least: u64) -> Result<Option<u64>, StoreError> {
@@ -352,7 +377,7 @@ impl Slots for LinkedSlots {
 
     async fn listed_past_gap(&self, gap: u64) -> Result<Option<u64>, StoreError> {
         let before = gap.checked_sub(1).map(slot_name);
-        match self.service.list(SLOTS_PREFIX, before.as_deref(), NAMES_LISTED).await {
+        match self.service.list_slots(SLOTS_PREFIX, before.as_deref(), NAMES_LISTED).await {
             Ok(names) if names.contains(&slot_name(gap)) => Ok(None),
             Ok(names) => Ok(names.iter().rev().find_map(|name| slot_named(name))),
             // A bucket that holds only the anchor need not be able to list.

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -51,6 +51,10 @@ pub struct Faults {
     pub ignores_conditions: bool,
     /// A slot's writer must ask for it to be synced, as on MinIO.
     pub wants_syncs: bool,
+    /// A create that meets a read of its name tries again after this long, as on a MinIO of several servers.
+    pub retries_locks_after: Option<Duration>,
+    /// A create is sent only after this long.
+    pub create_delay: Duration,
     pub refuses_creates: Option<StoreErrorKind>,
     pub refuses_removes: Option<StoreErrorKind>,
 }
@@ -68,6 +72,8 @@ impl Faults {
             listing_lag: self.listing_lag.max(other.listing_lag),
             ignores_conditions: self.ignores_conditions || other.ignores_conditions,
             wants_syncs: self.wants_syncs || other.wants_syncs,
+            retries_locks_after: self.retries_locks_after.or(other.retries_locks_after),
+            create_delay: self.create_delay + other.create_delay,
             refuses_creates: self.refuses_creates.or(other.refuses_creates),
             refuses_removes: self.refuses_removes.or(other.refuses_removes),
         }
@@ -90,6 +96,8 @@ struct State {
     random: SmallRng,
     requests: u64,
     unreadable: BTreeSet<String>,
+    /// Each read that is under way holds a clone of its name's entry.
+    readers: BTreeMap<String, Weak<()>>,
 }
 
 struct Object {
@@ -155,6 +163,7 @@ impl MemoryStore {
             random: SmallRng::seed_from_u64(seed),
             requests: 0,
             unreadable: BTreeSet::new(),
+            readers: BTreeMap::new(),
         };
         Self {
             state: Arc::new(Mutex::new(state)),
@@ -252,6 +261,18 @@ impl MemoryStore {
         state
     }
 
+    fn lock_for_reading(&self, name: &str) -> Arc<()> {
+        let readers = &mut self.state.lock().readers;
+        readers.retain(|_, lock| lock.strong_count() > 0);
+        let lock = readers.get(name).and_then(Weak::upgrade).unwrap_or_default();
+        readers.insert(name.into(), Arc::downgrade(&lock));
+        lock
+    }
+
+    fn is_being_read(&self, name: &str) -> bool {
+        self.state.lock().readers.get(name).is_some_and(|lock| lock.strong_count() > 0)
+    }
+
     fn happens(&self, chance: f64) -> bool {
         chance > 0.0 && self.state.lock().random.random_bool(chance)
     }
@@ -329,6 +350,7 @@ impl Objects for MemoryStore {
 
     async fn read(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
         check_name(name)?;
+        let _lock = self.lock_for_reading(name);
         let read = |state: &State, _: &Faults| match state.objects.get(name) {
             Some(_) if state.unreadable.contains(name) => Err(StoreError::unreachable("503")),
             found => Ok(found.map(|object| object.bytes.clone())),
@@ -376,10 +398,18 @@ impl Service for MemoryStore {
         check_name(name)?;
         let (faults, one_way) = self.send().await?;
         refuse(faults.refuses_creates)?;
+        pause(faults.create_delay).await;
+        while let Some(retry) = faults.retries_locks_after.filter(|_| self.is_being_read(name)) {
+            sleep(retry).await;
+        }
         let write = if faults.ignores_conditions { Write::Overwrite } else { Write::Create };
         let is_synced = !faults.wants_syncs;
         let value = self.write(write(name.into(), bytes), faults, one_way).await?;
         Ok(Reply { value, is_synced })
+    }
+
+    fn locks_names(&self) -> bool {
+        self.own_faults.lock().and(&self.state.lock().faults).retries_locks_after.is_some()
     }
 
     async fn sync(&self, _name: &str) -> Result<(), StoreError> {

@@ -47,6 +47,11 @@ pub trait Slots: Send + Sync {
         false
     }
 
+    /// Whether a claim that meets a read of its slot loses far more time than that read takes.
+    fn locks_names(&self) -> bool {
+        false
+    }
+
     /// `None` if the slot is free.
     async fn read(&self, slot: u64) -> Result<Option<Bytes>, StoreError>;
 

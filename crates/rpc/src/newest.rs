@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::future::{Either, select_ok};
 use futures::{StreamExt, stream};
+use http::HeaderMap;
 use rootbook_io::{Knowledge, reached};
 use rootbook_protocol::BatchNumber;
 use tokio::time::sleep;
@@ -65,6 +66,63 @@ pub fn seal_path<'a>(nodes: impl Iterator<Item = &'a str>) -> String {
 
 /// In a call for a seal: the edition of the caller's roster, if it keeps track of that.
 pub const EDITION_HEADER: &str = "rootbook-roster-edition";
+
+/// In a call for a seal: which nodes are to look at an anchor outside before they answer. Without it,
+/// [all](Lookers::All) do.
+pub const LOOKERS_HEADER: &str = "rootbook-lookers";
+/// In the answer, a [`Look`].
+pub const LOOK_HEADER: &str = "rootbook-look";
+
+/// A majority's seals need one look beside them, since resumed machines can be a majority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lookers {
+    All,
+    /// And any node that knows of none.
+    Leader,
+    /// The call only keeps its connection open.
+    None,
+}
+
+impl Lookers {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::All => "all",
+            Self::Leader => "leader",
+            Self::None => "none",
+        }
+    }
+
+    pub fn named(name: &str) -> Option<Self> {
+        [Self::All, Self::Leader, Self::None].into_iter().find(|it| it.name() == name)
+    }
+}
+
+/// Whether a seal also bounds what the anchor held when the call came.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Look {
+    /// It does, by the node's own look or a peer's.
+    Taken,
+    /// It does, and the node leads.
+    TakenAsLeader,
+    Skipped,
+}
+
+impl Look {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Taken => "taken",
+            Self::TakenAsLeader => "taken-as-leader",
+            Self::Skipped => "skipped",
+        }
+    }
+
+    /// A node that knows nothing of [`Lookers`] always looks.
+    pub fn said_in(answer: &HeaderMap) -> Self {
+        let Some(said) = answer.get(LOOK_HEADER) else { return Self::Taken };
+        let taken = [Self::Taken, Self::TakenAsLeader].into_iter().find(|it| said == it.name());
+        taken.unwrap_or(Self::Skipped)
+    }
+}
 
 /// An old roster may lead the asker to a machine that `move` has replaced, and so to a false majority.
 /// A node with a later roster therefore has a leader confirm its log too.

@@ -4,6 +4,9 @@
 //! majorities share a node. So if a majority, asked after a request arrived, names no seal past
 //! some batch, nothing later had been published when the request arrived. That needs no leader and
 //! no clock: timers here only decide when to give up and say `stale`, which is always safe.
+//!
+//! Machines that are resumed with their memory can be a majority of their own. So one node, as a rule
+//! the leader, must also have looked at the anchor since the request arrived.
 
 mod lag;
 mod rounds;

@@ -156,18 +156,11 @@ impl Anchor {
         Ok(last)
     }
 
-    /// The last slot, unless that is still `known`. For a node that keeps up it takes one round trip, and
-    /// so shows nothing of whether the anchor is sound.
-    pub(super) async fn last_after(&self, known: u64) -> Result<Option<Slot>, AnchorError> {
-        let glance = |number| self.slots.glance_at(number);
-        match try_join(glance(known + 1), glance(known + 2)).await? {
-            (_, Some(_)) => self.last(known + 2).await.map(Some),
-            (Some(bytes), None) => {
-                let slot = decode(known + 1, &bytes)?;
-                self.check(&slot).await.map(|()| Some(slot))
-            }
-            (None, None) => Ok(None),
-        }
+    /// In one request, and so it shows nothing of whether the anchor is sound.
+    pub(super) async fn glance_at(&self, number: u64) -> Result<Option<Slot>, AnchorError> {
+        let Some(bytes) = self.slots.glance_at(number).await? else { return Ok(None) };
+        let slot = decode(number, &bytes)?;
+        self.check(&slot).await.map(|()| Some(slot))
     }
 
     /// Whether nothing was released after the results of `last`, which is the last slot.

@@ -15,6 +15,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
 use super::handle::{Anchor, AnchorError};
+use super::way::RightOfWay;
 use crate::halt::Halt;
 use crate::rules::chain::Standing;
 use crate::rules::slot::{AnchorId, Content, FOUNDING_SLOT, Slot};
@@ -41,6 +42,7 @@ pub struct KnownAnchor {
     anchor: Anchor,
     /// From the anchor or from peers. What a slot holds never changes.
     slots: watch::Sender<BTreeMap<u64, Arc<Slot>>>,
+    pub(super) way: RightOfWay,
     /// The newest that a checkpoint has named.
     recalled_slot: AtomicU64,
     pub(super) standing: watch::Sender<Standing>,
@@ -61,6 +63,7 @@ impl KnownAnchor {
         Arc::new(Self {
             anchor,
             slots: watch::Sender::default(),
+            way: RightOfWay::default(),
             recalled_slot: AtomicU64::new(FOUNDING_SLOT),
             standing: watch::Sender::new(Standing::Unread { slot: FOUNDING_SLOT }),
             wanted_commit: watch::Sender::new(LogId::GENESIS),
@@ -167,6 +170,8 @@ impl KnownAnchor {
 
     pub(super) async fn write(&self, slot: Slot) -> Result<Arc<Slot>, AnchorError> {
         let began = Instant::now();
+        // Until the slot is learnt, which those who gave way then rely on.
+        let _writing = self.way.write(slot.number, self.anchor.slots().locks_names()).await;
         let claim = async {
             let before = slot.number - 1;
             self.require_confirmed(before).await?;
@@ -289,12 +294,13 @@ impl KnownAnchor {
         Ok(last)
     }
 
-    /// [`Self::last`], for a node that has lately found the anchor sound. It may be a stray, so it is
-    /// only a bound, and must not be learnt: that would release its results.
-    pub(super) async fn last_at_a_glance(&self) -> Result<Arc<Slot>, AnchorError> {
-        let newest = self.slots.borrow().values().next_back().cloned();
-        let Some(newest) = newest else { return self.last().await };
-        Ok(self.anchor.last_after(newest.number).await?.map_or(newest, Arc::new))
+    pub(super) fn newest_slot(&self) -> Option<Arc<Slot>> {
+        self.slots.borrow().values().next_back().cloned()
+    }
+
+    /// For reads whose results must not be learnt.
+    pub(super) fn handle(&self) -> &Anchor {
+        &self.anchor
     }
 
     /// `anchor found` copies the store for the last time after it has closed the anchor. So what was

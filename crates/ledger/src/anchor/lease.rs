@@ -4,9 +4,11 @@
 //! old one. Only the anchor is common to both. `restore` marks it, and outwaits [`LEASE`].
 //!
 //! A machine that is resumed with its memory resumes its lease too. So an anchor outside must also have
-//! been [glanced at](glances) since the question came. A folder would have gone back with the machine.
+//! been [glanced at](glances) since the question came, though by only one node of those that are counted.
+//! A folder would have gone back with the machine.
 //! `journal/freshness.md` has the argument.
 
+mod end;
 mod glances;
 
 use std::sync::Arc;
@@ -21,6 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::glances::Glances;
+pub use self::glances::Share;
 use super::KnownAnchor;
 use crate::rules::slot::{Content, Slot};
 
@@ -31,7 +34,7 @@ const RENEW_AFTER: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
 const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
 /// It leaves a peer time to answer within a proof server's round.
-const GLANCE_IS_OVERDUE: Duration = Duration::from_millis(150);
+pub const GLANCE_IS_OVERDUE: Duration = Duration::from_millis(150);
 
 pub struct Lease {
     anchor: Arc<KnownAnchor>,
@@ -84,11 +87,9 @@ impl Lease {
     }
 
     /// The newest batch that an anchor outside had when this was called, or a folder at the last read.
-    pub async fn newest_anchored(&self) -> Result<BatchNumber, Refusal> {
-        if self.reading.borrow().as_ref().is_none_or(|it| self.age(it) >= RENEW_AFTER) {
-            self.renew();
-        }
-        let last = timeout(ANSWER_PATIENCE, self.last_in_force()).await.map_err(|_| {
+    pub async fn newest_anchored(&self, share: Share) -> Result<BatchNumber, Refusal> {
+        self.renew_if_due();
+        let last = timeout(ANSWER_PATIENCE, self.last_in_force(share)).await.map_err(|_| {
             Refusal::unavailable(
                 "the anchor has not lately shown that this ledger is still in force",
             )
@@ -96,8 +97,11 @@ impl Lease {
         Ok(last.newest().map_or(BatchNumber::GENESIS, |saved| saved.batch))
     }
 
-    async fn last_in_force(&self) -> Arc<Slot> {
-        let glanced = if self.anchor.is_outside() { Some(self.glances.next().await) } else { None };
+    async fn last_in_force(&self, share: Share) -> Arc<Slot> {
+        let glanced = match self.anchor.is_outside() {
+            true => Some(self.glances.next(share).await),
+            false => None,
+        };
         let last = || {
             let read = self.held()?;
             match glanced.as_ref().filter(|it| it.number > read.number) {
@@ -130,14 +134,20 @@ impl Lease {
     }
 
     /// Only a question begins a read, since a bucket charges for each request.
-    fn renew(&self) {
+    pub fn renew_if_due(&self) {
+        if self.reading.borrow().as_ref().is_some_and(|it| self.age(it) < RENEW_AFTER) {
+            return;
+        }
         let mut renewal = self.renewal.lock();
         if renewal.as_ref().is_some_and(|it| !it.is_finished()) {
             return;
         }
         let (anchor, reading) = (self.anchor.clone(), self.reading.clone());
         let (began, began_ms) = (Instant::now(), self.clock.unix_ms());
+        let has_time = self.held().is_some();
         *renewal = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+            let _reading =
+                if has_time { Some(anchor.way.read_between_writes().await) } else { None };
             match timeout(LEASE, anchor.last()).await {
                 Ok(Ok(last)) => _ = reading.send_replace(Some(Reading { began, began_ms, last })),
                 _ => sleep(PAUSE_AFTER_FAILURE).await,

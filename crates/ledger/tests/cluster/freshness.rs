@@ -4,21 +4,22 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use rootbook_io::Clock;
 use rootbook_ledger::{Content, LEASE, Past};
 use rootbook_objects::{Faults, Reach};
-use rootbook_rpc::newest::{ask_for_seal, seal_path};
+use rootbook_rpc::newest::{LOOKERS_HEADER, Look, Lookers, ask_for_seal, seal_path};
 use tokio::time::sleep;
 
 use crate::harness::{AnchorKind, Cluster, eventually};
 
-fn with_bucket(voters: usize) -> Cluster {
+pub fn with_bucket(voters: usize) -> Cluster {
     let mut cluster = Cluster::found(voters);
     cluster.found_anchor(AnchorKind::Bucket, Past::Nothing);
     cluster
 }
 
-fn away() -> Faults {
+pub fn away() -> Faults {
     Faults { reach: Reach::Away(Duration::from_secs(1)), ..Faults::default() }
 }
 
@@ -26,6 +27,82 @@ async fn vouches(cluster: &Cluster, node: usize) -> bool {
     let path = seal_path(cluster.machines.iter().map(|machine| machine.name.as_str()));
     let call = ask_for_seal(&cluster.transport("exchange"), &cluster.peer(node), &path);
     call.timeout(Duration::from_secs(2)).bytes(8).await.is_ok()
+}
+
+/// `None` if the node does not answer in a proof server's time.
+pub fn ask(
+    cluster: &Cluster,
+    node: usize,
+    lookers: Lookers,
+) -> impl Fn() -> BoxFuture<'static, Option<Look>> + use<> {
+    let path = seal_path(cluster.machines.iter().map(|machine| machine.name.as_str()));
+    let (asker, peer) = (cluster.transport("exchange"), cluster.peer(node));
+    move || {
+        let call = ask_for_seal(&asker, &peer, &path).header(LOOKERS_HEADER, lookers.name());
+        Box::pin(async {
+            let reply = call.timeout(Duration::from_millis(500)).send().await.ok()?;
+            let look = Look::said_in(reply.headers());
+            reply.bytes(8).await.ok().map(|_| look)
+        })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_leader_looks_unless_all_are_asked_to_or_there_is_none() {
+    let mut cluster = with_bucket(3);
+    cluster.start_all().await;
+    cluster.trade(1).await;
+    let leader = cluster.leader().await;
+    let [follower, other] = cluster.others(leader)[..] else { unreachable!() };
+    for (node, lookers, look) in [
+        (leader, Lookers::Leader, Look::TakenAsLeader),
+        (leader, Lookers::None, Look::Skipped),
+        (follower, Lookers::Leader, Look::Skipped),
+        (follower, Lookers::All, Look::Taken),
+    ] {
+        assert_eq!(ask(&cluster, node, lookers)().await, Some(look));
+    }
+    cluster.kill(leader);
+    cluster.kill(other);
+    assert_eq!(ask(&cluster, follower, Lookers::All)().await, Some(Look::Taken));
+}
+
+/// Nothing follows a closing marker, whichever release wrote it. So a free slot beyond shows nothing.
+#[tokio::test(start_paused = true)]
+async fn a_closing_marker_counts_even_in_the_slot_that_the_node_is_writing() {
+    for (is_writing, write_ms) in [(false, 0), (true, 100), (true, 3000)] {
+        let mut cluster = with_bucket(1);
+        cluster.start_all().await;
+        cluster.trade(1).await;
+        assert!(vouches(&cluster, 0).await);
+        let create_delay = Duration::from_millis(write_ms);
+        cluster.machines[0].store.set_faults(Faults { create_delay, ..Faults::default() });
+        let _saving = is_writing.then(|| tokio::spawn(cluster.pipeline(1)));
+        sleep(Duration::from_millis(50)).await;
+        let marker = cluster.anchor().close(0).await.unwrap();
+        assert_eq!(marker.newest().unwrap().batch, 1);
+        assert!(!vouches(&cluster, 0).await, "with a write of {write_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_hangs_does_not_make_proofs_stale() {
+    let mut cluster = with_bucket(1);
+    cluster.start_all().await;
+    cluster.trade(1).await;
+    let create_delay = Duration::from_secs(60);
+    cluster.store.set_store_faults(Faults { create_delay, ..Faults::default() });
+    let saving = tokio::spawn(cluster.pipeline(1));
+    let question = ask(&cluster, 0, Lookers::Leader);
+    let mut answers = Vec::new();
+    for _ in 0..300 {
+        sleep(Duration::from_millis(10)).await;
+        answers.push(tokio::spawn(question()));
+    }
+    for answer in answers {
+        assert_eq!(answer.await.unwrap(), Some(Look::TakenAsLeader));
+    }
+    assert!(!saving.is_finished());
 }
 
 #[tokio::test(start_paused = true)]

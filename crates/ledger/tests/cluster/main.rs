@@ -3,6 +3,7 @@
 mod books;
 mod forgetful_store;
 mod freshness;
+mod freshness_load;
 mod harness;
 mod mixed_disks;
 mod network;

@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use rootbook_protocol::BatchNumber;
-use rootbook_rpc::newest::{VOTERS_HEADER, ask_for_seal, seal_path};
+use rootbook_rpc::newest::{LOOKERS_HEADER, Look, Lookers, VOTERS_HEADER, ask_for_seal, seal_path};
 use rootbook_rpc::{Peer, Role, Transport};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -23,6 +23,8 @@ const LINES: usize = AT_ONCE + 1;
 /// A question outlives its round, so that a slow node keeps its connection.
 const QUESTION_TIMEOUT: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(20);
+/// A round that has a majority's seals waits this long for the leader's look, and then asks all for one.
+const LEADER_IS_OVERDUE: Duration = Duration::from_millis(100);
 
 pub struct Rounds {
     transport: Transport,
@@ -34,6 +36,8 @@ pub struct Rounds {
     /// Who votes, as a ledger node last said. A majority of any list is safe to count, but only the
     /// right one is answered without a trip to the leader.
     voters: Vec<String>,
+    /// All of them, from when a leader's look was overdue until one comes.
+    lookers: Lookers,
     /// Oldest first.
     under_way: VecDeque<Round>,
     lines: BTreeMap<String, [Line; LINES]>,
@@ -53,7 +57,17 @@ pub struct Round {
     pub waiting: Vec<oneshot::Sender<Freshness>>,
     number: u64,
     /// What each ledger node has said, when asked after the round began.
-    seals: Vec<(String, Option<BatchNumber>)>,
+    seals: Vec<Heard>,
+    /// When a majority had answered.
+    counted_at: Option<Instant>,
+}
+
+#[derive(Clone)]
+struct Heard {
+    node: String,
+    seal: Option<BatchNumber>,
+    /// The lowest of its answers that came with a look at the anchor.
+    with_look: Option<BatchNumber>,
 }
 
 struct Answer {
@@ -61,6 +75,7 @@ struct Answer {
     line: usize,
     round: u64,
     seal: Option<BatchNumber>,
+    look: Look,
     voters: Option<Vec<String>>,
 }
 
@@ -78,6 +93,7 @@ impl Rounds {
             last_number: 0,
             question,
             voters,
+            lookers: Lookers::Leader,
             under_way,
             lines,
             next_to_warm: 0,
@@ -97,18 +113,19 @@ impl Rounds {
         let seals = self.recount();
         self.last_number += 1;
         let (began, number) = (Instant::now(), self.last_number);
-        self.under_way.push_back(Round { began, waiting, number, seals });
+        self.under_way.push_back(Round { began, waiting, number, seals, counted_at: None });
     }
 
     /// Settles whom to count, and gives a place for each one's answer.
-    fn recount(&mut self) -> Vec<(String, Option<BatchNumber>)> {
+    fn recount(&mut self) -> Vec<Heard> {
         let roster = self.transport.roster();
         let mut nodes = Vec::from_iter(roster.with_role(Role::Ledger).map(|node| &node.name));
         if !self.voters.is_empty() && self.voters.iter().all(|voter| nodes.contains(&voter)) {
             nodes.retain(|node| self.voters.contains(node));
         }
         let path = seal_path(nodes.iter().map(|name| name.as_str()));
-        let seals = Vec::from_iter(nodes.into_iter().map(|name| (name.clone(), None)));
+        let unheard = |node: &String| Heard { node: node.clone(), seal: None, with_look: None };
+        let seals = Vec::from_iter(nodes.into_iter().map(unheard));
         if path != self.question.0 {
             // An answer holds only among the nodes that its question named.
             self.last_number += 1;
@@ -132,10 +149,13 @@ impl Rounds {
             }
             self.ask_the_unheard();
             let deadline = self.under_way.front().map(|oldest| oldest.began + self.timeout);
+            let overdue = self.under_way.iter().find_map(Round::look_is_due);
+            let overdue = overdue.filter(|_| self.lookers == Lookers::Leader);
             tokio::select! {
                 biased;
                 Some(answer) = self.answers.next() => self.hear(answer),
                 Ok(()) = self.held.changed(), if deadline.is_some() => {}
+                Some(()) = OptionFuture::from(overdue.map(sleep_until)) => self.lookers = Lookers::All,
                 Some(()) = OptionFuture::from(deadline.map(sleep_until)) => {
                     // Those that it took for the voters may all be gone, and others have taken over.
                     self.voters.clear();
@@ -149,29 +169,36 @@ impl Rounds {
     }
 
     /// An answer counts for each round that had begun when it was asked for.
-    fn hear(&mut self, Answer { node, line, round, seal, voters }: Answer) {
+    fn hear(&mut self, Answer { node, line, round, seal, look, voters }: Answer) {
         self.lines_to(&node)[line].asked = None;
+        if look == Look::TakenAsLeader {
+            self.lookers = Lookers::Leader;
+        }
         if let Some(voters) = voters {
             self.voters = voters;
             self.recount();
         }
-        let seal = seal.filter(|_| round >= self.question.1);
-        let begun = self.under_way.iter_mut().filter(|it| it.number <= round);
-        for (_, heard) in begun.flat_map(|it| &mut it.seals).filter(|(name, _)| *name == node) {
-            *heard = heard.iter().chain(&seal).min().copied();
+        let Some(seal) = seal.filter(|_| round >= self.question.1) else { return };
+        for begun in self.under_way.iter_mut().filter(|it| it.number <= round) {
+            begun.hear(&node, seal, look);
         }
     }
 
     fn ask_the_unheard(&mut self) {
         let Some(newest) = self.under_way.back() else { return };
-        let unheard = newest.seals.iter().filter(|(_, seal)| seal.is_none());
-        let (number, unheard) = (newest.number, Vec::from_iter(unheard.map(|it| it.0.clone())));
+        let is_unheard = |heard: &&Heard| match self.lookers {
+            Lookers::All => heard.with_look.is_none(),
+            Lookers::Leader | Lookers::None => heard.seal.is_none(),
+        };
+        let unheard =
+            Vec::from_iter(newest.seals.iter().filter(is_unheard).map(|it| it.node.clone()));
+        let number = newest.number;
         for node in unheard {
             let lines = self.lines_to(&node);
             if lines.iter().all(|line| line.asked < Some(number))
                 && let Some(free) = lines.iter().position(|line| line.asked.is_none())
             {
-                self.ask(node, free);
+                self.ask(node, free, self.lookers);
             }
         }
     }
@@ -181,9 +208,11 @@ impl Rounds {
     pub fn keep_warm(&mut self) {
         let line = self.next_to_warm;
         self.next_to_warm = (line + 1) % LINES;
-        for (node, _) in self.recount() {
+        // The answers count for any round that is under way.
+        let lookers = if self.is_idle() { Lookers::None } else { self.lookers };
+        for Heard { node, .. } in self.recount() {
             if self.lines_to(&node)[line].asked.is_none() {
-                self.ask(node, line);
+                self.ask(node, line, lookers);
             }
         }
     }
@@ -193,36 +222,69 @@ impl Rounds {
         self.lines.entry(node.to_owned()).or_insert_with(|| std::array::from_fn(line))
     }
 
-    fn ask(&mut self, node: String, line: usize) {
+    fn ask(&mut self, node: String, line: usize, lookers: Lookers) {
         let (round, path) = (self.last_number, self.question.0.clone());
         let transport = self.transport.clone();
         let Line { peer, asked } = &mut self.lines_to(&node)[line];
         *asked = Some(round);
-        let question = ask_for_seal(&transport, peer, &path).timeout(QUESTION_TIMEOUT);
+        let question = ask_for_seal(&transport, peer, &path)
+            .header(LOOKERS_HEADER, lookers.name())
+            .timeout(QUESTION_TIMEOUT);
         self.answers.push(Box::pin(async move {
             let reply = question.send().await.ok();
             let voters =
                 reply.as_ref().and_then(|it| it.headers().get(VOTERS_HEADER)?.to_str().ok());
             let voters = voters.map(|names| names.split(',').map(str::to_owned).collect());
+            let look = reply.as_ref().map_or(Look::Skipped, |it| Look::said_in(it.headers()));
             let bytes = OptionFuture::from(reply.map(|it| it.bytes(size_of::<u64>()))).await;
             let bytes = bytes.and_then(Result::ok);
             let seal = bytes.and_then(|it| it[..].try_into().ok()).map(BatchNumber::from_be_bytes);
             if seal.is_none() {
                 sleep(PAUSE_AFTER_ERROR).await;
             }
-            Answer { node, line, round, seal, voters }
+            Answer { node, line, round, seal, look, voters }
         }));
     }
 }
 
 impl Round {
-    /// By the lowest batch that some majority has no seal beyond.
-    fn so_far(&self) -> Freshness {
-        let heard = || self.seals.iter().filter_map(|(_, seal)| *seal);
+    fn hear(&mut self, node: &str, seal: BatchNumber, look: Look) {
+        let Some(heard) = self.seals.iter_mut().find(|it| it.node == node) else { return };
+        let lower = |earlier: Option<BatchNumber>| Some(earlier.map_or(seal, |it| it.min(seal)));
+        heard.seal = lower(heard.seal);
+        if look != Look::Skipped {
+            heard.with_look = lower(heard.with_look);
+        }
+        if self.counted_at.is_none() && self.by_majority().is_some() {
+            self.counted_at = Some(Instant::now());
+        }
+    }
+
+    /// The lowest batch that some majority has no seal beyond.
+    fn by_majority(&self) -> Option<BatchNumber> {
+        let heard = || self.seals.iter().filter_map(|it| it.seal);
         let is_bound = |bound: &BatchNumber| {
             heard().filter(|seal| seal <= bound).count() > self.seals.len() / 2
         };
-        let bound = heard().filter(is_bound).min();
-        bound.map_or(Freshness::Stale, |ledger_at_most| Freshness::Behind { ledger_at_most })
+        heard().filter(is_bound).min()
+    }
+
+    /// The lowest batch that the anchor was found not to be past.
+    fn by_look(&self) -> Option<BatchNumber> {
+        self.seals.iter().filter_map(|it| it.with_look).min()
+    }
+
+    /// When to stop waiting for the leader, unless no other look could help. A deposed one may have
+    /// answered with seals that will never commit.
+    fn look_is_due(&self) -> Option<Instant> {
+        let could_help = self.by_look().is_none_or(|look| Some(look) > self.by_majority());
+        Some(self.counted_at? + LEADER_IS_OVERDUE).filter(|_| could_help)
+    }
+
+    fn so_far(&self) -> Freshness {
+        match self.by_majority().zip(self.by_look()) {
+            Some((sealed, seen)) => Freshness::Behind { ledger_at_most: sealed.max(seen) },
+            None => Freshness::Stale,
+        }
     }
 }

@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock};
 use futures::future::join_all;
 use rootbook_io::Tcp;
 use rootbook_protocol::BatchNumber;
-use rootbook_rpc::newest::VOTERS_HEADER;
-use rootbook_rpc::{Member, Refusal, Roster, reply};
+use rootbook_rpc::newest::{LOOK_HEADER, LOOKERS_HEADER, Look, Lookers, VOTERS_HEADER};
+use rootbook_rpc::{Member, Refusal, Request, Roster, reply};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -34,6 +34,8 @@ struct Node {
     questions: watch::Sender<usize>,
     /// Whom it names as the voters, if anybody.
     voters: OnceLock<&'static str>,
+    /// What it says of the anchor if only the leader need look, and if all must. By default nothing.
+    looks: OnceLock<[Look; 2]>,
 }
 
 struct Fixture {
@@ -74,9 +76,10 @@ impl Fixture {
                 state: watch::Sender::new((BatchNumber(seal), mood)),
                 questions: watch::Sender::new(0),
                 voters: OnceLock::new(),
+                looks: OnceLock::new(),
             });
             started.push(node.clone());
-            let answer = move |_, _| {
+            let answer = move |_, request: Request| {
                 let node = node.clone();
                 async move {
                     let (seal, mood) = *node.state.borrow();
@@ -88,6 +91,11 @@ impl Fixture {
                     let mut answer = reply::bytes(seal.to_be_bytes().to_vec());
                     if let Some(voters) = node.voters.get() {
                         answer.headers_mut().insert(VOTERS_HEADER, voters.parse().unwrap());
+                    }
+                    if let Some(looks) = node.looks.get() {
+                        let all = request.headers()[LOOKERS_HEADER] == Lookers::All.name();
+                        let look = looks[usize::from(all)].name();
+                        answer.headers_mut().insert(LOOK_HEADER, look.parse().unwrap());
                     }
                     Ok(answer)
                 }
@@ -107,6 +115,15 @@ impl Fixture {
 
     fn set_all(&self, seal: BatchNumber, mood: Mood) {
         self.nodes.iter().for_each(|node| _ = node.state.send_replace((seal, mood)));
+    }
+
+    /// The first node leads. The others answer with `if_all_look` when all must look.
+    async fn led(held: u64, nodes: &[(u64, Mood)], if_all_look: Look, timeout: Duration) -> Self {
+        let fixture = Self::start(BatchNumber(held), nodes, timeout).await;
+        let (leader, others) = fixture.nodes.split_first().unwrap();
+        leader.looks.set([Look::TakenAsLeader; 2]).unwrap();
+        others.iter().for_each(|node| node.looks.set([Look::Skipped, if_all_look]).unwrap());
+        fixture
     }
 
     fn request(&self) -> tokio::task::JoinHandle<Freshness> {
@@ -156,6 +173,43 @@ async fn a_silent_minority_or_a_deposed_leader_does_not_make_a_healthy_server_st
             assert_eq!(fixture.checker.check().await, fresh(BatchNumber(5)));
         }
     }
+}
+
+/// As with machines that were resumed, whose seals are all from long ago.
+#[tokio::test]
+async fn a_majority_proves_nothing_without_a_look_at_the_anchor_that_agrees() {
+    for leader in [(5, Delayed), (5, Refusing), (9, Answering)] {
+        let nodes = [leader, (5, Answering), (5, Answering)];
+        let fixture = Fixture::led(5, &nodes, Look::Skipped, 3 * SHORT).await;
+        assert!(!fixture.checker.check().await.is_fresh());
+    }
+}
+
+#[tokio::test]
+async fn the_others_look_for_a_leader_that_is_silent_or_deposed() {
+    for leader in [(5, Delayed), (5, Refusing), (12, Answering)] {
+        let nodes = [leader, (5, Answering), (5, Answering)];
+        let fixture = Fixture::led(5, &nodes, Look::Taken, LONG).await;
+        for _ in 0..3 {
+            assert_eq!(fixture.checker.check().await, fresh(BatchNumber(5)));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_look_counts_for_no_request_that_came_after_its_question() {
+    let nodes = [(5, Delayed), (5, Answering), (5, Answering)];
+    let fixture = Fixture::led(5, &nodes, Look::Skipped, LONG).await;
+    let early = fixture.request();
+    fixture.until_each_was_asked(1).await;
+    fixture.nodes[0].state.send_replace((BatchNumber(30), Delayed));
+    let late = fixture.request();
+    fixture.until_each_was_asked(2).await;
+
+    fixture.nodes[0].state.send_replace((BatchNumber(30), Answering));
+    assert_eq!(early.await.unwrap(), fresh(BatchNumber(5)));
+    fixture.held.send_replace(Some(BatchNumber(29)));
+    assert_eq!(late.await.unwrap(), fresh(BatchNumber(30)));
 }
 
 #[tokio::test]

@@ -1,4 +1,7 @@
 //! Looks at the anchor's end, each of which serves the questions that came before it began.
+//!
+//! However many ask, a ledger's nodes make under 200 reads a second for freshness: 143 by the leader, 34
+//! by all the others while it is silent, and 4 by each to renew its lease.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -7,24 +10,68 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::end::find_end;
 use crate::anchor::KnownAnchor;
 use crate::rules::slot::Slot;
 
-/// A question waits this long for the glance that is under way, and then begins its own.
+const LEADERS_GAP: Duration = Duration::from_millis(7);
+const OTHERS_GAP: Duration = Duration::from_millis(30);
+/// A store that queues its requests then has few of these ahead of a write.
+const AT_ONCE: usize = 4;
+/// A question waits this long for one of those to end, and then begins its own.
 const OVERLAP_AFTER: Duration = Duration::from_millis(20);
 /// Likewise for its own, which may have failed.
 const REPEAT_AFTER: Duration = Duration::from_millis(200);
 const PATIENCE: Duration = Duration::from_secs(1);
+/// Each failure in a row doubles the pause before the next glance, up to this.
+const LONGEST_PAUSE: Duration = Duration::from_millis(320);
+
+/// A node's part of the ledger's reads.
+#[derive(Clone, Copy)]
+pub enum Share {
+    Leader,
+    OneOf { others: usize },
+}
+
+impl Share {
+    /// The least time for each read.
+    fn gap(self) -> Duration {
+        match self {
+            Self::Leader => LEADERS_GAP,
+            Self::OneOf { others } => OTHERS_GAP * others.max(1) as u32,
+        }
+    }
+}
 
 pub struct Glances {
     anchor: Arc<KnownAnchor>,
     begun: AtomicU64,
+    /// `begun` changes only under its lock.
+    pace: Arc<Mutex<Pace>>,
     turn: Arc<Semaphore>,
     newest: watch::Sender<Option<Glance>>,
     /// Each outlives the question that began it, since others rely on it.
     under_way: Mutex<JoinSet<()>>,
+}
+
+struct Pace {
+    /// When the next glance may begin.
+    due: Instant,
+    /// After the last failure, unless a glance has succeeded since.
+    pause: Duration,
+}
+
+impl Pace {
+    fn note_end(&mut self, has_failed: bool) {
+        if has_failed {
+            self.pause = (2 * self.pause).clamp(OVERLAP_AFTER, LONGEST_PAUSE);
+            self.due = self.due.max(Instant::now() + self.pause);
+        } else {
+            self.pause = Duration::ZERO;
+        }
+    }
 }
 
 struct Glance {
@@ -38,20 +85,21 @@ impl Glances {
         Self {
             anchor,
             begun: AtomicU64::default(),
-            turn: Arc::new(Semaphore::new(1)),
+            pace: Arc::new(Mutex::new(Pace { due: Instant::now(), pause: Duration::ZERO })),
+            turn: Arc::new(Semaphore::new(AT_ONCE)),
             newest: watch::Sender::default(),
             under_way: Mutex::default(),
         }
     }
 
     /// A slot that was the last at some time after this call. No clock has a part in that.
-    pub async fn next(&self) -> Arc<Slot> {
+    pub async fn next(&self, share: Share) -> Arc<Slot> {
         let first = self.begun.load(SeqCst);
         let mut newest = self.newest.subscribe();
         let mut own = first;
         loop {
             let begin = async {
-                self.begin(own).await;
+                self.begin(own, share.gap()).await;
                 sleep(REPEAT_AFTER).await;
             };
             let serves = |it: &Option<Glance>| it.as_ref().is_some_and(|it| it.number >= first);
@@ -65,23 +113,40 @@ impl Glances {
     }
 
     /// Unless another question has.
-    async fn begin(&self, number: u64) {
+    async fn begin(&self, number: u64, gap: Duration) {
         let turn = timeout(OVERLAP_AFTER, self.turn.clone().acquire_owned()).await;
-        if self.begun.compare_exchange(number, number + 1, SeqCst, SeqCst).is_err() {
-            return;
+        loop {
+            let due = {
+                let mut pace = self.pace.lock();
+                if self.begun.load(SeqCst) != number {
+                    return;
+                } else if pace.due <= Instant::now() {
+                    pace.due = Instant::now() + gap;
+                    self.begun.store(number + 1, SeqCst);
+                    break;
+                }
+                pace.due
+            };
+            sleep_until(due).await;
         }
         let anchor = self.anchor.clone();
         let newest = self.newest.clone();
+        let pace = self.pace.clone();
         let mut under_way = self.under_way.lock();
         while under_way.try_join_next().is_some() {}
         under_way.spawn(async move {
-            match timeout(PATIENCE, anchor.last_at_a_glance()).await {
-                Ok(Ok(last)) => newest.send_modify(|newest| {
+            let pay_for_more = |reads: u32| {
+                let mut pace = pace.lock();
+                pace.due = pace.due.max(Instant::now()) + gap * reads;
+            };
+            let found = timeout(PATIENCE, find_end(&anchor, pay_for_more)).await;
+            pace.lock().note_end(!matches!(found, Ok(Ok(_))));
+            if let Ok(Ok(Some(last))) = found {
+                newest.send_modify(|newest| {
                     if newest.as_ref().is_none_or(|it| it.number < number) {
                         *newest = Some(Glance { number, last });
                     }
-                }),
-                _ => sleep(OVERLAP_AFTER).await,
+                });
             }
             drop(turn);
         });
