@@ -1,5 +1,7 @@
 //! A bucket of Amazon's, Google's or Azure's, or of a service like one of them.
 
+mod budget;
+mod directory;
 mod failure;
 mod line;
 mod marks;
@@ -8,25 +10,29 @@ mod settings;
 mod syncing;
 
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use object_store::client::HttpClient;
-use object_store::list::PaginatedListOptions;
+use futures::future::join_all;
+use object_store::list::{PaginatedListOptions, PaginatedListResult};
 use object_store::path::Path;
 use object_store::{Extensions, GetOptions, GetResult, ObjectStoreExt, PutMode};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
+use self::budget::Budget;
+use self::directory::{Opening, Replaced};
 pub use self::failure::with_first_cause;
 use self::failure::{Action, Failure, keys};
 use self::line::in_time;
 use self::marks::{Replica, Unsynced};
 use self::settings::Client;
 pub use self::settings::Variables;
+use self::syncing::Tagger;
 use crate::error::{StoreError, StoreErrorKind};
-use crate::linked::{Reply, Service};
+use crate::linked::{Reply, Service, slot_name};
 use crate::location::BucketUrl;
 use crate::objects::{Creation, Objects, Room, check_name, check_prefix};
 
@@ -36,21 +42,39 @@ const RETRY_PAUSES_MS: [u64; 3] = [0, 25, 100];
 const RETRY_WITHIN: Duration = Duration::from_secs(1);
 const NAMES_PER_PAGE: usize = 1000;
 
+/// Who goes first, once the service has asked for fewer requests.
+#[derive(Clone, Copy)]
+enum Rank {
+    /// Writes, and the few reads that the anchor's own work takes.
+    First,
+    /// It waits for its turn in the [`Budget`], for at most this long.
+    Waits(Duration),
+}
+
+impl Rank {
+    const READER: Self = Self::Waits(Duration::from_secs(4));
+    /// A later glance serves all whom this one would have.
+    const GLANCE: Self = Self::Waits(Duration::from_millis(150));
+}
+
 pub struct Bucket {
-    client: Box<dyn Client>,
+    client: Replaced<dyn Client>,
     url: BucketUrl,
     variables: Variables,
     /// From the first answer that was [`Unsynced`].
-    tagger: OnceLock<HttpClient>,
+    tagger: OnceLock<Tagger>,
+    budget: Budget,
 }
 
 impl Bucket {
     pub fn open(url: &BucketUrl, variables: &Variables) -> Result<Self, StoreError> {
+        let opening = url.is_directory_bucket().then(|| opening(url.clone(), variables.clone()));
         Ok(Self {
-            client: variables.client(url)?,
+            client: Replaced::new(variables.client(url)?.into(), opening),
             url: url.clone(),
             variables: variables.clone(),
             tagger: OnceLock::new(),
+            budget: Budget::new(),
         })
     }
 
@@ -64,6 +88,7 @@ impl Bucket {
 
     async fn persist<T, F: Future<Output = Result<T, Failure>>>(
         &self,
+        rank: Rank,
         action: Action,
         name: &str,
         attempt: impl Fn() -> F,
@@ -71,14 +96,64 @@ impl Bucket {
         let start = Instant::now();
         let mut pauses = RETRY_PAUSES_MS.into_iter().map(Duration::from_millis);
         loop {
-            let error = match attempt().await {
-                Ok(answer) => return Ok(answer),
-                Err(failure) => self.explain(action, name, &failure),
+            if let Rank::Waits(patience) = rank
+                && !self.budget.has_turn_within(patience).await
+            {
+                return Err(self.explain(action, name, &Failure::NoTurn));
+            }
+            let failure = match attempt().await {
+                Ok(answer) => {
+                    self.budget.note_answer();
+                    return Ok(answer);
+                }
+                Err(failure) => failure,
             };
+            if failure.says_slow_down() {
+                self.budget.note_refusal();
+            }
+            let error = self.explain(action, name, &failure);
             let may_pass = error.kind == StoreErrorKind::Unreachable;
             match pauses.next() {
                 Some(pause) if may_pass && start.elapsed() < RETRY_WITHIN => sleep(pause).await,
                 _ => return Err(error),
+            }
+        }
+    }
+
+    async fn fetch(
+        &self,
+        rank: Rank,
+        name: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Reply<Bytes>>, StoreError> {
+        let path = self.path(name)?;
+        self.persist(rank, Action::Read, name, || self.get(&path, range.clone())).await
+    }
+
+    async fn page(
+        &self,
+        prefix: &str,
+        options: &PaginatedListOptions,
+    ) -> Result<PaginatedListResult, StoreError> {
+        let whole_prefix = self.key(prefix);
+        let client = self.client.current();
+        let ask = || in_time(0, client.list_paginated(Some(&whole_prefix), options.clone()));
+        self.persist(Rank::READER, Action::List, prefix, ask).await
+    }
+
+    async fn entries_of(&self, folder: String) -> Result<Vec<String>, StoreError> {
+        let mut options =
+            PaginatedListOptions { delimiter: Some("/".into()), ..Default::default() };
+        let mut entries = Vec::new();
+        loop {
+            let PaginatedListResult { result, page_token } = self.page(&folder, &options).await?;
+            let names = result.objects.iter().map(|object| object.location.to_string());
+            let folders = result.common_prefixes.iter().map(|path| format!("{path}/"));
+            let own = |key: String| Some(key.strip_prefix(&self.url.prefix)?.to_owned());
+            entries.extend(names.chain(folders).filter_map(own).filter(|entry| *entry != folder));
+            options.page_token = page_token;
+            if options.page_token.is_none() {
+                return Ok(entries);
             }
         }
     }
@@ -108,7 +183,7 @@ impl Bucket {
 
     fn is_synced(&self, answer: &Extensions) -> bool {
         let Some(Unsynced(client)) = answer.get() else { return true };
-        self.tagger.get_or_init(|| client.clone());
+        self.tagger.get_or_init(|| Tagger::new(client.clone()));
         false
     }
 
@@ -118,7 +193,9 @@ impl Bucket {
         path: &Path,
         range: Option<Range<u64>>,
     ) -> Result<Option<Reply<Bytes>>, Failure> {
-        match in_time(0, self.client.get_opts(path, GetOptions::new().with_range(range))).await {
+        match in_time(0, self.client.current().get_opts(path, GetOptions::new().with_range(range)))
+            .await
+        {
             Ok(found) => {
                 let is_synced = self.is_synced(&found.extensions);
                 let value = in_time(found.range.end - found.range.start, found.bytes()).await?;
@@ -131,7 +208,8 @@ impl Bucket {
     }
 
     async fn put(&self, path: &Path, bytes: &Bytes) -> Result<Reply<Creation>, Failure> {
-        let put = self.client.put_opts(path, bytes.clone().into(), PutMode::Create.into());
+        let client = self.client.current();
+        let put = client.put_opts(path, bytes.clone().into(), PutMode::Create.into());
         let taken = Reply { value: Creation::Taken, is_synced: false };
         match in_time(bytes.len() as u64, put).await {
             Ok(done) => {
@@ -139,6 +217,7 @@ impl Bucket {
             }
             Err(failure) if failure.says_taken() => Ok(taken),
             Err(Failure::Silence) => Err(Failure::Silence),
+            Err(failure) if failure.says_slow_down() => Err(failure),
             // For a name that is taken, a service may hang up before the body is sent, or speak of
             // its lock or of the right to overwrite.
             Err(failure) => match self.get(path, Some(0..1)).await {
@@ -149,7 +228,7 @@ impl Bucket {
     }
 
     async fn delete(&self, path: &Path) -> Result<(), Failure> {
-        match in_time(0, self.client.delete(path)).await {
+        match in_time(0, self.client.current().delete(path)).await {
             answer @ (Ok(()) | Err(Failure::Silence)) => answer,
             // Google and Azure fail for an object that is absent, and Azure's client drops the code.
             Err(failure) => match self.get(path, Some(0..1)).await {
@@ -158,6 +237,24 @@ impl Bucket {
             },
         }
     }
+}
+
+fn opening(url: BucketUrl, variables: Variables) -> Opening<dyn Client> {
+    /// As many as a claim uses at once, which must not wait for handshakes either.
+    const CONNECTIONS: usize = 3;
+    Box::new(move || {
+        let path = Path::from(format!("{}{}", url.prefix, slot_name(0)));
+        let (url, variables) = (url.clone(), variables.clone());
+        Box::pin(async move {
+            // It reads the machine's certificates.
+            let client = spawn_blocking(move || variables.client(&url)).await.ok()?.ok()?;
+            let read = || in_time(0, async { client.get(&path).await?.bytes().await });
+            let answers = join_all((0..CONNECTIONS).map(|_| read())).await;
+            let is_open =
+                answers.iter().all(|it| it.as_ref().err().is_none_or(Failure::says_absent));
+            is_open.then(|| Arc::from(client))
+        })
+    })
 }
 
 #[async_trait]
@@ -172,7 +269,7 @@ impl Objects for Bucket {
     }
 
     async fn read(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
-        Ok(self.read_slot(name, None).await?.map(|found| found.value))
+        Ok(self.fetch(Rank::READER, name, None).await?.map(|found| found.value))
     }
 
     async fn read_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, StoreError> {
@@ -180,7 +277,7 @@ impl Objects for Bucket {
         const FURTHEST: u64 = 1 << 62;
         let start = range.start.min(FURTHEST - 1);
         let asked = start..range.end.clamp(start + 1, FURTHEST);
-        let found = self.read_slot(name, Some(asked)).await?;
+        let found = self.fetch(Rank::READER, name, Some(asked)).await?;
         Ok(found.map(|found| if range.is_empty() { Bytes::new() } else { found.value }))
     }
 
@@ -196,7 +293,6 @@ impl Objects for Bucket {
         if start.is_none() && after > Some(prefix) {
             return Ok(Vec::new());
         }
-        let whole_prefix = self.key(prefix);
         let mut options = PaginatedListOptions {
             offset: start.map(|start| self.key(start)),
             max_keys: Some(limit.min(NAMES_PER_PAGE)),
@@ -204,9 +300,7 @@ impl Objects for Bucket {
         };
         let mut names = Vec::new();
         while names.len() < limit {
-            let ask =
-                || in_time(0, self.client.list_paginated(Some(&whole_prefix), options.clone()));
-            let page = self.persist(Action::List, prefix, ask).await?;
+            let page = self.page(prefix, &options).await?;
             let listed = (page.result.objects.iter())
                 .filter_map(|object| object.location.as_ref().strip_prefix(&self.url.prefix))
                 .filter(|&name| check_name(name).is_ok() && Some(name) > after);
@@ -222,7 +316,7 @@ impl Objects for Bucket {
 
     async fn remove(&self, name: &str) -> Result<(), StoreError> {
         let path = self.path(name)?;
-        self.persist(Action::Remove, name, || self.delete(&path)).await
+        self.persist(Rank::READER, Action::Remove, name, || self.delete(&path)).await
     }
 }
 
@@ -230,7 +324,7 @@ impl Objects for Bucket {
 impl Service for Bucket {
     async fn create_slot(&self, name: &str, bytes: Bytes) -> Result<Reply<Creation>, StoreError> {
         let path = self.path(name)?;
-        self.persist(Action::Create, name, || self.put(&path, &bytes)).await
+        self.persist(Rank::First, Action::Create, name, || self.put(&path, &bytes)).await
     }
 
     async fn read_slot(
@@ -238,21 +332,43 @@ impl Service for Bucket {
         name: &str,
         range: Option<Range<u64>>,
     ) -> Result<Option<Reply<Bytes>>, StoreError> {
-        let path = self.path(name)?;
-        self.persist(Action::Read, name, || self.get(&path, range.clone())).await
+        self.fetch(Rank::First, name, range).await
+    }
+
+    async fn glance_at(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
+        Ok(self.fetch(Rank::GLANCE, name, None).await?.map(|found| found.value))
+    }
+
+    async fn list_slots(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<String>, StoreError> {
+        if !self.url.is_directory_bucket() {
+            return self.list(prefix, after, limit).await;
+        }
+        let after = after.unwrap_or_default();
+        directory::list_in_order(prefix, after, limit, |folder| self.entries_of(folder)).await
+    }
+
+    /// A MinIO of several servers sleeps for 100 ms or more before it tries a lock again.
+    fn locks_names(&self) -> bool {
+        self.tagger.get().is_some()
     }
 
     async fn sync(&self, name: &str) -> Result<(), StoreError> {
         let Some(tagger) = self.tagger.get() else { return Ok(()) };
         let path = self.path(name)?;
-        self.persist(Action::Tag, name, || syncing::tag(&*self.client, tagger, &path)).await
+        let client = self.client.current();
+        self.persist(Rank::First, Action::Tag, name, || tagger.tag(&*client, &path)).await
     }
 
     async fn origin(&self, name: &str) -> Result<Option<String>, StoreError> {
         let path = self.path(name)?;
         let ask = || async {
             let options = GetOptions::new().with_range(Some(0..1));
-            match in_time(0, self.client.get_opts(&path, options)).await {
+            match in_time(0, self.client.current().get_opts(&path, options)).await {
                 // The client gives 1970 for an answer with no time.
                 Ok(found) if found.meta.last_modified.timestamp() == 0 => {
                     Err(Failure::Other("the answer has no Last-Modified".into()))
@@ -262,6 +378,6 @@ impl Service for Bucket {
                 Err(failure) => Err(failure),
             }
         };
-        self.persist(Action::Read, name, ask).await
+        self.persist(Rank::First, Action::Read, name, ask).await
     }
 }

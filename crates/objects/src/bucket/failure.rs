@@ -25,6 +25,8 @@ pub enum Action {
 
 pub enum Failure {
     Silence,
+    /// The request was not sent, since the service has asked for fewer.
+    NoTurn,
     /// `code` is empty if the answer had none.
     Answer {
         status: u16,
@@ -105,6 +107,13 @@ impl Failure {
         matches!(self, Self::Answer { status: 409 | 412, code } if codes.contains(&code.as_str()))
     }
 
+    /// Not any 503, nor MinIO's `SlowDownRead`, which it also gives for one damaged object.
+    pub fn says_slow_down(&self) -> bool {
+        let Self::Answer { status, code } = self else { return false };
+        let codes = ["SlowDown", "ServerBusy", "TooManyRequests", "RequestLimitExceeded"];
+        *status == 429 || codes.contains(&code.as_str()) || code.contains("Throttling")
+    }
+
     pub fn says_past_the_end(&self) -> bool {
         matches!(self, Self::Answer { status: 416, .. })
     }
@@ -112,6 +121,9 @@ impl Failure {
     pub fn explain(&self, provider: Provider, action: Action) -> (StoreErrorKind, String) {
         match self {
             Self::Silence => (Unreachable, "no answer came in time".into()),
+            Self::NoTurn => {
+                (Unreachable, "the service has said SlowDown, and other requests came first".into())
+            }
             // Amazon's own tools read AWS_CA_BUNDLE, and this client does not.
             Self::Other(text) if text.contains("UnknownIssuer") => (
                 Unreachable,

@@ -45,6 +45,12 @@ impl Provider {
     }
 }
 
+impl BucketUrl {
+    pub(super) fn is_directory_bucket(&self) -> bool {
+        self.provider == Provider::Amazon && self.bucket.ends_with(DIRECTORY_BUCKET)
+    }
+}
+
 fn is_secret(name: &str) -> bool {
     ["KEY", "SECRET", "TOKEN", "CONNECTION_STRING"].iter().any(|word| name.contains(word))
 }
@@ -185,7 +191,7 @@ impl Variables {
                     .with_client_options(options)
                     .with_http_connector(MarkingAnswers)
                     .with_checksum_algorithm(Checksum::SHA256)
-                    .with_s3_express(url.bucket.ends_with(DIRECTORY_BUCKET))
+                    .with_s3_express(url.is_directory_bucket())
                     .with_disable_bulk_delete(true);
                 let builder = self.apply(url.provider, builder, AmazonS3Builder::with_config);
                 let builder = builder.with_bucket_name(&url.bucket).with_retry(retry);
@@ -228,5 +234,10 @@ mod tests {
             let client = format!("{:?}", variables.client(&url).unwrap());
             assert_eq!(client.contains(".s3express-use1-az4."), is_zonal, "{text}");
         }
+        // The tests that send requests for such a bucket rely on this.
+        let off = [("AWS_S3_EXPRESS".into(), "false".into())];
+        let variables = Variables::new(variables.0.into_iter().chain(off));
+        let Ok(Location::Bucket(url)) = "s3://anchor--use1-az4--x-s3".parse() else { panic!() };
+        assert!(!format!("{:?}", variables.client(&url).unwrap()).contains("s3express-"));
     }
 }

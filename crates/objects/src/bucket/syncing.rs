@@ -6,10 +6,13 @@
 
 use std::time::Duration;
 
+use futures::future::select_all;
 use http::{Method, Request};
 use object_store::client::HttpClient;
 use object_store::path::Path;
 use object_store::signer::{SignedUrlOptions, Signer};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
 use super::failure::Failure;
 use super::line::in_time;
@@ -19,8 +22,43 @@ const TAGS: &str =
 /// As much as a server lets clocks differ.
 const SIGNED_FOR: Duration = Duration::from_secs(900);
 
+/// The bounds of the wait before a tag is sent again.
+const SOONEST_REPEAT: Duration = Duration::from_millis(15);
+const LATEST_REPEAT: Duration = Duration::from_millis(100);
+const MOST_REPEATS: u32 = 3;
+
+pub struct Tagger {
+    http: HttpClient,
+    /// What the last tag that was answered took.
+    usual: Mutex<Duration>,
+}
+
+impl Tagger {
+    pub fn new(http: HttpClient) -> Self {
+        Self { http, usual: Mutex::new(LATEST_REPEAT) }
+    }
+
+    /// A MinIO of four servers holds about one tag in three for 100 to 500 ms, though nobody else asks
+    /// for that name. A second tag passes it, and does no harm.
+    pub async fn tag(&self, signer: &dyn Signer, path: &Path) -> Result<(), Failure> {
+        let gap = (2 * *self.usual.lock()).clamp(SOONEST_REPEAT, LATEST_REPEAT);
+        let tries = (0..=MOST_REPEATS).map(|repeat| {
+            Box::pin(async move {
+                if repeat > 0 {
+                    sleep(gap * repeat).await;
+                }
+                let began = Instant::now();
+                tag(signer, &self.http, path).await.map(|()| began.elapsed())
+            })
+        });
+        let took = select_all(tries).await.0?;
+        *self.usual.lock() = took;
+        Ok(())
+    }
+}
+
 /// `object_store` has no call for this.
-pub async fn tag(signer: &dyn Signer, http: &HttpClient, path: &Path) -> Result<(), Failure> {
+async fn tag(signer: &dyn Signer, http: &HttpClient, path: &Path) -> Result<(), Failure> {
     let exchange = async {
         let options = SignedUrlOptions::new().with_query([("tagging", "")]);
         let url = signer.signed_url_opts(Method::PUT, path, SIGNED_FOR, &options).await?;

@@ -1,7 +1,7 @@
 //! An S3 server, from `scripts/s3-server`.
 
 use std::fs::{self, File};
-use std::net::{SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, LazyLock};
 use std::thread;
@@ -17,6 +17,10 @@ const BUCKET: &str = "rootbook";
 const KEY_ID: &str = "madeupkey";
 const SECRET: &str = "madeupsecret1234";
 
+const OWN_NETWORK: &str = "ROOTBOOK_TEST_HAS_OWN_NETWORK";
+/// In a container, MinIO's servers refuse to meet on a loopback address.
+const OWN_ADDRESS: [u8; 4] = [10, 8, 0, 1];
+
 static PROGRAM: LazyLock<String> = LazyLock::new(|| {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/s3-server");
     let output = Command::new(script).output().expect("the script is in this repository");
@@ -26,7 +30,7 @@ static PROGRAM: LazyLock<String> = LazyLock::new(|| {
 
 /// Has one empty bucket, and ends when it is dropped.
 pub struct S3Server {
-    process: Child,
+    processes: Vec<Child>,
     address: SocketAddr,
     folder: TempDir,
 }
@@ -42,30 +46,62 @@ impl S3Server {
 
     /// Blocks until the bucket takes writes.
     pub fn start_on(port: u16) -> Self {
-        let address = SocketAddr::from(([127, 0, 0, 1], port));
-        let mut server = Self::spawn(address).expect("an S3 server starts");
+        let folder = tempfile::tempdir().expect("there is a temporary folder");
+        fs::create_dir_all(folder.path().join("data").join(BUCKET)).expect("it can be written");
+        Self::serving(folder, &[SocketAddr::from(([127, 0, 0, 1], port))], &["data".into()])
+    }
+
+    /// A MinIO of four servers, whose locks behave otherwise than one's. They need a network of their own,
+    /// so this runs the calling test again in one, and gives `None` once that has passed.
+    ///
+    /// Where MinIO could not be installed it says so, and gives the stand-in.
+    pub fn start_four_in_own_network() -> Option<Self> {
+        if fs::read(&*PROGRAM).is_ok_and(|program| program.starts_with(b"#!")) {
+            eprintln!(
+                "NOT TESTED on a MinIO of four, but on its stand-in. Install micromamba, or set ROOTBOOK_S3_SERVER"
+            );
+            return Some(Self::start());
+        } else if std::env::var_os(OWN_NETWORK).is_none() {
+            run_test_in_own_network();
+            return None;
+        }
+        let folder = tempfile::tempdir().expect("there is a temporary folder");
+        let addresses = [9001, 9002, 9003, 9004].map(|port| SocketAddr::from((OWN_ADDRESS, port)));
+        let drive =
+            |at: SocketAddr| format!("http://{at}{}/{}", folder.path().display(), at.port());
+        let drives = addresses.map(drive);
+        Some(Self::serving(folder, &addresses, &drives))
+    }
+
+    fn serving(folder: TempDir, addresses: &[SocketAddr], drives: &[String]) -> Self {
+        let mut server = Self { processes: Vec::new(), address: addresses[0], folder };
+        for &address in addresses {
+            server.spawn(address, drives).expect("an S3 server starts");
+        }
         // The caller may be inside a runtime, or not.
         thread::scope(|scope| drop(scope.spawn(|| server.wait_until_ready())));
         server
     }
 
-    fn spawn(address: SocketAddr) -> std::io::Result<Self> {
-        let folder = tempfile::tempdir()?;
-        fs::create_dir_all(folder.path().join("data").join(BUCKET))?;
-        let log = File::create(folder.path().join("log"))?;
+    fn spawn(&mut self, address: SocketAddr, drives: &[String]) -> std::io::Result<()> {
+        let log = File::options().create(true).append(true).open(self.folder.path().join("log"))?;
         let process = Command::new(&*PROGRAM)
-            .args(["server", "--address", &address.to_string(), "--certs-dir", "certs", "data"])
-            .current_dir(&folder)
+            .args(["server", "--address", &address.to_string(), "--certs-dir", "certs"])
+            .args(drives)
+            .current_dir(&self.folder)
             .envs([("MINIO_ROOT_USER", KEY_ID), ("MINIO_ROOT_PASSWORD", SECRET)])
             .envs(
                 ["MINIO_UPDATE", "MINIO_BROWSER", "MINIO_CALLHOME_ENABLE"]
                     .map(|name| (name, "off")),
             )
+            // It lets several drives lie on the system's disk.
+            .envs((drives.len() > 1).then_some(("MINIO_CI_CD", "1")))
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log)
             .spawn()?;
-        Ok(Self { process, address, folder })
+        self.processes.push(process);
+        Ok(())
     }
 
     #[tokio::main(flavor = "current_thread")]
@@ -74,7 +110,10 @@ impl S3Server {
         let deadline = Instant::now() + Duration::from_secs(120);
         let write = async || store.create("ready", Default::default()).await.map(drop);
         while let Err(error) = write().await.and(store.remove("ready").await) {
-            let is_running = matches!(self.process.try_wait(), Ok(None));
+            if self.processes.len() > 1 {
+                let _until_they_have_met = self.curl("PUT", BUCKET, "").output();
+            }
+            let is_running = self.processes.iter_mut().all(|it| matches!(it.try_wait(), Ok(None)));
             let log = fs::read_to_string(self.folder.path().join("log")).unwrap_or_default();
             assert!(is_running && Instant::now() < deadline, "no S3 server: {error}\n{log}");
             tokio::time::sleep(Duration::from_millis(20)).await;
@@ -97,16 +136,21 @@ impl S3Server {
 
     /// Gives the body of the answer, which must be a success. A bucket that it makes has a lock.
     pub fn request(&self, method: &str, path: &str, body: &str) -> String {
-        let output = Command::new("curl")
-            .args(["-sS", "--fail-with-body", "--noproxy", "*", "-X", method, "--data", body])
-            .args(["--aws-sigv4", "aws:amz:us-east-1:s3", "-u", &format!("{KEY_ID}:{SECRET}")])
-            .args(["-H", "x-amz-bucket-object-lock-enabled: true", "-H", "content-type: text/xml"])
-            .args(["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"])
-            .arg(format!("http://{}/{path}", self.address))
-            .output()
-            .expect("curl is installed");
+        let mut curl = self.curl(method, path, body);
+        let output = curl.args(["-H", "x-amz-bucket-object-lock-enabled: true"]).output();
+        let output = output.expect("curl is installed");
         assert!(output.status.success(), "{path}: {output:?}");
         String::from_utf8_lossy(&output.stdout).into_owned()
+    }
+
+    fn curl(&self, method: &str, path: &str, body: &str) -> Command {
+        let mut curl = Command::new("curl");
+        curl.args(["-sS", "--fail-with-body", "--noproxy", "*", "-X", method, "--data", body])
+            .args(["--aws-sigv4", "aws:amz:us-east-1:s3", "-u", &format!("{KEY_ID}:{SECRET}")])
+            .args(["-H", "content-type: text/xml"])
+            .args(["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"])
+            .arg(format!("http://{}/{path}", self.address));
+        curl
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -115,7 +159,7 @@ impl S3Server {
 
     /// For a test that pauses the server.
     pub fn process_id(&self) -> u32 {
-        self.process.id()
+        self.processes[0].id()
     }
 
     /// Give these to every process that opens the store. With none, it would look for a real cloud.
@@ -144,8 +188,28 @@ impl S3Server {
     }
 }
 
+/// The harness names each test's thread after it.
+fn run_test_in_own_network() {
+    let test = thread::current().name().expect("a test calls this").to_owned();
+    let address = Ipv4Addr::from(OWN_ADDRESS);
+    let script = format!(
+        "PATH=$PATH:/usr/sbin:/sbin; ip link set lo up && ip address add {address}/32 dev lo && exec \"$@\""
+    );
+    let ran = Command::new("unshare")
+        .args(["--map-root-user", "--net", "sh", "-c", &script, "sh"])
+        .arg(std::env::current_exe().expect("a test has a program"))
+        .args(["--exact", &test])
+        .envs([(OWN_NETWORK, "1"), ("NO_PROXY", "*"), ("ROOTBOOK_S3_SERVER", &*PROGRAM)])
+        .output()
+        .expect("unshare is installed");
+    let said = String::from_utf8_lossy(&ran.stdout) + String::from_utf8_lossy(&ran.stderr);
+    assert!(ran.status.success() && said.contains(" 1 passed"), "{said}");
+}
+
 impl Drop for S3Server {
     fn drop(&mut self) {
-        let _it_may_have_ended = self.process.kill().and_then(|()| self.process.wait());
+        for process in &mut self.processes {
+            let _it_may_have_ended = process.kill().and_then(|()| process.wait());
+        }
     }
 }

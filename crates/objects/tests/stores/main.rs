@@ -4,6 +4,7 @@ mod azure_removals;
 mod bucket;
 mod conditions;
 mod contract;
+mod directory;
 mod etcd;
 mod folder;
 mod folder_anchor;

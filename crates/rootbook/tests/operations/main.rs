@@ -14,6 +14,7 @@ mod backups_in_use;
 mod buckets;
 mod can_stop;
 mod catching_up;
+mod crowded_bucket;
 mod dates;
 mod disasters;
 mod etcd;
