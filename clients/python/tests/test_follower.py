@@ -652,3 +652,30 @@ def test_a_folder_that_another_key_has_audited_in_is_refused(cluster: Cluster) -
 def test_a_data_folder_serves_one_auditor(tmp_path: Path) -> None:
     with closing(Store(tmp_path)), pytest.raises(Refused, match="another auditor"):
         Store(tmp_path)
+
+
+def test_it_asks_for_evidence_while_batches_keep_coming(cluster: Cluster) -> None:
+    relay = cluster.relays[0]
+    with cluster.auditing():
+        cluster.await_cosignature(0)
+        relay.contradiction = a_fork_at(1)
+        for _ in range(60):
+            cluster.grow(1)
+            time.sleep(0.5)
+            if relay.evidence:
+                break
+        assert relay.evidence == relay.contradiction
+
+
+def test_a_thiefs_handover_beside_the_true_next_header_halts_nobody(cluster: Cluster) -> None:
+    steal_the_key(cluster, 1)
+    thief = ModelLedger()
+    thief.publish({39: 77}, hand_over=True)
+    pair = thief.batches[1].header, cluster.ledger.batches[2].header
+    relay = cluster.relays[0]
+    with cluster.auditing():
+        cluster.await_cosignature(2)
+        relay.contradiction = encode_evidence(Fault.BROKEN_LINK, *pair)
+        asked = relay.contradictions_asked
+        eventually(lambda: relay.evidence or relay.contradictions_asked >= asked + 3)
+        assert relay.evidence is None

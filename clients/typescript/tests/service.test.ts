@@ -733,3 +733,27 @@ for (const [group, joinsAt] of [
       for (const name of readdirSync(dataFolder)) rmSync(join(dataFolder, name), { recursive: true });
     }
   });
+
+test("asks for evidence while batches keep coming", async (t) => {
+  const { ledger, first, start } = await setUp(t);
+  start();
+  await until(() => cosigned(first, 0n));
+  first.contradiction = forkAt(1);
+  for (let amount = 2; amount < 60 && !first.evidence; amount++) {
+    ledger.publish([[1, amount]]);
+    await sleep(500);
+  }
+  assert.ok(first.evidence);
+});
+
+test("a thief's handover beside the true next header halts nobody", async (t) => {
+  const { ledger, first, start } = await setUp(t);
+  start(stealTheKey(ledger));
+  await until(() => cosigned(first, 2n));
+  const thief = new ModelLedger(2, 60);
+  thief.publish([[1, 77]], Identity.fromSeed(new Uint8Array(32).fill(0x44)));
+  const pair = [thief.batches[1], ledger.batches[2]].map((batch) => batch?.published.subarray(0, 361) as Uint8Array);
+  Object.assign(first, { contradiction: encodeEvidence("broken link", pair), contradictionsAsked: 0 });
+  await until(() => first.evidence ?? first.contradictionsAsked >= 3);
+  assert.equal(first.evidence, null);
+});

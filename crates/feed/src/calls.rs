@@ -39,7 +39,7 @@ pub(crate) const EVIDENCE_BYTES: usize = 256 << 20;
 
 const OFFER_TIMEOUT: Duration = Duration::from_secs(20);
 const TIMEOUT: Duration = Duration::from_secs(3);
-const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// An auditor's status. It listens on no port, so this is how an operator sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

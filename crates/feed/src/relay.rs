@@ -380,12 +380,13 @@ impl Relay {
             }
             (Upstream::Following(source), _) => (State::Ready, format!("following {source}")),
         };
+        let accusation = self.server.accusation().filter(|_| state == State::Ready);
         NodeStatus {
             batch: head.map(|head| head.batch),
             root: head.map(|head| head.post_root.to_hex()),
             id: head.map(|head| head.id),
             time_ms: head.map(|head| head.time_ms),
-            detail: self.archive.trouble().or(Some(detail)),
+            detail: self.archive.trouble().or(accusation).or(Some(detail)),
             ..NodeStatus::new(&self.name, Role::Relay, state)
         }
     }

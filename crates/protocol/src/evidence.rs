@@ -3,7 +3,7 @@
 use crate::codec::{preamble, write_sized};
 use crate::numbers::BatchNumber;
 use crate::{AssetList, Certificate, DecodeError, Digest, Encoded, Keyring, LinkError, Published};
-use crate::{Reader, SignedHeader, SliceDispute, SliceFault, Unfounded};
+use crate::{Form, Reader, SignedHeader, SliceDispute, SliceFault, Unfounded};
 
 const KIND: u8 = b'E';
 
@@ -94,6 +94,30 @@ impl Evidence {
                 shows(first.account == second.account && first.proof_key != second.proof_key)?;
                 Ok(Finding { batch: None, fault: Fault::TwoKeys })
             }
+        }
+    }
+
+    /// Whether the keys that are known to be stolen, with true headers, are enough to make it.
+    pub fn could_be_a_thiefs(&self, keyring: &Keyring) -> bool {
+        let is_stolen = |signed: &SignedHeader| keyring.is_stolen(signed.header.key_id);
+        match self {
+            Self::Fork(headers) | Self::BrokenLink(headers) => headers.iter().any(is_stolen),
+            Self::Incoherent(published) => is_stolen(&published.signed),
+            // The second header names the first, so its signer answers for both.
+            Self::BadAssets { headers, .. } => is_stolen(&headers[1]),
+            Self::BadSlice(dispute) => is_stolen(&dispute.after.signed),
+            // A stolen key's certificates do not hold at all.
+            Self::TwoKeys(_) => false,
+        }
+    }
+
+    /// The form whose auditors may see all that it shows. `None` if it names an account, as no form does.
+    pub fn reveals(&self) -> Option<Form> {
+        match self {
+            Self::Fork(_) | Self::BrokenLink(_) | Self::Incoherent(_) => Some(Form::Blind),
+            Self::BadSlice(dispute) if dispute.books.is_none() => Some(Form::Blind),
+            Self::BadSlice(_) | Self::BadAssets { .. } => Some(Form::Open),
+            Self::TwoKeys(_) => None,
         }
     }
 }

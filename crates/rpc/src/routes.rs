@@ -190,7 +190,7 @@ routes! {
     EvidenceNames: GET "/v1/evidence" => FEED_SERVERS | EXCHANGE;
     /// One file of evidence, which may hold open records
     Evidence: GET "/v1/evidence/{name}" => FEED_SERVERS | EXCHANGE;
-    /// The evidence on which a relay has halted
+    /// Evidence against the ledger that holds, and that the caller may see
     RelayEvidence: GET "/v1/contradiction" => AUDITORS;
     /// Delivers evidence against the ledger
     PostEvidence: POST "/v1/evidence" => AUDITORS | PROVER;

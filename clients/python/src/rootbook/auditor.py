@@ -55,11 +55,13 @@ class Auditor:
             raise Halted(verify_evidence(self._chain.keyring, evidence), evidence)
 
     def _is_a_thiefs(self, kind: int, headers: Sequence[SignedHeader]) -> bool:
-        if not all(self._chain.keyring.is_stolen(header.key_id) for header in headers):
-            return False
         # Replay shows a fault in its own headers, but not one in another form or key range.
         is_in_headers = kind not in (Fault.BAD_ASSETS, Fault.BAD_SLICE)
-        has_left_the_key = headers[0].key_id != self.last.header.key_id
+        # A thief can set a true header beside their own, but cannot have a true one name it.
+        accused = headers if is_in_headers else headers[-1:]
+        if not any(self._chain.keyring.is_stolen(header.key_id) for header in accused):
+            return False
+        has_left_the_key = all(header.key_id != self.last.header.key_id for header in accused)
         return has_left_the_key or (is_in_headers and self._chain.has_gone_on())
 
     def learn(self, handovers: Sequence[SignedHeader]) -> None:

@@ -31,8 +31,8 @@ class Chain:
             self._newest = header
 
     def _is_a_thiefs(self, *fork: SignedHeader) -> bool:
-        """Whether stolen keys alone signed it, and the ledger has gone on under another."""
-        return self.has_gone_on() and all(self.keyring.is_stolen(header.key_id) for header in fork)
+        """Whether a stolen key signed either, and the ledger has gone on under another."""
+        return self.has_gone_on() and any(self.keyring.is_stolen(header.key_id) for header in fork)
 
     def has_gone_on(self) -> bool:
         """Whether the newest header seen, which replay may be far from, is under a key in use."""

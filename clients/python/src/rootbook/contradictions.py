@@ -1,4 +1,4 @@
-"""Asking a relay for the evidence on which it has halted (spec section 9)."""
+"""Asking a relay for the evidence that it passes on (spec section 9)."""
 
 import threading
 from collections.abc import Callable
@@ -7,14 +7,11 @@ from queue import SimpleQueue
 
 from .feed import FeedError, Relay
 
-_IDLE_SECONDS = 2
+_PAUSE_SECONDS = 2
 
 
 class Contradictions(threading.Thread):
-    """A halted relay cannot always pass on the faulty batch, and then looks like an idle ledger.
-
-    It asks whenever `position` has stood still, and puts the answer in `found` unchecked.
-    """
+    """While the auditor has a `position`, it asks, and puts each answer in `found` unchecked."""
 
     def __init__(
         self, relay: Relay, position: Callable[[], int | None], stopping: threading.Event
@@ -24,10 +21,7 @@ class Contradictions(threading.Thread):
         self._relay, self._position, self._stopping = relay, position, stopping
 
     def run(self) -> None:
-        while True:
-            batch = self._position()
-            if self._stopping.wait(_IDLE_SECONDS):
-                return
-            if batch is not None and batch == self._position() and self.found.empty():
+        while not self._stopping.wait(_PAUSE_SECONDS):
+            if self._position() is not None and self.found.empty():
                 with suppress(FeedError), closing(self._relay):
                     self.found.put(self._relay.get("/v1/contradiction"))

@@ -83,10 +83,12 @@ export class Auditor {
   }
 
   private isAThiefs({ kind, first, faulty }: Place): boolean {
-    if (![first, faulty].every(({ keyId }) => this.keyring.isStolen(keyId))) return false;
     // Replay shows a fault in its own headers, but not one in another form.
     const isInHeaders = kind !== EVIDENCE["bad assets"] && kind !== EVIDENCE["bad slice"];
-    const hasLeftTheKey = !equal(first.keyId, this.header.keyId);
+    // A thief can set a true header beside their own, but cannot have a true one name it.
+    const accused = isInHeaders ? [first, faulty] : [faulty];
+    if (!accused.some(({ keyId }) => this.keyring.isStolen(keyId))) return false;
+    const hasLeftTheKey = accused.every(({ keyId }) => !equal(keyId, this.header.keyId));
     return hasLeftTheKey || (isInHeaders && this.keyring.isUnderAKeyInUse(this.newestSeen ?? this.header));
   }
 

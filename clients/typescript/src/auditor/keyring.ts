@@ -43,9 +43,9 @@ export class Keyring {
     return !isRetired && run(this.keys.trustsHeader(header));
   }
 
-  /** Refuses a fork that stolen keys alone signed, if `newest` shows that the ledger has gone on under another. */
+  /** Refuses a fork of which a stolen key signed either header, if `newest` shows that the ledger has gone on under another. */
   refuseAThiefs(held: Header, second: Header, newest: Header): void {
-    const isAThiefs = this.isStolen(held.keyId) && this.isStolen(second.keyId) && this.isUnderAKeyInUse(newest);
+    const isAThiefs = (this.isStolen(held.keyId) || this.isStolen(second.keyId)) && this.isUnderAKeyInUse(newest);
     demand(!isAThiefs, `a stolen key has signed a second header ${second.batch}`);
   }
 

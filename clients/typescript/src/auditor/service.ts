@@ -359,13 +359,12 @@ class Service {
     this.heads.set(relay, head.batch);
   }
 
-  /** A halted relay cannot always pass on the faulty batch, and then looks like an idle ledger. */
+  /** Another auditor, or the relay, may have found a fault that this one's replay does not show. */
   private async watchForEvidence(relay: Relay): Promise<void> {
     const { signal } = this.halting;
     while (!signal.aborted) {
-      const batch = this.auditor?.header.batch;
       await this.pause(IDLE_MS);
-      if (batch === undefined || batch !== this.auditor?.header.batch) continue;
+      if (!this.auditor) continue;
       try {
         const evidence = await relay.get("/v1/contradiction", signal);
         if (!this.hasNewTrust()) (this.auditor as Auditor | null)?.heed(evidence);

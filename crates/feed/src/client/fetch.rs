@@ -11,11 +11,11 @@ use rootbook_io::Lane;
 use rootbook_protocol::{AssetList, BatchNumber, Digest, Encoded, Form, FrameKind, Header};
 use rootbook_protocol::{DecodeError, Evidence, Published, SliceRange};
 use rootbook_rpc::{CallError, Member, Peer, Reply, Route, StatusCode};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{FeedClient, FeedError, Miss, Sources, expect};
 use crate::batch::slice_count;
-use crate::calls::{CACHED_ONLY, MAX_LIST_BYTES};
+use crate::calls::{CACHED_ONLY, EVIDENCE_BYTES, EVIDENCE_TIMEOUT, MAX_LIST_BYTES};
 use crate::{Batch, Chunks};
 
 /// In stalls. That is longer than one silent source takes to fail.
@@ -159,11 +159,13 @@ impl FeedClient {
         Ok(evidence.filter(|evidence| evidence.check(&self.keyring()).is_ok()))
     }
 
-    /// What any of the sources say that they have halted on. None of it is checked.
+    /// The evidence that any of the sources pass on. None of it is checked.
     pub async fn contradictions(&self) -> Vec<Evidence> {
         let ask = async |source: Peer| {
             let call = self.get(&source, Route::RelayEvidence.path());
-            Evidence::decode(&call.bytes(2 * MAX_LIST_BYTES).await.ok()?).ok()
+            // A silent source is soon given up, but one that answers has time to send a large slice.
+            let answer = timeout(self.stall(), call.timeout(EVIDENCE_TIMEOUT).send()).await;
+            Evidence::decode(&answer.ok()?.ok()?.bytes(EVIDENCE_BYTES).await.ok()?).ok()
         };
         join_all(self.order().into_iter().map(ask)).await.into_iter().flatten().collect()
     }

@@ -51,17 +51,13 @@ impl FeedClient {
         Ok(())
     }
 
-    /// Whether stolen keys alone signed it, and the ledger is known to have gone on under another.
-    /// A follower that is on the thief's side still halts, since that header cannot follow its own.
+    /// Whether a thief could have made it from headers, and the ledger is known to have gone on under
+    /// another key. A follower that is on the thief's side still halts, since that header cannot follow its own.
     pub fn is_a_thiefs(&self, evidence: &Evidence) -> bool {
-        let headers = match evidence {
-            Evidence::Fork(pair) | Evidence::BrokenLink(pair) => &pair[..],
-            Evidence::Incoherent(published) => std::slice::from_ref(&published.signed),
-            _ => return false,
-        };
         let keyring = self.keyring();
         let is_in_use = |key| keyring.knows(key) && !keyring.is_retired(key);
-        headers.iter().all(|signed| keyring.is_stolen(signed.header.key_id))
+        matches!(evidence, Evidence::Fork(_) | Evidence::BrokenLink(_) | Evidence::Incoherent(_))
+            && evidence.could_be_a_thiefs(&keyring)
             && self.newest_seen().is_some_and(|newest| is_in_use(newest.header.key_id))
     }
 

@@ -11,6 +11,7 @@ use rootbook_rpc::Refusal;
 use tokio_util::sync::CancellationToken;
 
 use super::Pieces;
+use super::accusations::Accusations;
 use super::batches::BatchSource;
 use super::inbox::Inbox;
 use super::latencies::Latencies;
@@ -25,7 +26,8 @@ pub struct FeedServer(pub(super) Arc<Shared>);
 pub(super) struct Shared {
     pub(super) source: Arc<BatchSource>,
     pub(super) cosignatures: CosignatureStore,
-    pub(super) inbox: Inbox,
+    pub(super) inbox: Arc<Inbox>,
+    pub(super) accusations: Accusations,
     pub(super) latencies: Latencies,
     pub(super) pieces: Arc<dyn Pieces>,
     pub(super) settings: ServerSettings,
@@ -67,13 +69,16 @@ impl FeedServer {
         settings: ServerSettings,
     ) -> Self {
         let latencies = Latencies::start(host, source.archive.clone(), cosignatures.clone());
-        let inbox = Inbox::new(host, cosignatures.history(), LEAVE_FREE_BYTES);
+        let inbox = Arc::new(Inbox::new(host, cosignatures.history(), LEAVE_FREE_BYTES));
+        let accusations =
+            Accusations::start(inbox.clone(), source.archive.clone(), cosignatures.clone());
         let (source, slots) = (Arc::new(source), Mutex::default());
         let streams_end = CancellationToken::new();
         Self(Arc::new(Shared {
             source,
             cosignatures,
             inbox,
+            accusations,
             latencies,
             pieces,
             settings,
@@ -95,6 +100,11 @@ impl FeedServer {
     /// Durably keeps evidence that the node `name` found itself.
     pub async fn keep_evidence(&self, name: &str, evidence: &Evidence) -> Result<(), Refusal> {
         self.0.inbox.keep_evidence(name, evidence.encode().into()).await
+    }
+
+    /// Says so if evidence that holds keeps it from feeding auditors.
+    pub fn accusation(&self) -> Option<String> {
+        self.0.accusations.standing().describe()
     }
 
     /// Whether the member `name` has left any evidence here.

@@ -4,6 +4,7 @@
 //! follower can hold up a root or another follower. [`Route`](rootbook_rpc::Route) says who may
 //! call what.
 
+mod accusations;
 mod batches;
 mod collector;
 mod handle;

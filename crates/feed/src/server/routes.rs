@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Evidence, Form, PublicKey, SliceRange};
 use rootbook_rpc::{Caller, Refusal, Request, Response, Role, Route};
@@ -35,7 +34,7 @@ impl FeedServer {
     /// Answers any request, with 404 for a path that is not the feed's. So mount it last.
     pub async fn handle(&self, caller: Caller, request: Request) -> Result<Response, Refusal> {
         let uri = request.uri().clone();
-        let Shared { source, cosignatures, inbox, pieces, settings, .. } = &*self.0;
+        let Shared { source, cosignatures, inbox, accusations, pieces, settings, .. } = &*self.0;
         let heartbeat = Duration::from_millis(settings.heartbeat_ms);
         let form = |text| parse::<Form>(text, "the form");
         let from = || query(&uri, "from")?.ok_or_else(|| Refusal::bad_request("from is missing"));
@@ -79,6 +78,7 @@ impl FeedServer {
                 let heartbeat = if extra == Extra::None { heartbeat } else { warm };
                 let manner = Manner {
                     reader: caller.role,
+                    accusations: accusations.standing().clone(),
                     form,
                     extra,
                     reach,
@@ -168,18 +168,11 @@ impl FeedServer {
             },
             (Route::Evidence, [name, ..]) => Ok(reply::bytes(inbox.evidence(name).await?)),
             (Route::RelayEvidence, _) => {
-                let own = inbox.evidence_from(source.upstream()?.transport().name()).await?;
-                // All else names assets or holds records.
-                let may_read = |own: &Bytes| {
-                    caller.role == Role::OpenAuditor
-                        || matches!(
-                            Evidence::decode(own),
-                            Ok(Evidence::Fork(_)
-                                | Evidence::BrokenLink(_)
-                                | Evidence::Incoherent(_))
-                        )
+                let own = match source.upstream() {
+                    Ok(relaying) => inbox.evidence_from(relaying.transport().name()).await?,
+                    Err(_) => None,
                 };
-                own.filter(may_read).map(reply::bytes).ok_or_else(|| Refusal::not_found("none"))
+                Ok(reply::bytes(accusations.next_for(&caller, own, inbox).await?))
             }
             (Route::Deltas, _) => Ok(reply::json(&source.archive.delta_ranges())),
             _ => Err(Refusal::no_route()),

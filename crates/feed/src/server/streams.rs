@@ -11,8 +11,9 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use rootbook_protocol::{BatchNumber, Digest, Encoded, Form, FrameKind, SliceRange};
 use rootbook_rpc::{Refusal, Role};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::accusations::Standing;
 use super::batches::{BatchSource, Lack, Reach};
 use super::pace::paced;
 use crate::archive::{Held, Wanted};
@@ -29,6 +30,7 @@ const OPENING_PATIENCE: Duration = Duration::from_secs(2);
 /// How a stream of batches is sent.
 pub(super) struct Manner {
     pub(super) reader: Role,
+    pub(super) accusations: Standing,
     pub(super) form: Form,
     pub(super) extra: Extra,
     pub(super) reach: Reach,
@@ -74,7 +76,7 @@ pub(super) async fn batches(
     };
     // Read before the status is sent, so that a batch that cannot be had gets its 410 or 503.
     let mut first = None;
-    if from <= head.batch() {
+    if from <= head.batch() && !cursor.is_withheld() {
         first = match cursor.next_batch(OPENING_PATIENCE).await {
             Err(Lack::Unpacking) => None,
             outcome => Some(outcome?),
@@ -98,13 +100,20 @@ impl Cursor {
             sleep_until(self.paused_until).await;
         }
         let heartbeat = self.manner.heartbeat;
-        if timeout(heartbeat, self.source.archive.reached(self.next)).await.is_ok() {
+        let has_come = timeout(heartbeat, self.source.archive.reached(self.next)).await.is_ok();
+        if has_come && self.is_withheld() {
+            sleep(heartbeat).await;
+        } else if has_come {
             match self.next_batch(heartbeat).await {
                 Err(Lack::Unpacking | Lack::Unanswered) => {}
                 outcome => return Ok(outcome?),
             }
         }
         Ok(ready(head_frame(self.source.head()?.batch())))
+    }
+
+    fn is_withheld(&self) -> bool {
+        self.manner.accusations.withholds(self.manner.reader, self.next)
     }
 
     async fn next_batch(&mut self, patience: Duration) -> Result<Chunks, Lack> {

@@ -3,6 +3,7 @@
 mod short_answers;
 mod support;
 
+mod accusations;
 mod archive;
 mod asset_lists;
 mod cosignature_store;

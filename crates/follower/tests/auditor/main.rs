@@ -1,5 +1,6 @@
 //! A whole auditor, in each form, against mock feed servers and a ledger that can be told to lie.
 
+mod accusations;
 mod backlogs;
 mod comparing;
 mod crashes;

@@ -178,3 +178,11 @@ fn a_rewritten_asset_list_and_a_second_proof_key_are_evidence() {
         (Err(Unfounded::NoFault), Ok(Fault::TwoKeys))
     );
 }
+
+#[test]
+fn a_bad_slice_is_for_the_auditors_of_its_own_form() {
+    for form in [Form::Blind, Form::Open] {
+        let dispute = dispute(form, honest, |summary| summary.subtree.count += 1);
+        assert_eq!(Evidence::BadSlice(Box::new(dispute)).reveals(), Some(form));
+    }
+}

@@ -538,7 +538,13 @@ impl<R: StoredRecord> Follower<R> {
             Some(evidence) => self.confirm(evidence).await,
             None => None,
         };
-        self.halt(describe(finding), evidence);
+        let mut detail = describe(finding);
+        if evidence.as_ref().is_some_and(|it| it.could_be_a_thiefs(&self.feed.keyring())) {
+            detail += &format!(
+                ", under a key that is now declared stolen. To go on, move data/{EVIDENCE_FILE} away and restart"
+            );
+        }
+        self.halt(detail, evidence);
     }
 
     /// The halt is durable before it is reported, unless the disk would keep the operator waiting.

@@ -1,17 +1,17 @@
-//! Faults that look like an idle ledger. A relay that has halted cannot always pass on the faulty batch
-//! itself, and another history may end long before the headers that the feed client remembers.
+//! Faults that an auditor's own replay does not show. Another auditor or a relay may have found one, and
+//! another history may end long before the headers that the feed client remembers.
 
 use std::time::Duration;
 
 use rootbook_feed::FeedClient;
 use rootbook_io::{Disk, Host, Lane};
-use rootbook_protocol::{BatchNumber, Evidence, Keyring, SignedHeader};
+use rootbook_protocol::{BatchNumber, Evidence, Finding, Keyring, SignedHeader};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::Progress;
 
-/// The relays are asked after each such time in which no batch was accepted.
+/// The relays are asked for evidence this often, and for their head if no batch came meanwhile.
 const IDLE: Duration = Duration::from_secs(2);
 
 /// Reads from an auditor's disk the header that it accepted for a batch, if it still has it. Blocks.
@@ -25,7 +25,7 @@ pub async fn fault(
 ) -> Evidence {
     tokio::select! {
         biased;
-        evidence = evidence(&feed, &progress) => evidence,
+        evidence = evidence(&host, &feed, &progress) => evidence,
         fork = old_fork(&host, &feed, &progress, kept) => fork,
     }
 }
@@ -68,16 +68,41 @@ async fn idle_at(progress: &watch::Receiver<Progress>) -> SignedHeader {
 }
 
 /// Waits for evidence that holds, and that leaves no sound batch before it to be cosigned.
-async fn evidence(feed: &FeedClient, progress: &watch::Receiver<Progress>) -> Evidence {
+async fn evidence(
+    host: &Host,
+    feed: &FeedClient,
+    progress: &watch::Receiver<Progress>,
+) -> Evidence {
+    // The head when evidence first held. A fault may be dated later than the ledger will ever get.
+    let mut horizon = None;
     loop {
-        let last = idle_at(progress).await;
-        let is_due = |evidence: &Evidence| {
-            let finding = evidence.check(&feed.keyring());
-            finding.is_ok_and(|found| found.batch <= Some(last.header.batch + 1))
-                && !feed.is_a_thiefs(evidence)
+        let founded = founded(host, feed).await;
+        if founded.is_empty() {
+            horizon = None;
+        } else if horizon.is_none() {
+            horizon = feed.head().await.ok().map(|head| head.batch());
+        }
+        let accepted = progress.borrow().accepted.map(|last| last.header.batch);
+        let is_due = |finding: &Finding| {
+            accepted.is_none_or(|last| {
+                finding.batch <= Some(last + 1) || horizon.is_some_and(|head| last >= head)
+            })
         };
-        if let Some(evidence) = feed.contradictions().await.into_iter().find(is_due) {
+        if let Some((_, evidence)) = founded.into_iter().find(|(finding, _)| is_due(finding)) {
             return evidence;
         }
+        sleep(IDLE).await;
     }
+}
+
+async fn founded(host: &Host, feed: &FeedClient) -> Vec<(Finding, Evidence)> {
+    let mut founded = Vec::new();
+    for evidence in feed.contradictions().await {
+        let keyring = feed.keyring();
+        if !evidence.could_be_a_thiefs(&keyring) {
+            let check = move || Some((evidence.check(&keyring).ok()?, evidence));
+            founded.extend(host.workers.run(Lane::Background, check).await);
+        }
+    }
+    founded
 }

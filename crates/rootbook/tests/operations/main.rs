@@ -35,6 +35,7 @@ mod new_certificates;
 mod newest;
 mod notes;
 mod other_ledgers;
+mod proven_forks;
 mod released;
 mod replacing;
 mod restore_faults;

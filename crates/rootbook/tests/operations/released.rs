@@ -10,7 +10,7 @@ use rootbook_protocol::BatchNumber;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::shell::{Ran, Shell};
+use crate::shell::{Ran, Shell, eventually};
 use crate::site::{LEDGERS, SMALL, Site};
 
 /// The build that `ROOTBOOK_OLDER` names, or else one made from the repository's history.
@@ -153,6 +153,34 @@ fn auditors_of_the_release_follow_and_cosign_and_its_users_verify() {
 
     shell.run("totals -c c --reveal-balances --out totals.json").succeeds();
     assert_eq!(mixed.verify(&shell.read("totals.json"))["batch"], site.saved());
+}
+
+/// They never ask for evidence.
+#[test]
+fn auditors_of_the_release_are_fed_nothing_after_a_proven_fork_until_it_is_withdrawn() {
+    let mixed = Mixed::running("");
+    let (site, shell) = (&mixed.site, &mixed.site.shell);
+    mixed.assert_followed();
+    let forked = Some(BatchNumber(site.saved()));
+    crate::proven_forks::write_twin(site);
+    shell.run("auditor compare c/auditor-1 twin --json").json(1);
+    eventually("the relay has judged it", || {
+        site.status().iter().any(|node| node["detail"].to_string().contains("it stops auditors"))
+    });
+    site.pay(1);
+    site.wait_until_level();
+    shell.run("prove -c c kim BTC").fails_with("cosign");
+    for (name, _) in OUTSIDERS {
+        let node = site.status().into_iter().find(|node| node["name"] == name).unwrap();
+        assert_eq!(node["batch"], json!(forked));
+    }
+
+    site.stop("auditor-1", Signal::TERM);
+    site.rename("c/auditor-1/data/evidence", "own-evidence");
+    site.rename("c/relay-1/data/evidence", "relays-evidence");
+    mixed.restart("relay-1");
+    site.start("auditor-1");
+    mixed.assert_followed();
 }
 
 #[test]
