@@ -88,3 +88,33 @@ test("a second server answers for a time under a retired key once the first is g
   await visit.paste(`${both}&at=${noon(1)}`);
   assert.deepEqual(await visit.balances(), [["BTC", "1"]]);
 });
+
+test("a true receipt from before a change of key is not called forged, and the file that it needs is named", async (t) => {
+  const visit = await Visit.begin(t, browser);
+  await visit.open(`${link}&at=${noon(1)}`);
+  const saved = async (label: string) => readFileSync(await visit.save(label, scratch("saved.json")), "utf8");
+  const receipt = { "receipt.json": await saved("Save receipt") };
+  const itsTrust = { "trust-with-retired-keys.json": await saved("Save the receipt's trust file") };
+  for (const files of [receipt, { ...receipt, ...itsTrust }]) {
+    await visit.drop(files);
+    assert.equal(await visit.failure(), "retired key");
+    assert.match(await visit.text("#failure"), /change of key.*trust-with-retired-keys.json.*N that is 1 or more/);
+    assert.equal(await visit.page.locator("#failure .bad").count(), 0);
+  }
+  await visit.open(COMMITTED_PAGE);
+  await visit.drop({ ...receipt, ...itsTrust, "trust.json": JSON.stringify(cluster.trust()) });
+  assert.match(await visit.text("#failure"), /trust-with-retired-keys.json is the one/);
+});
+
+test("a trust file that lacks the batch's auditors is said to be out of date, and not the auditors late", async (t) => {
+  const trust = JSON.parse(readFileSync(beforeRise, "utf8")) as { auditors: object[] };
+  const outdated = { ...trust, auditors: [{ ...trust.auditors[0], groups: [], key }] };
+  const visit = await Visit.begin(t, browser);
+  await visit.open(cluster.url);
+  await visit.choose("your own trust file", cluster.write("outdated.json", outdated));
+  await visit.drop({ "a.json": operate("prove kim BTC --batch 4") });
+  assert.equal(await visit.failure(), "outdated trust file");
+  await visit.paste(link);
+  assert.equal(await visit.failure(), "outdated trust file");
+  assert.match(await visit.text("#failure"), /newest trust.json/);
+});

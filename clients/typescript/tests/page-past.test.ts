@@ -279,3 +279,38 @@ test("a list that is cut, or cannot be had, is not shown, and the balances stand
   await visit.press("Ask for the changes again");
   assert.equal((await lines(visit)).length, 3);
 });
+
+test("a button and the browser's Back each lead from a line to its list", async (t) => {
+  const visit = await inLondon(t);
+  await visit.open(`${link}&at=2021-08-01T00:00Z`);
+  const listed = await lines(visit);
+  for (const goBack of [() => visit.page.getByText("Back to the changes").click(), () => visit.page.goBack()]) {
+    await visit.page.locator(".lines button").first().click();
+    assert.match(await visit.heading(), /just after/);
+    await goBack();
+    await visit.page.locator(".lines").waitFor();
+    assert.deepEqual(await lines(visit), listed);
+    assert.equal(await visit.page.getByText("Back to the changes").count(), 0);
+  }
+});
+
+test("statements are called statements, and edited ones false", async (t) => {
+  const visit = await inLondon(t);
+  await visit.open(`${link}&at=2021-08-01T00:00Z`);
+  const text = readFileSync(await visit.save("Save statement", scratch("whole.json")), "utf8");
+  assert.equal(await visit.drop({ "a.json": text, "b.json": text }), "All 2 statements are genuine");
+  assert.equal(
+    await visit.drop({ "a.json": text, "b.json": cluster.receipt("kim", "BTC") }),
+    "All 2 files are genuine",
+  );
+
+  const whole = JSON.parse(text) as { changes: object[]; opening_receipt: { header: string } };
+  const { header } = whole.opening_receipt;
+  const flipped = (at: number) => header.slice(0, at) + (header[at] === "0" ? "1" : "0") + header.slice(at + 1);
+  for (const edit of [
+    { changes: whole.changes.map((line) => ({ ...line, balance: "1,000" })) },
+    { closing: [{ asset: "BTC", balance: "1,000" }] },
+    ...[200, 610].map((at) => ({ opening_receipt: { ...whole.opening_receipt, header: flipped(at) } })),
+  ])
+    assert.equal(await visit.drop({ "a.json": JSON.stringify({ ...whole, ...edit }) }), "This statement is false");
+});

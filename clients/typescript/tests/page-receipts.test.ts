@@ -38,7 +38,8 @@ test("offline, the saved page checks receipts that are chosen or dropped, and ex
   await visit.drop({ "single.json": single });
   for (const [cause, change] of Object.entries({
     "other ledger": { ledger: "11".repeat(32) },
-    untrusted: { ledger_keys: [{ key: trust.auditors[0]?.key }] },
+    "retired key": { ledger_keys: [{ key: trust.auditors[0]?.key }] },
+    untrusted: { auditors: [], require: [], ledger_keys: [{ key: trust.auditors[0]?.key }] },
     "too few cosigners": { require: [{ at_least: 7 }] },
     "bad trust file": { requires: [] },
   })) {

@@ -152,7 +152,10 @@ test("a retired key passes no receipt that is given to the page, and links work 
   const visit = await Visit.begin(t, browser);
   assert.equal(await visit.open(own.link("kim", "BTC")), "Your balance is in the books");
   await visit.drop({ "old.json": underOldKey });
+  assert.equal(await visit.failure(), "retired key");
+  await visit.drop({ "old.json": JSON.stringify({ ...(JSON.parse(underOldKey) as object), cosignatures: [] }) });
   assert.equal(await visit.failure(), "untrusted");
+  await visit.drop({ "old.json": underOldKey });
   await visit.choose("your own trust file", join(own.folder, "earlier-trust/up-to-batch-1.json"));
   assert.equal((await visit.balances()).length, 1);
 });

@@ -3,7 +3,7 @@ import { asObject, decodeText, parseJson } from "../verifier/json.js";
 import { demand, Refusal, unlessRefused } from "../verifier/refusal.js";
 import { parseTrust, type LedgerKey } from "../verifier/trust.js";
 import { hasStrictEd25519, runInBrowser } from "../verifier/webcrypto.js";
-import { withRetiredKeys } from "./earlier-trust.js";
+import { blameOutdated, isRetired, withRetiredKeys } from "./earlier-trust.js";
 import { Failure } from "./failure.js";
 import { filesView } from "./files.js";
 import { parseAssets, parseLink, type Link, type Period } from "./link.js";
@@ -31,6 +31,8 @@ export interface State {
   trustFile: TrustFile | "faulty" | null;
   /** A trust file that the latest action offered as a receipt, and that was passed over. */
   unused: Unused | null;
+  /** The list of changes from which the user went to one of its lines. */
+  list: { link: Link; view: HTMLElement } | null;
 }
 
 export function linkOf({ subject }: State): Link | null {
@@ -70,6 +72,16 @@ async function takeTrustFile(state: State, file: File, origin: "chosen" | "uncon
   state.trustFile = readTrustFile(await readText(file, "bad trust file"), file.name, origin);
 }
 
+/** A visit that looked back past a change of key saves two, of which one has the other's keys too. */
+async function severalTrustFiles(files: File[]): Promise<Failure> {
+  const texts = await Promise.all(files.map((file) => readText(file, "bad trust file")));
+  const trusts = texts.map((text) => unlessRefused(() => parseTrust(text)));
+  const wider = files.filter((_, index) => trusts[index]?.ledgerKeys.some(isRetired));
+  const names = wider.map(({ name }) => name).join(" and ");
+  const advice = `If you saved it yourself, ${names} is the one for batches from before a change of key.`;
+  return new Failure("several trust files", "", wider.length === 1 ? advice : "");
+}
+
 async function checkReceipts(files: Offered[], trustFile: TrustFile): Promise<HTMLElement> {
   const [only, other] = files;
   if (only && !other) return resultView(await checkSavedFile(only.text, trustFile), null);
@@ -79,22 +91,25 @@ async function checkReceipts(files: Offered[], trustFile: TrustFile): Promise<HT
 
 /** Takes what the user gives, checks it, and shows the outcome of the latest action only. */
 export class Checker {
-  private readonly state: State = { subject: null, trustFile: null, unused: null };
+  private readonly state: State = { subject: null, trustFile: null, unused: null, list: null };
   private changes: Promise<unknown> = Promise.resolve();
   private latest = 0;
+  private shown: HTMLElement | null = null;
   /** As published, so never with retired keys. */
   private lastServed: TrustFile | null = null;
   /** With the retired ones, as the server that served the page last gave them. */
   private lastKeys: LedgerKey[] | null = null;
   private readonly retries: Retries = {
     again: () => {
-      this.update();
+      this.update(undefined, this.state.list);
     },
     newest: () => {
       this.amendLink(() => ({ batch: null, at: null, until: null }));
     },
     atBatch: (batch) => {
-      this.amendLink(() => ({ batch, at: null, until: null }));
+      const link = linkOf(this.state);
+      const list = link && this.shown && { link, view: this.shown };
+      this.amendLink(() => ({ batch, at: null, until: null }), list);
     },
   };
 
@@ -149,7 +164,7 @@ export class Checker {
       }
       if (receipts.length > 0) state.subject = receipts;
       const [trustFile, another] = trustFiles;
-      if (another) throw new Failure("several trust files");
+      if (another) throw await severalTrustFiles(trustFiles);
       if (!trustFile) return;
       const held = state.trustFile;
       if (!this.home && (held === null || (held !== "faulty" && held.origin === "unconfirmed"))) {
@@ -161,10 +176,26 @@ export class Checker {
     });
   }
 
-  update(change: Change = () => undefined): void {
+  /** Shows the list as it was left, with the rows that had been unfolded. */
+  returnToList(): void {
+    const { list } = this.state;
+    if (!list) return;
     const turn = ++this.latest;
+    this.changes = this.changes.then(() => {
+      if (turn !== this.latest) return;
+      Object.assign(this.state, { subject: list.link, list: null });
+      this.shown = list.view;
+      this.show(list.view, this.state);
+    });
+  }
+
+  update(change: Change = () => undefined, list: State["list"] = null): void {
+    const turn = ++this.latest;
+    this.state.list = list;
     const show = (view: HTMLElement) => {
-      if (turn === this.latest) this.show(view, this.state);
+      if (turn !== this.latest) return;
+      this.shown = view;
+      this.show(view, this.state);
     };
     show(progress("Checking the proof and the auditors' signatures…"));
     // Changes apply in the order of the user's actions, however long each takes to read.
@@ -180,11 +211,11 @@ export class Checker {
       });
   }
 
-  private amendLink(amendment: () => Partial<Link>): void {
+  private amendLink(amendment: () => Partial<Link>, list: State["list"] = null): void {
     this.update((state) => {
       const link = linkOf(state);
       if (link) state.subject = { ...link, ...amendment() };
-    });
+    }, list);
   }
 
   private explain(error: unknown): HTMLElement {
@@ -252,7 +283,8 @@ export class Checker {
       const mayNeedRetiredKey = error instanceof Refusal && ["untrusted", "uncertified"].includes(error.kind);
       const { home } = this;
       // A retired key's thief must not be believed, so it counts only for a link to the server that vouches for it.
-      if (!mayNeedRetiredKey || !home || subject.server.href !== home.href || !isFromServer(trustFile)) throw error;
+      if (!mayNeedRetiredKey || !home || subject.server.href !== home.href || !isFromServer(trustFile))
+        throw blameOutdated(trustFile, error);
       const wider = withRetiredKeys(trustFile, await this.allKeys(home, subject));
       if (!wider) throw error;
       return fromAnyServer(subject, (link) => this.checkLink(link, wider));

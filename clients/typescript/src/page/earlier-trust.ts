@@ -9,6 +9,7 @@ import { isFromServer, type TrustFile } from "./trust-file.js";
 
 /** A group that records the batches for which an earlier file counted an auditor, and what that file required. */
 export const EARLIER_TERM = /^counted-(\d{1,19})-to-(\d{1,19})-toward-((?:\d{1,9}(?:-open)?(?:-of-[^,]*)?(?:,|$))*)$/;
+const WITH_RETIRED_KEYS = "trust-with-retired-keys.json";
 const REQUIREMENT = /(\d+)(-open)?(?:-of-([^,]*))?/g;
 
 interface Term {
@@ -63,15 +64,29 @@ function onTerms(file: TrustFile, { last, demand }: Term): TrustFile {
   return changed(file, { auditors, require: requirementsIn(demand) }, `up-to-batch-${last}.json`);
 }
 
+export function isRetired({ lastBatch }: LedgerKey): boolean {
+  return lastBatch !== null && lastBatch > 0n;
+}
+
+/** Which file passes a batch that a retired key signed. */
+export function fileBeforeKeyChange(batch: bigint): string {
+  return `You need ${WITH_RETIRED_KEYS}, if you saved that with it. Otherwise take from earlier-trust/, where you got your trust file, the up-to-batch-N.json with the lowest N that is ${batch} or more.`;
+}
+
 /** `file`, and those of `keys` that signed once and are not stolen. Null if there are none. */
 export function withRetiredKeys(file: TrustFile, keys: LedgerKey[]): TrustFile | null {
   const listed = new Set(file.trust.ledgerKeys.map(({ key }) => toHex(key)));
-  const isRetired = ({ lastBatch }: LedgerKey) => lastBatch !== null && lastBatch > 0n;
   // Only a list of the file's own age knows which are stolen.
   if (keys.filter((key) => !isRetired(key)).length !== listed.size) return null;
   const retired = keys.filter((each) => isRetired(each) && each.certifies && !listed.has(toHex(each.key)));
   const ledgerKeys = [...retired, ...file.trust.ledgerKeys];
-  return retired.length === 0 ? null : changed(file, { ledgerKeys }, "trust-with-retired-keys.json");
+  return retired.length === 0 ? null : changed(file, { ledgerKeys }, WITH_RETIRED_KEYS);
+}
+
+/** For when there is no more waiting for late auditors. */
+export function blameOutdated(file: TrustFile, error: unknown): unknown {
+  const mayBeOutdated = error instanceof TooFewCosigners && error.hasStrangersEnough && !isFromServer(file);
+  return mayBeOutdated ? new Failure("outdated trust file", error.message) : error;
 }
 
 /** Auditors have not refused a batch that the user's own file is too old or too new for. */

@@ -8,6 +8,8 @@ export interface Explanation {
   isPassing?: true;
   /** Nothing suggests a lie, and the newest batch may well be had. */
   isAboutWhen?: true;
+  /** Nothing suggests a lie, and another trust file may well pass it. */
+  isAboutTrustFile?: true;
 }
 
 export const EXPLANATIONS = {
@@ -162,6 +164,7 @@ export const EXPLANATIONS = {
     title: "These are several trust files",
     meaning: "They may disagree on whose signatures to believe, so none of them is used.",
     next: "Choose the one that you trust.",
+    isAboutTrustFile: true,
   },
   "false receipt": {
     title: "This receipt is false",
@@ -177,16 +180,32 @@ export const EXPLANATIONS = {
     title: "This trust file is for earlier batches",
     meaning: "It cannot tell whether a later batch is true or false.",
     next: "Choose the newest trust.json. A statement that spans a change of keys or auditors needs both: check it with rootbook verify, and give --trust the folder with trust.json and earlier-trust/.",
+    isAboutTrustFile: true,
   },
   "new trust file": {
     title: "This trust file is for later batches",
     meaning: "The batch is from before a change of auditors, and has too few cosigners by today's demands.",
     next: "Treat it as unconfirmed. Get that file from earlier-trust/, where you got your trust file, and choose it.",
+    isAboutTrustFile: true,
+  },
+  "retired key": {
+    title: "This needs an earlier trust file",
+    meaning:
+      "Auditors whom you trust cosigned its batch, but your trust file lacks the key that signed it. That is how a batch from before a change of key looks.",
+    next: "Treat it as unconfirmed until that file passes it. Give the file to “Choose your own trust file”. If none of the exchange's files passes it, its key was stolen: do not rely on it.",
+    isAboutTrustFile: true,
+  },
+  "outdated trust file": {
+    title: "Your trust file may be out of date",
+    meaning: "Too few of the auditors that it lists have cosigned this batch, but others have, whom it does not know.",
+    next: "Treat the balances as unconfirmed. Get the newest trust.json from an auditor or regulator, and choose it. If that fails too, ask the auditors why.",
+    isAboutTrustFile: true,
   },
   "opening untrusted": {
     title: "This trust file passes only the statement's end",
     meaning: "Keys or auditors may have changed during its period. Its opening then needs an earlier trust file.",
     next: "Treat it as unconfirmed. Check it with rootbook verify, and give --trust the folder with trust.json and earlier-trust/.",
+    isAboutTrustFile: true,
   },
   "other ledger": {
     title: "This receipt is from another ledger",

@@ -19,6 +19,12 @@ function fileCard({ name, outcome }: Checked): HTMLElement {
   return card;
 }
 
+function kindOf(files: Checked[]): string {
+  const statements = files.filter(({ outcome }) => outcome.status === "fulfilled" && outcome.value.statement);
+  if (statements.length === 0) return "receipts";
+  return statements.length === files.length ? "statements" : "files";
+}
+
 /** A verdict for each of several files, the failures first. */
 export function filesView(files: Checked[]): HTMLElement {
   const failed = files.filter(({ outcome }) => outcome.status === "rejected");
@@ -27,9 +33,13 @@ export function filesView(files: Checked[]): HTMLElement {
   const isDoubtful = cards.some((card) => card.querySelector(".verdict .caution"));
   const heading =
     failed.length === 0
-      ? verdict(isDoubtful ? "caution" : "good", `All ${files.length} receipts are genuine`, "Each is shown below.")
+      ? verdict(
+          isDoubtful ? "caution" : "good",
+          `All ${files.length} ${kindOf(passed)} are genuine`,
+          "Each is shown below.",
+        )
       : verdict(
-          "bad",
+          cards.some((card) => card.querySelector(".verdict .bad")) ? "bad" : "caution",
           `${failed.length} of ${count(files.length, "file")} did not pass`,
           "Rely only on those that are called genuine below.",
         );

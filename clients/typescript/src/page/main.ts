@@ -1,10 +1,12 @@
 import { Checker, linkOf, type State } from "./checker.js";
-import { byId, download, html } from "./dom.js";
+import { button, byId, download, html } from "./dom.js";
 import { momentForm } from "./moment-form.js";
 import { isFromServer, trustView, unusedNote } from "./trust-file.js";
 
 /** All that the tab's history is told, so that a reload can be explained. */
 const HAS_SUBJECT = "has subject";
+/** The same, for the entry that a line of the changes adds, so that Back leads to the list. */
+const AT_A_LINE = "at a line";
 
 const home = location.protocol === "file:" ? null : new URL(".", location.href);
 const outcome = byId("outcome", HTMLElement);
@@ -12,13 +14,22 @@ const assets = byId("assets", HTMLInputElement);
 const saveTrust = byId("save-trust", HTMLButtonElement);
 const useServed = byId("use-served", HTMLButtonElement);
 const readPeriod = momentForm();
-const checker = new Checker(home, history.state === HAS_SUBJECT, show);
+const checker = new Checker(home, history.state !== null, show);
+
+function wayBack(): HTMLElement {
+  const back = button("Back to the changes", "plain", () => {
+    history.back();
+  });
+  return html("div", { class: "actions" }, back);
+}
 
 function show(view: HTMLElement, state: State): void {
   const [{ subject, trustFile }, link] = [state, linkOf(state)];
   const file = trustFile === "faulty" ? null : trustFile;
-  outcome.replaceChildren(...(state.unused === null ? [] : [unusedNote(state.unused, file)]), view);
-  if (subject !== null) history.replaceState(HAS_SUBJECT, "");
+  const notes = state.unused === null ? [] : [unusedNote(state.unused, file)];
+  outcome.replaceChildren(...notes, ...(state.list ? [wayBack()] : []), view);
+  if (state.list && history.state !== AT_A_LINE) history.pushState(AT_A_LINE, "");
+  else if (!state.list && subject !== null) history.replaceState(HAS_SUBJECT, "");
   byId("trust-in-use", HTMLElement).replaceChildren(
     html("div", { class: "prose" }, ...trustView(trustFile, home !== null)),
   );
@@ -125,6 +136,9 @@ addEventListener("drop", (event) => {
 
 byId("independence", HTMLElement).hidden = home === null;
 byId("provenance", HTMLElement).textContent = home ? `Served by ${home.host}` : "Your saved copy";
+addEventListener("popstate", () => {
+  checker.returnToList();
+});
 addEventListener("hashchange", takeLinkFromAddressBar);
 if (location.hash === "") askOpenerForLink();
 takeLinkFromAddressBar();

@@ -1,7 +1,8 @@
-import { TooFewCosigners } from "../verifier/attested.js";
+import { TooFewCosigners, UnlistedSigner } from "../verifier/attested.js";
 import { Refusal } from "../verifier/refusal.js";
 import { tallyList } from "./auditors.js";
 import { button, byId, html, note, quoted, verdict, type Child } from "./dom.js";
+import { fileBeforeKeyChange } from "./earlier-trust.js";
 import { causeOf, EXPLANATIONS, Failure, type Cause, type Explanation } from "./failure.js";
 
 /** What can be done about a link that has been checked. */
@@ -41,8 +42,12 @@ export function progress(text: string): HTMLElement {
 function explain(error: unknown, source: "server" | "file"): Explanation & { cause: Cause } {
   let cause = error instanceof Failure ? error.kind : "unexpected";
   if (error instanceof Refusal) cause = causeOf(error.kind, source);
+  let particulars = error instanceof Failure ? error.particulars : "";
+  if (error instanceof UnlistedSigner) {
+    cause = "retired key";
+    particulars = fileBeforeKeyChange(error.batch);
+  }
   const general: Explanation = EXPLANATIONS[cause];
-  const particulars = error instanceof Failure ? error.particulars : "";
   return { ...general, cause, meaning: `${general.meaning} ${particulars}`.trim() };
 }
 
@@ -56,12 +61,15 @@ export function failureNote(error: unknown): HTMLElement {
 
 /** `retries` is null unless a server was being asked. */
 export function failureView(error: unknown, retries: Retries | null): HTMLElement {
-  const { cause, title, meaning, next, isPassing, isAboutWhen } = explain(error, retries ? "server" : "file");
+  const { cause, title, meaning, next, isPassing, isAboutWhen, isAboutTrustFile } = explain(
+    error,
+    retries ? "server" : "file",
+  );
   const detail = error instanceof Error ? error.message : String(error);
   return html(
     "section",
     { id: "failure", class: "card", "data-cause": cause },
-    verdict(isPassing || isAboutWhen ? "caution" : "bad", title, meaning),
+    verdict(isPassing || isAboutWhen || isAboutTrustFile ? "caution" : "bad", title, meaning),
     error instanceof TooFewCosigners ? tallyList(error.tallies) : null,
     html("h2", {}, "What to do"),
     html("p", {}, next),

@@ -1,10 +1,11 @@
 // Checks a receipt or a statement that the user gives.
+import { TooFewCosigners, UnlistedSigner } from "../verifier/attested.js";
 import { asObject, asU64, parseJson } from "../verifier/json.js";
 import { verifyReceipt } from "../verifier/receipt.js";
 import { Refusal, unlessRefused } from "../verifier/refusal.js";
 import { verifyStatement } from "../verifier/statement.js";
 import { runInBrowser } from "../verifier/webcrypto.js";
-import { underFileOf } from "./earlier-trust.js";
+import { blameOutdated, underFileOf } from "./earlier-trust.js";
 import { Failure } from "./failure.js";
 import type { Receipt } from "./receipts.js";
 import type { Result } from "./result.js";
@@ -23,8 +24,10 @@ async function checkReceipt(receipt: Receipt, inUse: TrustFile): Promise<Result>
 }
 
 function blameOpening(error: unknown): never {
-  const isKnown = error instanceof Refusal || error instanceof Failure;
-  const isOfItsAge = isKnown && ["untrusted", "too few cosigners", "new trust file"].includes(error.kind);
+  const isOfItsAge =
+    error instanceof UnlistedSigner ||
+    error instanceof TooFewCosigners ||
+    (error instanceof Failure && error.kind === "new trust file");
   throw isOfItsAge ? new Failure("opening untrusted", error.message) : error;
 }
 
@@ -37,12 +40,18 @@ async function checkStatement(fields: Receipt, inUse: TrustFile): Promise<Result
     const statement = await runInBrowser(verifyStatement(trustFile.trust, fields, opening.trustFile.trust));
     return { proven: statement.to, receipt: fields, trustFile, subject: "file", statement };
   } catch (error) {
-    throw error instanceof Refusal && error.kind === "false" ? new Failure("false statement", error.message) : error;
+    if (!(error instanceof Refusal)) throw error;
+    const isEdited = error.kind === "malformed" && fields.version === 1 && "signatures" in fields;
+    throw isEdited || error.kind === "false" ? new Failure("false statement", error.message) : error;
   }
 }
 
 export async function checkSavedFile(text: string | Failure, inUse: TrustFile): Promise<Result> {
   if (text instanceof Failure) throw text;
   const fields = asObject(parseJson(text), "the receipt");
-  return "opening_receipt" in fields ? checkStatement(fields, inUse) : checkReceipt(fields, inUse);
+  try {
+    return await ("opening_receipt" in fields ? checkStatement(fields, inUse) : checkReceipt(fields, inUse));
+  } catch (error) {
+    throw blameOutdated(inUse, error);
+  }
 }

@@ -33,9 +33,25 @@ export class TooFewCosigners extends Refusal {
   constructor(
     unmet: Tally,
     readonly tallies: Tally[],
+    /** Whether keys that the trust file lacks would make up the number. Anybody can make such keys. */
+    readonly hasStrangersEnough = false,
   ) {
     super(`a requirement has ${unmet.names} of its ${unmet.atLeast} cosigners`, "too few cosigners");
   }
+}
+
+/** Trusted auditors cosigned it, but the trust file lacks the key that it names, as it does a retired one. */
+export class UnlistedSigner extends Refusal {
+  constructor(readonly batch: bigint) {
+    super(`the header of batch ${batch} is not trusted`, "untrusted");
+  }
+}
+
+function* refusalOf(header: SignedHeader, keyring: LedgerKeys, cosigners: number): Steps<Refusal> {
+  if ((yield* keyring.keysFor(header)).length > 0) return new Refusal("the header's signature is wrong", "false");
+  const isListed = (yield* keyring.keysWithId(header.keyId)).length > 0;
+  if (!isListed && cosigners > 0) return new UnlistedSigner(header.batch);
+  return new Refusal(`the header of batch ${header.batch} is not trusted`, "untrusted");
 }
 
 function* checkedCosignature(value: unknown, header: SignedHeader): Steps<Cosignature> {
@@ -70,7 +86,8 @@ export function* verifyAttestedHeader(trust: Trust, fields: Record<string, unkno
 
   const auditors = new Map(trust.auditors.map((auditor) => [toHex(auditor.key), auditor]));
   const listed = asList(fields.cosignatures, "cosignatures");
-  const votes = (yield* inTurn(listed, (value) => checkedCosignature(value, header))).flatMap((cosignature) => {
+  const cosignatures = yield* inTurn(listed, (value) => checkedCosignature(value, header));
+  const votes = cosignatures.flatMap((cosignature) => {
     const auditor = auditors.get(toHex(cosignature.key));
     return auditor && countsAt(auditor, header.batch) ? [{ auditor, cosignature }] : [];
   });
@@ -78,13 +95,16 @@ export function* verifyAttestedHeader(trust: Trust, fields: Record<string, unkno
 
   const handovers = asList(fields.handovers, "handovers").map(asHeader);
   const keyring = yield* LedgerKeys.of(trust).withHandovers(handovers, cosigners > 0 ? header : null);
-  demand(yield* keyring.trustsHeader(header), `the header of batch ${header.batch} is not trusted`, "untrusted");
+  if (!(yield* keyring.trustsHeader(header))) throw yield* refusalOf(header, keyring, cosigners);
 
   const tallies = trust.require.map((requirement) => {
     const counted = votes.filter((vote) => countsFor(requirement, vote));
     return { ...requirement, names: fewestNamesOnAnySlice(counted, header.sliceBits) };
   });
   const unmet = tallies.find(({ names, atLeast }) => names < atLeast);
-  if (unmet) throw new TooFewCosigners(unmet, tallies);
+  if (unmet) {
+    const strangers = new Set(cosignatures.map(({ key }) => toHex(key)).filter((key) => !auditors.has(key)));
+    throw new TooFewCosigners(unmet, tallies, unmet.names + strangers.size >= unmet.atLeast);
+  }
   return { header, keyring, cosigners, votes, tallies };
 }

@@ -49,10 +49,14 @@ export class LedgerKeys {
   }
 
   *trustsHeader(header: Header): Steps<boolean> {
+    return yield* this.isSignedBy(yield* this.keysFor(header), header);
+  }
+
+  /** Those that the header names, and that may sign its batch. */
+  *keysFor(header: Header): Steps<LedgerKey[]> {
     // A last batch of 0 marks a key that only certifies.
     const signs = (key: LedgerKey) => key.lastBatch !== 0n && coversBatch(key, header.batch);
-    const keys = (yield* this.keysWithId(header.keyId)).filter(signs);
-    return yield* this.isSignedBy(keys, header);
+    return (yield* this.keysWithId(header.keyId)).filter(signs);
   }
 
   find(key: Uint8Array): LedgerKey | undefined {
@@ -71,7 +75,7 @@ export class LedgerKeys {
     return new LedgerKeys(this.ledger, [...this.keys, { key, lastBatch: null, certifies: true }]);
   }
 
-  private *keysWithId(id: Uint8Array): Steps<LedgerKey[]> {
+  *keysWithId(id: Uint8Array): Steps<LedgerKey[]> {
     const found: LedgerKey[] = [];
     for (const known of this.keys) if (equal(yield* keyIdOf(known.key), id)) found.push(known);
     return found;
