@@ -678,4 +678,4 @@ def test_a_thiefs_handover_beside_the_true_next_header_halts_nobody(cluster: Clu
         relay.contradiction = encode_evidence(Fault.BROKEN_LINK, *pair)
         asked = relay.contradictions_asked
         eventually(lambda: relay.evidence or relay.contradictions_asked >= asked + 3)
-        assert relay.evidence is None
+        assert not relay.evidence

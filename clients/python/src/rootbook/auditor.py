@@ -58,7 +58,9 @@ class Auditor:
         # Replay shows a fault in its own headers, but not one in another form or key range.
         is_in_headers = kind not in (Fault.BAD_ASSETS, Fault.BAD_SLICE)
         # A thief can set a true header beside their own, but cannot have a true one name it.
-        accused = headers if is_in_headers else headers[-1:]
+        # Nor is this auditor's own last header in doubt.
+        follows_own = kind == Fault.BROKEN_LINK and headers[0].encoded == self.last.header.encoded
+        accused = headers if is_in_headers and not follows_own else headers[-1:]
         if not any(self._chain.keyring.is_stolen(header.key_id) for header in accused):
             return False
         has_left_the_key = all(header.key_id != self.last.header.key_id for header in accused)

@@ -86,7 +86,9 @@ export class Auditor {
     // Replay shows a fault in its own headers, but not one in another form.
     const isInHeaders = kind !== EVIDENCE["bad assets"] && kind !== EVIDENCE["bad slice"];
     // A thief can set a true header beside their own, but cannot have a true one name it.
-    const accused = isInHeaders ? [first, faulty] : [faulty];
+    // Nor is this auditor's own last header in doubt.
+    const followsOwn = kind === EVIDENCE["broken link"] && equal(first.message, this.header.message);
+    const accused = isInHeaders && !followsOwn ? [first, faulty] : [faulty];
     if (!accused.some(({ keyId }) => this.keyring.isStolen(keyId))) return false;
     const hasLeftTheKey = accused.every(({ keyId }) => !equal(keyId, this.header.keyId));
     return hasLeftTheKey || (isInHeaders && this.keyring.isUnderAKeyInUse(this.newestSeen ?? this.header));

@@ -76,7 +76,8 @@ async fn evidence(
     // The head when evidence first held. A fault may be dated later than the ledger will ever get.
     let mut horizon = None;
     loop {
-        let founded = founded(host, feed).await;
+        let last = progress.borrow().accepted;
+        let founded = founded(host, feed, last).await;
         if founded.is_empty() {
             horizon = None;
         } else if horizon.is_none() {
@@ -95,11 +96,18 @@ async fn evidence(
     }
 }
 
-async fn founded(host: &Host, feed: &FeedClient) -> Vec<(Finding, Evidence)> {
+async fn founded(host: &Host, feed: &FeedClient, last: Option<SignedHeader>) -> Vec<(Finding, Evidence)> {
     let mut founded = Vec::new();
     for evidence in feed.contradictions().await {
         let keyring = feed.keyring();
-        if !evidence.could_be_a_thiefs(&keyring) {
+        let is_void = match &evidence {
+            // Whoever signed this auditor's last header, the ledger has not gone on from it.
+            Evidence::BrokenLink(pair) if Some(pair[0]) == last => {
+                keyring.is_stolen(pair[1].header.key_id)
+            }
+            _ => evidence.could_be_a_thiefs(&keyring),
+        };
+        if !is_void {
             let check = move || Some((evidence.check(&keyring).ok()?, evidence));
             founded.extend(host.workers.run(Lane::Background, check).await);
         }
