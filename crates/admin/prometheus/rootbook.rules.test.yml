@@ -149,6 +149,23 @@ tests:
           - exp_labels: { severity: warning, node: auditor-2, role: auditor }
             exp_annotations: { summary: auditor-2 is 9 batches behind }
 
+  - name: an auditor's own metrics tell of its halt, unless the monitor does
+    interval: 5s
+    input_series:
+      - { series: 'rootbook_state{instance="audit:9100",job="ours",state="halted"}', values: 0 1x4 }
+      - { series: 'rootbook_member_state{node="auditor-1",role="auditor",state="halted"}', values: 0 1x4 }
+      - { series: 'rootbook_state{instance="auditor-1",node="auditor-1",role="auditor",state="halted"}', values: 0 1x4 }
+      - { series: 'rootbook_state{instance="relay-1",node="relay-1",role="relay",state="halted"}', values: 0 1x4 }
+    alert_rule_test:
+      - { eval_time: 0s, alertname: RootbookAuditorHalted }
+      - eval_time: 5s
+        alertname: RootbookAuditorHalted
+        exp_alerts:
+          - exp_labels: { severity: critical, node: auditor-1, role: auditor, state: halted }
+            exp_annotations: { summary: "auditor-1 has halted, and accepts no more batches" }
+          - exp_labels: { severity: critical, node: "audit:9100", instance: "audit:9100", job: ours, state: halted }
+            exp_annotations: { summary: "audit:9100 has halted, and accepts no more batches" }
+
   - name: a restart passes in silence, and an outage does not
     interval: 5s
     input_series:

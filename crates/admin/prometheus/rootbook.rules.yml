@@ -115,8 +115,13 @@ groups:
 
   - name: rootbook-members
     rules:
+      # An outside auditor has no monitor, and scrapes its own `monitor.listen`.
       - alert: RootbookAuditorHalted
-        expr: rootbook_member_state{role="auditor", state="halted"} == 1
+        expr: >-
+          rootbook_member_state{role="auditor", state="halted"} == 1
+          or on (node) label_replace(
+            rootbook_state{role=~"|auditor", state="halted"} == 1, "node", "$1", "instance", "(.*)"
+          )
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.node }} has halted, and accepts no more batches"

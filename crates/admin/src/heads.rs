@@ -31,8 +31,8 @@ pub struct Compared {
     pub ahead: usize,
     /// Why some could not be compared, if any.
     pub doubt: Option<String>,
-    /// The auditor halts on this, and has the evidence in that file.
-    pub fault: Option<(Finding, PathBuf)>,
+    /// The auditor halts on this, and has the evidence in that file. With no file, a stolen key signed it.
+    pub fault: Option<(Finding, Option<PathBuf>)>,
 }
 
 impl Heads {
@@ -88,6 +88,7 @@ impl Heads {
                 let keyring = self.keyring()?;
                 let keyring = keyring.clone().after(&handovers).unwrap_or(keyring);
                 let (_, file) = self.keep_evidence(&evidence, &keyring).context(other.clone())?;
+                let file = file.with_context(|| format!("{other}, and a stolen key signed it"))?;
                 bail!("{other}. The auditor halts, with evidence in {}", file.display())
             }
             Err(error) => bail!("cannot tie batch {batch} to the headers of {name}: {error}"),
@@ -179,13 +180,20 @@ impl Heads {
     }
 
     /// Earlier evidence is never replaced, so the new goes beside it.
-    fn keep_evidence(&self, evidence: &Evidence, keyring: &Keyring) -> Result<(Finding, PathBuf)> {
+    fn keep_evidence(
+        &self,
+        evidence: &Evidence,
+        keyring: &Keyring,
+    ) -> Result<(Finding, Option<PathBuf>)> {
         let finding = evidence.check(keyring).context("the contradiction does not hold")?;
+        if evidence.could_be_a_thiefs(keyring) {
+            return Ok((finding, None));
+        }
         let mut file = self.folder.data().join(EVIDENCE_FILE);
         if files::is_there(&file)? {
             file.set_extension(finding.batch.unwrap_or_default().to_string());
         }
         files::replace(&file, evidence.encode(), Readers::Owner)?;
-        Ok((finding, file))
+        Ok((finding, Some(file)))
     }
 }

@@ -66,12 +66,14 @@ impl Compare {
         }
         lines.extend(doubt.iter().map(|doubt| format!("Not compared: {doubt}.")));
         let (finding, evidence) = fault.unzip();
+        let evidence = evidence.flatten();
         let batch = finding.and_then(|finding| finding.batch);
-        if let (Some(finding), Some(batch), Some(file)) = (finding, batch, &evidence) {
-            let (fault, file) = (finding.fault, file.display());
-            lines.push(format!(
-                "Batch {batch}: {fault}. The auditor halts, with evidence in {file}."
-            ));
+        if let Some((finding, batch)) = finding.zip(batch) {
+            let outcome = match &evidence {
+                Some(file) => format!("The auditor halts, with evidence in {}.", file.display()),
+                None => "A key that is declared stolen signed it, so the auditor goes on.".into(),
+            };
+            lines.push(format!("Batch {batch}: {}. {outcome}", finding.fault));
         }
         let fields = json!({
             "outcome": outcome,

@@ -5,6 +5,7 @@ use rootbook_rpc::NodeKey;
 use rustix::process::Signal;
 
 use crate::leaked_keys::hand_over;
+use crate::shell::eventually;
 use crate::site::Site;
 
 const AUDITORS: [&str; 3] = ["auditor-1", "auditor-2", "auditor-3"];
@@ -35,10 +36,16 @@ fn a_thief_halts_every_auditor_until_the_key_is_declared_stolen() {
     shell.run("auditor compare c/auditor-2 twin --json").json(1);
     wait_for_all(&site, "halted");
 
+    AUDITORS.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
     hand_over(&site);
     shell.run("signing-key retire -c c --stolen").succeeds();
     site.pay(1);
     for name in AUDITORS {
+        site.start(name);
+        eventually("it says how to go on", || {
+            let node = site.status().into_iter().find(|node| node["name"] == name).unwrap();
+            node["state"] == "halted" && node["detail"].to_string().contains("declared stolen")
+        });
         site.stop(name, Signal::TERM);
         site.rename(&format!("c/{name}/data/evidence"), &format!("{name}.evidence"));
         site.start(name);

@@ -168,7 +168,7 @@ fn auditors_of_the_release_are_fed_nothing_after_a_proven_fork_until_it_is_withd
         site.status().iter().any(|node| node["detail"].to_string().contains("it stops auditors"))
     });
     site.pay(1);
-    site.wait_until_level();
+    shell.wait_for_node("prover-1", "ready", Some(BatchNumber(site.saved())));
     shell.run("prove -c c kim BTC").fails_with("cosign");
     for (name, _) in OUTSIDERS {
         let node = site.status().into_iter().find(|node| node["name"] == name).unwrap();
