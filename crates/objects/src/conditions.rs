@@ -9,6 +9,8 @@ use tokio::time::sleep;
 use crate::error::StoreError;
 use crate::objects::{Creation, Objects};
 
+/// Above a batch of a million rows, and a part of a snapshot.
+const LARGEST_OBJECT_MIB: usize = 64;
 const RACES: usize = 4;
 const RACERS: usize = 8;
 const LISTING_TRIES: usize = 10;
@@ -59,6 +61,20 @@ pub async fn check_conditions(
         }
     }
     trial.map(|()| Removal::Done)
+}
+
+/// Fails unless the way to a bucket takes the history's largest object, which a proxy may refuse. The
+/// first batches are often small, so that would otherwise show only later.
+pub async fn check_largest(store: &dyn Objects, random: u64) -> Result<(), StoreError> {
+    let name = format!("check/{random:016x}/largest");
+    let created = store.create(&name, vec![0; LARGEST_OBJECT_MIB << 20].into()).await;
+    let _a_lock_may_keep_it = store.remove(&name).await;
+    created.map(drop).map_err(|mut error| {
+        error.message += &format!(
+            ". Small objects pass, but not one of {LARGEST_OBJECT_MIB} MiB, as the history has"
+        );
+        error
+    })
 }
 
 fn require(holds: bool, problem: &str) -> Result<(), StoreError> {

@@ -26,7 +26,7 @@ pub use access::Access;
 #[cfg(feature = "in-memory")]
 pub use as_folder::AsFolder;
 pub use async_trait::async_trait;
-pub use conditions::{Purpose, Removal, check_conditions};
+pub use conditions::{Purpose, Removal, check_conditions, check_largest};
 pub use error::{StoreError, StoreErrorKind};
 pub use etcd::{Etcd, EtcdSlots};
 pub use folder::{Folder, FolderSlots};

@@ -120,6 +120,7 @@ impl<'a> Place<'a> {
             let random = self.platform.entropy().next_u64();
             let _a_lock_may_keep_the_trial =
                 check_conditions(objects, Purpose::History, random).await?;
+            rootbook_objects::check_largest(objects, random).await?;
             let text = serde_json::to_string_pretty(trust)?;
             let _checked_below = objects.create(folder::TRUST, text.into()).await?;
         }

@@ -80,6 +80,9 @@ impl Store {
                 let random = self.platform.entropy().next_u64();
                 let _a_lock_may_keep_the_trial =
                     rootbook_objects::check_conditions(&*objects, purpose, random).await?;
+                if purpose == Purpose::History && matches!(place, Location::Bucket(_)) {
+                    rootbook_objects::check_largest(&*objects, random).await?;
+                }
                 anyhow::Ok(())
             };
             check.await.with_context(|| cannot_use(place))?;

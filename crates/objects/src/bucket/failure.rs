@@ -185,6 +185,12 @@ fn advise(provider: Provider, action: Action, status: u16, code: &str) -> (Store
             | "AuthenticationFailed",
         ) => (Denied, format!("Check {}", keys(provider))),
         (403, _) => (Denied, format!("These keys need {}", right(provider, action))),
+        (413, _) | (_, "EntityTooLarge") => (
+            Misconfigured,
+            "The object is too large for the service, or a proxy before it. Lift its limit on the size \
+             of a request's body, as with nginx's `client_max_body_size 0`"
+                .into(),
+        ),
         (501, _) => {
             (Misconfigured, "The service must support conditional writes and checksums".into())
         }

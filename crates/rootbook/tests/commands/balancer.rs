@@ -3,51 +3,21 @@
 use std::collections::BTreeSet;
 use std::io::Write;
 use std::net::TcpStream;
-use std::process::{Child, Command};
+use std::process::Command;
 
 use rootbook_protocol::{BatchId, BatchNumber};
 
+use crate::nginx::Nginx;
 use crate::shell::{Shell, eventually, own_ports};
 
-struct Nginx(Child);
-
-impl Nginx {
-    /// `of_each` follows each server's address, and `settings` are for the proxy.
-    fn start(shell: &Shell, port: u16, of_each: &str, settings: &str) -> Self {
-        let roster: toml::Table = shell.read("c/exchange/roster.toml").parse().unwrap();
-        let members = roster["members"].as_array().unwrap().iter();
-        let urls = members.filter_map(|member| member.get("public_url")?.as_str());
-        let servers =
-            String::from_iter(urls.map(|url| url.replace("http://", "server ") + of_each + ";"));
-        let scratch = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
-        let scratch = scratch.map(|kind| format!("{kind}_temp_path nginx-scratch;")).concat();
-        let settings = format!(
-            "daemon off; master_process off; pid nginx.pid; error_log nginx.log; events {{}}
-            http {{
-                access_log off; {scratch}
-                upstream provers {{ {servers} keepalive 8; }}
-                server {{
-                    listen 127.0.0.1:{port};
-                    proxy_http_version 1.1;
-                    proxy_set_header Connection '';
-                    location / {{ proxy_pass http://provers; {settings} }}
-                }}
-            }}"
-        );
-        shell.write("nginx.conf", settings);
-        let mut nginx = Command::new("nginx");
-        nginx.env("PATH", format!("{}:/usr/sbin", std::env::var("PATH").unwrap()));
-        nginx.args(["-e", "stderr", "-c", "nginx.conf", "-p"]).arg(shell.path(""));
-        let nginx = Self(nginx.spawn().expect("nginx is installed, as by scripts/test"));
-        eventually("nginx listens", || TcpStream::connect(("127.0.0.1", port)).is_ok());
-        nginx
-    }
-}
-
-impl Drop for Nginx {
-    fn drop(&mut self) {
-        let _already_gone = self.0.kill().and_then(|()| self.0.wait());
-    }
+/// `of_each` follows each server's address, and `settings` are for the proxy.
+fn balance(shell: &Shell, port: u16, of_each: &str, settings: &str) -> Nginx {
+    let roster: toml::Table = shell.read("c/exchange/roster.toml").parse().unwrap();
+    let members = roster["members"].as_array().unwrap().iter();
+    let urls = members.filter_map(|member| member.get("public_url")?.as_str());
+    let servers =
+        String::from_iter(urls.map(|url| url.replace("http://", "server ") + of_each + ";"));
+    Nginx::start(shell, port, &servers, settings)
 }
 
 /// A check was once two calls, and the second server lacked the batch that the first had proved.
@@ -73,7 +43,7 @@ fn one_stale_server_fails_no_check() {
     eventually("the last batch is cosigned", || proves("prover-1"));
 
     let port = own_ports();
-    let _nginx = Nginx::start(&shell, port, "", "");
+    let _nginx = balance(&shell, port, "", "");
     shell.write("key", shell.run("key -c c 1002").succeeds());
     let as_user = format!("--url http://127.0.0.1:{port} --trust c/trust.json --proof-key key");
     for (flags, balances) in [("", &["14", "2"][..]), ("--batch 11", &["13"])] {
@@ -100,7 +70,7 @@ fn with_the_manuals_settings_one_users_refusal_stops_nobody_else() {
     let shell = Shell::with_cluster("--ledgers 1 --provers 2 --relays 0 --auditors 0");
     let _up = shell.up();
     let port = own_ports();
-    let _nginx = Nginx::start(&shell, port, &of_each, settings);
+    let _nginx = balance(&shell, port, &of_each, settings);
     let status_of = |path: &str, fields: &str| {
         let body = format!(r#"{{{fields} "tags": ["{}"]}}"#, "ab".repeat(32));
         let mut stream = TcpStream::connect(("127.0.0.1", port)).unwrap();

@@ -12,6 +12,7 @@ use rootbook_objects::{Access, Faults, Location, MemoryStore, Objects, S3Server,
 use rootbook_recovery::{Recovery, Restoring};
 use tokio::runtime::Runtime;
 
+use crate::nginx::Nginx;
 use crate::shell::{Shell, own_ports};
 use crate::site::{SMALL, Site, THIS_BUILD};
 use crate::stores::{start_ledger, stop_ledger, wait_until_ledger_says};
@@ -170,4 +171,24 @@ fn a_running_cluster_of_the_release_is_upgraded_to_a_bucket() {
     site.shell.set_variables(server.variables());
     upgrade_servers(&site, &format!("--store {}", server.location("old")));
     site.assert_sound();
+}
+
+/// nginx takes 1 MB by default. `init` once passed, and the first full batch was never stored.
+#[test]
+fn init_refuses_a_proxy_that_limits_bodies_and_names_the_limit() {
+    let server = S3Server::start();
+    for (limit, is_enough) in [("1m", false), ("32m", false), ("0", true)] {
+        let mut shell = Shell::new();
+        let port = own_ports();
+        let upstream = format!("server {};", server.address());
+        let settings = format!("proxy_set_header Host $http_host; client_max_body_size {limit};");
+        let _proxy = Nginx::start(&shell, port, &upstream, &settings);
+        shell.set_variables(S3Server::variables_through(([127, 0, 0, 1], port).into()));
+        let store = server.location(limit);
+        let ran = shell.run(&format!("init c --genesis books.csv --store {store} {SMALL}"));
+        match is_enough {
+            true => drop(ran.succeeds()),
+            false => ran.fails_with("client_max_body_size"),
+        }
+    }
 }

@@ -33,6 +33,8 @@ mod members;
 mod moved_anchors;
 mod new_certificates;
 mod newest;
+#[path = "../commands/nginx.rs"]
+mod nginx;
 mod notes;
 mod other_ledgers;
 mod proven_forks;
