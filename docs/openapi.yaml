@@ -110,6 +110,10 @@ paths:
           in: query
           description: Settles amounts such as `1,234`.
           schema: {type: string, enum: [point, comma]}
+        - name: columns
+          in: query
+          description: Says which column is which, as `account=NAME,asset=NAME,change=NAME` or with `balance=NAME`. The others are then ignored. Without it, a spare column that may change what a row means is refused.
+          schema: {type: string}
         - $ref: "#/components/parameters/Seen"
         - $ref: "#/components/parameters/Time"
         - $ref: "#/components/parameters/RoundTrips"

@@ -95,6 +95,14 @@ def test_a_faulty_call_says_why_and_leaves_its_id_free(cluster: Cluster, leader:
     put(leader, vague, id, after=id - 1, **{"decimal-mark": "comma"}).expect(200)
 
 
+def test_a_doubtful_column_is_refused_until_the_columns_are_stated(leader: Server) -> None:
+    id = last_id(leader) + 1
+    file = b"account,User ID,asset,change\n7,kim,BTC,1\n"
+    assert "`User ID`" in put(leader, file, id, after=id - 1).expect(400)["error"]
+    assert "columns" in put(leader, file, id, after=id - 1, columns="who").expect(400)["error"]
+    put(leader, file, id, after=id - 1, columns="account=user id").expect(200)
+
+
 @pytest.mark.parametrize("framing", ["Content-Length", "Transfer-Encoding"])
 def test_a_body_that_is_cut_between_rows_is_never_saved(leader: Server, framing: str) -> None:
     id = last_id(leader) + 1

@@ -5,7 +5,7 @@ use std::io;
 use rootbook_submit::{Kind, Row};
 
 use crate::read::{Blocks, Layout, Wanted};
-use crate::{DecimalMark, Ending, Error, RowLines};
+use crate::{Columns, DecimalMark, Ending, Error, RowLines};
 
 /// Cuts the same blocks as [`read_batch`](crate::read_batch), however the bytes are split, and so gives
 /// the same rows or the same fault.
@@ -15,13 +15,26 @@ pub struct ArrivingFile {
     lines: RowLines,
     ending: Ending,
     decimal_mark: Option<DecimalMark>,
+    columns: Columns,
     max_rows: u32,
 }
 
 impl ArrivingFile {
     pub fn new(ending: Ending, decimal_mark: Option<DecimalMark>, max_rows: u32) -> Self {
         let (blocks, lines) = (Blocks::new(Box::new(io::empty())), RowLines::default());
-        Self { blocks, layout: None, lines, ending, decimal_mark, max_rows }
+        Self {
+            blocks,
+            layout: None,
+            lines,
+            ending,
+            decimal_mark,
+            columns: Columns::default(),
+            max_rows,
+        }
+    }
+
+    pub fn with_columns(self, columns: Columns) -> Self {
+        Self { columns, ..self }
     }
 
     /// Copies as many of `bytes` as there is room for, and says how many.
@@ -43,6 +56,7 @@ impl ArrivingFile {
                 &mut self.blocks,
                 self.ending,
                 self.decimal_mark,
+                &self.columns,
                 Wanted::Amounts,
             )?),
         };

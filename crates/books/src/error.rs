@@ -4,6 +4,8 @@ use std::io;
 
 use rootbook_protocol::{AmountError, AssetListError, BatchId, NameError};
 
+use crate::Meaning;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// Mend the file. Lines count from 1.
@@ -70,9 +72,18 @@ pub enum Cause {
     NoHeader,
     #[error(
         "the header has other names for its columns; rename them `account`, `asset`, and either \
-         `balance` for balances or `change` for credits and debits"
+         `balance` for balances or `change` for credits and debits, or name them with --columns"
     )]
     OtherColumnNames,
+    #[error(
+        "the column `{name}` {meaning} and then remove that column, or say which to read with \
+         --columns account=NAME,asset=NAME and change=NAME or balance=NAME"
+    )]
+    DoubtfulColumn { name: String, meaning: Meaning },
+    #[error("there is no column `{0}`, which --columns names")]
+    NoStatedColumn(String),
+    #[error("there is no account, asset and amount under the names in --columns {0}")]
+    NoStatedColumns(String),
     #[error("the header is here again, as where two files were joined; remove this line")]
     RepeatedHeader,
     #[error("the header has no `{0}` column")]

@@ -11,6 +11,7 @@ mod error;
 mod find;
 mod gather;
 mod read;
+mod restate;
 mod sort;
 
 pub use accounts::{Accounts, Holder};
@@ -20,4 +21,5 @@ pub use bulk::{Dump, Generator, Loading, Passes, Run, Runs, Sorted, finest_slici
 pub use error::{Cause, Error, without_amounts};
 pub use find::{account_on_line, scan};
 pub use gather::Gathered;
-pub use read::{DecimalMark, Ending, Input, Mark, Source, StreamReader};
+pub use read::{Columns, DecimalMark, Ending, Input, Mark, Meaning, Source, StreamReader};
+pub use restate::restate;

@@ -12,6 +12,7 @@ mod paths;
 mod privacy;
 mod saved_file;
 mod tools;
+mod unused_flags;
 
 use std::process::ExitCode;
 
@@ -51,7 +52,9 @@ pub fn run_program<C: Subcommand>(
     adjust: impl FnOnce(clap::Command) -> clap::Command,
     run: impl FnOnce(C, Output) -> Result<ExitCode>,
 ) -> ExitCode {
-    let matches = adjust(paths::local_only(Arguments::<C>::command())).try_get_matches();
+    let parser = adjust(paths::local_only(Arguments::<C>::command()));
+    let matches = parser.clone().try_get_matches();
+    let matches = matches.and_then(|it| unused_flags::refuse(parser, &it).map(|()| it));
     let arguments = matches.and_then(|mut it| Arguments::from_arg_matches_mut(&mut it));
     let Arguments { json, command } = match arguments {
         Ok(arguments) => arguments,

@@ -4,11 +4,12 @@ use std::io;
 use std::path::Path;
 
 use anyhow::Result;
-use rootbook_books::{DecimalMark, Ending, Error, Input, Source};
+use rootbook_books::{Columns, DecimalMark, Ending, Error, Input, Source};
 
 pub struct DumpFile {
     source: Source,
     decimal_mark: Option<DecimalMark>,
+    columns: Columns,
     /// The original's, where `source` is a copy.
     ending: Ending,
 }
@@ -18,6 +19,7 @@ impl DumpFile {
     pub fn open(
         path: &Path,
         decimal_mark: Option<DecimalMark>,
+        columns: Columns,
         scratch: &Path,
     ) -> Result<Self, Error> {
         let mut source = Source::open(path).map_err(Error::Read)?;
@@ -27,13 +29,16 @@ impl DumpFile {
             io::copy(&mut source, &mut copy).map_err(Error::Write)?;
             source = Source::new(copy).map_err(Error::Read)?;
         }
-        Ok(Self { source, decimal_mark, ending })
+        Ok(Self { source, decimal_mark, columns, ending })
     }
 
     /// From the start. Readers share one position, so there must be one at a time.
     pub(super) fn read(&self) -> Result<Input, Error> {
         let input = Input::from(self.source.reread().map_err(Error::Read)?);
-        Ok(input.with_ending(self.ending).with_decimal_mark(self.decimal_mark))
+        Ok(input
+            .with_ending(self.ending)
+            .with_decimal_mark(self.decimal_mark)
+            .with_columns(self.columns.clone()))
     }
 
     /// Lines tie the readings together, so a change between them would blame the wrong accounts.

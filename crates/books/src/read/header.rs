@@ -2,8 +2,10 @@
 
 use super::blocks::split_line;
 use super::cells::{Cell, Cells, Record};
+use super::columns::{Columns, ROLES};
 use super::number::DecimalMark;
 use super::row::{RawRow, Wanted, amount_column};
+use super::spare::{self, Spare};
 use super::table::Table;
 use crate::{Cause, Error};
 
@@ -20,16 +22,20 @@ pub struct Header<'a> {
     pub below: &'a str,
     pub next_line: u64,
     text: &'a str,
+    /// As the file spells them.
+    names: Vec<String>,
     /// How many it has of an account, an asset and an amount.
     fullness: usize,
 }
 
 impl<'a> Header<'a> {
-    pub fn find(text: &'a str, wanted: Wanted) -> Result<Self, Error> {
+    pub fn find(text: &'a str, columns: &Columns, wanted: Wanted) -> Result<Self, Error> {
         let (mut rest, mut is_below_blank) = (text, false);
         let (mut best, mut rival_line, mut nearest_miss) = (None::<Self>, None, None);
         for line in 1..=MOST_TITLE_LINES + 1 {
-            for found in SEPARATORS.map(|separator| Self::at(rest, line, separator, wanted)) {
+            for found in
+                SEPARATORS.map(|separator| Self::at(rest, line, separator, columns, wanted))
+            {
                 // A list needs only `account`, which a title may have as a cell too.
                 let fullest = best.as_ref().map_or(0, |best| best.fullness);
                 match found {
@@ -50,7 +56,7 @@ impl<'a> Header<'a> {
             let (passed, below) = split_line(rest);
             (rest, is_below_blank) = (below, is_blank(passed));
         }
-        let header = best.ok_or_else(|| {
+        let mut header = best.ok_or_else(|| {
             nearest_miss.unwrap_or_else(|| match wanted {
                 Wanted::Amounts => other_header(text).unwrap_or(Cause::NoHeader.at(1)),
                 Wanted::Accounts => Cause::MissingColumn("account").at(1),
@@ -61,22 +67,46 @@ impl<'a> Header<'a> {
         }
         header.check_title(&text[..text.len() - header.text.len() - header.below.len()])?;
         header.check_for_rows().map_err(|cause| cause.at(header.line))?;
+        header.check_names(columns, wanted).map_err(|cause| cause.at(header.line))?;
         Ok(header)
     }
 
+    fn check_names(&mut self, columns: &Columns, wanted: Wanted) -> Result<(), Cause> {
+        if columns.are_stated() {
+            return columns
+                .require(|role| self.names.iter().any(|it| columns.role_of(it) == Some(role)));
+        }
+        for (place, name) in self.names.iter().enumerate() {
+            if columns.role_of(name).is_none()
+                && let Spare::Vague = spare::check_name(name, wanted)?
+            {
+                self.table.vague.push((place, name.clone()));
+            }
+        }
+        Ok(())
+    }
+
     /// `None` if `rest` starts with nothing like our header.
-    fn at(rest: &'a str, line: u64, separator: u8, wanted: Wanted) -> Option<Result<Self, Cause>> {
+    fn at(
+        rest: &'a str,
+        line: u64,
+        separator: u8,
+        columns: &Columns,
+        wanted: Wanted,
+    ) -> Option<Result<Self, Cause>> {
         let mut cells = Cells::new(rest, line, separator, true);
         let Record { cells, text, lines } = cells.next_row()?.1.ok()?;
-        let names = Vec::from_iter(cells.iter().map(|cell| cell.text.trim().to_lowercase()));
-        let has = |name: &str| names.iter().any(|found| found == name);
-        let ours = [has("account"), has("asset"), has("balance"), has("change")];
-        let fullness = ours.into_iter().filter(|&is_there| is_there).count().min(3);
+        let names = Vec::from_iter(cells.iter().map(|cell| cell.text.trim().to_owned()));
+        let roles =
+            Vec::from_iter(names.iter().map(|name| columns.role_of(name).map(|it| ROLES[it])));
+        let has = |role| roles.contains(&Some(role));
+        let is_named = |name: &&str| names.iter().any(|found| found.eq_ignore_ascii_case(name));
+        let fullness = ROLES.into_iter().filter(|role| has(role)).count().min(3);
         if fullness < 2 && !(wanted == Wanted::Accounts && has("account")) {
             return None;
         }
         let column = |name: &'static str| {
-            let mut found = (0..names.len()).filter(|&index| names[index] == name);
+            let mut found = (0..names.len()).filter(|&index| roles[index] == Some(name));
             match (found.next(), found.next()) {
                 (Some(index), None) => Ok(index),
                 (Some(_), Some(_)) => Err(Cause::RepeatedColumn(name)),
@@ -93,16 +123,17 @@ impl<'a> Header<'a> {
                 separator,
                 spaced: is_spaced(text, separator),
                 is_our_list: wanted == Wanted::Accounts
-                    && COLUMNS_OF_OUR_LISTS.iter().any(|list| list.iter().copied().all(has)),
+                    && COLUMNS_OF_OUR_LISTS.iter().any(|list| list.iter().all(is_named)),
                 account: column("account")?,
                 asset: detail("asset")?,
                 amount: detail(amount_column(kind))?,
                 columns: names.len(),
                 named_columns: names.iter().rposition(|it| !it.is_empty()).map_or(0, |at| at + 1),
+                vague: Vec::new(),
                 spill: Default::default(),
             };
             let (below, next_line) = (&rest[text.len()..], line + lines);
-            Ok(Self { table, line, below, next_line, text, fullness })
+            Ok(Self { table, line, below, next_line, text, names: names.clone(), fullness })
         }))
     }
 

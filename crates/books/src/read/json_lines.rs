@@ -1,45 +1,82 @@
 //! JSON Lines: one object a line, with the CSV columns as its keys.
 
 use std::borrow::Cow;
+use std::{fmt, mem};
 
 use rootbook_submit::Kind;
-use serde::Deserialize;
+use serde::de::{self, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use super::blocks::split_line;
+use super::columns::{Columns, ROLES};
 use super::row::{BYTE_ORDER_MARK, RawRow, Wanted, amount_column};
 use super::scan::length_until;
+use super::spare::{self, Spare};
 use crate::{Cause, Error};
 
 /// Values stay raw, so that one of the wrong type is reported by its key and never by its contents.
-#[derive(Deserialize)]
+#[derive(Default)]
 struct Object<'a> {
-    #[serde(borrow, alias = "Account", alias = "ACCOUNT")]
-    account: Option<&'a RawValue>,
-    #[serde(borrow, alias = "Asset", alias = "ASSET")]
-    asset: Option<&'a RawValue>,
-    #[serde(borrow, alias = "Balance", alias = "BALANCE")]
-    balance: Option<&'a RawValue>,
-    #[serde(borrow, alias = "Change", alias = "CHANGE")]
-    change: Option<&'a RawValue>,
+    /// In the order of [`ROLES`]. A `null` is as good as none.
+    ours: [Option<&'a RawValue>; 4],
+    /// Spare keys whose values may change what the row means.
+    vague: Vec<(Cow<'a, str>, &'a RawValue)>,
+    doubt: Option<Cause>,
+}
+
+struct ObjectReader<'c>(&'c Columns, Wanted);
+
+impl<'a> Visitor<'a> for ObjectReader<'_> {
+    type Value = Object<'a>;
+
+    fn expecting(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str("an object")
+    }
+
+    fn visit_map<M: MapAccess<'a>>(self, mut map: M) -> Result<Object<'a>, M::Error> {
+        let Self(columns, wanted) = self;
+        let mut object = Object::default();
+        let mut is_seen = [false; ROLES.len()];
+        while let Some((Text(key), value)) = map.next_entry::<Text, Option<&RawValue>>()? {
+            match columns.role_of(&key) {
+                Some(role) if mem::replace(&mut is_seen[role], true) => {
+                    return Err(de::Error::duplicate_field(ROLES[role]));
+                }
+                Some(role) => object.ours[role] = value,
+                None if columns.are_stated() => {}
+                None => match spare::check_name(&key, wanted) {
+                    Ok(Spare::Harmless) => {}
+                    Ok(Spare::Vague) => object.vague.extend(value.map(|value| (key, value))),
+                    Err(doubt) => _ = object.doubt.get_or_insert(doubt),
+                },
+            }
+        }
+        Ok(object)
+    }
 }
 
 #[derive(Deserialize)]
 struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
 impl<'a> Object<'a> {
-    fn parse(line: &'a str, wanted: Wanted) -> Result<(Self, Kind), Cause> {
+    fn parse(line: &'a str, columns: &Columns, wanted: Wanted) -> Result<(Self, Kind), Cause> {
         if line.starts_with(BYTE_ORDER_MARK) {
             return Err(Cause::ByteOrderMark);
         } else if !line.trim_start().starts_with('{') {
             return Err(Cause::NotJson("it does not start with `{`".to_owned()));
         }
-        let object: Self = serde_json::from_str(line).map_err(|error| {
+        let mut json = serde_json::Deserializer::from_str(line);
+        let object = json.deserialize_map(ObjectReader(columns, wanted));
+        let mut object = object.and_then(|it| json.end().map(|()| it)).map_err(|error| {
             // The parser sees one line at a time, so its own line number would mislead.
             Cause::NotJson(error.to_string().replace(" at line 1 column ", " at column "))
         })?;
-        let kind = wanted.kind_with(object.balance.is_some(), object.change.is_some())?;
-        Ok((object, kind))
+        let [.., balance, change] = object.ours;
+        let kind = wanted.kind_with(balance.is_some(), change.is_some())?;
+        columns.require(|role| object.ours[role].is_some())?;
+        let has_account = object.ours[0].is_some();
+        object.doubt.take().filter(|_| has_account).map_or(Ok((object, kind)), Err)
     }
 }
 
@@ -59,7 +96,11 @@ fn lines(mut text: &str, first_line: u64) -> impl Iterator<Item = (u64, &str)> {
 }
 
 /// The kind of the first row, and its line, if `text` is JSON Lines.
-pub fn recognise(text: &str, wanted: Wanted) -> Result<Option<(Kind, u64)>, Error> {
+pub fn recognise(
+    text: &str,
+    columns: &Columns,
+    wanted: Wanted,
+) -> Result<Option<(Kind, u64)>, Error> {
     let Some((line, first)) = lines(text, 1).next() else { return Err(Cause::Empty.at(1)) };
     let first = first.trim();
     if first.strip_prefix('[').is_some_and(|rest| rest.is_empty() || rest.trim().starts_with('{')) {
@@ -68,18 +109,22 @@ pub fn recognise(text: &str, wanted: Wanted) -> Result<Option<(Kind, u64)>, Erro
     if !first.starts_with('{') {
         return Ok(None);
     }
-    Object::parse(first, wanted).map(|(_, kind)| Some((kind, line))).map_err(|cause| cause.at(line))
+    Object::parse(first, columns, wanted)
+        .map(|(_, kind)| Some((kind, line)))
+        .map_err(|cause| cause.at(line))
 }
 
 pub fn rows(
     text: &str,
     first_line: u64,
     kind: Kind,
+    columns: &Columns,
     wanted: Wanted,
     mut take: impl FnMut(RawRow) -> Result<(), Cause>,
 ) -> Result<(), Error> {
     lines(text, first_line).try_for_each(|(line, text)| {
-        row(line, text, Some(kind), wanted, |_, raw| take(raw)).map_err(|cause| cause.at(line))
+        row(line, text, Some(kind), columns, wanted, |_, raw| take(raw))
+            .map_err(|cause| cause.at(line))
     })
 }
 
@@ -88,26 +133,31 @@ pub fn row(
     line: u64,
     text: &str,
     expected: Option<Kind>,
+    columns: &Columns,
     wanted: Wanted,
     take: impl FnOnce(Kind, RawRow) -> Result<(), Cause>,
 ) -> Result<(), Cause> {
-    let usual = usual_row(line, text).filter(|_| wanted == Wanted::Amounts);
+    let usual =
+        usual_row(line, text).filter(|_| wanted == Wanted::Amounts && !columns.are_stated());
     if let Some((kind, raw)) = usual.filter(|(kind, _)| expected.is_none_or(|it| it == *kind)) {
         return take(kind, raw);
     }
-    let (object, kind) = Object::parse(text, wanted)?;
+    let (object, kind) = Object::parse(text, columns, wanted)?;
     if expected.is_some_and(|expected| kind != expected) {
         return Err(Cause::BalancesAndChanges);
     }
-    let account = string("account", object.account)?;
-    let (asset, amount) = match (wanted, object.asset) {
+    let [account, asset, balance, change] = object.ours;
+    let account = string("account", account)?;
+    let (asset, amount) = match (wanted, asset) {
         (Wanted::Accounts, None) => Default::default(),
         (Wanted::Accounts, asset) => (string("asset", asset)?, Cow::default()),
-        (Wanted::Amounts, asset) => (
-            string("asset", asset)?,
-            string(amount_column(kind), object.balance.or(object.change))?,
-        ),
+        (Wanted::Amounts, asset) => {
+            (string("asset", asset)?, string(amount_column(kind), balance.or(change))?)
+        }
     };
+    for (key, value) in &object.vague {
+        spare::check_value(key, value.get(), &amount)?;
+    }
     take(kind, RawRow { line, account: &account, asset: &asset, amount: &amount })
 }
 
@@ -146,7 +196,7 @@ mod tests {
                 read = Some((kind, [raw.account, raw.asset, raw.amount].map(str::to_owned)));
                 Ok(())
             };
-            row(1, text, None, Wanted::Amounts, keep).ok().and(read)
+            row(1, text, None, &Columns::default(), Wanted::Amounts, keep).ok().and(read)
         };
         for text in [
             r#"{"account":"a name of more than sixteen bytes","asset":"BTC","change":"-1.5"}"#,

@@ -5,6 +5,7 @@
 mod account;
 mod blocks;
 mod cells;
+mod columns;
 mod foreign;
 mod header;
 mod json_lines;
@@ -12,6 +13,7 @@ mod number;
 mod row;
 mod scan;
 mod source;
+mod spare;
 mod stream;
 mod table;
 
@@ -24,12 +26,14 @@ use rootbook_submit::{Kind, Row};
 
 use crate::{Cause, Error};
 pub(crate) use blocks::{Block, Blocks};
+pub use columns::Columns;
 use header::Header;
 pub use number::DecimalMark;
 use number::Notation;
-pub(crate) use row::Wanted;
 use row::{BYTE_ORDER_MARK, RawRow};
+pub(crate) use row::{Wanted, amount_column};
 pub use source::{Ending, Source};
+pub use spare::Meaning;
 pub use stream::{Mark, StreamReader};
 use table::Table;
 
@@ -39,6 +43,7 @@ pub struct Input {
     pub(crate) size: Option<u64>,
     file: Option<Arc<Source>>,
     decimal_mark: Option<DecimalMark>,
+    columns: Columns,
     ending: Ending,
 }
 
@@ -55,6 +60,7 @@ impl Input {
             size: None,
             file: None,
             decimal_mark: None,
+            columns: Columns::default(),
             ending: Ending::Closed,
         }
     }
@@ -73,12 +79,17 @@ impl Input {
         Self { decimal_mark, ..self }
     }
 
+    pub fn with_columns(self, columns: Columns) -> Self {
+        Self { columns, ..self }
+    }
+
     /// A way to read it again and again. `None` for a pipe.
     pub(crate) fn rereader(&self) -> Option<Rereader> {
         let (source, decimal_mark, ending) = (self.file.clone()?, self.decimal_mark, self.ending);
+        let columns = self.columns.clone();
         Some(Box::new(move || {
             let input = Self::from(source.reread().map_err(Error::Read)?);
-            Ok(Self { decimal_mark, ending, ..input })
+            Ok(Self { decimal_mark, columns: columns.clone(), ending, ..input })
         }))
     }
 
@@ -89,7 +100,8 @@ impl Input {
 
     pub(crate) fn start_for(self, wanted: Wanted) -> Result<(Layout, Blocks), Error> {
         let mut blocks = Blocks::new(self.stream);
-        let layout = Layout::find(&mut blocks, self.ending, self.decimal_mark, wanted)?;
+        let layout =
+            Layout::find(&mut blocks, self.ending, self.decimal_mark, &self.columns, wanted)?;
         Ok((layout, blocks))
     }
 }
@@ -125,6 +137,7 @@ enum Format {
 pub(crate) struct Layout {
     format: Format,
     wanted: Wanted,
+    columns: Columns,
     pub kind: Kind,
     /// The header, or the first row if there is none.
     pub kind_line: u64,
@@ -137,15 +150,18 @@ impl Layout {
         blocks: &mut Blocks,
         ending: Ending,
         decimal_mark: Option<DecimalMark>,
+        columns: &Columns,
         wanted: Wanted,
     ) -> Result<Self, Error> {
         let first = blocks.next()?.ok_or(Cause::Empty.at(1))?;
         let text = first.text()?.trim_start_matches(BYTE_ORDER_MARK);
-        let (format, kind, kind_line, rows, first_line) = match json_lines::recognise(text, wanted)?
-        {
+        let explain = |error| columns.explain(error);
+        let first_object = json_lines::recognise(text, columns, wanted).map_err(explain)?;
+        let (format, kind, kind_line, rows, first_line) = match first_object {
             Some((kind, line)) => (Format::JsonLines, kind, line, text, 1),
             None => {
-                let Header { table, line, below, next_line, .. } = Header::find(text, wanted)?;
+                let Header { table, line, below, next_line, .. } =
+                    Header::find(text, columns, wanted).map_err(explain)?;
                 let kind = table.kind;
                 (Format::Table(table), kind, line, below, next_line)
             }
@@ -155,7 +171,9 @@ impl Layout {
             (blocks.quotes_join_lines, blocks.if_no_last_break) = (true, ending.doubt());
         }
         blocks.put_back(first_line, rows.as_bytes());
-        let mut layout = Self { format, wanted, kind, kind_line, notation: Notation::Unknown };
+        let columns = columns.clone();
+        let mut layout =
+            Self { format, wanted, columns, kind, kind_line, notation: Notation::Unknown };
         layout.notation = match decimal_mark {
             Some(mark) => Notation::Stated(mark),
             None => layout.notation_of(rows),
@@ -205,7 +223,9 @@ impl Layout {
     ) -> Result<(), Error> {
         match &self.format {
             Format::Table(table) => table.rows(text, first_line, take),
-            Format::JsonLines => json_lines::rows(text, first_line, self.kind, self.wanted, take),
+            Format::JsonLines => {
+                json_lines::rows(text, first_line, self.kind, &self.columns, self.wanted, take)
+            }
         }
     }
 

@@ -69,7 +69,7 @@ impl<'a> RawRow<'a> {
     }
 }
 
-pub(super) fn amount_column(kind: Kind) -> &'static str {
+pub(crate) fn amount_column(kind: Kind) -> &'static str {
     match kind {
         Kind::Balances => "balance",
         Kind::Changes => "change",

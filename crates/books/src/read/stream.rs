@@ -11,7 +11,7 @@ use serde_json::Value;
 
 use super::blocks::BLOCK_BYTES;
 use super::number::Notation;
-use super::{BYTE_ORDER_MARK, DecimalMark, Wanted, json_lines};
+use super::{BYTE_ORDER_MARK, Columns, DecimalMark, Wanted, json_lines};
 use crate::{Cause, Error, RowLines};
 
 /// A line that is not a row.
@@ -35,6 +35,7 @@ pub struct StreamReader {
     tail: Vec<u8>,
     next_line: u64,
     max_rows: u32,
+    columns: Columns,
     open: Option<Open>,
 }
 
@@ -54,9 +55,9 @@ struct Fields {
 }
 
 impl StreamReader {
-    pub fn new(max_rows: u32) -> Self {
+    pub fn new(max_rows: u32, columns: Columns) -> Self {
         let (text, position, tail, open) = Default::default();
-        Self { text, position, tail, next_line: 1, max_rows, open }
+        Self { text, position, tail, next_line: 1, max_rows, columns, open }
     }
 
     /// The batch that has been opened and not closed.
@@ -86,7 +87,9 @@ impl StreamReader {
             (self.next_line, self.position) = (line + 1, self.position + length + 1);
             let text = if line == 1 { text.trim_start_matches(BYTE_ORDER_MARK) } else { text };
             let read = match length < BLOCK_BYTES {
-                true => read_line(&mut self.open, self.max_rows, line, text, &mut take),
+                true => {
+                    read_line(&mut self.open, self.max_rows, &self.columns, line, text, &mut take)
+                }
                 false => Err(Cause::EndlessLine),
             };
             if let Some(mark) = read.map_err(|cause| cause.at(line))? {
@@ -104,6 +107,7 @@ impl StreamReader {
 fn read_line(
     open: &mut Option<Open>,
     max_rows: u32,
+    columns: &Columns,
     line: u64,
     text: &str,
     take: &mut impl FnMut(Kind, Row),
@@ -112,7 +116,7 @@ fn read_line(
         return Ok(None);
     }
     let expected = open.as_ref().and_then(|open| open.kind);
-    let read = json_lines::row(line, text, expected, Wanted::Amounts, |kind, raw| {
+    let read = json_lines::row(line, text, expected, columns, Wanted::Amounts, |kind, raw| {
         let open = open.as_mut().ok_or(Cause::NothingOpen)?;
         open.kind = Some(kind);
         let row = raw.check(kind, Notation::Seen(DecimalMark::Point))?;

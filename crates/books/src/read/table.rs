@@ -9,6 +9,7 @@ use super::account;
 use super::cells::{Cell, Cells, Record};
 use super::number::{self, DecimalMark};
 use super::row::RawRow;
+use super::spare;
 use crate::{Cause, Error};
 
 /// What the header says about the rows below it.
@@ -26,6 +27,8 @@ pub struct Table {
     pub columns: usize,
     /// Columns up to the last one with a name.
     pub named_columns: usize,
+    /// Spare columns whose values may change what a row means, with their names.
+    pub vague: Vec<(usize, String)>,
     pub spill: Spill,
 }
 
@@ -62,6 +65,11 @@ impl Table {
             }
             if self.spill.doubtful_line.get().is_none() && self.may_have_spilt(cells) {
                 self.spill.doubtful_line.get_or_init(|| line);
+            }
+            for (name, cell) in
+                self.vague.iter().filter_map(|(at, name)| Some((name, cells.get(*at)?)))
+            {
+                spare::check_value(name, &cell.text, row.amount).map_err(|cause| cause.at(line))?;
             }
             take(row).map_err(|cause| cause.at(line))?;
         }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use rootbook_books::{Mark, RowLines, StreamReader};
+use rootbook_books::{Columns, Mark, RowLines, StreamReader};
 use rootbook_client::folder::ClusterFolder;
 use rootbook_client::submit::{CloseTime, Kind, Outcome, SubmitterSettings};
 use rootbook_protocol::BatchId;
@@ -43,6 +43,7 @@ pub struct Stream {
     pub spill_folders: Vec<PathBuf>,
     /// Whether to give [`Event::Stored`], and to end well only once every batch is stored.
     pub tells_stored: bool,
+    pub columns: Columns,
 }
 
 pub enum Event<'a> {
@@ -96,7 +97,7 @@ impl Stream {
         let backlog = Backlog::of(input, started, clock, BACKLOG_MEMORY_BYTES, self.spill_folders)?;
         let mut stored = StoredIds::of(self.tells_stored.then(|| exchange.clone()));
         let mut pipeline = Pipeline {
-            reader: StreamReader::new(self.cluster.max_rows()?),
+            reader: StreamReader::new(self.cluster.max_rows()?, self.columns.clone()),
             exchange,
             highest_id: self.after,
             filling: None,

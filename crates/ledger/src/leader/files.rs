@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use rootbook_books::{ArrivingFile, Cause, DecimalMark, Ending, Error, RowLines};
+use rootbook_books::{ArrivingFile, Cause, Columns, DecimalMark, Ending, Error, RowLines};
 use rootbook_feed::seen_header;
 use rootbook_io::{Lane, Workers};
 use rootbook_protocol::BatchId;
@@ -42,14 +42,21 @@ struct Asked {
     rows: Option<u64>,
     closed_ms: Option<u64>,
     decimal_mark: Option<DecimalMark>,
+    columns: Columns,
     ending: Ending,
     has_length: bool,
+}
+
+fn columns_in(pair: &str) -> Result<Columns, Refusal> {
+    let (_, text) = form_urlencoded::parse(pair.as_bytes()).next().unwrap_or_default();
+    text.parse().map_err(|why| Refusal::bad_request(format!("columns: {why}")))
 }
 
 impl Asked {
     /// A misspelt parameter is refused, since leaving one out lifts a check.
     fn of(call: &rpc::Request, id: &str) -> Result<Self, Refusal> {
         let (mut after, mut ticket, mut rows, mut decimal_mark) = (None, None, None, None);
+        let mut columns = None;
         for pair in call.uri().query().unwrap_or("").split_terminator('&') {
             let is_repeated = match pair.split_once('=') {
                 Some(("after", "any")) => after.replace(None).is_some(),
@@ -62,11 +69,12 @@ impl Asked {
                 Some(("decimal-mark", "comma")) => {
                     decimal_mark.replace(DecimalMark::Comma).is_some()
                 }
+                Some(("columns", _)) => columns.replace(columns_in(pair)?).is_some(),
                 _ => true,
             };
             if is_repeated {
                 return Err(Refusal::bad_request(
-                    "the parameters are after, ticket, rows and decimal-mark (point or comma), \
+                    "the parameters are after, ticket, rows, columns and decimal-mark (point or comma), \
                      each at most once",
                 ));
             }
@@ -92,6 +100,7 @@ impl Asked {
             rows,
             closed_ms: header(call, TIME_HEADER, whole_milliseconds)?,
             decimal_mark,
+            columns: columns.unwrap_or_default(),
             ending: if is_file { Ending::Closed } else { Ending::Piped },
             has_length,
         })
@@ -184,7 +193,8 @@ async fn submit(
         true => After::saved(id),
         false => After { id, ticket: own_ticket },
     });
-    let file = ArrivingFile::new(asked.ending, asked.decimal_mark, view.state.max_rows);
+    let file = ArrivingFile::new(asked.ending, asked.decimal_mark, view.state.max_rows)
+        .with_columns(asked.columns.clone());
     let mut parser = Parser::new(node, file);
     drop(view);
 

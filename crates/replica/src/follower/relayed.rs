@@ -96,7 +96,11 @@ async fn evidence(
     }
 }
 
-async fn founded(host: &Host, feed: &FeedClient, last: Option<SignedHeader>) -> Vec<(Finding, Evidence)> {
+async fn founded(
+    host: &Host,
+    feed: &FeedClient,
+    last: Option<SignedHeader>,
+) -> Vec<(Finding, Evidence)> {
     let mut founded = Vec::new();
     for evidence in feed.contradictions().await {
         let keyring = feed.keyring();

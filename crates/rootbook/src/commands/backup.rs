@@ -59,7 +59,7 @@ pub struct Backup {
     )]
     cluster: Option<PathBuf>,
     /// Only check every byte of the backup, with no cluster
-    #[arg(long)]
+    #[arg(long, conflicts_with = "timeout")]
     verify: bool,
     /// The trust file to check it against [default: the cluster folder's, or else the backup's own]
     #[arg(long, value_name = "FILE", requires = "verify")]
@@ -144,6 +144,8 @@ impl Backup {
 }
 
 #[derive(Args)]
+#[command(mut_arg("decimal_mark", |flag| flag.requires("batch")))]
+#[command(mut_arg("columns", |flag| flag.requires("batch")))]
 pub struct Restore {
     #[command(flatten)]
     cluster: ClusterFlag,

@@ -31,6 +31,9 @@ pub fn mention_earlier_trust(error: &TrustError) {
     if matches!(error, Unsigned { .. } | TooFewCosigners { .. }) {
         suggest_earlier_trust();
     }
+    if matches!(error, TooFewCosigners { .. }) {
+        note("If auditors have changed since you got your trust file, get the newest trust.json.");
+    }
 }
 
 pub fn suggest_earlier_trust() {

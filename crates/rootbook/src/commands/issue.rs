@@ -13,7 +13,7 @@ use rootbook_exchange::Issuer;
 use rootbook_protocol::{Account, Asset};
 use serde_json::json;
 
-use super::ClusterFlag;
+use super::{ClusterFlag, ColumnsFlag};
 use crate::input::in_file;
 use crate::listing::{Cell, ListingFlags, Row};
 use crate::output::{Output, counted};
@@ -30,13 +30,15 @@ pub struct Key {
     #[command(flatten)]
     cluster: ClusterFlag,
     #[arg(allow_negative_numbers = true, required_unless_present = "accounts")]
-    #[arg(conflicts_with_all = ["accounts", "out", "format"])]
+    #[arg(conflicts_with_all = ["accounts", "out", "format", "columns"])]
     account: Option<Account>,
     /// List a key for each account in a CSV or JSON Lines file, such as a dump; - for standard input
     #[arg(long, value_name = "FILE")]
     accounts: Option<PathBuf>,
     #[command(flatten)]
     listing: ListingFlags,
+    #[command(flatten)]
+    columns: ColumnsFlag,
 }
 
 impl Key {
@@ -46,7 +48,9 @@ impl Key {
         let issuing = Issuing { column: "proof_key", issue: &issue, output };
         match (self.account, &self.accounts) {
             (Some(account), _) => issuing.one(Holder { account, assets: Vec::new() }),
-            (None, file) => issuing.all(file.as_ref().expect("one is required"), &self.listing),
+            (None, file) => {
+                issuing.all(file.as_ref().expect("one is required"), &self.columns, &self.listing)
+            }
         }
     }
 }
@@ -56,7 +60,7 @@ pub struct Link {
     #[command(flatten)]
     cluster: ClusterFlag,
     #[arg(allow_negative_numbers = true, required_unless_present = "accounts")]
-    #[arg(conflicts_with_all = ["accounts", "out", "format"])]
+    #[arg(conflicts_with_all = ["accounts", "out", "format", "columns"])]
     account: Option<Account>,
     /// The assets that the page checks [default: the page asks the user]
     #[arg(value_name = "ASSET")]
@@ -73,6 +77,8 @@ pub struct Link {
     url: Vec<String>,
     #[command(flatten)]
     listing: ListingFlags,
+    #[command(flatten)]
+    columns: ColumnsFlag,
 }
 
 impl Link {
@@ -102,7 +108,9 @@ impl Link {
         let issuing = Issuing { column: "link", issue: &issue, output };
         match (self.account, &self.accounts) {
             (Some(account), _) => issuing.one(Holder { account, assets: self.named_assets }),
-            (None, file) => issuing.all(file.as_ref().expect("one is required"), &self.listing),
+            (None, file) => {
+                issuing.all(file.as_ref().expect("one is required"), &self.columns, &self.listing)
+            }
         }
     }
 }
@@ -127,7 +135,7 @@ impl Issuing<'_> {
     }
 
     /// Signs on every core, and writes in the order in which the file first names each account.
-    fn all(&self, file: &Path, flags: &ListingFlags) -> Result<ExitCode> {
+    fn all(&self, file: &Path, columns: &ColumnsFlag, flags: &ListingFlags) -> Result<ExitCode> {
         ensure!(
             flags.out.is_some() || !self.output.json,
             "--json prints one object, so give --out for the list, or use --format jsonl instead"
@@ -135,7 +143,8 @@ impl Issuing<'_> {
         flags.spare(file)?;
         // One asset more than a link takes, so that too many are refused and not left out.
         let gather = |all: Accounts| all.gather(MOST_ASSETS + 1, &env::temp_dir(), SORTING_BYTES);
-        let accounts = Input::open(file).and_then(Accounts::read).and_then(gather);
+        let input = Input::open(file).map(|input| input.with_columns(columns.get()));
+        let accounts = input.and_then(Accounts::read).and_then(gather);
         let accounts = accounts.map_err(|error| in_file(error.into(), file))?;
         let columns = ["account", self.column];
         let (mut listing, mut count) = (flags.start(&columns)?, 0);

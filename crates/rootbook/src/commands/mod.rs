@@ -42,7 +42,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
 use rootbook_admin::{Cluster, Site};
-use rootbook_books::{DecimalMark, Input};
+use rootbook_books::{Columns, DecimalMark, Input};
 use rootbook_control::{Control, Needs};
 
 pub use self::run::Node;
@@ -129,6 +129,22 @@ struct NotationFlag {
     /// Settles amounts such as 1,234 [default: what the file's other amounts use]
     #[arg(long, value_name = "MARK")]
     decimal_mark: Option<Mark>,
+    #[command(flatten)]
+    columns: ColumnsFlag,
+}
+
+#[derive(Args)]
+struct ColumnsFlag {
+    /// Which column is which: account=NAME,asset=NAME, and change=NAME or balance=NAME. The others are
+    /// then ignored
+    #[arg(long, value_name = "ROLE=NAME,...")]
+    columns: Option<Columns>,
+}
+
+impl ColumnsFlag {
+    fn get(&self) -> Columns {
+        self.columns.clone().unwrap_or_default()
+    }
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -146,6 +162,10 @@ impl NotationFlag {
     }
 
     fn open(&self, path: &Path) -> Result<Input> {
-        Ok(Input::open(path).with_context(|| name_of(path))?.with_decimal_mark(self.mark()))
+        Ok(self.apply(Input::open(path).with_context(|| name_of(path))?))
+    }
+
+    fn apply(&self, input: Input) -> Input {
+        input.with_decimal_mark(self.mark()).with_columns(self.columns.get())
     }
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::{Args, ValueEnum};
 use rootbook_admin::Cluster;
 use rootbook_admin::monitor::{ALERT_RULES, DASHBOARD, DEFAULT_ADDRESS, Tracing, scrape_config};
@@ -52,6 +52,9 @@ impl Monitor {
         if let Some(file) = self.print {
             let text = match file {
                 File::Config => scrape_config(&self.listen),
+                _ if self.listen != DEFAULT_ADDRESS => {
+                    bail!("that file names no address, so leave out --listen")
+                }
                 File::Rules => ALERT_RULES.to_owned(),
                 File::Dashboard => DASHBOARD.to_owned(),
             };

@@ -144,6 +144,8 @@ impl Prove {
 
     fn servers(&self) -> Result<Vec<ProofServer>> {
         if !self.url.is_empty() {
+            let has_https = self.url.iter().any(|url| url.to_lowercase().starts_with("https:"));
+            ensure!(has_https || self.ca.is_none(), "--ca is for an https --url");
             let authority = self.ca.as_deref().map(read_text).transpose()?;
             let server = |url: &String| ProofServer::new(Arc::new(Tcp), url, authority.as_deref());
             return Ok(self.url.iter().map(server).collect::<Result<_, _>>()?);
@@ -177,8 +179,14 @@ impl Asking<'_> {
                 Some(MomentError::Prove(refusal)) => Some(refusal),
                 _ => failure.downcast_ref(),
             };
-            if let Some(ProveError::Invalid { error: ReceiptError::Trust(error), .. }) = refusal {
-                mention_earlier_trust(error);
+            match refusal {
+                Some(ProveError::Invalid { error: ReceiptError::Trust(error), .. }) => {
+                    mention_earlier_trust(error);
+                }
+                Some(ProveError::NotCosigned { shortfall, .. }) if self.flags.trust.is_some() => {
+                    mention_earlier_trust(shortfall);
+                }
+                _ => {}
             }
         })
     }

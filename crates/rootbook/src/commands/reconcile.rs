@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use rootbook_admin::Way;
 use rootbook_admin::reconcile::{At, Difference, DumpFile};
@@ -61,12 +61,17 @@ impl Reconcile {
 
     async fn compare(self, output: Output) -> Result<ExitCode> {
         self.accounts.iter().chain([&self.file]).try_for_each(|file| self.listing.spare(file))?;
+        ensure!(
+            !(output.json && self.listing.format.is_some() && self.listing.out.is_none()),
+            "--json prints one object, so --format needs --out"
+        );
         let cluster = self.cluster.open()?;
         let mut loading = Loading { show_progress: true, ..Loading::default() };
         loading.scratch = self.scratch.unwrap_or(loading.scratch);
+        let columns = self.notation.columns.get();
         let accounts = self.accounts.map(|path| Input::open(&path).with_context(|| name_of(&path)));
-        let accounts = accounts.transpose()?;
-        let dump = DumpFile::open(&self.file, self.notation.mark(), &loading.scratch);
+        let accounts = accounts.transpose()?.map(|list| list.with_columns(columns.of_accounts()));
+        let dump = DumpFile::open(&self.file, self.notation.mark(), columns, &loading.scratch);
         let dump = dump.map_err(|error| in_file(error.into(), &self.file))?;
         let at = self.id.map(At::Id).or(self.batch.map(At::Batch)).unwrap_or(At::Newest);
         let way = if self.offline { Way::Offline } else { Way::ThroughNodes };

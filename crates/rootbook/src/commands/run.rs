@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use rootbook_admin::{Cluster, Platform};
 use rootbook_control::Needs;
@@ -86,7 +86,7 @@ pub struct Node {
     #[command(flatten)]
     log: LogFlag,
     /// Print every setting that the node would run with, and exit
-    #[arg(long)]
+    #[arg(long, conflicts_with = "absent")]
     settings: bool,
 }
 
@@ -144,6 +144,7 @@ impl Move {
         let needs = match cluster.open()?.roster()?.named(name).map(|member| member.role) {
             Some(Role::Ledger) if *gone => Needs::AnyServer,
             Some(Role::Ledger) => Needs::HalfBesides(name),
+            Some(_) if *gone => bail!("--gone is for ledger nodes"),
             _ => Needs::MostOnceStarted,
         };
         cluster.change_if(needs, async |it| site.place(it, to, || it.move_node(name, to))).await?;

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use rootbook_books::{Input, read_batch};
+use rootbook_books::{Input, read_batch, restate};
 use rootbook_client::submit::CloseTime;
 use rootbook_exchange::spool::{self, Adding, Drain, Event, Format, Name, Stop, Until};
 use rootbook_io::SystemClock;
@@ -73,9 +73,12 @@ impl Add {
         let began = CloseTime::now(&SystemClock);
         let (contents, ending) = read_whole_rows(&self.file, spool::MOST_BATCH_MIB)?;
         let got = ending.got_at(began).unwrap_or_else(|| CloseTime::now(&SystemClock));
+        let input = |contents| Input::from_stream(Cursor::new(contents)).with_ending(ending);
         let read = |mark| {
-            let input = Input::from_stream(Cursor::new(contents.clone())).with_ending(ending);
-            read_batch(input.with_decimal_mark(mark), u32::MAX)
+            read_batch(
+                self.notation.apply(input(contents.clone())).with_decimal_mark(mark),
+                u32::MAX,
+            )
         };
         let batch = read(self.notation.mark()).with_context(|| name_of(&self.file))?;
 
@@ -91,13 +94,21 @@ impl Add {
                 name_of(&self.file)
             );
         }
-        let format = if batch.is_json_lines { Format::JsonLines } else { Format::Csv };
+        // A spooled file's name has no room for its columns.
+        let (contents, is_json_lines, mark) = match self.notation.columns.get().are_stated() {
+            true => {
+                let restated = restate(self.notation.apply(input(contents)), batch.rows.kind())?;
+                (restated.into(), batch.rows.count() > 0, None)
+            }
+            false => (contents, batch.is_json_lines, self.notation.mark()),
+        };
+        let format = if is_json_lines { Format::JsonLines } else { Format::Csv };
         let after = self.predecessor(&replaced)?;
         if replaced.iter().all(|old| old.after != after) {
             self.jump.check(after, self.id.0)?;
         }
         let name = Name::new(self.id.0, after, format).context("--id must be above --after")?;
-        let name = name.with_decimal_mark(self.notation.mark());
+        let name = name.with_decimal_mark(mark);
         let adding =
             Adding { replace: self.replace, closed_ms: self.closed_at.of_batch(), now_ms: None };
         spool.add_as_of(&name, &contents, adding, got)?;

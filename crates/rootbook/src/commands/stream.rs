@@ -13,9 +13,9 @@ use rootbook_protocol::BatchId;
 use serde_json::json;
 use tracing::Level;
 
-use super::ClusterFlag;
 use super::submit::{UNKNOWN, Verdict};
 use super::threads::on_few_threads;
+use super::{ClusterFlag, ColumnsFlag};
 use crate::output::{Output, note_at, note_exchange_warnings};
 
 #[derive(Args)]
@@ -38,6 +38,8 @@ pub struct Stream {
     /// Also print a line as more batches reach the store, and wait for the last before exiting
     #[arg(long)]
     stored: bool,
+    #[command(flatten)]
+    columns: ColumnsFlag,
 }
 
 impl Stream {
@@ -80,6 +82,7 @@ impl Stream {
             after: self.after.0,
             spill_folders,
             tells_stored: self.stored,
+            columns: self.columns.get(),
         };
         let mut ending = Ending::AllSaved;
         let tell = |event: Event| match event {

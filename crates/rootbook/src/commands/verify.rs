@@ -24,6 +24,7 @@ pub struct Verify {
     /// The keys that you believe, and how many auditors you ask for. Of a folder with trust.json and
     /// earlier-trust/, the file of the receipt's time is used
     #[arg(long, value_name = "PATH", required_unless_present_any = ["cluster", "auditor", "desk"])]
+    #[arg(conflicts_with_all = ["auditor", "desk"])]
     trust: Option<PathBuf>,
     /// Without --trust: find the trust file of its time in this cluster folder
     #[arg(short, long, value_name = "DIR", env = "ROOTBOOK_CLUSTER")]
@@ -60,6 +61,10 @@ impl Verify {
             SavedFile::Other(text) => text,
         };
         ensure!(!text.starts_with("account,"), "{name} is CSV, and only the JSON form verifies");
+        ensure!(
+            self.opening_trust.is_none(),
+            "--opening-trust is for an account's statement, and {name} is not one"
+        );
         let is_not_one = || format!("{name} is not a receipt");
         let Strict::<Kind>(kind) = serde_json::from_str(&text).with_context(is_not_one)?;
         if kind.totals.is_some() {

@@ -22,7 +22,7 @@ pub struct ListingFlags {
     pub out: Option<PathBuf>,
     /// CSV is for spreadsheets, and JSON Lines for programs [default: as --out ends, or else csv]
     #[arg(long)]
-    format: Option<Format>,
+    pub format: Option<Format>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]

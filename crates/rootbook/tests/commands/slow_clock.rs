@@ -76,8 +76,13 @@ fn a_stream_waits_for_the_clock_to_be_set_and_goes_on() {
         writeln!(writer, "{{\"open\": {id}}}\n{{\"close\": {id}, \"rows\": 0}}").unwrap();
     }
     drop(writer);
-    let stream =
-        Stream { cluster, after: 0, spill_folders: vec![shell.path("")], tells_stored: false };
+    let stream = Stream {
+        cluster,
+        after: 0,
+        spill_folders: vec![shell.path("")],
+        tells_stored: false,
+        columns: Default::default(),
+    };
     let running: JoinHandle<End> =
         thread::spawn(|| Runtime::new().unwrap().block_on(stream.run(input, |_| {})).unwrap());
     eventually("the status says why", || {

@@ -12,9 +12,12 @@ use serde::Serialize;
 
 use super::difference::{self, Difference};
 use super::tree::{Tree, Wanted};
+use crate::commands::NotationFlag;
 use crate::output::{counted, harmless};
 
 #[derive(Args)]
+#[command(mut_arg("decimal_mark", |flag| flag.requires("tree")))]
+#[command(mut_arg("columns", |flag| flag.requires("tree")))]
 pub struct Trees {
     /// The ledger's side, at the disputed batch: a dump of the books, or the slice's piece
     #[arg(long, value_name = "FILE")]
@@ -25,6 +28,8 @@ pub struct Trees {
     /// The ledger secret, for a dump
     #[arg(long, value_name = "FILE", requires = "tree")]
     secret_file: Option<PathBuf>,
+    #[command(flatten)]
+    notation: NotationFlag,
 }
 
 #[derive(Serialize)]
@@ -70,7 +75,7 @@ impl Trees {
         let (slicing, slice) = (dispute.after.header().slicing, dispute.slice);
         let assets = dispute.books.as_ref().map(|books| &books.assets);
         let secret = self.secret_file.as_deref().map(read_secret).transpose()?;
-        let wanted = Wanted { slicing, slice, assets, secret };
+        let wanted = Wanted { slicing, slice, assets, secret, notation: &self.notation };
         let tree = Tree::read(file, &wanted)?;
         let before = self.before.as_ref().map(|file| Tree::read(file, &wanted)).transpose()?;
 
@@ -100,10 +105,10 @@ impl Trees {
                 Err(_) => before.as_ref().and_then(|before| before.holding(&path)),
             };
             let in_tree = tree.holding(&path);
-            let row = tree.row(&path)?;
+            let row = tree.row(&path, &self.notation)?;
             let line = row.as_ref().map(|(line, _)| *line);
             let row = match (row, &before) {
-                (None, Some(before)) => before.row(&path)?,
+                (None, Some(before)) => before.row(&path, &self.notation)?,
                 (row, _) => row,
             };
             let value = |value_hash: Option<_>, holding: Option<(Asset, Amount)>| {

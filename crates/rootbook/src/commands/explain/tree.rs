@@ -12,6 +12,8 @@ use rootbook_protocol::{Record, Secret, Slicing, Subtree, decode_slice};
 
 use crate::input::read_whole;
 
+use crate::commands::NotationFlag;
+
 const MOST_PIECE_MIB: u64 = 16 << 10;
 const LEAVES_IN_TASK: usize = 64;
 
@@ -23,6 +25,7 @@ pub struct Wanted<'a> {
     pub assets: Option<&'a AssetList>,
     /// For a dump.
     pub secret: Option<Secret>,
+    pub(super) notation: &'a NotationFlag,
 }
 
 pub struct Tree {
@@ -76,7 +79,8 @@ impl Tree {
     fn from_dump(file: &FilePath, wanted: &Wanted) -> Result<Self> {
         let secret = wanted.secret.context("it is not a piece, and a dump needs --secret-file")?;
         let loading = Loading { show_progress: true, ..Loading::default() };
-        let (dump, slice) = (Dump::File(Input::open(file)?), (wanted.slicing, wanted.slice));
+        let (dump, slice) =
+            (Dump::File(wanted.notation.apply(Input::open(file)?)), (wanted.slicing, wanted.slice));
         let (assets, entries) = Sorted::slice_with_lines(dump, &secret, &loading, slice)?;
         let (records, lines): (Vec<_>, _) = entries.into_iter().unzip();
         Ok(Self { dump: Some((file.to_owned(), lines)), ..Self::open(&records, &assets)? })
@@ -87,11 +91,15 @@ impl Tree {
     }
 
     /// The line and account with this path, if the tree is a dump that has one.
-    pub fn row(&self, path: &Path) -> Result<Option<(u64, Account)>> {
+    pub(super) fn row(
+        &self,
+        path: &Path,
+        notation: &NotationFlag,
+    ) -> Result<Option<(u64, Account)>> {
         let (Some((file, lines)), Some(place)) = (&self.dump, self.place(path)) else {
             return Ok(None);
         };
-        let account = account_on_line(Input::open(file)?, lines[place])?;
+        let account = account_on_line(notation.apply(Input::open(file)?), lines[place])?;
         let changed = || format!("{} changed as it was read", file.display());
         Ok(Some((lines[place], account.with_context(changed)?)))
     }

@@ -7,6 +7,7 @@ mod owed;
 mod pins;
 mod rebuild;
 mod receipt;
+mod reserves;
 mod statement;
 mod totals;
 mod trust_file;

@@ -10,18 +10,20 @@ use rootbook_admin::{Cluster, LiveTotals, OpenAuditor, SavedTotals};
 use rootbook_client::trust_files::TrustFiles;
 use rootbook_history::{Entry, PastError, Rebuild, Sink};
 use rootbook_protocol::{AssetList, Endorsement, Header, Liabilities, OpenedSlice, Opening, Owed};
-use rootbook_protocol::{Secret, Strict, TotalsError, TotalsStatement};
+use rootbook_protocol::{BatchNumber, Secret, Strict, TotalsError, TotalsStatement};
 use serde_json::json;
+use tracing::Level;
 
 use super::following::follow;
 use super::owed::{fields, in_words};
 use super::rebuild::each_slice;
+use super::reserves::Watch;
 use super::{AskerFlags, BatchFlags, Identity};
 use crate::commands::earlier_trust::{mention_earlier_trust, suggest_earlier_trust};
 use crate::input::{name_of, read_text};
 use crate::listing::OutFile;
 use crate::not_known::NOT_KNOWN;
-use crate::output::{Output, counted, harmless, note};
+use crate::output::{Output, counted, harmless, note, note_at};
 
 /// A slice's total of one entry is that balance, and of two it tells each holder the other's.
 const FEWEST_TO_HIDE_AMONG: u8 = 3;
@@ -50,27 +52,62 @@ pub struct Totals {
     /// Keep running, and print each batch's totals as it is published, a line each
     #[arg(long, conflicts_with_all = ["batch", "id", "at", "out"])]
     follow: bool,
-    /// Raise an alert when a total passes its limits in this CSV file of asset,reserves,jump
-    #[arg(long, value_name = "FILE", requires = "follow")]
+    /// Raise an alert when a total passes its limits in this CSV file of asset,reserves,jump.
+    /// Without --follow, an alert exits 1
+    #[arg(long, value_name = "FILE")]
     reserves: Option<PathBuf>,
 }
 
 impl Totals {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
+        let watch = self.reserves.as_deref().map(Watch::open).transpose()?;
         if self.follow {
             let (batches, source) = self.live()?;
-            return follow(batches, source, self.reserves.as_deref(), output).await;
+            return follow(batches, source, watch, output).await;
         }
         let (own, is_plain) = (&self.asker.own, self.batch.wants_newest() && self.out.is_none());
-        match own.open()? {
-            Some(auditor) if own.offline && is_plain => print_saved(&auditor, output).await,
-            Some(_) if !own.offline => self.rebuild_and_sum(output).await.inspect_err(|error| {
+        let found = match own.open()? {
+            Some(auditor) if own.offline && is_plain => saved(&auditor).await?,
+            Some(_) if !own.offline => self.rebuild_and_sum().await.inspect_err(|error| {
                 if let Some(PastError::Unavailable(_)) = error.downcast_ref() {
                     note("with --offline, the auditor answers from its own folder");
                 }
-            }),
-            _ => self.rebuild_and_sum(output).await,
+            })?,
+            _ => self.rebuild_and_sum().await?,
+        };
+        let Found { header, totals, text, newest_accepted } = found;
+        let mut fields = fields(&header, &totals);
+        let mut code = ExitCode::SUCCESS;
+        if let Some(newest) = newest_accepted {
+            fields["newest_accepted"] = json!(newest);
+            code = ExitCode::from(NOT_KNOWN);
         }
+        if let Some(mut watch) = watch {
+            let needs_before = watch.limits_jumps() && header.batch > BatchNumber::GENESIS;
+            let before = match needs_before {
+                true => Some(self.totals_at(header.batch - 1).await),
+                false => None,
+            };
+            let before = before.transpose().unwrap_or_else(|error| {
+                let text =
+                    format!("jumps were not checked, for want of the batch before: {error:#}");
+                note_at(Level::WARN, text);
+                code = ExitCode::from(NOT_KNOWN);
+                None
+            });
+            let alerts = watch.raise_alerts(header.batch, before.as_deref(), &totals);
+            fields["alerts"] = json!(alerts);
+            if !alerts.is_empty() {
+                code = ExitCode::FAILURE;
+            }
+        }
+        output.print(fields, in_words(&text, &header, &totals)).map(|_| code)
+    }
+
+    async fn totals_at(&self, batch: BatchNumber) -> Result<Vec<Owed>> {
+        let asker = self.asker.open().await?;
+        let rebuild = asker.rebuild(&asker.past.header(batch).await?.header).await?;
+        Ok(sum(&tally(&rebuild).await?, rebuild.assets()))
     }
 
     /// With words for who must be running.
@@ -97,7 +134,7 @@ impl Totals {
         Ok((LiveTotals::of_proof_servers(&transport)?, "the proof servers are"))
     }
 
-    async fn rebuild_and_sum(&self, output: Output) -> Result<ExitCode> {
+    async fn rebuild_and_sum(&self) -> Result<Found> {
         let asker = self.asker.open().await?;
         let joined = self.join.as_deref().map(read_statement).transpose()?;
         let header = match &joined {
@@ -108,7 +145,7 @@ impl Totals {
         let Some(path) = &self.out else {
             let totals = sum(&tally(&rebuild).await?, rebuild.assets());
             let text = "The entries give the root that the ledger signed, and add up to:";
-            return output.print(fields(&header, &totals), in_words(text, &header, &totals));
+            return Ok(Found { header, totals, text: text.into(), newest_accepted: None });
         };
 
         ensure!(
@@ -159,25 +196,30 @@ impl Totals {
         writeln!(writer).and_then(|()| writer.flush()).context("cannot write the statement")?;
         out.finish()?;
         let text = format!("Wrote {}. {outcome}", path.display());
-        output
-            .print(fields(&header, &statement.totals), in_words(&text, &header, &statement.totals))
+        Ok(Found { header, totals: statement.totals, text, newest_accepted: None })
     }
 }
 
-async fn print_saved(auditor: &OpenAuditor, output: Output) -> Result<ExitCode> {
+/// A batch's totals, with words for what they rest on.
+struct Found {
+    header: Header,
+    totals: Vec<Owed>,
+    text: String,
+    /// Set if a later batch was wanted, whose totals are not saved.
+    newest_accepted: Option<BatchNumber>,
+}
+
+async fn saved(auditor: &OpenAuditor) -> Result<Found> {
     let SavedTotals { header, totals, newest_accepted } = auditor.saved_totals().await?;
-    if newest_accepted > header.batch {
-        let text = format!(
-            "The auditor has accepted batch {newest_accepted}, but has not saved its totals. The last \
-             that it saved are:"
-        );
-        let mut fields = fields(&header, &totals);
-        fields["newest_accepted"] = json!(newest_accepted);
-        output.print(fields, in_words(&text, &header, &totals))?;
-        return Ok(ExitCode::from(NOT_KNOWN));
-    }
-    let text = "The auditor's newest totals, which the ledger's signed header commits to:";
-    output.print(fields(&header, &totals), in_words(text, &header, &totals))
+    let newest_accepted = Some(newest_accepted).filter(|&newest| newest > header.batch);
+    let text = match newest_accepted {
+        Some(newest) => format!(
+            "The auditor has accepted batch {newest}, but has not saved its totals. The last that it \
+             saved are:"
+        ),
+        None => "The auditor's newest totals, which the ledger's signed header commits to:".into(),
+    };
+    Ok(Found { header, totals, text, newest_accepted })
 }
 
 /// One slice's totals, and for each asset how many entries make it, up to 255.

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use rootbook_books::{Accounts, Input};
+use rootbook_books::{Accounts, Columns, Input};
 use rootbook_history::StatementOrder;
 use serde_json::json;
 
@@ -27,6 +27,7 @@ const INDEX_COLUMNS: [&str; 3] = ["account", "file", "changes"];
 
 pub struct Job<'a> {
     pub accounts: &'a Path,
+    pub columns: Columns,
     pub folder: &'a Path,
     pub format: Format,
     pub at_once: Option<u32>,
@@ -67,7 +68,9 @@ impl Job<'_> {
         let blame = |error: rootbook_books::Error| in_file(error.into(), self.accounts);
         let input = Input::open(self.accounts).with_context(|| name_of(self.accounts))?;
         let gather = |all: Accounts| all.gather(0, &std::env::temp_dir(), SORTING_BYTES);
-        let mut holders = Accounts::read(input).and_then(gather).map_err(blame)?;
+        let mut holders = Accounts::read(input.with_columns(self.columns.clone()))
+            .and_then(gather)
+            .map_err(blame)?;
         let made = DirBuilder::new().mode(0o700).create(self.folder);
         made.with_context(|| format!("cannot make the folder {}", self.folder.display()))?;
         let mut index = ListingFlags::to(self.folder.join(INDEX)).start(&INDEX_COLUMNS)?;

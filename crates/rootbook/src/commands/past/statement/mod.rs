@@ -19,6 +19,7 @@ pub use self::checking::verify_account_statement;
 use self::period::PeriodFlags;
 use self::writer::{Format, Writer};
 use super::{Asker, AskerFlags, Identity};
+use crate::commands::ColumnsFlag;
 use crate::commands::earlier_trust::trust_files_at;
 use crate::commands::prove::read_credential;
 use crate::input::name_of;
@@ -30,6 +31,7 @@ use crate::saved_file::SavedFile;
 const HELD_BYTES: usize = 8 << 20;
 
 #[derive(Args)]
+#[command(mut_arg("columns", |flag| flag.requires("accounts")))]
 pub struct Statement {
     #[command(flatten)]
     asker: AskerFlags,
@@ -50,6 +52,8 @@ pub struct Statement {
     #[arg(long, value_name = "FILE", requires = "out")]
     #[arg(conflicts_with_all = ["account", "auditor", "proof_key"])]
     accounts: Option<PathBuf>,
+    #[command(flatten)]
+    columns: ColumnsFlag,
     /// How many of --accounts share one pass over the history [default: what fits in about 3 GB]
     #[arg(long, value_name = "N", requires = "accounts")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
@@ -102,7 +106,8 @@ impl Statement {
             anyhow::Ok(StatementOrder { period, assets, key, mandate, files, opening_files })
         };
         if let (Some(accounts), Some(folder)) = (&self.accounts, &self.out) {
-            let job = bulk::Job { accounts, folder, format, at_once: self.at_once };
+            let columns = self.columns.get();
+            let job = bulk::Job { accounts, columns, folder, format, at_once: self.at_once };
             return job.run(&asker, &order().await?, output).await;
         }
 

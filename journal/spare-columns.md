@@ -1,0 +1,29 @@
+# Spare columns that change what a row means
+
+## The problem
+
+Change capture marks a deleted row and keeps its last values. The reader dropped Debezium's `__deleted` and DMS's `Op` in silence, so the deleted balance was saved and proved.
+A `side` beside unsigned amounts, or a `user_id` beside `account`, goes wrong in the same way.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Refuse every spare column | The manual promises that exports with notes and times pass, and most have some. |
+| Warn | The wrong balance is still saved. |
+| Obey the marks, so that a deleted row is 0 | A guess. A deleted row of a journal of changes should be left out or reversed, and `Op` = U may come with its old values. |
+| **Refuse by name, and take `--columns` as the answer** | Chosen. |
+
+Names are compared by letters and digits alone, against whole names. Matching endings would take `shop` for `op` and `inside` for `side`.
+A few names, such as `type` and `status`, are mostly harmless. Those are refused only at a row whose value says "deleted", or "debit" beside an amount with no minus sign.
+
+The list is a guess at English exports, and cannot be whole. A mark under any other name is still dropped. JSON is checked on every row, since a later row may be the first with the key.
+
+A spooled file's name has no room for columns. So `spool add --columns` spools the rows as plain JSON Lines, each on its old line, and submitters of earlier releases read that too.
+
+The Python client takes rows as triples, and a longer row is already an error. `reserves.csv` already refuses any other column.
+
+## Flags that were ignored
+
+`totals --batch N --reserves FILE` printed no alert. Clap drops a `requires` when another flag conflicts with the required one, which also let seven other pairs through in the test's table.
+Adding conflicts by hand would miss the next flag. So the command line is parsed a second time with every conflict removed, in `unused_flags.rs`. Flags that no rule covered were found by reading each command.
