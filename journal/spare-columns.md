@@ -15,6 +15,7 @@ A `side` beside unsigned amounts, or a `user_id` beside `account`, goes wrong in
 | **Refuse by name, and take `--columns` as the answer** | Chosen. |
 
 Names are compared by letters and digits alone, against whole names. Matching endings would take `shop` for `op` and `inside` for `side`.
+At first a deletion mark was refused by its name alone. That also refused a sound export, whose deleted rows had a balance of 0. Now it is refused at a row with an amount, unless its value is known to mean "live".
 A few names, such as `type` and `status`, are mostly harmless. Those are refused only at a row whose value says "deleted", or "debit" beside an amount with no minus sign.
 
 The list is a guess at English exports, and cannot be whole. A mark under any other name is still dropped. JSON is checked on every row, since a later row may be the first with the key.
@@ -25,5 +26,5 @@ The Python client takes rows as triples, and a longer row is already an error. `
 
 ## Flags that were ignored
 
-`totals --batch N --reserves FILE` printed no alert. Clap drops a `requires` when another flag conflicts with the required one, which also let seven other pairs through in the test's table.
+`totals --batch N --reserves FILE` printed no alert. Clap drops a `requires` when another flag conflicts with the required one, which also let six other pairs through in the test's table.
 Adding conflicts by hand would miss the next flag. So the command line is parsed a second time with every conflict removed, in `unused_flags.rs`. Flags that no rule covered were found by reading each command.

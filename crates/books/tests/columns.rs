@@ -40,7 +40,7 @@ fn a_column_that_may_change_a_rows_meaning_is_refused_by_name_until_the_columns_
     for name in names.split(' ') {
         for file in both(name, "x", "5") {
             let said = read(&file, "");
-            assert!(said.starts_with(&format!("line 1: the column `{name}` may")), "{said}");
+            assert!(said.contains(&format!(": the column `{name}` may")), "{said}");
             assert!(said.contains("--columns"), "{said}");
             assert_eq!(
                 read(&file, "account=account,asset=asset,change=change"),
@@ -70,6 +70,15 @@ fn a_vague_column_is_refused_at_the_row_whose_value_the_amount_does_not_show() {
     for file in both("type", "withdrawal", "-5") {
         assert_eq!(read(&file, ""), "Changes kim/BTC=-5");
     }
+}
+
+#[test]
+fn a_deletion_mark_passes_on_a_live_row_and_on_a_zero() {
+    let file =
+        "Op,account,asset,balance,__deleted\nI,a,BTC,1,false\nU,b,BTC,2,\nD,c,BTC,0.0,true\n";
+    assert_eq!(read(file, ""), "Balances a/BTC=1 b/BTC=2 c/BTC=0");
+    assert!(read(&file.replace("0.0", "0.1"), "").starts_with("line 4: the column `Op`"));
+    assert!(read(&file.replace("balance", "change"), "").starts_with("line 3: the column `Op`"));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use super::cells::{Cell, Cells, Record};
 use super::columns::{Columns, ROLES};
 use super::number::DecimalMark;
 use super::row::{RawRow, Wanted, amount_column};
-use super::spare::{self, Spare};
+use super::spare;
 use super::table::Table;
 use crate::{Cause, Error};
 
@@ -78,9 +78,9 @@ impl<'a> Header<'a> {
         }
         for (place, name) in self.names.iter().enumerate() {
             if columns.role_of(name).is_none()
-                && let Spare::Vague = spare::check_name(name, wanted)?
+                && let Some(watch) = spare::check_name(name, wanted)?
             {
-                self.table.vague.push((place, name.clone()));
+                self.table.watched.push((place, name.clone(), watch));
             }
         }
         Ok(())
@@ -129,7 +129,7 @@ impl<'a> Header<'a> {
                 amount: detail(amount_column(kind))?,
                 columns: names.len(),
                 named_columns: names.iter().rposition(|it| !it.is_empty()).map_or(0, |at| at + 1),
-                vague: Vec::new(),
+                watched: Vec::new(),
                 spill: Default::default(),
             };
             let (below, next_line) = (&rest[text.len()..], line + lines);

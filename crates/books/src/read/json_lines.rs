@@ -12,7 +12,7 @@ use super::blocks::split_line;
 use super::columns::{Columns, ROLES};
 use super::row::{BYTE_ORDER_MARK, RawRow, Wanted, amount_column};
 use super::scan::length_until;
-use super::spare::{self, Spare};
+use super::spare::{self, Watch};
 use crate::{Cause, Error};
 
 /// Values stay raw, so that one of the wrong type is reported by its key and never by its contents.
@@ -21,7 +21,7 @@ struct Object<'a> {
     /// In the order of [`ROLES`]. A `null` is as good as none.
     ours: [Option<&'a RawValue>; 4],
     /// Spare keys whose values may change what the row means.
-    vague: Vec<(Cow<'a, str>, &'a RawValue)>,
+    watched: Vec<(Cow<'a, str>, &'a RawValue, Watch)>,
     doubt: Option<Cause>,
 }
 
@@ -46,8 +46,9 @@ impl<'a> Visitor<'a> for ObjectReader<'_> {
                 Some(role) => object.ours[role] = value,
                 None if columns.are_stated() => {}
                 None => match spare::check_name(&key, wanted) {
-                    Ok(Spare::Harmless) => {}
-                    Ok(Spare::Vague) => object.vague.extend(value.map(|value| (key, value))),
+                    Ok(watch) => object
+                        .watched
+                        .extend(value.zip(watch).map(|(value, watch)| (key, value, watch))),
                     Err(doubt) => _ = object.doubt.get_or_insert(doubt),
                 },
             }
@@ -155,8 +156,8 @@ pub fn row(
             (string("asset", asset)?, string(amount_column(kind), balance.or(change))?)
         }
     };
-    for (key, value) in &object.vague {
-        spare::check_value(key, value.get(), &amount)?;
+    for (key, value, watch) in &object.watched {
+        watch.check(key, value.get(), kind, &amount)?;
     }
     take(kind, RawRow { line, account: &account, asset: &asset, amount: &amount })
 }

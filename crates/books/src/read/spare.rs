@@ -2,6 +2,8 @@
 //!
 //! Names are compared by their letters and digits alone, so `__deleted`, `Deleted` and `_DELETED` are one.
 
+use rootbook_submit::Kind;
+
 use super::row::Wanted;
 use crate::Cause;
 
@@ -12,7 +14,7 @@ const LONGEST_NAME: usize = 40;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Meaning {
     #[error(
-        "may mark rows as deleted or void, which would still count. Give a deleted balance as 0, leave out a void change,"
+        "may mark this row as deleted or void, and it would still count. Give a deleted balance as 0, leave out a void change,"
     )]
     Deletion,
     #[error(
@@ -27,40 +29,80 @@ pub enum Meaning {
     Amount,
 }
 
-pub(super) enum Spare {
-    Harmless,
-    /// Only its values can tell, as with `type`. See [`check_value`].
+/// A spare column that changes only some rows, which its values show.
+#[derive(Clone, Copy)]
+pub enum Watch {
+    /// Such as `__deleted` or `Op`. Any value that is not known to be harmless counts.
+    Mark,
+    /// Such as `type`. Only a value that is known to be harmful counts.
     Vague,
 }
 
-pub(super) fn check_name(name: &str, wanted: Wanted) -> Result<Spare, Cause> {
+/// `None` if it is harmless.
+pub(super) fn check_name(name: &str, wanted: Wanted) -> Result<Option<Watch>, Cause> {
     let mut buffer = [0; LONGEST_NAME];
-    let Some(bare) = bare(name, &mut buffer) else { return Ok(Spare::Harmless) };
-    let is_list = wanted == Wanted::Accounts;
+    let Some(bare) = bare(name, &mut buffer) else { return Ok(None) };
     match meaning_of(bare) {
-        Some(meaning) if !is_list || meaning == Meaning::Account => Err(doubt(name, meaning)),
-        None if !is_list && is_vague(bare) => Ok(Spare::Vague),
-        _ => Ok(Spare::Harmless),
+        Some(Meaning::Account) => Err(doubt(name, Meaning::Account)),
+        _ if wanted == Wanted::Accounts => Ok(None),
+        Some(Meaning::Deletion) => Ok(Some(Watch::Mark)),
+        Some(meaning) => Err(doubt(name, meaning)),
+        None => Ok(is_vague(bare).then_some(Watch::Vague)),
     }
 }
 
-pub(super) fn check_value(name: &str, value: &str, amount: &str) -> Result<(), Cause> {
-    let is_negative = || {
+impl Watch {
+    pub(super) fn check(
+        self,
+        name: &str,
+        value: &str,
+        kind: Kind,
+        amount: &str,
+    ) -> Result<(), Cause> {
+        let mut buffer = [0; LONGEST_NAME];
+        let value = bare(value, &mut buffer).unwrap_or("prose");
         let amount = amount.trim();
-        amount.starts_with(['-', '\u{2212}', '(']) || amount.ends_with('-')
-    };
-    match bare(value, &mut [0; LONGEST_NAME]) {
-        Some(
-            "delete" | "deleted" | "remove" | "removed" | "void" | "voided" | "reversed"
-            | "cancelled" | "canceled" | "failed" | "rejected",
-        ) => Err(doubt(name, Meaning::Deletion)),
-        Some("d" | "dr" | "debit" | "withdraw" | "withdrawal" | "out" | "outflow")
-            if !is_negative() =>
-        {
-            Err(doubt(name, Meaning::Side))
-        }
-        _ => Ok(()),
+        let is_zero = !amount.contains(|char| matches!(char, '1'..='9'));
+        let is_negative = amount.starts_with(['-', '\u{2212}', '(']) || amount.ends_with('-');
+        let meaning = match self {
+            _ if is_zero => None,
+            Self::Mark => (!says_live(value, kind)).then_some(Meaning::Deletion),
+            Self::Vague if says_void(value) => Some(Meaning::Deletion),
+            Self::Vague => (says_debit(value) && !is_negative).then_some(Meaning::Side),
+        };
+        meaning.map_or(Ok(()), |meaning| Err(doubt(name, meaning)))
     }
+}
+
+fn says_live(value: &str, kind: Kind) -> bool {
+    match value {
+        "" | "false" | "f" | "no" | "n" | "0" | "null" => true,
+        "i" | "insert" | "c" | "create" | "r" | "read" => true,
+        // An updated change would count beside its old self.
+        "u" | "update" | "upsert" => kind == Kind::Balances,
+        _ => false,
+    }
+}
+
+fn says_void(value: &str) -> bool {
+    matches!(
+        value,
+        "delete"
+            | "deleted"
+            | "remove"
+            | "removed"
+            | "void"
+            | "voided"
+            | "reversed"
+            | "cancelled"
+            | "canceled"
+            | "failed"
+            | "rejected"
+    )
+}
+
+fn says_debit(value: &str) -> bool {
+    matches!(value, "d" | "dr" | "debit" | "withdraw" | "withdrawal" | "out" | "outflow")
 }
 
 fn doubt(name: &str, meaning: Meaning) -> Cause {

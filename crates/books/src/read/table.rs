@@ -9,7 +9,7 @@ use super::account;
 use super::cells::{Cell, Cells, Record};
 use super::number::{self, DecimalMark};
 use super::row::RawRow;
-use super::spare;
+use super::spare::Watch;
 use crate::{Cause, Error};
 
 /// What the header says about the rows below it.
@@ -28,7 +28,7 @@ pub struct Table {
     /// Columns up to the last one with a name.
     pub named_columns: usize,
     /// Spare columns whose values may change what a row means, with their names.
-    pub vague: Vec<(usize, String)>,
+    pub watched: Vec<(usize, String, Watch)>,
     pub spill: Spill,
 }
 
@@ -66,10 +66,9 @@ impl Table {
             if self.spill.doubtful_line.get().is_none() && self.may_have_spilt(cells) {
                 self.spill.doubtful_line.get_or_init(|| line);
             }
-            for (name, cell) in
-                self.vague.iter().filter_map(|(at, name)| Some((name, cells.get(*at)?)))
-            {
-                spare::check_value(name, &cell.text, row.amount).map_err(|cause| cause.at(line))?;
+            for (place, name, watch) in &self.watched {
+                let value = cells.get(*place).map_or("", |cell| &cell.text);
+                watch.check(name, value, self.kind, row.amount).map_err(|cause| cause.at(line))?;
             }
             take(row).map_err(|cause| cause.at(line))?;
         }
