@@ -4,8 +4,6 @@ use std::io;
 
 use rootbook_protocol::{AmountError, AssetListError, BatchId, NameError};
 
-use crate::Meaning;
-
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// Mend the file. Lines count from 1.
@@ -202,6 +200,25 @@ pub enum Cause {
         "`closed_at` must be a string with a date, a time and a zone, such as 2027-01-01T00:00:00Z"
     )]
     NotATime,
+}
+
+/// What a spare column may be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Meaning {
+    #[error(
+        "may mark this row as deleted or void, and it would still count. Give a deleted balance as 0, leave out a void change,"
+    )]
+    Deletion,
+    #[error(
+        "may say which way an amount goes, and only its sign is read. Give each debit a minus sign,"
+    )]
+    Side,
+    #[error("may be the account, or a part of it. Put the whole account in one column,")]
+    Account,
+    #[error("may be the asset. Put the asset in one column,")]
+    Asset,
+    #[error("may be the amount, or give its scale. Put the whole amount in one column,")]
+    Amount,
 }
 
 impl Cause {

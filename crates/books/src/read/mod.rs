@@ -33,7 +33,6 @@ use number::Notation;
 use row::{BYTE_ORDER_MARK, RawRow};
 pub(crate) use row::{Wanted, amount_column};
 pub use source::{Ending, Source};
-pub use spare::Meaning;
 pub use stream::{Mark, StreamReader};
 use table::Table;
 

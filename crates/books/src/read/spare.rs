@@ -5,29 +5,10 @@
 use rootbook_submit::Kind;
 
 use super::row::Wanted;
-use crate::Cause;
+use crate::error::{Cause, Meaning};
 
 /// A longer name is prose, such as a question in a form.
 const LONGEST_NAME: usize = 40;
-
-/// What a spare column may be.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Meaning {
-    #[error(
-        "may mark this row as deleted or void, and it would still count. Give a deleted balance as 0, leave out a void change,"
-    )]
-    Deletion,
-    #[error(
-        "may say which way an amount goes, and only its sign is read. Give each debit a minus sign,"
-    )]
-    Side,
-    #[error("may be the account, or a part of it. Put the whole account in one column,")]
-    Account,
-    #[error("may be the asset. Put the asset in one column,")]
-    Asset,
-    #[error("may be the amount, or give its scale. Put the whole amount in one column,")]
-    Amount,
-}
 
 /// A spare column that changes only some rows, which its values show.
 #[derive(Clone, Copy)]
