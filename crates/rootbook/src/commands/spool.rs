@@ -98,7 +98,7 @@ impl Add {
         let (contents, is_json_lines, mark) = match self.notation.columns.get().are_stated() {
             true => {
                 let restated = restate(self.notation.apply(input(contents)), batch.rows.kind())?;
-                (restated.into(), batch.rows.count() > 0, None)
+                (restated, batch.rows.count() > 0, None)
             }
             false => (contents, batch.is_json_lines, self.notation.mark()),
         };
