@@ -86,6 +86,23 @@ Each weaker rule breaks a promise:
 It leaves out checkpoints, which `anchor.rs` has, several writes in flight, the limit of two waiting seals, and nodes that get a new anchor one at a time, which `new_anchor.rs` has
 for committed seals. The simulator has all of those, and its scenarios in `early_slots.rs` leave the seal with the leader alone.
 
+## What building it showed
+
+- **A change of voters waited for a slot that nobody needed.** It asks that the anchor name the newest commit, and an early slot names the entry before. With the anchor away, even the first change stood still,
+  and a scenario failed. The slot's own entry now counts, in the model too.
+- **A leader that cannot read the anchor would never learn of an early slot.** Its peers tell of slots only after their rollback check, which waits for that seal. So such a node now gives up the lead. This was found by reading.
+- **A node shows its newest header to the one whose log it copies,** and that one halts if it lacks the seal. That is wrong for a log which ends just before an early seal, so the header is then left out.
+- A slot has all of a seal only for a new batch. A rejection's reason is not in it, so rejections are not written early.
+
+## The next step
+
+The close's own round trip is left: over three sites a trial that wrote the slot as soon as the leader had its result took 20.8 ms, against 32.4 for this step. It is not modelled yet. In order:
+
+1. Let a slot stand for all entries from the commit to the close, encrypted, in an etcd of its own. Rule 7 then appends those.
+2. Model a later leader that lacks the close. It must log it again, at no lower index, since tickets go by indexes. It cannot withdraw the result, since after a resumed machine that looks the same as a released batch.
+3. Model release without a seal. That gives up the invariant above, and so meets the first plan's fork with no old disk at all: a power cut just after a release, and then a lost anchor.
+   So a start must finish such a close and never cancel it, and only once the exchange has shown its header. The rollback check and freshness must then count closes with results.
+
 ## The first trial
 
 It is [a patch](../experiments/anchor-beside-the-seal.patch), with a smaller model.

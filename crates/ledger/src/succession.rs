@@ -7,12 +7,13 @@ use rootbook_archive::{History, HistoryError, Kept, Name, Unpacked};
 use rootbook_feed::Batch;
 use rootbook_io::{Lane, drive};
 use rootbook_protocol::{BatchNumber, SignedHeader, SigningKey};
-use rootbook_raft::{Basis, Succession};
+use rootbook_raft::{Basis, Marker, Succession};
 use rootbook_rpc::Refusal;
 use serde::{Deserialize, Serialize};
 
 use crate::node::Node;
 use crate::offline::restore::{Inherited, first_checkpoint};
+use crate::rules::record::Seal;
 use crate::rules::slot::Content;
 
 const BATCHES_AT_ONCE: usize = 8;
@@ -52,7 +53,10 @@ impl SuccessionOrder {
             _ => return Err(Refusal::bad_request("that slot does not name this node as the heir")),
         };
         let basis = match self.new_log {
-            None => Basis::OwnLog { anchored: marker.committed, term: marker.epoch },
+            None => Basis::OwnLog {
+                anchored: marker.committed,
+                marker: Marker { term: marker.epoch, entry: Seal::early_entry(&marker) },
+            },
             Some(NewLog { newest, max_rows, edition }) => {
                 let signing_keys =
                     &Vec::from_iter(node.keys.signing.iter().map(SigningKey::public));

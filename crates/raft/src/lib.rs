@@ -47,7 +47,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::task::TaskTracker;
 use tracing::Instrument;
 
-pub use self::anchor::Anchor;
+pub use self::anchor::{Anchor, Marker};
 pub use self::events::Events;
 pub use self::health::{DiskWait, SubmitterRoundTrips};
 use self::log::{Manifest, State};

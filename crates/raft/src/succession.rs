@@ -14,7 +14,8 @@ use tokio::sync::oneshot;
 use crate::adapter::convert;
 use crate::log::Manifest;
 use crate::node::Node;
-use crate::{Checkpoint, LogId, Members, Term};
+use crate::recovery::follow_marker;
+use crate::{Checkpoint, LogId, Marker, Members};
 
 pub struct Succession {
     pub members: Members,
@@ -23,8 +24,8 @@ pub struct Succession {
 
 /// What the heir's log goes on from.
 pub enum Basis {
-    /// Its own entries, which must reach `anchored`. `term` is the marker's.
-    OwnLog { anchored: LogId, term: Term },
+    /// Its own entries, which must reach `anchored`.
+    OwnLog { anchored: LogId, marker: Marker },
     /// A new log, which begins in the marker's term.
     Checkpoint(Checkpoint),
 }
@@ -35,7 +36,7 @@ pub type Order = (Succession, oneshot::Sender<io::Result<()>>);
 pub async fn carry_out(node: &Node, Succession { members, basis }: Succession) -> io::Result<()> {
     let log = &node.log;
     let term = match &basis {
-        Basis::OwnLog { term, .. } => *term,
+        Basis::OwnLog { marker, .. } => marker.term,
         Basis::Checkpoint(checkpoint) => checkpoint.applied.term,
     };
     let last = log.look(|state| state.chain.last());
@@ -50,7 +51,9 @@ pub async fn carry_out(node: &Node, Succession { members, basis }: Succession) -
         Basis::OwnLog { anchored, .. } if last < anchored => {
             return Err(io::Error::other("this node's log lacks some of what is anchored"));
         }
-        Basis::OwnLog { .. } => {
+        Basis::OwnLog { marker, .. } => {
+            follow_marker(node, marker).await?;
+            let last = log.look(|state| state.chain.last()).unwrap_or(last);
             let id = LogId { term, index: last.index + 1 };
             log.append(vec![convert::change_of_members(id, &members)], Box::new(drop));
             log.flush().await?;

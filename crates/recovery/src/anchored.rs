@@ -19,7 +19,7 @@ pub struct AnchoredBatches {
     saved: Vec<SavedBatch>,
     /// No later batch was ever released. A folder cannot say so, since it may have gone back too.
     pub is_all: bool,
-    first_free_slot: u64,
+    pub last_slot: Option<Slot>,
 }
 
 /// The anchor's last slot.
@@ -58,7 +58,7 @@ impl AnchoredBatches {
         Ok(Self {
             saved,
             is_all: anchor.is_outside() && last.knows_all,
-            first_free_slot: last.number + 1,
+            last_slot: Some(last.clone()),
         })
     }
 
@@ -106,7 +106,7 @@ impl AnchoredBatches {
         ensure!(
             !self.is_all || own <= self.newest().unwrap_or(BatchNumber::GENESIS),
             "the anchor lacks batch {own}, so it has been put back, or a thief has signed that batch. If it was put back, first run `rootbook anchor found --lost --lacks {}`",
-            self.first_free_slot
+            self.last_slot.as_ref().map_or(0, |last| last.number + 1)
         );
         Ok(())
     }

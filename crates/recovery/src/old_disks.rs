@@ -38,7 +38,7 @@ impl OldLogs {
                     "`contradiction` is damaged, and held a header that may be the newest. Copy it from another node, or remove it"
                 ),
             }
-            Ok((headers, OldLog::read(&*data)?))
+            Ok((headers, OldLog::read(&*data, witnesses.anchored.last_slot.as_ref())?))
         };
         let (headers, log) =
             read.await.with_context(|| format!("cannot read what is left of {name}'s data/"))?;

@@ -14,7 +14,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::halt::Halt;
 use crate::node::{Node, View};
-use crate::rules::chain::{Level, Standing, Tip};
+use crate::rules::chain::{Standing, Tip};
+use crate::rules::record::Seal;
 use crate::rules::slot::Slot;
 
 /// How long the others leave a write to the leader. Any node may do it, but a race costs a request.
@@ -123,9 +124,9 @@ async fn until_due(node: &Node, number: u64) {
     let needed = async {
         loop {
             match &*standing.borrow_and_update() {
-                Standing::Level(Level { last, waiting, dropped_at, .. }) => {
-                    let commit = Some(*wanted_commit.borrow_and_update()).max(*dropped_at);
-                    if !waiting.is_empty() || commit > Some(last.committed) {
+                Standing::Level(level) => {
+                    let commit = Some(*wanted_commit.borrow_and_update()).max(level.dropped_at);
+                    if level.is_awaited() || commit > Some(level.last.last_entry()) {
                         break;
                     }
                 }
@@ -154,13 +155,16 @@ async fn try_to_get(node: &Node, number: u64) -> bool {
     if !is_known() && !to_write(node).is_some_and(|(_, is_its_turn)| is_its_turn) {
         let known = node.anchor.standing.borrow().slot();
         let was_written =
-            matches!(&*node.anchor.standing.borrow(), Standing::Level(it) if it.was_written());
+            matches!(&*node.anchor.standing.borrow(), Standing::Level(it) if it.was_written);
         if node.anchor.read_from(known).await.is_ok() && was_written && !is_known() {
             node.anchor.note_lost(number);
         }
     }
     if let Some((slot, _)) = to_write(node).filter(|_| !is_known()) {
         reached!("anchor: about to write");
+        if slot.early_seal.is_some() {
+            reached!("anchor: a slot is written beside its seal");
+        }
         let _writing = node.host.metrics.tracer().spend(Meter::AnchorWrite);
         _ = node.anchor.write(slot).await;
     }
@@ -175,12 +179,13 @@ fn to_write(node: &Node) -> Option<(Slot, bool)> {
     let Standing::Level(level) = node.anchor.standing.borrow().clone() else { return None };
     let committed = node.log.committed_in_term().filter(|id| id.term == level.term)?;
     let is_fenced = committed.term <= level.last.epoch;
-    if is_fenced || level.was_written() || level.adopts_up_to.is_some_and(|it| it < committed) {
+    if is_fenced || level.was_written || level.adopts_up_to.is_some_and(|it| it < committed) {
         return None;
     }
-    let slot = level.last.next_results(level.waiting, committed);
+    let is_its_turn = level.is_its_turn;
+    let slot = level.next_slot(committed);
     let slot = if node.witnesses.have_vouched() { slot.vouched_for() } else { slot };
-    Some((slot, level.is_its_turn))
+    Some((slot, is_its_turn))
 }
 
 /// Notices an anchor that is away, a marker, and results that the log lacks, while nothing is asked.
@@ -219,10 +224,12 @@ pub async fn confirm(node: &Node) -> Result<Arc<Slot>, Refusal> {
     if node.view().is_some_and(|view| has_all(&view)) {
         return Ok(last);
     }
-    // A result is anchored only after its seal is committed, so an honest one is behind this.
+    // A result is anchored only after its command is committed, so an honest one is behind this.
     let view = node.catch_up().await?;
     if has_all(&view) {
         return Ok(last);
+    } else if Seal::early_in(&last).is_some_and(|seal| view.next == Some(seal.position)) {
+        return Err(Refusal::unavailable("the anchor's last batch has yet to be sealed"));
     }
     // The driver halts by itself if that is another result than its own.
     if last.last_result().is_some_and(|it| view.state.is_past(&it, view.applied)) {

@@ -10,7 +10,7 @@ use futures::{FutureExt, Stream, stream};
 use parking_lot::Mutex;
 use rootbook_io::{Gauge, Histogram, Metrics, reached};
 use rootbook_objects::Sighting;
-use rootbook_raft::{self as raft, Checkpoint, LogId, Term};
+use rootbook_raft::{self as raft, Checkpoint, LogId, Marker, Term};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
@@ -18,6 +18,7 @@ use super::handle::{Anchor, AnchorError};
 use super::way::RightOfWay;
 use crate::halt::Halt;
 use crate::rules::chain::Standing;
+use crate::rules::record::Seal;
 use crate::rules::slot::{AnchorId, Content, FOUNDING_SLOT, Slot};
 use crate::rules::state::State;
 
@@ -138,7 +139,8 @@ impl KnownAnchor {
         if let Standing::Level(level) = &standing
             && level.last.calls_for_leader
         {
-            let later = LogId { index: level.last.committed.index + 1, ..level.last.committed };
+            let named = level.last.last_entry();
+            let later = LogId { index: named.index + 1, ..named };
             self.wanted_commit.send_if_modified(|it| std::mem::replace(it, later.max(*it)) != *it);
         }
         self.standing.send_if_modified(|it| std::mem::replace(it, standing) != *it);
@@ -156,7 +158,7 @@ impl KnownAnchor {
         let waits = match &*self.standing.borrow() {
             Standing::Unread { .. } => true,
             Standing::Behind { .. } => false,
-            Standing::Level(level) => !level.waiting.is_empty(),
+            Standing::Level(level) => level.is_awaited(),
         };
         self.trouble().filter(|_| waits)
     }
@@ -387,7 +389,11 @@ impl raft::Anchor for KnownAnchor {
             .boxed()
     }
 
-    fn mark(&self, log_end: LogId, heard: Term) -> BoxFuture<'_, Result<Term, String>> {
+    fn holds_entry_after(&self, log_end: LogId) -> bool {
+        self.slots.borrow().values().any(|it| it.early_seal.is_some() && it.committed == log_end)
+    }
+
+    fn mark(&self, log_end: LogId, heard: Term) -> BoxFuture<'_, Result<Marker, String>> {
         let mark = async move {
             let last = self.last_within(log_end).await?;
             // A marker after that one would have the anchor look open again.
@@ -398,7 +404,7 @@ impl raft::Anchor for KnownAnchor {
             reached!("anchor: a start has written its marker");
             // Another node's marker serves as well, since it too was written after this start.
             match held.content {
-                Content::Start => Ok(held.epoch),
+                Content::Start => Ok(Marker { term: held.epoch, entry: Seal::early_entry(&held) }),
                 _ => Err("the next slot of the anchor, where a leader is still writing".into()),
             }
         };
@@ -408,7 +414,7 @@ impl raft::Anchor for KnownAnchor {
     fn record(&self, committed: LogId) -> BoxFuture<'_, ()> {
         self.wanted_commit.send_replace(committed);
         let has_it = move |slot: &Arc<Slot>| {
-            slot.committed.term == committed.term && slot.committed >= committed
+            slot.committed.term == committed.term && slot.last_entry() >= committed
         };
         async move { drop(self.news().wait_for(|slots| slots.values().any(has_it)).await) }.boxed()
     }

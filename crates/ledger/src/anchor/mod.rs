@@ -6,6 +6,7 @@
 //! |---|---|
 //! | `rules/slot.rs` | What a slot holds. |
 //! | `rules/chain.rs` | Which results may take effect, and which are to be written. |
+//! | `rules/machine/anchoring.rs` | When a slot is written beside its seal, and what later leaders make of that. |
 //! | `handle.rs` | Reading and writing slots, and refusing any that are not this anchor's. |
 //! | `known.rs` | What a running node knows of the anchor, and what the log's recovery asks of it. |
 //! | `keeper.rs` | The node's tasks, which write and watch it. |

@@ -225,8 +225,8 @@ impl Driver {
     fn show_standing(&self) {
         let standing = self.machine.standing();
         if let Standing::Level(level) = &standing {
-            level
-                .waiting
+            let sealed = level.waiting.len() - usize::from(level.early_seal.is_some());
+            level.waiting[..sealed]
                 .iter()
                 .for_each(|it| self.node.timings.reach_once(it.position, Stage::Sealed));
         }

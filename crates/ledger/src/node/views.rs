@@ -20,6 +20,7 @@ const KEPT_APPLIED: usize = 64;
 pub struct View {
     pub applied: LogId,
     pub settled: LogId,
+    pub next: Option<LogId>,
     pub state: Arc<State>,
     /// The tree's newest published batch.
     pub newest: SignedHeader,
@@ -51,8 +52,8 @@ impl Views {
         view.ok().and_then(|view| view.clone()).expect("the node holds the sender")
     }
 
-    pub fn show(&self, Progress { applied, settled, state }: Progress, newest: SignedHeader) {
-        self.view.send_replace(Some(Arc::new(View { applied, settled, state, newest })));
+    pub fn show(&self, Progress { applied, settled, next, state }: Progress, newest: SignedHeader) {
+        self.view.send_replace(Some(Arc::new(View { applied, settled, next, state, newest })));
     }
 
     pub fn note_applied(&self, applied: Applied) {

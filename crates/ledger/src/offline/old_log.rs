@@ -9,11 +9,12 @@ use rootbook_protocol::{BatchId, BatchNumber, Header, HeaderHash, PublicKey};
 use rootbook_raft::{Entry, LogId, StoredLog};
 
 use super::redo::LostRows;
-use crate::rules::chain::Tip;
+use crate::rules::chain::{Tip, anchored_seal_of};
 use crate::rules::command::Command;
 use crate::rules::pending::Pending;
 use crate::rules::record::{Record, Seal};
 use crate::rules::result::CommandResult;
+use crate::rules::slot::Slot;
 use crate::rules::state::State;
 
 pub struct OldLog {
@@ -48,8 +49,9 @@ fn too_new() -> io::Error {
 }
 
 impl OldLog {
-    /// Reads a node's `data/` folder, and changes no file. Blocks.
-    pub fn read(data: &dyn Disk) -> io::Result<Self> {
+    /// Reads a node's `data/` folder, and changes no file. Blocks. The last batch of the `anchor` counts as
+    /// sealed if the log has its close, since its slot may have been written before any other log had the seal.
+    pub fn read(data: &dyn Disk, anchor: Option<&Slot>) -> io::Result<Self> {
         let StoredLog { checkpoint, entries, last, lost_up_to } = StoredLog::read(data)?;
         let (checkpoint_batch, has_run) =
             (BatchNumber::GENESIS, rootbook_raft::has_log_files(data)?);
@@ -61,6 +63,13 @@ impl OldLog {
         let mut pending = Pending::default();
         for Entry { id, command } in entries {
             pending.append(id, Record::decode(command).ok_or_else(too_new)?);
+        }
+        let oldest = pending.unsealed().next();
+        if let Some((slot, position)) = anchor.zip(oldest)
+            && let Some(command) = pending.command_at(position)
+            && let Some(seal) = anchored_seal_of(slot, position, command)
+        {
+            pending.append(slot.last_entry(), Record::Seal(seal));
         }
         pending.commit(u64::MAX);
         while let Some(Seal { position, result, .. }) = pending.decided() {

@@ -64,12 +64,20 @@ pub enum Standing {
     Level(Level),
 }
 
-/// Everything up to the end of `last` has taken effect.
+/// Everything up to the end of `last` has taken effect, but for a result that is [held](Chain::hold).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Level {
     pub last: Arc<Slot>,
-    /// Their seals are committed.
+    /// The log shows that the next slot was taken: it has a seal that no leader makes sooner.
+    pub was_written: bool,
+    /// Their seals are committed, but for the last one's if there is an `early_seal`.
     pub waiting: Vec<Anchored>,
+    /// On a leader: the entry after the newest committed one, which seals the last of `waiting`.
+    pub early_seal: Option<LogId>,
+    /// Commands wait for a slot that names this entry or a later one, even one with no results.
+    pub awaited_commit: Option<LogId>,
+    /// An earlier term has left a command unsealed, which the next slot may have taken early.
+    pub inherits: bool,
     /// A checkpoint waits for the anchor to know that this entry is committed.
     pub dropped_at: Option<LogId>,
     /// Of the newest committed entry that was read.
@@ -82,9 +90,15 @@ pub struct Level {
 }
 
 impl Level {
-    /// Whether the log shows that the next slot was taken: it has a seal that no leader makes sooner.
-    pub fn was_written(&self) -> bool {
-        self.waiting.len() > MAX_UNANCHORED
+    /// `committed` is the log's newest such entry, which is of [`Self::term`].
+    pub fn next_slot(self, committed: LogId) -> Slot {
+        let slot = self.last.next_results(self.waiting, committed);
+        if self.early_seal > Some(committed) { slot.written_early() } else { slot }
+    }
+
+    /// Whether any command waits for the next slot.
+    pub fn is_awaited(&self) -> bool {
+        !self.waiting.is_empty() || self.awaited_commit > Some(self.last.committed)
     }
 }
 
@@ -102,8 +116,10 @@ impl Standing {
 /// may have any of those seals, and nodes find them by their positions.
 pub struct Chain {
     tip: Tip,
-    /// The last result of the anchor before this one, until it has taken effect here.
+    /// The last result of the anchor before this one, or one that was held, until it has taken effect here.
     earlier: Option<Anchored>,
+    /// That result waits for a slot that names its seal.
+    is_held: bool,
     /// The tip lies in it, or just before it.
     slot: Option<Arc<Slot>>,
     /// The anchor has lost the tip's slot, and a start's marker has taken that number.
@@ -112,7 +128,7 @@ pub struct Chain {
 
 impl Chain {
     pub fn new(tip: Tip) -> Self {
-        Self { tip, earlier: None, slot: None, is_tip_displaced: false }
+        Self { tip, earlier: None, is_held: false, slot: None, is_tip_displaced: false }
     }
 
     pub fn tip(&self) -> Tip {
@@ -129,7 +145,8 @@ impl Chain {
 
     /// The anchored results that come next, as far as the current slot has them.
     pub fn ahead(&self) -> &[Anchored] {
-        let results = self.slot.as_deref().map_or(&[][..], Slot::results);
+        let slot = self.slot.as_deref().filter(|_| self.earlier.is_none());
+        let results = slot.map_or(&[][..], Slot::results);
         let passed = results.iter().position(|result| result.link == self.tip.link);
         &results[passed.map_or(0, |at| at + 1)..]
     }
@@ -142,7 +159,32 @@ impl Chain {
     /// The slot to [`Self::take`] next, unless the current one still has results.
     pub fn wanted(&self) -> Option<u64> {
         let Some(slot) = &self.slot else { return Some(self.tip.slot) };
-        (!self.is_behind()).then_some(slot.number + 1)
+        (!self.is_behind() || self.is_held).then_some(slot.number + 1)
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.is_held
+    }
+
+    /// The seal that the anchor has for that command, though the log may have none.
+    pub fn early_seal_of(&self, position: LogId, command: &Command) -> Option<Seal> {
+        let slot = self.slot.as_deref().filter(|slot| slot.early_seal.is_some())?;
+        anchored_seal_of(slot, position, command)
+    }
+
+    /// Whether the anchor has that result, and has named another entry for its seal than `entry`. A later
+    /// leader has then logged the seal anew, and a start's marker could yet lose it.
+    pub fn names_another_entry(&self, seal: &Seal, command: &Command, entry: LogId) -> bool {
+        self.early_seal_of(seal.position, command).is_some_and(|early| early.result == seal.result)
+            && self.slot.as_ref().is_some_and(|slot| slot.last_entry() != entry)
+    }
+
+    /// Holds back such a result if it is the next, and reads on until a slot names the log's commit.
+    pub fn hold(&mut self) {
+        if self.ahead().len() <= 1 {
+            self.earlier = self.slot.as_deref().and_then(Slot::last_result);
+            self.is_held = true;
+        }
     }
 
     /// Moves on from `slot` if the tip's result, at the log's index `newest`, may be anchored again later.
@@ -167,6 +209,11 @@ impl Chain {
         let mut links = slot.results().iter().map(|result| result.link).chain([slot.link()]);
         if slot.number == FOUNDING_SLOT {
             self.begin_at(&slot);
+        } else if self.is_held {
+            if self.slot.as_ref().is_none_or(|before| before.link() != slot.link()) {
+                return Err(Halt::parted(&slot, term));
+            }
+            self.is_held = slot.early_seal.is_some();
         } else if !begins_at_tip && links.all(|link| link != self.tip.link) {
             return Err(Halt::parted(&slot, term));
         }
@@ -188,6 +235,7 @@ impl Chain {
         let Some((first, _)) = decided.peek() else { return false };
         let named = match &self.earlier {
             _ if first.anchor > self.generation() => return true,
+            _ if self.is_held => return false,
             _ if self.is_before_its_results(first) => self.ahead().first(),
             Some(last) if first.position <= last.position => Some(last),
             _ => return !self.ahead().is_empty(),
@@ -235,7 +283,7 @@ impl Chain {
                 return Err(Halt::PutBack { extent: slot.extent() });
             }
             Some(last) if is_same(last, seal, command) => {
-                self.tip.link = last.link;
+                self.tip = Tip { slot: slot.number, link: last.link, ..self.tip };
                 self.begin_at(&slot);
             }
             Some(_) => {}
@@ -297,6 +345,14 @@ impl Chain {
         });
         chained.collect()
     }
+}
+
+/// The seal of the slot's last result, if that is a new batch and of this very command.
+pub fn anchored_seal_of(slot: &Slot, position: LogId, command: &Command) -> Option<Seal> {
+    let seal = Seal::of_last_batch(slot).filter(|seal| seal.position == position)?;
+    let has_id =
+        matches!(seal.result, CommandResult::Publish { id, .. } if command.id() == Some(id));
+    (has_id && is_same(&slot.last_result()?, &seal, command)).then_some(seal)
 }
 
 /// It goes without the link, since a node may have missed the start of that chain.

@@ -189,15 +189,31 @@ impl Pending {
 
     /// The entry that holds that seal.
     pub fn decided_at(&self) -> Option<LogId> {
-        self.decided().and(self.items.front()?.end.as_ref()).map(|end| end.at)
+        self.all_decided_at().next().map(|(_, _, entry)| entry)
     }
 
     /// Each command whose seal is committed, oldest first.
     pub fn all_decided(&self) -> impl Iterator<Item = (Seal, Command)> {
+        self.all_decided_at().map(|(seal, command, _)| (seal, command))
+    }
+
+    /// The same, each with the entry that holds its seal.
+    pub fn all_decided_at(&self) -> impl Iterator<Item = (Seal, Command, LogId)> {
         self.items.iter().map_while(|item| {
             let end = item.end.as_ref().filter(|end| end.at.index <= self.committed_index)?;
-            end.sealed.zip(item.command.clone())
+            Some((end.sealed?, item.command.clone()?, end.at))
         })
+    }
+
+    /// The command after those, if its seal is the entry `at`.
+    pub fn sealed_next(&self, at: LogId) -> Option<(Seal, Command)> {
+        let item = self.items.get(self.all_decided().count())?;
+        item.end.as_ref().filter(|end| end.at == at)?.sealed.zip(item.command.clone())
+    }
+
+    /// The command at `position`, unless it has taken effect or is dropped.
+    pub fn command_at(&self, position: LogId) -> Option<&Command> {
+        self.live().find(|item| item.position() == position)?.command.as_ref()
     }
 
     /// How many commands have a seal, committed or not, if those up to `proposed` are getting one.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::rules::command::{Close, Open, Submit};
 use crate::rules::result::CommandResult;
-use crate::rules::slot::Generation;
+use crate::rules::slot::{Effect, Generation, SavedBatch, Slot};
 
 /// Earlier releases halt at this version before they can seal or cancel anything after it. They would
 /// pass over the fields that they do not know, and so decide or remember otherwise.
@@ -164,6 +164,28 @@ fn chunks_in(mut body: Bytes) -> Option<Vec<RowsChunk>> {
 }
 
 impl Seal {
+    /// That of the slot's last result, if it is a new batch. A slot has too little of any other result.
+    pub fn of_last_batch(slot: &Slot) -> Option<Self> {
+        let last = slot.last_result()?;
+        let Effect::Saved(SavedBatch { batch, id, header, .. }) = last.effect else { return None };
+        Some(Self {
+            position: last.position,
+            result: CommandResult::Publish { id, batch, header },
+            anchor: slot.early_seal.unwrap_or(slot.anchor.generation),
+        })
+    }
+
+    /// The seal that was on its way when the slot was written, and that no log need have.
+    pub fn early_in(slot: &Slot) -> Option<Self> {
+        Self::of_last_batch(slot).filter(|_| slot.early_seal.is_some())
+    }
+
+    /// The same, as the entry that its leader logged.
+    pub fn early_entry(slot: &Slot) -> Option<raft::Entry> {
+        let command = Record::Seal(Self::early_in(slot)?).encode();
+        Some(raft::Entry { id: slot.last_entry(), command: Some(command) })
+    }
+
     /// The batch that a flagged entry's head publishes.
     pub fn published_batch(head: &[u8]) -> Option<BatchNumber> {
         match Head::decode(head)?.1 {

@@ -51,6 +51,10 @@ pub struct Slot {
     pub restored: Term,
     /// A log that reaches this entry has the rows of every anchored result.
     pub committed: LogId,
+    /// Set if the last result's seal was not known to be committed. That seal is the entry after `committed`,
+    /// and is for this anchor of the ledger's. Markers repeat it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub early_seal: Option<Generation>,
     /// False while the ledger may have released something of which this anchor knows nothing.
     pub knows_all: bool,
     /// Whether this anchor, or one that it follows, was founded with the ledger.
@@ -161,6 +165,7 @@ impl Slot {
             epoch: Term(0),
             restored: Term(0),
             committed: LogId::GENESIS,
+            early_seal: None,
             knows_all: matches!(past, Past::Nothing),
             is_from_genesis: matches!(past, Past::Nothing),
             saved_before: None,
@@ -210,6 +215,7 @@ impl Slot {
     pub(crate) fn next_results(&self, results: Vec<Anchored>, committed: LogId) -> Self {
         let mut next = self.next(Content::Results(results));
         next.committed = committed.max(self.committed);
+        next.early_seal = None;
         let due = self.newest().map_or(BatchNumber::GENESIS, |saved| saved.batch) + 1;
         if next.notes().next().is_some() {
             next.note_before = LastNote::None;
@@ -218,6 +224,18 @@ impl Slot {
             next.note_before = LastNote::Lost;
         }
         next
+    }
+
+    /// For a leader whose entry after `committed` is the seal of the last result.
+    pub(crate) fn written_early(self) -> Self {
+        Self { early_seal: Some(self.anchor.generation), ..self }
+    }
+
+    /// The entry of its [early seal](Self::early_seal), or else the committed one. No marker loses that
+    /// entry once it is committed.
+    pub(crate) fn last_entry(&self) -> LogId {
+        let index = self.committed.index + u64::from(self.early_seal.is_some());
+        LogId { index, ..self.committed }
     }
 
     /// For a writer that has passed the rollback check, whose batch is therefore the newest of all.
@@ -245,7 +263,7 @@ impl Slot {
     pub(crate) fn next_restore(&self, heard: Term) -> Self {
         let epoch = self.epoch_after(heard);
         let committed = LogId { term: epoch, index: 0 };
-        Self { epoch, restored: epoch, committed, ..self.next(Content::Restore) }
+        Self { epoch, restored: epoch, committed, early_seal: None, ..self.next(Content::Restore) }
     }
 
     pub(crate) fn next_succession(&self, survivors: &Survivors) -> Self {

@@ -75,6 +75,18 @@ impl Logged {
     }
 }
 
+impl From<Entry> for Logged {
+    fn from(Entry { id, command }: Entry) -> Self {
+        let kind = match &command {
+            None => Kind::Opening,
+            Some(command) if command.flagged => Kind::Flagged,
+            Some(_) => Kind::Command,
+        };
+        let Command { head, body, .. } = command.unwrap_or_default();
+        Self { id, kind, head, body }
+    }
+}
+
 impl fmt::Debug for Logged {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:?} {} of {} bytes", self.kind, self.id, self.size())

@@ -12,17 +12,20 @@ use crate::log::{Log, Logged, Manifest, State};
 use crate::node::Node;
 use crate::rpc::messages::{Fetch, Piece};
 use crate::rpc::{ask, ask_for_entries};
-use crate::{Checkpoint, LogId, NewestFlagged};
+use crate::{Anchor, Checkpoint, LogId, NewestFlagged};
 
 /// False if the holder, or its floor, has gone: poll again.
 pub async fn reach(node: &Node, floor: &Floor) -> io::Result<bool> {
     let (log, peer) = (&node.log, node.transport.peer(&floor.holder));
     let mut after = log.look(|state| state.chain.last());
     let mut step_back = 1;
+    // This node may have acted on the one entry that the holder lacks, and that the anchor will give.
+    let is_completed = |anchor: &Arc<dyn Anchor>| anchor.holds_entry_after(floor.id);
+    let is_short = floor.needs_marker && node.anchor.as_ref().is_some_and(is_completed);
     while after < Some(floor.id) {
         node.note_waiting(format!("the log up to {} from {}", floor.id, floor.holder));
         let fetch = Fetch { floor: floor.id, after };
-        let proof = node.settings.proof_of_commit.clone();
+        let proof = node.settings.proof_of_commit.clone().filter(|_| !is_short);
         match ask_for_entries(&peer, fetch, proof, node.settings.stall()).await {
             Ok((Piece::Entries, entries)) if Logged::follow(after, &entries) => {
                 let Some(last) = entries.last() else { return Ok(false) };

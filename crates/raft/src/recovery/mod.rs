@@ -27,11 +27,11 @@ use tokio::time::{sleep, timeout};
 pub use self::copy::{checkpoint_of, piece};
 use self::poll::Floor;
 pub use self::poll::summary;
-use crate::LogId;
 use crate::log::State;
 use crate::node::Node;
 use crate::rpc::ask;
 use crate::rpc::messages::{AskLog, MayLead, Vouch};
+use crate::{Entry, LogId, Marker};
 
 /// With fewer, a majority without this node is every other node, and the poll works too.
 const SHORTCUT_OTHERS: usize = 3;
@@ -85,13 +85,28 @@ pub async fn recover(node: &Node, excused: &[String]) -> io::Result<()> {
 async fn write_marker(node: &Node, floor: &Floor) -> io::Result<bool> {
     let anchor = node.reminded_anchor().expect("only an anchor asks for a marker");
     match anchor.mark(floor.id, floor.term).await {
-        Ok(term) => node.log.save_term(term).await.map(|()| true),
+        Ok(marker) => follow_marker(node, marker).await.map(|()| true),
         Err(waiting_for) => {
             node.note_waiting(waiting_for);
             sleep(node.settings.election()).await;
             Ok(false)
         }
     }
+}
+
+/// Raft must be stopped, and the log must reach the committed entry that the anchor names.
+pub async fn follow_marker(node: &Node, Marker { term, entry }: Marker) -> io::Result<()> {
+    node.log.save_term(term).await?;
+    let last = node.log.look(|state| state.chain.last());
+    let is_next = |entry: &Entry| {
+        last.is_some_and(|last| last.term == entry.id.term && last.index + 1 == entry.id.index)
+    };
+    if let Some(entry) = entry.filter(is_next) {
+        reached!("recovery: an entry is taken from the anchor");
+        node.log.append(vec![entry.into()], Box::new(drop));
+        node.log.flush().await?;
+    }
+    Ok(())
 }
 
 /// Once a disk has a log, its peers count it as whole. So whatever else it has lost comes first.

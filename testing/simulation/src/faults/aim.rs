@@ -31,10 +31,13 @@ impl Faults {
     pub fn reached(&mut self, point: &str) {
         *self.world.observer.lock().passes.entry(point.to_owned()).or_default() += 1;
         let strikes = *self.strikes.entry(point.to_owned()).or_default();
-        if matches!(&self.trap, Trap::Set { point: wanted } if wanted == point)
+        if let Trap::Set { point: wanted, kills } = &self.trap
+            && wanted == point
             && let Some(process) = self.current_process()
         {
-            process.kill_and_hold();
+            if *kills {
+                process.kill_and_hold();
+            }
             self.trap = Trap::Sprung { victim: process.name.clone() };
         }
         let shape = &self.world.shape;

@@ -168,6 +168,16 @@ impl Faults {
         self.replace_state(process, old.state, until);
     }
 
+    /// Puts back a ledger node's log, and leaves it all else.
+    pub fn roll_back_log(&mut self, process: &Process, snapshot: usize) {
+        let is_log = |path: &str| path.starts_with("raft/");
+        let mut state = self.copy(process).state;
+        state.retain(|path, _| !is_log(path));
+        let old = self.snapshots[snapshot].folders[&process.name].state.clone();
+        state.extend(old.into_iter().filter(|(path, _)| is_log(path)));
+        self.replace_state(process, state, now());
+    }
+
     /// Puts back its keys and configuration. Gives the files that are then to be mended.
     pub fn roll_back_files(&self, process: &Process, snapshot: usize) -> Vec<PathBuf> {
         let files = self.copy(process).files;

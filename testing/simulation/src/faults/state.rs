@@ -79,11 +79,11 @@ pub struct Faults {
     pub count: u64,
 }
 
-/// A scenario's kill at a named point.
+/// A scenario's wait for a named point, and perhaps its kill there.
 #[derive(Clone)]
 pub enum Trap {
     Unset,
-    Set { point: String },
+    Set { point: String, kills: bool },
     Sprung { victim: String },
 }
 

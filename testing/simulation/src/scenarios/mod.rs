@@ -16,6 +16,7 @@ mod anchor;
 mod answers;
 mod caches;
 mod cold_starts;
+mod early_slots;
 mod forks;
 mod lost_majority;
 mod outages;
@@ -31,6 +32,7 @@ pub fn all() -> impl Iterator<Item = &'static Scenario> {
         answers::ALL,
         caches::ALL,
         cold_starts::ALL,
+        early_slots::ALL,
         forks::ALL,
         lost_majority::ALL,
         outages::ALL,

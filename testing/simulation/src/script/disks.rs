@@ -43,6 +43,15 @@ impl Script {
         Ok(())
     }
 
+    /// Kills those ledger nodes, and puts back only their logs.
+    #[track_caller]
+    pub fn roll_back_log(&mut self, who: &str, to: Snapshot) -> Result<()> {
+        for process in self.take_disks(who)? {
+            self.run.faults.lock().roll_back_log(&process, to.0);
+        }
+        Ok(())
+    }
+
     /// Kills them, and empties a node's `data/` or removes the exchange's `seen`.
     #[track_caller]
     pub fn wipe(&mut self, who: &str) -> Result<()> {

@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-pub use self::batches::Told;
+pub use self::batches::{Call, Told};
 pub use self::looks::Proof;
 use crate::links::Links;
 use crate::process::{OPERATOR, Process, USERS};

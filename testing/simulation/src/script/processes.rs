@@ -68,8 +68,28 @@ impl Script {
         point: &str,
         cause: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<(String, T)> {
+        self.await_point(point, true, cause)
+    }
+
+    /// The same with no kill. It ends in the tick in which that process passes the point.
+    #[track_caller]
+    pub fn run_to<T>(
+        &mut self,
+        point: &str,
+        cause: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<(String, T)> {
+        self.await_point(point, false, cause)
+    }
+
+    #[track_caller]
+    fn await_point<T>(
+        &mut self,
+        point: &str,
+        kills: bool,
+        cause: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<(String, T)> {
         let faults = self.run.faults.clone();
-        faults.lock().trap = Trap::Set { point: point.to_owned() };
+        faults.lock().trap = Trap::Set { point: point.to_owned(), kills };
         let caused = cause(self)?;
         let victim = self.until(&format!("`{point}`"), LONGEST, || match &faults.lock().trap {
             Trap::Sprung { victim } => Some(victim.clone()),

@@ -30,9 +30,15 @@ pub async fn watch(node: &Node) -> Infallible {
 fn lacked_slot(node: &Node) -> Option<u64> {
     match &*node.anchor.standing.borrow() {
         Standing::Unread { slot } => Some(*slot),
-        Standing::Level(level) if level.was_written() => Some(level.last.number + 1),
+        Standing::Level(level) if level.was_written => Some(level.last.number + 1),
         Standing::Level(_) | Standing::Behind { .. } => None,
     }
+}
+
+/// Peers that know of such a slot tell of it only after their rollback check, which waits for its seal.
+fn may_miss_an_early_slot(node: &Node) -> bool {
+    let inherits = matches!(&*node.anchor.standing.borrow(), Standing::Level(it) if it.inherits);
+    inherits && node.anchor.trouble().is_some()
 }
 
 async fn tell_the_log(node: &Node) -> Infallible {
@@ -42,7 +48,8 @@ async fn tell_the_log(node: &Node) -> Infallible {
         let reached = node.anchor.standing.borrow().slot();
         let is_far_behind =
             node.anchor.news().borrow().range(reached + SLOTS_BEHIND..).next().is_some();
-        node.log.set_hindered(is_far_behind || lacked.is_some() && lacked == lacked_before);
+        let is_stuck = lacked.is_some() && lacked == lacked_before;
+        node.log.set_hindered(is_far_behind || is_stuck || may_miss_an_early_slot(node));
         lacked_before = lacked;
         sleep(LOOK_EVERY).await;
     }

@@ -7,7 +7,10 @@
 //! 3. The leader seals the result that a majority reports. A crash up to here leaves the command in
 //!    the log for the next leader to seal, or in too few logs to count.
 //! 4. The seal commits. It follows the command in the log, so a majority then holds both durably.
-//! 5. The result is written to the anchor. Once it knows that, each node applies its draft, or halts if that differs.
+//! 5. The result is written to the anchor, [if possible](anchoring) during step 4. Once it knows of both, each
+//!    node applies its draft, or halts if that differs.
+
+mod anchoring;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -18,14 +21,14 @@ use rootbook_raft::{LogId, Term};
 use rootbook_submit::{Kind, RowsChunk};
 
 use crate::halt::Halt;
-use crate::rules::chain::{Chain, Level, MAX_UNANCHORED, Standing, Tip};
+use crate::rules::chain::{Chain, MAX_UNANCHORED, Tip};
 use crate::rules::command::{Command, Open};
 use crate::rules::execute::{Candidate, Executed, Execution};
-use crate::rules::pending::{Cleared, Pending};
+use crate::rules::pending::{Cleared, Item, Pending};
 use crate::rules::quorum::{KEPT_REPORTS, Quorum, Report};
 use crate::rules::record::{Record, Seal};
 use crate::rules::result::CommandResult;
-use crate::rules::slot::{Anchored, Slot};
+use crate::rules::slot::Anchored;
 use crate::rules::state::State;
 
 /// After a restart the log may hold many commands that are not yet known to be committed.
@@ -123,6 +126,8 @@ pub struct Progress {
     pub applied: LogId,
     /// Every seal up to this committed entry has taken effect.
     pub settled: LogId,
+    /// The oldest command or open batch that has yet to take effect.
+    pub next: Option<LogId>,
     /// As of `applied`.
     pub state: Arc<State>,
 }
@@ -205,7 +210,7 @@ impl Machine {
             doubted_up_to,
             last_appended: applied,
             committed: applied,
-            progress: Progress { applied, settled: applied, state: Arc::new(state) },
+            progress: Progress { applied, settled: applied, next: None, state: Arc::new(state) },
             newest,
             drafts: VecDeque::new(),
             working: None,
@@ -236,45 +241,6 @@ impl Machine {
     /// follows it, since the next batch is computed meanwhile.
     pub fn wants_more_log(&self) -> bool {
         !self.is_behind() && self.pending.all_decided().count() <= MAX_UNANCHORED
-    }
-
-    /// The number of the anchor's slot for [`Self::take_slot`], if it is ready for one.
-    pub fn wanted_slot(&self) -> Option<u64> {
-        self.chain.wanted()
-    }
-
-    pub fn take_slot(&mut self, slot: Arc<Slot>) -> Result<(), Halt> {
-        if self.chain.looks_past(&slot, self.progress.state.ticket.0) {
-            return Ok(());
-        }
-        self.chain.take(slot, self.committed.term)
-    }
-
-    pub fn standing(&self) -> Standing {
-        match self.chain.slot() {
-            None => Standing::Unread { slot: self.chain.tip().slot },
-            Some(slot) if self.chain.is_behind() => Standing::Behind { slot: slot.number },
-            Some(last) => {
-                let is_unknown =
-                    self.pending.decided().is_some_and(|it| self.chain.is_unknown(&it));
-                let waiting = match is_unknown && self.is_behind() {
-                    true => Vec::new(),
-                    false => self.chain.extended_by(self.pending.all_decided()),
-                };
-                let is_its_turn = self.leading.as_ref().is_some_and(|leading| {
-                    leading.term == self.committed.term
-                        && self.pending.sealed_count(leading.sealed) == waiting.len()
-                });
-                Standing::Level(Level {
-                    last: last.clone(),
-                    waiting,
-                    dropped_at: self.cleared.back().map(|cleared| cleared.at),
-                    term: self.committed.term,
-                    adopts_up_to: is_unknown.then_some(self.committed),
-                    is_its_turn,
-                })
-            }
-        }
     }
 
     /// Whether this node leads a term that takes no more requests, and whose cancel is committed.
@@ -336,6 +302,7 @@ impl Machine {
     /// Call it until it gives `None`, after any events.
     pub fn next_action(&mut self) -> Result<Option<Action>, Halt> {
         self.drop_stale_work();
+        self.hold_unnamed_seal();
         Ok(match self.unreported.pop_front().map(Action::Report).or_else(|| self.seal()) {
             Some(action) => Some(action),
             None => self
@@ -397,30 +364,47 @@ impl Machine {
     /// Seals go in the order of their commands, whichever term those are from.
     fn seal(&mut self) -> Option<Action> {
         // Until it has read its own first entry, it may not have read all earlier seals.
-        let leading = self.leading.as_mut().filter(|it| it.term == self.last_appended.term)?;
-        let is_next = |position: &LogId| *position > leading.sealed && leading.cancelled.is_none();
-        let position = self.pending.unsealed().find(is_next)?;
-        // Old disks may hold a close that lost its batch number to another. Only the exchange may know
-        // of that, and it shows its header when it sends the batch again. A node that stayed
-        // up may hold or yet read such a close too, if the others have since gone back to old disks.
-        if position <= self.doubted_up_to {
-            reached!("ledger: a leader cancels commands from before a start");
-            leading.cancelled = leading.takes_requests.then_some(position);
-            leading.sealed = self.last_appended;
-            return Some(Action::Cancel { term: leading.term });
-        }
-        let anchored = self.chain.count_anchored(self.pending.all_decided());
-        if self.pending.sealed_count(leading.sealed) >= anchored + MAX_UNANCHORED {
+        let leading = self.leading.as_ref().filter(|it| it.term == self.last_appended.term)?;
+        let term = leading.term;
+        let position = self.next_to_seal(leading)?;
+        let result = if let Some(early) = self.early_seal_of(position) {
+            reached!("ledger: a leader seals a batch that an earlier one anchored");
+            early.result
+        } else if position <= self.doubted_up_to {
+            return self.cancel(position);
+        } else if self.pending.sealed_count(leading.sealed) < self.count_anchored() + MAX_UNANCHORED
+        {
+            self.quorum.agreed(position)?
+        } else {
             return None;
-        }
-        let result = self.quorum.agreed(position)?;
-        if position.term < leading.term {
+        };
+        if position.term < term {
             reached!("ledger: a leader seals a command of an earlier term");
         }
-        assert!(position.term <= leading.term, "a leader has no entry of a later term");
-        leading.sealed = position;
+        assert!(position.term <= term, "a leader has no entry of a later term");
+        self.leading.as_mut()?.sealed = position;
         let seal = Seal { position, result, anchor: self.chain.generation() };
-        Some(Action::Seal { term: leading.term, seal })
+        Some(Action::Seal { term, seal })
+    }
+
+    fn next_to_seal(&self, leading: &Leading) -> Option<LogId> {
+        self.pending.unsealed().find(|it| *it > leading.sealed && leading.cancelled.is_none())
+    }
+
+    /// Old disks may hold a close that lost its batch number to another. Only the exchange may know
+    /// of that, and it shows its header when it sends the batch again. A node that stayed
+    /// up may hold or yet read such a close too, if the others have since gone back to old disks.
+    fn cancel(&mut self, oldest: LogId) -> Option<Action> {
+        let leading = self.leading.as_mut()?;
+        // The leader that logged it may be writing its slot, until a slot names this term.
+        let is_named = self.chain.slot().is_some_and(|slot| slot.committed.term >= leading.term);
+        if oldest.term < leading.term && !is_named {
+            return None;
+        }
+        reached!("ledger: a leader cancels commands from before a start");
+        leading.cancelled = leading.takes_requests.then_some(oldest);
+        leading.sealed = self.last_appended;
+        Some(Action::Cancel { term: leading.term })
     }
 
     fn apply(&mut self) -> Result<Option<Action>, Halt> {
@@ -430,6 +414,9 @@ impl Machine {
             return Ok(Some(Action::Recall(results)));
         }
         let Some(seal @ Seal { position, result, .. }) = self.awaited() else {
+            if self.awaits_early_seal() {
+                return Ok(None);
+            }
             let next = self.pending.decided();
             return self.chain.require_earlier_results(self.committed, next).map(|()| None);
         };
@@ -458,11 +445,13 @@ impl Machine {
         self.progress.state = self.progress.state.after(position.index, &command, result);
         Arc::make_mut(&mut self.progress.state).anchored = Some(self.chain.tip());
         self.progress.applied = position;
+        self.progress.next = self.pending.live().next().map(Item::position);
         Ok(Some(Action::Apply { seal, command, candidate }))
     }
 
     fn settle(&mut self) -> Option<Action> {
         let before = (self.progress.settled, self.progress.applied);
+        self.progress.next = self.pending.live().next().map(Item::position);
         let first_waiting = self.pending.decided_at();
         let is_settled = |id: &mut LogId| first_waiting.is_none_or(|seal| *id < seal);
         while let Some(id) = self.unsettled.pop_front_if(is_settled) {

@@ -7,9 +7,12 @@ use rootbook_protocol::{
 };
 
 use super::*;
+use crate::rules::chain::{Level, Standing};
 use crate::rules::command::examples::{chunks, close, open};
 use crate::rules::slot::examples::{ANCHOR, founding};
-use crate::rules::slot::{AnchorId, Anchored, Effect, Generation, Past};
+use crate::rules::slot::{AnchorId, Anchored, Effect, Generation, Past, Slot};
+
+mod early_slots;
 
 const RIGHT: CommandResult = CommandResult::AlreadySaved { batch: BatchNumber(0) };
 const WRONG: CommandResult = CommandResult::Void;
@@ -69,8 +72,7 @@ fn level(machine: &Machine) -> Level {
 
 /// What it would write to the anchor now.
 fn next_slot(machine: &Machine) -> Arc<Slot> {
-    let Level { last, waiting, .. } = level(machine);
-    last.next_results(waiting, machine.committed).into()
+    level(machine).next_slot(machine.committed).into()
 }
 
 /// What it does once that is written.
@@ -207,8 +209,10 @@ fn a_leader_cancels_what_was_unsealed_when_it_started_and_all_that_is_behind_it(
     let agreed =
         positions.into_iter().flat_map(|it| [0, 1].map(|voter| reported(voter, it, RIGHT)));
     let elected = [Event::Leading(Some(Term(2))), Event::Appended(at(2, 3), Record::NewTerm)];
-    assert_eq!(after(machine, agreed.chain(elected)), ["cancel"]);
+    assert!(after(machine, agreed.chain(elected)).is_empty());
     assert!(after(machine, [Event::Committed(at(2, 3))]).is_empty());
+    assert!(level(machine).is_awaited() && level(machine).is_its_turn);
+    assert_eq!(once_anchored(machine), ["cancel"]);
     assert_eq!(after(machine, [Event::Appended(at(2, 4), Record::Cancel)]), ["lead 0"]);
     assert_eq!(after(machine, [worked(RIGHT)]), ["report 1@1", "discard"]);
 }
@@ -303,7 +307,8 @@ fn a_follower_that_gets_a_close_of_a_doubted_term_late_cancels_it_once_it_leads(
     after(machine, [rows(at(1, 1), BatchId(1), 0..1, true)]);
     after(machine, [0, 1].map(|voter| reported(voter, at(1, 1), RIGHT)));
     let elected = [Event::Leading(Some(Term(2))), Event::Appended(at(2, 2), Record::NewTerm)];
-    assert_eq!(after(machine, elected), ["cancel"]);
+    assert!(after(machine, elected.into_iter().chain([Event::Committed(at(2, 2))])).is_empty());
+    assert_eq!(once_anchored(machine), ["cancel"]);
 }
 
 #[test]

@@ -90,7 +90,7 @@ impl EarlySlot {
         let log = if self.rule == Rule::SlotAloneReleases { &node.log } else { node.settled() };
         let is_named = |name, entry| {
             last.early_seal != Some(name)
-                || entry == last.after_committed()
+                || entry == last.last_entry()
                 || self.rule == Rule::SecondSealUnnamed
         };
         let pairs = Commands::of(log).sealed.into_iter().zip(&last.results);
@@ -227,7 +227,7 @@ impl EarlySlot {
         }
         let committed = last_id(leader.settled());
         if committed == (leader.term, leader.log.len())
-            && committed <= world.last.committed
+            && committed <= world.last.last_entry()
             && world.last.epoch < leader.term
         {
             let voters = world.voters(leader);

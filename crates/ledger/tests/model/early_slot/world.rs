@@ -133,8 +133,8 @@ pub fn agree(one: &[u8], other: &[u8]) -> bool {
 }
 
 impl Slot {
-    pub fn after_committed(&self) -> Id {
-        (self.committed.0, self.committed.1 + 1)
+    pub fn last_entry(&self) -> Id {
+        (self.committed.0, self.committed.1 + usize::from(self.early_seal.is_some()))
     }
 }
 
