@@ -11,6 +11,8 @@ use crate::{Notes, Phase, Step};
 
 /// The leader has marks that the others lack, so it is followed unless it published this much later.
 const LEADERS_MARGIN_US: Micros = 5000;
+/// Shorter waits are routine, such as for the next batch's ticket, and run beside the submit.
+const LEAST_HOLDUP_US: Micros = 50_000;
 const EXCHANGE: &str = "exchange";
 const ANCHOR: &str = "anchor";
 
@@ -73,14 +75,21 @@ pub(crate) fn follow(notes: &Notes, now: Option<Micros>) -> Option<Path> {
 
 impl Path {
     fn through_ledger(&mut self, notes: &Notes, leader: Option<Named>, (name, own): Named) {
-        let received =
-            leader.and_then(|(_, note)| note.at(Stage::Received)).or(own.at(Stage::Logged));
-        // An exchange cannot hand a batch to a ledger that is held up.
-        let for_anchor = own.spent(Meter::Anchor, Stage::Closed, Stage::Logged);
-        self.wait(for_anchor, received, Phase::Anchor, ANCHOR, "holding up earlier batches");
-        self.without_majority(notes, leader.unwrap_or((name, own)), received);
+        let logged = own.at(Stage::Logged);
+        let received = leader.and_then(|(_, note)| note.at(Stage::Received)).or(logged);
+        // A ledger that is held up takes no close, or logs none. Logging is otherwise quick, so the
+        // hold-up is put there first.
+        let holdup = holdup(notes, leader.unwrap_or((name, own)));
+        let logging =
+            logged.zip(received).map_or(0, |(logged, received)| (logged - received).max(0));
+        if let Some((length, phase, machine, what)) = holdup {
+            self.wait(length - logging, received, phase, machine, what);
+        }
         let way = leader.map_or(name, |(leader, _)| leader);
         self.step(received, Phase::Submit, EXCHANGE, format!("getting the batch to {way}"));
+        if let Some((length, phase, machine, what)) = holdup {
+            self.wait(length, logged, phase, machine, what);
+        }
 
         self.own_step(
             (name, own),
@@ -134,23 +143,6 @@ impl Path {
             Phase::Anchor,
             "signing the header",
         );
-    }
-
-    /// The time before the close came in which the leader, or most ledger nodes, could decide nothing.
-    fn without_majority(&mut self, notes: &Notes, (name, own): Named, until: Option<Micros>) {
-        let before = |meter, note: &Note| note.spent(meter, Stage::Closed, Stage::Logged);
-        let lost = |note: &Note| before(Meter::Majority, note).max(before(Meter::Stopped, note));
-        let by_most =
-            completing_a_majority(notes, |note| Some(lost(note))).map_or(0, |(_, note)| lost(note));
-        let lost = by_most.max(before(Meter::Majority, own));
-        let stillest =
-            notes.with_role(Role::Ledger).max_by_key(|(_, note)| before(Meter::Stopped, note));
-        match stillest.filter(|(_, note)| 2 * before(Meter::Stopped, note) > lost) {
-            Some((still, _)) => self.wait(lost, until, Phase::Agree, still, "standing still"),
-            None => {
-                self.wait(lost, until, Phase::Agree, name, "waiting for a leader or a majority")
-            }
-        }
     }
 
     fn agree(&mut self, notes: &Notes, (name, own): Named) {
@@ -313,6 +305,30 @@ impl Path {
             ms: (until - self.at) as f64 / 1e3,
         });
         self.at = until;
+    }
+}
+
+/// How long the ledger could decide nothing between the close and its entry in the log, and why.
+fn holdup<'a>(
+    notes: &'a Notes,
+    (name, own): Named<'a>,
+) -> Option<(Micros, Phase, &'a str, &'static str)> {
+    let before = |meter, note: &Note| note.spent(meter, Stage::Closed, Stage::Logged);
+    let lost = |note: &Note| before(Meter::Majority, note).max(before(Meter::Stopped, note));
+    let by_most = completing_a_majority(notes, |note| Some(lost(note)));
+    let lost = by_most.map_or(0, |(_, note)| lost(note)).max(before(Meter::Majority, own));
+    let for_anchor = before(Meter::Anchor, own);
+    let (still, stillest) =
+        notes.with_role(Role::Ledger).max_by_key(|(_, note)| before(Meter::Stopped, note))?;
+    if lost.max(for_anchor) < LEAST_HOLDUP_US {
+        None
+    } else if 2 * for_anchor > lost {
+        // Later batches await their seals for as long, so both meters run.
+        Some((for_anchor, Phase::Anchor, ANCHOR, "holding up earlier batches"))
+    } else if 2 * before(Meter::Stopped, stillest) > lost {
+        Some((lost, Phase::Agree, still, "standing still"))
+    } else {
+        Some((lost, Phase::Agree, name, "waiting for a leader or a majority"))
     }
 }
 

@@ -135,6 +135,15 @@ fn a_delay_is_put_down_to_whoever_caused_it() {
 }
 
 #[test]
+fn a_close_that_waits_in_the_leader_for_paused_followers_is_not_put_down_to_computing() {
+    let mut notes = delayed(1, Meter::Stopped, &["ledger-2", "ledger-3"]);
+    let leader = &mut notes.servers.get_mut("ledger-1").unwrap().note;
+    leader.marks.get_mut(&Received).unwrap().at_us = 2 * MS;
+    let trace = trace(notes, Some(1));
+    assert_eq!((trace.slowest, trace.phases[&Phase::Submit]), (Phase::Agree, 2.0), "{trace}");
+}
+
+#[test]
 fn an_anchor_that_is_written_beside_the_seal_counts_only_for_what_it_outlasts() {
     let mut notes = usual();
     let leader = &mut notes.servers.get_mut("ledger-1").unwrap().note;

@@ -8,6 +8,9 @@ use serde::Serialize;
 
 use crate::{Gathered, Phase, Step, path};
 
+/// A shorter step would print as 0.0.
+const LEAST_SHOWN_MS: f64 = 0.05;
+
 /// Serializes as `rootbook trace --json` prints it.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Trace {
@@ -101,7 +104,9 @@ impl fmt::Display for Trace {
             "{:>10} {:>10}  {:8} {:width$}  What",
             "From ms", "Took ms", "Phase", "Machine"
         )?;
-        for Step { phase, machine, what, start_ms, ms } in &self.steps {
+        for Step { phase, machine, what, start_ms, ms } in
+            self.steps.iter().filter(|it| it.ms >= LEAST_SHOWN_MS)
+        {
             write!(out, "\n{start_ms:10.1} {ms:10.1}  {phase:8} {machine:width$}  {what}")?;
         }
         if !self.silent.is_empty() {

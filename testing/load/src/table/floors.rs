@@ -153,7 +153,7 @@ impl Floors {
     }
 
     pub fn write(&self, out: &mut String) -> fmt::Result {
-        let about = "Each figure is the best that was seen in this run, so no design could do better on this hardware.";
+        let about = "Each figure is the best that was seen in this run, so the least is a bound and not a forecast.";
         heading(out, "How the least is counted", about, &["What", "Measured"])?;
         let time =
             |micros: Option<Micros>| micros.map_or("not seen".into(), |it| ms(it as f64) + " ms");

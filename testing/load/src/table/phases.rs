@@ -78,8 +78,8 @@ impl Phases {
             let mut cells =
                 vec![title.into(), times.machines.to_string(), least(floors.least(point))];
             cells.push(spread(&times.half));
-            for list in [&times.most, &times.last, &times.tail] {
-                cells.push(if times.machines > 1 { spread(list) } else { String::new() });
+            for (list, fewest) in [(&times.most, 10), (&times.last, 2), (&times.tail, 10)] {
+                cells.push(if times.machines >= fewest { spread(list) } else { String::new() });
             }
             row(out, &cells)?;
             let due = times.machines * self.batches;
