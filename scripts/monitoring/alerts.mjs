@@ -2,17 +2,8 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { writeFileSync } from "node:fs";
 
-import { BASE_PORT, MONITOR, NODES, ROOTBOOK } from "./cluster.mjs";
-import { get, halt, init, kill, rootbook, run, start, survey, until } from "./cluster.mjs";
-
-const PROMETHEUS = `127.0.0.1:${BASE_PORT + 31}`;
-
-async function query(expression) {
-  const answer = await get(`http://${PROMETHEUS}/api/v1/query?query=${encodeURIComponent(expression)}`);
-  return answer?.data?.result ?? [];
-}
+import { NODES, ROOTBOOK, halt, init, kill, query, run, start, startPrometheus, survey, until } from "./cluster.mjs";
 
 function fires(alert, node) {
   const series = `ALERTS{alertstate="firing",alertname="Rootbook${alert}",node="${node ?? ""}"}`;
@@ -37,9 +28,7 @@ init();
 giveCertificateOfThreeDays("prover-2");
 startOnSmallDisk("auditor-6");
 await run();
-writeFileSync("prometheus.yml", rootbook(`monitor --print config --listen ${MONITOR}`));
-writeFileSync("rootbook.rules.yml", rootbook("monitor --print rules"));
-start("prometheus", "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=tsdb", `--web.listen-address=${PROMETHEUS}`);
+startPrometheus();
 await until("every node and the monitor are scraped", async () => (await query("up == 1")).length === NODES.length + 1);
 await fires("CertificateExpiring", "prover-2");
 // A busy machine may really be late or short of disk.

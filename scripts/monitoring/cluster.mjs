@@ -9,6 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 export const ROOTBOOK = process.env.ROOTBOOK;
 export const BASE_PORT = Number(process.env.BASE_PORT);
 export const MONITOR = `127.0.0.1:${BASE_PORT + 30}`;
+const PROMETHEUS = `127.0.0.1:${BASE_PORT + 31}`;
 const numbered = (kind, count) => Array.from({ length: count }, (_, n) => `${kind}-${n + 1}`);
 export const NODES = [
   ...numbered("ledger", 3),
@@ -29,9 +30,25 @@ for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exi
 export const rootbook = (line) => execFileSync(ROOTBOOK, line.split(" "), { encoding: "utf8" });
 export const start = (name, command, ...rest) => running.set(name, spawn(command, rest, { stdio: "ignore" }));
 export const kill = (name) => running.get(name).kill("SIGKILL");
+export async function pause(name, ms) {
+  running.get(name).kill("SIGSTOP");
+  await sleep(ms);
+  running.get(name).kill("SIGCONT");
+}
 export const halt = (auditor) => writeFileSync(`c/${auditor}/data/evidence`, "from an earlier halt");
 export const get = (url) => fetch(url).then((answer) => answer.json()).catch(() => undefined);
 export const survey = () => get(`http://${MONITOR}/status.json`);
+
+export function startPrometheus() {
+  writeFileSync("prometheus.yml", rootbook(`monitor --print config --listen ${MONITOR}`));
+  writeFileSync("rootbook.rules.yml", rootbook("monitor --print rules"));
+  start("prometheus", "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=tsdb", `--web.listen-address=${PROMETHEUS}`);
+}
+
+export async function query(expression) {
+  const answer = await get(`http://${PROMETHEUS}/api/v1/query?query=${encodeURIComponent(expression)}`);
+  return answer?.data?.result ?? [];
+}
 
 export async function until(what, holds) {
   for (const deadline = Date.now() + 120_000; !(await holds()); await sleep(250)) {
@@ -49,9 +66,9 @@ export function init() {
 }
 
 /** Starts each node that is not running yet. */
-export async function run() {
+export async function run(...monitorFlags) {
   for (const name of NODES) if (!running.has(name)) start(name, ROOTBOOK, "node", `c/${name}`);
-  start("monitor", ROOTBOOK, "monitor", "-c", "c", "--listen", MONITOR);
+  start("monitor", ROOTBOOK, "monitor", "-c", "c", "--listen", MONITOR, ...monitorFlags);
   await until("every node is ready", async () =>
     (await survey())?.nodes.every((node) => node.state === "ready"),
   );

@@ -8,7 +8,7 @@ import { request } from "node:https";
 import { createRequire } from "node:module";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { BASE_PORT, MONITOR, ROOTBOOK, exchange, halt, init, kill, rootbook, run, start, survey, until } from "./cluster.mjs";
+import { BASE_PORT, MONITOR, ROOTBOOK, exchange, halt, init, kill, pause, rootbook, run, start, survey, until } from "./cluster.mjs";
 
 const { chromium } = createRequire(new URL("../../clients/typescript/", import.meta.url))("playwright-core");
 const MARKUP = `<img src=x onerror="document.title='run'"><b>${"unbroken".repeat(12)}</b>`;
@@ -48,6 +48,14 @@ await until("each auditor has a latency", async () => {
   return latencies.length === 6 && latencies.every((text) => /^[\d.]+ m?s$/.test(text));
 });
 await look("well");
+
+await pause("relay-1", 3000);
+await shows("header", ": relay at relay-1");
+await shows("#slow", "relay at relay-1");
+const heldUp = (await survey()).slow_batches.find((trace) => trace.slowest === "relay");
+await look("slow");
+await until("a slow batch has left the newest roots", async () => (await survey()).batch > heldUp.batch + 12);
+await shows("#slow", "relay at relay-1");
 
 exchange.file = null;
 await shows("#verdict", "Ready, but no batch arrives");
