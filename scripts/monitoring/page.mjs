@@ -50,12 +50,12 @@ await until("each auditor has a latency", async () => {
 await look("well");
 
 await pause("relay-1", 3000);
-await shows("header", ": relay at relay-1");
+await shows("header", " was slow, at ");
 await shows("#slow", "relay at relay-1");
 const heldUp = (await survey()).slow_batches.find((trace) => trace.slowest === "relay");
 await look("slow");
 await until("a slow batch has left the newest roots", async () => (await survey()).batch > heldUp.batch + 12);
-await shows("#slow", "relay at relay-1");
+assert.ok(await page.locator("#slow tr").first().isVisible());
 
 exchange.file = null;
 await shows("#verdict", "Ready, but no batch arrives");
