@@ -132,6 +132,9 @@ pub fn status(node: &Node) -> Status {
         {
             (State::Stale, Some(LACKS_SIGNING_KEY.into()))
         }
+        State::Ready if leader && detail.is_none() => {
+            (state, node.anchor.lack_in_note().map(String::from))
+        }
         _ => (state, detail),
     };
     let archived = node.history.archive.head().map(|head| head.signed.header);

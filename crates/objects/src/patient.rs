@@ -94,6 +94,10 @@ impl Slots for Patient<dyn Slots> {
         self.0.note_servers(newest).await
     }
 
+    fn lack_in_note(&self) -> Option<&'static str> {
+        self.0.lack_in_note()
+    }
+
     fn is_outside(&self) -> bool {
         self.0.is_outside()
     }

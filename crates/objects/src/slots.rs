@@ -97,6 +97,11 @@ pub trait Slots: Send + Sync {
         None
     }
 
+    /// What is at risk, if the last [note](Self::note_servers) had to leave something out.
+    fn lack_in_note(&self) -> Option<&'static str> {
+        None
+    }
+
     fn newest_sighting(&self) -> Option<Sighting> {
         None
     }

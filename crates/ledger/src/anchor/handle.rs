@@ -110,6 +110,7 @@ impl Anchor {
         // A new folder may have yet to be copied to the ledger's machine.
         if anchor.is_outside() {
             let _the_leader_does_it_too = anchor.slots.note_servers(FOUNDING_SLOT).await;
+            anchor.slots.lack_in_note().inspect(|lack| tracing::warn!("{lack}"));
         }
         Ok(anchor)
     }

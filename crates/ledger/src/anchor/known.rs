@@ -325,7 +325,16 @@ impl KnownAnchor {
     /// For a node that has passed the rollback check, and so knows how far the anchor must reach.
     pub async fn note_servers(&self) {
         let newest = self.standing.borrow().slot();
+        let before = self.lack_in_note();
         let _done_again_soon = self.anchor.slots().note_servers(newest).await;
+        if let Some(lack) = self.lack_in_note().filter(|_| before.is_none()) {
+            tracing::warn!("{lack}");
+        }
+    }
+
+    /// As of this node's last note, which only a leader repeats.
+    pub fn lack_in_note(&self) -> Option<&'static str> {
+        self.anchor.slots().lack_in_note()
     }
 
     /// What is at risk, if the anchor's service refuses this node's upkeep.

@@ -12,7 +12,11 @@ const MEMBERS: &str = "members";
 const OTHER_ENTRIES: &str = "other-entries";
 
 /// The notes that would have etcd pass for what it is now.
-pub struct Servers(Vec<Operation>);
+pub struct Servers {
+    notes: Vec<Operation>,
+    /// Without it, [`Etcd::was_rebuilt`] always says yes.
+    pub has_status: bool,
+}
 
 struct Noted {
     members: Option<String>,
@@ -37,6 +41,7 @@ impl Etcd {
     pub(super) async fn servers(&self) -> Result<Servers, StoreError> {
         let members = self.member_ids().await?.join(" ");
         let status = self.status_if_shown().await?;
+        let has_status = status.is_some();
         let noted = self.noted().await?;
         let mut notes = Vec::new();
         if !members.is_empty() && noted.members.as_ref() != Some(&members) {
@@ -48,10 +53,10 @@ impl Etcd {
         {
             notes.push(Operation::put(self.key(OTHER_ENTRIES), at_least.to_string().into()));
         }
-        Ok(Servers(notes))
+        Ok(Servers { notes, has_status })
     }
 
-    pub(super) async fn note(&self, Servers(notes): Servers) -> Result<(), StoreError> {
+    pub(super) async fn note(&self, Servers { notes, .. }: Servers) -> Result<(), StoreError> {
         if notes.is_empty() { Ok(()) } else { self.apply(notes).await.map(drop) }
     }
 

@@ -4,6 +4,7 @@
 //! says which slots are taken, so old ones can be dropped and still never be taken again.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -22,11 +23,15 @@ const FIRST_TO_DROP: u64 = 2;
 /// Slots are dropped this many times while all that are kept are replaced.
 const DROPS_IN_A_TURN: u64 = 1000;
 const TRIAL: &str = "trial";
+const LACKS_STATUS: &str = "etcd does not give its Status to this user, so after most ledger nodes restart, roots wait for \
+    every relay and proof server. etcd 3.5.28 to 3.5.31 and 3.6.0 to 3.6.11 give it only to the role root: upgrade \
+    etcd, or grant that role";
 
 pub struct EtcdSlots {
     etcd: Etcd,
     kept: u64,
     refused_upkeep: Arc<Mutex<Option<StoreError>>>,
+    lacks_status: AtomicBool,
 }
 
 fn slot_name(slot: u64) -> String {
@@ -39,7 +44,7 @@ impl EtcdSlots {
     }
 
     pub fn keeping(kept: u64, etcd: Etcd) -> Self {
-        Self { etcd, kept, refused_upkeep: Arc::default() }
+        Self { etcd, kept, refused_upkeep: Arc::default(), lacks_status: AtomicBool::new(false) }
     }
 
     fn look_at(&self, slot: u64) -> Vec<Operation> {
@@ -145,6 +150,7 @@ impl Slots for EtcdSlots {
 
     async fn note_servers(&self, newest: u64) -> Result<(), StoreError> {
         let servers = self.etcd.servers().await?;
+        self.lacks_status.store(!servers.has_status, Relaxed);
         if self.last(newest).await? >= Some(newest) {
             self.etcd.note(servers).await?;
         }
@@ -158,6 +164,10 @@ impl Slots for EtcdSlots {
             refusal.message
         );
         Some(StoreError { message, ..refusal })
+    }
+
+    fn lack_in_note(&self) -> Option<&'static str> {
+        self.lacks_status.load(Relaxed).then_some(LACKS_STATUS)
     }
 
     fn is_outside(&self) -> bool {

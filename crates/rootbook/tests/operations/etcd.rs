@@ -5,7 +5,8 @@ use std::fs;
 use rootbook_objects::EtcdCluster;
 use rustix::process::Signal;
 
-use crate::shell::Shell;
+use crate::nginx::Nginx;
+use crate::shell::{Shell, eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
 use crate::stores::{start_ledger, stop_ledger, wait_until_ledger_says};
 
@@ -45,6 +46,40 @@ fn a_node_that_needs_slots_which_etcd_has_dropped_catches_up_from_its_peers() {
     site.wait_until_level();
     site.stop("ledger-1", Signal::KILL);
     site.pay(1);
+}
+
+/// Some versions give it only to `root`. Nothing once said so until a cold start stood waiting.
+#[test]
+fn a_denial_of_status_is_told_by_init_and_status() {
+    const WARNING: &str = "does not give its Status";
+    let etcd = EtcdCluster::start();
+    let shell = Shell::new();
+    let port = own_ports();
+    let member = &etcd.addresses()[0];
+    let server = format!(
+        "server {{
+            listen 127.0.0.1:{port} http2;
+            location / {{ grpc_pass {member}; }}
+            location /etcdserverpb.Maintenance/Status {{
+                add_header grpc-status 7;
+                add_header grpc-message 'etcdserver: permission denied';
+                return 204;
+            }}
+        }}"
+    );
+    let _newer_etcd = Nginx::start_with(&shell, port, &server);
+    let init = |folder: &str, anchor: String| {
+        let ports = own_ports();
+        shell.run(&format!(
+            "init {folder} --genesis books.csv {SMALL} --base-port {ports} --anchor {anchor}"
+        ))
+    };
+    let ran = init("control", etcd.location("control").to_string());
+    assert!(ran.code == Some(0) && !ran.stderr.contains(WARNING), "{ran:?}");
+    let ran = init("c", format!("etcd://127.0.0.1:{port}/books"));
+    assert!(ran.code == Some(0) && ran.stderr.contains(WARNING), "{ran:?}");
+    let _nodes = shell.up();
+    eventually("status warns", || shell.run("status -c c").stdout.contains(WARNING));
 }
 
 #[test]
