@@ -47,6 +47,16 @@ A million changes a second make 32 parts every 32 s. That row leaves out their b
 
 A fixed number of reads for the keeper, by the size of a batch, was not built. It would leave out snapshots and statements, and guess at the store's distance.
 
+## When the bucket says slow down
+
+A window bounds a queue, but a service with a quota has none: it answers `SlowDown` at once, to the anchor's write like any other. With 200 requests a second allowed and freshness already paced,
+retries made 740 refusals a second, and a root took 36 s.
+
+So each handle to a bucket has a budget, in `crates/objects/src/bucket/budget.rs`. After a refusal its reads, listings and removals stand still for 60 ms, and go on at half their rate, which doubles every 4 s.
+Writes and the anchor's own reads never wait. The same load then made at most 13 refusals a second, and [the worst root took 90 ms](one-look-for-a-round.md#measured).
+
+A bare 503 does not count, nor MinIO's `SlowDownRead`, since an outage or one damaged object would then slow every reader. A fixed rate was not built: no number suits both 200 and 5,500.
+
 ## What is left
 
 A reader that starts while the store is crowded takes that queue for distance, and keeps it up. So several commands at once can still delay an anchor that shares a slow store. Writes are not paced.

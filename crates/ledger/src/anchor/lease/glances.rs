@@ -1,6 +1,6 @@
 //! Looks at the anchor's end, each of which serves the questions that came before it began.
 //!
-//! However many ask, a ledger's nodes make under 200 reads a second for freshness: 143 by the leader, 34
+//! However many ask, five ledger nodes make under 200 reads a second for freshness: 143 by the leader, 34
 //! by all the others while it is silent, and 4 by each to renew its lease.
 
 use std::sync::Arc;
